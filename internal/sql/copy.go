@@ -204,10 +204,14 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		return nil
 	}
 	time, value := slices.Index(c.load.Positions, catalog.TimeColumn), slices.Index(c.load.Positions, catalog.ValueColumn)
-	inspect := func() {
-		if time >= 0 && value >= 0 {
-			l.rounded.noteRow(decoder.Text(time), decoder.Text(value), len(x.input) == 0)
+	text := func(column int) string {
+		if column < 0 {
+			return ""
 		}
+		return decoder.Text(column)
+	}
+	inspect := func() {
+		l.rounded.noteRow(decoder.Line(), text(time), text(value), len(x.input) == 0)
 	}
 	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, line int) error {
 		reading, err := l.reading(row, line)
@@ -216,7 +220,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		}
 		return l.add(reading)
 	})
-	if err = l.takeBack(err); err == nil && moreFollows() {
+	if err = l.takeBack(l.release(err)); err == nil && moreFollows() {
 		x.last = false
 		// A load that streams has never waited for a commit.
 		if !l.streams() && l.spool == nil {

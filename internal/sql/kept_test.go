@@ -59,6 +59,20 @@ func TestSQLReportsWhatItCannotStoreExactly(t *testing.T) {
 	})
 }
 
+func TestAnExactRepeatAmongFineTimesIsStoredOnce(t *testing.T) {
+	const fine, whole = "p,l,d,s,2024-01-01T00:00:00.1234567Z", "p,l,d,s,2024-01-01T00:00:01Z"
+	const row = "('p', 'l', 'e', 's', '2024-01-01 00:07:07.1234567+01:00', 1), ('p', 'l', 'e', 's', '2024-01-01 00:07:08', 1)"
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"COPY readings FROM STDIN (FORMAT csv)", strings.Repeat(fine+",1\n"+whole+",1\n", 2), ""},
+		{"CREATE TABLE ones (plant text, line text, device text, sensor text, ts timestamptz, value float8 DEFAULT 1, PRIMARY KEY (plant, line, device, sensor, ts))", "", ""},
+		{"COPY ones (plant, line, device, sensor, ts) FROM STDIN (FORMAT csv)", strings.Repeat(fine+"\n"+whole+"\n", 2), ""},
+		{"INSERT INTO readings VALUES " + row + ", " + row, "", ""},
+		{"SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM ones), (SELECT count(*) FROM rejected_readings)", "", "4 2 0"},
+		{"SELECT count(*) FROM readings WHERE ts = '2024-01-01 00:00:00.123457'", "", "1"},
+		{"INSERT INTO readings VALUES ('p', 'l', 'f', 's', '2024-01-01 00:00:07.123457', 1), ('p', 'l', 'f', 's', '2024-01-01 00:00:07.1234567', 1)", "", "row 2: inexact"},
+	})
+}
+
 func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
 	const counts = "SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM text_readings), (SELECT count(*) FROM calibrations), (SELECT count(*) FROM rejected_readings)"
 	const old = " VALUES ('p', 'l', 'd', 's', now() - interval '90 days', '1')"

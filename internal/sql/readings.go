@@ -102,6 +102,7 @@ type loader struct {
 	outcome        readingsOutcome
 	skipped        int
 	rounded        roundings
+	held           heldBack
 
 	// device is the key that belongs to names.
 	names  [catalog.DeviceKeyLength]types.Value
@@ -176,15 +177,13 @@ func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
 	return l.rounded.check(reading)
 }
 
-func (l *loader) add(reading backend.Reading) error {
+func (l *loader) keep(reading backend.Reading, textBytes int) error {
 	l.x.rows++
 	if l.x.rows%readingsPerYield == 0 {
 		if err := cpu.Yield(l.x.ctx); err != nil {
 			return err
 		}
 	}
-	textBytes := l.textBytes
-	l.textBytes = 0
 	size := readingBytes + len(reading.Device) + len(reading.Sensor)
 	if l.aside != nil {
 		l.aside.owed, size = l.aside.owed+size, 0
@@ -305,13 +304,13 @@ func (l *loader) finish(failure error, noun string) error {
 
 func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
-	l.rounded.note(x.source.Text)
 	l.rounded.insert = x
+	l.rounded.noteStatement(x.source.Text)
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {
 		for _, row := range rows {
-			reading, err := l.reading(row, int(x.rows)+1)
+			reading, err := l.reading(row, int(x.rows)+len(l.held.readings)+1)
 			if err == nil && c.returns {
 				returning = append(returning, slices.Clone(row[len(c.Table.Columns):]))
 				err = x.session.charge(rowBytes + footprint(row))
@@ -325,7 +324,7 @@ func (c *change) insertReadings(x *execution) error {
 		}
 		return nil
 	})
-	if err := l.finish(err, "row"); err != nil {
+	if err := l.finish(l.release(err), "row"); err != nil {
 		return err
 	}
 	if l.alone {

@@ -22,13 +22,75 @@ type roundings struct {
 	insert *execution
 	// ofDoubles says that the text may be a driver's print of doubles, in which the fewest digits are padded with zeros.
 	ofDoubles bool
+	// byLine holds the remainders of a COPY's rows that are yet to be checked. byMicros holds those of an
+	// INSERT's times, by their microsecond in the minute, which no time zone changes.
+	byLine   map[int32]remainder
+	byMicros map[int64]remainder
 	// seen holds the recent readings' sensors and times, once some time has had over six decimals.
-	seen map[backend.Reading]bool
+	seen map[backend.Reading]remainder
 	last backend.Reading
 }
 
 // RoundedIntegers maps a double to the integer that was rounded to it.
 type RoundedIntegers map[float64]string
+
+// remainder is what rounding took from a time.
+type remainder struct {
+	// digits are the decimals past the sixth, without trailing zeros.
+	digits    string
+	roundedUp bool
+	// several is set if it is one of several that differ.
+	several bool
+}
+
+// splitSeconds returns the rounded microseconds of the seconds that start text, as in ":07.1234567".
+func splitSeconds(text string) (micros int64, _ remainder, ok bool) {
+	const whole = len(":00")
+	if len(text) < whole || text[0] != ':' || text[1]-'0' > 9 || text[2]-'0' > 9 || strings.HasPrefix(text[whole:], ":") {
+		return 0, remainder{}, false
+	}
+	micros = int64((text[1]-'0')*10+text[2]-'0') * types.Second
+	decimals, hasPoint := strings.CutPrefix(text[whole:], ".")
+	if !hasPoint {
+		return micros, remainder{}, true
+	}
+	decimals = decimals[:len(decimals)-len(strings.TrimLeft(decimals, "0123456789"))]
+	rounded, up := types.RoundFraction(decimals)
+	return micros + rounded, remainder{digits: strings.Clone(strings.TrimRight(decimals[min(timeDecimals, len(decimals)):], "0")), roundedUp: up}, true
+}
+
+// noteStatement is note for an INSERT.
+func (r *roundings) noteStatement(text string) {
+	if r.note(text); r.seen == nil {
+		return
+	}
+	r.byMicros = map[int64]remainder{}
+	var pacer cpu.Pacer
+	for i := strings.IndexByte(text, ':'); i >= 0; i = strings.IndexByte(text, ':') {
+		pacer.Step()
+		micros, rest, ok := splitSeconds(text[i:])
+		// Seconds come two digits after another colon.
+		isSeconds := i == len("00") || rest != remainder{}
+		text = text[i+1:]
+		if !ok || !isSeconds {
+			continue
+		}
+		micros %= types.Minute
+		// A whole minute may also be written with no seconds.
+		if other, known := r.byMicros[micros]; (known || micros == 0) && other != rest {
+			rest = remainder{roundedUp: rest.roundedUp || other.roundedUp, several: true}
+		}
+		r.byMicros[micros] = rest
+	}
+}
+
+func (r *roundings) remainderOf(reading *backend.Reading) remainder {
+	if r.byMicros == nil {
+		return r.byLine[reading.Line]
+	}
+	_, micros := types.FloorDivide(reading.Time, types.Minute)
+	return r.byMicros[micros]
+}
 
 const (
 	exactDigits  = 15
@@ -100,7 +162,7 @@ func (r *roundings) note(text string) {
 		switch {
 		case isFraction && start >= len(":00.") && text[start-len(":00.")] == ':':
 			if r.seen == nil && strings.Trim(digits[timeDecimals:], "0") != "" {
-				r.seen = map[backend.Reading]bool{r.last: true}
+				r.seen = map[backend.Reading]remainder{r.last: {}}
 			}
 		case !isFraction && len(digits) > exactDigits && (end == len(text) || !strings.ContainsRune(".eE", rune(text[end]))):
 			r.noteInteger(digits)
@@ -123,12 +185,20 @@ func (r *roundings) noteInteger(digits string) {
 }
 
 // noteRow is note for two fields of a COPY. settled says that all earlier rows have been checked.
-func (r *roundings) noteRow(time, value string, settled bool) {
+func (r *roundings) noteRow(line int, time, value string, settled bool) {
 	if settled && len(r.integers) > 0 {
 		clear(r.integers)
 	}
-	if r.seen == nil && len(time) > len("2006-01-02 15:04:05.000000") {
-		r.note(time[strings.IndexByte(time, ':')+1:])
+	if settled && len(r.byLine) > 0 {
+		clear(r.byLine)
+	}
+	if point := strings.LastIndexByte(time, '.'); point >= len(":00") && len(time)-point > len(".000000") && time[point+len(".000000")]-'0' <= 9 {
+		if _, rest, _ := splitSeconds(time[point-len(":00"):]); rest.digits != "" {
+			if r.seen == nil {
+				r.seen, r.byLine = map[backend.Reading]remainder{r.last: {}}, map[int32]remainder{}
+			}
+			r.byLine[int32(line)] = rest
+		}
 	}
 	if len(value) > exactDigits {
 		r.note(value)
@@ -152,11 +222,16 @@ func (r *roundings) check(reading backend.Reading) (backend.Reading, error) {
 	if r.seen == nil {
 		return reading, nil
 	}
-	if r.seen[r.last] {
-		backend.Reject(&reading, backend.RejectedInexact, backend.TimesTooClose)
-	} else if len(r.seen) >= readingsBatch {
+	rest := r.remainderOf(&reading)
+	if first, known := r.seen[r.last]; known {
+		if first != rest || rest.several {
+			backend.Reject(&reading, backend.RejectedInexact, backend.TimesTooClose)
+		}
+		return reading, nil
+	}
+	if len(r.seen) >= readingsBatch {
 		clear(r.seen)
 	}
-	r.seen[r.last] = true
+	r.seen[r.last] = rest
 	return reading, nil
 }

@@ -77,6 +77,8 @@ type Writer interface {
 	// WriteReadings may reorder readings, and keeps none of their strings. After an
 	// error it is safe to send them all again.
 	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// FindRepeats reports which of some readings are stored already, with the same time and value.
+	FindRepeats(ctx context.Context, readings []Reading) ([]bool, error)
 	// StreamReadings starts a bulk load, which waits out the lead only at its end.
 	StreamReadings() ReadingStream
 	// Save applies all the mutations or none. It returns a *ConflictError if a row is not

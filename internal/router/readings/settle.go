@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
@@ -48,6 +49,26 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 		}
 	}
 	return rejected, err
+}
+
+// FindRepeats implements backend.Writer.
+func (w *Writer) FindRepeats(ctx context.Context, readings []backend.Reading) ([]bool, error) {
+	ctx = deadline.WithArrival(ctx, w.scheduler, false)
+	snapshot, err := w.snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sorted := slices.Clone(readings)
+	for i := range sorted {
+		sorted[i].Line = int32(i)
+	}
+	inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
+	verdicts, err := (&readingStream{writer: w, highest: snapshot.Stamp}).compare(ctx, command.Terms{}, sorted)
+	repeats := make([]bool, len(readings))
+	for i, v := range verdicts {
+		repeats[sorted[i].Line] = v == sameValue
+	}
+	return repeats, err
 }
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.

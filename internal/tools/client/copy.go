@@ -11,7 +11,9 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -45,6 +47,8 @@ type Series struct {
 	Points []Point
 	// Texts is nil for numbers. In a table of text, a point's Value is a position in it.
 	Texts []string
+	// RoundedUp holds, in order, the times that were rounded up from finer ones.
+	RoundedUp []int64
 }
 
 // AddText appends a text reading. A text that repeats one of the last few is held once.
@@ -64,8 +68,12 @@ func (s *Series) AddText(time int64, text string) {
 func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED, VERBATIM, BACKFILL %t)", Table(table), backfill))
+	write, format := writeSeries, "binary, PACKED"
+	if slices.ContainsFunc(series, func(s Series) bool { return len(s.RoundedUp) > 0 }) {
+		write, format = writeFineSeries, "csv"
+	}
+	go func() { writer.CloseWithError(write(writer, series)) }()
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s, VERBATIM, BACKFILL %t)", Table(table), format, backfill))
 	failure, _ := errors.AsType[*pgconn.PgError](err)
 	switch Code(err) {
 	case pgerrcode.IntegrityConstraintViolation:
@@ -116,6 +124,39 @@ func writeSeries(to io.Writer, series []Series) error {
 		}
 	}
 	_, _ = out.WriteString(CopyTrailer)
+	return out.Flush()
+}
+
+// writeFineSeries writes CSV, since only text can tell the cluster that a time was rounded up, and that
+// the reading may have been posted for the microsecond before.
+func writeFineSeries(to io.Writer, series []Series) error {
+	const layout = "2006-01-02 15:04:05.000000"
+	quote := func(row []byte, text string) []byte {
+		return append(append(append(row, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
+	}
+	out := bufio.NewWriterSize(to, 64<<10)
+	var row []byte
+	for _, s := range series {
+		row = row[:0]
+		for _, name := range s.Sensor {
+			row = append(quote(row, name), ',')
+		}
+		names := len(row)
+		for _, point := range s.Points {
+			if _, up := slices.BinarySearch(s.RoundedUp, point.Time); up {
+				row = append(time.UnixMicro(point.Time-1).UTC().AppendFormat(row[:names], layout), "9Z,"...)
+			} else {
+				row = append(time.UnixMicro(point.Time).UTC().AppendFormat(row[:names], layout), "Z,"...)
+			}
+			if s.Texts == nil {
+				row = strconv.AppendFloat(row, point.Value, 'e', -1, 64)
+			} else {
+				row = quote(row, s.Texts[int(point.Value)])
+			}
+			row = append(row, '\n')
+			_, _ = out.Write(row) // A failure sticks until Flush.
+		}
+	}
 	return out.Flush()
 }
 

@@ -18,16 +18,16 @@ func TestQuotedTextsAreSavedAsTheyAre(t *testing.T) {
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
-// This is a known issue, so the test is expected to fail. Line protocol cuts a time down to its microsecond, and CSV rounds it.
-func TestAFineTimeIsTheSameInLineProtocolAndCSV(t *testing.T) {
+// This is a known issue, so the test is expected to fail. Line protocol does not look for a reading at the time that CSV rounded it to.
+func TestAnImportedReadingWithAFineTimeIsARepeatInLineProtocol(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
-	for _, file := range []string{"readings,plant=p,line=l,device=d v=1 1710324000123456789\n", "time,v\n2024-03-13T10:00:00.123456789Z,1\n"} {
+	for _, file := range []string{"time,v\n2024-03-13T10:00:00.123456789Z,1\n", "readings,plant=p,line=l,device=d v=1 1710324000123456789\n"} {
 		if _, err := load(t, cluster, file, forDevice("d")); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if got := column(t, cluster.Connect(0), "SELECT ts::text FROM readings ORDER BY ts"); got == "2024-03-13 10:00:00.123456+00; 2024-03-13 10:00:00.123457+00" {
-		t.Skipf("expected to fail: one reading is stored at %s", got)
+	if got := column(t, cluster.Connect(0), "SELECT reason FROM rejected_readings"); got == "late" {
+		t.Skip("expected to fail: the repeat is rejected as late")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

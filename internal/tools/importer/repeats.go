@@ -100,7 +100,7 @@ func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHo
 		if backwards {
 			position = to - 1 - i
 		}
-		s.points[position].Time, err = which.settle(moment{hour[i].Time, repeat})
+		s.points[position].Time, err = which.settle(moment{at: hour[i].Time, repeat: repeat})
 	}
 	return err
 }

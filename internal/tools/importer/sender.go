@@ -42,6 +42,8 @@ type hand struct {
 	texts []heldText
 	// flawed marks the readings that go to the rejected readings.
 	flawed []heldFlaw
+	// roundedUp holds the positions of the readings whose times were.
+	roundedUp []int
 }
 
 type heldText struct {
@@ -57,7 +59,7 @@ type keyedPoint struct {
 func (d *dealt) reset(streams int) {
 	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
 	for i, h := range d.hands {
-		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil, nil}
+		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil, nil, h.roundedUp[:0]}
 	}
 }
 
@@ -86,6 +88,9 @@ func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value flo
 	h.keys = append(append(h.keys, d.key...), sensor[sensorColumn]...)
 	if when.repeat != 0 {
 		h.repeats = append(h.repeats, repeated{len(h.readings), when.repeat})
+	}
+	if when.roundedUp {
+		h.roundedUp = append(h.roundedUp, len(h.readings))
 	}
 	h.readings = append(h.readings, keyedPoint{len(h.keys), client.Point{Time: when.at, Value: value}})
 	d.count++
@@ -129,6 +134,8 @@ type keyedSeries struct {
 	texts   []string
 	repeats []repeated
 	flawed  []heldFlaw
+	// roundedUp holds positions of points, and once their times are settled, those times.
+	roundedUp []int64
 	// file is the last that added to the series, which had earlier points by then.
 	file, earlier int
 }
@@ -149,7 +156,19 @@ func (s *keyedSeries) cut(from int) keyedSeries {
 		}
 		return f.position >= from
 	})
+	kept, _ := slices.BinarySearch(s.roundedUp, int64(from))
+	for _, position := range s.roundedUp[kept:] {
+		rest.roundedUp = append(rest.roundedUp, position-int64(from))
+	}
+	s.roundedUp = s.roundedUp[:kept]
 	return rest
+}
+
+func (s *keyedSeries) settleRoundedUp() {
+	for i, position := range s.roundedUp {
+		s.roundedUp[i] = s.points[position].Time
+	}
+	slices.Sort(s.roundedUp)
 }
 
 func (s *sender) isFull() bool {
@@ -206,6 +225,9 @@ func (s *share) add(h hand, file int) {
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
 			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
 		}
+		if len(h.roundedUp) > 0 && h.roundedUp[0] == i {
+			series.roundedUp, h.roundedUp = append(series.roundedUp, int64(len(series.points))), h.roundedUp[1:]
+		}
 		start = reading.keyEnd
 		if len(h.texts) == 0 || h.texts[0].position != i {
 			series.points = append(series.points, reading.Point)
@@ -254,6 +276,7 @@ func (s *sender) flush(ctx context.Context, ended bool) error {
 				position := next.find([]byte(open.key))
 				next.series[position] = open
 			}
+			own.series[i].settleRoundedUp()
 			flawed = own.series[i].moveFlawed(flawed)
 		}
 	}
@@ -288,7 +311,7 @@ func (s *share) sorted(repeats *atomic.Int64) map[string][]client.Series {
 		each.points = slices.Compact(each.points)
 		repeats.Add(int64(held - len(each.points)))
 		names := strings.Split(each.key, separator)
-		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points, Texts: each.texts})
+		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points, Texts: each.texts, RoundedUp: each.roundedUp})
 	}
 	return tables
 }

@@ -48,6 +48,8 @@ type moment struct {
 	at int64
 	// repeat is how much earlier the zone's clocks showed the same time, or 0.
 	repeat int64
+	// roundedUp says that the cell has a time just before at.
+	roundedUp bool
 }
 
 // numberForm says what the cells of 9 to 19 digits in a column of times are.
@@ -225,15 +227,19 @@ func (r *timeReader) parse(text string) (moment, error) {
 		return moment{}, err
 	}
 	wall, err := types.ParseText(types.Timestamp, date+" "+parts.clock, nil)
+	var read moment
 	switch {
 	case err != nil:
 		return moment{}, errNoTime(text)
 	case parts.zone == "":
-		return r.place(text, wall.Int())
+		read, err = r.place(text, wall.Int())
+	default:
+		if read, err = r.placeNamed(text, parts, wall.Int()); r.asWritten && (err == nil || isDoubt(err)) {
+			return moment{at: wall.Int()}, nil
+		}
 	}
-	read, err := r.placeNamed(text, parts, wall.Int())
-	if r.asWritten && (err == nil || isDoubt(err)) {
-		return moment{at: wall.Int()}, nil
+	if _, decimals, _ := strings.Cut(parts.clock, "."); len(decimals) > len("000000") {
+		_, read.roundedUp = types.RoundFraction(strings.TrimRight(decimals, " AaPpMm."))
 	}
 	return read, err
 }
@@ -329,7 +335,7 @@ func placeIn(zone *types.Zone, text string, wall int64) (moment, error) {
 	case zone.ToLocal(at) != wall:
 		return moment{}, doubtf("the clocks of %s skip %q; if the file's clock ignores summer time, give its offset, as in --time-zone Etc/GMT-1 for UTC+1", zone.Name(), text)
 	case zone.ToLocal(earlier) == wall:
-		return moment{at, at - earlier}, nil
+		return moment{at: at, repeat: at - earlier}, nil
 	}
 	return moment{at: at}, nil
 }
