@@ -213,6 +213,8 @@ func TestOnlyATurnOfTheClockEndsTheFirstHour(t *testing.T) {
 		reading{file("01:00,1", "02:00,1", "02:00,1", "03:00,1"), "v 23:00=1; v 00:00=1; v 01:00=1; v 02:00=1", berlin},
 		reading{file("01:30,1,Good", "02:30,0,Bad", "02:30,0,Bad", "03:30,1,Good"), "v 23:30=1; v 00:30=bad; v 01:30=bad; v 02:30=1", berlin},
 		reading{file("03:00,5,Good", "02:30,4,Good", "02:00,3,Bad", "02:30,2,Bad", "02:00,1,Good"), "v 00:00=1; v 00:30=bad; v 01:00=bad; v 01:30=4; v 02:00=5", berlin},
+		reading{file("02:50,2", "02:10,1"), "v 00:10=1; v 00:50=2", first},
+		reading{file("02:55,3", "02:50,2", "02:10,1"), "!--repeated-hour", berlin},
 		reading{file("02:30,1,Bad"), "!--repeated-hour", berlin},
 	)
 }

@@ -119,6 +119,10 @@ func mayBeInBoth(rise, repeat int64, outer []int64) bool {
 // outer holds the gaps to the points before and after. A small step back may as well be a row that is
 // doubled or out of place, so it is the turn only if the silence that it implies is like the sensor's others.
 func findTurn(hour []client.Point, repeat int64, outer []int64) int {
+	if len(outer) == 0 && slices.IsSortedFunc(hour, func(a, b client.Point) int { return b.Compare(a) }) && hour[0].Time != hour[len(hour)-1].Time {
+		// The rows may as well be of one hour, newest first.
+		return 0
+	}
 	var large, small []int
 	// A logger's clock and its schedule may be a little apart.
 	nearly := repeat - repeat/20
