@@ -55,7 +55,9 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	case s == nil:
 		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
 			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
-	case holdsReadings:
+	}
+	s.learnQuoting(sample, columns)
+	if holdsReadings {
 		loader, err := im.newReadingsLoader(s, table, columns, wanted)
 		if err != nil {
 			return err
@@ -71,11 +73,16 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	return loader.load(ctx, s, text)
 }
 
+// rowTaker is given a row's trimmed cells, and the row as it is written.
+type rowTaker func(line int, cells []string, written *writtenRow) error
+
 // readRows passes on the rows under the header, each as long as it is.
-func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take func(line int, cells []string) error) error {
+func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take rowTaker) error {
+	written := &writtenRow{sheet: s}
 	reader := newCSVReader(bytes.NewReader(text), s.delimiter)
 	for {
 		reader.ReuseRecord = true
+		start := reader.InputOffset()
 		cells, err := reader.Read()
 		if err != nil {
 			bad, ok := errors.AsType[*csv.ParseError](err)
@@ -99,9 +106,14 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 		}
 		line, _ := reader.FieldPos(0)
 		line, cells = linesBefore+line, tidy(cells)
+		written.reset(text[start:reader.InputOffset()])
 		switch {
-		case line <= s.headerLine || len(cells) == 0:
+		case line <= s.headerLine:
 			continue
+		case len(cells) == 0:
+			if s.exported == nil || s.time >= 0 || !bytes.Contains(written.text, []byte(`"`)) {
+				continue
+			}
 		case s.isUnits(cells):
 			continue
 		case s.isOwnHeader(cells):
@@ -121,7 +133,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
 		} else if len(cells) == 1 && len(s.headings) > 1 && plain(cells[0]) == "" {
 			found.add(line, fmt.Sprintf("%q is not a row", cells[0]))
-		} else if err := take(line, s.padded(cells)); err != nil {
+		} else if err := take(line, s.padded(cells), written); err != nil {
 			return err
 		}
 	}

@@ -11,7 +11,8 @@ func FuzzSheet(f *testing.F) {
 		_ = wholeEntries(file)
 		s, _ := findSheet(file, []headings{usualHeadings(timeColumn)}, usualHeadings(timeColumn), &Options{})
 		if s != nil {
-			_ = s.readRows(file[:s.wholeRows(file)], 0, &findings{}, func(line int, cells []string) error {
+			_ = s.readRows(file[:s.wholeRows(file)], 0, &findings{}, func(line int, cells []string, written *writtenRow) error {
+				written.textAt(0, cells[0])
 				if len(cells) != len(s.headings) {
 					t.Errorf("line %d has the cells %q under %q", line, cells, s.headings)
 				}

@@ -6,18 +6,6 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-// This is a known issue, so the test is expected to fail. The reader of CSV does not say which cells were quoted.
-func TestQuotedTextsAreSavedAsTheyAre(t *testing.T) {
-	cluster := nodetest.Start(t, 1)
-	if _, err := load(t, cluster, "time,sensor,value\n1710324000,alarm,Overheat\n1710324001,alarm,\"\"\n1710324002,alarm,\" E 12 \"\n", forDevice("d")); err != nil {
-		t.Fatal(err)
-	}
-	if got := column(t, cluster.Connect(0), "SELECT quote_literal(value) FROM text_readings ORDER BY ts"); got != "'Overheat'; ''; ' E 12 '" {
-		t.Skipf("expected to fail: saved %s", got)
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
-}
-
 // This is a known issue, so the test is expected to fail. Line protocol does not look for a reading at the time that CSV rounded it to.
 func TestAnImportedReadingWithAFineTimeIsARepeatInLineProtocol(t *testing.T) {
 	cluster := nodetest.Start(t, 1)

@@ -78,8 +78,8 @@ func (l *readingsLoader) newDecoder() func(*block) {
 	times := *l.times
 	return func(b *block) {
 		// Only a taker can fail, and this one does not.
-		_ = l.sheet.readRows(b.text, b.linesBefore, &b.findings, func(line int, cells []string) error {
-			l.take(b, &times, line, cells)
+		_ = l.sheet.readRows(b.text, b.linesBefore, &b.findings, func(line int, cells []string, written *writtenRow) error {
+			l.take(b, &times, line, cells, written)
 			return nil
 		})
 	}
@@ -106,7 +106,7 @@ func (l *readingsLoader) checkRow(identity client.Sensor, cells []string, found 
 	return nil
 }
 
-func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []string) {
+func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []string, written *writtenRow) {
 	sensor := l.identity(cells)
 	at, err := times.read(l.timeText(cells))
 	if err == nil {
@@ -121,11 +121,22 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 		return
 	}
 	for _, position := range l.values {
-		if cells[position] == "" {
+		cell := valueCell{trimmed: cells[position], text: cells[position]}
+		if present := cell.trimmed != ""; l.allText || l.hasTexts || l.options.Mixed == SplitMixed {
+			if cell.text, present = written.textAt(position, cell.trimmed); !present {
+				continue
+			}
+		} else if !present {
 			continue
 		}
-		sensor[sensorColumn] = l.sensorName(cells, position)
-		if err := l.takeCell(b, sensor, at, cells[position], bad && l.marksBad && position != l.quality); err != nil {
+		cell.sensor = l.sensorName(cells, position)
+		sensor[sensorColumn] = cell.sensor
+		if slices.Equal(l.names[:], []int{0, 1, 2, 3}) && written.isExported() {
+			for i := range sensor {
+				sensor[i] = written.cell(i).text
+			}
+		}
+		if err := l.takeCell(b, sensor, at, cell, bad && l.marksBad && position != l.quality); err != nil {
 			b.report(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
 		}
 	}
@@ -145,8 +156,15 @@ func (l *readingsLoader) isText(sensor, cell string) (bool, error) {
 	return false, nil
 }
 
-func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) error {
-	isText, err := l.isText(sensor[sensorColumn], cell)
+// valueCell is a reading's value. It is judged by its trimmed form and its sensor's, and a text is saved as text.
+type valueCell struct{ sensor, trimmed, text string }
+
+func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, value valueCell, bad bool) error {
+	cell := value.trimmed
+	isText, err := l.isText(value.sensor, cell)
+	if !isText && cell == "" {
+		return nil
+	}
 	if !isText && isMissing(cell) {
 		b.noteMissing(cell)
 		return nil
@@ -159,6 +177,7 @@ func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cel
 		reading.Reject = backend.RejectedBad
 	}
 	if isText {
+		cell = value.text
 		table, err = l.textTable, checkText(cell)
 	} else {
 		mark := l.numbers.markFor(cell, &b.marks)

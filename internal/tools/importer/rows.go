@@ -38,8 +38,10 @@ type rowsLoader struct {
 
 // field makes one column's values.
 type field struct {
-	name         string
-	dataType     types.Type
+	name     string
+	dataType types.Type
+	// position is the column in the file, or -1.
+	position     int
 	text         func(cells []string) string
 	times        *timeReader
 	numbers      numberReader
@@ -66,13 +68,14 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 			// The heading is exactly another column's.
 			position = -1
 		}
-		f := field{name: column.Name, dataType: types.Type(column.DataTypeOID), repeatedHour: im.options.RepeatedHour}
+		f := field{name: column.Name, position: -1, dataType: types.Type(column.DataTypeOID), repeatedHour: im.options.RepeatedHour}
 		constant, given := im.options.Constants[column.Name]
 		sample := []string{constant}
 		switch {
 		case column.Name == im.options.RowNumber:
 			f.text = func([]string) string { return strconv.Itoa(l.rowNumber) }
 		case position >= 0:
+			f.position = position
 			f.text, sample, unused[position] = func(cells []string) string { return cells[position] }, s.cells(position), ""
 		case given:
 			f.text = func([]string) string { return constant }
@@ -105,12 +108,24 @@ func (f *field) learn(sample []string, delimiter rune, options Options) (err err
 }
 
 // encode returns a cell in COPY's binary format, or nil for NULL.
-func (f *field) encode(cells []string) (encoded []byte, err error) {
-	text := f.text(cells)
+func (f *field) encode(cells []string, written *writtenRow) (encoded []byte, err error) {
+	text, isText := f.text(cells), f.dataType.Category() == types.StringCategory
+	present := text != ""
+	if isText && f.position >= 0 {
+		text, present = written.textAt(f.position, text)
+	}
 	var value types.Value
 	switch {
-	case text == "" || isMissing(text) && f.dataType.Category() != types.StringCategory:
+	case !present:
 		return nil, nil
+	case isMissing(text) && !isText:
+		// COPY writes these two only for values: of a float or a numeric, and of JSON.
+		if text != "NaN" && text != "null" || !written.isExported() {
+			return nil, nil
+		}
+		if value, err = types.ParseText(f.dataType, text, nil); err != nil {
+			return nil, nil //nolint:nilerr // The type has no such value, so the word means that there is none.
+		}
 	case f.times != nil:
 		var at int64
 		at, err = f.readTime(text)
@@ -147,8 +162,8 @@ func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
 	}
 	defer copied.discard()
 	var found findings
-	err = s.readAll(io.TeeReader(text, copied), &found, func(line int, cells []string) error {
-		l.encode(line, cells, &found)
+	err = s.readAll(io.TeeReader(text, copied), &found, func(line int, cells []string, written *writtenRow) error {
+		l.encode(line, cells, written, &found)
 		return cmp.Or(found.doubt, ctx.Err())
 	})
 	again, spoolErr := copied.replay()
@@ -162,8 +177,8 @@ func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
 		return err
 	}
 	l.rowNumber = 0
-	err = s.readAll(again, &l.found, func(line int, cells []string) error {
-		if encoded := l.encode(line, cells, &l.found); encoded != nil {
+	err = s.readAll(again, &l.found, func(line int, cells []string, written *writtenRow) error {
+		if encoded := l.encode(line, cells, written, &l.found); encoded != nil {
 			l.rows, l.bytes = append(l.rows, pendingRow{line, encoded}), l.bytes+len(encoded)
 		}
 		if len(l.rows) < rowsPerStatement && l.bytes < bytesPerStatement {
@@ -175,7 +190,7 @@ func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
 }
 
 // readAll is readRows for a whole file.
-func (s *sheet) readAll(text io.Reader, found *findings, take func(line int, cells []string) error) error {
+func (s *sheet) readAll(text io.Reader, found *findings, take rowTaker) error {
 	reader, buffer := blockReader{source: text, cut: s.wholeRows}, make([]byte, blockBytes)
 	for {
 		linesBefore := reader.lines
@@ -190,12 +205,12 @@ func (s *sheet) readAll(text io.Reader, found *findings, take func(line int, cel
 }
 
 // encode returns a row in COPY's binary format, or nil if it reports why it cannot.
-func (l *rowsLoader) encode(line int, cells []string, found *findings) []byte {
+func (l *rowsLoader) encode(line int, cells []string, written *writtenRow, found *findings) []byte {
 	l.rowNumber++
 	encoded := make([][]byte, len(l.fields))
 	for i := range l.fields {
 		var err error
-		if encoded[i], err = l.fields[i].encode(cells); err != nil {
+		if encoded[i], err = l.fields[i].encode(cells, written); err != nil {
 			found.report(line, err)
 			return nil
 		}

@@ -38,6 +38,10 @@ type sheet struct {
 	unheaded int
 	// singleHeader is the user's word that no later row is another header.
 	singleHeader bool
+	// quotesAll is set if even the headings are all quoted. Such files quote their missing cells too.
+	quotesAll bool
+	// exported is nil unless the header is the one that COPY writes for the table. It marks the columns of text.
+	exported []bool
 }
 
 // numberedRow is a row that is not empty, and its line.
