@@ -100,12 +100,13 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, error) {
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers()}
 	var (
-		mu     sync.Mutex
-		newest = holdings{Revision: found.view.Revision}
-		asking errgroup.Group
+		mu       sync.Mutex
+		newest   = holdings{Revision: found.view.Revision}
+		asking   errgroup.Group
+		failures = make([]error, len(found.view.Nodes))
 	)
 	asking.SetLimit(maxSurveys)
-	for _, node := range found.view.Nodes {
+	for i, node := range found.view.Nodes {
 		asking.Go(func() error {
 			var held holdings
 			err := s.call(ctx, node.ID, func(ctx context.Context) (err error) {
@@ -118,11 +119,12 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 			if held.Revision > newest.Revision {
 				newest = held
 			}
+			failures[i] = err
 			return err
 		})
 	}
 	if err := asking.Wait(); err != nil || newest.Node == 0 {
-		return found, err
+		return found, allOf(failures)
 	}
 	if err := s.meta.Sync(ctx, newest.Node); err != nil {
 		return nil, err
@@ -142,12 +144,26 @@ func (found *survey) checkLost(plan Plan) error {
 			return sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
 		}
 	}
-	for _, id := range found.mentioned() {
+	var failures []error
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(found.mentioned()))) {
 		if plan.revivesMeta() && int(id) > len(found.view.Nodes) && !slices.Contains(plan.Lost, id) {
-			return sqlstate.Errorf(sqlstate.Unavailable, "node %d has joined, and no survivor has its address; start it, or name it as lost", id)
+			failures = append(failures, sqlstate.Errorf(sqlstate.Unavailable, "node %d has joined, and no survivor has its address; start it, or name it as lost", id))
 		}
 	}
-	return nil
+	return allOf(failures)
+}
+
+// allOf returns one error with a line for each failure that is not nil, and the code of the first.
+func allOf(failures []error) error {
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if len(failures) == 0 {
+		return nil
+	}
+	all := *sqlstate.From(failures[0])
+	for _, err := range failures[1:] {
+		all.Message += "\n" + sqlstate.From(err).Message
+	}
+	return &all
 }
 
 // mentioned returns the keepers, and the members of every copy.
