@@ -118,6 +118,10 @@ func writePart(dir string, part Part, fill func(*partWriter) error) (Part, error
 
 // takeSnapshot writes the row tables, and returns how far each sensor had got.
 func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifest *Manifest) (lines []*line, err error) {
+	counters, err := readCounters(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := connection.Exec(ctx, beginSnapshot); err != nil {
 		return nil, err
 	}
@@ -128,6 +132,9 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 		return nil, err
 	}
 	if err := checkKinds(manifest.Definitions); err != nil {
+		return nil, err
+	}
+	if err := keepCounters(ctx, connection, manifest, counters); err != nil {
 		return nil, err
 	}
 	versions, err := correctionVersions(ctx, connection)
@@ -151,30 +158,50 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 			manifest.Parts = append(manifest.Parts, part)
 		}
 	}
-	return lines, keepCounters(ctx, connection, manifest)
+	return lines, nil
 }
 
-// keepCounters makes the definitions of sequences set them to where they stand now, which is past
-// every value that they gave to a row of the snapshot.
-func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
-	var name, table, column string
-	var value int64
-	var used bool
-	statements := map[string]string{}
+// counter is where a sequence stands.
+type counter struct {
+	table, column string
+	value         int64
+	used          bool
+}
+
+// readCounters returns nil for a cluster that is about to be upgraded, which does not show them.
+func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter, error) {
+	var name string
+	var c counter
+	counters := map[string]counter{}
 	rows, _ := connection.Query(ctx, "SELECT name, table_name, column_name, last_value, is_called FROM shoal.sequences")
-	_, err := pgx.ForEachRow(rows, []any{&name, &table, &column, &value, &used}, func() error {
-		statements[name] = fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(table)), literal(column), value, used)
+	_, err := pgx.ForEachRow(rows, []any{&name, &c.table, &c.column, &c.value, &c.used}, func() error {
+		counters[name] = c
 		return nil
 	})
 	if client.Code(err) == pgerrcode.UndefinedTable {
-		// A cluster that is about to be upgraded does not show its counters.
+		return nil, nil
+	}
+	return counters, err
+}
+
+// keepCounters makes the definitions of sequences set them past every value that they gave to a row of
+// the snapshot. Counters are no part of a snapshot, and setval can lower them. So it is called as soon as the
+// snapshot is taken, and keeps the higher of what they are then and what they were just before.
+func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, before map[string]counter) error {
+	if before == nil {
 		return nil
 	}
+	counters, err := readCounters(ctx, connection)
 	manifest.Format = format
 	for i, d := range manifest.Definitions {
-		if d.Kind == client.Sequence {
-			manifest.Definitions[i].Statement = statements[d.Name]
+		if d.Kind != client.Sequence {
+			continue
 		}
+		c := counters[d.Name]
+		if old := before[d.Name]; old.table == c.table && old.column == c.column && old.value > c.value {
+			c = old
+		}
+		manifest.Definitions[i].Statement = fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(c.table)), literal(c.column), c.value, c.used)
 	}
 	return err
 }
