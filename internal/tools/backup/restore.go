@@ -20,7 +20,7 @@ import (
 const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
 
 // Restore loads a backup into a cluster that holds no data. It writes nothing unless the
-// whole backup is intact. If only some views or defaults cannot be made again for certain, it restores all
+// whole backup is intact. If only some views, defaults or tables that it lacks cannot be made again for certain, it restores all
 // else, and returns the manifest with an error that lists them.
 func Restore(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
 	manifest, err := Verify(dir)
@@ -40,6 +40,7 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	omitted = append(omitted, dropShadowed(dir, manifest)...)
 	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
 		part := manifest.Parts[i]
 		if part.Series {
@@ -77,7 +78,7 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; start again with a new cluster: %w", err)
 	}
 	if omitted != nil {
-		err = fmt.Errorf("all data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
+		err = fmt.Errorf("all other data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
 	}
 	return manifest, err
 }
