@@ -18,6 +18,17 @@ scripts/bench-case veltra --duration 30s --set 'hot_spot.jump_every="12s"' --set
 No run had a failed query or a wrong answer. The host was short of CPU during the first run of each. In the others a write took about 1.5 ms longer, which
 fits the anchor's second sync. No other difference is larger than that between runs.
 
+Since then a write also [waits for the third voter](bugs/last-write-of-a-lost-history.md). The same runs again:
+
+| Measure | `8c18952` | `e5794a0` |
+| --- | --- | --- |
+| Query p99, ms | 8.7, 7.1, 7.4 | 7.9, 7.7, 8.3 |
+| Query p99, worst 10 s | 12.3, 7.5, 7.8 | 9.9, 8.3, 9.5 |
+| Write acknowledgement p99 | 28.2, 25.5, 25.7 | 28.9, 29.1, 30.7 |
+| Cores | 11.5, 11.2, 11.4 | 12.1, 12.1, 12.6 |
+
+None failed or was wrong. The host was short of CPU in the first run of `8c18952`, and the first and third of `e5794a0`. By the medians, a write takes 3.4 ms longer, a query's p99 is 0.5 ms higher, and the store needs 6% more CPU.
+
 With one node killed under that load and started 4 s later (`scripts/bench-restart --set 'writes.preload="2m"'`), it was ready after 1.6, 1.5 and 2.0 s
 at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
 

@@ -10,6 +10,6 @@
 
 **Tests.** `TestRepliesWithoutRowsDoNotPileUp`, `TestResultsWithoutRowsCountTowardTheBudget`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** Another tester showed that unread errors which quote a value of 30 MB still took a node to twice its budget. Each field of an error is now cut at 16 KiB (`TestAnErrorQuotesOnlyTheStartOfALongValue`).
 
 **Cost.** The console refuses such a text once the budget is spent.

@@ -21,6 +21,7 @@ type Coordinator struct {
 	admission *admission.Controller
 	scheduler sched.Scheduler
 
+	postponed  postponed
 	finishing  requestSet
 	unfinished atomic.Uint64
 	// background ends when the Coordinator is closed.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
@@ -60,10 +61,14 @@ func (p *poll) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	return change.Encode(dst), keys.Point(within.Start), 0
 }
 
+// errDissent ends a poll at once. A range that is slow to answer can no longer change its result.
+var errDissent = errors.New("a part did not take the proposal")
+
 func (p *poll) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
-	if result.Decision.Outcome == p.proposal.Outcome {
-		p.agreed, p.highest = p.agreed+1, max(p.highest, result.Decision.Stamp)
+	if result.Decision.Outcome != p.proposal.Outcome {
+		return errDissent
 	}
+	p.agreed, p.highest = p.agreed+1, max(p.highest, result.Decision.Stamp)
 	return nil
 }
 
@@ -72,6 +77,9 @@ func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agre
 	work, large := poll{parts: c.parts, proposal: proposal}, waitsForSlowLeaders(ctx)
 	j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
 	err = j.Do(ctx, c.coordinator.asker, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
+	if errors.Is(err, errDissent) {
+		err = nil
+	}
 	return work.agreed == len(c.parts), work.highest, err
 }
 

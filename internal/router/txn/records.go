@@ -21,6 +21,8 @@ import (
 const (
 	// readerPatience is how long a reader leaves a pending request to its coordinator.
 	readerPatience = 50 * time.Millisecond
+	// maxPostponement is how far past its own stamp a reader puts a commit off, for the readers that follow it.
+	maxPostponement = 250 * time.Millisecond
 	// maxLookUps is how many requests one scan looks up at a time.
 	maxLookUps = 64
 )
@@ -134,6 +136,9 @@ func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, s
 }
 
 func (co *Coordinator) lookUp(ctx context.Context, request command.Request, span keys.Span, stamp topology.Stamp, began time.Duration) (command.Decision, error) {
+	if co.postponed.past(request.ID.Commit(), stamp) {
+		return command.Decision{Outcome: command.Aborted}, nil
+	}
 	decision, err := co.readRecord(ctx, request, stamp)
 	for err == nil && decision.Outcome.Pending() && decision.Stamp <= stamp {
 		decision, err = co.awaitDecision(ctx, request, decision, stamp, co.scheduler.Now()-began)
@@ -153,24 +158,33 @@ func (co *Coordinator) lookUp(ctx context.Context, request command.Request, span
 	return decision, nil
 }
 
-// awaitDecision returns a later state of a record that is pending at a reader's stamp. The older the record, the less
-// is left to its coordinator: the reader first waits, then has the commit put off past its stamp, and then settles it.
+// awaitDecision returns a later state of a record that is pending at a reader's stamp. The reader first waits, and
+// then has the commit put off. It aborts none before its deadline, since its coordinator may only be slow.
 func (co *Coordinator) awaitDecision(ctx context.Context, request command.Request, record command.Decision, stamp topology.Stamp, waited time.Duration) (command.Decision, error) {
 	limit := deadline.Of(ctx)
 	switch age := stamp + clock.Ticks(waited) - record.Stamp; {
 	case limit.Ended() || waited > blockedLimit:
 		return record, deadline.OutOfTime()
-	case age >= clock.Ticks(blockerTimeout) || stamp >= request.Deadline:
+	case stamp >= request.Deadline:
 		// A record that has expired still shows to this reader, once a replica has caught up.
 		if decision, err := co.settle(ctx, request); err != nil || decision.Outcome.Final() {
 			return decision, err
 		}
 	case age >= clock.Ticks(readerPatience):
-		bounded, cancel := co.scheduler.WithTimeout(ctx, blockerTimeout)
-		defer cancel()
-		verdict, err := co.appeal(bounded, request, record, command.Decision{Outcome: command.Ready, Stamp: stamp + 1})
-		if err == nil && verdict.Outcome != command.Undecided {
-			return verdict, nil
+		// If the Judge is silent, a young record's coordinator may still settle it.
+		young, asking := age < clock.Ticks(blockerTimeout), ctx
+		if young {
+			var cancel context.CancelFunc
+			asking, cancel = co.scheduler.WithTimeout(ctx, blockerTimeout)
+			defer cancel()
+		}
+		until := min(stamp+1+min(age/4, clock.Ticks(maxPostponement)), request.Deadline)
+		verdict, err := co.appeal(asking, request, record, command.Decision{Outcome: command.Ready, Stamp: until})
+		if err == nil && verdict.Outcome == command.Ready {
+			co.postponed.note(request.ID.Commit(), verdict.Stamp)
+		}
+		if err == nil && verdict.Outcome != command.Undecided || err != nil && !young {
+			return verdict, err
 		}
 	}
 	pause := pollAfter(waited)

@@ -325,7 +325,7 @@ func (c *connection) sendError(severity string, err error) {
 func errorResponse(severity string, err *sqlstate.Error) *pgproto3.ErrorResponse {
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
-		Message: withoutNUL(err.Message), Detail: withoutNUL(err.Detail), Hint: withoutNUL(err.Hint),
+		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint),
 		Position: int32(err.Position),
 	}
 }

@@ -142,5 +142,12 @@ func (c *connection) sendDescription(columns []sql.Column, f formats) {
 	c.send(&pgproto3.RowDescription{Fields: fields})
 }
 
-// withoutNUL keeps quoted input from ending a field of a message early.
-func withoutNUL(text string) string { return strings.ReplaceAll(text, "\x00", `\0`) }
+// errorField bounds the input that an error quotes, as a reply that waits for its client is outside
+// the memory budget. It also keeps a NUL in it from ending the field early.
+func errorField(text string) string {
+	const maxBytes = 16 << 10
+	if len(text) > maxBytes {
+		text = strings.ToValidUTF8(text[:maxBytes], "") + "..."
+	}
+	return strings.ReplaceAll(text, "\x00", `\0`)
+}

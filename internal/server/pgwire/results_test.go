@@ -2,7 +2,9 @@ package pgwire
 
 import (
 	"net"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
@@ -28,6 +30,16 @@ func TestRepliesWithoutRowsDoNotPileUp(t *testing.T) {
 		}
 		if len(c.out) > flushBytes || c.broken != nil {
 			t.Errorf("%d bytes of %s wait to be sent; error %v", len(c.out), name, c.broken)
+		}
+	}
+}
+
+func TestAnErrorQuotesOnlyTheStartOfALongValue(t *testing.T) {
+	long := "a" + strings.Repeat("é", 1<<20)
+	reply := errorResponse("ERROR", &sqlstate.Error{Message: long, Detail: long, Hint: long})
+	for _, field := range []string{reply.Message, reply.Detail, reply.Hint} {
+		if len(field) > 20<<10 || !utf8.ValidString(field) || !strings.HasPrefix(long, strings.TrimSuffix(field, "...")) {
+			t.Errorf("a field has %d bytes, and ends with %q", len(field), field[len(field)-10:])
 		}
 	}
 }

@@ -50,7 +50,7 @@ func stageDoubt(t *testing.T, script func(doubt)) {
 		s.clients.sleep(time.Second)
 		script(d)
 		for _, n := range s.nodes {
-			n.networkDelay = 0
+			n.networkDelay, n.diskDelay = 0, 0
 		}
 		s.restart(d.coordinator)
 	}, withoutFollowers, func(s *setup) { s.keepers, s.length = 1, 5*time.Minute })
@@ -162,7 +162,7 @@ func TestACoordinatorThatOutsleptItsVerdictClaimsNothing(t *testing.T) {
 		d.awaitRecord(1, command.Ready)
 		d.clients.sleep(25 * time.Millisecond)
 		heal, resume := d.isolate(d.coordinator), d.pauseNode(d.coordinator)
-		for range 40 {
+		for range 70 {
 			d.clients.sleep(time.Second)
 			d.expect("a read", d.querying(d.bystander.id, 1, 5))
 			d.forgetVerdicts(d.bystander.server)
@@ -236,6 +236,29 @@ func TestAReaderSettlesManyInterruptedCommitsAtOnce(t *testing.T) {
 		})
 		if took := d.now - began; took > 100*time.Millisecond || len(decisions) != commits || len(d.ledger.Verdicts) < commits/2 {
 			t.Errorf("%d decisions and %d verdicts took %v", len(decisions), len(d.ledger.Verdicts), took)
+		}
+	})
+}
+
+func TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		op, old := d.record.begin(d.now, object{5, true}), d.believed[5]
+		mutations := []backend.Mutation{{Table: listTable, Device: deviceKey(5), Old: listRow(old), New: listRow(append(slices.Clip(old), op.id))}}
+		for i := range 2500 {
+			mutations = append(mutations, backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(i), New: listRow([]int{0})})
+		}
+		// A sudden delay would cost the range its leader.
+		for delay := time.Duration(0); delay <= 600*time.Millisecond; delay += 20 * time.Millisecond {
+			for _, id := range d.voters[1] {
+				d.node(id).diskDelay = delay
+			}
+			_ = d.write(d.bystander.id, 1)
+		}
+		reads := d.startLoad(2*time.Millisecond, d.querying(d.bystander.id, 5, 5))
+		err := d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error { return r.Commit(ctx, mutations) })
+		d.conclude(op, d.judge(err))
+		if d.stop(reads, 1); err != nil || len(d.ledger.Verdicts) != 1 || d.report.Verdicts > len(reads.latencies)/10 {
+			t.Errorf("the commit ended with %v; %d reads asked for %d verdicts, which are %v", err, len(reads.latencies), d.report.Verdicts, d.ledger.Verdicts)
 		}
 	})
 }

@@ -108,6 +108,14 @@ func TestASecondHeaderIsToldFromAnEvent(t *testing.T) {
 			t.Errorf("%s: %+v, %v", event, report, err)
 		}
 	}
+	// These are as wide as the data, and so need the flag.
+	for i, event := range []string{"Door opened,north,by user", "Restart,watchdog,ok", ",offline,offline", "Power failure,mains,north"} {
+		options := forDevice(fmt.Sprint("wide", i))
+		options.SingleHeader = true
+		if report, err := load(t, cluster, "time,flow,temp\n"+above+event+below, options); err != nil || report.Saved != 4 || report.Malformed != 1 {
+			t.Errorf("%s: %+v, %v", event, report, err)
+		}
+	}
 }
 
 func TestRowsThatResembleTheHeaderAreSaved(t *testing.T) {
