@@ -40,6 +40,17 @@ func TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork(t *testing.T) {
 	s.Must("BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM equipment; SET TRANSACTION READ ONLY; COMMIT")
 }
 
+func TestAFrameThatEndsBeforeItStartsIsAWindowingError(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for _, frame := range []string{
+		"UNBOUNDED FOLLOWING", "1 FOLLOWING", "BETWEEN UNBOUNDED FOLLOWING AND CURRENT ROW", "BETWEEN 1 PRECEDING AND UNBOUNDED PRECEDING",
+		"BETWEEN CURRENT ROW AND 1 PRECEDING", "BETWEEN 1 FOLLOWING AND CURRENT ROW",
+	} {
+		_, err := s.Run("SELECT count(*) OVER (ROWS " + frame + ")")
+		expectCode(t, err, pgerrcode.WindowingError)
+	}
+}
+
 func TestAFrameThatLiesBeyondAllIntegersIsEmpty(t *testing.T) {
 	const most = "9223372036854775807"
 	s := sqltest.New(t).Session(t)

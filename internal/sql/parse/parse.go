@@ -197,6 +197,8 @@ func (s *Statement) translate(err error, parsed string) error {
 	code := pgerrcode.SyntaxError
 	if strings.Contains(cause.Message, "not implemented") || strings.Contains(cause.Message, "not supported") {
 		code = sqlstate.Unsupported
+	} else if strings.HasPrefix(cause.Message, "frame start") || strings.HasPrefix(cause.Message, "frame end") {
+		code = pgerrcode.WindowingError
 	}
 	position, offset := cause.Cursorpos, 0
 	if position > 0 && parsed != s.Text {
