@@ -43,7 +43,11 @@ type attempt struct {
 // ask puts a request to the meta range's replicas, the likeliest first, until one
 // serves it. A command may reach several, since its id makes it take effect once.
 func (c *Client) ask(ctx context.Context, r request) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	return c.askWithin(ctx, callTimeout, r)
+}
+
+func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	began := time.Now()
 	hedgeAfter, first := readHedgeAfter, &c.reader
@@ -143,10 +147,14 @@ func (c *Client) call(ctx context.Context, node topology.NodeID, kind transport.
 
 // run commits a command. The View then shows its effect.
 func (c *Client) run(ctx context.Context, change command) (outcome, error) {
+	return c.runWithin(ctx, callTimeout, change)
+}
+
+func (c *Client) runWithin(ctx context.Context, limit time.Duration, change command) (outcome, error) {
 	if change.ID == 0 {
 		change.ID = rand.Uint64()
 	}
-	answer, err := c.ask(ctx, request{Command: encodeCommand(change)})
+	answer, err := c.askWithin(ctx, limit, request{Command: encodeCommand(change)})
 	if err != nil {
 		return outcome{}, err
 	}

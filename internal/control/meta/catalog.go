@@ -48,6 +48,12 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 // ChangeCatalog lets edit change a deep copy of the newest catalog, and stores it as
 // the next version. Every snapshot that is taken after it returns has the change.
 func (c *Client) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return c.ChangeCatalogFor(ctx, ctx, edit)
+}
+
+// ChangeCatalogFor is ChangeCatalog within ctx, unless the change is large. Then only
+// whole, which is the same request without its usual deadline, ends it early.
+func (c *Client) ChangeCatalogFor(ctx, whole context.Context, edit func(*catalog.Catalog) error) error {
 	reading, err := c.clock.Read(ctx)
 	if err != nil {
 		return err
@@ -55,13 +61,19 @@ func (c *Client) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) 
 	if _, err := c.CatalogAt(ctx, reading.Version); err != nil {
 		return err
 	}
-	for {
+	for limit := callTimeout; ; {
 		base := c.View()
 		change, err := editCatalog(base, edit)
 		if err != nil {
 			return err
 		}
-		result, err := c.run(ctx, change)
+		if limit == callTimeout && len(change.Catalog)+len(change.Patch) >= largeChangeBytes {
+			var stop context.CancelFunc
+			ctx, stop = c.forLargeChange(whole)
+			defer stop()
+			limit = largeChangeTimeout
+		}
+		result, err := c.runWithin(ctx, limit, change)
 		if err != nil {
 			return err
 		}

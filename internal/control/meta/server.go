@@ -78,8 +78,13 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 	case local == nil:
 		return reply{Declined: true}, nil
 	case r.Command != nil:
-		if _, err := decodeCommand(r.Command); err != nil {
+		c, err := decodeCommand(r.Command)
+		if err != nil {
 			return reply{}, err
+		}
+		if len(c.Catalog)+len(c.Patch) >= largeChangeBytes && local.appliedLately(c.ID) {
+			// Its id is enough to get the outcome. The whole could be as slow as the try that was given up.
+			r.Command = encodeCommand(command{ID: c.ID})
 		}
 		result, err := log.Append(ctx, r.Command)
 		if errors.Is(err, ErrRefused) {

@@ -40,7 +40,7 @@ type timelySchema struct {
 }
 
 func (s timelySchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return s.router.Within(ctx, func(ctx context.Context) error { return s.Client.ChangeCatalog(ctx, edit) })
+	return s.router.Within(ctx, func(timely context.Context) error { return s.ChangeCatalogFor(timely, ctx, edit) })
 }
 
 // metaLog implements meta.Log. The meta range's entries need no clock.

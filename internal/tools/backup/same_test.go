@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -192,25 +191,14 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 	}
 }
 
-// addColumns repeats each statement until it succeeds. On a busy machine, a default of megabytes can miss its deadline.
-func addColumns(t *testing.T, cluster *nodetest.Cluster, connection *pgx.Conn, statements ...string) {
-	t.Helper()
-	for _, statement := range statements {
-		cluster.Eventually(func(context.Context) error {
-			_, err := connection.Exec(t.Context(), statement)
-			return err
-		})
-	}
-}
-
 func TestRowsThatAddedColumnsTookPastTheLimitAreRestored(t *testing.T) {
 	source := nodetest.Start(t, 1)
 	original := source.Connect(0)
 	mustRun(t, original, "CREATE TABLE manuals (id int PRIMARY KEY, body text)", "INSERT INTO manuals VALUES (1, repeat('x', 1048500))",
 		"ALTER TABLE manuals ADD COLUMN licence text DEFAULT repeat('y', 100)",
 		"CREATE TABLE drawings (body text)", "INSERT INTO drawings VALUES (repeat('x', 1048000)), ('')")
-	const add = "ALTER TABLE drawings ADD COLUMN IF NOT EXISTS %s text DEFAULT repeat('%[1]s', 2500000)"
-	addColumns(t, source, original, fmt.Sprintf(add, "a"), fmt.Sprintf(add, "b"))
+	const add = "ALTER TABLE drawings ADD COLUMN %s text DEFAULT repeat('%[1]s', 2500000)"
+	mustRun(t, original, fmt.Sprintf(add, "a"), fmt.Sprintf(add, "b"))
 	to := nodetest.Start(t, 3)
 	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, backUp(t, source), backup.Options{}); err != nil {
 		t.Fatal(err)
@@ -237,16 +225,16 @@ func TestABackupFailsAtARowThatNoRestoreCouldLoad(t *testing.T) {
 	source := nodetest.Start(t, 1)
 	original := source.Connect(0)
 	// Each of these takes 12 bytes in COPY, and far fewer in the catalog.
-	const add = "ALTER TABLE curves ADD COLUMN IF NOT EXISTS %s int8[] DEFAULT string_to_array(repeat('1,', %d) || '1', ',')::int8[]"
+	const add = "ALTER TABLE curves ADD COLUMN %s int8[] DEFAULT string_to_array(repeat('1,', %d) || '1', ',')::int8[]"
 	mustRun(t, original, "CREATE TABLE curves (id int)", "INSERT INTO curves VALUES (1)")
-	addColumns(t, source, original, fmt.Sprintf(add, "a", 800_000), fmt.Sprintf(add, "b", 590_000))
+	mustRun(t, original, fmt.Sprintf(add, "a", 800_000), fmt.Sprintf(add, "b", 590_000))
 	_, restored, err := restoreNew(t, backUp(t, source))
 	if err != nil {
 		t.Fatal(err)
 	}
 	expectSame(t, original, restored, "SELECT cardinality(a), cardinality(b) FROM curves")
 
-	addColumns(t, source, original, fmt.Sprintf(add, "c", 10_000))
+	mustRun(t, original, fmt.Sprintf(add, "c", 10_000))
 	if _, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), backup.Options{}); err == nil || !strings.Contains(err.Error(), `"curves"`) {
 		t.Errorf("got %v", err)
 	}
