@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/settings"
+	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -22,8 +23,8 @@ func (x *execution) IsFirstReleaseBackup() bool {
 // NextValues implements system.BackupSource. A snapshot can show a row and not yet the change of the
 // counter that numbered it. So this learns the newest version from a deletion that must fail, since
 // no counter is negative. It writes nothing, and full disks do not refuse it.
-func (x *execution) NextValues(sequences []*catalog.Sequence) ([]int64, error) {
-	values := make([]int64, len(sequences))
+func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter, error) {
+	values := make([]system.Counter, len(sequences))
 	for i, s := range sequences {
 		_, err := x.config().Writer.Save(x.ctx, []backend.Mutation{{
 			Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, s.ID)),
@@ -33,10 +34,7 @@ func (x *execution) NextValues(sequences []*catalog.Sequence) ([]int64, error) {
 		if !answered {
 			return nil, err
 		}
-		values[i] = s.Start
-		if newest := conflict.Conflicts[0].Newest; newest != nil {
-			values[i] = newest[0].Int()
-		}
+		values[i] = counterIn(conflict.Conflicts[0].Newest, s)
 	}
 	return values, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -22,6 +23,7 @@ import (
 // A sequence's counter is a row that holds its next value. It changes by compare-and-set, outside
 // any transaction, and no query reads it. So taking values costs one round of Raft, with no wait
 // until that is visible. No node keeps values for later, so they rise in the order of the calls.
+// Once setval has lowered it, the row also holds how often, by which a backup knows that it only rose meanwhile.
 
 // counter is a node's way to one sequence's row. Any goroutine may use it.
 type counter struct {
@@ -49,16 +51,30 @@ func (e *Engine) counter(s *catalog.Sequence) *counter {
 	return c.(*counter)
 }
 
-// change replaces the next value with what to makes of it. The caller holds saving.
-func (c *counter) change(ctx context.Context, w backend.Writer, to func(next int64) int64) error {
+// counterIn reads a sequence's row, which is nil at first.
+func counterIn(row []types.Value, s *catalog.Sequence) system.Counter {
+	switch len(row) {
+	case 0:
+		return system.Counter{Next: s.Start}
+	case 1:
+		return system.Counter{Next: row[0].Int()}
+	}
+	return system.Counter{Next: row[0].Int(), SetBacks: row[1].Int()}
+}
+
+// change replaces the next value with what to makes of it. sets says that values below the old one may be in use. The caller holds saving.
+func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) error {
 	m := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
 	for range maxAttempts {
-		next := c.sequence.Start
-		m.Old = c.stored
-		if m.Old != nil {
-			next = m.Old[0].Int()
+		state := counterIn(c.stored, c.sequence)
+		next := to(state.Next)
+		if sets && next < state.Next {
+			state.SetBacks++
 		}
-		m.New = []types.Value{types.NewInt(to(next))}
+		m.Old, m.New = c.stored, []types.Value{types.NewInt(next)}
+		if state.SetBacks > 0 {
+			m.New = append(m.New, types.NewInt(state.SetBacks))
+		}
 		_, err := w.Save(ctx, []backend.Mutation{m})
 		conflict, lost := errors.AsType[*backend.ConflictError](err)
 		switch {
@@ -122,7 +138,7 @@ func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
 	c.mu.Lock()
 	c.open = nil
 	c.mu.Unlock()
-	d.err = c.change(ctx, w, func(next int64) int64 {
+	d.err = c.change(ctx, w, false, func(next int64) int64 {
 		d.first = next
 		return c.after(next, d.count)
 	})
@@ -210,7 +226,7 @@ func (x *execution) returnUnused() {
 			continue
 		}
 		// A failure only leaves a gap.
-		_ = a.change(x.ctx, x.config().Writer, func(next int64) int64 {
+		_ = a.change(x.ctx, x.config().Writer, false, func(next int64) int64 {
 			if next == a.end {
 				return a.next
 			}
@@ -256,5 +272,5 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 	x.session.Pause()
 	awaitOthers(x.ctx, a.saving.Lock)
 	defer a.saving.Unlock()
-	return a.change(x.ctx, x.config().Writer, func(int64) int64 { return value })
+	return a.change(x.ctx, x.config().Writer, true, func(int64) int64 { return value })
 }

@@ -24,7 +24,7 @@ type BackupSource interface {
 	// release 0.1.0 lists the tables.
 	IsFirstReleaseBackup() bool
 	// NextValues returns the value that each sequence would give out next, now.
-	NextValues([]*catalog.Sequence) ([]int64, error)
+	NextValues([]*catalog.Sequence) ([]Counter, error)
 }
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a

@@ -8,12 +8,16 @@ import (
 	"shoal/internal/values/types"
 )
 
+// Counter is a sequence's next value, and how often setval has lowered that.
+type Counter struct{ Next, SetBacks int64 }
+
 // sequenceState is a row of shoal.sequences. Given to setval, value and used put a sequence in that state.
 type sequenceState struct {
-	table  string
-	column catalog.Column
-	value  int64
-	used   bool
+	table    string
+	column   catalog.Column
+	value    int64
+	used     bool
+	setBacks int64
 }
 
 func sequences() *View {
@@ -23,6 +27,7 @@ func sequences() *View {
 		text("column_name", func(s sequenceState) string { return s.column.Name }),
 		count("last_value", func(s sequenceState) int64 { return s.value }),
 		field[sequenceState]{"is_called", types.Bool, func(s sequenceState) types.Value { return types.NewBool(s.used) }},
+		count("times_set_back", func(s sequenceState) int64 { return s.setBacks }),
 	)
 	view.ShowsCatalog = true
 	return view
@@ -37,9 +42,9 @@ func listSequences(s Session) (list []sequenceState, _ error) {
 		}
 	}
 	values, err := s.NextValues(plan.Map(list, func(s sequenceState) *catalog.Sequence { return s.column.Sequence }))
-	for i, next := range values {
+	for i, counter := range values {
 		most := min(int64(math.MaxInt64)>>(64-8*list[i].column.Type.Size()), math.MaxInt64-1)
-		list[i].value, list[i].used = min(next, most), next > most
+		list[i].value, list[i].used, list[i].setBacks = min(counter.Next, most), counter.Next > most, counter.SetBacks
 	}
 	return list, err
 }

@@ -118,23 +118,13 @@ func writePart(dir string, part Part, fill func(*partWriter) error) (Part, error
 
 // takeSnapshot writes the row tables, and returns how far each sensor had got.
 func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifest *Manifest) (lines []*line, err error) {
-	counters, err := readCounters(ctx, connection)
+	err = begin(ctx, connection, manifest)
+	for tries := 1; errors.Is(err, errSetBack) && tries < snapshotTries; tries++ {
+		if _, err = connection.Exec(ctx, "ROLLBACK"); err == nil {
+			err = begin(ctx, connection, manifest)
+		}
+	}
 	if err != nil {
-		return nil, err
-	}
-	if _, err := connection.Exec(ctx, beginSnapshot); err != nil {
-		return nil, err
-	}
-	if err := connection.QueryRow(ctx, "SELECT now()").Scan(&manifest.TakenAt); err != nil {
-		return nil, err
-	}
-	if manifest.Definitions, err = client.Definitions(ctx, connection); err != nil {
-		return nil, err
-	}
-	if err := checkKinds(manifest.Definitions); err != nil {
-		return nil, err
-	}
-	if err := keepCounters(ctx, connection, manifest, counters); err != nil {
 		return nil, err
 	}
 	versions, err := correctionVersions(ctx, connection)
@@ -161,11 +151,37 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 	return lines, nil
 }
 
+const snapshotTries = 20
+
+var errSetBack = errors.New("setval kept lowering a sequence during the backup; try again")
+
+// begin starts the snapshot, and reads its definitions.
+func begin(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
+	counters, err := readCounters(ctx, connection)
+	if err != nil {
+		return err
+	}
+	if _, err := connection.Exec(ctx, beginSnapshot); err != nil {
+		return err
+	}
+	if err := connection.QueryRow(ctx, "SELECT now()").Scan(&manifest.TakenAt); err != nil {
+		return err
+	}
+	if manifest.Definitions, err = client.Definitions(ctx, connection); err != nil {
+		return err
+	}
+	if err := checkKinds(manifest.Definitions); err != nil {
+		return err
+	}
+	return keepCounters(ctx, connection, manifest, counters)
+}
+
 // counter is where a sequence stands.
 type counter struct {
 	table, column string
 	value         int64
 	used          bool
+	setBacks      int64
 }
 
 // readCounters returns nil for a cluster that is about to be upgraded, which does not show them.
@@ -173,8 +189,8 @@ func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter
 	var name string
 	var c counter
 	counters := map[string]counter{}
-	rows, _ := connection.Query(ctx, "SELECT name, table_name, column_name, last_value, is_called FROM shoal.sequences")
-	_, err := pgx.ForEachRow(rows, []any{&name, &c.table, &c.column, &c.value, &c.used}, func() error {
+	rows, _ := connection.Query(ctx, "SELECT name, table_name, column_name, last_value, is_called, times_set_back FROM shoal.sequences")
+	_, err := pgx.ForEachRow(rows, []any{&name, &c.table, &c.column, &c.value, &c.used, &c.setBacks}, func() error {
 		counters[name] = c
 		return nil
 	})
@@ -187,23 +203,30 @@ func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter
 // keepCounters makes the definitions of sequences set them past every value that they gave to a row of
 // the snapshot. Counters are no part of a snapshot, and setval can lower them. So it is called as soon as the
 // snapshot is taken, and keeps the higher of what they are then and what they were just before.
+// It returns errSetBack if one was lowered in between, since neither then shows how high it was.
 func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, before map[string]counter) error {
 	if before == nil {
 		return nil
 	}
 	counters, err := readCounters(ctx, connection)
+	if err != nil {
+		return err
+	}
 	manifest.Format = format
 	for i, d := range manifest.Definitions {
 		if d.Kind != client.Sequence {
 			continue
 		}
 		c := counters[d.Name]
-		if old := before[d.Name]; old.table == c.table && old.column == c.column && old.value > c.value {
+		switch old := before[d.Name]; {
+		case old.setBacks != c.setBacks:
+			return errSetBack
+		case old.table == c.table && old.column == c.column && old.value > c.value:
 			c = old
 		}
 		manifest.Definitions[i].Statement = fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(c.table)), literal(c.column), c.value, c.used)
 	}
-	return err
+	return nil
 }
 
 func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
