@@ -192,6 +192,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 // roll them back anyway.
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	l := newLoader(x, c.Table)
+	l.verbatim = c.load.Verbatim
 	if c.backfills {
 		l.backfills, l.batchLength = true, backfillBatch
 		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()

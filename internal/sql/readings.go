@@ -97,6 +97,8 @@ type loader struct {
 	alone bool
 	// backfills says that readings are saved wherever their times are vacant.
 	backfills bool
+	// verbatim is set by that option of COPY, under which a finer time that rounds down was cut from one that rounds up.
+	verbatim bool
 	// repeatsAllowed is set by ON CONFLICT DO NOTHING.
 	repeatsAllowed bool
 	outcome        readingsOutcome
@@ -305,7 +307,7 @@ func (l *loader) finish(failure error, noun string) error {
 func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
 	l.rounded.insert = x
-	l.rounded.noteStatement(x.source.Text)
+	l.rounded.noteStatement(x)
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {

@@ -23,9 +23,9 @@ type roundings struct {
 	// ofDoubles says that the text may be a driver's print of doubles, in which the fewest digits are padded with zeros.
 	ofDoubles bool
 	// byLine holds the remainders of a COPY's rows that are yet to be checked. byMicros holds those of an
-	// INSERT's times, by their microsecond in the minute, which no time zone changes.
-	byLine   map[int32]remainder
-	byMicros map[int64]remainder
+	// INSERT's times, by their microsecond in the minute, which no time zone changes. byTime tells apart those that share one.
+	byLine           map[int32]remainder
+	byMicros, byTime map[int64]remainder
 	// seen holds the recent readings' sensors and times, once some time has had over six decimals.
 	seen map[backend.Reading]remainder
 	last backend.Reading
@@ -33,64 +33,6 @@ type roundings struct {
 
 // RoundedIntegers maps a double to the integer that was rounded to it.
 type RoundedIntegers map[float64]string
-
-// remainder is what rounding took from a time.
-type remainder struct {
-	// digits are the decimals past the sixth, without trailing zeros.
-	digits    string
-	roundedUp bool
-	// several is set if it is one of several that differ.
-	several bool
-}
-
-// splitSeconds returns the rounded microseconds of the seconds that start text, as in ":07.1234567".
-func splitSeconds(text string) (micros int64, _ remainder, ok bool) {
-	const whole = len(":00")
-	if len(text) < whole || text[0] != ':' || text[1]-'0' > 9 || text[2]-'0' > 9 || strings.HasPrefix(text[whole:], ":") {
-		return 0, remainder{}, false
-	}
-	micros = int64((text[1]-'0')*10+text[2]-'0') * types.Second
-	decimals, hasPoint := strings.CutPrefix(text[whole:], ".")
-	if !hasPoint {
-		return micros, remainder{}, true
-	}
-	decimals = decimals[:len(decimals)-len(strings.TrimLeft(decimals, "0123456789"))]
-	rounded, up := types.RoundFraction(decimals)
-	return micros + rounded, remainder{digits: strings.Clone(strings.TrimRight(decimals[min(timeDecimals, len(decimals)):], "0")), roundedUp: up}, true
-}
-
-// noteStatement is note for an INSERT.
-func (r *roundings) noteStatement(text string) {
-	if r.note(text); r.seen == nil {
-		return
-	}
-	r.byMicros = map[int64]remainder{}
-	var pacer cpu.Pacer
-	for i := strings.IndexByte(text, ':'); i >= 0; i = strings.IndexByte(text, ':') {
-		pacer.Step()
-		micros, rest, ok := splitSeconds(text[i:])
-		// Seconds come two digits after another colon.
-		isSeconds := i == len("00") || rest != remainder{}
-		text = text[i+1:]
-		if !ok || !isSeconds {
-			continue
-		}
-		micros %= types.Minute
-		// A whole minute may also be written with no seconds.
-		if other, known := r.byMicros[micros]; (known || micros == 0) && other != rest {
-			rest = remainder{roundedUp: rest.roundedUp || other.roundedUp, several: true}
-		}
-		r.byMicros[micros] = rest
-	}
-}
-
-func (r *roundings) remainderOf(reading *backend.Reading) remainder {
-	if r.byMicros == nil {
-		return r.byLine[reading.Line]
-	}
-	_, micros := types.FloorDivide(reading.Time, types.Minute)
-	return r.byMicros[micros]
-}
 
 const (
 	exactDigits  = 15
@@ -108,15 +50,28 @@ func (r *RoundedIntegers) NoteParameter(t types.Type, text string) {
 	}
 }
 
+// Rounded is what the texts of parameters say more exactly than their values.
+type Rounded struct {
+	Integers RoundedIntegers
+	// Times holds the texts that may have times, if any of them HasFineTime.
+	Times []string
+}
+
 // Footprint returns about how much memory it takes.
-func (r RoundedIntegers) Footprint() int64 { return 80 * int64(len(r)) }
+func (r Rounded) Footprint() int64 {
+	size := 80 * len(r.Integers)
+	for _, text := range r.Times {
+		size += 16 + len(text)
+	}
+	return int64(size)
+}
 
 // SetRounded says what was rounded in the parameters of the statements that run until the next call.
-func (s *Session) SetRounded(integers RoundedIntegers) { s.rounded = integers }
+func (s *Session) SetRounded(rounded Rounded) { s.rounded = rounded }
 
 // noteParameters notes the integers that a statement was given apart from its own text.
 func (r *roundings) noteParameters(x *execution) {
-	found := roundings{integers: maps.Clone(x.session.rounded)}
+	found := roundings{integers: maps.Clone(x.session.rounded.Integers)}
 	found.note(x.executeText)
 	found.noteValues(x.parameters)
 	if r.integers == nil {
@@ -144,7 +99,7 @@ func (r *roundings) noteValues(values []types.Value) {
 	}
 }
 
-// note looks through some text for long integers, and for seconds with too many decimals.
+// note looks through some text for long integers.
 func (r *roundings) note(text string) {
 	const stepBytes = 1 << 10
 	var pacer cpu.Pacer
@@ -155,17 +110,11 @@ func (r *roundings) note(text string) {
 		if start/stepBytes != (end+1)/stepBytes {
 			pacer.Step()
 		}
-		if end-start <= timeDecimals {
+		if end-start <= exactDigits {
 			continue
 		}
-		digits, isFraction := text[start:end], start > 0 && text[start-1] == '.'
-		switch {
-		case isFraction && start >= len(":00.") && text[start-len(":00.")] == ':':
-			if r.seen == nil && strings.Trim(digits[timeDecimals:], "0") != "" {
-				r.seen = map[backend.Reading]remainder{r.last: {}}
-			}
-		case !isFraction && len(digits) > exactDigits && (end == len(text) || !strings.ContainsRune(".eE", rune(text[end]))):
-			r.noteInteger(digits)
+		if isFraction := start > 0 && text[start-1] == '.'; !isFraction && (end == len(text) || !strings.ContainsRune(".eE", rune(text[end]))) {
+			r.noteInteger(text[start:end])
 		}
 	}
 }

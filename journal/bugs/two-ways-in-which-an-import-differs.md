@@ -16,9 +16,22 @@ and gives it that time if the same value is there. The importer sends such times
 **Cost.** A statement with such times makes one more read for each 8,192 readings, also in a transaction block, and an import of them is not packed. A reading whose time was rounded up
 counts as a repeat of an equal one in the microsecond before, as it does in line protocol.
 
-**Still open.** Line protocol does not look at the microsecond after. A reading that SQL or an import stored first is rejected as late when it is posted, and a backfill of that stores it again
-(`TestAnImportedReadingWithAFineTimeIsARepeatInLineProtocol`, expected to fail). SQL sees the finer digits only in a statement's text or a `COPY`'s, not in a parameter. An `INSERT` still rejects an exact repeat
-if another of its times rounds to the same microsecond of a minute.
+## The other order, parameters, and a panic
+
+**How it showed.** A reading that SQL or an import stored first was rejected as late when it was posted, and a backfill stored it again. A time in a parameter was not recognised.
+An `INSERT` rejected an exact repeat if another of its times rounded to the same microsecond of a minute. After the first fix, a text reading that quoted a fine time made a `COPY` panic.
+
+**Cause.** Only a statement's or a `COPY`'s own text looked a microsecond away. Remainders were kept by the microsecond of the minute alone. Values were searched for times, which left a map unmade.
+
+**Fix.** A posted reading that its range skipped is compared with the microsecond after, if SQL would round it up. A look before every write was ruled out, since it would cost each post a read.
+An import marks such times in its `COPY`. The texts of parameters are kept if one has a fine time. Times that share a microsecond of a minute are read in full. Values are not searched for times.
+
+**Tests.** `TestAnImportedReadingWithAFineTimeIsARepeatInLineProtocol`, `TestAFineTimeInAParameterIsARepeatOfThePostedReading`, `TestOnlyDifferentTimesInOneMicrosecondAreInexact`, `TestATextReadingMayQuoteAFineTime`.
+
+**Cost.** One more read for a post that has late or conflicting readings with such times. An import of line protocol or Unix times that are finer than a microsecond is not packed, and makes one more read for each 8,192 readings. Neither was measured.
+
+**Still open.** No reading keeps its finer digits, so nothing says which way it was stored. Equal values a microsecond apart, sent in separate statements, can be taken for one. A reading that was posted late, and
+then backfilled both from a CSV and from the rejected readings, is stored twice (`TestFineTimesAreToldApartAfterTheyAreStored`, expected to fail). Finer digits are not seen in a binary array of texts.
 
 ## Texts were trimmed, and empty ones dropped
 

@@ -40,6 +40,9 @@ const (
 func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	slices.SortFunc(skipped, compareForAppend)
 	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
+	if err == nil {
+		err = s.findRoundedUp(ctx, skipped, verdicts)
+	}
 	for i, v := range verdicts {
 		switch v {
 		case vacant:
@@ -49,6 +52,30 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 		}
 	}
 	return rejected, err
+}
+
+// findRoundedUp changes the verdicts on the readings that SQL has stored a microsecond later.
+// They are always among the skipped, so other writes pay nothing for it.
+func (s *readingStream) findRoundedUp(ctx context.Context, skipped []backend.Reading, verdicts []verdict) error {
+	cut := backend.CutDown(ctx)
+	var later []backend.Reading
+	var positions []int
+	for i, r := range skipped {
+		if verdicts[i] != sameValue && cut.Has(r.Line) {
+			r.Time++
+			later, positions = append(later, r), append(positions, i)
+		}
+	}
+	if len(later) == 0 {
+		return nil
+	}
+	found, err := s.compare(ctx, command.Terms{}, later)
+	for i, v := range found {
+		if v == sameValue {
+			verdicts[positions[i]] = v
+		}
+	}
+	return err
 }
 
 // FindRepeats implements backend.Writer.

@@ -25,6 +25,8 @@ const (
 	maxReasonBytes = 300
 	// maxTags is more than a sensor's name has room for.
 	maxTags = 1000
+	// halfMicrosecond is in nanoseconds.
+	halfMicrosecond = 500
 )
 
 // BadLine is a line that was not saved in full, and why.
@@ -50,6 +52,8 @@ type Batch struct {
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
 type Decoder struct {
 	batch Batch
+	// cutDown covers the whole body.
+	cutDown backend.Lines
 	// names holds the batch's device keys and sensor names in one allocation.
 	names   strings.Builder
 	scratch []byte
@@ -96,11 +100,16 @@ var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 // Decode decodes body. A line with no timestamp gets now, in Unix microseconds.
 // The batch is valid until the next call.
 func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catalog, now int64) *Batch {
+	d.cutDown = d.cutDown[:0]
 	d.begin(len(body), precision, tables, now)
 	d.decodeLines(trimByteOrderMark(body), goOn)
 	d.finish(nil, true)
 	return &d.batch
 }
+
+// CutDown returns the body's lines whose times are at least as near to the next microsecond as to
+// the one that they were given. It is valid as long as the batch.
+func (d *Decoder) CutDown() backend.Lines { return d.cutDown }
 
 func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Catalog, now int64) {
 	d.batch = Batch{Readings: d.batch.Readings[:0]}
@@ -229,6 +238,9 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	}
 	if nanos != 0 && first < len(d.batch.Readings) {
 		d.fineTimes = append(d.fineTimes, lineTime{len(d.batch.Readings), nanos})
+		if nanos >= halfMicrosecond {
+			d.cutDown.Add(d.batch.Readings[first].Line)
+		}
 	}
 	if d.unkept != nil {
 		d.reportMalformed(line, d.unkept)

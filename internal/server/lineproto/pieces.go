@@ -46,7 +46,7 @@ func (t deviceTotals) needsParts() bool {
 func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, tables *catalog.Catalog, now int64) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		defer task.Pause()
-		body = trimByteOrderMark(body)
+		body, d.cutDown = trimByteOrderMark(body), d.cutDown[:0]
 		d.begin(min(len(body), wholeBytes), precision, tables, now)
 		fits := func(_, number int) bool { return !d.full() && (number%yieldLines != 0 || task.Yield() == nil) }
 		if len(body) <= wholeBytes && d.decodeLines(body, fits) {

@@ -48,7 +48,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	case len(c.portals) >= maxPortals:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction may hold %d open portals", maxPortals)
 	}
-	var rounded sql.RoundedIntegers
+	var rounded sql.Rounded
 	arguments, err := c.decodeArguments(statement.Parameters, message, &rounded)
 	if err != nil {
 		return err
@@ -61,18 +61,20 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	return nil
 }
 
-func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.RoundedIntegers) ([]types.Value, error) {
+func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.Rounded) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
-	room := types.MaxExpansion
+	room, fine := types.MaxExpansion, false
 	for i, encoded := range message.Parameters {
 		var err error
 		switch {
 		case encoded == nil:
 		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
 			arguments[i], err = types.ParseBinary(parameters[i], encoded)
+			fine = fine || err == nil && arguments[i].Kind() == types.KindText && sql.HasFineTime(arguments[i].Text())
 		default:
 			text := c.text(encoded)
-			rounded.NoteParameter(parameters[i], text)
+			rounded.Integers.NoteParameter(parameters[i], text)
+			fine = fine || sql.HasFineTime(text)
 			arguments[i], err = types.ParseText(parameters[i], text, c.session.Zone())
 		}
 		if err != nil {
@@ -80,6 +82,12 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		}
 		if room += len(encoded) - arguments[i].Expansion(); room < 0 {
 			return nil, types.ErrExpansion()
+		}
+	}
+	for i := 0; fine && i < len(arguments); i++ {
+		isText := formats(message.ParameterFormatCodes).of(i) != pgproto3.BinaryFormat || arguments[i].Kind() == types.KindText
+		if isText && len(message.Parameters[i]) > 0 {
+			rounded.Times = append(rounded.Times, string(message.Parameters[i]))
 		}
 	}
 	return arguments, nil

@@ -47,9 +47,18 @@ type Series struct {
 	Points []Point
 	// Texts is nil for numbers. In a table of text, a point's Value is a position in it.
 	Texts []string
-	// RoundedUp holds, in order, the times that were rounded up from finer ones.
-	RoundedUp []int64
+	// Fine holds, in order, the times that another way of writing makes a microsecond earlier or later.
+	Fine []FineTime
 }
+
+// FineTime is a time that was rounded up from a finer one, or else cut down from one that SQL would round up.
+type FineTime struct {
+	Time      int64
+	RoundedUp bool
+}
+
+// Compare orders by time.
+func (f FineTime) Compare(other FineTime) int { return cmp.Compare(f.Time, other.Time) }
 
 // AddText appends a text reading. A text that repeats one of the last few is held once.
 func (s *Series) AddText(time int64, text string) {
@@ -69,7 +78,7 @@ func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series 
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	write, format := writeSeries, "binary, PACKED"
-	if slices.ContainsFunc(series, func(s Series) bool { return len(s.RoundedUp) > 0 }) {
+	if slices.ContainsFunc(series, func(s Series) bool { return len(s.Fine) > 0 }) {
 		write, format = writeFineSeries, "csv"
 	}
 	go func() { writer.CloseWithError(write(writer, series)) }()
@@ -127,8 +136,8 @@ func writeSeries(to io.Writer, series []Series) error {
 	return out.Flush()
 }
 
-// writeFineSeries writes CSV, since only text can tell the cluster that a time was rounded up, and that
-// the reading may have been posted for the microsecond before.
+// writeFineSeries writes CSV, since only text can tell the cluster that a time was finer, and that
+// the reading may be stored a microsecond away. The seventh decimal says on which side.
 func writeFineSeries(to io.Writer, series []Series) error {
 	const layout = "2006-01-02 15:04:05.000000"
 	quote := func(row []byte, text string) []byte {
@@ -143,11 +152,13 @@ func writeFineSeries(to io.Writer, series []Series) error {
 		}
 		names := len(row)
 		for _, point := range s.Points {
-			if _, up := slices.BinarySearch(s.RoundedUp, point.Time); up {
-				row = append(time.UnixMicro(point.Time-1).UTC().AppendFormat(row[:names], layout), "9Z,"...)
-			} else {
-				row = append(time.UnixMicro(point.Time).UTC().AppendFormat(row[:names], layout), "Z,"...)
+			at, end := point.Time, "Z,"
+			if i, fine := slices.BinarySearchFunc(s.Fine, FineTime{Time: at}, FineTime.Compare); fine && s.Fine[i].RoundedUp {
+				at, end = at-1, "9Z,"
+			} else if fine {
+				end = "1Z,"
 			}
+			row = append(time.UnixMicro(at).UTC().AppendFormat(row[:names], layout), end...)
 			if s.Texts == nil {
 				row = strconv.AppendFloat(row, point.Value, 'e', -1, 64)
 			} else {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -31,7 +32,10 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 	now := time.Now().UnixMicro()
 	return im.loadBlocks(ctx, text, format{cut: wholeEntries, newDecoder: func() func(*block) {
 		var decoder lineproto.Decoder
-		return func(b *block) { im.takeBatch(b, decoder.Decode(b.text, im.options.Precision, tables, now)) }
+		return func(b *block) {
+			batch := decoder.Decode(b.text, im.options.Precision, tables, now)
+			im.takeBatch(b, batch, decoder.CutDown())
+		}
 	}})
 }
 
@@ -81,7 +85,7 @@ func entryLength(text []byte) (length int, whole bool) {
 	return firstLine, false
 }
 
-func (im *Importer) takeBatch(b *block, batch *lineproto.Batch) {
+func (im *Importer) takeBatch(b *block, batch *lineproto.Batch, cutDown backend.Lines) {
 	for _, bad := range batch.FirstMalformed {
 		b.add(b.linesBefore+bad.Line, bad.Reason)
 	}
@@ -89,11 +93,12 @@ func (im *Importer) takeBatch(b *block, batch *lineproto.Batch) {
 	for _, reading := range batch.Readings {
 		plant, line, device := reading.Device.Names()
 		table, sensor := im.definitions[reading.Table].Name, client.Sensor{plant, line, device, reading.Sensor}
+		when := moment{at: reading.Time, cutDown: cutDown.Has(reading.Line)}
 		switch detail := reading.Detail; {
 		case detail == nil:
-			b.readings.add(table, sensor, client.Point{Time: reading.Time, Value: reading.Value})
+			b.readings.addAt(table, sensor, when, reading.Value)
 		case detail.Reject == "":
-			b.readings.addText(table, sensor, moment{at: reading.Time}, detail.Text)
+			b.readings.addText(table, sensor, when, detail.Text)
 		default:
 			b.readings.addFlawed(table, moment{at: reading.Time}, flawedReading{table: table, sensor: sensor, value: reading.Value, Detail: *detail})
 		}

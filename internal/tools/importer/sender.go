@@ -42,8 +42,8 @@ type hand struct {
 	texts []heldText
 	// flawed marks the readings that go to the rejected readings.
 	flawed []heldFlaw
-	// roundedUp holds the positions of the readings whose times were.
-	roundedUp []int
+	// fine holds, in place of their times, the positions of the readings that may be stored a microsecond away.
+	fine []client.FineTime
 }
 
 type heldText struct {
@@ -59,13 +59,8 @@ type keyedPoint struct {
 func (d *dealt) reset(streams int) {
 	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
 	for i, h := range d.hands {
-		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil, nil, h.roundedUp[:0]}
+		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil, nil, h.fine[:0]}
 	}
-}
-
-// add keeps none of the strings.
-func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
-	d.addAt(table, sensor, moment{at: point.Time}, point.Value)
 }
 
 func (d *dealt) addText(table string, sensor client.Sensor, when moment, text string) {
@@ -79,6 +74,7 @@ func (d *dealt) addFlawed(table string, when moment, reading flawedReading) {
 	h.flawed = append(h.flawed, heldFlaw{len(h.readings) - 1, reading})
 }
 
+// addAt keeps none of the strings.
 func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value float64) *hand {
 	d.key = append(append(d.key[:0], table...), separator...)
 	for _, name := range sensor[:sensorColumn] {
@@ -89,8 +85,8 @@ func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value flo
 	if when.repeat != 0 {
 		h.repeats = append(h.repeats, repeated{len(h.readings), when.repeat})
 	}
-	if when.roundedUp {
-		h.roundedUp = append(h.roundedUp, len(h.readings))
+	if when.roundedUp || when.cutDown {
+		h.fine = append(h.fine, client.FineTime{Time: int64(len(h.readings)), RoundedUp: when.roundedUp})
 	}
 	h.readings = append(h.readings, keyedPoint{len(h.keys), client.Point{Time: when.at, Value: value}})
 	d.count++
@@ -134,8 +130,8 @@ type keyedSeries struct {
 	texts   []string
 	repeats []repeated
 	flawed  []heldFlaw
-	// roundedUp holds positions of points, and once their times are settled, those times.
-	roundedUp []int64
+	// fine holds positions of points, and once their times are settled, those times.
+	fine []client.FineTime
 	// file is the last that added to the series, which had earlier points by then.
 	file, earlier int
 }
@@ -156,19 +152,20 @@ func (s *keyedSeries) cut(from int) keyedSeries {
 		}
 		return f.position >= from
 	})
-	kept, _ := slices.BinarySearch(s.roundedUp, int64(from))
-	for _, position := range s.roundedUp[kept:] {
-		rest.roundedUp = append(rest.roundedUp, position-int64(from))
+	kept, _ := slices.BinarySearchFunc(s.fine, client.FineTime{Time: int64(from)}, client.FineTime.Compare)
+	for _, fine := range s.fine[kept:] {
+		fine.Time -= int64(from)
+		rest.fine = append(rest.fine, fine)
 	}
-	s.roundedUp = s.roundedUp[:kept]
+	s.fine = s.fine[:kept]
 	return rest
 }
 
-func (s *keyedSeries) settleRoundedUp() {
-	for i, position := range s.roundedUp {
-		s.roundedUp[i] = s.points[position].Time
+func (s *keyedSeries) settleFineTimes() {
+	for i, position := range s.fine {
+		s.fine[i].Time = s.points[position.Time].Time
 	}
-	slices.Sort(s.roundedUp)
+	slices.SortStableFunc(s.fine, client.FineTime.Compare)
 }
 
 func (s *sender) isFull() bool {
@@ -225,8 +222,9 @@ func (s *share) add(h hand, file int) {
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
 			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
 		}
-		if len(h.roundedUp) > 0 && h.roundedUp[0] == i {
-			series.roundedUp, h.roundedUp = append(series.roundedUp, int64(len(series.points))), h.roundedUp[1:]
+		if len(h.fine) > 0 && h.fine[0].Time == int64(i) {
+			h.fine[0].Time = int64(len(series.points))
+			series.fine, h.fine = append(series.fine, h.fine[0]), h.fine[1:]
 		}
 		start = reading.keyEnd
 		if len(h.texts) == 0 || h.texts[0].position != i {
@@ -276,7 +274,7 @@ func (s *sender) flush(ctx context.Context, ended bool) error {
 				position := next.find([]byte(open.key))
 				next.series[position] = open
 			}
-			own.series[i].settleRoundedUp()
+			own.series[i].settleFineTimes()
 			flawed = own.series[i].moveFlawed(flawed)
 		}
 	}
@@ -311,7 +309,7 @@ func (s *share) sorted(repeats *atomic.Int64) map[string][]client.Series {
 		each.points = slices.Compact(each.points)
 		repeats.Add(int64(held - len(each.points)))
 		names := strings.Split(each.key, separator)
-		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points, Texts: each.texts, RoundedUp: each.roundedUp})
+		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points, Texts: each.texts, Fine: each.fine})
 	}
 	return tables
 }

@@ -50,6 +50,8 @@ type moment struct {
 	repeat int64
 	// roundedUp says that the cell has a time just before at.
 	roundedUp bool
+	// cutDown says that it has one that SQL would round to the microsecond after.
+	cutDown bool
 }
 
 // numberForm says what the cells of 9 to 19 digits in a column of times are.
@@ -291,14 +293,14 @@ func (r *timeReader) count(text, seconds, fraction string) (moment, error) {
 		if err != nil || ticks/10 < microsFrom1601To1970 {
 			return moment{}, fmt.Errorf("%q is not a count of 100 ns from 1601 to a time after 1970", text)
 		}
-		return moment{at: ticks/10 - microsFrom1601To1970}, nil
+		return moment{at: ticks/10 - microsFrom1601To1970, cutDown: ticks%10 >= 5}, nil
 	}
 	at, err := strconv.ParseInt(seconds+(fraction + "000000")[:6], 10, 64)
 	if r.epoch == UnknownEpoch && len(seconds) < 10 {
 		return moment{}, doubtf("%q is in %d as a Unix time, so it may count from another start; give --epoch unix if that year is right, "+
 			"or --epoch windows for 100 ns since 1601", text, time.UnixMicro(at).UTC().Year())
 	}
-	return moment{at: at}, err
+	return moment{at: at, cutDown: len(fraction) > 6 && fraction[6] >= '5'}, err
 }
 
 func (r *timeReader) readsAs(date shortDate) bool {
