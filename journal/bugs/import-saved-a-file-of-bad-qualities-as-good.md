@@ -10,6 +10,6 @@
 
 **Test.** `TestOnlyBadClassicQualitiesAreNotSavedAsGood`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix missed codes with limit bits, such as 17, and bad codes beside a good one other than 192, such as 216. Both now put the file in doubt.
 
-**Cost.** Such a file needs `--quality-codes`. A file of only zeros is still taken for OPC UA's good ones.
+**Cost.** Such a file needs `--quality-codes`. A file of only zeros is still taken for OPC UA's good ones, and one with 1, 2 or 3 for another system's.

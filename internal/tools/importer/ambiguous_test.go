@@ -154,5 +154,11 @@ func TestOnlyBadClassicQualitiesAreNotSavedAsGood(t *testing.T) {
 		reading{"time,v,quality\n1710324000,1,24\n", "!--quality-codes", nil},
 		reading{fmt.Sprintf(long, "64", "24"), "v=1; v=bad", func(o *importer.Options) { o.QualityCodes = importer.ClassicCodes }},
 		reading{fmt.Sprintf(long, "24", "97"), "v=1; v=1", nil},
+		reading{fmt.Sprintf(long, "24", "17"), "!--quality-codes", nil},
+		reading{fmt.Sprintf(long, "216", "24"), "!--quality-codes", nil},
+		reading{fmt.Sprintf(long, "193", "0"), "!--quality-codes", nil},
+		reading{"time,v,quality\n1710324000,1,216\n1710324001,1,24\n", "!--quality-codes", nil},
+		reading{fmt.Sprintf(long, "216", "216"), "v=1; v=1", nil},
+		reading{fmt.Sprintf(long, "1", "4"), "v=1; v=1", nil},
 	)
 }

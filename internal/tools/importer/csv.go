@@ -58,6 +58,9 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	}
 	s.learnQuoting(sample, columns)
 	if holdsReadings {
+		if device := wanted[sensorColumn-1]; device.find(s.headings) >= 0 {
+			s.titles = nil
+		}
 		loader, err := im.newReadingsLoader(s, table, columns, wanted)
 		if err != nil {
 			return err
@@ -118,7 +121,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 			continue
 		case s.isOwnHeader(cells):
 			found.sawHeader, found.otherHeader, found.possible = true, 0, possibleHeader{}
-			found.repeatedHeaders++
+			found.noteRepeatedHeaders(1)
 			continue
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line
@@ -126,8 +129,11 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 			continue
 		case s.mayBeHeader(cells):
 			found.suspect(line, len(cells)+s.unheaded)
-		case found.awaitsData() && s.isData(cells):
+		case found.awaitsData() && s.isData(cells) && (found.otherHeader != 0 || !s.isDatedNote(cells)):
 			found.noteData(line, len(cells))
+		}
+		if found.otherTitle == 0 && s.isOtherTitle(cells) {
+			found.otherTitle = line
 		}
 		if len(cells) > len(s.headings) {
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))

@@ -26,6 +26,8 @@ type findings struct {
 	firstData, otherHeader int
 	sawHeader              bool
 	repeatedHeaders        int
+	// otherTitle is the line of the first row that gives one of the sheet's titles another text.
+	otherTitle int
 	// firstWidth counts the cells at firstData. possible is set until a row of data or the sheet's header follows it.
 	firstWidth int
 	possible   possibleHeader
@@ -75,6 +77,12 @@ func (f *findings) noteData(line, width int) {
 	}
 }
 
+func (f *findings) noteRepeatedHeaders(count int) {
+	if f.repeatedHeaders += count; count > 0 && f.otherTitle != 0 {
+		f.report(f.otherTitle, doubtf("the header comes again under another title, so the rows below it may be of another device; cut the file there, and import each part, or give --single-header if they are not"))
+	}
+}
+
 func (f *findings) noteMissing(cell string) {
 	if cell != "" {
 		f.missing++
@@ -104,9 +112,10 @@ func (f *findings) merge(later *findings) {
 		f.sawHeader, f.otherHeader, f.possible = true, later.otherHeader, possibleHeader{}
 	}
 	f.suspect(later.possible.line, later.possible.width)
+	f.noteRepeatedHeaders(later.repeatedHeaders)
+	f.otherTitle = cmp.Or(f.otherTitle, later.otherTitle)
 	f.doubt = cmp.Or(f.doubt, later.doubt)
 	f.marks.merge(later.marks)
-	f.repeatedHeaders += later.repeatedHeaders
 	f.missing, f.missingWord = f.missing+later.missing, cmp.Or(f.missingWord, later.missingWord)
 	for key, text := range later.leftOut {
 		f.doubt = cmp.Or(f.doubt, f.noteLeftOut(key, text))

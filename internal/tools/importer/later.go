@@ -108,6 +108,12 @@ func (s *sheet) isData(cells []string) bool {
 	return s.time < 0 || s.time < len(cells) && looksNumeric(cells[s.time]) || slices.ContainsFunc(cells, looksLikeTime)
 }
 
+// isDatedNote reports whether a row has only words and dates, such as "Exported,2024-04-13", and none where the
+// sheet has its times. It is malformed under any header, so it does not show that a row above it is one.
+func (s *sheet) isDatedNote(cells []string) bool {
+	return s.time >= 0 && (s.time >= len(cells) || couldHeadTimes(cells[s.time])) && !slices.ContainsFunc(cells, looksNumeric)
+}
+
 // areNames reports whether a row has different words in all its cells but the time's.
 func (s *sheet) areNames(cells []string) bool {
 	for i, cell := range cells {

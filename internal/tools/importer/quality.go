@@ -68,10 +68,20 @@ func isClassicGood(cell string) bool {
 	return ok && isClassic(code) && code&0xFFFF == 192
 }
 
-// isClassicTrouble reports whether a code is one of those that OPC DA names for a bad or an uncertain reading.
+// isClassicTrouble reports whether a code is one of those that OPC DA names for a bad or an uncertain reading, with any limit bits.
+// 1 to 3 are not counted, as other systems number their good qualities so.
 func isClassicTrouble(code int64) bool {
-	const step, lastBad, firstUncertain, lastUncertain = 4, 32, 64, 88
-	return code%step == 0 && (code >= 0 && code <= lastBad || code >= firstUncertain && code <= lastUncertain)
+	const firstNamed, lastBad, firstUncertain, lastUncertain = 4, 32 | limitBits, 64, 88 | limitBits
+	return code == 0 || code >= firstNamed && code <= lastBad || code >= firstUncertain && code <= lastUncertain
+}
+
+// limitBits are those of an OPC DA code that say whether the reading is at a limit.
+const limitBits = 3
+
+// isRareGood reports whether a cell is one of OPC DA's good codes other than 192: at a limit, or overridden locally.
+func isRareGood(cell string) bool {
+	code, ok := parseCode(cell)
+	return ok && code != 192 && (code&^limitBits == 192 || code&^limitBits == 216)
 }
 
 // holds reports whether a number is one of the codes.
@@ -91,8 +101,9 @@ type qualityReader struct {
 	codes   QualityCodes
 	// mayBeClassic is set if the codes were guessed from a sample that OPC DA could have sent too.
 	mayBeClassic bool
-	// mayLackGood is set if the sample has no numbers but those of OPC DA's troubles, as that of a broken sensor does.
-	mayLackGood bool
+	// mayLackGood is set if the sample has no numbers but those of OPC DA's troubles, as that of a broken sensor does,
+	// and its rare good codes. hasRareGood is set if it has one of those, beside which 0 is bad too.
+	mayLackGood, hasRareGood bool
 	// mayBeSensor is set if the column would have been a sensor, had its sample not looked like qualities.
 	mayBeSensor bool
 }
@@ -115,8 +126,9 @@ func newQualityReader(heading string, sample []string, codes QualityCodes, maySe
 	r.codes, r.mayBeClassic = UnifiedCodes, !maySense || 2*count(isCode) >= len(numbers)
 	r.mayLackGood = len(numbers) == count(func(cell string) bool {
 		code, ok := parseCode(cell)
-		return ok && isClassicTrouble(code)
+		return ok && isClassicTrouble(code) || isRareGood(cell)
 	})
+	r.hasRareGood = count(isRareGood) > 0
 	return r, count(r.codes.holds) == len(numbers) || areWords
 }
 
@@ -128,7 +140,7 @@ func (r qualityReader) isBad(cell string) (bool, error) {
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
 		return false, doubtf("%q has 192, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading)
-	case r.mayLackGood && isWhole && label == "" && code != 0 && code&goodOrUncertain == 0 && isClassicTrouble(code):
+	case r.mayLackGood && isWhole && label == "" && (code != 0 || r.hasRareGood) && code&goodOrUncertain == 0 && isClassicTrouble(code):
 		return false, doubtf("%q has %s, which is bad in OPC DA, and no 192 to show that its codes are those; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading, cell)
 	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)

@@ -26,6 +26,8 @@ type sheet struct {
 	sample, wider [][]string
 	// units holds the rows under the header that describe the columns.
 	units [][]string
+	// titles holds the rows above the header by their labels, if only they can say what the readings are of.
+	titles map[string][][]string
 	// time is the column of the times in a sheet of readings, and otherwise -1.
 	time int
 	// known holds the headings in lower case.
@@ -85,6 +87,9 @@ func findSheet(sample []byte, wanted []headings, times headings, options *Option
 	}
 	if times != nil {
 		s.time = header.time
+		if !s.singleHeader {
+			s.noteTitles(header.rows[:header.position])
+		}
 	}
 	for _, row := range readSample(sample, s.delimiter, len(sample)) {
 		switch {
