@@ -84,7 +84,7 @@ func (o *readingsOutcome) err(noun string) error {
 		err.Hint = "A table T keeps its rejected readings in rejected_T."
 	}
 	if o.refused > 0 {
-		err.Code, err.Hint = pgerrcode.OutOfMemory, fmt.Sprintf("%d of the rejected readings were of new sensors, and were not kept anywhere.", o.refused)
+		err.Code, err.Hint = pgerrcode.OutOfMemory, fmt.Sprintf("%d of the rejected readings were of new sensors or layers, and were not kept anywhere.", o.refused)
 	}
 	return err
 }

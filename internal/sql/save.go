@@ -183,7 +183,7 @@ func (v *saver) saveWrites(ctx context.Context) error {
 		}
 		err := v.saveReadings(ctx)
 		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || len(v.writes.log) > 0) {
-			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
+			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors or layers that a node has no memory for, so the commit went no further", refused)
 		}
 		if err == nil && len(v.writes.readings) > 0 {
 			// Saving them may have taken long.

@@ -14,6 +14,6 @@ Tombstones and text dictionaries were read through too: they are rows, whose uns
 
 **Tests.** `TestABackfillThatGoesEverFurtherBackIsRefusedOnceMemoryIsFull`, `TestABackfillFitsOnlyALayerThatItsSensorHas`, `TestWritingDeletedTimesAgainFitsOnlyOnce`, `TestAReclaimedSensorWithLayersDoesNotFit`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** A known sensor that was refused a layer was told that it was new. The messages now name both causes (`TestARefusalForWantOfMemoryNamesBothItsCauses`).
 
 **Cost.** A full range refuses such loads. Its leader reads a sensor's corrections if an ordinary write starts behind all its layers, or if it has left memory. A node that is past its budget already stays so until the readings are deleted or expire.

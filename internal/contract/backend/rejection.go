@@ -13,7 +13,7 @@ func (rejection Rejection) Explain() string {
 	case RejectedExpired:
 		return "expired: the time is older than the table's retention keeps"
 	case RejectedNoRoom:
-		return "out of memory: the sensor is new, and a node that would hold it has no memory for more; the reading was not kept; " +
+		return "out of memory: the sensor is new, or needs another layer to take deleted times again, and a node that would hold it has no memory for more; the reading was not kept; " +
 			"check that names do not change with each reading, or add nodes"
 	case RejectedBad:
 		return "bad: its sender marked the quality as bad"

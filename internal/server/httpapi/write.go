@@ -268,7 +268,7 @@ func (o *writeOutcome) describe() partialWrite {
 	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
 		o.saved, o.rejected, cmp.Or(strings.Join(o.keptIn, " or "), "rejected_readings"), o.malformed, o.lines[0].Line, o.lines[0].Reason)
 	if o.refused > 0 {
-		message += fmt.Sprintf("; %d readings of new sensors were refused for want of memory", o.refused)
+		message += fmt.Sprintf("; %d readings of new sensors or layers were refused for want of memory", o.refused)
 	}
 	return partialWrite{
 		failure: newFailure(http.StatusBadRequest, message),
