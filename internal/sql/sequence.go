@@ -246,6 +246,8 @@ func (x *execution) CurrentValue(name string) (int64, error) {
 			return 0, err
 		}
 		sequence, what = owner.Sequence, "currval of sequence \""+owner.Sequence.Name+"\""
+	} else if sequence != nil && !x.hasSequence(sequence.LastingID()) {
+		sequence = nil
 	}
 	if sequence != nil {
 		if value, taken := x.session.taken.bySequence[sequence.LastingID()]; taken {
@@ -253,6 +255,17 @@ func (x *execution) CurrentValue(name string) (int64, error) {
 		}
 	}
 	return 0, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "%s is not yet defined in this session", what)
+}
+
+func (x *execution) hasSequence(lastingID uint64) bool {
+	for _, table := range x.catalog.Tables {
+		for _, c := range table.Columns {
+			if c.Sequence != nil && c.Sequence.LastingID() == lastingID {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // SetValue implements builtin.Session.

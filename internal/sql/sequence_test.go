@@ -67,3 +67,17 @@ func TestCurrvalOutlastsARestart(t *testing.T) {
 		expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 	}
 }
+
+func TestLastvalEndsWithItsSequence(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("BEGIN; CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES")
+	for _, step := range []string{"SELECT", "COMMIT", "BEGIN; DROP TABLE t; ROLLBACK", "TRUNCATE t"} {
+		s.Must(step)
+		expect(t, s, "SELECT lastval()", "1")
+	}
+	for _, step := range []string{"DROP TABLE t", "CREATE TABLE t (id serial PRIMARY KEY)"} {
+		s.Must(step)
+		_, err := s.Run("SELECT lastval()")
+		expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
+	}
+}

@@ -116,7 +116,7 @@ func powerFunctions() []*definition {
 				if err := types.CheckPower(base, exponent); err != nil {
 					return 0, err
 				}
-				return checkedFloat(types.Float8, math.Pow(base, exponent), base, exponent, base == 0)
+				return checkedFloat(types.Float8, power(base, exponent), base, exponent, base == 0)
 			}))
 	}
 	return all
@@ -130,6 +130,14 @@ func ln(x float64) float64 {
 		return math.Log(x*0x1p52) - 52*math.Ln2
 	}
 	return math.Log(x)
+}
+
+// power is math.Pow, which calls math.Log for the fraction of an exponent.
+func power(base, exponent float64) float64 {
+	if base > 0 && base < leastNormal && exponent != math.Trunc(exponent) {
+		return math.Pow(base*0x1p64, exponent) * math.Pow(0x1p-64, exponent)
+	}
+	return math.Pow(base, exponent)
 }
 
 // log10 is exact for powers of ten, which math.Log10 is not.

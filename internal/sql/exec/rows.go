@@ -184,6 +184,8 @@ type withRows struct {
 	stored  store
 	vectors []*types.Vector
 	ready   bool
+	// streamed is the definition if its one scan runs it, and nothing is stored.
+	streamed plan.Node
 }
 
 type with struct {
@@ -191,10 +193,39 @@ type with struct {
 	shared *withRows
 }
 
+// isReadOnceBelowLimit reports whether a With has one scan, which runs once for each run of the body, and which a limit may end.
+func isReadOnceBelowLimit(n *plan.With) bool {
+	scans, limited := 0, false
+	plan.Visitor{Node: func(below plan.Node) {
+		if scan, ok := below.(*plan.WithScan); ok && scan.ID == n.ID {
+			scans++
+		}
+	}}.WalkNode(n.Body)
+	for below := n.Body; ; {
+		switch node := below.(type) {
+		case *plan.Limit:
+			below, limited = node.Input, limited || node.Count != nil
+		case *plan.Project:
+			below = node.Input
+		case *plan.Filter:
+			below = node.Input
+		case *plan.WithScan:
+			return node.ID == n.ID && scans == 1 && limited
+		default:
+			return false
+		}
+	}
+}
+
 func (b builder) with(n *plan.With) operator {
-	shared := &withRows{input: b.operator(n.Definition)}
-	shared.stored = b.store(shared.input)
-	shared.vectors = columnsOf(&shared.stored, n.Definition.Output())
+	shared := &withRows{}
+	if plan.NodeTraits(n.Definition).Volatile && isReadOnceBelowLimit(n) {
+		shared.streamed = n.Definition
+	} else {
+		shared.input = b.operator(n.Definition)
+		shared.stored = b.store(shared.input)
+		shared.vectors = columnsOf(&shared.stored, n.Definition.Output())
+	}
 	withs := map[int]*withRows{}
 	maps.Copy(withs, b.withs)
 	withs[n.ID], b.withs = shared, withs
@@ -213,6 +244,13 @@ type withScan struct {
 }
 
 func (b builder) withScan(n *plan.WithScan) operator {
+	if definition := b.withs[n.ID].streamed; definition != nil {
+		renamed := &plan.Project{Input: definition}
+		for i, c := range definition.Output() {
+			renamed.Columns = append(renamed.Columns, plan.Projection{ID: n.Columns[i].ID, Expr: c})
+		}
+		return b.operator(renamed)
+	}
 	return &withScan{outputs: outputs{n.Columns, b.withs[n.ID].vectors}, shared: b.withs[n.ID]}
 }
 

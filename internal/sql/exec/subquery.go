@@ -75,6 +75,8 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 		return result
 	}
 	inner, gathers := b.enclosedBy(from), len(b.x.gathers)
+	// EXISTS ends at its first row, like a limit.
+	inner.singly = inner.singly || b.changesSession && e.Kind == plan.ExistsSubquery
 	s := &subquery{x: b.x, kind: e.Kind, outer: inner.outer, input: inner.operator(e.Input), out: *newVector(e.Type)}
 	switch e.Kind {
 	case plan.AnySubquery:
