@@ -27,3 +27,13 @@ func TestALimitStopsTheCallsOfDistinctOnAndOfAWithQueryThatIsReadTwice(t *testin
 		})
 	}
 }
+
+// This is a known issue, so the test is expected to fail. PostgreSQL drops the select list of a simple EXISTS.
+func TestExistsMakesNoCallOfItsSelectList(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (id serial PRIMARY KEY); SELECT EXISTS (SELECT nextval('t_id_seq') FROM generate_series(1, 50))")
+	if s.Must("SELECT nextval('t_id_seq')").String() != "1" {
+		t.Skip("expected to fail: a value was taken")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
