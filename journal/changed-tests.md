@@ -328,8 +328,6 @@ The check found both weaker: the frozen coordinator no longer reached either gua
 
 ## Secure writes, doubted holes and tables of one kind
 
-Not yet checked by anyone who did not write them.
-
 | Test | Change | Why |
 | --- | --- | --- |
 | `replica` `TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit`, `TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory` | Their write is awaited until its commit, and then checked as if it were acknowledged | They keep the commit from every follower, so it is no longer answered |
@@ -353,3 +351,38 @@ These were found by running the suite again and again on a crowded machine, and 
 | `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | By reading: it had 3 s to start a node and take a backup | The restoring cluster's clock is two hours ahead |
 | `difftest`, PostgreSQL's port | By reading: another program could take it between its choice and the server's start | The server has a loopback address of its own |
 | `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | The same on a quiet machine, and **weaker in time on a crowded one:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again if a ticker saw the test's process lose 50 ms meanwhile, at most ten times for a client. Any other error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |
+
+## The check of the changes since `29e4d2a`
+
+A model that wrote none of them read every change that alters or removes something in an existing test, up to `e7c2245`. That includes the sections above from "Commits in doubt" on.
+Where a verdict says that a test fails or passes without something, that was tried on a scratch copy. The other verdicts are by reading.
+
+### Weaker
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `sim` `TestAFrozenCoordinatorDoesNotDenyItsCommit` | Its client simply got success, so it passed without either guard against denying a commit. At `29e4d2a` it failed without the guard. No other test of `sim`, `router` or `txn` failed without that of a lone part | **Restored**, with two scenes. Each fails without its guard |
+| `sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack`, removed | Nothing demanded the interrupted commit's own answer within 2 s | **Restored** in its successor, which is otherwise stricter: the loss falls on each step, in either range |
+| `node` `TestMajorityRestartsWithNoOperator` | `53000` passed for 85 s, on a quiet machine too | **Restored** for a quiet machine. A try during which the process stalled is still repeated |
+| `acceptance` `TestAcrossCuts/transfers` | Up to 80 late errors passed, on a quiet machine too | **Restored** for a quiet machine, and **weaker on a crowded one**, as described above. With no error excused, it passed three times in three on 16 busy cores |
+| `storage` `TestWhatTheFirstReleasesRetentionFreedIsNoHole` | An upgraded range had to serve its archive at once | **Weaker, and it cannot be restored:** the wait for the voters is a fix's documented cost. It fails if the audit ignores the retention. Its second start, which was another first one, must now serve at once |
+| `backup`, two tests of large defaults | Their set-up was repeated after any error | **Restored**, and the deadline was fixed in the store |
+| `sim` `TestACoordinatorThatOutsleptItsVerdictClaimsNothing` | The verdict has 70 s to be reached and forgotten, and had 40 | **Weaker in time, by design:** readers now abort no commit in its lifetime of 30 s. Each read still has 2 s, and it fails if the coordinator claims to know the outcome |
+| `importer` `TestASecondHeaderIsToldFromAnEvent`, `TestASecondHeaderMayHeadItsTimesWithAnyWords`, `TestBadRowsCostOnlyThemselves` | Four full rows of events were narrowed or dropped, and `yesterday,3,4` needs `--single-header` | **Weaker, by design:** such files were imported, and are now refused with a message. All four rows are back in the test with that flag, and cost only themselves |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `replica` `TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit`, `TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory` | The write is awaited until its commit. The first also asks its guard directly | As strict. Each fails without its guard |
+| `replica` `TestAReplicaThatWasMovedAwayStaysUntilANewerOneAnswers` | It checks the log, not what was applied | As strict. It fails if the directory's news deletes the replica |
+| `replica`, the test's store | A split removes the parent's record | Stricter: so does the real store |
+| `recovery` `TestNoStepFollowsARevivalFromTheSameSurvey` | Removed with its code | As strict: `TestANodeTakesStepsForOneOrderAtATime` fails without the claims. `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange` passed without them in one try, so it proves little |
+| `storage` `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt` | A later cutoff | As strict: it still asserts that the audit is blind and that the read is refused |
+| `storage` `TestOnlyAReadThatTheDiskKeepsRefusingIsDamage`, `TestScrubFindsDamageThatNoQueryReads` | A step for each table; one chosen block is damaged | As strict. With the old damage, the store does not open, so the scrub is never reached |
+| `sim`, the model and the seeds | Records have the new states, and one more client has verdicts forgotten | Stricter: verdicts must not become rare, and three more safeguards can be removed. Every seed's schedule differs, and no limit does. `remove-safeguards` was not run |
+| `node` `TestCrowdJoinsThroughOneNodeAtTheFirstTry` | A TCP dial that timed out is made again | As strict for the seed node, whose code has no part in that dial. Dials that always timed out would show only as the suite's timeout |
+| `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | A clock two hours ahead, for a sleep | As strict. It fails if nothing is withheld |
+| `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget`; `acceptance` `TestDeploymentAsDocumented`; `difftest` | The set-up | The same assertions |
+| Tests that were expected to fail: of a survivor that missed a split, a last moment's write, a small new table, a hole beside expired readings, an emptied node, a commit in doubt, a small backlog, a long `INSERT`, a large backfill, a contended write, `currval`, `TRUNCATE`, second headers, quoted texts and fine times | Plain, and most with more cases | Stricter. What is left of some of those issues has new tests that are expected to fail |
+| `node`'s unjoined folders, `backup`'s `copyCluster`, `sqltest`, `storage`'s filters, `importer` `FuzzSheet` | Calls follow the code | The same |

@@ -114,6 +114,61 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check of the fixes after `29e4d2a`
+
+The checker and its runs are those of [the next section](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made these runs, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work kept the machine at a load of 20 to 210, mostly on cores 0-15. Some of it could also use 16-23 during the starved runs.
+
+**No run lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late. Eight of the nine standard runs at `603482f` passed. `later` failed, by a false alarm of the checker, and was not repeated.**
+
+| Commit | Run | Seed | Cores | Result |
+| --- | --- | --- | --- | --- |
+| `603482f` | `first` | 100611 | 24-31 | Passed: 241,685 writes |
+| `603482f` | `later` | 100611 | 24-31 | **Failed**: one query "answered" with no majority, as below. Nothing else, in 292,633 writes |
+| `603482f` | `hubs` | 100611 | 24-31 | Passed: 252,869 writes |
+| `603482f` | `bench` | 100611 | 24-31 | Passed: 194,291 writes |
+| `603482f` | `shoal torture` | 100611 | 16-23 | Passed: 229,044 operations |
+| `603482f` | `starved`; `naps` | 100611 | 16-17; 20-21 | Passed: 130,644 and 150,938 writes |
+| `603482f` | `starved-hubs` | 100611 | 18-19 | Passed: 83,796 writes. 7 late replies were not judged |
+| `603482f` | `zombies` | 100611 | 22-23 | Passed: 109,463 writes. One late reply was not judged |
+| `af55140` | `first` | 100614 | 24-31 | Passed: 237,433 writes |
+| `af55140` | `hubs` | 100614 | 24-31 | **Inconclusive**, with no violation in 252,082 writes: its one `damage` fault found no file of the kind that it had drawn |
+
+The query in `later` was a cursor `WITH HOLD`, opened in the last second of a 6 s outage. Its `DECLARE` only takes a snapshot, and returned in 2 ms. The checker takes that moment for the answer's.
+The node's log shows that the cursor's first `FETCH` then waited 752 ms, until about 0.2 s after the paused voters were resumed. Its rows were right. The checker is unchanged, so this can recur.
+
+### `veltra` under faults
+
+Each run was `shoal bench --faults --scale 0.2` for 5 min, with five nodes and their clients on eight cores. Eight faults came one at a time: three short kills, pauses of 4, 8 and 30 s, a kill of 45 s, and an empty folder.
+The longest pause, the long kill and the empty folder lead to repair. No query failed in any run, and no answer was wrong.
+
+| Commit | Beside it | Seed | Readings audited | p99, and in the worst 10 s |
+| --- | --- | --- | --- | --- |
+| `603482f` | Nothing: `shoal torture --cluster` was given a `--seed`, which it refuses | 100612 | 92,624,080 | 11 and **112 ms** |
+| `af55140` | `shoal torture --cluster`, which passed with 127,257 operations | 100615 | 92,112,248 | **885 and 1,122 ms** |
+| `af55140` | Nothing, to find the cause of that | 100615 | 92,532,703 | 12 and 36 ms |
+
+The second run's delays are probably a lack of CPU: with torture's load the nodes alone took six of the eight cores, and p99 was about 10 ms as soon as that load ended. The first run missed the 100 ms through one second, whose p99 was 156 ms, about when the hottest range's leader resumed from its pause. That was not traced.
+In the second, every node was told by its faults file to serve from its own replicas for the last 24 s of the record. So the final reads through each node compared the replicas.
+
+### By others, before those runs
+
+These are as their makers reported them. The first four are a tester's, at `29e4d2a` on eight cores. The last is a fixer's, so it is not independent.
+
+| Run | Seed | Result |
+| --- | --- | --- |
+| `later` | 9101 | **Failed** beside that tester's other runs: 11 slow replies. Alone it passed, with 233,159 writes and 28 faults, which does not undo the failure |
+| `first`, beside other runs | 9102 | **Failed**: 7 increments had no answer for 5 s |
+| 18 nodes, with hubs | 9103 | Passed. Deadlines were not judged |
+| Disk faults on one node | 9104 | **Failed**: under overload, that node was not ready for a minute |
+| `later` with `upsert`, at a load of about 200 | 90617 | **Failed**: 11 joins were refused though their ranges had a majority, and 3 refusals came after 2.13 to 2.23 s |
+
+### Not checked in these runs
+
+- Any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- Full load, more than 18 nodes, and `shoal recover`, `shoal import` and the upgrade under faults.
+- At `af55140`, seven of the nine standard runs. After it, any: that includes `a28fe05`, which changes how readers treat a pending commit.
+
 ## The check of the fixes after `8c18952`
 
 These runs used a second checker, which is not in the tree and shares no code with the store. Each node is a process. It records what clients send and get under load and faults, and judges the record.
