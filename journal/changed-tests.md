@@ -367,7 +367,7 @@ Where a verdict says that a test fails or passes without something, that was tri
 | `acceptance` `TestAcrossCuts/transfers` | Up to 80 late errors passed, on a quiet machine too | **Restored** for a quiet machine, and **weaker on a crowded one**, as described above. With no error excused, it passed three times in three on 16 busy cores |
 | `storage` `TestWhatTheFirstReleasesRetentionFreedIsNoHole` | An upgraded range had to serve its archive at once | **Weaker, and it cannot be restored:** the wait for the voters is a fix's documented cost. It fails if the audit ignores the retention. Its second start, which was another first one, must now serve at once |
 | `backup`, two tests of large defaults | Their set-up was repeated after any error | **Restored**, and the deadline was fixed in the store |
-| `sim` `TestACoordinatorThatOutsleptItsVerdictClaimsNothing` | The verdict has 70 s to be reached and forgotten, and had 40 | **Weaker in time, by design:** readers now abort no commit in its lifetime of 30 s. Each read still has 2 s, and it fails if the coordinator claims to know the outcome |
+| `sim` `TestACoordinatorThatOutsleptItsVerdictClaimsNothing` | The verdict has 70 s to be reached and forgotten, and had 40 | **Weaker in time, by design:** readers now abort no commit in its lifetime of 30 s. Each read still has 2 s, and it fails if the coordinator claims to know the outcome. It has since been restored to 40 s |
 | `importer` `TestASecondHeaderIsToldFromAnEvent`, `TestASecondHeaderMayHeadItsTimesWithAnyWords`, `TestBadRowsCostOnlyThemselves` | Four full rows of events were narrowed or dropped, and `yesterday,3,4` needs `--single-header` | **Weaker, by design:** such files were imported, and are now refused with a message. All four rows are back in the test with that flag, and cost only themselves |
 
 ### As strict, or stricter

@@ -1,5 +1,7 @@
 # A large change of the catalog missed its deadline
 
+**Found by** the project's own tests, as models ran them on a crowded machine.
+
 **How it showed.** On a busy machine, two tests of backups got `40003` from an `ALTER TABLE` with a default of 1.6 to 2.5 MB. A restore makes the same changes, and does not repeat them.
 
 **Cause.** A change had 1.6 s in all, whatever its size. That covered the node's own work of evaluating the default and encoding the catalog, and then copying, logging and decoding megabytes.

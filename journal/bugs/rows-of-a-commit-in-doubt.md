@@ -17,7 +17,8 @@ to commit if its record is confirmed, and otherwise, having made sure that it ne
 - One record for the commit, and a mark on each intent, was dropped at the design: a stray copy of a `Prepare` could leave an unmarked intent after the commit, and so get it aborted elsewhere.
 - Readers at first waited 500 ms for a dead coordinator, which `TestOthersFinishACommitWhoseCoordinatorDied` caught. A shorter wait would have let them abort every slow commit. So a reader now only has the commit put off past its stamp.
 - A tester paused a node with 200 commits under way. Readers settled them one after another, and got `53000` for seconds. They now take 64 at a time (`TestAReaderSettlesManyInterruptedCommitsAtOnce`).
-- Readers still aborted a commit that had been ready for 500 ms, so one slow range and one dashboard starved every large commit. They now only put it off until its deadline, and a node's readers share that (`TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow`).
+- Readers still aborted a commit that had been ready for 500 ms, so one slow range and one dashboard starved every large commit. They now only put it off, and a node's readers share that (`TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow`).
+- At first they did so for all of its 30 s. Another tester killed a coordinator, and its rows' readers then wrote to the meta range four times a second for that long. They abort it at 4 s (`TestReadersSoonEndTheCommitOfACoordinatorThatHasDied`).
 - The same tester read that a burst of proposals could push a catalog change out of the meta range's memory of commands, and so have it applied twice. They are no longer remembered (`TestProposalsPushNoOutcomeOut`).
 - And showed that a `TRUNCATE`'s fences all named its first range's record, so that healthy ranges refused inserts for 29 s. A fence now names its own range's, if that has one (`TestAFenceNamesItsOwnRangesPart`).
   A range with none of the rows has no device to keep a record at, and still waits: `TestAFenceInARangeWithoutRowsNeedsNoOtherRange` is expected to fail.

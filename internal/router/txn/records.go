@@ -21,6 +21,8 @@ import (
 const (
 	// readerPatience is how long a reader leaves a pending request to its coordinator.
 	readerPatience = 50 * time.Millisecond
+	// readerLimit is the age at which a reader aborts it. Until then its rows' readers all depend on the Judge.
+	readerLimit = 4 * time.Second
 	// maxPostponement is how far past its own stamp a reader puts a commit off, for the readers that follow it.
 	maxPostponement = 250 * time.Millisecond
 	// maxLookUps is how many requests one scan looks up at a time.
@@ -159,13 +161,13 @@ func (co *Coordinator) lookUp(ctx context.Context, request command.Request, span
 }
 
 // awaitDecision returns a later state of a record that is pending at a reader's stamp. The reader first waits, and
-// then has the commit put off. It aborts none before its deadline, since its coordinator may only be slow.
+// then has the commit put off. Its coordinator may only be slow, and so has until readerLimit.
 func (co *Coordinator) awaitDecision(ctx context.Context, request command.Request, record command.Decision, stamp topology.Stamp, waited time.Duration) (command.Decision, error) {
 	limit := deadline.Of(ctx)
 	switch age := stamp + clock.Ticks(waited) - record.Stamp; {
 	case limit.Ended() || waited > blockedLimit:
 		return record, deadline.OutOfTime()
-	case stamp >= request.Deadline:
+	case age >= clock.Ticks(readerLimit) || stamp >= request.Deadline:
 		// A record that has expired still shows to this reader, once a replica has caught up.
 		if decision, err := co.settle(ctx, request); err != nil || decision.Outcome.Final() {
 			return decision, err

@@ -162,7 +162,7 @@ func TestACoordinatorThatOutsleptItsVerdictClaimsNothing(t *testing.T) {
 		d.awaitRecord(1, command.Ready)
 		d.clients.sleep(25 * time.Millisecond)
 		heal, resume := d.isolate(d.coordinator), d.pauseNode(d.coordinator)
-		for range 70 {
+		for range 40 {
 			d.clients.sleep(time.Second)
 			d.expect("a read", d.querying(d.bystander.id, 1, 5))
 			d.forgetVerdicts(d.bystander.server)
@@ -260,5 +260,19 @@ func TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow(t *testing.T) {
 		if d.stop(reads, 1); err != nil || len(d.ledger.Verdicts) != 1 || d.report.Verdicts > len(reads.latencies)/10 {
 			t.Errorf("the commit ended with %v; %d reads asked for %d verdicts, which are %v", err, len(reads.latencies), d.report.Verdicts, d.ledger.Verdicts)
 		}
+	})
+}
+
+func TestReadersSoonEndTheCommitOfACoordinatorThatHasDied(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		d.coordinator.networkDelay = 5 * time.Millisecond
+		d.clients.Go(func() { _ = d.commit() })
+		d.awaitRecord(5, command.Ready)
+		d.crash(d.coordinator, true)
+		reads := d.startLoad(20*time.Millisecond, d.querying(d.bystander.id, 1, 5))
+		d.clients.sleep(5 * time.Second)
+		defer d.stopMeta(nil)()
+		d.clients.sleep(3 * time.Second)
+		d.stop(reads, 1)
 	})
 }
