@@ -22,3 +22,8 @@ func (b *Balancer) MergeAtOnce(ctx context.Context, id topology.RangeID) error {
 	}
 	return b.command(ctx, r, policy.Step{Kind: policy.Merge}, true)
 }
+
+// MergeAsOf is MergeAtOnce for a range as it once was.
+func (b *Balancer) MergeAsOf(ctx context.Context, r *topology.Range) error {
+	return b.command(ctx, r, policy.Step{Kind: policy.Merge}, true)
+}

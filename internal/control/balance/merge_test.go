@@ -14,6 +14,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -86,4 +87,15 @@ func TestAMergeByHandHoldsTheRangeThatItsNeighbourMovesTo(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnOrderForARangeThatWasMergedAwayBlamesNoOutage(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	connection, only := cluster.Connect(0), cluster.Node(0).Admin().(*balance.Balancer)
+	run(t, connection, "ALTER SYSTEM SET shoal.balancing = off", fleet, "SELECT shoal.split('p', 'l1', 'd')")
+	gone := only.Host.Lookup(keys.Device("p", "l1", "d")).Range
+	run(t, connection, fmt.Sprintf("SELECT shoal.merge(%d)", only.Host.Lookup(keys.FirstDevice).Range.ID))
+	if err := only.MergeAsOf(t.Context(), gone); !sqlstate.Is(err, sqlstate.Conflict) {
+		t.Errorf("the order gave %v", err)
+	}
 }

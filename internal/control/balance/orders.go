@@ -129,6 +129,9 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 			lastSawLeader = b.now()
 			clear(calls)
 		case b.now()-lastSawLeader > leaderWait:
+			if b.isMergedAway(ctx, r) {
+				return errStale
+			}
 			return calls.noLeader(r)
 		default:
 			leader = answer.Leader
@@ -140,6 +143,15 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// isMergedAway reports whether the directory has a newer range in the place of one. Its nodes then answer as missing voters would.
+func (b *Balancer) isMergedAway(ctx context.Context, r *topology.Range) bool {
+	ctx, cancel := context.WithTimeout(ctx, quickCall/2)
+	defer cancel()
+	_ = b.Directory.Refresh(ctx, keys.Point(r.Span.Start)) // This node may know already.
+	entry, known := b.Directory.Lookup(r.Span.Start)
+	return known && r.ID != topology.MetaRange && entry.Range.ID != r.ID && entry.Range.Generation > r.Generation
 }
 
 // sendOrder waits as long as the step takes, but only on a node that has just answered.
