@@ -386,3 +386,15 @@ Where a verdict says that a test fails or passes without something, that was tri
 | `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget`; `acceptance` `TestDeploymentAsDocumented`; `difftest` | The set-up | The same assertions |
 | Tests that were expected to fail: of a survivor that missed a split, a last moment's write, a small new table, a hole beside expired readings, an emptied node, a commit in doubt, a small backlog, a long `INSERT`, a large backfill, a contended write, `currval`, `TRUNCATE`, second headers, quoted texts and fine times | Plain, and most with more cases | Stricter. What is left of some of those issues has new tests that are expected to fail |
 | `node`'s unjoined folders, `backup`'s `copyCluster`, `sqltest`, `storage`'s filters, `importer` `FuzzSheet` | Calls follow the code | The same |
+
+## The check of the changes since `e7c2245`
+
+A model that wrote none of them read every change to a test up to `6242863`. **One alters an existing test, and none is weaker.** Where a verdict says that a test fails, that was tried on a scratch copy.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim` `TestACoordinatorThatOutsleptItsVerdictClaimsNothing` | The verdict has 40 s to be reached and forgotten, and had 70 | Stricter: that is its first limit again, and the store changed to meet it. It fails if readers wait out a commit's 30 s, if the coordinator claims success, and if it does not report its doubt |
+| `importer` `TestOnlyBadClassicQualitiesAreNotSavedAsGood`; `sql`'s `session_order.txt` | More cases, after the old ones | Stricter: no old case or answer changed |
+
+All other changes add tests, or a helper for one. Readers now abort a pending commit at 4 s, and `sim` bounds that from both sides: `TestReadersSoonEndTheCommitOfACoordinatorThatHasDied` fails with no such limit,
+and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fails with one of 500 ms.

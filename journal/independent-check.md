@@ -114,6 +114,50 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `6242863`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 111407, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, under 8 GB in all, so no run waited for a disk. The test suite ran on cores 0-15 meanwhile, and the machine's load was 45 to 195.
+
+**No run lost an acknowledged write or gave a wrong answer. Eight of the nine passed. `hubs` failed on two late replies, which are not fixed, and was not repeated.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `first` | 24-31 | Passed: 215,296 writes |
+| `later` | 16-23 | Passed: 237,791 writes |
+| `hubs` | 24-31 | **Failed**: two `slow` replies, as below. Nothing else, in 246,835 writes |
+| `shoal torture` | 16-23 | Passed: 233,689 operations |
+| `bench` | 16-23 | Passed: 199,101 writes |
+| `starved`; `naps` | 24-25; 28-29 | Passed: 113,999 and 134,068 writes |
+| `starved-hubs` | 26-27 | Passed: 59,920 writes. 10 late replies were not judged |
+| `zombies` | 30-31 | Passed: 101,214 writes. One late reply was not judged |
+
+### The late replies in `hubs`
+
+Both came during the rolling restart of the 18 nodes, from nodes that were not being restarted. The nodes' own logs confirm both times.
+
+| Request | Reply | What the logs show |
+| --- | --- | --- |
+| A join of text readings and work orders, for one line | None in 5 s, when the client gave up | Reads of that table were slow for minutes. In the 80 s around this one, 70 others took from 1 to 4.9 s and were answered. No read of its numeric twin took 1 s then |
+| A contended `UPDATE` of two rows | `40003` after 2.84 s: "the rows were saved, and then: the cluster is answering too slowly" | It had committed, and ran out of time in the steps after that. Several other increments took over 2 s during that restart |
+
+The likely cause is a lack of CPU: most reports of the nodes had their eight shared cores 98 or 99% busy around both moments, and were moving ranges for that reason. The checker noted no stall of its own.
+The documents exempt overloaded nodes, long scans and waits for other transactions from the 2 s. This run judges deadlines, so it counts as failed.
+
+**The cause is not proven.** No profile was taken, so it is not known why only the text table's reads were slow, or where the `UPDATE` spent its time. Nor is a regression ruled out:
+on the same cores, `hubs` had no late reply at `603482f` or `af55140`, with other seeds. The longest write of its rolling restart took 521 and 349 ms there, and 792 ms here.
+
+### The cases of the known bugs
+
+A model that made some of the fixes ran these at `c6ef05b`, so this is not independent. **Of 133 cases, 132 were right, none showed its bug, and one could not tell.**
+That one pauses a node under a backup, a restore and an import, and one of those tools ended before a node could be paused. So that run does not show that they end when a node is paused.
+Two changes of code came later: `fc99513`, in when readers abort a commit, and `6242863`, in orders for a range that was merged away.
+
+### Not checked at this commit
+
+- Any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- `veltra` at a fifth of its load or more, more than 18 nodes, and `shoal recover`, `shoal import` and the upgrade under faults.
+
 ## The check of the fixes after `29e4d2a`
 
 The checker and its runs are those of [the next section](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made these runs, on one 32-core machine.
