@@ -398,3 +398,8 @@ A model that wrote none of them read every change to a test up to `6242863`. **O
 
 All other changes add tests, or a helper for one. Readers now abort a pending commit at 4 s, and `sim` bounds that from both sides: `TestReadersSoonEndTheCommitOfACoordinatorThatHasDied` fails with no such limit,
 and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fails with one of 500 ms.
+
+## A click that missed
+
+`console` `TestConsoleInABrowser` timed out in one run of CI, and in one of 40 run side by side. In the latter the SQL box still showed the result before, so the click had not reached its button.
+The tables above it grow as the page polls, which is the likely cause. The test now clicks the element, and not its coordinates, and prints the box when it fails. No check or limit changed. Nobody else has checked this change.

@@ -76,7 +76,8 @@ func TestConsoleInABrowser(t *testing.T) {
 		return chromedp.Func(func(context.Context, *chromedp.Target) error { cluster.Crash(slot); return nil })
 	}
 	query := func(text string) action {
-		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.Click("#sql-run"))
+		// The tables above the button grow as the page polls, so a click at its coordinates can miss.
+		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.WaitVisible("#sql-run"), do(`document.getElementById("sql-run").click()`))
 	}
 	for _, step := range []struct {
 		name    string
@@ -104,7 +105,8 @@ func TestConsoleInABrowser(t *testing.T) {
 		{"lost page", []action{crash(1), shows("problem", "What is shown is from")}},
 	} {
 		if err := chromedp.Do(browser, step.actions...); err != nil {
-			t.Fatalf("%s: %v", step.name, err)
+			page, _ := chromedp.Run(browser, chromedp.Evaluate[string](`["sql-status", "sql-result"].map(id => document.getElementById(id).innerText.slice(0, 300)).join("; ")`))
+			t.Fatalf("%s: %v; the SQL box shows: %s", step.name, err, page)
 		}
 	}
 
