@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/sql"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -70,7 +72,9 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		case encoded == nil:
 		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
 			arguments[i], err = types.ParseBinary(parameters[i], encoded)
-			fine = fine || err == nil && arguments[i].Kind() == types.KindText && sql.HasFineTime(arguments[i].Text())
+			for text := range textsOf(parameters[i], arguments[i]) {
+				fine = fine || sql.HasFineTime(text)
+			}
 		default:
 			text := c.text(encoded)
 			rounded.Integers.NoteParameter(parameters[i], text)
@@ -85,12 +89,33 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		}
 	}
 	for i := 0; fine && i < len(arguments); i++ {
-		isText := formats(message.ParameterFormatCodes).of(i) != pgproto3.BinaryFormat || arguments[i].Kind() == types.KindText
-		if isText && len(message.Parameters[i]) > 0 {
+		if formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat {
+			rounded.Times = slices.AppendSeq(rounded.Times, textsOf(parameters[i], arguments[i]))
+		} else if len(message.Parameters[i]) > 0 {
 			rounded.Times = append(rounded.Times, string(message.Parameters[i]))
 		}
 	}
 	return arguments, nil
+}
+
+// textsOf yields the texts in an argument that may hold a time of day.
+func textsOf(t types.Type, argument types.Value) iter.Seq[string] {
+	const chunk = 256
+	return func(yield func(string) bool) {
+		chunks := slices.Values([][]types.Value{{argument}})
+		if argument.Kind() == types.KindArray && t.Elem().Kind() == types.KindText {
+			chunks = argument.Chunks(chunk)
+		}
+		var pacer cpu.Pacer
+		for values := range chunks {
+			for _, v := range values {
+				pacer.Step()
+				if v.Kind() == types.KindText && strings.Contains(v.Text(), ":") && !yield(v.Text()) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // text copies an argument. A large one goes in pieces, as the runtime cannot interrupt a copy.

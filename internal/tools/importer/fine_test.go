@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"shoal/internal/server/node/nodetest"
 )
 
@@ -135,6 +137,12 @@ func TestAFineTimeInAParameterIsARepeatOfThePostedReading(t *testing.T) {
 	for _, way := range [][2]string{{"$1::timestamptz", fine}, {"$1::text::timestamptz", fine}, {"unnest($1::timestamptz[])", "{" + fine + "}"}} {
 		if err := connection.PgConn().ExecParams(t.Context(), fmt.Sprintf(insert, way[0]), [][]byte{[]byte(way[1])}, nil, nil, nil).Read().Err; err != nil {
 			t.Error(way, err)
+		}
+	}
+	for _, array := range []string{"text[]", "varchar[]"} {
+		// The driver sends these in binary.
+		if _, err := connection.Exec(t.Context(), fmt.Sprintf(insert, "unnest($1::"+array+")::timestamptz"), pgx.QueryExecModeCacheStatement, []string{fine}); err != nil {
+			t.Error(array, err)
 		}
 	}
 	for _, statement := range []string{"PREPARE again AS " + fmt.Sprintf(insert, "$1::timestamptz"), "EXECUTE again('" + fine + "')"} {
