@@ -31,7 +31,15 @@ An import marks such times in its `COPY`. The texts of parameters are kept if on
 **Cost.** One more read for a post that has late or conflicting readings with such times. An import of line protocol or Unix times that are finer than a microsecond is not packed, and makes one more read for each 8,192 readings. Neither was measured.
 
 **Still open.** No reading keeps its finer digits, so nothing says which way it was stored. Equal values a microsecond apart, sent in separate statements, can be taken for one. A reading that was posted late, and
-then backfilled both from a CSV and from the rejected readings, is stored twice (`TestFineTimesAreToldApartAfterTheyAreStored`, expected to fail). Finer digits are not seen in a binary array of texts.
+then backfilled both from a CSV and from the rejected readings, is stored twice (`TestFineTimesAreToldApartAfterTheyAreStored`, expected to fail).
+So is one that is posted between SQL's look and its write, as a tester showed. For a reading that is stored already, a repeat and a neighbour with the same value are the same input, so no rule gets both right.
+
+**Tried, and not kept: one rule.** With line protocol rounding as SQL does, and no look, the tester's cases all stored 200 of 200, where they store 291 to 316. But 1,000 readings that `8c18952` had taken, posted again
+after the upgrade, became 1,499. Every gateway does that with what was in flight, and half of all times in nanoseconds would change, so this is worse than what it mends. Cutting in SQL was not built: a comparison rounds,
+so `WHERE ts =` the text that was inserted would miss half of the rows.
+
+**A binary array of texts.** A tester found that finer digits were not seen in one, so the reading was stored again. Its elements are now searched like any text parameter.
+`TestAFineTimeInAParameterIsARepeatOfThePostedReading` has the case. It costs one more pass over such an array.
 
 ## Texts were trimmed, and empty ones dropped
 

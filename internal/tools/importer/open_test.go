@@ -32,9 +32,14 @@ func TestFineTimesAreToldApartAfterTheyAreStored(t *testing.T) {
 	importing("time,v\n2024-03-13T10:00:00.1234567Z,1\n", true)
 	run("SELECT shoal.backfill('readings', 'true')")
 
-	got := column(t, connection, "SELECT count(*) FILTER (WHERE device = 'close') || ' ' || count(*) FILTER (WHERE device = 'late') FROM readings")
-	if got == "1 3" {
-		t.Skip("expected to fail: two readings a microsecond apart are one, and a late one that was backfilled in two ways is two")
+	run("BEGIN")
+	run(insert, "both", "2024-03-13 10:00:00.1234567Z")
+	importing("readings,plant=p,line=l,device=both v=1 1710324000123456700\n", false)
+	run("COMMIT")
+
+	got := column(t, connection, "SELECT string_agg(n::text, ' ' ORDER BY device) FROM (SELECT device, count(*) AS n FROM readings GROUP BY 1) AS counts")
+	if got == "2 1 3" {
+		t.Skip("expected to fail: two readings a microsecond apart are one, and one that came in two ways, at once or late, is two")
 	}
-	t.Errorf("got %s, where 2 2 is right: update this test and the known issue", got)
+	t.Errorf("got %s, where 1 2 2 is right: update this test and the known issue", got)
 }
