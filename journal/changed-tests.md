@@ -399,6 +399,15 @@ A model that wrote none of them read every change to a test up to `6242863`. **O
 All other changes add tests, or a helper for one. Readers now abort a pending commit at 4 s, and `sim` bounds that from both sides: `TestReadersSoonEndTheCommitOfACoordinatorThatHasDied` fails with no such limit,
 and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fails with one of 500 ms.
 
+## Contended rows
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `sim` `TestACommitThatKeepsMeetingIntentsIsAnsweredInTime`, `TestAWriteThatKeepsFindingItsRowChangedIsAnsweredInTime` | The answer must come within 1.7 s, and had 4.2 | Stricter: the [limit](bugs/contended-write-had-two-deadlines.md) is 1.5 s |
+| `sql` `TestWritesThatQueueForARowAreAnsweredInTime` | Each answer must come within 1.8 s, and had 4.3. So 15 writes of 100 ms each must be saved, where 30 were | The same limit. The count is its cost |
+| `sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` | It was expected to fail. It now really cuts the node off, behind two to five rivals | It fails on the old code |
+| `acceptance` `TestAcrossCuts/transfers`, `node` `TestMajorityRestartsWithNoOperator` | None | Their first forms held a starved process to wall-clock time, which the documents do not promise. Those demands are made in simulated time, with no excuse: by `sim` `TestContendingTransfersAllCommitInTime`, which is new and has three times the transfers, and by `TestTheOnlyNodeThatIsBackNamesTheMissingMajorityAtItsFirstTry` |
+
 ## A click that missed
 
 `console` `TestConsoleInABrowser` timed out in one run of CI, and in one of 40 run side by side. In the latter the SQL box still showed the result before, so the click had not reached its button.

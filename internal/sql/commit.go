@@ -113,6 +113,9 @@ func (e *Engine) attemptRows(ctx context.Context, after backend.Prelude, work wo
 		}
 		mutations, err = work(newest, moved)
 		if err != nil || len(mutations) == 0 {
+			if conflict.GiveUp != nil {
+				conflict.GiveUp()
+			}
 			return highest, false, err
 		}
 	}

@@ -20,5 +20,7 @@ in nine runs of nine, and more without the seniority. Nine runs of the old code 
 
 **Cost.** A small write gets `40001` at 4 s where it might have committed later. On a slow cluster, a contended write that is saved, or a commit of definitions, can get `40003` where a second deadline let it succeed.
 
-**Still open.** A write that has lost over 1.5 s to rivals and then meets an outage while it is decided gets `40003` over 2 s after it arrived, though within about 600 ms of the outage
-(`sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate`, expected to fail). Keeping a commit's intents across a conflict might shorten the waits enough for the limit of 1.5 s.
+**The remainder.** A write that had lost over 1.5 s to rivals, and then met an outage while it was decided, still got `40003` over 2 s after it arrived. An attempt in doubt cannot be denied, so the only cure is not to start it.
+Once [commits took their rows oldest first](contended-commits-starved.md), the limit went from 4 s to 1.5 s, and the contest now counts as waiting, so that the last attempt ends at 1.85 s.
+`sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` cuts the node off as the write gets its rows: it was refused after up to 2.96 s. `backend` `TestAContestCountsAsWaitingUnlessTheRequestIsOldByItsOwnDoing` has the rule.
+**This costs availability:** a write with more than 1.5 s of others ahead of it gets `40001`. On the most crowded machine of that other entry, 13 of about 490 transfers did, where none did with 4 s.

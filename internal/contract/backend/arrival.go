@@ -21,8 +21,10 @@ type Timesheet struct {
 	Waited, Worked atomic.Int64
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
-	// lastRival is the request's age when it last met one, and contestEnds that at which it gives up.
-	lastRival, contestEnds atomic.Int64
+	// Ticket is that of a commit which a conflict has ended, for the one that follows it.
+	Ticket atomic.Pointer[Ticket]
+	// firstRival and lastRival are the request's ages when it met them. spent is the part of the first that was not waiting.
+	firstRival, lastRival, spent atomic.Int64
 }
 
 type timesheetKey struct{}

@@ -236,6 +236,8 @@ type Mutation struct {
 type ConflictError struct {
 	Conflicts []Conflict
 	Stamp     topology.Stamp
+	// GiveUp, unless it is nil, is for a caller that will not commit again. Others may otherwise wait half a second for it to.
+	GiveUp func()
 }
 
 // Conflict is the newest version of one mutation's row, or nil if there is none.

@@ -57,6 +57,8 @@ type Write struct {
 	Whole bool
 	// Repeats means that a command which is Unfinished is sent again, whatever other ranges do.
 	Repeats bool
+	// KeepsPlace means that the commands take places in their rows' queues.
+	KeepsPlace bool
 
 	// Highest is the highest stamp of the commands that were applied.
 	Highest topology.Stamp
@@ -152,7 +154,7 @@ func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Durat
 func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *rangeNote) keys.Span {
 	buffer := j.asker.sender.TakeBuffer()
 	defer j.asker.sender.ReturnBuffer(buffer)
-	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim}
+	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim, KeepsPlace: j.KeepsPlace}
 	if j.hubs != nil {
 		request.Relay, request.Age, request.Long = true, j.deadline.AgeForRelay(), j.deadline.Long()
 		request.Large, request.Bulk = j.Large, j.Bulk

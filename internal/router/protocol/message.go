@@ -248,6 +248,8 @@ type WriteRequest struct {
 	Urgent bool
 	// Interim marks one of many steps, whose writer does not wait for it to be visible.
 	Interim bool
+	// KeepsPlace asks for a place in the queues of the command's rows.
+	KeepsPlace bool
 	// Count is the number of readings or rows in the command.
 	Count int
 	// Relay asks a hub to find the leader. The others then describe the client's request,
@@ -260,7 +262,7 @@ type WriteRequest struct {
 func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
-	dst = wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk), m.KeepsPlace)
 	return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Interim), m.Count)
 }
 
@@ -269,7 +271,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	in := wire.NewReader(body)
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
-	m.Large, m.Bulk = in.Bool(), in.Bool()
+	m.Large, m.Bulk, m.KeepsPlace = in.Bool(), in.Bool(), in.Bool()
 	m.Floor, m.Urgent, m.Interim, m.Count = topology.Stamp(in.Uint()), in.Bool(), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }

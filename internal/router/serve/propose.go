@@ -40,6 +40,11 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		srv.answerWrite(id, &reply)
 		return
 	}
+	queued, applied := srv.queue(local, &request, encoded)
+	if queued != nil {
+		srv.answerWrite(id, &protocol.WriteReply{Result: queued.Encode()})
+		return
+	}
 	srv.serving.add(id, servedCall{})
 	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
@@ -51,6 +56,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 			reply.Outcome = protocol.WriteUnknown
 		} else {
 			srv.config.Meter.RecordWrite(proposal.Range, request.Span, request.Count)
+			applied(result)
 		}
 		srv.answerWrite(id, &reply)
 	})

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/router/ask"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
+	"shoal/internal/router/queues"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
 	"shoal/internal/system/cpu"
@@ -83,6 +84,7 @@ type Server struct {
 	busy    busyMeter
 	serving servingTable
 	staged  stagedLedger
+	queues  queues.Queues
 	// parked counts the reads that wait here for a stamp to be closed.
 	parked   atomic.Int64
 	servings sync.Pool

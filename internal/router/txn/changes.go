@@ -74,6 +74,8 @@ type Blockage struct {
 	request command.Request
 	span    keys.Span
 	rows    []backend.Mutation
+	// ahead, unless it is 0, is how many senior commits wait for the rows. There is then no request.
+	ahead int
 }
 
 // BlockedBy returns the Blockage of a write that does not list its rows.
@@ -124,7 +126,9 @@ func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.
 			c.conflicts = append(c.conflicts, conflict)
 		}
 	case command.Blocked:
-		c.Blocked = append(c.Blocked, Blockage{result.Blocker, covered, c.Rows[c.position(covered.Start):c.position(covered.End)]})
+		c.Blocked = append(c.Blocked, Blockage{request: result.Blocker, span: covered, rows: c.Rows[c.position(covered.Start):c.position(covered.End)]})
+	case command.Queued:
+		c.Blocked = append(c.Blocked, Blockage{span: covered, ahead: result.Ahead})
 	case command.Decided, command.Expired:
 		c.ended = true
 	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished, command.Invalid:

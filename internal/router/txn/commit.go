@@ -2,12 +2,10 @@ package txn
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
@@ -48,6 +46,7 @@ type commit struct {
 	tables []catalog.TableID
 	// request is the attempt's first part.
 	request command.Request
+	ticket  backend.Ticket
 	parts   parts
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
@@ -83,10 +82,10 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
-	// The lifetime runs from the request's arrival, so a commit that is worked out again after a conflict stays senior.
-	seniority := min(deadline.Of(ctx).Age(), backend.ContestLimit)
-	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + command.RequestLifetime - clock.Ticks(seniority)}
-	return c.attempt(ctx)
+	c.takeTicket(ctx)
+	stamp, err := c.attempt(ctx)
+	c.keepOrLeave(ctx, err)
+	return stamp, err
 }
 
 // checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped by then, or about to be.
@@ -145,10 +144,7 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c
 func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) {
 	scheduler := c.coordinator.scheduler
 	for made, began := 0, scheduler.Now(); made < minAttempts || scheduler.Now()-began < blockedLimit; made++ {
-		var id command.CommitID
-		binary.LittleEndian.PutUint64(id[:8], scheduler.Random())
-		binary.LittleEndian.PutUint32(id[8:], uint32(scheduler.Random()))
-		c.request.ID = id.Part(0)
+		c.request.ID = c.newID()
 		span := mutationSpan(c.rows)
 		if within, _ := c.coordinator.asker.Locate(span); !c.slow() && within.Span == span {
 			stamp, err = c.inOneRange(ctx)
@@ -169,7 +165,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.large, Bulk: c.large, Whole: work.whole}
+	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.large, Bulk: c.large, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
 	err = j.Do(ctx, c.coordinator.asker, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err

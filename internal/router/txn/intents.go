@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -47,13 +45,20 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 	if now-b.began > blockedLimit {
 		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change rows in %s", blocked[0].span)
 	}
-	finished := false
+	finished, pause := false, minPoll
 	for _, met := range blocked {
-		if _, known := b.since[met.request.ID]; !known {
+		if met.ahead > 0 {
+			pause = max(pause, min(time.Duration(met.ahead)*minPoll, maxPoll))
+			continue
+		}
+		_, known := b.since[met.request.ID]
+		if !known {
 			b.since[met.request.ID] = now
 		}
-		if now-b.since[met.request.ID] < blockerTimeout {
-			if own == nil || !isSenior(*own, met.request) {
+		if waited := now - b.since[met.request.ID]; waited < blockerTimeout {
+			pause = max(pause, pollAfter(waited))
+			// An intent of the same rank is an earlier attempt's, whose end is most likely on its way.
+			if own == nil || own.Rank(met.request) > 0 || own.Rank(met.request) == 0 && !known {
 				continue
 			}
 			aborted, err := co.abort(ctx, met)
@@ -71,15 +76,11 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 	if finished {
 		return nil
 	}
-	return sched.Sleep(ctx, co.scheduler, pollAfter(now-b.began))
+	return sched.Sleep(ctx, co.scheduler, pause)
 }
 
 // pollAfter returns the pause before the next look at what has been waited for.
 func pollAfter(waited time.Duration) time.Duration { return min(max(waited/4, minPoll), maxPoll) }
-
-func isSenior(a, b command.Request) bool {
-	return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), bytes.Compare(a.ID[:], b.ID[:])) < 0
-}
 
 // tidying is work on a request's intents. Its coordinator's is its own, as only that reaches all their ranges.
 type tidying struct {

@@ -102,7 +102,7 @@ func (co *Coordinator) finish(ctx context.Context, request command.Request, span
 	if err != nil {
 		return 0, err
 	}
-	return co.resolve(ctx, Blockage{request, span, rows}, decision)
+	return co.resolve(ctx, Blockage{request: request, span: span, rows: rows}, decision)
 }
 
 // abort is finish for a request that is not pending, and reports whether it was not.

@@ -118,6 +118,8 @@ const (
 	Held
 	// Overtaken is Held for readings that a deletion after Since may have been of. No later round can add them.
 	Overtaken
+	// Queued is a leader's answer to a Commit or Prepare that it has not logged, because senior commits wait for one of the rows.
+	Queued
 )
 
 // Result is what applying a command answers.
@@ -136,6 +138,8 @@ type Result struct {
 	Conflicts []backend.Conflict
 	// Blocker goes with Blocked.
 	Blocker Request
+	// Ahead goes with Queued, and is how many seniors there are.
+	Ahead int
 	// Decision is the request's record, after a Commit or Decide and with Decided.
 	Decision Decision
 }
@@ -160,6 +164,8 @@ func (r *Result) Encode() []byte {
 		}
 	case Blocked:
 		out = r.Blocker.Append(out)
+	case Queued:
+		out = wire.AppendUint(out, r.Ahead)
 	}
 	return out
 }
@@ -185,6 +191,8 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
+	case Queued:
+		r.Ahead = int(in.Uint())
 	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held, Overtaken:
 	default:
 		in.Fail()

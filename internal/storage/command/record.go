@@ -1,6 +1,8 @@
 package command
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"shoal/internal/values/keys"
@@ -25,6 +27,12 @@ func (id CommitID) Part(n int) RequestID {
 // Commit returns the commit that a request is part of.
 func (id RequestID) Commit() CommitID { return CommitID(id[:]) }
 
+// Contender is what the attempts of one client's request have in common. Two requests may share it by chance, so only the order of commits may depend on it.
+type Contender [4]byte
+
+// Contender returns the start of the id.
+func (id RequestID) Contender() Contender { return Contender(id[:]) }
+
 // Request says who changes rows, and where the outcome is recorded.
 type Request struct {
 	ID RequestID
@@ -33,6 +41,12 @@ type Request struct {
 	// Deadline is the last stamp at which the request can commit. Its record is kept
 	// at least that long, while it is pending, and until Release if it committed intents.
 	Deadline topology.Stamp
+}
+
+// Rank is negative if r is senior to other, and 0 for attempts of the same rank.
+func (r Request) Rank(other Request) int {
+	own, others := r.ID.Contender(), other.ID.Contender()
+	return cmp.Or(cmp.Compare(r.Deadline, other.Deadline), bytes.Compare(own[:], others[:]))
 }
 
 // Append appends the encoding of r to dst.

@@ -204,7 +204,13 @@ func (c *simulation) transact(s *server, devices ...int) error {
 		old := c.believed[device]
 		mutations = append(mutations, backend.Mutation{Table: listTable, Device: deviceKey(device), Old: listRow(old), New: listRow(append(slices.Clip(old), op.id))})
 	}
-	err := c.call(s, func(ctx context.Context, r *router.Router) error { return r.Commit(ctx, mutations) })
+	err := c.call(s, func(ctx context.Context, r *router.Router) error {
+		err := r.Commit(ctx, mutations)
+		if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
+			conflict.GiveUp()
+		}
+		return err
+	})
 	c.logf("%v to %v through node %d: %v", op, objects, s.node.id, err)
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 		c.learnFromConflict(op, conflict)

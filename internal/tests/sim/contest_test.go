@@ -48,7 +48,7 @@ func TestACommitThatKeepsMeetingIntentsIsAnsweredInTime(t *testing.T) {
 		s.clients.sleep(200 * time.Millisecond)
 		began, server := s.now, s.node(2).server
 		err := s.call(server, func(ctx context.Context, r *router.Router) error { return holdRows(ctx, r, server, 0, devices...) })
-		if took := s.now - began; !sqlstate.Is(err, sqlstate.Conflict) || took > 4200*time.Millisecond {
+		if took := s.now - began; !sqlstate.Is(err, sqlstate.Conflict) || took > 1700*time.Millisecond {
 			t.Errorf("the commit ended after %v with %v", took, err)
 		}
 		s.clients.sleep(10 * time.Second)
@@ -66,7 +66,7 @@ func TestAWriteThatKeepsFindingItsRowChangedIsAnsweredInTime(t *testing.T) {
 			}
 			return err
 		})
-		if took := s.now - began; !sqlstate.Is(err, sqlstate.Conflict) || took > 4200*time.Millisecond {
+		if took := s.now - began; !sqlstate.Is(err, sqlstate.Conflict) || took > 1700*time.Millisecond {
 			t.Errorf("the write ended after %v with %v", took, err)
 		}
 	})
@@ -88,24 +88,126 @@ func TestALaterAttemptIsSeniorToRequestsThatArrivedAfterItsOwn(t *testing.T) {
 	})
 }
 
-// This is a known issue, so the test is expected to fail. An attempt that starts after 2 s can only be refused
-// late, and giving up before then would fail transactions that are merely queueing on a busy cluster.
+// The write waits out some rivals, and its node is cut off just as it holds its rows.
 func TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate(t *testing.T) {
-	var took time.Duration
-	var err error
-	stage(t, 3, func(s *scene) {
-		devices := []int{1, 2, 3, 4, 5}
-		for _, device := range devices {
-			s.startRival(1, device)
-		}
-		s.clients.sleep(200 * time.Millisecond)
-		began, server := s.now, s.node(2).server
-		err = s.call(server, func(ctx context.Context, r *router.Router) error { return holdRows(ctx, r, server, 0, devices...) })
-		took = s.now - began
-		s.clients.sleep(10 * time.Second)
-	})
-	if errors.Is(err, errRolledBack) && took > 2*time.Second {
-		t.Skipf("expected to fail: it was about to commit after %v, where an outage would leave it in doubt", took)
+	for rivals := 2; rivals <= 5; rivals++ {
+		stage(t, 3, func(s *scene) {
+			s.place(1, 1, 2, 3)
+			var rows []backend.Mutation
+			for device := 1; device <= rivals; device++ {
+				s.startRival(1, device)
+				rows = append(rows, backend.Mutation{Table: listTable, Device: deviceKey(device), New: listRow([]int{0})})
+			}
+			s.clients.sleep(200 * time.Millisecond)
+			began, heal := s.now, func() {}
+			err := s.call(s.node(1).server, func(ctx context.Context, r *router.Router) error {
+				_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error {
+					s.after(0, func() { heal = s.isolate(s.node(1)) })
+					return nil
+				}})
+				return err
+			})
+			if took := s.now - began; err == nil || took > 2*time.Second {
+				t.Errorf("behind %d rivals, it ended after %v with %v", rivals, took, err)
+			}
+			heal()
+			s.clients.sleep(10 * time.Second)
+		})
 	}
-	t.Errorf("this now ends after %v with %v: make it a plain test, and remove the known issue", took, err)
+}
+
+// increment adds to the counters of some devices as SQL does: it starts from what a snapshot had, and works its rows out again after each conflict.
+func increment(ctx context.Context, r *router.Router, counters map[int]int, devices ...int) error {
+	rows := make([]backend.Mutation, len(devices))
+	expect := func(i, count int) {
+		rows[i] = backend.Mutation{Table: listTable + 100, Device: deviceKey(devices[i]), RowKey: "counter", New: listRow([]int{count + 1})}
+		if count > 0 {
+			rows[i].Old = listRow([]int{count})
+		}
+	}
+	for i, device := range devices {
+		expect(i, counters[device])
+	}
+	for {
+		err := r.Commit(ctx, rows)
+		conflict, lost := errors.AsType[*backend.ConflictError](err)
+		if !lost {
+			for i := 0; i < len(devices) && err == nil; i++ {
+				counters[devices[i]] = max(counters[devices[i]], listOf(rows[i].New)[0])
+			}
+			return err
+		}
+		for _, found := range conflict.Conflicts {
+			expect(found.Mutation, listOf(found.Newest)[0])
+		}
+	}
+}
+
+// Eight clients, two on each node, each change two of four ranges' rows again and again. None sends a refused request again.
+func TestContendingTransfersAllCommitInTime(t *testing.T) {
+	const nodes, accounts, clients, each = 4, 4, 8, 30
+	for _, delay := range []time.Duration{0, time.Millisecond, 3 * time.Millisecond} {
+		stage(t, nodes, func(s *scene) {
+			s.splitAt(2, 3, 4)
+			for i := range topology.NodeID(accounts) {
+				s.place(int(i+1), i%3+1, (i+1)%3+1, (i+2)%3+1)
+			}
+			for _, n := range s.nodes {
+				n.networkDelay = delay
+			}
+			counters, left := map[int]int{}, clients
+			for nth := range clients {
+				s.clients.Go(func() {
+					for range each {
+						began := s.now
+						err := s.call(s.nodes[nth%nodes].server, func(ctx context.Context, r *router.Router) error {
+							return increment(ctx, r, counters, nth%accounts+1, (nth+1)%accounts+1)
+						})
+						if err != nil {
+							t.Errorf("with a delay of %v, a transfer ended after %v with %v", delay, s.now-began, err)
+						}
+					}
+					left--
+				})
+			}
+			for left > 0 {
+				s.clients.sleep(time.Millisecond)
+			}
+			for device, count := range counters {
+				if count != 2*clients*each/accounts {
+					t.Errorf("with a delay of %v, row %d was changed %d times", delay, device, count)
+				}
+			}
+		})
+	}
+}
+
+// loseOnce has a request that is old enough to keep a place find a device's counter changed.
+func (s *scene) loseOnce(through *server, device int) (conflict *backend.ConflictError) {
+	stale := []backend.Mutation{{Table: listTable + 100, Device: deviceKey(device), RowKey: "counter", Old: listRow([]int{7}), New: listRow([]int{8})}}
+	err := s.call(through, func(ctx context.Context, r *router.Router) error {
+		_, _ = r.Save(ctx, stale)
+		_ = sched.Sleep(ctx, through.scheduler(), 250*time.Millisecond)
+		_, err := r.Save(ctx, stale)
+		return err
+	})
+	conflict, _ = errors.AsType[*backend.ConflictError](err)
+	return conflict
+}
+
+func TestARowIsKeptForASeniorUntilItGivesUpOrFallsSilent(t *testing.T) {
+	for _, givesUp := range []bool{false, true} {
+		stage(t, 3, func(s *scene) {
+			senior, least, most := s.node(2).server, 300*time.Millisecond, 650*time.Millisecond
+			if conflict := s.loseOnce(senior, 1); givesUp {
+				senior.scheduler().Go(conflict.GiveUp)
+				least, most = 0, 100*time.Millisecond
+			}
+			began := s.now
+			err := s.call(s.node(3).server, func(ctx context.Context, r *router.Router) error { return increment(ctx, r, map[int]int{}, 1) })
+			if took := s.now - began; err != nil || took < least || took > most {
+				t.Errorf("if the senior gives up (%v), a junior ends after %v with %v", givesUp, took, err)
+			}
+		})
+	}
 }

@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/queues"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// queueAfter is the age from which a request that has met a rival keeps a place in its rows' queues.
+	// Until then it races for them, which gets more commits through a busy row.
+	queueAfter = 200 * time.Millisecond
+	// maxSeniority is the most of a commit's lifetime that its request's age uses up.
+	maxSeniority = 4 * time.Second
+)
+
+// takeTicket gives the commit its rank. The lifetime runs from the request's arrival, and a commit that is worked
+// out again after a conflict has the very same rank, and so the places of the one before.
+func (c *commit) takeTicket(ctx context.Context) {
+	ends := c.floor + command.RequestLifetime - clock.Ticks(min(deadline.Of(ctx).Age(), maxSeniority))
+	if kept := backend.TimesheetOf(ctx).Ticket.Swap(nil); kept != nil && kept.Deadline+clock.Ticks(maxSeniority) > ends {
+		c.ticket = *kept
+	} else {
+		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends}
+	}
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.ticket.Deadline}
+}
+
+// newID returns the id of another attempt.
+func (c *commit) newID() command.RequestID {
+	var id command.CommitID
+	binary.LittleEndian.PutUint64(id[4:], c.coordinator.scheduler.Random())
+	binary.LittleEndian.PutUint32(id[:4], uint32(c.ticket.Number))
+	return id.Part(0)
+}
+
+// keepsPlace reports whether the next command is to take a place in its rows' queues.
+func (c *commit) keepsPlace(ctx context.Context) bool {
+	request := backend.TimesheetOf(ctx)
+	if !c.large && len(c.rows) <= queues.MaxRows && request.Contended.Load() && request.Age() >= queueAfter {
+		c.ticket.Queued = true
+	}
+	return c.ticket.Queued
+}
+
+// keepOrLeave follows the commit's last attempt. Only a conflict, which the caller may answer with another commit, keeps its places.
+func (c *commit) keepOrLeave(ctx context.Context, err error) {
+	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
+		request := backend.TimesheetOf(ctx)
+		request.Ticket.Store(new(c.ticket))
+		conflict.GiveUp = func() {
+			request.Ticket.Store(nil)
+			c.leave()
+		}
+	} else if err != nil {
+		c.leave()
+	}
+}
+
+// leave gives up the commit's places in the background. They would otherwise lapse.
+func (c *commit) leave() {
+	if !c.ticket.Queued {
+		return
+	}
+	co, work := c.coordinator, leaving{c.newID(), c.rows}
+	co.inBackground(tidying{work.id, true}, func(ctx context.Context) error {
+		ctx, cancel := co.scheduler.WithTimeout(ctx, queues.Lease)
+		defer cancel()
+		j := ask.Write{Commands: work, Urgent: true, Interim: true}
+		_ = j.Do(ctx, co.asker, mutationSpan(work.rows))
+		return nil
+	})
+}
+
+// leaving is the commands that release, in each range of some rows, an attempt that was never made.
+type leaving struct {
+	id   command.RequestID
+	rows []backend.Mutation
+}
+
+func (l leaving) First(from keys.Key) keys.Key { return firstDevice(l.rows, from) }
+
+func (l leaving) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	change := command.Change{Kind: command.Release, Request: command.Request{ID: l.id, Anchor: within.Start}}
+	return change.Encode(dst), within, 0
+}
+
+func (leaving) Applied(keys.Span, *command.Result, topology.Stamp) error { return nil }
