@@ -34,7 +34,7 @@ treating both as damage would rebuild nodes after an ordinary power cut. The cha
 | Its membership rules | Changes take effect at apply, and a stale one is skipped. The commit index that covers one is logged before whatever follows it. Replica ids never return. Validation is off, and `canAdminister` takes its place. No lease or `ReadIndex` is used |
 | Its snapshots | Raft never sees one. One is refused if it would drop acknowledged entries, and is confirmed only once durable |
 | Pebble | One synced batch holds a range's rows, record and checkpoint number, after the file and its folder are synced. Unsynced blocks precede it in the same log. Overlays are taken before iterators are opened. Every loop checks the iterator's error before seeking again. Range deletes follow the revoking of views. Snapshots and ingestion are not used |
-| `fsync` and `rename` | Small files go draft, sync, rename, sync the folder. A failed sync is never tried again. If Linux drops the pages of one, the next start after a reboot finds a gap in the log and rebuilds from peers |
+| `fsync` and `rename` | Small files go draft, sync, rename, sync the folder. A failed sync is never tried again. Linux may mark the pages of one clean, so the next start [writes them again](bugs/failed-sync-then-a-power-cut.md) |
 | `crypto/tls` | `InsecureSkipVerify` and `RequireAnyClientCert` are paired with `VerifyConnection`, which checks the chain and its usage on both sides. Tickets are off. Bytes sent before an SQL connection's handshake are dropped |
 | PostgreSQL's protocol | 46 raw exchanges were sent to PostgreSQL 15 and to Shoal. 25 got the same messages. The rest are above and below |
 | Line protocol | NUL, invalid UTF-8, tabs, escapes, CRLF, comments, a newline in a string, negative times and the largest integers |

@@ -89,7 +89,10 @@ func linkFiles(disk vfs.FS, from, to string) error {
 	names, err := disk.List(from)
 	err = errors.Join(err, disk.MkdirAll(to, 0o700))
 	for i := 0; i < len(names) && err == nil; i++ {
-		err = vfs.LinkOrCopy(disk, disk.PathJoin(from, names[i]), disk.PathJoin(to, names[i]))
+		// A file that cannot be read stays where it is, and costs only its range.
+		if err = vfs.LinkOrCopy(sectorFS{disk}, disk.PathJoin(from, names[i]), disk.PathJoin(to, names[i])); errors.Is(err, ErrDamaged) {
+			err = nil
+		}
 	}
 	return err
 }

@@ -10,11 +10,11 @@ import (
 type sectorFS struct{ vfs.FS }
 
 func (f sectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
-	}
-	return durable.MarkBadSectors(f.FS, name, file, ErrDamaged), nil
+	return durable.Open(f.FS, name, ErrDamaged, options...)
+}
+
+func (f sectorFS) Stat(name string) (vfs.FileInfo, error) {
+	return durable.Insist(f.FS, name, ErrDamaged, func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
 }
 
 func (f sectorFS) Unwrap() vfs.FS { return f.FS }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
 	"shoal/internal/storage"
@@ -25,7 +24,7 @@ func isDamage(err error) bool {
 
 // isPassing reports whether err is of a disk that is full, or fails as a whole.
 func isPassing(err error) bool {
-	return reserve.IsFull(err) || !isDamage(err) && errors.Is(err, syscall.EIO)
+	return reserve.IsFull(err) || !isDamage(err) && durable.IsFailing(err)
 }
 
 // mend readies the folder of a node that has stopped for damage. All that can be read stays in use,

@@ -36,7 +36,10 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		case errors.Is(err, errDiskRecovered):
 		case isDamage(err) && ctx.Err() == nil:
-			if err := mend(ctx, config, err); err != nil && !errors.Is(err, ctx.Err()) {
+			if err = mend(ctx, config, err); isPassing(err) {
+				// The next start finds the damage again.
+				_ = awaitDisk(ctx, config, err)
+			} else if err != nil && !errors.Is(err, ctx.Err()) {
 				return err
 			}
 		default:

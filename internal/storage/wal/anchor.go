@@ -31,13 +31,13 @@ type Anchor struct {
 
 // ReadAnchor returns the note in an anchor, or nil if there is no sound one.
 func ReadAnchor(disk vfs.FS, path string) ([]byte, error) {
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	file, err := durable.Open(disk, path, errDamaged)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(durable.MarkBadSectors(disk, path, file, errDamaged))
+	data, err := io.ReadAll(file)
 	if err := errors.Join(err, file.Close()); errors.Is(err, errDamaged) {
 		return nil, nil
 	} else if err != nil {

@@ -121,7 +121,13 @@ func (l *Log) findSegments() error {
 }
 
 func (l *Log) replaySegment(first Position, replay func([]byte) error) (segmentHeader, error) {
-	data, err := l.readSegment(first)
+	disk, name := l.options.FS, l.path(first, segmentSuffix)
+	file, err := durable.Insist(disk, name, errDamaged, func() (vfs.File, error) { return disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified) })
+	if err != nil {
+		return segmentHeader{}, err
+	}
+	defer file.Close()
+	data, err := readAll(durable.MarkBadSectors(disk, name, file, errDamaged))
 	if err != nil {
 		return segmentHeader{}, err
 	}
@@ -132,38 +138,36 @@ func (l *Log) replaySegment(first Position, replay func([]byte) error) (segmentH
 	if header.first != first || first != l.next {
 		return header, fmt.Errorf("batch %d, which should come first, is missing or %w", l.next, errDamaged)
 	}
-	for data = data[segmentHeaderBytes:]; ; l.next++ {
-		payload, ok := readBatch(data, header.salt, l.next)
+	last, end := segmentHeaderBytes, segmentHeaderBytes
+	for ; ; l.next++ {
+		payload, ok := readBatch(data[end:], header.salt, l.next)
 		if !ok {
 			break
 		}
 		if err := replay(payload); err != nil {
 			return header, fmt.Errorf("batch %d: %w", l.next, err)
 		}
-		data = data[batchHeaderBytes+len(payload):]
+		last, end = end, end+batchHeaderBytes+len(payload)
 	}
-	if l.next == first || holdsBatchAfter(data, header.salt, l.next) {
+	if l.next == first || holdsBatchAfter(data[end:], header.salt, l.next) {
 		return header, fmt.Errorf("batch %d is %w", l.next, errDamaged)
 	}
-	return header, nil
+	// The caller will rely on what is replayed, and the log's last batch may be only in the page cache. A sync
+	// alone would not do: after one has failed, the kernel takes the pages for written. A segment's first batch is synced before it has its name.
+	if first == l.segments[len(l.segments)-1] && last > segmentHeaderBytes {
+		if _, err := file.WriteAt(data[last:end], int64(last)); err != nil {
+			return header, err
+		}
+	}
+	return header, file.Sync()
 }
 
-// readSegment also syncs the file: a killed process may have left a whole batch
-// in the page cache only, and the caller will rely on what is replayed.
-func (l *Log) readSegment(first Position) ([]byte, error) {
-	name := l.path(first, segmentSuffix)
-	file, err := l.options.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+func readAll(file vfs.File) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(durable.MarkBadSectors(l.options.FS, name, file, errDamaged), data); err != nil {
-		return nil, err
-	}
-	return data, file.Sync()
+	_, err = io.ReadFull(file, data)
+	return data, err
 }

@@ -5,6 +5,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errCorrupt is what ext4, XFS and Btrfs return for a structure of theirs that makes no sense.
+const errCorrupt = unix.EUCLEAN
+
 // dropCache has the next read of a synced file go to the disk.
 func dropCache(file vfs.File) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {

@@ -2,6 +2,12 @@
 
 package durable
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const errCorrupt = syscall.EIO
 
 func dropCache(vfs.File) {}

@@ -30,11 +30,11 @@ type File struct {
 
 // Read returns the contents, or an error that wraps fs.ErrNotExist or ErrDamaged.
 func (f File) Read() ([]byte, error) {
-	file, err := f.FS.Open(f.Path)
+	file, err := Open(f.FS, f.Path, ErrDamaged)
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(MarkBadSectors(f.FS, f.Path, file, ErrDamaged))
+	data, err := io.ReadAll(file)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Path, err)
 	}

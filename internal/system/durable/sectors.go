@@ -11,9 +11,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A read has met a bad sector if the disk refuses it sectorTries times, sectorPause apart, and
-// reads something else between each two. A disk that is away for a while refuses that too.
-const sectorTries, sectorPause = 5, 50 * time.Millisecond
+// A read has met a bad sector if the disk refuses it sectorTries times, sectorPause apart, and reads something
+// else between each two. A disk that is away for a while refuses that too. One that refuses reads at random, at
+// whatever rate, does just that with a chance of about 1 in 4^sectorTries.
+const sectorTries, sectorPause = 32, 10 * time.Millisecond
+
+// A disk may work on a bad sector for seconds before it gives up. So slowTries are enough once they have taken slowLimit.
+const slowTries, slowLimit = 5, time.Minute
+
+// Open opens a file to read it. That and its reads fail as MarkBadSectors says.
+func Open(disk vfs.FS, path string, damage error, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := Insist(disk, path, damage, func() (vfs.File, error) { return disk.Open(path, options...) })
+	if err != nil {
+		return nil, err
+	}
+	return MarkBadSectors(disk, path, file, damage), nil
+}
 
 // MarkBadSectors wraps the file at a path, so that its reads fail with damage where they meet a bad sector.
 // A disk reports one with an error, and not with wrong bytes. While the whole disk fails, they fail with a bare EIO.
@@ -29,41 +42,55 @@ type sectorFile struct {
 }
 
 func (f sectorFile) ReadAt(data []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(data, offset)
-	if isMediumError(err) {
-		return f.reread(func() (int, error) { return f.File.ReadAt(data, offset) })
+	// The disk may take a long read in parts, and each has its own tries.
+	for done := 0; ; {
+		var refused bool
+		n, err := Insist(f.disk, f.path, f.damage, func() (int, error) {
+			n, err := f.File.ReadAt(data[done:], offset+int64(done))
+			if refused = n > 0 && isMediumError(err); refused {
+				return n, nil
+			}
+			return n, err
+		})
+		if done += n; !refused {
+			return done, err
+		}
 	}
-	return n, err
 }
 
 func (f sectorFile) Read(data []byte) (int, error) {
-	n, err := f.File.Read(data)
-	switch {
-	case !isMediumError(err):
+	return Insist(f.disk, f.path, f.damage, func() (int, error) {
+		n, err := f.File.Read(data)
+		if n > 0 && isMediumError(err) {
+			// The next read meets the same sector.
+			return n, nil
+		}
 		return n, err
-	case n > 0:
-		// The next read meets the same sector.
-		return n, nil
-	}
-	return f.reread(func() (int, error) { return f.File.Read(data) })
+	})
 }
 
-func (f sectorFile) reread(read func() (int, error)) (n int, err error) {
+// Insist repeats a call that reads a file or its inode, while the disk refuses it. If that does not
+// help, it fails with damage, or with a bare EIO if the rest of the disk fails too.
+func Insist[T any](disk vfs.FS, path string, damage error, read func() (T, error)) (T, error) {
+	result, err := read()
+	if !isMediumError(err) {
+		return result, err
+	}
 	var away error
-	for range sectorTries - 1 {
+	for tries, began := 1, time.Now(); tries < sectorTries && (tries < slowTries || time.Since(began) < slowLimit); tries++ {
 		time.Sleep(sectorPause)
 		if away == nil {
-			away = readBack(f.disk, f.disk.PathDir(f.path))
+			away = readBack(disk, disk.PathDir(path))
 		}
-		if n, err = read(); !isMediumError(err) {
-			return n, err
+		if result, err = read(); !isMediumError(err) {
+			return result, err
 		}
 	}
 	if away != nil {
 		// Neither cause is wrapped, since a caller may take a missing or short file for damage.
-		return n, fmt.Errorf("%w: cannot read %s, and its disk fails a test too (%s)", syscall.EIO, f.path, away.Error())
+		return result, fmt.Errorf("%w: cannot read %s, and its disk fails a test too (%s)", syscall.EIO, path, away.Error())
 	}
-	return n, fmt.Errorf("%w: %w", f.damage, err)
+	return result, fmt.Errorf("%w: %w", damage, err)
 }
 
 // readBack writes a new file in a folder, and reads it from the disk.
@@ -88,5 +115,8 @@ func readBack(disk vfs.FS, dir string) error {
 
 // isMediumError knows how disks, and file systems that keep checksums, refuse to read.
 func isMediumError(err error) bool {
-	return err != nil && slices.ContainsFunc([]error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG}, func(known error) bool { return errors.Is(err, known) })
+	return err != nil && slices.ContainsFunc([]error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, errCorrupt}, func(known error) bool { return errors.Is(err, known) })
 }
+
+// IsFailing reports whether an error is that of a failing disk. A file system that has met one may turn read-only.
+func IsFailing(err error) bool { return isMediumError(err) || errors.Is(err, syscall.EROFS) }
