@@ -20,8 +20,9 @@ to commit if its record is confirmed, and otherwise, having made sure that it ne
 - Readers still aborted a commit that had been ready for 500 ms, so one slow range and one dashboard starved every large commit. They now only put it off, and a node's readers share that (`TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow`).
 - At first they did so for all of its 30 s. Another tester killed a coordinator, and its rows' readers then wrote to the meta range four times a second for that long. They abort it at 4 s (`TestReadersSoonEndTheCommitOfACoordinatorThatHasDied`).
 - The same tester read that a burst of proposals could push a catalog change out of the meta range's memory of commands, and so have it applied twice. They are no longer remembered (`TestProposalsPushNoOutcomeOut`).
-- And showed that a `TRUNCATE`'s fences all named its first range's record, so that healthy ranges refused inserts for 29 s. A fence now names its own range's, if that has one (`TestAFenceNamesItsOwnRangesPart`).
-  A range with none of the rows has no device to keep a record at, and still waits: `TestAFenceInARangeWithoutRowsNeedsNoOtherRange` is expected to fail.
+- And showed that a `TRUNCATE`'s fences all named its first range's record, so that healthy ranges refused inserts for 29 s. A fence now names its own range's.
+  A range with none of the rows at first had no record, and still waited. It now keeps one at the lowest device that it could hold, so a `TRUNCATE` takes four more commands in each such range.
+  `sim` `TestAFenceInARangeWithoutRowsNeedsNoOtherRange` loses the first range and the coordinator at each step, and `TestFences` runs fences under the seeds' faults.
 
 **Tests.** `sim` `TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority` loses either range at each step, with and without the coordinator. Four more in `doubt_test.go` cover slow commits and forgotten verdicts.
 The seeds ask for about eight verdicts each, and `remove-safeguards` takes out three of the rules. `storage` `TestAPendingRecordKeepsItsIntentsUntilItIsResolved` and the tests of `verdicts` check the parts.

@@ -318,8 +318,11 @@ func (c *commit) cleanUp(decision command.Decision) {
 	co, floor := c.coordinator, max(c.floor, decision.Stamp)
 	for _, each := range c.parts {
 		work := resolution{Change: command.Change{Request: each.request, Decision: decision}, rows: c.rows}
-		if each.request.ID == c.request.ID && len(c.fence.Tables) > 0 {
-			work.rows, each.span = nil, c.extent()
+		if len(c.fence.Tables) > 0 {
+			// A part may have no rows, and a split may have left a fence in a range that has no part.
+			if work.rows = nil; each.request.ID == c.request.ID {
+				each.span = c.extent()
+			}
 		}
 		co.inBackground(tidying{each.request.ID, true}, func(ctx context.Context) error {
 			highest, err := work.persist(ctx, co, each.span, floor)

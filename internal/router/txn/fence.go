@@ -12,17 +12,17 @@ import (
 // fencing is the commands that fence one table in every range of a span.
 type fencing struct {
 	broadcast
-	parts   parts
+	commit  *commit
 	blocked []Blockage
 	expired bool
 }
 
-// Encode names the range's own part if it has one, so that a writer can end the attempt without another range.
+// First skips the ranges in which nobody can write.
+func (*fencing) First(from keys.Key) keys.Key { return from.LowestDevice() }
+
+// Encode names the range's own part, so that a writer can end the attempt without another range.
 func (f *fencing) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	f.Request = f.parts[0].request
-	if i := f.parts.position(within.Start); i < len(f.parts) && within.Contains(f.parts[i].request.Anchor) {
-		f.Request = f.parts[i].request
-	}
+	f.Request = f.commit.requestIn(within)
 	return f.broadcast.Encode(dst, within)
 }
 
@@ -39,7 +39,7 @@ func (f *fencing) Applied(covered keys.Span, result *command.Result, _ topology.
 func (c *commit) checkFenced(ctx context.Context) error {
 	for _, table := range c.fence.Tables {
 		for {
-			work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Table: table.ID}}, parts: c.parts}
+			work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Table: table.ID}}, commit: c}
 			j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.large, Bulk: c.large}
 			err := j.Do(ctx, c.coordinator.asker, table.Span)
 			c.floor = max(c.floor, j.Highest)

@@ -77,3 +77,18 @@ func TestNoRowThatWasSeenBesideTheOldOnesOutlivesATruncation(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRecordsOfATruncationsFencesAreNoDevices(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	conn := c.Connect(0)
+	run(t, conn, "SELECT shoal.split('p', 'l1')", "SELECT shoal.split('q')", "CREATE TABLE t (plant text, line text, device text, PRIMARY KEY (plant, line, device))",
+		"INSERT INTO t VALUES ('p', 'l0', 'd')", "BEGIN", "TRUNCATE t", "COMMIT", "INSERT INTO t VALUES ('p', 'l1', ''), ('q', 'l', 'd')")
+	c.Stop(0)
+	c.Restart(0)
+	conn = c.Connect(0)
+	for from, want := range map[string]int{"t": 2, "equipment": 0, "(SELECT DISTINCT plant, line, device FROM readings) d": 0} {
+		if got := count(t, conn, from); got != want {
+			t.Errorf("%s has %d rows", from, got)
+		}
+	}
+}

@@ -19,7 +19,7 @@ type part struct {
 }
 
 // parts are the requests of one attempt, in the order of their anchors. There is one for each range
-// that has rows, so that whoever meets an intent finds its record in the same range.
+// that has rows or a fence, so that whoever meets those finds their record in the same range.
 type parts []part
 
 func (all parts) position(key keys.Key) int {
@@ -30,13 +30,34 @@ func (all parts) position(key keys.Key) int {
 func (c *commit) requestFor(rows keys.Span) command.Request {
 	i := c.parts.position(rows.Start.Next()) - 1
 	nearest := &c.parts[i]
-	between := keys.Span{Start: nearest.request.Anchor, End: rows.Start.Next()}
-	if within, _ := c.coordinator.asker.Locate(between); within.Span == between {
+	if c.shareRange(nearest.request.Anchor, rows.Start) {
 		nearest.span.End = max(nearest.span.End, rows.End)
 		return nearest.request
 	}
-	request := command.Request{ID: c.request.ID.Commit().Part(len(c.parts)), Anchor: rows.Start, Deadline: c.request.Deadline}
-	c.parts = slices.Insert(c.parts, i+1, part{request, rows})
+	return c.addPart(rows)
+}
+
+// requestIn returns the request for a Fence of a span, which starts at a device and lies in one range.
+func (c *commit) requestIn(span keys.Span) command.Request {
+	switch i := c.parts.position(span.Start); {
+	case i < len(c.parts) && span.Contains(c.parts[i].request.Anchor):
+		return c.parts[i].request
+	case i > 0 && c.shareRange(c.parts[i-1].request.Anchor, span.Start):
+		return c.parts[i-1].request
+	}
+	return c.addPart(keys.Point(span.Start))
+}
+
+func (c *commit) shareRange(lower, higher keys.Key) bool {
+	between := keys.Span{Start: lower, End: higher.Next()}
+	within, _ := c.coordinator.asker.Locate(between)
+	return within.Span == between
+}
+
+// addPart takes a span at whose start no part has its anchor.
+func (c *commit) addPart(span keys.Span) command.Request {
+	request := command.Request{ID: c.request.ID.Commit().Part(len(c.parts)), Anchor: span.Start, Deadline: c.request.Deadline}
+	c.parts = slices.Insert(c.parts, c.parts.position(span.Start), part{request, span})
 	return request
 }
 

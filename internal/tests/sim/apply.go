@@ -93,7 +93,7 @@ func (r *storedRange) change(c *command.Change) command.Result {
 	switch c.Kind {
 	case command.Insert, command.Prepare:
 		needed = nil
-	case command.Resolve:
+	case command.Resolve, command.Fence:
 		needed[0] = c.Span
 	}
 	for _, m := range c.Mutations {
@@ -114,7 +114,10 @@ func (r *storedRange) change(c *command.Change) command.Result {
 		return r.mutate(c)
 	case command.Decide:
 		return r.decide(c)
+	case command.Fence:
+		return r.fence(c)
 	case command.Resolve:
+		r.liftFences(c.Request)
 		if r.span.Contains(c.Request.Anchor) && r.contents.decision(c.Request, r.last).Outcome.Pending() {
 			r.record(c.Request, c.Decision, c.Decision.Expiry(c.Request))
 		}
@@ -167,6 +170,9 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 		if chain.Locked && chain.Request.ID.Commit() != c.Request.ID.Commit() {
 			return command.Result{Status: command.Blocked, Blocker: chain.Request}
 		}
+		if blocker, fenced := r.fencedBy(m, c.Request); fenced && !chain.Locked {
+			return command.Result{Status: command.Blocked, Blocker: blocker}
+		}
 		if newest := decodeRow(chain.At(r.last)); !chain.Locked && !slices.Equal(newest, m.Old) {
 			result.Status = command.Conflicted
 			result.Conflicts = append(result.Conflicts, backend.Conflict{Mutation: i, Newest: newest})
@@ -182,6 +188,7 @@ func (r *storedRange) decide(c *command.Change) (result command.Result) {
 		r.record(c.Request, result.Decision, result.Decision.Expiry(c.Request))
 	}
 	if !result.Decision.Outcome.Pending() {
+		r.liftFences(c.Request)
 		r.resolve(c.Request, result.Decision, c.Limit)
 	}
 	return result

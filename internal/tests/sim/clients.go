@@ -194,6 +194,13 @@ func (g *gateway) sendStale() {
 // transact appends a new id to the rows of some devices, on the belief that they
 // are as last seen. It returns Commit's error.
 func (c *simulation) transact(s *server, devices ...int) error {
+	_, err := c.transactBy(s, devices, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
+		return r.Commit(ctx, mutations)
+	})
+	return err
+}
+
+func (c *simulation) transactBy(s *server, devices []int, commit func(context.Context, *router.Router, []backend.Mutation) error) (*operation, error) {
 	var objects []object
 	for _, device := range devices {
 		objects = append(objects, object{device, true})
@@ -205,7 +212,7 @@ func (c *simulation) transact(s *server, devices ...int) error {
 		mutations = append(mutations, backend.Mutation{Table: listTable, Device: deviceKey(device), Old: listRow(old), New: listRow(append(slices.Clip(old), op.id))})
 	}
 	err := c.call(s, func(ctx context.Context, r *router.Router) error {
-		err := r.Commit(ctx, mutations)
+		err := commit(ctx, r, mutations)
 		if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 			conflict.GiveUp()
 		}
@@ -214,7 +221,7 @@ func (c *simulation) transact(s *server, devices ...int) error {
 	c.logf("%v to %v through node %d: %v", op, objects, s.node.id, err)
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 		c.learnFromConflict(op, conflict)
-		return err
+		return op, err
 	}
 	c.conclude(op, c.judge(err))
 	for i, device := range devices {
@@ -222,7 +229,7 @@ func (c *simulation) transact(s *server, devices ...int) error {
 			c.believe(device, listOf(mutations[i].New))
 		}
 	}
-	return err
+	return op, err
 }
 
 func (c *simulation) believe(device int, row []int) {

@@ -49,6 +49,8 @@ type Report struct {
 	HubReads, WrongGuesses int
 	// Corrections counts the acknowledged changes of correctedTable.
 	Corrections int
+	// Fenced counts the acknowledged commits that had fences.
+	Fenced int
 	// Verdicts counts those that were asked for.
 	Verdicts int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
@@ -89,6 +91,8 @@ type setup struct {
 	hubs bool
 	// corrections adds a client that deletes and backfills. No seed draws it.
 	corrections bool
+	// fences adds a client whose commits fence the table. No seed draws it.
+	fences bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
@@ -298,6 +302,9 @@ func (c *simulation) torment() {
 	c.keepDoing(s.length/4, func() { c.forgetVerdicts(c.anyServer()) })
 	if s.corrections {
 		c.startCorrecting()
+	}
+	if s.fences {
+		c.keepDoing(s.length/40, c.fenceAtRandom)
 	}
 	if s.hotSpots {
 		c.keepDoing(s.length/20, c.heat)
