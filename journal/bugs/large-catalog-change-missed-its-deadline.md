@@ -13,4 +13,7 @@ A profile showed no single slow step. A repeat of the command also logged all of
 
 **Test.** `TestALargeChangeOfTheCatalogMayOutlastTheUsualDeadline`.
 
-**Cost.** If the majority is lost during such a change, its error comes about a second after the replicas notice, which can be past the usual two seconds.
+**A bug of that fix.** If the majority was lost during such a change, the error came after 2.2 s: the replicas took a second to notice, and the client then waited another.
+It now asks all replicas at once, and gives up after two probes that one denies and none affirms. Silence still takes five. `meta` `TestALargeChangeLearnsOfALostMajorityInTime` has both.
+
+**Cost.** If one replica is cut off, and all the others stall for 400 ms, such a change gets `40003`.
