@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/deadline"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
@@ -292,21 +293,52 @@ func TestACommitsDefinitionsShareTheDeadlineOfItsRows(t *testing.T) {
 	})
 }
 
-// This is a known issue, so the test is expected to fail. A script that took over its earlier statements' short
-// waits could never run to its end on a cluster that is slow and healthy.
+// failing is a node whose reads take a while, and are never answered from some read on. It ends them by the router's deadline.
+type failing struct {
+	*sqltest.Cluster
+	delay    time.Duration
+	answered int
+	// met is when the first read went unanswered.
+	met time.Time
+}
+
+func (c *failing) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	const step = 10 * time.Millisecond
+	limit := deadline.Of(ctx)
+	if c.answered--; c.answered == -1 {
+		c.met = time.Now()
+	}
+	for waited := time.Duration(0); waited < c.delay || c.answered < 0; waited += step {
+		if limit.Ended() {
+			return backend.ReadStats{}, deadline.OutOfTime()
+		}
+		time.Sleep(step)
+		limit.NoteWait(step)
+	}
+	return c.Cluster.Read(ctx, read, consume)
+}
+
+// The outage begins at each statement in turn, and at last after the script.
 func TestALongScriptHasOnlyOneDeadline(t *testing.T) {
-	var left time.Duration
 	synctest.Test(t, func(t *testing.T) {
+		const ms, statements = time.Millisecond, 30
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c := sqltest.New(t)
-		node := &delaying{Cluster: c, delay: 180 * time.Millisecond}
+		node := &failing{}
 		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
-		c.Session(t).Must(strings.Repeat("TABLE equipment;", 11))
-		// The last statement starts at 1.8 s. In an outage, the router lets it wait this long.
-		left = max(1850*time.Millisecond-node.ages[10], 400*time.Millisecond-node.before[10])
+		for _, delay := range []time.Duration{0, 40 * ms, 180 * ms, 390 * ms} {
+			for answered := range statements + 1 {
+				*node = failing{Cluster: c, delay: delay, answered: answered}
+				began := time.Now()
+				_, err := c.Session(t).Run(strings.Repeat("TABLE equipment;", statements))
+				due := node.met.Add(2 * time.Second)
+				if node.met.Sub(began) <= 1600*ms {
+					due = began.Add(2 * time.Second)
+				}
+				if healthy := answered == statements; healthy != (err == nil) || !healthy && time.Now().After(due) {
+					t.Errorf("with %d statements of %v before the outage, the script ended after %v with %v", answered, delay, time.Since(began), err)
+				}
+			}
+		}
 	})
-	if left > 200*time.Millisecond {
-		t.Skipf("expected to fail: the script could be refused after %v", 1800*time.Millisecond+left)
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -22,5 +22,6 @@ And a hub took all of a request's age for waiting, so it refused at once one tha
 **Cost.** On a slow cluster, a short message that would have finished after more than 1.85 s now gets `53000`, or `40003` in its commit.
 A statement that starts late in a long script's first 2 s outlasts only 300 to 400 ms of trouble.
 
-**Still open.** A script of over ten statements can be refused 400 ms after its last statement began, or 2 s after if the script is older than 2 s (`sql` `TestALongScriptHasOnlyOneDeadline`, expected to fail).
-No rule can refuse every script within 2 s of its arrival and also let one run for longer. Charging it all its short waits would end, every time, a migration of fifty statements on a slow disk.
+**Long scripts.** One of over ten statements is refused within 2 s of its arrival if it meets the outage in its first 1.6 s, and otherwise within 2 s of meeting it. `sql` `TestALongScriptHasOnlyOneDeadline` checks both, with the outage
+at each of 30 statements, and that the same script succeeds without one. No code had to change for it.
+That test at first demanded 2 s from the arrival of every script, which no rule can give while it lets one run for longer: a statement that starts at 1.99 s cannot tell an outage from an ordinary wait in 10 ms.
