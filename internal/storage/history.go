@@ -41,6 +41,9 @@ type gap struct {
 	// doubted says that a hole may have blocks which are not among lost, and which the audit may not see. unproven says
 	// that some blocks before from came from a peer which could not settle that, so the next hole is doubted.
 	doubted, unproven bool
+	// excused says that a majority has found nothing in a doubted hole, so the range answers as if it had none. unexcused says
+	// that some blocks before from came from a peer whose doubt was not, so the next hole is excused only if this one is.
+	excused, unexcused bool
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same
@@ -57,6 +60,8 @@ type history struct {
 	// partFrom, if set, is the time from which a range that is not complete has every block.
 	partFrom atomic.Pointer[int64]
 	misses   misses
+	// refilled says that blocks have come since the last purge began.
+	refilled atomic.Bool
 	// flushed is a count of appends whose old blocks have all gone to the archive.
 	flushed atomic.Uint64
 
@@ -79,7 +84,7 @@ func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
 		switch g.span = g.span.Intersect(h.owner.span); {
 		case g.span.Empty():
 		case g.hole:
-			g.from, g.unmet, g.unproven = nil, nil, false
+			g.from, g.unmet, g.unproven, g.unexcused = nil, nil, false, false
 			holes = withHole(holes, g)
 		default:
 			h.gaps = append(h.gaps, g)
@@ -123,7 +128,7 @@ var gapKinds = [...]byte{kindMissing, kindHole}
 
 // show tells readers of gaps that are on disk.
 func (h *history) show(gaps []gap) {
-	h.complete.Store(len(gaps) == 0)
+	h.complete.Store(len(gaps) == 0 || gaps[0].excused)
 	h.settled.Store(nil)
 	h.damaged.Store(len(gaps) > 0 && len(gaps[len(gaps)-1].lost) > 0)
 	h.holed.Store(len(gaps) > 0 && gaps[0].hole)
@@ -147,7 +152,7 @@ func (s *Store) readGaps(kind byte, id topology.RangeID) (gaps []gap, _ error) {
 	for in.Len() > 0 {
 		g := readExtent(&in)
 		if g.hole = kind == kindHole; g.hole {
-			g.lost, g.doubted = readKeyRuns(&in), in.Bool()
+			g.readLoss(&in)
 		}
 		gaps = append(gaps, g)
 	}
@@ -166,7 +171,11 @@ func (h *history) Want() []byte {
 		return nil
 	}
 	g, s := gaps[0], h.owner.store
-	want := wire.AppendInt(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), h.heldFrom())
+	until := h.heldFrom()
+	if g.hole {
+		until = math.MaxInt64
+	}
+	want := wire.AppendInt(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), until)
 	var stop, listed []byte
 	// A volatile range has next to nothing before heldFrom.
 	if !s.options.Volatile {
@@ -206,7 +215,16 @@ func (g gap) appendRecord(dst []byte) []byte {
 	if dst = g.appendExtent(dst); !g.hole {
 		return dst
 	}
-	return wire.AppendBool(g.lost.append(dst), g.doubted)
+	return g.appendLoss(dst)
+}
+
+// appendLoss appends what a hole is known or feared to lack.
+func (g gap) appendLoss(dst []byte) []byte {
+	return wire.AppendBool(wire.AppendBool(g.lost.append(dst), g.doubted), g.excused)
+}
+
+func (g *gap) readLoss(in *wire.Reader) {
+	g.lost, g.doubted, g.excused = readKeyRuns(in), in.Bool(), in.Bool()
 }
 
 func readExtent(in *wire.Reader) gap {
@@ -268,7 +286,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 }
 
 // A piece is the gap that was asked for, the key at which to go on (or none), the times
-// below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole, and then keys and blocks.
+// below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole and whether that is excused, and then keys and blocks.
 func (h *history) Serve(want []byte) ([]byte, error) {
 	in, err := openChunk(want)
 	if err != nil {
@@ -308,7 +326,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
-	return finishChunk(append(wire.AppendBool(own.lost.append(piece), own.doubted), blocks...)), nil
+	return finishChunk(append(own.appendLoss(piece), blocks...)), nil
 }
 
 // prepare makes sure that the disk has every block that a gap needs. Replicas fold at
@@ -375,7 +393,11 @@ func (h *history) Fill(piece []byte) error {
 	defer task.Pause()
 	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
-	peer := gap{lost: readKeyRuns(&in), doubted: in.Bool()}
+	var peer gap
+	peer.readLoss(&in)
+	if in.Len() > 0 && h.lastGap().excused {
+		defer h.owner.forgetArchive()
+	}
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
@@ -404,7 +426,9 @@ func (h *history) Fill(piece []byte) error {
 		err = h.advance(newJob(nil), asked, nil, hole)
 	}
 	if err == nil && hole != nil {
-		h.warnOf(hole)
+		if !hole.excused {
+			h.warnOf(hole)
+		}
 		return statemachine.ErrHole
 	}
 	return err
@@ -421,6 +445,7 @@ func (h *history) noteUnmet(asked gap, next []byte, peer gap) {
 	g := &h.gaps[0]
 	g.unmet = g.unmet.union(g.stillLost(next, peer.lost, h.owner.published.Load().tables))
 	g.unproven = g.unproven || g.doubted || peer.doubted && !g.hole
+	g.unexcused = g.unexcused || !peer.excused
 }
 
 // withUnmet adds to the hole that an audit has found, if any, what the first gap's pull has left lost or in doubt.
@@ -432,6 +457,7 @@ func (h *history) withUnmet(found *gap) *gap {
 	}
 	g := h.gaps[0]
 	hole := gap{span: g.span, appends: g.appends, since: math.MinInt64, hole: true, lost: g.unmet, doubted: g.unproven && h.owner.mayHideHoles()}
+	hole.excused = len(hole.lost) == 0 && (g.excused || !g.hole && !g.unexcused)
 	if len(hole.lost) == 0 && !hole.doubted {
 		return found
 	}

@@ -27,7 +27,8 @@ import (
 // from serving a peer's pull, since the peer checks as well.
 //
 // The counts prove nothing where a retention or a purge may have taken blocks. A range that may have a hole there
-// is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter.
+// is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter. While some
+// are silent, the doubt is only excused: see doubt.go.
 
 var _ statemachine.Mender = (*history)(nil)
 
@@ -38,7 +39,12 @@ var errUnmended = errors.New("no voter has some archived readings")
 
 // Settle implements statemachine.Mender. What the audit finds becomes lost keys, because a deletion
 // or a retention may blind the audit long before the missing readings are due to go.
-func (h *history) Settle() error {
+func (h *history) Settle() error { return h.settle(false) }
+
+// Excuse implements statemachine.Mender.
+func (h *history) Excuse() error { return h.settle(true) }
+
+func (h *history) settle(keepDoubt bool) error {
 	h.mu.Lock()
 	gaps := h.gaps
 	h.mu.Unlock()
@@ -60,12 +66,18 @@ func (h *history) Settle() error {
 	// Damage may cover keys that were never used. Those of tables of rows, or of times to come, would never expire.
 	suspect, span := keysThrough(a.until), hole.span
 	if lost = lost.intersect(keysThrough(a.newest)); len(lost) == 0 {
-		if a.hole == nil {
+		if a.hole == nil && keepDoubt {
+			return h.excuse(hole)
+		} else if a.hole == nil {
 			return h.advance(newJob(nil), hole, nil, nil)
 		}
 		lost, span = suspect, a.hole.span
 	}
-	if err := h.advance(newJob(nil), hole, nil, &gap{span: span, appends: hole.appends, hole: true, lost: lost}); err != nil {
+	left := gap{span: span, appends: hole.appends, hole: true, lost: lost}
+	if keepDoubt {
+		left.span, left.doubted = hole.span, true
+	}
+	if err := h.advance(newJob(nil), hole, nil, &left); err != nil {
 		return err
 	}
 	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
@@ -96,7 +108,10 @@ func withHole(gaps []gap, hole gap) []gap {
 // joined returns a hole that covers both.
 func (g gap) joined(other gap) gap {
 	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
-	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true, lost: g.lost.union(other.lost), doubted: g.doubted || other.doubted}
+	return gap{
+		span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true,
+		lost: g.lost.union(other.lost), doubted: g.doubted || other.doubted, excused: g.excused && other.excused,
+	}
 }
 
 // checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.

@@ -3,6 +3,7 @@ package storage
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -17,6 +18,8 @@ type pin struct {
 	// while it was clear sees all of that data.
 	revoked  atomic.Bool
 	position int
+	// number rises with each pin that is opened.
+	number uint64
 	// freed holds the freeings of the span's rows since the pin was opened.
 	freed atomic.Pointer[freeings]
 }
@@ -28,6 +31,7 @@ func diskPin(span keys.Span) *pin { return &pin{span: span, stamp: noStamp} }
 type pins struct {
 	mu     sync.Mutex
 	open   []*pin
+	opened uint64
 	closed bool
 	inUse  sync.WaitGroup
 }
@@ -46,7 +50,8 @@ func (x *pins) add(p *pin, r *Range) error {
 	if p.freed.Load() != nil {
 		p.freed.Store(nil)
 	}
-	p.position, x.open = len(x.open), append(x.open, p)
+	x.opened++
+	p.number, p.position, x.open = x.opened, len(x.open), append(x.open, p)
 	x.inUse.Add(1)
 	return nil
 }
@@ -88,6 +93,17 @@ func (x *pins) lowestStamp(span keys.Span) topology.Stamp {
 	lowest := noStamp
 	x.each(span, func(p *pin) { lowest = min(lowest, p.stamp) })
 	return lowest
+}
+
+// awaitOpen waits until the pins that a span has now are closed.
+func (x *pins) awaitOpen(span keys.Span) {
+	var newest uint64
+	x.each(span, func(p *pin) { newest = max(newest, p.number) })
+	for open := newest > 0; open; {
+		time.Sleep(time.Millisecond)
+		open = false
+		x.each(span, func(p *pin) { open = open || p.number <= newest })
+	}
 }
 
 func (x *pins) revoke(span keys.Span) { x.each(span, func(p *pin) { p.revoked.Store(true) }) }

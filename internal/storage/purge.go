@@ -20,6 +20,9 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 	if !r.Corrected() || !r.history.Complete() {
 		return nil
 	}
+	if r.history.refilled.Swap(false) {
+		r.purged = nil
+	}
 	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
 		return err

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
@@ -306,7 +308,9 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 // Drop implements statemachine.Range.
 func (r *Range) Drop(done func(error)) {
 	j := newJob(done)
-	r.discard(j)
+	if slices.ContainsFunc(r.discard(j), func(g gap) bool { return g.doubted && !g.excused && len(g.lost) == 0 }) {
+		j.fills = append(j.fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
+	}
 	j.sweep(func() error { return r.store.deleteRuns([]byte{kindBlock}, blockPrefixLength, r.span) })
 	r.store.writer.add(j)
 }

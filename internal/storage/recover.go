@@ -67,6 +67,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r, Damage: record.damage}
 	}
 	s.writer.measure()
+	s.reportUncompared()
 	return recovered, s.checkOldHistory(recovered)
 }
 

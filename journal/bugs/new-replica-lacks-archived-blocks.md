@@ -32,6 +32,22 @@ gets a doubted hole, which ends once every voter has been asked, or one that is 
 **Cost.** After an upgrade such a range refuses reads of its archive, and its nodes are not ready, until its voters have compared their keys. That reads the archive several times more.
 
 **On the way.** At first it waited for every voter. A tester found that one node which did not return from the upgrade then kept its ranges from serving their history, and from being repaired.
-After 10 s a majority now ends a doubt, though not a hole that the counts show. So a block that only the silent voter has goes unseen, as one that none has does. `TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent` shows it.
+After 10 s a majority now goes on despite a doubt, though not despite a hole that the counts show. `TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent` shows it.
 
 **What no fix can find.** A block that every voter lacks, in a rollup that has also lost blocks to a retention or a deletion. The rollup's count is short either way, and nothing recorded how many readings were freed.
+
+## A block that only a silent voter had
+
+**How it showed.** Those 10 s ended the doubt for good. A voter that came later was never asked, so replicas gave different answers. If it had been replaced, it deleted the last copy. The fix's author listed that as a known issue.
+
+**Fix.** The majority now only excuses its doubt. That is saved, passed on to new replicas, and ends once every voter has been asked. Blocks that come so late empty the range's caches. A replica starts to compare only once a leader has spoken to it,
+so one that was removed still has its doubt when it is dropped, and the store then keeps links to all its files (`storage/doubt.go`).
+
+**Tests.** `TestAVoterThatReturnsLongAfterAnUpgradeGivesWhatOnlyItHas`, which also fails if the caches are kept, and `TestAVoterThatWasReplacedBeforeItReturnedFromAnUpgradeKeepsItsFiles`.
+
+**On the way.** Holding up the repair would leave ranges a replica short for a loss that is rare. Taking blocks from a removed replica was not built: its history may be one that a recovery has given up.
+
+**What is left.** Answers lack such a block while its only holder is silent, and for good if that is replaced first: no command reads the kept files. A follower that has pulled the history keeps its copy until it is dropped.
+A holder that ends its own doubt, and is lost again in the seconds before the others have asked it, keeps no files when it later learns of its replacement.
+
+**Cost.** One more byte in a hole's record and in a piece. While a voter is missing, each start and each new replica compares such a range's keys again. A replaced node's old files take their room until an operator deletes them.

@@ -67,7 +67,7 @@ func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
 // reviewHistory notes whether a running replica holds all history.
 func (r *replica) reviewHistory() {
 	// In this order, a hole that is being mended shows in one or the other.
-	r.complete = r.host.history.standsDespiteHole(r) || r.data.History().Complete()
+	r.complete = r.host.history.standsDespiteHole(r) || r.holed() == nil && r.data.History().Complete()
 	r.complete = r.complete && !r.halted()
 	if r.complete && r.withheld != nil {
 		r.deliver(r.withheld)

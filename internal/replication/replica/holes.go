@@ -35,6 +35,9 @@ func (r *replica) holed() statemachine.Mender {
 	return nil
 }
 
+// hasOpenHole reports whether a replica has a hole that is not excused.
+func (r *replica) hasOpenHole() bool { return r.holed() != nil && !r.data.History().Complete() }
+
 func (t *historyTransfer) search(r *replica) *holeSearch {
 	s := t.searches[r.id]
 	if s == nil || s.self != r.self || s.span != r.state.desc.Span {
@@ -64,7 +67,7 @@ func (t *historyTransfer) unasked(r *replica) (live []member, others bool) {
 
 // standsDespiteHole reports whether a replica with a hole is as good as any that its range can have. A voter
 // is, as all of them may have one. One that damage has holed is once no voter that can be asked has more. A learner
-// waits for silent voters too: it may take the place of one that has the last copy.
+// waits for silent voters too, unless its hole is excused: it may take the place of one that has the last copy.
 func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 	mender := r.holed()
 	if mender == nil {
@@ -73,23 +76,27 @@ func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 	}
 	live, silent := t.unasked(r)
 	if !r.role().Votes() {
-		return len(live) == 0 && !silent
+		return len(live) == 0 && (!silent || r.data.History().Complete())
 	}
 	return len(live) == 0 || !mender.Damaged()
 }
 
-// canMend reports whether there is a voter to ask for a replica's hole, or none to wait for.
+// canMend reports whether there is a voter to ask for a replica's hole, or none to wait for. A replica that no leader
+// has spoken to may have been removed. Its doubt must stay, since nobody will compare with it, and the store then keeps its blocks.
 func (t *historyTransfer) canMend(r *replica) bool {
+	if mender := r.holed(); mender != nil && !mender.Damaged() && r.leader == 0 {
+		return false
+	}
 	live, others := t.unasked(r)
 	return t.hasReplayed(r) && (len(live) > 0 || !others || t.outlastsSilence(r))
 }
 
-// outlastsSilence reports whether a voter's hole may be settled without the silent voters. That takes a majority
+// outlastsSilence reports whether a hole is due to be excused without the silent voters. That takes a majority
 // that knows of no loss, or one node that does not return from an upgrade would stop its ranges. A loss that
-// the settling finds makes the replica Damaged, and so has it wait for them again.
+// is found then makes the replica Damaged, and so has it wait for them again.
 func (t *historyTransfer) outlastsSilence(r *replica) bool {
-	s, mender := t.search(r), r.holed()
-	return mender != nil && !mender.Damaged() && r.role().Votes() && t.host.now-s.began >= rejoinWait &&
+	s := t.search(r)
+	return r.hasOpenHole() && !r.holed().Damaged() && t.host.now-s.began >= rejoinWait &&
 		r.state.members.majority(func(m *member) bool { return m.ID == r.self || slices.Contains(s.lacking, m.Node) })
 }
 
@@ -103,11 +110,16 @@ func (t *historyTransfer) settleHole(p *historyPull) bool {
 	if mender == nil {
 		return false
 	}
-	if live, others := t.unasked(p.r); len(live) > 0 || others && !t.outlastsSilence(p.r) || !t.hasReplayed(p.r) {
+	live, silent := t.unasked(p.r)
+	if len(live) > 0 || silent && !t.outlastsSilence(p.r) || !t.hasReplayed(p.r) {
 		return false
 	}
+	settle := mender.Settle
+	if silent {
+		settle = mender.Excuse
+	}
 	var err error
-	t.host.background(func() { err = mender.Settle() }, func() { t.endPull(p, err == nil) })
+	t.host.background(func() { err = settle() }, func() { t.endPull(p, err == nil) })
 	return true
 }
 
@@ -130,7 +142,7 @@ func (t *historyTransfer) noteMending(p *historyPull, err error) {
 
 // askedAll reports whether a replica has a hole that no live voter can fill.
 func (t *historyTransfer) askedAll(r *replica) bool {
-	if r.holed() == nil || !t.hasReplayed(r) {
+	if !r.hasOpenHole() || !t.hasReplayed(r) {
 		return false
 	}
 	live, _ := t.unasked(r)

@@ -20,6 +20,8 @@ type holedHistory struct {
 
 func (holedHistory) Holed() bool { return true }
 
+func (holedHistory) Complete() bool { return false }
+
 func TestAHoleIsJudgedOnlyOnceTheLogIsApplied(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.mustWrite(devices, testKey(1))

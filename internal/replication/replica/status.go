@@ -140,7 +140,7 @@ func (r *replica) status() RangeStatus {
 		}
 	}
 	if r.condition == running {
-		status.Holed, status.Bereft, status.Halted = r.holed() != nil, r.host.history.askedAll(r), r.halted()
+		status.Holed, status.Bereft, status.Halted = r.hasOpenHole(), r.host.history.askedAll(r), r.halted()
 		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
 	}
 	if r.leading == nil {

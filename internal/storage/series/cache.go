@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,8 +31,19 @@ type Caches struct {
 	Indexes Indexes
 }
 
+// Forget drops what is kept of a column, whose archive has been given blocks that it lacked.
+// A reader that began before then may put some of it back.
+func (c *Caches) Forget(column *Column) {
+	if set := column.cached.Load(); set != nil {
+		c.Blocks.empty(set)
+	}
+	if own := column.index.Load(); own != nil {
+		own.dropIdle(math.MaxUint32, &c.Indexes)
+	}
+}
+
 // BlockCache keeps the newest archived blocks of the sensors that are read further back than their
-// columns reach. Blocks never change, so nothing in it goes stale. It implements memory.Cache.
+// columns reach. Blocks never change, so only Forget need drop any. It implements memory.Cache.
 // Any goroutine may use it.
 type BlockCache struct {
 	mu                    sync.Mutex
@@ -182,6 +194,17 @@ func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 		set.count++
 	}
 	c.grow(set, grown)
+}
+
+func (c *BlockCache) empty(set *runSet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range set.runs {
+		if old := set.runs[i].Swap(nil); old != nil && set.bytes > 0 {
+			set.count--
+			c.grow(set, -old.bytes())
+		}
+	}
 }
 
 func (c *BlockCache) grow(set *runSet, grown int) {
