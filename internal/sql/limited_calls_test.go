@@ -1,6 +1,8 @@
 package sql_test
 
 import (
+	"runtime/pprof"
+	"strings"
 	"testing"
 
 	"shoal/internal/sql/sqltest"
@@ -11,29 +13,20 @@ func TestPowersOfSubnormalNumbers(t *testing.T) {
 		power(5e-324::float8, 1) = 5e-324::float8`, "1000|1000|t")
 }
 
-// This is a known issue, so the test is expected to fail. Only a WITH query that has one plain reader is computed as it is read.
-func TestALimitStopsTheCallsOfDistinctOnAndOfAWithQueryThatIsReadTwice(t *testing.T) {
-	for _, query := range []string{
-		"SELECT DISTINCT ON (g) g, nextval('t_id_seq') FROM generate_series(1, 50) g ORDER BY g LIMIT 2",
-		"WITH c AS (SELECT nextval('t_id_seq') FROM generate_series(1, 50)) TABLE c UNION ALL TABLE c LIMIT 2",
-	} {
-		t.Run(query, func(t *testing.T) {
-			s := sqltest.New(t).Session(t)
-			s.Must("CREATE TABLE t (id serial PRIMARY KEY); " + query)
-			if last := s.Must("SELECT lastval()").String(); last != "2" {
-				t.Skipf("expected to fail: %s values were taken", last)
-			}
-			t.Error("this now passes: make it a plain test, and remove the known issue")
-		})
-	}
-}
-
-// This is a known issue, so the test is expected to fail. PostgreSQL drops the select list of a simple EXISTS.
-func TestExistsMakesNoCallOfItsSelectList(t *testing.T) {
+func TestAWithQueryThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	s := sqltest.New(t).Session(t)
-	s.Must("CREATE TABLE t (id serial PRIMARY KEY); SELECT EXISTS (SELECT nextval('t_id_seq') FROM generate_series(1, 50))")
-	if s.Must("SELECT nextval('t_id_seq')").String() != "1" {
-		t.Skip("expected to fail: a value was taken")
+	s.Must(`CREATE TABLE t (id serial PRIMARY KEY);
+		INSERT INTO readings SELECT 'p', 'l', 'd' || d, 's', to_timestamp(i), i FROM generate_series(1, 20) d, generate_series(1, 500) i`)
+	const with = "WITH c AS (SELECT value, nextval('t_id_seq') n FROM readings) "
+	for _, want := range []string{"3|4", "3|10", "3|16"} {
+		expect(t, s, with+"SELECT count(*), sum(n) FROM ((TABLE c LIMIT 1) UNION ALL (TABLE c LIMIT 2)) s", want)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	if _, err := s.Run(with + "SELECT 1 / (n - n) FROM c UNION ALL SELECT n FROM c LIMIT 5"); err == nil {
+		t.Error("a division by zero passed")
+	}
+	expect(t, s, "SELECT lastval()", "7")
+	var stacks strings.Builder
+	if err := pprof.Lookup("goroutine").WriteTo(&stacks, 1); err != nil || strings.Contains(stacks.String(), "withRows") {
+		t.Errorf("%v\n%s", err, &stacks)
+	}
 }

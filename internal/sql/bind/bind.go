@@ -150,6 +150,8 @@ type binder struct {
 	sharedIDs map[sharedKey]int
 	origins   map[originKey]int
 	parsed    map[storedText]*pg.Node
+	// existential holds the queries of EXISTS.
+	existential map[*pg.SelectStmt]bool
 	// operands belong to the construct that withOperands is binding.
 	operands []operand
 }
@@ -164,7 +166,7 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 		columns:   make([]columnInfo, 1),
 		functions: map[string]*builtin.Function{},
 		sharedIDs: map[sharedKey]int{}, origins: map[originKey]int{},
-		parsed: map[storedText]*pg.Node{},
+		parsed: map[storedText]*pg.Node{}, existential: map[*pg.SelectStmt]bool{},
 	}
 }
 

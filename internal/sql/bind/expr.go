@@ -232,6 +232,9 @@ func (b *binder) subqueryInput(node *pg.SubLink, s *scope) relation {
 	if s.level.clause.name == defaultClause {
 		b.fail(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in DEFAULT expression")
 	}
+	if node.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
+		b.existential[node.Subselect.GetSelectStmt()] = true
+	}
 	return b.innerQuery(node.Subselect.GetSelectStmt(), s)
 }
 

@@ -88,7 +88,22 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	if len(q.distinctOn) > 0 {
 		input = b.distinctOn(input, node, plan.Map(q.distinctOn, q.target), q.order)
 	}
-	return relation{computeLate(b.sortAndLimit(input, q.order, node, q.scope), late), q.targets[:q.visible]}
+	input = b.sortAndLimit(input, q.order, node, q.scope)
+	if b.existential[node] && q.hasRowIfInputHas() {
+		if limit, ok := input.(*plan.Limit); ok {
+			return relation{node: &plan.Limit{Input: q.input, Count: limit.Count}}
+		}
+		return relation{node: q.input}
+	}
+	return relation{computeLate(input, late), q.targets[:q.visible]}
+}
+
+// hasRowIfInputHas reports whether FROM, WHERE and LIMIT alone decide if a query has a row.
+// Under EXISTS, PostgreSQL then computes nothing else of it.
+func (q *selection) hasRowIfInputHas() bool {
+	l := q.scope.level
+	return q.node.LimitOffset == nil && q.having == nil && l.gapFill == nil && len(l.aggregates)+len(l.groupingCalls)+len(l.windows)+len(l.sets) == 0 &&
+		!slices.ContainsFunc(q.node.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 }
 
 // computeLate adds columns to the sorted rows. As in PostgreSQL, they are also computed for those that OFFSET skips.
@@ -105,7 +120,7 @@ func computeLate(n plan.Node, late []plan.Projection) plan.Node {
 
 // isLate reports whether a target uses the session in a way that shows for which rows it is computed, and in what order.
 func (q *selection) isLate(position int) bool {
-	if !q.volatile || q.distinct || len(q.distinctOn) > 0 || len(q.order) == 0 && q.node.LimitCount == nil {
+	if !q.volatile || q.distinct || len(q.order) == 0 && (q.node.LimitCount == nil || len(q.distinctOn) > 0) {
 		return false
 	}
 	// PostgreSQL does not look into subqueries for this.
@@ -117,7 +132,8 @@ func (q *selection) isLate(position int) bool {
 		return r.InExpr(e)
 	}
 	r.Expr(q.targets[position].expr)
-	return usesSession && !slices.ContainsFunc(q.order, func(key plan.SortKey) bool { return key.Expr.(plan.Param).Index == position })
+	isTarget := func(key plan.Expr) bool { return key.(plan.Param).Index == position }
+	return usesSession && !slices.ContainsFunc(q.distinctOn, isTarget) && !slices.ContainsFunc(q.order, func(key plan.SortKey) bool { return isTarget(key.Expr) })
 }
 
 // checkSetsBeforeDistinct refuses the case in which PostgreSQL runs set-returning functions only

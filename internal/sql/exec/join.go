@@ -19,6 +19,7 @@ type join struct {
 	kind        plan.JoinKind
 	left, right operator
 	stored      store
+	retrier
 	// reusable says that the right side is the same throughout the run in epoch.
 	reusable bool
 	epoch    uint64
@@ -73,7 +74,11 @@ func (b builder) join(n *plan.Join) operator {
 	if n.Lateral {
 		return b.lateralJoin(n)
 	}
-	j := &join{x: b.x, kind: n.Kind, left: b.operator(n.Left), right: b.operator(n.Right), reusable: plan.NodeTraits(n.Right).Constant()}
+	if n = b.streamingCalls(n); b.loopsOver(n) {
+		b.splits = true
+		return b.lateralJoin(n)
+	}
+	j := &join{x: b.x, retrier: b.retrier(), kind: n.Kind, left: b.operator(n.Left), right: b.operator(n.Right), reusable: plan.NodeTraits(n.Right).Constant()}
 	var leftKeys, rightKeys, residual []plan.Expr
 	if n.Devices != nil {
 		leftKeys, rightKeys, j.devices = []plan.Expr{n.Devices.Left}, []plan.Expr{n.Devices.Right}, &deviceJoin{}
@@ -305,7 +310,7 @@ func (j *join) firstMatches(r rows) ([]int32, error) {
 func (j *join) push(r rows) error {
 	matches, err := j.firstMatches(r)
 	if err != nil {
-		return err
+		return j.retry(err, r, j.push)
 	}
 	j.leftRows, j.rightRows, j.positions = j.leftRows[:0], j.rightRows[:0], j.positions[:0]
 	switch {
@@ -415,8 +420,14 @@ func (j *join) testPairs() error {
 	if err != nil {
 		return err
 	}
-	if pairs, err = j.residual.filter(pairs); err != nil {
-		return err
+	return j.pushPassing(pairs, positions, rightRows)
+}
+
+// pushPassing tests some of the pairs that have been taken, whose positions and rightRows it is given.
+func (j *join) pushPassing(taken rows, positions, rightRows []int32) error {
+	pairs, err := j.residual.filter(taken)
+	if err != nil {
+		return j.retry(err, taken, func(r rows) error { return j.pushPassing(r, positions, rightRows) })
 	}
 	for i := range pairs.n {
 		j.leftMatched[positions[pairs.at(i)]] = true

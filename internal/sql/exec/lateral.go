@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
@@ -13,6 +15,9 @@ type lateralJoin struct {
 	left, right operator
 	outer       *binding
 	on          predicate
+	// eager hands on each pair at once, as the next may take a call of the session. stops is the builder's.
+	eager, stops bool
+	retrier
 	// row is the current left row.
 	row     int32
 	matched bool
@@ -29,6 +34,10 @@ type lateralRight lateralJoin
 func (b builder) lateralJoin(n *plan.Join) operator {
 	j := &lateralJoin{x: b.x, kind: n.Kind, left: b.operator(n.Left)}
 	inner := b.enclosedBy(j.left)
+	if j.filtersLeft() {
+		inner = inner.stopping()
+	}
+	j.eager, j.stops, j.retrier = b.splits, b.stops, inner.retrier()
 	j.outer, j.right = inner.outer, inner.operator(n.Right)
 	j.on = inner.predicate(n.On, j.right)
 	j.leftOut.from, j.rightOut.from = j.left, j.right
@@ -58,6 +67,10 @@ func (j *lateralJoin) push(r rows) error {
 		j.row, j.matched = r.at(i), false
 		j.outer.set(j.row)
 		if err := j.done.catch(j.right.run((*lateralRight)(j))); err != nil {
+			if j.stops && isOfOneRow(err) {
+				// The pairs before it may be all that is wanted.
+				return cmp.Or(j.flush(), err)
+			}
 			return err
 		}
 		if j.kind != plan.InnerJoin && j.matched == (j.kind == plan.SemiJoin) {
@@ -68,11 +81,14 @@ func (j *lateralJoin) push(r rows) error {
 	return j.flush()
 }
 
-func (right *lateralRight) push(r rows) error {
+func (right *lateralRight) push(all rows) error {
 	j := (*lateralJoin)(right)
-	r, err := j.on.filter(r)
-	if err != nil || r.n == 0 {
-		return err
+	r, err := j.on.filter(all)
+	if err != nil {
+		return j.retry(err, all, right.push)
+	}
+	if r.n == 0 {
+		return nil
 	}
 	j.matched = true
 	if j.filtersLeft() {
@@ -80,7 +96,7 @@ func (right *lateralRight) push(r rows) error {
 	}
 	j.rightOut.append(r)
 	j.leftRows = column.Extended(j.leftRows, len(j.leftRows)+r.n, j.row)
-	if len(j.leftRows) < batchRows {
+	if len(j.leftRows) < batchRows && !j.eager {
 		return nil
 	}
 	return j.flush()

@@ -148,6 +148,8 @@ type builder struct {
 	// singly is set if calls of the session's functions need one row at a time, and splits if the
 	// node that is being built has such a call.
 	singly, splits bool
+	// stops is set if the reader of the node that is being built may not want all its rows.
+	stops bool
 	// changesSession is set if some call in the plan does.
 	changesSession bool
 	// profile is set for EXPLAIN ANALYZE.
@@ -157,7 +159,8 @@ type builder struct {
 func (b builder) operator(n plan.Node) operator {
 	b.x.addPart()
 	split := b.splits
-	b.splits = b.singly && hasSessionCall(n)
+	b.splits = b.singly && mayCallSession(n)
+	b.stops = b.stops && !readsAllFirst(n)
 	op := b.bareOperator(n)
 	if split {
 		op = &oneByOne{operator: op, x: b.x}

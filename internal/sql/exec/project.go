@@ -13,13 +13,14 @@ import (
 
 type filter struct {
 	operator
+	retrier
 	where predicate
 	next  sink
 }
 
 func (b builder) filter(n *plan.Filter) operator {
 	input := b.operator(n.Input)
-	return &filter{operator: input, where: b.predicate(n.Where, input)}
+	return &filter{operator: input, retrier: b.retrier(), where: b.predicate(n.Where, input)}
 }
 
 func (f *filter) run(next sink) error {
@@ -28,16 +29,17 @@ func (f *filter) run(next sink) error {
 }
 
 func (f *filter) push(r rows) error {
-	r, err := f.where.filter(r)
+	passed, err := f.where.filter(r)
 	if err != nil {
-		return err
+		return f.retry(err, r, f.push)
 	}
-	return pushAny(f.next, r)
+	return pushAny(f.next, passed)
 }
 
 // project's vectors share the memory of its expressions' results.
 type project struct {
 	outputs
+	retrier
 	input operator
 	exprs []operand
 	next  sink
@@ -53,7 +55,7 @@ func (b builder) project(n *plan.Project) operator {
 	input, own := b.operator(n.Input), n.Input.Output()
 	for _, p := range n.Columns {
 		if c, ok := p.Expr.(plan.Column); !ok || !plan.Has(own, c.ID) {
-			return &project{outputs: newOutputs(n.Output()), input: input, exprs: b.operands(exprsOf(n.Columns), input).list}
+			return &project{outputs: newOutputs(n.Output()), retrier: b.retrier(), input: input, exprs: b.operands(exprsOf(n.Columns), input).list}
 		}
 	}
 	return &rename{input, n.Columns}
@@ -81,7 +83,7 @@ func (p *project) push(r rows) error {
 	for i, e := range p.exprs {
 		result, err := e.eval(r)
 		if err != nil {
-			return err
+			return p.retry(err, r, p.push)
 		}
 		column.Share(p.vectors[i], result)
 	}
@@ -100,8 +102,9 @@ type limit struct {
 }
 
 func (b builder) limit(n *plan.Limit) operator {
-	// No call may take effect for a row past the last that is wanted.
-	b.singly = b.singly || b.changesSession && n.Count != nil
+	if n.Count != nil {
+		b = b.stopping()
+	}
 	l := &limit{operator: b.operator(n.Input), count: b.scalar(n.Count), offset: b.scalar(n.Offset)}
 	l.sorter, _ = unmeasured(l.operator).(*sorter)
 	return l

@@ -1,7 +1,7 @@
 package exec
 
 import (
-	"maps"
+	"cmp"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
@@ -98,11 +98,12 @@ type values struct {
 	row   []types.Value
 	// singly hands on each row before the next is worked out.
 	singly bool
+	stops  bool
 }
 
 func (b builder) values(n *plan.Values) operator {
 	v := &values{rowWriter: b.rowWriter(n.Columns), count: len(n.Rows), other: map[int]operand{}, row: make([]types.Value, len(n.Columns))}
-	v.singly = b.splits
+	v.singly, v.stops = b.splits, b.stops
 	for _, row := range n.Rows {
 		for _, cell := range row {
 			switch cell.(type) {
@@ -129,7 +130,7 @@ func (v *values) run(next sink) (err error) {
 				v.row[i], err = v.other[row*len(v.row)+i].value()
 			}
 			if err != nil {
-				return err
+				return v.fail(err)
 			}
 		}
 		if err = v.write(v.row); err == nil && v.singly {
@@ -140,6 +141,14 @@ func (v *values) run(next sink) (err error) {
 		}
 	}
 	return v.flush()
+}
+
+// fail first hands on the earlier rows, if they may be all that is wanted.
+func (v *values) fail(err error) error {
+	if v.stops && isOfOneRow(err) {
+		return cmp.Or(v.flush(), err)
+	}
+	return err
 }
 
 type functionScan struct {
@@ -176,92 +185,4 @@ func (f *functionScan) run(next sink) (err error) {
 		return err
 	}
 	return f.flush()
-}
-
-// withRows is the rows of a With's definition, which its first scan computes.
-type withRows struct {
-	input   operator
-	stored  store
-	vectors []*types.Vector
-	ready   bool
-	// streamed is the definition if its one scan runs it, and nothing is stored.
-	streamed plan.Node
-}
-
-type with struct {
-	operator
-	shared *withRows
-}
-
-// isReadOnceBelowLimit reports whether a With has one scan, which runs once for each run of the body, and which a limit may end.
-func isReadOnceBelowLimit(n *plan.With) bool {
-	scans, limited := 0, false
-	plan.Visitor{Node: func(below plan.Node) {
-		if scan, ok := below.(*plan.WithScan); ok && scan.ID == n.ID {
-			scans++
-		}
-	}}.WalkNode(n.Body)
-	for below := n.Body; ; {
-		switch node := below.(type) {
-		case *plan.Limit:
-			below, limited = node.Input, limited || node.Count != nil
-		case *plan.Project:
-			below = node.Input
-		case *plan.Filter:
-			below = node.Input
-		case *plan.WithScan:
-			return node.ID == n.ID && scans == 1 && limited
-		default:
-			return false
-		}
-	}
-}
-
-func (b builder) with(n *plan.With) operator {
-	shared := &withRows{}
-	if plan.NodeTraits(n.Definition).Volatile && isReadOnceBelowLimit(n) {
-		shared.streamed = n.Definition
-	} else {
-		shared.input = b.operator(n.Definition)
-		shared.stored = b.store(shared.input)
-		shared.vectors = columnsOf(&shared.stored, n.Definition.Output())
-	}
-	withs := map[int]*withRows{}
-	maps.Copy(withs, b.withs)
-	withs[n.ID], b.withs = shared, withs
-	return &with{b.operator(n.Body), shared}
-}
-
-func (w *with) run(next sink) error {
-	w.shared.ready = false
-	return w.operator.run(next)
-}
-
-type withScan struct {
-	outputs
-	pager
-	shared *withRows
-}
-
-func (b builder) withScan(n *plan.WithScan) operator {
-	if definition := b.withs[n.ID].streamed; definition != nil {
-		renamed := &plan.Project{Input: definition}
-		for i, c := range definition.Output() {
-			renamed.Columns = append(renamed.Columns, plan.Projection{ID: n.Columns[i].ID, Expr: c})
-		}
-		return b.operator(renamed)
-	}
-	return &withScan{outputs: outputs{n.Columns, b.withs[n.ID].vectors}, shared: b.withs[n.ID]}
-}
-
-func (s *withScan) run(next sink) error {
-	shared := s.shared
-	if !shared.ready {
-		shared.stored.reset()
-		if err := shared.input.run(&shared.stored); err != nil {
-			return err
-		}
-		shared.ready = true
-	}
-	return s.pushAll(shared.stored.x, shared.stored.n, next)
 }

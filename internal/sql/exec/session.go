@@ -72,11 +72,28 @@ func withLiveSettings(root plan.Node) plan.Node {
 	return root
 }
 
-func hasSessionCall(n plan.Node) (found bool) {
+// mayCallSession reports whether n's own work on a row has a call of the session, or reads a With, which may have one.
+func mayCallSession(n plan.Node) (found bool) {
 	for _, e := range plan.Exprs(n) {
-		plan.Visitor{Expr: func(e plan.Expr) { found = found || sessionCall(e) != nil }}.WalkExpr(e)
+		callFinder(&found).WalkExpr(e)
 	}
+	join, ok := n.(*plan.Join)
+	return found || ok && join.Lateral && treeMayCallSession(join.Right)
+}
+
+func treeMayCallSession(n plan.Node) (found bool) {
+	callFinder(&found).WalkNode(n)
 	return found
+}
+
+func callFinder(found *bool) plan.Visitor {
+	return plan.Visitor{
+		Node: func(n plan.Node) {
+			_, isWith := n.(*plan.WithScan)
+			*found = *found || isWith
+		},
+		Expr: func(e plan.Expr) { *found = *found || sessionCall(e) != nil },
+	}
 }
 
 // oneByOne pushes its input's rows one at a time.

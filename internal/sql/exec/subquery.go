@@ -58,6 +58,7 @@ type subquery struct {
 	input     operator
 	// item is the test of an AnySubquery, or the column of a scalar or array one.
 	item operand
+	retrier
 	// result, found and elems are the state of the current run.
 	result        types.Value
 	found         bool
@@ -75,12 +76,13 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 		return result
 	}
 	inner, gathers := b.enclosedBy(from), len(b.x.gathers)
-	// EXISTS ends at its first row, like a limit.
-	inner.singly = inner.singly || b.changesSession && e.Kind == plan.ExistsSubquery
+	if stopsEarly(e.Kind) {
+		inner = inner.stopping()
+	}
 	s := &subquery{x: b.x, kind: e.Kind, outer: inner.outer, input: inner.operator(e.Input), out: *newVector(e.Type)}
 	switch e.Kind {
 	case plan.AnySubquery:
-		s.item = inner.expr(e.Test, s.input)
+		s.item, s.retrier = inner.expr(e.Test, s.input), inner.retrier()
 	case plan.ScalarSubquery, plan.ArraySubquery:
 		s.item = inner.expr(e.Input.Output()[0], s.input)
 	case plan.ExistsSubquery:
@@ -222,7 +224,7 @@ func (s *subquery) push(r rows) error {
 	}
 	items, err := s.item.eval(r)
 	if err != nil {
-		return err
+		return s.retry(err, r, s.push)
 	}
 	for i := range r.n {
 		switch item := items.Get(i); {

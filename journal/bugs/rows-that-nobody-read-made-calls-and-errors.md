@@ -1,0 +1,21 @@
+# Rows that nobody read made calls, and raised errors
+
+**How it showed.** `nextval` ran for rows past a `LIMIT` under `DISTINCT ON`, in a `WITH` query with several or indirect readers, and in the select list of `EXISTS`.
+In the same way, `WHERE 6 / (3 - g) > 0 LIMIT 2` failed on a third row that PostgreSQL never reaches. So did `EXISTS`, `ANY`, joins and `VALUES`.
+
+**Found by** testers, models that wrote none of the code. The errors showed during the fix.
+
+**Cause.** Operators work on whole batches, and the first scan of a `WITH` query computed all of it. `EXISTS` kept its select list, grouping and order.
+
+**Fix.**
+
+- Where a reader may stop early, a `WITH` query runs as a coroutine, only as far as some scan has read. An inner join streams the side that makes such calls, if the other reads no devices.
+- There, a batch that fails on its data is tried again a row at a time, so an error counts only if the reader gets to its row.
+- `DISTINCT ON` with `ORDER BY` computes such outputs last, and `EXISTS` drops what PostgreSQL drops.
+
+**Tests.** `postgres/unread.txt`, whose output is PostgreSQL 15's, and `TestAWithQueryThatIsGivenUpLeavesNothingRunning`.
+
+**What failed on the way.** The coroutine stores its rows, so it could not replace the streaming of a query with one plain reader.
+
+**Cost.** Such a `WITH` query takes a goroutine, and may keep a read open until its statement ends.
+As in PostgreSQL, the number of calls depends on the plan: the stored side of a join, and rows that are sent to the replicas, are computed whole.
