@@ -11,3 +11,8 @@
 **Tests.** `TestAPasswordIsPreparedAsLibpqPreparesIt`, `TestAVerifierOfAnEarlierReleaseStillMatches`.
 
 **Cost.** Such a password must be set again to work through libpq. A wrong one of that kind takes twice as long to check over HTTP.
+
+**The commands.** They then failed with U+1806 or U+0340, and had always failed with a ligature or a soft hyphen: pgx prepares passwords by PRECIS. They now prepare the password
+themselves, and try the earlier form too. Where pgx would still change it, they give it an equal HMAC key that it leaves alone. None exists for exactly 64 bytes, which is refused by name
+(`TestTheCommandsTakeThePasswordsThatLibpqTakes`). A comparison with `pg_saslprep` on every code point also showed that Go's NFKC adds a character after 30 combining marks, which is now avoided.
+A password whose two forms differ costs the commands one more login.

@@ -11,12 +11,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/xdg-go/scram"
-	"github.com/xdg-go/stringprep"
-	"golang.org/x/text/unicode/norm"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -100,39 +99,9 @@ func ParseVerifier(verifier string) (scram.StoredCredentials, error) {
 // verifies reports whether password is the one that verifier was made from.
 func verifies(verifier, password string) bool {
 	stored, err := ParseVerifier(verifier)
-	matches := func(prepared string) bool {
-		return err == nil && hmac.Equal(derive(prepared, stored.KeyFactors).StoredKey, stored.StoredKey)
-	}
-	prepared := prepare(password)
-	if matches(prepared) {
-		return true
-	}
-	// Earlier releases stored a password as the RFC prepares it.
-	earlier, forbidden := stringprep.SASLprep.Prepare(password)
-	if forbidden != nil {
-		earlier = password
-	}
-	return earlier != prepared && matches(earlier)
-}
-
-// prepare is SASLprep as PostgreSQL and libpq do it. Unlike the RFC, they look for forbidden characters
-// before they normalize, and take a zero-width space for a space. A forbidden password is used as it is.
-func prepare(password string) string {
-	const mongolianSoftHyphen = 0x1806 // The library's table leaves it out.
-	mapped := strings.Map(func(r rune) rune {
-		if stringprep.TableC1_2.Contains(r) {
-			return ' '
-		}
-		if _, dropped := stringprep.TableB1.Map(r); dropped || r == mongolianSoftHyphen {
-			return -1
-		}
-		return r
-	}, password)
-	checks := stringprep.Profile{Prohibits: stringprep.SASLprep.Prohibits, CheckBiDi: true}
-	if _, err := checks.Prepare(mapped); err != nil || mapped == "" {
-		return password
-	}
-	return norm.NFKC.String(mapped)
+	return err == nil && slices.ContainsFunc(Forms(password), func(form string) bool {
+		return hmac.Equal(derive(form, stored.KeyFactors).StoredKey, stored.StoredKey)
+	})
 }
 
 func derive(prepared string, factors scram.KeyFactors) scram.StoredCredentials {

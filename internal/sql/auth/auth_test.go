@@ -52,6 +52,7 @@ func TestTokenIsCheckedByItsHash(t *testing.T) {
 func TestAPasswordIsPreparedAsLibpqPreparesIt(t *testing.T) {
 	for password, prepared := range map[string]string{
 		"pa\u0308ss": "p\u00e4ss", "a\u00a0b": "a b", "a\u200bb": "a b", "a\u00adb": "ab", "a\u1806b": "ab", "\ufb01": "fi",
+		"a" + strings.Repeat("\u0301", 31) + "\u0323": "\u1ea1" + strings.Repeat("\u0301", 31),
 		"\u00ad": "\u00ad", "\U0001f130": "\U0001f130", "\u1d2cb": "\u1d2cb", "a\u0340": "a\u0340", "\u05e9\u00a01": "\u05e9\u00a01", "\xff\u00a0": "\xff\u00a0",
 	} {
 		verifier := NewVerifier(password)

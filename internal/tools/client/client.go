@@ -76,6 +76,9 @@ func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	}
 	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
 	Secure(&config.Config, url)
+	if err := SettlePassword(ctx, &config.Config); err != nil {
+		return nil, ExplainTLS(err)
+	}
 	connection, err := pgx.ConnectConfig(ctx, config)
 	return connection, ExplainTLS(err)
 }

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -105,6 +106,9 @@ func newPool(url string, roots *x509.CertPool, isPostgres bool) (*pgxpool.Pool, 
 	config.ConnConfig.RuntimeParams["timezone"] = "UTC"
 	if !isPostgres {
 		operator.Secure(&config.ConnConfig.Config, url)
+		config.BeforeConnect = func(ctx context.Context, config *pgx.ConnConfig) error {
+			return operator.SettlePassword(ctx, &config.Config)
+		}
 	}
 	if roots != nil {
 		config.ConnConfig.TLSConfig = &tls.Config{RootCAs: roots, ServerName: config.ConnConfig.Host, MinVersion: tls.VersionTLS12}
@@ -123,7 +127,13 @@ func (c *Cluster) Close() {
 
 // Connect opens a connection that belongs to the caller.
 func (c *Cluster) Connect(ctx context.Context, node int) (*pgconn.PgConn, error) {
-	return pgconn.ConnectConfig(ctx, &c.pools[node].Config().ConnConfig.Config)
+	config := c.pools[node].Config()
+	if config.BeforeConnect != nil {
+		if err := config.BeforeConnect(ctx, config.ConnConfig); err != nil {
+			return nil, err
+		}
+	}
+	return pgconn.ConnectConfig(ctx, &config.ConnConfig.Config)
 }
 
 // Result is what a statement returned, as text. NULL is the empty string.
