@@ -57,21 +57,24 @@ func TestLargeRowsThatAnInsertMeetsAreLeftOutOrCounted(t *testing.T) {
 	expect(t, roomy, "SELECT sum(n), sum(length(body)) FROM docs", "42|40000000")
 }
 
-// This is a known issue, so the test is expected to fail. Sums over several devices depend on the order in which ranges
-// answer, so two uses agree only if they share their rows, and one use's conditions do not reach the other through those.
 func TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse(t *testing.T) {
 	c := sqltest.New(t)
 	const view = " AS SELECT plant, line, ts, sum(value) v FROM readings GROUP BY 1, 2, 3"
-	c.Session(t).Must(`CREATE VIEW totals` + view + `; CREATE VIEW copied` + view + `;
+	c.Session(t).Must(`CREATE VIEW totals` + view + `;
 		INSERT INTO readings SELECT 'p', 'l' || l, 'd' || d, 's', to_timestamp(i), i FROM generate_series(1, 200) l, generate_series(1, 2) d, generate_series(1, 500) i`)
 	withBudget(c, 16<<20)
-	const query = "SELECT count(*) FROM totals a WHERE line = 'l1' AND v = (SELECT max(v) FROM @ b WHERE b.line = a.line)"
 	s := c.Session(t)
-	expect(t, s, strings.Replace(query, "@", "copied", 1), "1")
-	if _, err := s.Run(strings.Replace(query, "@", "totals", 1)); sqlstate.Is(err, sqlstate.PastLimit) || sqlstate.Is(err, sqlstate.Overloaded) {
-		t.Skipf("expected to fail: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
+	s.Must(`CREATE VIEW joined AS SELECT line, ts, avg(value) v FROM readings JOIN (VALUES ('d1'), ('d2')) d (device) USING (device) GROUP BY 1, 2;
+		CREATE VIEW high AS SELECT * FROM totals WHERE v > 2`)
+	for query, want := range map[string]string{
+		"SELECT count(*) FROM @ a WHERE line = 'l1' AND v = (SELECT max(v) FROM @ b WHERE b.line = a.line)":                                            "1",
+		"SELECT count(*) FROM @ a WHERE line = 'l1' AND v > (SELECT avg(v) FROM @ b WHERE b.line = a.line AND b.ts > to_timestamp(100))":               "200",
+		"SELECT count(*) FROM (SELECT v FROM @ WHERE line = 'l1' INTERSECT SELECT v FROM @ WHERE ts = to_timestamp(7)) s":                              "1",
+		"SELECT count(*) FROM (VALUES ('l1'), ('l2')) l (name), LATERAL (SELECT max(v) FROM @ WHERE line = name) m, @ a WHERE line = name AND v = max": "2",
+	} {
+		for _, view := range []string{"totals", "joined", "high"} {
+			expect(t, s, strings.ReplaceAll(query, "@", view), want)
+		}
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	expect(t, s, "WITH w AS ("+strings.TrimPrefix(view, " AS ")+") SELECT v FROM w a WHERE line = 'l2' AND v = (SELECT max(v) FROM w b WHERE b.line = a.line)", "1000")
 }

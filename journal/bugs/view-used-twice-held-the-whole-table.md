@@ -16,7 +16,8 @@ use. An aggregate that two uses need reads single readings, so their digits stil
 **What failed on the way.** Just not sharing such a view would have let `v = (SELECT max(v) ...)` find no row again.
 
 **Cost.** Such an aggregate uses no summaries, which is slow for wide buckets over many devices. `WITH ... NOT MATERIALIZED` and `MATERIALIZED` both use them.
-A view whose groups have several devices, or that groups a join, is still held whole.
 
-**Open.** So one line's highest total, from such a view and a correlated subquery on it, can be refused where two views of the same text answer
-(`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, expected to fail). Computing the uses apart would give wrong answers until sums no longer depend on their order.
+**Groups of several devices.** Those, and groups of a join, were still held whole. So one line's highest total, from such a view and a correlated subquery on it, was refused.
+Their sums depend on the order in which ranges answer. Sums that do not would have cost the summaries. Instead, if each use has its own condition on the groups, each computes
+only those, and the receiving node remembers each group's first results for the other uses (`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, `TestAQueryThatCanDriftIsComputedOnce`).
+A correlated use then takes a round for each outer value, as in the release. The view is still held if some use needs all of it, or if it also chooses among ties.

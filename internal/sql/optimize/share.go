@@ -261,7 +261,7 @@ func (s *sharer) share(subquery *plan.Subquery, fixed bool) *plan.With {
 	return with
 }
 
-// narrowWith leaves out of a With the rows that none of its scans lets pass. It comes after push.
+// narrowWith leaves out of a With the rows that none of its scans lets pass, or ends it if they need far fewer. It comes after push.
 func (o *optimizer) narrowWith(n plan.Node) plan.Node {
 	with, ok := n.(*plan.With)
 	if !ok || plan.NodeTraits(with.Definition).Volatile {
@@ -290,10 +290,14 @@ func (o *optimizer) narrowWith(n plan.Node) plan.Node {
 		}
 	}}.WalkNode(with.Body)
 	var conditions []plan.Expr
-	for _, tests := range alternatives {
-		if len(tests) == scans && scans > 0 {
+	narrowed := make([]bool, len(own))
+	for i, tests := range alternatives {
+		if narrowed[i] = len(tests) == scans && scans > 0; narrowed[i] {
 			conditions = append(conditions, plan.Conjuncts(factor(&plan.Or{Args: tests}))...)
 		}
+	}
+	if apart := o.computeApart(with, narrowed); apart != nil {
+		return apart
 	}
 	if conditions != nil {
 		with.Definition = o.push(with.Definition, conditions)
