@@ -13,3 +13,6 @@
 **What failed on the way.** The first fix missed codes with limit bits, such as 17, and bad codes beside a good one other than 192, such as 216. Both now put the file in doubt.
 
 **Cost.** Such a file needs `--quality-codes`. A file of only zeros is still taken for OPC UA's good ones, and one with 1, 2 or 3 for another system's.
+
+**Other spellings.** A tester then found that the doubt missed codes with a label such as `24 (Comm Failure)`, in hexadecimal or under OPC HDA's flags, a `216` after a MiB of zeros,
+and a column in which one `3` stood beside `216`. Those files are now refused too, until `--quality-codes` is given (`TestBadClassicQualitiesAreDoubtedInAnySpelling`).

@@ -62,16 +62,25 @@ func isCode(cell string) bool {
 // isClassic reports whether a code has room in OPC DA's 16 bits and the flags that OPC HDA puts above them.
 func isClassic(code int64) bool { return code >= 0 && code < 1<<25 }
 
+// withoutFlags returns a code without those of OPC HDA.
+func withoutFlags(code int64) int64 {
+	if isClassic(code) {
+		return code & 0xFFFF
+	}
+	return code
+}
+
 // isClassicGood reports whether a cell is 192, with or without such flags.
 func isClassicGood(cell string) bool {
 	code, ok := parseCode(cell)
-	return ok && isClassic(code) && code&0xFFFF == 192
+	return ok && withoutFlags(code) == 192
 }
 
 // isClassicTrouble reports whether a code is one of those that OPC DA names for a bad or an uncertain reading, with any limit bits.
 // 1 to 3 are not counted, as other systems number their good qualities so.
 func isClassicTrouble(code int64) bool {
 	const firstNamed, lastBad, firstUncertain, lastUncertain = 4, 32 | limitBits, 64, 88 | limitBits
+	code = withoutFlags(code)
 	return code == 0 || code >= firstNamed && code <= lastBad || code >= firstUncertain && code <= lastUncertain
 }
 
@@ -81,6 +90,7 @@ const limitBits = 3
 // isRareGood reports whether a cell is one of OPC DA's good codes other than 192: at a limit, or overridden locally.
 func isRareGood(cell string) bool {
 	code, ok := parseCode(cell)
+	code = withoutFlags(code)
 	return ok && code != 192 && (code&^limitBits == 192 || code&^limitBits == 216)
 }
 
@@ -102,7 +112,7 @@ type qualityReader struct {
 	// mayBeClassic is set if the codes were guessed from a sample that OPC DA could have sent too.
 	mayBeClassic bool
 	// mayLackGood is set if the sample has no numbers but those of OPC DA's troubles, as that of a broken sensor does,
-	// and its rare good codes. hasRareGood is set if it has one of those, beside which 0 is bad too.
+	// and its rare good codes. hasRareGood is set if it has one of those, beside which any of its codes may stand, and 0 to 3 are bad too.
 	mayLackGood, hasRareGood bool
 	// mayBeSensor is set if the column would have been a sensor, had its sample not looked like qualities.
 	mayBeSensor bool
@@ -124,12 +134,17 @@ func newQualityReader(heading string, sample []string, codes QualityCodes, maySe
 		return r, true
 	}
 	r.codes, r.mayBeClassic = UnifiedCodes, !maySense || 2*count(isCode) >= len(numbers)
-	r.mayLackGood = len(numbers) == count(func(cell string) bool {
+	r.hasRareGood = slices.ContainsFunc(sample, isRareGood)
+	r.mayLackGood = !slices.ContainsFunc(numbers, func(cell string) bool {
 		code, ok := parseCode(cell)
-		return ok && isClassicTrouble(code) || isRareGood(cell)
+		return !isRareGood(cell) && (!ok || !isClassicTrouble(code)) && (!r.hasRareGood || !ClassicCodes.holds(cell))
 	})
-	r.hasRareGood = count(isRareGood) > 0
 	return r, count(r.codes.holds) == len(numbers) || areWords
+}
+
+// judges reports whether a code's label says if the reading is good.
+func judges(label string) bool {
+	return label != "" && (strings.HasPrefix(strings.ToLower(label), "good") || lineproto.IsBadQuality([]byte(label)))
 }
 
 // isBad fails if the cell shows that the column was misjudged.
@@ -140,7 +155,9 @@ func (r qualityReader) isBad(cell string) (bool, error) {
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
 		return false, doubtf("%q has 192, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading)
-	case r.mayLackGood && isWhole && label == "" && (code != 0 || r.hasRareGood) && code&goodOrUncertain == 0 && isClassicTrouble(code):
+	case r.mayLackGood && !r.hasRareGood && isRareGood(cell):
+		return false, doubtf("%q has %s, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading, cell)
+	case r.mayLackGood && isWhole && !judges(label) && code&goodOrUncertain == 0 && (r.hasRareGood && isClassic(code) || withoutFlags(code) != 0 && isClassicTrouble(code)):
 		return false, doubtf("%q has %s, which is bad in OPC DA, and no 192 to show that its codes are those; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading, cell)
 	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)

@@ -1,0 +1,23 @@
+package importer_test
+
+import "testing"
+
+func TestBadClassicQualitiesAreDoubtedInAnySpelling(t *testing.T) {
+	file := func(first, second string) string {
+		return "time,sensor,value,quality\n2024-04-13 10:00,a,1," + first + "\n2024-04-13 11:00,a,2," + second + "\n"
+	}
+	const refusal = "!--quality-codes"
+	expect(t, "",
+		reading{"time,sensor,value,quality\n" + pastTheSample("%d,a,1,0\n") + "1710324000,a,2,216\n", refusal, nil},
+		reading{file("24 (Comm Failure)", "24 (Comm Failure)"), refusal, nil},
+		reading{file("216 (Local Override)", "24 (Comm Failure)"), refusal, nil},
+		reading{file("216 (Good)", "0"), refusal, nil},
+		reading{file("0xD8", "0"), refusal, nil},
+		reading{file("262360", "262168"), refusal, nil},
+		reading{file("262168", "262168"), refusal, nil},
+		reading{file("216", "3"), refusal, nil},
+		reading{file("0", "0x00960000"), "a=1; a=2", nil},
+		reading{file("0 (OK)", "4 (Good)"), "a=1; a=2", nil},
+		reading{file("216", "216"), "a=1; a=2", nil},
+	)
+}
