@@ -6,10 +6,13 @@
 
 **Cause.** A repeated header cleared all doubt about the rows above it.
 
-**Fix.** A row with a title's label and another text puts the file in doubt if the header follows, unless the title has a time or the file has a column of devices.
+**Fix.** A file is in doubt if data follows a row without a time that says something the first titles do not, and that row
+has a title's label or stands beside a repeated header. Dates and times are left out of the comparison. Totals, notes and restarts are known by their first cell.
+Beside a column of devices, only a title counts whose label names a plant, line or sensor.
 
-**Test.** `TestSectionsUnderDifferentTitlesAreNotMerged`.
+**Tests.** `TestSectionsUnderDifferentTitlesAreNotMerged`, `TestSectionsWhoseTitlesShareNoLabelAreNotMerged`.
 
-**What failed on the way.** Titles with no label in common, such as `North` and `South`, look like notes, and are still merged: `TestSectionsWhoseTitlesShareNoLabelAreNotMerged` is expected to fail.
+**What failed on the way.** The first fix asked for a label in common, so `North` and `South` were still merged, and so were titles with dates, stray quotes, or names that look like dates.
 
-**Cost.** Sections of one device under titles such as `Page 1` and `Page 2` need `--single-header`.
+**Cost.** Sections of one device under titles such as `Page 1` and `Page 2`, or with other remarks beside a repeated header, need `--single-header`.
+A lone word among the data, with no header near it and no title's label, is still one malformed row.

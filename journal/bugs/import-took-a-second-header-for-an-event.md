@@ -13,6 +13,7 @@
 **What failed on the way.** The first fix asked for different words, and let a few events pass. So `Start,101,102` and `Restart,c,d` were still one malformed row.
 No list of words can tell those from totals or an event. A first header with a single row of texts was also dropped as a title, if the second had no word for time.
 The second fix took `Exported,<time>` for data below a footer of totals, and refused the file (`TestADatedNoteIsNotTheDataOfAFooter`).
-A row with an empty time among the data still does so. Judging it by how near its numbers are to the readings would let `,101,102` pass above readings near 100.
+A row with an empty time among the data did so too. It now costs only itself if its cells are near the readings above, under a header that names its times and has no number
+(`TestARowWithAnEmptyTimeCostsOnlyItself`). Different whole numbers are still refused: `,101,102` among readings near 100 is, byte for byte, also a header of two channels.
 
 **Cost.** A file with totals, events or rows without a time among its data needs `--single-header`, where the release counted malformed rows.

@@ -58,9 +58,7 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	}
 	s.learnQuoting(sample, columns)
 	if holdsReadings {
-		if device := wanted[sensorColumn-1]; device.find(s.headings) >= 0 {
-			s.titles = nil
-		}
+		s.narrowTitles(wanted[:sensorColumn+1])
 		loader, err := im.newReadingsLoader(s, table, columns, wanted)
 		if err != nil {
 			return err
@@ -94,9 +92,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 			}
 			if linesBefore+bad.StartLine > s.headerLine {
 				found.add(linesBefore+bad.StartLine, bad.Err)
-				if cells := s.splitUnquoted(text, bad.StartLine); !s.isOwnHeader(cells) && s.mayBeHeader(cells) {
-					found.suspect(linesBefore+bad.StartLine, len(cells)+s.unheaded)
-				}
+				s.noteMisquoted(linesBefore+bad.StartLine, s.splitUnquoted(text, bad.StartLine), found)
 			}
 			if bad.Line > bad.StartLine {
 				// An unclosed quote swallowed later lines. Give them their own turn.
@@ -122,6 +118,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 		case s.isOwnHeader(cells):
 			found.sawHeader, found.otherHeader, found.possible = true, 0, possibleHeader{}
 			found.noteRepeatedHeaders(1)
+			found.gap.startsSection = true
 			continue
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line
@@ -132,9 +129,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 		case found.awaitsData() && s.isData(cells) && (found.otherHeader != 0 || !s.isDatedNote(cells)):
 			found.noteData(line, len(cells))
 		}
-		if found.otherTitle == 0 && s.isOtherTitle(cells) {
-			found.otherTitle = line
-		}
+		s.noteSection(line, cells, found)
 		if len(cells) > len(s.headings) {
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
 		} else if len(cells) == 1 && len(s.headings) > 1 && plain(cells[0]) == "" {
@@ -143,6 +138,18 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 			return err
 		}
 	}
+}
+
+// noteMisquoted notes what a row that cannot be read may still be: a header or a title.
+func (s *sheet) noteMisquoted(line int, cells []string, found *findings) {
+	if s.isOwnHeader(cells) {
+		found.gap.startsSection = true
+		return
+	}
+	if s.mayBeHeader(cells) {
+		found.suspect(line, len(cells)+s.unheaded)
+	}
+	s.noteSection(line, cells, found)
 }
 
 // splitUnquoted returns the cells of a line whose quotes make no sense, as if it had none.

@@ -28,6 +28,9 @@ type findings struct {
 	repeatedHeaders        int
 	// otherTitle is the line of the first row that gives one of the sheet's titles another text.
 	otherTitle int
+	// gap is what has followed the last row of data, and firstGap what came before the first, once gapEnded.
+	gap, firstGap gap
+	gapEnded      bool
 	// firstWidth counts the cells at firstData. possible is set until a row of data or the sheet's header follows it.
 	firstWidth int
 	possible   possibleHeader
@@ -79,7 +82,7 @@ func (f *findings) noteData(line, width int) {
 
 func (f *findings) noteRepeatedHeaders(count int) {
 	if f.repeatedHeaders += count; count > 0 && f.otherTitle != 0 {
-		f.report(f.otherTitle, doubtf("the header comes again under another title, so the rows below it may be of another device; cut the file there, and import each part, or give --single-header if they are not"))
+		f.report(f.otherTitle, errOtherTitle)
 	}
 }
 
@@ -114,6 +117,11 @@ func (f *findings) merge(later *findings) {
 	f.suspect(later.possible.line, later.possible.width)
 	f.noteRepeatedHeaders(later.repeatedHeaders)
 	f.otherTitle = cmp.Or(f.otherTitle, later.otherTitle)
+	if later.gapEnded {
+		f.gap.add(later.firstGap)
+		f.endGap()
+	}
+	f.gap.add(later.gap)
 	f.doubt = cmp.Or(f.doubt, later.doubt)
 	f.marks.merge(later.marks)
 	f.missing, f.missingWord = f.missing+later.missing, cmp.Or(f.missingWord, later.missingWord)

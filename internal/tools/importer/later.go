@@ -43,7 +43,7 @@ func (s *sheet) isOtherHeader(cells []string) bool {
 		return true
 	}
 	return timeWord.MatchString(time) && !mayBeEvent(time) ||
-		s.headsNumbers && time == "" && s.areNames(cells)
+		s.headsNumbers && time == "" && s.areNames(cells) && !s.lostItsTime(cells)
 }
 
 // mayBeHeader reports whether a row of a sheet of readings has no time, and could name columns. Sensors can have any names, so
@@ -56,7 +56,7 @@ func (s *sheet) mayBeHeader(cells []string) bool {
 	if s.time < len(cells) {
 		time = cells[s.time]
 	}
-	if !couldHeadTimes(time) && !numbersColumns(cells) || lostTime.MatchString(time) || hasFullTime(cells) || s.isOfKnownSource(cells) {
+	if !couldHeadTimes(time) && !numbersColumns(cells) || lostTime.MatchString(time) || hasFullTime(cells) || s.isOfKnownSource(cells) || s.lostItsTime(cells) {
 		return false
 	}
 	return slices.ContainsFunc(cells, func(cell string) bool { return cell != time && !isMissing(cell) })

@@ -117,6 +117,7 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 	}
 	l.findTexts()
 	s.noteSources(l.names[:])
+	s.noteUsual()
 	s.headsNumbers = l.names[sensorColumn] < 0 && !allText && slices.Contains(slices.Collect(maps.Values(l.texts)), false)
 	return l, nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/importer"
 )
 
 const firstSection, secondSection = "\ntime,flow\n2024-04-13 10:00,1\n", "\ntime,flow\n2024-04-13 11:00,7\n"
@@ -45,19 +46,65 @@ func TestADatedNoteIsNotTheDataOfAFooter(t *testing.T) {
 	expect(t, "", reading{file + "2024-04-13 12:00,5,6\n", "!--single-header", nil})
 }
 
-// This is a known issue, so the test is expected to fail. Such a title looks just like a note under the first section.
 func TestSectionsWhoseTitlesShareNoLabelAreNotMerged(t *testing.T) {
-	if report, _ := load(t, nodetest.Start(t, 1), "North"+firstSection+"South"+secondSection, forDevice("d")); report.Saved == 2 {
-		t.Skip("expected to fail: both sections are saved under one sensor")
+	const refusal = "!under another title"
+	far := strings.Repeat("\n", 3<<20)
+	expect(t, "",
+		reading{"North" + firstSection + "South" + secondSection, refusal, nil},
+		reading{firstSection + "South" + secondSection, refusal, nil},
+		reading{"Works\nNorth" + firstSection + "Total,1\nWorks\nPower house" + secondSection, refusal, nil},
+		reading{"North 2024-04-13" + firstSection + "South 2024-04-13" + secondSection, refusal, nil},
+		reading{"North,2024-04-13 08:00" + firstSection + "South,2024-04-13 08:00" + secondSection, refusal, nil},
+		reading{"Device,101" + firstSection + "Device,102" + secondSection, refusal, nil},
+		reading{"Serial,20240101" + firstSection + "Serial,20240102" + secondSection, refusal, nil},
+		reading{"Device,1.2.10" + firstSection + "Device,1.2.11" + secondSection, refusal, nil},
+		reading{`Device: "Pump 1"` + firstSection + `Device: "Pump 2"` + secondSection, refusal, nil},
+		reading{"[Pump 1]" + firstSection + "[Pump 2]" + secondSection, refusal, nil},
+		reading{"Line,A\ntime,device,flow\n2024-04-13 10:00,p,1\nLine,B\ntime,device,flow\n2024-04-13 11:00,p,7\n", refusal, func(o *importer.Options) { delete(o.Constants, "device") }},
+		reading{"1st floor" + firstSection + "2nd floor" + secondSection, refusal, nil},
+		reading{"# Pump 1,raw" + firstSection + "# Pump 2,raw" + secondSection, refusal, nil},
+		reading{"101" + firstSection + "102" + secondSection, refusal, nil},
+		reading{"北" + firstSection + "南" + secondSection, refusal, nil},
+		reading{"time,flow\nNorth\n2024-04-13 10:00,1\ntime,flow\nSouth\n2024-04-13 11:00,7\n", refusal, nil},
+		reading{"Pump 1" + firstSection + "Pump 2\n2024-04-13 11:00,7\n", refusal, nil},
+		reading{"North" + firstSection + far + "South" + far + "time,flow" + far + "2024-04-13 11:00,7\n", refusal, nil},
+	)
+	cluster := nodetest.Start(t, 1)
+	for i, file := range []string{
+		"North" + firstSection + "North" + secondSection,
+		`Device: "Pump 1"` + firstSection + `Device: "Pump 1"` + secondSection,
+		"Date: 13.04.24" + firstSection + "Date: 14.04.24" + secondSection,
+		"North" + firstSection + "-----" + secondSection,
+		"North" + firstSection + "Total,1" + secondSection,
+		"North, 13 Apr 2024" + firstSection + "North, 14 Apr 2024" + secondSection,
+		firstSection + "Logger restarted" + secondSection,
+		firstSection + "2024-0" + secondSection,
+		"North" + firstSection + "cleaned" + far + "2024-04-13 10:00,1" + far + secondSection,
+		"North" + firstSection + "2024-04-13 11:00,7\nSouth\ntime,flow\n",
+	} {
+		if report, err := load(t, cluster, file, forDevice(fmt.Sprint(i))); err != nil || report.Saved < 2 || report.Malformed != 1 {
+			t.Errorf("%.80q: %+v, %v", file, report, err)
+		}
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
-// This is a known issue, so the test is expected to fail. Such a row looks just like a header of sensors that are named by numbers.
 func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
-	report, err := load(t, nodetest.Start(t, 1), "time,a,b\n2024-04-13 10:00,1,2\n,3,4\n2024-04-13 11:00,7,8\n", forDevice("d"))
-	if report.Saved == 0 && strings.Contains(fmt.Sprint(err), "--single-header") {
-		t.Skipf("expected to fail: %v", err)
+	cluster := nodetest.Start(t, 1)
+	around := func(above, row string) string {
+		return "time,a,b\n2024-04-13 10:00," + above + "\n" + row + "\n2024-04-13 11:00," + above + "\n"
 	}
-	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %+v, %v", report, err)
+	for i, file := range []string{
+		around("20.1,40.5", ",20.3,41.0"), around("20.1,40.5", ",,41.0"), around("-4,12", ",-4,13"), around("0,0", ",0,0"), around("5,1.5", ",6,1.5"),
+		"time;a;b\n2024-04-13 10:00;1,5;2,5\n;1,6;2,4\n2024-04-13 11:00;7;8\n",
+	} {
+		if report, err := load(t, cluster, file, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 4 || report.Malformed != 1 {
+			t.Errorf("%q: %+v, %v", file, report, err)
+		}
+	}
+	// These are also how a header of numbered channels, depths or wavelengths looks.
+	const refusal = "!--single-header"
+	expect(t, "",
+		reading{around("1,2", ",3,4"), refusal, nil}, reading{around("100.2,101.7", ",101,102"), refusal, nil}, reading{around("20.1,40.5", ",0.5,1.0"), refusal, nil},
+		reading{",0.5,1.0\n2024-04-13 10:00,1.4,2.1\n,1.5,2.0\n2024-04-13 11:00,7,8\n", refusal, nil},
+	)
 }

@@ -26,8 +26,10 @@ type sheet struct {
 	sample, wider [][]string
 	// units holds the rows under the header that describe the columns.
 	units [][]string
-	// titles holds the rows above the header by their labels, if only they can say what the readings are of.
-	titles map[string][][]string
+	// titles is nil in a sheet of rows, or if the user has said that there is one header.
+	titles *titles
+	// usual follows the headings, or is nil.
+	usual []usual
 	// time is the column of the times in a sheet of readings, and otherwise -1.
 	time int
 	// known holds the headings in lower case.
@@ -88,7 +90,7 @@ func findSheet(sample []byte, wanted []headings, times headings, options *Option
 	if times != nil {
 		s.time = header.time
 		if !s.singleHeader {
-			s.noteTitles(header.rows[:header.position])
+			s.noteTitles(sample, header.rows[:header.position])
 		}
 	}
 	for _, row := range readSample(sample, s.delimiter, len(sample)) {

@@ -1,9 +1,23 @@
 package importer
 
 import (
-	"slices"
+	"bytes"
+	"cmp"
+	"regexp"
 	"strings"
 	"unicode"
+	"unicode/utf8"
+)
+
+var (
+	// dateOrClock matches the parts of a title that say when, and not of what, the readings were taken.
+	dateOrClock = regexp.MustCompile(`(?i)(\b(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\d{4}[-/.]\d\d?[-/.]\d\d?T?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|` +
+		`(\d{1,2}[- ])?\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ](\d{1,2},? )?\d{4})|\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m\b)?(Z| ?[-+]\d\d:?\d\d)?`)
+	// datedLabel matches the start of a title in which any digits are a date.
+	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|from|to|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
+	// closingWords matches the first cell of a row that sums up or remarks on a section, or tells why the header comes again.
+	closingWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|min(imum)?|max(imum)?|count|note|comment|` +
+		`end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
 )
 
 // labelOf returns what the titles of a file's sections share: "Device" of "Device,Pump 1" and "Device: Pump 1", and "Pump" of "Pump 1".
@@ -15,21 +29,121 @@ func labelOf(cells []string) string {
 	return strings.TrimRightFunc(label, unicode.IsDigit)
 }
 
-// noteTitles learns the rows above the header. One with a time says when, and not of what, the readings were taken.
-func (s *sheet) noteTitles(rows []numberedRow) {
-	s.titles = map[string][][]string{}
+// subjectOf returns a row's letters and digits, without its dates and times.
+func subjectOf(cells []string) string {
+	text := dateOrClock.ReplaceAllString(strings.Join(cells, ","), "")
+	if datedLabel.MatchString(text) {
+		text = strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
+	}
+	return plain(text)
+}
+
+// titles is the rows above a header, which may say what the readings are of.
+type titles struct {
+	// labels holds the labels of those without a time.
+	labels   map[string]bool
+	subjects map[string]bool
+	// numbered is set if one is just a number.
+	numbered bool
+	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
+	only headings
+}
+
+func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
+	s.titles = &titles{labels: map[string]bool{}, subjects: map[string]bool{"": true}}
+	for line := 1; line < s.headerLine && len(sample) > 0; line++ {
+		// The rows lack those with a stray quote.
+		s.titles.subjects[subjectOf(s.splitUnquoted(sample, 1))] = true
+		_, sample, _ = bytes.Cut(sample, []byte("\n"))
+	}
 	for _, row := range rows {
+		s.titles.subjects[subjectOf(row.cells)] = true
+		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
 		if label := labelOf(row.cells); label != "" && !s.isData(row.cells) && !hasFullTime(row.cells) {
-			s.titles[label] = append(s.titles[label], row.cells)
+			s.titles.labels[label] = true
 		}
 	}
 }
 
+// narrowTitles leaves, in a sheet with a column of devices, only the titles that could name a plant, line or sensor. names holds the headings of all four.
+func (s *sheet) narrowTitles(names []headings) {
+	if s.titles == nil || names[sensorColumn-1].find(s.headings) < 0 {
+		return
+	}
+	s.titles.only = headings{}
+	for _, name := range names {
+		if name.find(s.headings) < 0 {
+			s.titles.only = append(s.titles.only, name...)
+		}
+	}
+}
+
+func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.holds(labelOf(cells)) }
+
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
 func (s *sheet) isOtherTitle(cells []string) bool {
-	if len(s.titles) == 0 {
+	if len(s.titles.labels) == 0 {
 		return false
 	}
-	titles := s.titles[labelOf(cells)]
-	return titles != nil && !s.isData(cells) && !slices.ContainsFunc(titles, func(title []string) bool { return slices.Equal(title, cells) })
+	return s.titles.labels[labelOf(cells)] && s.titles.matters(cells) && !s.isData(cells) && !s.titles.subjects[subjectOf(cells)]
 }
+
+// mayInclude reports whether a row, with the given cell under the times, could be a title and not data.
+func (t *titles) mayInclude(cells []string, time string) bool {
+	first, _ := utf8.DecodeRuneInString(time)
+	switch {
+	case couldHeadTimes(time):
+		return true
+	case len(cells) == 1:
+		return t.numbered || strings.ContainsFunc(time, unicode.IsLetter) && strings.ContainsFunc(subjectOf(cells), unicode.IsLetter)
+	}
+	return !unicode.IsDigit(first) && !unicode.IsLetter(first) && strings.ContainsFunc(time, unicode.IsLetter) && !looksLikeTime(time)
+}
+
+// noteSection follows the rows between a file's sections. A row there that has no time, and says something
+// that the first titles do not, may be a note or the name of another device. Nothing tells which.
+func (s *sheet) noteSection(line int, cells []string, found *findings) {
+	if s.titles == nil || len(cells) == 0 {
+		return
+	}
+	var time string
+	if s.time < len(cells) {
+		time = cells[s.time]
+	}
+	isRelabelled := s.isOtherTitle(cells)
+	if isRelabelled {
+		found.otherTitle = cmp.Or(found.otherTitle, line)
+	}
+	switch {
+	case !s.titles.mayInclude(cells, time):
+		found.endGap()
+	case lostTime.MatchString(time) || closingWords.MatchString(cells[0]) || s.isOfKnownSource(cells) || s.lostItsTime(cells):
+	case s.titles.matters(cells) && !s.titles.subjects[subjectOf(cells)]:
+		found.gap.add(gap{title: line, startsSection: isRelabelled})
+	}
+}
+
+// gap is what lies between two rows of data.
+type gap struct {
+	// title is the line of the first row that may name another device.
+	title int
+	// startsSection is set if the header comes again, or the label of one of the first titles does.
+	startsSection bool
+}
+
+func (g *gap) add(later gap) {
+	g.title, g.startsSection = cmp.Or(g.title, later.title), g.startsSection || later.startsSection
+}
+
+// endGap notes a row of data.
+func (f *findings) endGap() {
+	if f.gap.title != 0 && f.gap.startsSection {
+		f.report(f.gap.title, errOtherTitle)
+	}
+	if !f.gapEnded {
+		f.firstGap, f.gapEnded = f.gap, true
+	}
+	f.gap = gap{}
+}
+
+var errOtherTitle = doubtf("a section may start here under another title, so the rows below it may be of another device; cut the file there, and import each part, or give --single-header if they are not")
