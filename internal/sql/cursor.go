@@ -133,6 +133,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own
 	env := own.queryEnv(query)
+	env.InParts = true
 	c.next, c.stop = iter.Pull(func(yield func([][]types.Value) bool) {
 		c.err = compiled.Run(own.ctx, env, func(rows [][]types.Value) error {
 			task.Pause()

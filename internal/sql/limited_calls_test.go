@@ -30,3 +30,21 @@ func TestAWithQueryThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 		t.Errorf("%v\n%s", err, &stacks)
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A window takes its whole partition, and an upsert keeps a WITH query for its retries.
+func TestALimitStopsTheCallsBelowAWindowAndInAnUpsert(t *testing.T) {
+	const numbers = "(SELECT nextval('t_id_seq') n FROM generate_series(1, 50))"
+	for _, query := range []string{
+		"SELECT n, row_number() OVER () FROM " + numbers + " s LIMIT 2",
+		"WITH c AS " + numbers + " INSERT INTO t VALUES (0) ON CONFLICT (id) DO UPDATE SET m = (SELECT n FROM c LIMIT 1 OFFSET 1)",
+	} {
+		t.Run(query, func(t *testing.T) {
+			s := sqltest.New(t).Session(t)
+			s.Must("CREATE TABLE t (id serial PRIMARY KEY, m bigint); INSERT INTO t VALUES (0); " + query)
+			if last := s.Must("SELECT lastval()").String(); last != "2" {
+				t.Skipf("expected to fail: %s values were taken", last)
+			}
+			t.Error("this now passes: make it a plain test, and remove the known issue")
+		})
+	}
+}

@@ -1,7 +1,7 @@
 # Rows that nobody read made calls, and raised errors
 
 **How it showed.** `nextval` ran for rows past a `LIMIT` under `DISTINCT ON`, in a `WITH` query with several or indirect readers, and in the select list of `EXISTS`.
-In the same way, `WHERE 6 / (3 - g) > 0 LIMIT 2` failed on a third row that PostgreSQL never reaches. So did `EXISTS`, `ANY`, joins and `VALUES`.
+In the same way, `WHERE 6 / (3 - g) > 0 LIMIT 2` failed on a third row that PostgreSQL never reaches. So did `EXISTS`, `ANY`, joins, `VALUES` and `FETCH`.
 
 **Found by** testers, models that wrote none of the code. The errors showed during the fix.
 
@@ -19,3 +19,6 @@ In the same way, `WHERE 6 / (3 - g) > 0 LIMIT 2` failed on a third row that Post
 
 **Cost.** Such a `WITH` query takes a goroutine, and may keep a read open until its statement ends.
 As in PostgreSQL, the number of calls depends on the plan: the stored side of a join, and rows that are sent to the replicas, are computed whole.
+
+**Open.** `nextval` still runs past a `LIMIT` below a window, and in a `WITH` query that `ON CONFLICT DO UPDATE` reads (`TestALimitStopsTheCallsBelowAWindowAndInAnUpsert`).
+A driver's portal, unlike a cursor, computes a batch ahead of its fetches (`TestAPortalRaisesNoErrorOfARowThatIsNotFetched`). Both tests are expected to fail. No fix was tried.

@@ -281,3 +281,15 @@ func TestTextsThatChangesCameFromCountTowardTheBudget(t *testing.T) {
 		t.Errorf("a prepared statement of 2 MiB holds %d bytes", more)
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A portal computes a batch ahead, to know whether rows remain.
+func TestAPortalRaisesNoErrorOfARowThatIsNotFetched(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "BEGIN")
+	openPortal(t, connection, "p", "SELECT 6 / (3 - g) FROM generate_series(1, 50) g")
+	got := exchange(t, connection, &pgproto3.Execute{Portal: "p", MaxRows: 2}, &pgproto3.Sync{})
+	if strings.Contains(got, "22012") {
+		t.Skipf("expected to fail: %s", got)
+	}
+	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
+}

@@ -38,6 +38,8 @@ const maxOverlays = 16
 type Env struct {
 	// KeepsTurn leaves the context's task running, for a caller that runs many queries in a row.
 	KeepsTurn bool
+	// InParts says that the rows are fetched in parts, so that those after some part may never be wanted.
+	InParts   bool
 	Functions *builtin.Env
 	// Reader and Snapshot are needed only if the query reads tables.
 	Reader   backend.Reader
@@ -70,10 +72,10 @@ type Query struct {
 	overlays atomic.Int64
 }
 
-// program is an optimized plan with a pool of idle queryTrees.
+// program is an optimized plan with pools of idle queryTrees, for whole runs and for those in parts.
 type program struct {
-	plan plan.Node
-	idle sync.Pool
+	plan              plan.Node
+	idle, idleInParts sync.Pool
 }
 
 // Compile optimizes a logical plan.
@@ -155,7 +157,11 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 	if err != nil {
 		return err
 	}
-	tree, ok := p.idle.Get().(*queryTree)
+	idle := &p.idle
+	if env.InParts {
+		idle = &p.idleInParts
+	}
+	tree, ok := idle.Get().(*queryTree)
 	if !ok {
 		if tree, err = newQueryTree(ctx, env, p.plan, nil); err != nil {
 			return err
@@ -163,7 +169,7 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 	}
 	err = tree.run(ctx, env, emit)
 	if tree.reusable() {
-		p.idle.Put(tree)
+		idle.Put(tree)
 	}
 	return err
 }
@@ -184,6 +190,9 @@ func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[pla
 	return t, t.build(ctx, env.Memory.Reserve(memory.Queries), func(b builder) {
 		calls := sessionCalls(root)
 		b.profile, b.singly, b.changesSession = profile, callsInterfere(calls), slices.ContainsFunc(calls, changesSession)
+		if env.InParts {
+			b = b.stopping()
+		}
 		t.root = b.operator(root)
 		t.columns = columnsOf(t.root, root.Output())
 	})
