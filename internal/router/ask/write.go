@@ -244,6 +244,8 @@ func (j *Write) overdue(now time.Duration) bool {
 	slow := working || (j.reason == nil && j.timedOut != 0 && now-j.timedOut < deadline.ElectionTime)
 	// The time that it took is no evidence against its successor.
 	slow = slow || (j.handedBack != 0 && now-j.handedBack < deadline.GiveUpAfter)
+	// The pause before the next round, and an election on the same slow disks, may each outlast those signs.
+	slow = slow || (max(j.timedOut, j.handedBack) != 0 && j.reason == nil && !j.outage)
 	switch {
 	case (j.Large && slow) || (j.Bulk && overloaded):
 		limit = j.troubleSince + deadline.BulkLimit

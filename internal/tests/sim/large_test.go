@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"shoal/internal/router"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // limitMessages makes the network refuse the router's messages above a size, until the returned function is called.
@@ -100,4 +102,65 @@ func TestResultsThatFitNoOneReplyComeInSeveral(t *testing.T) {
 		defer s.limitMessages(whole/2, sqlstate.PastLimit)()
 		s.expect("a read of twice what a message holds", read)
 	}, withoutFollowers, func(s *setup) { s.serving.ReplyBytes = 1 })
+}
+
+// saveMany commits rows enough for several commands to a device.
+func (s *scene) saveMany(through *server, device int) error {
+	var rows []backend.Mutation
+	for i := range 2000 {
+		rows = append(rows, backend.Mutation{Table: listTable + 100, Device: deviceKey(device), RowKey: fmt.Sprint(i), New: listRow([]int{0})})
+	}
+	return s.call(through, func(ctx context.Context, r *router.Router) error {
+		_, err := r.Save(ctx, rows)
+		return err
+	})
+}
+
+// slowVoters gives device 1 voters that are no keepers, and slows their disks.
+func (s *scene) slowVoters(delay time.Duration) (voters []topology.NodeID, end func()) {
+	voters = s.others(s.keepers.Keepers[0])[:3]
+	s.place(1, voters...)
+	s.expect("a write", func() error { return s.write(s.keepers.Keepers[0], 1) })
+	set := func(delay time.Duration) {
+		for _, id := range voters {
+			s.node(id).diskDelay = delay
+		}
+	}
+	set(delay)
+	return voters, func() { set(0) }
+}
+
+// For six seconds, the leader can tell no command's outcome in time.
+func TestALargeCommitOutlastsDisksThatHaveJustBecomeSlow(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		_, end := s.slowVoters(1500 * time.Millisecond)
+		began := s.now
+		s.after(6*time.Second, end)
+		if err := s.saveMany(s.node(s.keepers.Keepers[0]).server, 1); err != nil {
+			t.Errorf("it ended after %v with %v", s.now-began, err)
+		}
+		end()
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
+
+func TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost(t *testing.T) {
+	for spared := range 3 {
+		stage(t, 4, func(s *scene) {
+			voters, end := s.slowVoters(1500 * time.Millisecond)
+			// The node's pause excuses it from the check of its whole wait.
+			gateway, lost := s.node(s.keepers.Keepers[0]), s.now+4*time.Second
+			s.after(time.Millisecond, func() { s.pauseNode(gateway)() })
+			var heals []func()
+			s.after(lost-s.now, func() {
+				heals = append(heals, s.isolate(s.node(voters[(spared+1)%3])), s.isolate(s.node(voters[(spared+2)%3])))
+			})
+			if err := s.saveMany(gateway.server, 1); err == nil || s.now < lost || s.now > lost+2*time.Second {
+				t.Errorf("with voter %d left, it ended %v after the loss with %v", spared, s.now-lost, err)
+			}
+			s.clients.sleep(4 * time.Second)
+			for _, undo := range append(heals, end) {
+				undo()
+			}
+		}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}
 }
