@@ -84,6 +84,8 @@ type rowChange struct {
 	old, new     []types.Value
 	oldID, newID rowID
 	returning    []types.Value
+	// oldExcess is excessOf the old row, even if that is not kept.
+	oldExcess int
 }
 
 // moves reports whether the change needs a key that was not the row's before.
@@ -264,7 +266,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			} else if b.seen != nil {
 				b.seen[r.oldID] = true
 			}
-			r.old = []types.Value{}
+			r.old, r.oldExcess = []types.Value{}, excessOf(row[:width])
 			if b.keepsOld {
 				r.old = slices.Clone(row[:width])
 			}
@@ -394,7 +396,7 @@ func (c *change) mutations(x *execution, changes []*rowChange) ([]backend.Mutati
 		if err := task.Yield(); err != nil {
 			return nil, err
 		}
-		mutations[i] = backend.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new}
+		mutations[i] = backend.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new, StoredExcess: r.oldExcess}
 	}
 	return mutations, nil
 }
@@ -420,7 +422,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) err
 		if r.old == nil {
 			continue
 		}
-		m := backend.Mutation{Old: r.old, Seen: x.snapshot.Stamp, New: r.new, Moves: r.moves()}
+		m := backend.Mutation{Old: r.old, Seen: x.snapshot.Stamp, New: r.new, Moves: r.moves(), StoredExcess: r.oldExcess}
 		if m.Moves {
 			m.New = nil
 		}

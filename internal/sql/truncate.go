@@ -161,13 +161,13 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 			v.writes.replaceStored(row, v.emptied[private].seen)
 			return v.session.charge(rowBytes + len(row.key))
 		})
+		mark := truncationMark(id)
 		if err == nil {
-			err = v.chargeLargeRows(ctx, snapshot, id, v.emptied[private].alone)
+			mark.StoredExcess, err = v.chargeLargeRows(ctx, snapshot, id, v.emptied[private].alone)
 		}
 		if err != nil {
 			return err
 		}
-		mark := truncationMark(id)
 		mark.Old, mark.Seen = []types.Value{}, snapshot.Stamp
 		v.writes.setRow(mutationID(&mark), mark)
 		v.writes.touch(id)
@@ -175,12 +175,12 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	return nil
 }
 
-// chargeLargeRows counts what the keys of a truncated table do not show of the cost of deleting its rows.
-func (v *saver) chargeLargeRows(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, alone bool) error {
+// chargeLargeRows counts what the keys of a truncated table do not show of the cost of deleting its rows, and returns that.
+func (v *saver) chargeLargeRows(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, alone bool) (excess int, _ error) {
 	// The transaction may have changed the columns since it emptied the table.
-	stored, excess := snapshot.Catalog.TableByID(id), 0
+	stored := snapshot.Catalog.TableByID(id)
 	if stored == nil {
-		return nil
+		return 0, nil
 	}
 	tooLarge := sqlstate.Errorf(sqlstate.PastLimit, "the rows of table %q are too large to delete in one commit", stored.Name)
 	tooLarge.Hint = "Run the TRUNCATE by itself, outside a transaction block."
@@ -192,9 +192,9 @@ func (v *saver) chargeLargeRows(ctx context.Context, snapshot backend.Snapshot, 
 	})
 	// Replacing the table needs no memory for its rows.
 	if sqlstate.Is(err, sqlstate.PastLimit) || alone && sqlstate.Is(err, sqlstate.Overloaded) {
-		return tooLarge
+		return 0, tooLarge
 	}
-	return err
+	return excess, err
 }
 
 // rejectsInto reports whether the commit has readings that would be rejected into a table under its old id.

@@ -68,6 +68,7 @@ func (w *writeSet) row(id rowID) (row []types.Value, changed bool) {
 func (w *writeSet) setRow(id rowID, m backend.Mutation) {
 	if i, ok := w.newest[id]; ok {
 		m.Old, m.Seen, m.Moves = w.log[i].Old, w.log[i].Seen, m.Moves || w.log[i].Moves
+		m.StoredExcess = max(m.StoredExcess, w.log[i].StoredExcess)
 	} else if w.newest == nil {
 		w.newest = map[rowID]int{}
 	}

@@ -11,3 +11,7 @@
 **Tests.** `sim` `TestALargeCommitOutlastsDisksThatHaveJustBecomeSlow`, `TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost`.
 
 **Cost.** While every round of a log takes over 1.5 s, as it did with syncs of 400 ms or more, no outcome arrives. A large write then fails after 30 s or more, and no longer after 3.
+
+**A twin.** A `DELETE` of 60 or 100 rows of 1 MB got `40003` at 1.6 s on a healthy cluster, and a `TRUNCATE` of 100 in a block `53000`. Their commands name only keys, so they counted as small, though each replica writes the rows again.
+A commit now knows the size of the rows that it replaces, and waits as a large one does from 4 MiB. Those took 3 to 5 s on a crowded machine, and 400 rows 14 s. It is still one command, which its range's other writes wait for.
+`sql` `TestACommitSaysHowLargeTheRowsAreThatItReplaces`, `sim` `TestACommitThatReplacesLargeRowsWaitsForASlowLeader`.

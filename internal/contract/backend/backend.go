@@ -227,6 +227,8 @@ type Mutation struct {
 	Moves bool
 	// Blind says that the caller needs no values of a row that is in the way. Its Conflict may then have an empty Newest.
 	Blind bool
+	// StoredExcess is by how many bytes the stored rows that it replaces are larger than usual, if the caller knows. Replicas write those again.
+	StoredExcess int
 }
 
 // ConflictError lists the mutations that found another row than they expected, or some of them if those rows are large.

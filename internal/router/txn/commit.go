@@ -23,6 +23,8 @@ const (
 	minAttempts = 8
 	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
 	maxCommitBytes = 256 << 20
+	// A commit that replaces rows of slowExcessBytes takes long to apply, however short its commands are.
+	slowExcessBytes = 4 << 20
 	// No budget counts the rows that an attempt's conflicts bring. It takes learnedRowBytes for each of its own, and leastLearnedBytes more.
 	leastLearnedBytes, learnedRowBytes = 16 << 20, 1 << 10
 )
@@ -53,6 +55,8 @@ type commit struct {
 	blockers Blockers
 	// large commits need more than one command, wherever their rows are.
 	large bool
+	// patient ones, which include those, wait for a leader that is only slow.
+	patient bool
 	// step is the prelude's, until it has run.
 	step func() error
 	// fence is the prelude's. Every attempt lays and checks it anew.
@@ -77,7 +81,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
-	ctx = deadline.WithArrival(ctx, co.scheduler, c.large)
+	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
 	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
@@ -115,7 +119,7 @@ func (co *Coordinator) Commit(ctx context.Context, mutations []backend.Mutation)
 func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c *commit, size int) {
 	const stepsPerYield = 1024
 	defer task.Pause()
-	steps := 0
+	steps, excess := 0, 0
 	step := func() {
 		steps++
 		if steps%stepsPerYield == 0 {
@@ -133,9 +137,10 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c
 	for i, position := range c.order {
 		step()
 		c.rows[i] = mutations[position]
-		size += mutationBytes(&c.rows[i])
+		size, excess = size+mutationBytes(&c.rows[i]), excess+c.rows[i].StoredExcess
 	}
 	c.large = size > changeBytes
+	c.patient = c.large || excess >= slowExcessBytes
 	return c, size
 }
 
@@ -165,7 +170,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.large, Bulk: c.large, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
+	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
 	err = j.Do(ctx, c.coordinator.asker, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err

@@ -40,7 +40,7 @@ func (c *commit) checkFenced(ctx context.Context) error {
 	for _, table := range c.fence.Tables {
 		for {
 			work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Table: table.ID}}, commit: c}
-			j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.large, Bulk: c.large}
+			j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.patient, Bulk: c.patient}
 			err := j.Do(ctx, c.coordinator.asker, table.Span)
 			c.floor = max(c.floor, j.Highest)
 			if err != nil {

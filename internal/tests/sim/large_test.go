@@ -164,3 +164,18 @@ func TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost(t *te
 		}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 	}
 }
+
+func TestACommitThatReplacesLargeRowsWaitsForASlowLeader(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		_, end := s.slowVoters(2500 * time.Millisecond)
+		s.after(4*time.Second, end)
+		rows := []backend.Mutation{{Table: listTable + 100, Device: deviceKey(1), New: listRow([]int{0}), StoredExcess: 100 << 20}}
+		err := s.call(s.node(s.keepers.Keepers[0]).server, func(ctx context.Context, r *router.Router) error {
+			_, err := r.Save(ctx, rows)
+			return err
+		})
+		if end(); err != nil {
+			t.Error(err)
+		}
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
