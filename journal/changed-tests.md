@@ -414,3 +414,13 @@ and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fail
 
 `console` `TestConsoleInABrowser` timed out in one run of CI, and in one of 40 run side by side. In the latter the SQL box still showed the result before, so the click had not reached its button.
 The tables above it grow as the page polls, which is the likely cause. The test now clicks the element, and not its coordinates, and prints the box when it fails. No check or limit changed. Nobody else has checked this change.
+
+## Outlines and excused doubts
+
+Nobody else has checked these changes.
+
+| Test | Change |
+| --- | --- |
+| `storage` `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem` | It was expected to fail, and is plain. It also asks that the two other ranges are known to be damaged |
+| `storage` `TestDamageToATablesIndexCostsOnlyItsKindOfKeys` | It lists the tables without opening the store for writing. That started a compaction, so a listed table could be gone, as it was in one run. It damages every table still, with the same check |
+| `replica`, the stand-in for a history with a hole | It says that it is not complete, since the host now asks |

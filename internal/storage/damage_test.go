@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -363,13 +365,19 @@ func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
 	expectOnlyMiddleDamaged(t, disk)
 }
 
+// tablesOf lists a closed store's tables. It only reads, since a store that is opened may compact them.
+func tablesOf(t *testing.T, disk vfs.FS, options ...pebble.SSTablesOption) []pebble.SSTableInfo {
+	s := &Store{options: Options{FS: disk, Dir: "data", Logger: slog.New(slog.DiscardHandler)}}
+	db := must(s.openDamaged())
+	tables := slices.Concat(must(db.SSTables(options...))...)
+	check(t, db.Close())
+	return tables
+}
+
 // A table's footer leads to its index, so without it none of its blocks can be read.
 func TestDamageToATablesIndexCostsOnlyItsKindOfKeys(t *testing.T) {
 	intact := withNewRows(t, 1)
-	s := must(openOn(intact, "data"))
-	tables := slices.Concat(must(s.db.SSTables())...)
-	check(t, s.Close())
-	for _, table := range tables {
+	for _, table := range tablesOf(t, intact) {
 		disk, kind := intact.CrashClone(vfs.CrashCloneCfg{}), table.Smallest.UserKey[0]
 		flipAt(t, disk, "data/pebble", func(name string, content []byte) int {
 			if name != table.FileNum.String()+".sst" {
@@ -386,13 +394,77 @@ func TestDamageToATablesIndexCostsOnlyItsKindOfKeys(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Nothing says which keys between a block's first and last it held.
 func TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
 	disk := withNewRows(t, 0, 2)
+	// The table's own index is enough.
+	check(t, disk.RemoveAll("data/pebble/outlines"))
 	flipAt(t, disk, "data/pebble", holding("newest"))
 	check(t, rescue(t, disk))
+	found := recoverAll(t, disk)
+	expectWhole(t, found[1])
+	if found[0].Damage == nil || found[2].Damage == nil {
+		t.Error("a range has lost its newest row unnoticed")
+	}
+}
+
+func TestALostTableOfRowsSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
+	intact := withNewRows(t, 0, 2)
+	tables := tablesOf(t, intact, pebble.WithKeyRangeFilter([]byte{kindRow}, []byte{kindRow + 1}))
+	newest := slices.MaxFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.FileNum, b.FileNum) })
+	name := newest.FileNum.String() + ".sst"
+	// A place before the start stands for the whole file.
+	for at := int(newest.Size) - 1; at >= -23; at -= 23 {
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
+		if at < 0 {
+			check(t, disk.Remove("data/pebble/"+name))
+		} else {
+			flipAt(t, disk, "data/pebble", func(other string, _ []byte) int { return map[bool]int{true: at, false: -1}[other == name] })
+		}
+		check(t, rescue(t, disk))
+		found := recoverAll(t, disk)
+		expectWhole(t, found[1])
+		for _, each := range []statemachine.Recovered{found[0], found[2]} {
+			if each.Damage == nil && len(must(numbers(each.Data.(*Range), 2, nil))) != plantRows+1 {
+				t.Errorf("damage at %d has cost range %d a row unnoticed", at, each.ID)
+			}
+		}
+	}
+}
+
+func flipLastByteOfTableWith(t *testing.T, disk vfs.FS, text string) {
+	flipAt(t, disk, "data/pebble", func(name string, content []byte) int {
+		if holding(text)(name, content) < 0 {
+			return -1
+		}
+		return len(content) - 1
+	})
+}
+
+func TestALostTableThatDeletesARunOfRowsCostsOnlyTheirRange(t *testing.T) {
+	disk := threePlants(t)
+	s := must(openOn(disk, "data"))
+	batch := s.db.NewBatch()
+	from, end := bounds(rowPrefix(0, ordersTable), keys.Point(plantDevice(2)))
+	check(t, batch.DeleteRange(from, end, nil))
+	// All the ranges' shelves lie between the two.
+	set(batch, rowID{table: ordersTable, device: plantDevice(0), key: "newest"}.diskKey(1000), nil)
+	check(t, errors.Join(s.commit(batch, pebble.Sync), s.Close()))
+	flipLastByteOfTableWith(t, disk, "newest")
+	check(t, rescue(t, disk))
+	found := recoverAll(t, disk)
+	if expectWhole(t, found[1]); found[2].Damage == nil {
+		t.Error("a deletion that the table held does not count")
+	}
+}
+
+// This is a known issue, so the test is expected to fail. The spare of a table's outline follows it by a second.
+func TestALostTableWithNoSpareOutlineSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
+	disk := withNewRows(t, 0, 2)
+	check(t, disk.RemoveAll("data/pebble/outlines"))
+	flipLastByteOfTableWith(t, disk, "newest")
+	check(t, rescue(t, disk))
 	if recoverAll(t, disk)[1].Damage != nil {
-		t.Skip("expected to fail: the block may have held newer rows of the range in between")
+		t.Skip("expected to fail: nothing says whose rows the table held")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

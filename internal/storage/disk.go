@@ -131,6 +131,8 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		Logger:                      pebbleLogger{s.options.Logger},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.backgroundFailed,
+			FlushEnd:        func(pebble.FlushInfo) { s.noteNewTables() },
+			CompactionEnd:   func(pebble.CompactionInfo) { s.noteNewTables() },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}
@@ -139,6 +141,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	if !s.options.Volatile {
 		options.Experimental.SpanPolicyFunc = keepKindsApart
+		options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newOutliner}
 	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
@@ -206,8 +209,8 @@ func seek(iterator *pebble.Iterator, key []byte) ([]byte, error) {
 }
 
 // iterate runs use with an iterator over the keys from from up to end.
-func (s *Store) iterate(from, end []byte, use func(*pebble.Iterator) error) error {
-	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+func (s *Store) iterate(from, end []byte, use func(*pebble.Iterator) error, filters ...pebble.BlockPropertyFilter) error {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end, PointKeyFilters: filters})
 	if err != nil {
 		return err
 	}
@@ -215,7 +218,7 @@ func (s *Store) iterate(from, end []byte, use func(*pebble.Iterator) error) erro
 }
 
 // each visits the keys from from up to end, and stops at the first error.
-func (s *Store) each(from, end []byte, visit func(key, value []byte) error) error {
+func (s *Store) each(from, end []byte, visit func(key, value []byte) error, filters ...pebble.BlockPropertyFilter) error {
 	return s.iterate(from, end, func(iterator *pebble.Iterator) error {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
@@ -227,7 +230,7 @@ func (s *Store) each(from, end []byte, visit func(key, value []byte) error) erro
 			}
 		}
 		return nil
-	})
+	}, filters...)
 }
 
 // set and remove add to a batch. That can fail only for batches with an index, and

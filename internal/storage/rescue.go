@@ -231,24 +231,40 @@ func (c *rescuer) recordLost(record *savedRange, lost keyRuns) error {
 
 // copyRows stops at the first that cannot be read, since the range is then of no use without a peer.
 func (c *rescuer) copyRows(record *savedRange) error {
-	for _, shelf := range record.shelves {
-		for _, table := range record.tables {
-			from, end := bounds(rowPrefix(shelf, table), record.Span)
-			err := c.from.each(from, end, func(key, chain []byte) error {
-				// The markers are made anew, so damage among them costs nothing.
-				_, err := storeChain(c.batch, key, chain, 0)
-				return errors.Join(err, c.flushIfFull())
-			})
-			if err != nil {
-				return err
-			}
+	err := c.copyRowsFrom(c.from, record)
+	if isDamage(err) {
+		switch second, openErr := c.from.withoutOthersTables(record.Span); {
+		case openErr != nil:
+			return openErr
+		case second != nil:
+			err = errors.Join(c.copyRowsFrom(second, record), second.db.Close())
 		}
+	}
+	if err != nil {
+		return err
 	}
 	if c.records[string(rangeKey(kindAhead, record.ID))] == nil {
 		return nil
 	}
 	undo := rangeKey(kindUndo, record.ID)
 	return c.copyRun(undo, prefixEnd(undo))
+}
+
+func (c *rescuer) copyRowsFrom(source *Store, record *savedRange) error {
+	for _, shelf := range record.shelves {
+		for _, table := range record.tables {
+			from, end := bounds(rowPrefix(shelf, table), record.Span)
+			err := source.each(from, end, func(key, chain []byte) error {
+				// The markers are made anew, so damage among them costs nothing.
+				_, err := storeChain(c.batch, key, chain, 0)
+				return errors.Join(err, c.flushIfFull())
+			}, rowsOf(record.Span))
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // copyBlocks goes a table at a time. In a damaged one it comes at the damage from both sides, and returns the keys in between.

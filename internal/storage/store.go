@@ -91,7 +91,10 @@ type Store struct {
 	corrections correctionsBudget
 	compactor   compactor
 	room        room
-	failure     atomic.Pointer[error]
+	// spares is what the file of spare outlines holds, and newTables says that it may be behind.
+	spares    spareOutlines
+	newTables chan struct{}
+	failure   atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
@@ -113,7 +116,7 @@ func Open(options Options) (*Store, error) {
 	if options.Volatile {
 		options.FS = unsyncedFS{options.FS}
 	}
-	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
+	s := &Store{options: options, closing: make(chan struct{}), newTables: make(chan struct{}, 1), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
@@ -127,6 +130,8 @@ func Open(options Options) (*Store, error) {
 	s.writer.start(s)
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
+		s.noteNewTables()
+		s.scrubbing.Go(s.tendSpareOutlines)
 	}
 	s.scrubbing.Go(s.sweepIndexes)
 	s.scrubbing.Go(s.compactFreed)
@@ -143,6 +148,7 @@ func (s *Store) Close() error {
 	if !s.options.Volatile && s.Err() == nil {
 		// The log has it all, so a failure loses nothing.
 		_ = s.settle()
+		s.saveSpareOutlines()
 	}
 	return s.db.Close()
 }

@@ -12,8 +12,21 @@ Damage to the block with the ranges' records set the whole store aside, which wa
 **Second fix.** A small new table held the records and their spares in one block, and a table's index serves all its blocks, so either still cost every range. Pebble now ends a table wherever the kind of key changes
 (`keepKindsApart`). `TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds`, `TestDamageToATablesIndexCostsOnlyItsKindOfKeys`.
 
-**What is left.** A damaged block of rows may have held a newer version of any key between its first and last, so a range whose rows sort between them is rebuilt too. On a small node that can be most ranges. They keep their
-files and history. A table for each range would not end it, since the pieces of a split share a shelf, and their rows alternate table by table. `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem` is expected to fail.
-Tables of earlier releases stay mixed until they are compacted.
-
 **Cost.** Two new kinds of key in range data 4. Records are written twice, and each commit reads its batch's keys once more. A flush writes and syncs up to six files in place of one. That was not measured.
+
+## Ranges whose rows sort between damaged ones
+
+**How it showed.** A damaged block may have held a newer version of any key between its first and last, so each range in between was given up too. On a small node that can be most ranges. Damage to the rows of
+other ranges on each of three nodes so left a range with no replica, though every copy of it was intact.
+
+**Fix.** Each block and table now has an outline of the devices whose rows it holds (`storage/outline.go`), and a rescue passes over those that have none of a range's. A file beside the tables has a spare of each table's outline,
+for one whose index is damaged or that is gone.
+
+**Tests.** `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem`, which was expected to fail, `TestALostTableOfRowsSparesARangeWhoseRowsLieBetweenThem` and `TestOutlinesHideNoChangeToASpansRows`. On three real nodes, `TestDamageOnEveryNodeSparesTheRangeWhoseRowsLieBetween`.
+
+**On the way.** A table for each range would not do, since the pieces of a split share a shelf, and their rows alternate table by table. Nor would the ranges' bounds as a guide, since Pebble writes tables before they are loaded.
+
+**What is left.** All ranges in between are still given up for a table of an earlier release until it is compacted, and for a table that cannot be opened if it is under a second old or its spare is lost too
+(`TestALostTableWithNoSpareOutlineSparesARangeWhoseRowsLieBetweenThem` is expected to fail). So may be a range between two that a full outline has joined.
+
+**Cost.** Up to 32 spans in the index for each block of rows, a key comparison for each row that is flushed or compacted, and at most one small synced file a second. That was not measured.

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage"
 	"shoal/internal/system/durable"
+	"shoal/internal/system/fault"
 	"shoal/internal/values/topology"
 )
 
@@ -128,4 +129,43 @@ func TestWhatWasSetAsideIsNeverDeleted(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+// Each node loses a block with the newest rows of two plants. None has a row of the plant between them.
+func TestDamageOnEveryNodeSparesTheRangeWhoseRowsLieBetween(t *testing.T) {
+	s := startSessions(t, 3)
+	loadPlants(s)
+	restart := func(change func(disk vfs.FS, slot int)) {
+		for slot := range 3 {
+			s.Stop(slot)
+		}
+		for slot := range 3 {
+			disk := s.CopyDisk(slot)
+			change(disk, slot)
+			s.RollBackVolume(slot, disk)
+			s.Restart(slot)
+		}
+	}
+	for slot := range 3 {
+		s.Eventually(func(ctx context.Context) error { return holdsPlants(ctx, s.Cluster, slot) })
+	}
+	restart(func(vfs.FS, int) {})
+	admin := s.Connect(0)
+	for _, plant := range []int{0, 2} {
+		s.Eventually(func(ctx context.Context) error {
+			_, err := admin.Exec(ctx, fmt.Sprintf("UPDATE equipment SET model = 'the newest model' WHERE plant = 'plant%d' AND line = 'l' AND device = 'd101'", plant))
+			return err
+		})
+	}
+	for slot := range 3 {
+		s.SetFaults(slot, fault.Plan{OwnReplicas: true})
+		s.await(s.Connect(slot), "2", "SELECT count(*) FROM equipment WHERE model = 'the newest model'")
+	}
+	restart(func(disk vfs.FS, _ int) {
+		flipText(t, disk, "node/data/pebble", ".sst", "the newest model")
+		if err := node.MendStore(t.Context(), node.Config{Dir: "node", KeysDir: "keys", FS: disk, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	s.await(s.Connect(0), "60", "SELECT count(*) FROM equipment WHERE plant = 'plant1' AND model LIKE 'model%'")
 }

@@ -1,0 +1,153 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
+)
+
+// Rows sort by table before device, and a flush has only those that changed. So between the first and last key of one of Pebble's
+// blocks or tables lie many ranges of which it has nothing. Its outline says which devices' rows it may have, so
+// that its damage costs no other range. A block's is in the table's index, and a table's is among its properties, with a spare apart.
+
+// outlineName is that of the property.
+const outlineName = "shoal.devices"
+
+// An outline has at most so many spans.
+const blockOutlineSpans, tableOutlineSpans = 32, 1024
+
+// outline is a set of devices, as spans.
+type outline = keyRuns
+
+// coarsened returns at most some sorted spans that cover an outline. It joins the neighbours whose keys are most alike, as ranges seldom part those.
+func coarsened(spans outline, most int) outline {
+	if spans = spans.union(nil); len(spans) <= most {
+		return spans
+	}
+	type gap struct{ before, alike int }
+	gaps := make([]gap, len(spans)-1)
+	for i := range gaps {
+		gaps[i] = gap{i + 1, sharedLength(spans[i].End, spans[i+1].Start)}
+	}
+	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(a.alike, b.alike) })
+	for _, joined := range gaps[most-1:] {
+		spans[joined.before-1].End = spans[joined.before].Start
+	}
+	return spans.union(nil)
+}
+
+func sharedLength(a, b keys.Key) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+func appendOutline(dst []byte, spans outline) []byte {
+	// The first bound shares nothing, so outlines can follow each other.
+	var last keys.Key
+	for _, span := range spans {
+		for _, bound := range [...]keys.Key{span.Start, span.End} {
+			shared := sharedLength(last, bound)
+			dst, last = wire.AppendBytes(wire.AppendUint(dst, shared), bound[shared:]), bound
+		}
+	}
+	return dst
+}
+
+// outlineMeets reports whether an encoded outline may have a device of a span.
+func outlineMeets(encoded []byte, span keys.Span) bool {
+	in := wire.NewReader(encoded)
+	var bounds [2]keys.Key
+	for in.Len() > 0 {
+		for i := range bounds {
+			last, shared := bounds[1-i], in.Uint()
+			if shared > uint64(len(last)) {
+				return true
+			}
+			bounds[i] = last[:shared] + keys.Key(in.Bytes())
+		}
+		if in.Err() != nil || span.Overlaps(keys.Span{Start: bounds[0], End: bounds[1]}) {
+			return true
+		}
+	}
+	return false
+}
+
+// outliner makes the outlines of one table. Pebble gives it deletions too, but for those of runs of keys.
+type outliner struct {
+	block, lastBlock, index, table outline
+	// device is that of the block's last row.
+	device []byte
+}
+
+func newOutliner() pebble.BlockPropertyCollector { return new(outliner) }
+
+func (*outliner) Name() string { return outlineName }
+
+func (o *outliner) AddPointKey(internal sstable.InternalKey, _ []byte) error {
+	key := internal.UserKey
+	if len(key) <= rowPrefixLength || key[0] != kindRow || len(o.device) > 0 && bytes.HasPrefix(key[rowPrefixLength:], o.device) {
+		return nil
+	}
+	device, span := parseRowKey(key).device, everything
+	if device != "" {
+		span = keys.Point(device)
+	}
+	o.device, o.block = append(o.device[:0], device...), append(o.block, span)
+	return nil
+}
+
+func (o *outliner) FinishDataBlock(dst []byte) ([]byte, error) {
+	o.table = gather(o.table, o.block)
+	o.lastBlock, o.block, o.device = coarsened(o.block, blockOutlineSpans), o.block[:0], o.device[:0]
+	return appendOutline(dst, o.lastBlock), nil
+}
+
+func (o *outliner) AddPrevDataBlockToIndexBlock() {
+	o.index, o.lastBlock = gather(o.index, o.lastBlock), nil
+}
+
+func (o *outliner) FinishIndexBlock(dst []byte) ([]byte, error) {
+	dst, o.index = appendOutline(dst, coarsened(o.index, tableOutlineSpans)), nil
+	return dst, nil
+}
+
+func (o *outliner) FinishTable(dst []byte) ([]byte, error) {
+	return appendOutline(dst, coarsened(o.table, tableOutlineSpans)), nil
+}
+
+func gather(all, more outline) outline {
+	if all = append(all, more...); len(all) > 8*tableOutlineSpans {
+		return coarsened(all, tableOutlineSpans)
+	}
+	return all
+}
+
+func (*outliner) AddRangeKeys(sstable.Span) error { return nil }
+
+func (*outliner) SupportsSuffixReplacement() bool { return false }
+
+func (*outliner) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
+	return errors.ErrUnsupported
+}
+
+// rowsOf has an iterator pass over the blocks that have no row of a span.
+type rowsOf keys.Span
+
+func (rowsOf) Name() string { return outlineName }
+
+func (f rowsOf) Intersects(encoded []byte) (bool, error) {
+	return outlineMeets(encoded, keys.Span(f)), nil
+}
+
+func (f rowsOf) SyntheticSuffixIntersects(encoded, _ []byte) (bool, error) {
+	return f.Intersects(encoded)
+}

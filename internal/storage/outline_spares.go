@@ -1,0 +1,215 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
+)
+
+// Damage to a table's index or footer takes its outlines too. So a file beside the tables has a spare of each table's own.
+// It follows them after a moment, and a table that it does not list may have any row within its bounds.
+
+const sparesName, sparesVersion, sparesPause = "outlines", 1, time.Second
+
+// tableID tells a table from any other that its number may have named.
+type tableID struct{ number, size, lastWrite uint64 }
+
+func identifyTable(table pebble.SSTableInfo) tableID {
+	return tableID{uint64(table.FileNum), table.Size, uint64(table.LargestSeqNum)}
+}
+
+// spareOutlines holds the encoded outlines of tables of rows.
+type spareOutlines map[tableID]string
+
+func (s *Store) sparesFile(database string) durable.File {
+	disk := s.options.FS
+	return durable.File{FS: disk, Path: disk.PathJoin(s.options.Dir, database, sparesName), Version: sparesVersion}
+}
+
+// readSpareOutlines finds none in a file that is missing or damaged.
+func (s *Store) readSpareOutlines() (spareOutlines, error) {
+	spares := spareOutlines{}
+	encoded, err := s.sparesFile(pebbleName).Read()
+	if errors.Is(err, durable.ErrDamaged) || isDamage(err) {
+		return spares, nil
+	}
+	in := wire.NewReader(encoded)
+	for in.Len() > 0 {
+		id := tableID{in.Uint(), in.Uint(), in.Uint()}
+		spares[id] = string(in.Bytes())
+	}
+	return spares, errors.Join(err, in.Err())
+}
+
+// noteNewTables never waits.
+func (s *Store) noteNewTables() {
+	select {
+	case s.newTables <- struct{}{}:
+	default:
+	}
+}
+
+// tendSpareOutlines runs until the store closes.
+func (s *Store) tendSpareOutlines() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-s.newTables:
+		}
+		select {
+		case <-s.closing:
+			return
+		case <-time.After(sparesPause):
+		}
+		s.saveSpareOutlines()
+	}
+}
+
+// saveSpareOutlines is for one goroutine at a time. The store does without them, and the next table brings another try.
+func (s *Store) saveSpareOutlines() {
+	spares, err := s.currentOutlines()
+	// The tables of a store that has failed may not be those of its disk.
+	if s.Err() != nil || err == nil && maps.Equal(spares, s.spares) {
+		return
+	}
+	var encoded []byte
+	for id, outline := range spares {
+		encoded = wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, id.number), id.size), id.lastWrite), outline)
+	}
+	if err == nil {
+		err = s.sparesFile(pebbleName).Write(encoded)
+	}
+	if err != nil {
+		s.options.Logger.Debug("cannot save the outlines of the store's tables", "error", err)
+		return
+	}
+	s.spares = spares
+}
+
+// currentOutlines reads only the tables that are new.
+func (s *Store) currentOutlines() (spareOutlines, error) {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter([]byte{kindRow}, []byte{kindRow + 1}))
+	spares := spareOutlines{}
+	for _, table := range slices.Concat(levels...) {
+		id := identifyTable(table)
+		if known, found := s.spares[id]; found {
+			spares[id] = known
+		} else if encoded, err := s.readOutline(table); err == nil {
+			// One that cannot be read has been compacted away, or is left to the scrub.
+			spares[id] = string(encoded)
+		}
+	}
+	return spares, err
+}
+
+func tableName(table pebble.SSTableInfo) string { return fmt.Sprint(table.FileNum, ".sst") }
+
+// readOutline returns a table's outline, followed by that of the runs of keys which it deletes.
+func (s *Store) readOutline(table pebble.SSTableInfo) ([]byte, error) {
+	disk := s.options.FS
+	file, err := disk.Open(disk.PathJoin(s.options.Dir, pebbleName, tableName(table)))
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	options := new(pebble.Options)
+	options.EnsureDefaults()
+	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return nil, errors.Join(err, readable.Close())
+	}
+	defer reader.Close()
+	property := reader.UserProperties[outlineName]
+	if property == "" {
+		return appendOutline(nil, outline{everything}), nil
+	}
+	// Pebble puts a byte of its own first.
+	encoded := []byte(property[1:])
+	deletions, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if deletions == nil || err != nil {
+		return encoded, err
+	}
+	defer deletions.Close()
+	var deleted outline
+	run, err := deletions.First()
+	for ; run != nil; run, err = deletions.Next() {
+		deleted = gather(deleted, outline{devicesBetween(run.Start, run.End)})
+	}
+	return appendOutline(encoded, coarsened(deleted, tableOutlineSpans)), err
+}
+
+// devicesBetween returns a span that has the devices of all rows from one key up to another.
+func devicesBetween(from, end []byte) keys.Span {
+	if len(from) < rowPrefixLength || len(end) < rowPrefixLength || !bytes.Equal(from[:rowPrefixLength], end[:rowPrefixLength]) {
+		return everything
+	}
+	return keys.Span{Start: cmp.Or(parseRowKey(from).device, keys.Key(from[rowPrefixLength:])), End: keys.Key(end[rowPrefixLength:])}
+}
+
+// withoutOthersTables opens a damaged database a second time, with the tables that have no row of a span as if they were
+// empty. It is of use only for that span's rows, and is nil if there are no such tables.
+func (s *Store) withoutOthersTables(span keys.Span) (*Store, error) {
+	spares, err := s.readSpareOutlines()
+	levels, listErr := s.db.SSTables()
+	if err := errors.Join(err, listErr); err != nil {
+		return nil, err
+	}
+	disk := emptyingFS{FS: s.options.FS, memory: vfs.NewMem(), emptied: map[string]bool{}}
+	for _, table := range slices.Concat(levels...) {
+		if spare, found := spares[identifyTable(table)]; found && !outlineMeets([]byte(spare), span) {
+			disk.emptied[tableName(table)] = true
+		}
+	}
+	if len(disk.emptied) == 0 {
+		return nil, nil
+	}
+	file, err := disk.memory.Create(emptyTableName, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev4}).Close(); err != nil {
+		return nil, err
+	}
+	second := &Store{options: s.options}
+	second.options.FS = disk
+	second.db, err = second.openDamaged()
+	return second, err
+}
+
+const emptyTableName = "empty"
+
+// emptyingFS shows an empty table under some names.
+type emptyingFS struct {
+	vfs.FS
+	memory  vfs.FS
+	emptied map[string]bool
+}
+
+func (f emptyingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.emptied[f.PathBase(name)] {
+		return f.memory.Open(emptyTableName)
+	}
+	return f.FS.Open(name, options...)
+}
+
+// Lock leaves the folder's lock to the database that has it.
+func (f emptyingFS) Lock(string) (io.Closer, error) { return f.memory.Lock("lock") }
