@@ -39,6 +39,8 @@ type Layout struct {
 	header, matchHeader      bool
 	// packed lets a binary record hold many times and many doubles, and so stand for as many rows.
 	packed bool
+	// verbatim is set for a restore.
+	verbatim bool
 	// These are indexed by column.
 	forceQuote, forceNotNull, forceNull []bool
 }
@@ -102,7 +104,9 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "cannot specify %s in BINARY mode", name)
 	}
 	switch name {
-	case "FORMAT", "FREEZE", "VERBATIM":
+	case "FORMAT", "FREEZE":
+	case "VERBATIM":
+		l.verbatim, err = parse.Flag(option)
 	case "DELIMITER":
 		l.delimiter, err = oneByte(name, value)
 	case "QUOTE":

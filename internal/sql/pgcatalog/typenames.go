@@ -79,7 +79,7 @@ func FormatType(t types.Type, modifier int64) string {
 		return "-"
 	case !t.Valid():
 		return "???"
-	case t.Elem() != 0:
+	case t.Elem() != 0 && t.LowerBound() == 1:
 		return FormatType(t.Elem(), modifier) + "[]"
 	case modifier < 0 || t == types.Interval && modifier&lowHalf == lowHalf:
 		return t.String()

@@ -197,7 +197,7 @@ func createTable(table *catalog.Table) string {
 
 // typeName uses the names of pg_type, which take their modifiers as the catalog holds them.
 func typeName(t types.Type, modifiers []int64) string {
-	if t.Elem() != 0 {
+	if t.Elem() != 0 && t.LowerBound() == 1 {
 		return typeName(t.Elem(), modifiers) + "[]"
 	}
 	name := t.CatalogName()

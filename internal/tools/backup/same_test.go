@@ -241,3 +241,25 @@ func TestABackupFailsAtARowThatNoRestoreCouldLoad(t *testing.T) {
 	mustRun(t, original, "UPDATE curves SET a = NULL, b = NULL")
 	backUp(t, source)
 }
+
+func TestVectorsOfTheCatalogsAreRestored(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	original := source.Connect(0)
+	mustRun(t, original, "CREATE TABLE vectors (id int PRIMARY KEY, small int2vector, oids oidvector)", "INSERT INTO vectors VALUES (1, '1 2', '3 4'), (2, '', '')")
+	_, restored := copyCluster(t, source)
+	expectSame(t, original, restored, "SELECT *, small[0], oids[1] FROM vectors ORDER BY id")
+}
+
+func TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	mustRun(t, source.Connect(0), "CREATE TABLE vectors (small int2vector)", "INSERT INTO vectors VALUES ('1 2')")
+	dir := backUp(t, source)
+	editManifest(t, dir, "int2vector", "int2[]")
+	_, restored, err := restoreNew(t, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := valueOf(t, restored, "SELECT small::text FROM vectors"); got != "{1,2}" {
+		t.Errorf("the vector is restored as %s", got)
+	}
+}
