@@ -142,3 +142,16 @@ func TestAViewMayHaveTheNameOfACompanion(t *testing.T) {
 		t.Error("the view is lost")
 	}
 }
+
+func TestARestoreThatIsRunAgainAfterAnEarlyStopLiftsNoLimitForGood(t *testing.T) {
+	dir, to := backUp(t, nodetest.Start(t, 1)), nodetest.Start(t, 1)
+	connection := to.Connect(0)
+	// The first run has left this.
+	mustRun(t, connection, "ALTER SYSTEM SET shoal.max_future = '36525d'")
+	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	if got := valueOf(t, to.Connect(0), "SELECT current_setting('shoal.max_future')"); got != "5min" {
+		t.Errorf("shoal.max_future is %s", got)
+	}
+}

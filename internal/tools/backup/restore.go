@@ -62,7 +62,7 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
 	err = target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if _, err := swapMaxFuture(ctx, connection, maxFuture); err != nil {
+		if err := putBackMaxFuture(ctx, connection, maxFuture); err != nil {
 			return err
 		}
 		if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
@@ -92,6 +92,16 @@ func swapMaxFuture(ctx context.Context, connection *pgx.Conn, value string) (old
 	}
 	_, err = connection.Exec(ctx, "ALTER SYSTEM SET shoal.max_future = '"+value+"'")
 	return old, err
+}
+
+// putBackMaxFuture undoes the swap. If that found the longest limit, an earlier restore had stopped before it could.
+func putBackMaxFuture(ctx context.Context, connection *pgx.Conn, old string) (err error) {
+	if old == longestMaxFuture {
+		_, err = connection.Exec(ctx, "ALTER SYSTEM RESET shoal.max_future")
+	} else {
+		_, err = swapMaxFuture(ctx, connection, old)
+	}
+	return err
 }
 
 // checkCounts confirms that each table has as many rows as the backup. One with no primary key takes
