@@ -63,15 +63,15 @@ func (t *Transport) yieldTo(twin Identity) {
 func (t *Transport) Superseded() context.Context { return t.superseded }
 
 // Introduce tells whichever node is at address where this one is, and where it has found others, and learns
-// the same of it. It is how nodes find each other when all their addresses have changed.
-func (t *Transport) Introduce(ctx context.Context, address string) error {
+// the same of it. It is how nodes find each other when all their addresses have changed. It returns that node.
+func (t *Transport) Introduce(ctx context.Context, address string) (topology.NodeID, error) {
 	c, err := t.connect(ctx, address, greeting{Lane: bulkLane, Introduction: t.introduction()})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	c.close()
 	t.peer(c.peer).reached(address)
-	return nil
+	return c.peer, nil
 }
 
 // FailedDials counts the times that a node could not be reached.

@@ -18,7 +18,7 @@ func TestASeedPassesOnTheAddressesThatItHasLearned(t *testing.T) {
 		n.addresses.Store(id+1, seed)
 	}
 	for _, node := range nodes[:2] {
-		if err := node.Introduce(t.Context(), seed); err != nil {
+		if _, err := node.Introduce(t.Context(), seed); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -38,14 +38,14 @@ func TestOfTwoProcessesWithOneIDTheYoungerYields(t *testing.T) {
 		n := newNetwork(t)
 		older := n.start(1, func(t *Transport) { t.started = t.started.Add(-time.Hour) })
 		younger := n.start(1)
-		if err := older.Introduce(t.Context(), older.config.Address); err != nil {
+		if _, err := older.Introduce(t.Context(), older.config.Address); err != nil {
 			t.Fatalf("a node that greets itself got %v", err)
 		}
 		from, to := younger, older
 		if olderDials {
 			from, to = to, from
 		}
-		if err := from.Introduce(t.Context(), to.config.Address); !errors.Is(err, ErrRefused) {
+		if _, err := from.Introduce(t.Context(), to.config.Address); !errors.Is(err, ErrRefused) {
 			t.Errorf("the greeting gave %v", err)
 		}
 		select {

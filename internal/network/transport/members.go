@@ -46,5 +46,5 @@ func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
 
 // askStanding greets a node that knows of a newer recovery, since only a dialler is told that it is no member.
 func (t *Transport) askStanding(address string) {
-	t.spawn(func() { _ = t.Introduce(t.lifetime, address) }) // Its next dial brings another try.
+	t.spawn(func() { _, _ = t.Introduce(t.lifetime, address) }) // Its next dial brings another try.
 }

@@ -34,7 +34,7 @@ func TestANodeOfALostHistoryStopsWhenItIsDialledAndStopsNobody(t *testing.T) {
 		recovered.era.Store(1)
 		address := n.start(id, lost.setUp).config.Address
 		survivor := n.start(1, recovered.setUp)
-		if err := survivor.Introduce(t.Context(), address); !errors.Is(err, ErrRefused) {
+		if _, err := survivor.Introduce(t.Context(), address); !errors.Is(err, ErrRefused) {
 			t.Fatalf("greeting it gave %v", err)
 		}
 		<-lost.removed

@@ -59,10 +59,22 @@ func (n *Node) greetSeeds(ctx context.Context) []error {
 	outcomes := make([]error, min(len(seeds), maxIntroductions))
 	var greetings sync.WaitGroup
 	for i := range outcomes {
-		greetings.Go(func() { outcomes[i] = n.transport.Introduce(ctx, seeds[i]) })
+		greetings.Go(func() { outcomes[i] = n.greet(ctx, seeds[i]) })
 	}
 	greetings.Wait()
 	return outcomes
+}
+
+// greet also has the View brought up to date from a node that it does not list. All those that it does
+// may be gone, and nobody gossips with a node whose place another has taken.
+func (n *Node) greet(ctx context.Context, address string) error {
+	peer, err := n.transport.Introduce(ctx, address)
+	if view := n.meta.View(); err == nil && peer != 0 {
+		if _, listed := view.Node(peer); !listed {
+			n.meta.Heard(peer, view.Revision+1)
+		}
+	}
+	return err
 }
 
 // checkFormerAddress fails if an older process is this same node at the address on record. This one's folder is then a
@@ -71,7 +83,7 @@ func (n *Node) checkFormerAddress(ctx context.Context) error {
 	if recorded, known := n.meta.View().Node(n.ID()); known && recorded.PeerAddress != n.peerPort.advertised {
 		ctx, cancel := context.WithTimeout(ctx, twinTimeout)
 		defer cancel()
-		_ = n.transport.Introduce(ctx, recorded.PeerAddress) // Usually nobody is there.
+		_, _ = n.transport.Introduce(ctx, recorded.PeerAddress) // Usually nobody is there.
 	}
 	return n.twinError()
 }
