@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -51,10 +52,7 @@ Start every node that can still be started first. Without --apply this only show
 				return err
 			}
 			printPlan(command.OutOrStdout(), plan, order.Apply)
-			if plan.Failure != "" {
-				return fmt.Errorf("only the steps above were made, so run this again: %s", plan.Failure)
-			}
-			return nil
+			return judgePlan(plan, order.Apply)
 		},
 	}
 	command.Flags().StringVar(&keysDir, "keys", "", "the cluster's keys folder")
@@ -66,6 +64,18 @@ Start every node that can still be started first. Without --apply this only show
 	command.Flags().BoolVar(&order.Apply, "apply", false, "carry the plan out")
 	requireFlags(command, "keys", "peer")
 	return command
+}
+
+// judgePlan fails unless the plan was only shown, or has brought everything back.
+func judgePlan(plan recovery.Plan, applied bool) error {
+	switch {
+	case plan.Failure != "":
+		return fmt.Errorf("only the steps above were made, so run this again: %s", plan.Failure)
+	case applied && len(plan.Gone) > 0:
+		return errors.New("all that survives has been recovered, but some keys have no replica; " +
+			"if the folders are copies, each must have been made at one instant or of a stopped node, and put back into an empty folder")
+	}
+	return nil
 }
 
 func describeSince(micros int64) string {

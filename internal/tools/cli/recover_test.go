@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/control/recovery"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -15,5 +16,12 @@ func TestAPlanWarnsOfLostWritesOnlyIfThereMayBeSome(t *testing.T) {
 		if strings.Contains(out.String(), "may be lost") == current {
 			t.Errorf("with a majority %t, the plan says: %s", current, &out)
 		}
+	}
+}
+
+func TestARecoveryThatLeavesKeysWithoutAReplicaFails(t *testing.T) {
+	gone := recovery.Plan{Gone: []keys.Span{{Start: keys.Min, End: keys.Max}}}
+	if judgePlan(gone, true) == nil || judgePlan(gone, false) != nil || judgePlan(recovery.Plan{}, true) != nil {
+		t.Error("the exit code does not say whether everything is back")
 	}
 }
