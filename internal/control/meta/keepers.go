@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
@@ -13,9 +14,9 @@ import (
 
 // ChooseKeepers returns, in ascending order, the nodes that should keep the clock: one,
 // three or five, as the machines allow, and spread over the zones. A keeper stays
-// unless it is dead or draining, or another node would spread them better.
+// unless it is dead or draining, or another node would spread them better. They become five only if five machines are live.
 func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
-	var candidates, staying, working []backend.NodeStatus
+	var candidates, staying, working, live []backend.NodeStatus
 	for _, node := range nodes {
 		if node.State == backend.NodeRemoved || node.State != backend.NodeLive && !current.Contains(node.ID) {
 			continue
@@ -27,9 +28,15 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 		if !isGoing(node) {
 			working = append(working, node)
 		}
+		if node.State == backend.NodeLive {
+			live = append(live, node)
+		}
 	}
 	// Five of which two are dead survive no further loss, and three that work do.
 	machines := min(backend.SpreadMachines(staying), backend.SpreadMachines(working)+1)
+	if len(current.Nodes()) <= backend.WantedVoters {
+		machines = min(machines, backend.SpreadMachines(live))
+	}
 	machines = max(machines, min(backend.SpreadMachines(candidates), backend.WantedVoters))
 	if machines == 0 {
 		return current.Nodes()
@@ -51,6 +58,27 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	}
 	slices.Sort(chosen)
 	return chosen
+}
+
+// answerTimeout bounds the call that shows whether a node is up, and allAnswersTimeout those of one choice.
+const answerTimeout, allAnswersTimeout = time.Second, 5 * time.Second
+
+// chooseAnswering is ChooseKeepers, but asks each member of a larger set first. Gossip takes seconds to
+// miss a node, and a larger set needs a larger majority. It marks the silent ones among nodes as suspect.
+func chooseAnswering(current clock.Set, nodes []backend.NodeStatus, answers func(topology.NodeID) bool) []topology.NodeID {
+	for {
+		wanted := ChooseKeepers(current, nodes)
+		if len(wanted) <= len(current.Nodes()) {
+			return wanted
+		}
+		silent := slices.IndexFunc(nodes, func(node backend.NodeStatus) bool {
+			return node.State == backend.NodeLive && slices.Contains(wanted, node.ID) && !answers(node.ID)
+		})
+		if silent < 0 {
+			return wanted
+		}
+		nodes[silent].State = backend.NodeSuspect
+	}
 }
 
 func isGoing(node backend.NodeStatus) bool {
@@ -77,7 +105,13 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 			nodes[i].State = backend.NodeDraining
 		}
 	}
-	old, wanted := view.Keepers, ChooseKeepers(view.Keepers, nodes)
+	asking, stop := context.WithTimeout(ctx, allAnswersTimeout)
+	defer stop()
+	old, wanted := view.Keepers, chooseAnswering(view.Keepers, nodes, func(id topology.NodeID) bool {
+		ctx, cancel := context.WithTimeout(asking, answerTimeout)
+		defer cancel()
+		return id == c.transport.Self() || c.Sync(ctx, id) == nil
+	})
 	if old.Epoch == 0 || view.NextKeepers == nil && slices.Equal(wanted, old.Nodes()) {
 		return nil
 	}

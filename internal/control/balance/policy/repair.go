@@ -29,7 +29,7 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		}
 	}
 	reason := fmt.Sprintf("repair: the range has %d of %d voters", len(current), wanted)
-	if len(current) < wanted {
+	if len(current) < wanted && (len(current) != backend.WantedVoters || c.mayGrow(r)) {
 		if to := p.placeForRepair(r, 0, c); to != nil {
 			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
 		}
@@ -46,6 +46,17 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		}
 	}
 	return Step{}, false
+}
+
+// mayGrow reports whether a range should go from three voters to five. A fourth raises the majority
+// to three, so with one of them silent the range could not lose the newcomer.
+func (c *Cluster) mayGrow(r *Range) bool {
+	live := make([]backend.NodeStatus, len(c.live))
+	for i, node := range c.live {
+		live[i] = *node
+	}
+	silent := func(id topology.NodeID) bool { return c.node(id).State != backend.NodeLive }
+	return r.Settled && !slices.ContainsFunc(voters(r.Range), silent) && backend.VotersFor(r.ID, backend.SpreadMachines(live)) > backend.WantedVoters
 }
 
 // leastNeeded returns the follower whose going leaves the other voters best spread over machines, zones and disks.

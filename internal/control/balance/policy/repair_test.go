@@ -174,3 +174,26 @@ func TestARangeThatLeavesForASmallCellHasNoReasonToReturn(t *testing.T) {
 		t.Fatal("the range never left")
 	}
 }
+
+func TestTheMetaRangeTakesAFourthVoterOnlyWhileAllAreUp(t *testing.T) {
+	for name, each := range map[string]struct {
+		voters          []topology.NodeID
+		suspect         topology.NodeID
+		settled, growth bool
+	}{
+		"all are up":                  {[]topology.NodeID{1, 2, 3}, 0, true, true},
+		"a voter is suspect":          {[]topology.NodeID{1, 2, 3}, 3, true, false},
+		"only the leader misses one":  {[]topology.NodeID{1, 2, 3}, 0, false, false},
+		"the fifth machine is silent": {[]topology.NodeID{1, 2, 3}, 4, true, false},
+		"a fifth voter always helps":  {[]topology.NodeID{1, 2, 3, 4}, 3, false, true},
+	} {
+		nodes, r := nodesAt("a1 a2 a3 a4 a5"), settledOn(each.voters...)
+		r.ID, r.Settled = topology.MetaRange, each.settled
+		if each.suspect != 0 {
+			nodes[each.suspect-1].State = backend.NodeSuspect
+		}
+		if step, _ := repairOf(r, NewCluster(nodes, false)); (step.Kind == AddVoter) != each.growth {
+			t.Errorf("%s: got %+v", name, step)
+		}
+	}
+}
