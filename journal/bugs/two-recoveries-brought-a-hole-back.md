@@ -12,5 +12,6 @@ A claim has no timer: a node that is asked for a second one asks the first order
 Two orders that share no survivor cannot be kept apart. Each has then named the other's nodes as lost.
 
 **Tests.** `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange`, and `TestANodeTakesStepsForOneOrderAtATime`, which replaces the test of the first fix.
+The former at first passed without the claims, since a replica that has a leader refuses a revival anyway. It now also needs one order to be refused with `55006` while the other revives, and a step with no claim to be refused.
 
 **Cost.** Two more calls for each order. If the node that runs an order falls silent, the next must name it as lost or wait for it, as any order must.

@@ -82,6 +82,8 @@ type Client struct {
 	recent []*catalog.Catalog
 	// nextParty gathers the nodes that ask to join meanwhile.
 	nextParty *party
+	// joining lists the folders that wait for this node to admit them.
+	joining []string
 }
 
 func versionedFile(fs vfs.FS, path string) durable.File {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -91,6 +92,7 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 		return welcome{}, errUnavailable
 	}
 	joined, place := c.enterParty(node)
+	defer c.stopJoining(node.Folder)
 	if place == 0 {
 		c.register(ctx, joined)
 	}
@@ -119,8 +121,22 @@ func (c *Client) enterParty(node Node) (_ *party, place int) {
 	if c.nextParty == nil {
 		c.nextParty = &party{done: make(chan struct{})}
 	}
-	c.nextParty.nodes = append(c.nextParty.nodes, node)
+	c.nextParty.nodes, c.joining = append(c.nextParty.nodes, node), append(c.joining, node.Folder)
 	return c.nextParty, len(c.nextParty.nodes) - 1
+}
+
+func (c *Client) stopJoining(folder string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.Index(c.joining, folder)
+	c.joining = slices.Delete(c.joining, i, i+1)
+}
+
+// Joining returns the folders that are asking this node to admit them, and so hold nothing.
+func (c *Client) Joining() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.joining)
 }
 
 // register closes the next party once the last is through, and commits its nodes.

@@ -31,6 +31,28 @@ type Recovery struct {
 	At int64
 }
 
+// Registered returns the nodes that some commands of the meta range register, in order. Those that are new have no id yet.
+func Registered(entries [][]byte) (nodes []Node, _ error) {
+	for _, entry := range entries {
+		c, err := decodeCommand(entry)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, c.Register...)
+	}
+	return nodes, nil
+}
+
+// After returns the nodes that some registrations would add to the View, with their ids.
+func (v *View) After(registered []Node) []Node {
+	next := *v
+	next.Nodes = slices.Clone(v.Nodes)
+	for _, node := range registered {
+		next.register(node)
+	}
+	return next.Nodes[len(v.Nodes):]
+}
+
 // RestoreCommand returns the command that puts the newest View that survives, and the newest keepers, back into
 // a meta range that is recovered from a minority. The range must take no other before it.
 func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery) []byte {

@@ -152,7 +152,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		}
 		done.Lost = append(done.Lost, id)
 	}
-	// A revival also removes the nodes that only the meta range's log knew of.
+	// A revival also removes the nodes that were waiting to join, and had got as far as the meta range's log.
 	for _, node := range s.meta.View().Nodes {
 		if node.ID > s.lastSurveyed && node.State == meta.Removed && node.Folder != "" && !slices.Contains(done.Lost, node.ID) {
 			done.Lost = append(done.Lost, node.ID)

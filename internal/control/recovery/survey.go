@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
+	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -40,6 +41,11 @@ type holdings struct {
 	Keepers  clock.Set
 	// Keeping says that the node is one of those keepers, and answers.
 	Keeping bool
+	// Registered lists the nodes that its log of the meta range has yet to register, and Logged those in any
+	// log's changes of members. Joining lists the folders that are asking it to admit them.
+	Registered []meta.Node
+	Logged     []topology.NodeID
+	Joining    []string
 	// Doubt says why the node cannot tell what it holds. That is never the same as holding nothing.
 	Doubt string
 	// Rival is the node that runs another order, which has claimed this one. Nothing else is then set.
@@ -53,6 +59,10 @@ type survey struct {
 	keepers clock.Set
 	keeping []topology.NodeID
 	copies  []Copy
+	// registered, logged and joining gather those of the holdings.
+	registered map[topology.NodeID][]meta.Node
+	logged     []topology.NodeID
+	joining    []string
 }
 
 // question asks a node what it holds. A Claim that is not zero claims the node first.
@@ -75,7 +85,12 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 			break
 		}
 	}
-	held := holdings{Node: s.transport.Self(), Revision: s.meta.View().Revision, Keepers: s.clock.Keepers()}
+	held := holdings{Node: s.transport.Self(), Keepers: s.clock.Keepers(), Joining: s.meta.Joining()}
+	if err == nil {
+		err = s.readLogs(ctx, status.Ranges, &held)
+	}
+	// By now the View has whatever has left the log.
+	held.Revision = s.meta.View().Revision
 	held.Keeping = held.Keepers.Contains(held.Node) && s.clock.Ready()
 	switch failure := s.host.Failure(); {
 	case failure != nil:
@@ -97,8 +112,26 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 	return held, err
 }
 
+// readLogs notes the nodes that only entries which have yet to be applied may know of.
+func (s service) readLogs(ctx context.Context, ranges []replica.RangeStatus, held *holdings) error {
+	for _, r := range ranges {
+		if r.Applied >= r.LastIndex {
+			continue
+		}
+		unapplied, err := s.host.Unapplied(ctx, r.Range.ID)
+		if err == nil && r.Range.ID == topology.MetaRange {
+			held.Registered, err = meta.Registered(unapplied.Writes)
+		}
+		if err != nil {
+			return err
+		}
+		held.Logged = append(held.Logged, unapplied.Members...)
+	}
+	return nil
+}
+
 func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, error) {
-	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers()}
+	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers(), registered: map[topology.NodeID][]meta.Node{}}
 	var (
 		mu       sync.Mutex
 		newest   = holdings{Revision: found.view.Revision}
@@ -133,7 +166,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 }
 
 // checkLost refuses ids that cannot have been given out. Only a meta range that has lost its majority may have forgotten some.
-// Its revival would remove those, so any that is known to have a part in a range or the clock must be named.
+// Its revival would remove those, so any that is known to have a part in a range or the clock, or to have registered, must be named.
 func (found *survey) checkLost(plan Plan) error {
 	last := len(found.view.Nodes)
 	if plan.revivesMeta() || plan.MetaGone {
@@ -144,9 +177,18 @@ func (found *survey) checkLost(plan Plan) error {
 			return sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
 		}
 	}
+	if !plan.revivesMeta() {
+		return nil
+	}
 	var failures []error
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(found.mentioned()))) {
-		if plan.revivesMeta() && int(id) > len(found.view.Nodes) && !slices.Contains(plan.Lost, id) {
+	mentioned := found.mentioned()
+	for _, node := range found.view.After(found.registered[plan.Revive[0].Node]) {
+		if !slices.Contains(plan.Lost, node.ID) && !slices.Contains(found.joining, node.Folder) && !slices.Contains(mentioned, node.ID) {
+			failures = append(failures, sqlstate.Errorf(sqlstate.Unavailable, "node %d at %s may have joined, and no survivor has heard from it since; start it, or name it as lost", node.ID, node.PeerAddress))
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(mentioned))) {
+		if int(id) > len(found.view.Nodes) && !slices.Contains(plan.Lost, id) {
 			failures = append(failures, sqlstate.Errorf(sqlstate.Unavailable, "node %d has joined, and no survivor has its address; start it, or name it as lost", id))
 		}
 	}
@@ -166,9 +208,9 @@ func allOf(failures []error) error {
 	return &all
 }
 
-// mentioned returns the keepers, and the members of every copy.
+// mentioned returns the keepers, and the members of every copy, now or in its log.
 func (found *survey) mentioned() []topology.NodeID {
-	ids := slices.Clone(found.keepers.Nodes())
+	ids := slices.Concat(found.keepers.Nodes(), found.logged)
 	for _, c := range found.copies {
 		for _, member := range c.Range.Replicas {
 			ids = append(ids, member.Node)
@@ -178,7 +220,8 @@ func (found *survey) mentioned() []topology.NodeID {
 }
 
 func (found *survey) add(held holdings) {
-	found.copies = append(found.copies, held.Copies...)
+	found.copies, found.registered[held.Node] = append(found.copies, held.Copies...), held.Registered
+	found.logged, found.joining = append(found.logged, held.Logged...), append(found.joining, held.Joining...)
 	if held.Keepers.Epoch > found.keepers.Epoch {
 		found.keepers, found.keeping = held.Keepers, nil
 	}

@@ -10,10 +10,13 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/control/recovery"
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -53,9 +56,13 @@ func (c scene) apply(slot int, lost ...topology.NodeID) (recovery.Plan, error) {
 }
 
 func (c scene) order(slot int, order recovery.Order) (recovery.Plan, error) {
-	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
+	network := c.dial()
 	defer network.Close()
 	return recovery.Send(c.t.Context(), network, c.Node(slot).Addresses().Peer, order)
+}
+
+func (c scene) dial() *transport.Transport {
+	return transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
 }
 
 // recover repeats the order while nodes are starting or too slow, as an operator would.
@@ -136,14 +143,32 @@ func TestARecoveredCatalogPassesEveryIDAndVersionThatWasLost(t *testing.T) {
 func TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange(t *testing.T) {
 	c := start(t, 3)
 	c.run(0, insertOrder)
-	for slot := range 3 {
-		c.expectCount(slot, "work_orders", 1)
+	// Only a refusal shows that two orders met, so the loss is repeated until there is one.
+	c.Eventually(func(context.Context) error {
+		c.AwaitReplication()
+		for slot := range 3 {
+			c.expectCount(slot, "work_orders", 1)
+		}
+		c.Crash(0, 1, 2)
+		for slot := range 3 {
+			c.RestoreFiles(slot, c.CopyDisk(slot))
+			c.Restart(slot)
+		}
+		if !c.recoverTwiceAtOnce() {
+			return errors.New("no order was refused while another revived ranges")
+		}
+		return nil
+	})
+	c.expectCount(0, "work_orders", 1)
+	network := c.dial()
+	defer network.Close()
+	if err := recovery.HaltUnclaimed(t.Context(), network, c.Node(0).Addresses().Peer); err == nil || !strings.Contains(err.Error(), "another recovery") {
+		t.Errorf("a step of an order that has not claimed the node gave %v", err)
 	}
-	c.Crash(0, 1, 2)
-	for slot := range 3 {
-		c.RestoreFiles(slot, c.CopyDisk(slot))
-		c.Restart(slot)
-	}
+}
+
+// recoverTwiceAtOnce repeats a pair of orders until one ends. It reports whether one was refused for another that revived ranges.
+func (c scene) recoverTwiceAtOnce() (refused bool) {
 	revivals := map[topology.RangeID]int{}
 	c.Eventually(func(context.Context) error {
 		var plans [2]recovery.Plan
@@ -157,6 +182,7 @@ func TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange(t *testing.T) {
 			revivals[survivor.Range.ID]++
 		}
 		for i, plan := range plans {
+			refused = refused || len(plan.Revive) > 0 && sqlstate.Is(failures[1-i], pgerrcode.ObjectInUse)
 			if failures[i] == nil && plan.Failure == "" {
 				return nil
 			}
@@ -165,8 +191,8 @@ func TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange(t *testing.T) {
 	})
 	for id, count := range revivals {
 		if count != 1 {
-			t.Errorf("range %d was revived %d times", id, count)
+			c.t.Errorf("range %d was revived %d times", id, count)
 		}
 	}
-	c.expectCount(0, "work_orders", 1)
+	return refused
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -55,6 +57,36 @@ type Recover struct {
 	Pieces []Piece
 	// First, unless it is nil, is a command that is applied before any other, and saved with the recovery.
 	First []byte
+}
+
+// Unapplied is what a replica's log holds beyond its state, and a recovery would apply.
+type Unapplied struct {
+	// Writes must not be changed.
+	Writes [][]byte
+	// Members lists the nodes of every change of members.
+	Members []topology.NodeID
+}
+
+// Unapplied returns nothing for a replica that is not running.
+func (h *Host) Unapplied(ctx context.Context, id topology.RangeID) (Unapplied, error) {
+	return wait.For(ctx, func(done func(Unapplied, error)) {
+		h.postAlways(func() {
+			var found Unapplied
+			if r := h.replicas[id]; r != nil && r.condition == running && !h.stopped {
+				for _, c := range r.unapplied(commandWrites, r.log.lastIndex()) {
+					for _, w := range c.writes {
+						found.Writes = append(found.Writes, w.command)
+					}
+				}
+				for _, c := range r.unapplied(commandMembers, r.log.lastIndex()) {
+					for _, m := range c.members {
+						found.Members = append(found.Members, m.Node)
+					}
+				}
+			}
+			done(found, nil)
+		})
+	})
 }
 
 // Piece is some keys of a replica, and a range id that has never been used.
