@@ -131,7 +131,7 @@ func (p *Planner) moveHome(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		if to := c.placeVoter(r, id, p.random, crewFirst, suits); to != nil {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
+				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Work: r.share(), MostWork: c.mostWork(r, c.node(id)), Weight: r.weight()},
 				Reason: fmt.Sprintf("peers: node %d is not in the cell of the range's newest voter", id),
 			}, true
 		}

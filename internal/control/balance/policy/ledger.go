@@ -40,6 +40,8 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
+	// MostWork, unless it is 0, is the most that the target may have with this Work.
+	MostWork float64
 	// Bytes and Sensors are what the target needs room for.
 	Bytes, Sensors int64
 	// MeanWeight is the leader's. In a large cluster, others may not have heard of new data yet.
@@ -124,6 +126,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	case claim.Purpose == ForLeaders:
 		helps = leaderMoves == 0
 	case arriving && (arrivals >= maxArrivals || !Fits(&own, claim.Range, bytes, sensors)):
+	case side == Target && claim.MostWork > 0 && work+claim.Work > claim.MostWork:
 	case claim.Purpose == ForRepair:
 		helps = repairs < maxRepairs
 	case claim.Purpose == ForRelief:

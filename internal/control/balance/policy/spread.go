@@ -87,7 +87,13 @@ func (c *Cluster) overfullWith(r *Range, node *backend.NodeStatus) bool {
 
 // hasRoom reports whether a range can go to another node without its load or size sending it back.
 func (c *Cluster) hasRoom(r *Range, from, to *backend.NodeStatus) bool {
-	return c.isRoomy(to) && to.WorkMillisPerSecond+r.share() <= max(c.work+c.workTolerance(), from.WorkMillisPerSecond, r.share())
+	return c.isRoomy(to) && to.WorkMillisPerSecond+r.share() <= c.mostWork(r, from)
+}
+
+// mostWork is what a node may have once it has taken a range for size or peers. Such a move must crowd
+// no node, or moves for load would undo it for ever.
+func (c *Cluster) mostWork(r *Range, from *backend.NodeStatus) float64 {
+	return max(c.work+c.workTolerance()/2, from.WorkMillisPerSecond, r.share())
 }
 
 // moveForWeight evens out data. An overfull leader moves its own voter first, which hands
@@ -111,7 +117,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	return Step{
 		Kind: Move, From: from.ID, To: to.ID, Companions: c.companions(r, to),
-		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight, MeanWeight: c.weight},
+		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), MostWork: c.mostWork(r, from), Weight: weight, MeanWeight: c.weight},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
 			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),
 	}, true

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -27,5 +28,31 @@ func TestMovesStopBesideTheKeepers(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// With this seed, moves for load, size and peers used to undo each other every few seconds.
+func TestMovesStopUnderASteadyLoadOnTwoCells(t *testing.T) {
+	const seed, earlierDraws = 43, 5
+	small := Fleet{Lines: 17, DevicesPerLine: 25, SensorsPerDevice: 5}
+	s := New(Config{Seed: seed, Nodes: 19, Zones: 1, Keepers: 5, Fleet: small, Trace: tracer(t)})
+	s.CutLines()
+	traffic, random := Traffic{Overhead: 50}, rand.New(rand.NewPCG(seed, 1))
+	for range earlierDraws {
+		random.Uint64()
+	}
+	draw := func(heaviest float64) float64 {
+		x := random.Float64()
+		return heaviest * x * x * x
+	}
+	for line := range small.Lines {
+		traffic.Reads = append(traffic.Reads, Flow{small.Line(line), draw(100)})
+		traffic.Writes = append(traffic.Writes, Flow{small.Line(line), draw(25)})
+	}
+	s.Run(4*time.Minute, traffic)
+	clear(s.Steps)
+	s.Run(time.Minute, traffic)
+	if s.Steps[policy.Move] > 0 {
+		t.Errorf("the fifth minute took the steps %v", s.Steps)
 	}
 }
