@@ -24,6 +24,7 @@ type machineMeter struct {
 	idle, total float64
 	// last and mean are shares of the cores' time.
 	last, mean float64
+	readings   int
 }
 
 // busy returns a share that rises slowly and falls at once. It is at least the share of its own
@@ -35,9 +36,18 @@ func (m *machineMeter) busy(now time.Duration, own float64) float64 {
 			m.last = max(1-(idle-m.idle)/(total-m.total), min(own, 1))
 			m.mean += (m.last - m.mean) * -math.Expm1(-elapsed.Seconds()/busyMemory.Seconds())
 		}
-		m.measuredAt, m.idle, m.total = now, idle, total
+		m.measuredAt, m.idle, m.total, m.readings = now, idle, total, m.readings+1
 	}
 	return min(m.last, m.mean)
+}
+
+// latest returns the share with no averaging, and 1 until that is known. For a while after a
+// restart, busy makes even a saturated machine look like a quiet one.
+func (m *machineMeter) latest() float64 {
+	if m.readings < 2 {
+		return 1
+	}
+	return m.last
 }
 
 func coreSeconds() (idle, total float64) {

@@ -111,7 +111,11 @@ func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply,
 	if request.Side == policy.Target && request.Claim.Purpose != policy.ForLeaders && b.now() < b.stalledUntil {
 		return claimReply{Stalled: true}, nil
 	}
-	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Side, b.own, b.viewLocked())
+	own := b.own
+	if request.Side == policy.Target && request.Claim.Purpose == policy.ForRelief {
+		own.MachineBusy = b.machine.latest()
+	}
+	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Side, own, b.viewLocked())
 	return claimReply{Admitted: admitted, Claim: request.Claim}, nil
 }
 

@@ -1,0 +1,32 @@
+package balance
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/values/topology"
+)
+
+// In a rolling restart of saturated machines, the averages of those that are done start again from 0.
+func TestARestartedNodeGivesReliefOnlyIfItsMachineIsQuiet(t *testing.T) {
+	for name, each := range map[string]struct {
+		machine machineMeter
+		admits  bool
+	}{
+		"not measured": {machineMeter{readings: 1}, false},
+		"saturated":    {machineMeter{readings: 2, last: 0.99, mean: 0.1}, false},
+		"quiet":        {machineMeter{readings: 2, last: 0.1, mean: 0.01}, true},
+	} {
+		own := backend.NodeLoad{Cores: 1, MachineBusy: each.machine.mean}
+		b := Balancer{started: time.Now(), machine: each.machine, own: own, view: policy.NewCluster([]backend.NodeStatus{
+			{Node: topology.Node{ID: 1}, State: backend.NodeLive, NodeLoad: own},
+			{Node: topology.Node{ID: 2}, State: backend.NodeLive, NodeLoad: backend.NodeLoad{Cores: 1, MachineBusy: 0.99}},
+		}, true)}
+		reply, err := b.serveClaim(t.Context(), claimCall{Claim: policy.Claim{Range: 5, Purpose: policy.ForRelief}, Side: policy.Target})
+		if err != nil || reply.Admitted != each.admits {
+			t.Errorf("%s: got %+v, %v", name, reply, err)
+		}
+	}
+}
