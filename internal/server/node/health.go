@@ -35,7 +35,8 @@ func (n *Node) Ready(ctx context.Context) error {
 	if !n.clock.Ready() {
 		return errors.New("this node's clock keeper is catching up")
 	}
-	if err := n.checkRebuilt(ctx); err != nil {
+	// The survey's result serves the next caller, even if this one cannot wait for it.
+	if err := n.checkRebuilt(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(electionGrace); ; {

@@ -75,9 +75,9 @@ type Node struct {
 	sqlServer  *pgwire.Server
 	httpServer *http.Server
 
-	// rebuilt says that the node has, in this run, had every replica that it should. notingRebuilt is held to set it.
-	rebuilt       atomic.Bool
-	notingRebuilt sync.Mutex
+	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
+	rebuilt atomic.Bool
+	surveys surveys
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}
 	// healthy ends when the node fails or begins to stop.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -17,18 +18,46 @@ import (
 const (
 	// rebuiltPausePerNode spreads out the surveys of a crowd that has joined.
 	rebuiltPausePerNode = 100 * time.Millisecond
+	// failureLifePerNode bounds the failing surveys of a whole cluster to a hundred a second.
+	failureLifePerNode = 10 * time.Millisecond
+	// surveyTimeout is well beyond the sum of a survey's waits.
+	surveyTimeout = 10 * time.Second
 	// entriesGrace is how far a replica may trail the others when its node is first ready.
 	entriesGrace = 500 * time.Millisecond
 	// keeperTimeout bounds a newcomer's calls to the clock's keepers.
 	keeperTimeout = 2 * time.Second
 )
 
-// checkRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since
-// a node cannot tell by itself which replicas it has lost. Once it has them all, its own status will do.
+// surveys keeps the cost to the cluster from rising with how often a node is asked whether it is ready.
+type surveys struct {
+	// mu is held for a survey.
+	mu sync.Mutex
+	// failure is the last survey's, and stands for those who ask before until.
+	failure error
+	until   time.Time
+}
+
+// checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do.
 func (n *Node) checkRebuilt(ctx context.Context) error {
-	if n.rebuilt.Load() {
+	asked, s := time.Now(), &n.surveys
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case n.rebuilt.Load():
 		return nil
+	case s.failure != nil && asked.Before(s.until):
+		return s.failure
 	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	s.failure = n.surveyRebuilt(ctx)
+	s.until = time.Now().Add(time.Duration(len(n.meta.View().Nodes)) * failureLifePerNode)
+	return s.failure
+}
+
+// surveyRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since
+// a node cannot tell by itself which replicas it has lost.
+func (n *Node) surveyRebuilt(ctx context.Context) error {
 	view := n.meta.View()
 	displaced := func(id topology.NodeID) bool {
 		other, _ := view.Node(id)
@@ -124,9 +153,7 @@ func votersOf(r *topology.Range) (voters []topology.NodeID) {
 
 // noteRebuilt also tells later runs, which would otherwise wait for any older node that has since stopped.
 func (n *Node) noteRebuilt() error {
-	n.notingRebuilt.Lock()
-	defer n.notingRebuilt.Unlock()
-	if settled := n.identity; settled.Newcomer && !n.rebuilt.Load() {
+	if settled := n.identity; settled.Newcomer {
 		settled.Newcomer = false
 		if err := n.folder.saveIdentity(settled); err != nil {
 			return err
