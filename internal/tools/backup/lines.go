@@ -186,6 +186,9 @@ func correctionVersions(ctx context.Context, connection *pgx.Conn) (map[string]i
 		versions[table] = version
 		return nil
 	})
+	if client.Code(err) == pgerrcode.UndefinedTable {
+		return nil, fmt.Errorf("the cluster runs release 0.1.0, which this program cannot back up; use that release's shoal backup, whose backups this one restores: %w", err)
+	}
 	return versions, err
 }
 
