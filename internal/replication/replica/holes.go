@@ -78,7 +78,13 @@ func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 	if !r.role().Votes() {
 		return len(live) == 0 && (!silent || r.data.History().Complete())
 	}
-	return len(live) == 0 || !mender.Damaged()
+	return len(live) == 0 || !mender.Damaged() || t.awaitsOwnVote(r)
+}
+
+// awaitsOwnVote reports whether a replica has long had nothing to apply, short of the end of its log. It asks no voter
+// before then, so if most are damaged, the rest commits only if they count until it has.
+func (t *historyTransfer) awaitsOwnVote(r *replica) bool {
+	return !t.hasReplayed(r) && r.state.index >= r.log.commit && t.host.now-t.search(r).began >= rejoinWait
 }
 
 // canMend reports whether there is a voter to ask for a replica's hole, or none to wait for. A replica that no leader

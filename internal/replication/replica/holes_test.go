@@ -94,3 +94,24 @@ func TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent(t *testing.T) {
 		t.Error("a known loss is settled while a voter may have the last copy")
 	}
 }
+
+func TestADamagedVoterCountsWhileItsLogWaitsForItsVote(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.run(time.Second)
+	r := c.replica(1, devices)
+	r.data = holedRange{r.data}
+	history := &r.host.history
+	r.state.index, r.log.commit = r.state.index-1, r.log.commit-1
+	if history.standsDespiteHole(r) {
+		t.Error("it counts before the others have had time to commit the entry")
+	}
+	history.search(r).began -= rejoinWait
+	if !history.standsDespiteHole(r) {
+		t.Error("it neither asks nor counts")
+	}
+	r.state.index, r.log.commit = r.state.index+1, r.log.commit+1
+	if history.standsDespiteHole(r) || !history.canMend(r) {
+		t.Error("it counts, though it can ask now")
+	}
+}

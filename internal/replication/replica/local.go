@@ -21,6 +21,7 @@ type Local struct {
 	closed, oldest atomic.Uint64
 	leader         atomic.Uint32
 	stranded       atomic.Bool
+	bereft         atomic.Bool
 	reads          atomic.Uint64
 	// pins is held for writing while retired is set or oldest is raised.
 	pins    sync.RWMutex
@@ -48,6 +49,9 @@ func (l *Local) Leader() topology.NodeID { return topology.NodeID(l.leader.Load(
 // Stranded reports whether the replica is no part of a majority: it lacks history, or has long
 // suspected most voters.
 func (l *Local) Stranded() bool { return l.stranded.Load() }
+
+// Bereft is as in RangeStatus.
+func (l *Local) Bereft() bool { return l.bereft.Load() }
 
 // Closed returns the stamp at or below which no write is still to be applied.
 func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load()) }

@@ -476,6 +476,7 @@ func (r *replica) tick() {
 	r.recordLastCommit()
 	if r.local != nil {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
+		r.local.bereft.Store(h.history.askedAll(r))
 	}
 	r.writes.expire()
 	r.answers.tick()

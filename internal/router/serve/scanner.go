@@ -137,7 +137,7 @@ func (s *scanner) run(ctx context.Context, spans []held) {
 				continue
 			}
 			s.refuse(spans[blamed].span, sqlstate.From(err))
-		} else if !s.blameReplica(err, spans[blamed].span) {
+		} else if !s.blameReplica(err, spans[blamed]) {
 			s.failure = sqlstate.From(err)
 			return
 		}
@@ -155,9 +155,13 @@ func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
 // systemClass is the class of SQLSTATE for failed storage.
 const systemClass = "58"
 
-// blameReplica refuses span, and returns true, if another replica might not give err.
-func (s *scanner) blameReplica(err error, span keys.Span) bool {
+// blameReplica refuses a span, and returns true, if another replica might not give err.
+func (s *scanner) blameReplica(err error, at held) bool {
+	span := at.span
 	switch coded := sqlstate.From(err); {
+	case errors.Is(err, scan.ErrHistoryMissing) && at.local.Bereft():
+		s.refuse(span, sqlstate.Errorf(sqlstate.Unavailable, "range %d may lack some archived readings, and no voter that is up can supply them "+
+			"or rule that out; start any that is down, or ask for later times", at.local.Range.ID))
 	case errors.Is(err, errBehind), errors.Is(err, storage.ErrRetired), errors.Is(err, scan.ErrHistoryMissing):
 		s.refuse(span, nil)
 	case errors.Is(err, storage.ErrTooOld):
@@ -185,7 +189,7 @@ func (s *scanner) openViews(spans []held) {
 			}
 			s.open = append(s.open, openView{View: view, held: next, task: &s.task})
 			s.views = append(s.views, &s.open[len(s.open)-1])
-		} else if !s.blameReplica(err, next.span) {
+		} else if !s.blameReplica(err, next) {
 			s.failure = sqlstate.From(err)
 		}
 	}
