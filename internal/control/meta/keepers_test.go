@@ -21,9 +21,11 @@ func TestKeepersDoNotGrowOntoNodesThatAreDown(t *testing.T) {
 			t.Errorf("with all nodes up, got %v", got)
 		}
 		nodes[2].State = gossiped
-		got := chooseAnswering(clock.FirstSet(1, 2, 3), nodes, func(id topology.NodeID) bool { return id != 3 && id != 4 })
-		if len(got) != 3 || !slices.Equal(got[:2], []topology.NodeID{1, 2}) {
-			t.Errorf("with node 3 taken for %s, got %v", gossiped, got)
+		for _, down := range [][]topology.NodeID{{3}, {3, 4}} {
+			got := chooseAnswering(clock.FirstSet(1, 2, 3), slices.Clone(nodes), func(id topology.NodeID) bool { return !slices.Contains(down, id) })
+			if len(got) != 3 || !slices.Equal(got[:2], []topology.NodeID{1, 2}) {
+				t.Errorf("with nodes %v down and node 3 taken for %s, got %v", down, gossiped, got)
+			}
 		}
 	}
 }

@@ -34,7 +34,7 @@ func TestABackupOfTheFirstReleasesClusterSaysWhyItFails(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer connection.Close(t.Context())
-	if _, err := takeSnapshot(t.Context(), connection, t.TempDir(), new(Manifest)); err == nil || !strings.Contains(err.Error(), "release 0.1.0") {
+	if _, err := correctionVersions(t.Context(), connection); err == nil || !strings.Contains(err.Error(), "the cluster runs release 0.1.0") {
 		t.Errorf("got %v", err)
 	}
 }
