@@ -424,3 +424,8 @@ Nobody else has checked these changes.
 | `storage` `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem` | It was expected to fail, and is plain. It also asks that the two other ranges are known to be damaged |
 | `storage` `TestDamageToATablesIndexCostsOnlyItsKindOfKeys` | It lists the tables without opening the store for writing. That started a compaction, so a listed table could be gone, as it was in one run. It damages every table still, with the same check |
 | `replica`, the stand-in for a history with a hole | It says that it is not complete, since the host now asks |
+
+## Two recoveries at once
+
+`recovery` `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange` passed without the claims that it guards. It keeps its checks, and now repeats its loss until one order is refused while the other revives.
+It also sends a step with no claim. Nobody else has checked this change.
