@@ -26,6 +26,9 @@ const (
 	// maxUnsyncedBytes bounds the records that wait for a slow disk.
 	maxUnsyncedBytes = 96 << 20
 	maxSpareBytes    = 4 << 20
+	// hungReviews is how many reviews one write may outlast before the disk counts as failed. Those are
+	// counted, and not the time, so that a process which was paused does not blame its disk.
+	hungReviews = 20
 )
 
 // disk is the Host's side of the node's log. While one batch is being synced,
@@ -38,6 +41,8 @@ type disk struct {
 	log     *wal.Log
 	writing bool
 	started time.Duration
+	// reviews counts those that the write under way has outlasted.
+	reviews int
 
 	// awaited says that the gathered records should not wait for a tick.
 	awaited bool
@@ -147,6 +152,10 @@ func (d *disk) recordSummary() {
 
 // review runs once a second. A log that nobody writes to would otherwise keep its files.
 func (d *disk) review() {
+	if d.reviews++; d.writing && d.reviews > hungReviews {
+		d.host.fail(fmt.Errorf("a write of the log has not returned for %v", d.syncingFor(d.host.now).Round(time.Second)))
+		return
+	}
 	if d.freed && d.host.now >= d.summary.time+summaryInterval {
 		d.recordSummary()
 	}
@@ -164,7 +173,7 @@ func (d *disk) startWrite() bool {
 	}
 	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
-	d.writing, d.awaited, d.started = true, false, h.now
+	d.writing, d.awaited, d.started, d.reviews = true, false, h.now, 0
 	d.next++
 	d.total += int64(len(d.syncing.records))
 

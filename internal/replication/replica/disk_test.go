@@ -280,6 +280,18 @@ func TestABrokenReplicaTellsItsPeerWhatIsCommitted(t *testing.T) {
 	c.check()
 }
 
+func TestADiskThatHangsStopsTheHostAndNotTheRange(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	host := c.node(3).host
+	c.node(3).diskDelay = time.Hour
+	c.mustWrite(devices, testKey(1))
+	if c.run(15 * time.Second); host.Failure() != nil {
+		t.Fatalf("a slow disk has failed with %v", host.Failure())
+	}
+	c.await("the failure", 15*time.Second, func() bool { return host.Failure() != nil })
+	c.mustWrite(devices, testKey(2))
+}
+
 func TestAFullDiskStopsTheHostAndNotTheRange(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	host := c.node(1).host

@@ -391,7 +391,9 @@ func (h *Host) tick() {
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)
-		h.disk.review()
+		if h.disk.review(); h.stopped {
+			return
+		}
 		h.bulk.review()
 		h.trimmer.review()
 	}
