@@ -104,3 +104,30 @@ func TestAPurgeIsRememberedAfterAPowerCut(t *testing.T) {
 		t.Fatalf("the snapshot from before the deletion shows %d of %d readings; error %v", got, count, err)
 	}
 }
+
+// readAcrossDrop returns the error of a read of the readings that was open while the orders were dropped.
+func readAcrossDrop(t *testing.T, r *Range) error {
+	appendReadings(r, 1, steady(deviceA, epoch, 5000))
+	view := openAt(r, 1)
+	defer view.Close()
+	expect(t, r, 2, command.Change{Kind: command.DropTable, Table: ordersTable}, command.Done)
+	count, err := countReadings(view)
+	if err == nil && count != 5000 {
+		t.Errorf("the read counts %d readings", count)
+	}
+	return err
+}
+
+func TestDroppingATableThatARangeNeverHeldEndsNoneOfItsReads(t *testing.T) {
+	check(t, readAcrossDrop(t, newWhole(t, vfs.NewMem())))
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestDroppingATableEndsNoReadOfAnotherInItsRange(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	expect(t, r, 1, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
+	if errors.Is(readAcrossDrop(t, r), ErrRetired) {
+		t.Skip("expected to fail: a drop revokes all the views of a range that held the table")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

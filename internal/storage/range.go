@@ -363,6 +363,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 	if !isLayerTable(table) && slices.Contains(r.tables, layerTable(table)) {
 		defer r.dropTable(layerTable(table))
 	}
+	held := slices.Contains(r.tables, table)
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
 		return other == table || isPackMarker(other) && (other == packMarker(table) || other == guardMarker(table))
@@ -370,7 +371,10 @@ func (r *Range) dropTable(table catalog.TableID) {
 	r.intents.dropTable(table)
 	r.unswept, r.memoryChange = true, r.store.nextChange()
 	r.publish()
-	r.store.pins.revoke(r.span)
+	// Every range is told of every drop.
+	if held {
+		r.store.pins.revoke(r.span)
+	}
 	for _, e := range r.groups {
 		e.dropTable(table)
 	}
@@ -399,6 +403,14 @@ func (r *Range) Size() Size {
 		size.Bytes += e.bytes.Load()
 	}
 	return size
+}
+
+// RecentBytes is what the range's recent readings take in memory, which is more than a save of them takes on disk.
+func (r *Range) RecentBytes() (bytes int64) {
+	for _, e := range r.published.Load().groups {
+		bytes += e.bytes.Load()
+	}
+	return bytes
 }
 
 // Run is some neighbouring devices of one line.

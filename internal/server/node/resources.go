@@ -7,7 +7,9 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
+	"shoal/internal/storage"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -25,12 +27,23 @@ const (
 func (n *Node) tendReserve(ctx context.Context) {
 	for running := true; running; running = wait.Tick(ctx, reserveInterval) {
 		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
-		owed := n.store.OwedBytes()
+		owed := n.store.OwedBytes() + n.recentBytes()
 		if n.store.Cramped() {
 			owed = math.MaxInt64
 		}
 		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes), owed)
 	}
+}
+
+// recentBytes is the room that saving the ranges' recent readings may take. A save writes them all before it
+// frees the last one's file, and the log cannot be cut without it.
+func (n *Node) recentBytes() (bytes int64) {
+	for _, local := range n.host.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}, nil) {
+		if data, ok := local.Data.(*storage.Range); ok {
+			bytes += data.RecentBytes()
+		}
+	}
+	return bytes
 }
 
 func (n *Node) sessionPeers() *activity.Peers {

@@ -73,3 +73,15 @@ func TestLargeRequestsDoNotAllCountOnTheSameRoom(t *testing.T) {
 		return nil
 	})
 }
+
+func TestADiskIsFullOnceItHasNoRoomToSaveTheRecentReadings(t *testing.T) {
+	s := startSessions(t, 1)
+	// A twentieth is always kept free, and this disk never says that it has less.
+	s.SetFreeDisk(0, 1<<30/20+1<<20)
+	const insert = "INSERT INTO readings SELECT 'p', 'l', 'd' || n / 20, 's' || n % 20, to_timestamp(i), random() FROM generate_series(1, 5000) n, generate_series(1, 60) i"
+	s.await(s.admin, "0", "SELECT count(*) FROM shoal.nodes WHERE problem = 'disk full'")
+	if _, err := s.admin.Exec(t.Context(), insert); err != nil {
+		t.Log(err)
+	}
+	s.await(s.admin, "1", "SELECT count(*) FROM shoal.nodes WHERE problem = 'disk full'")
+}

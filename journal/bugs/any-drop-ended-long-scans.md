@@ -1,0 +1,13 @@
+# Dropping any table ended the long scans of every range
+
+**How it showed.** A minute after two small tables were dropped, a long scan of another plant's readings got `53000` on an idle cluster.
+
+**Found by** a tester, a model that wrote none of the code.
+
+**Cause.** Every range is told of each drop, and revoked all its open views.
+
+**Fix.** Only a range that held the table does (`TestDroppingATableThatARangeNeverHeldEndsNoneOfItsReads`).
+
+**What is left.** Such a range still ends the reads of its other tables, which are tried again. Narrowing that by a view's scope was not tried. `TestDroppingATableEndsNoReadOfAnotherInItsRange` is expected to fail.
+
+**Cost.** None.
