@@ -40,6 +40,17 @@ func TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork(t *testing.T) {
 	s.Must("BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM equipment; SET TRANSACTION READ ONLY; COMMIT")
 }
 
+func TestReadOnlyEndsWithTheSavepointUnderWhichItWasSet(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("BEGIN; SAVEPOINT one; SET TRANSACTION READ ONLY; SAVEPOINT two; SET LOCAL application_name = 'kept'; RELEASE two")
+	expect(t, s, "SHOW transaction_read_only", "on")
+	s.Must("RELEASE one; DELETE FROM equipment")
+	expect(t, s, "SHOW application_name", "kept")
+	s.Must("COMMIT")
+	_, err := s.Run("BEGIN READ ONLY; SAVEPOINT one; RELEASE one; DELETE FROM equipment")
+	expectCode(t, err, pgerrcode.ReadOnlySQLTransaction)
+}
+
 func TestAFrameThatEndsBeforeItStartsIsAWindowingError(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	for _, frame := range []string{

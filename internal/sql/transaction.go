@@ -217,7 +217,10 @@ func (s *Session) release(name string) error {
 	if err := t.dropLaterSavepoints("RELEASE SAVEPOINT", name); err != nil {
 		return err
 	}
-	t.savepoints = t.savepoints[:len(t.savepoints)-1]
+	// Of the settings, only this mode does not outlast its savepoint.
+	current := *s.settings.current
+	current.ReadOnly = t.savepoints[len(t.savepoints)-1].settings.current.ReadOnly
+	s.settings.current, t.savepoints = &current, t.savepoints[:len(t.savepoints)-1]
 	for _, c := range t.cursors {
 		c.savepoints = min(c.savepoints, len(t.savepoints))
 	}

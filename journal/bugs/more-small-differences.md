@@ -18,6 +18,7 @@
 | `lastval` answered after its table was dropped | Only the session was asked | The catalog must have the sequence | `TestLastvalEndsWithItsSequence` |
 | `nextval` ran past a `LIMIT` in a `WITH` query, without end in a recursive one, and past the first row of `EXISTS` | A volatile `WITH` query was stored whole before it was read, and `EXISTS` took batches | One that a limit reads once is not stored, and `EXISTS` takes single rows. The rest is in [rows-that-nobody-read-made-calls-and-errors.md](rows-that-nobody-read-made-calls-and-errors.md) | `postgres/session_order.txt` |
 | A read-only transaction could become writable after a query | Only the isolation level was checked | `25001` | `TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork` |
+| `READ ONLY` that was set under a savepoint outlasted its release | A release kept every setting | It restores that mode | `TestReadOnlyEndsWithTheSavepointUnderWhichItWasSet` |
 
 **Found by** testers, models that wrote none of the code. The volatile subquery showed while the others were fixed.
 
