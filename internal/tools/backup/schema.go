@@ -44,6 +44,11 @@ func dropAll(ctx context.Context, connection *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
+	// The commit fails if a table has been written since it was found empty.
+	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error { return dropIfEmpty(ctx, connection, existing) })
+}
+
+func dropIfEmpty(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
 	var drops []string
 	for _, definition := range slices.Backward(existing) {
 		name := client.Table(definition.Name)
