@@ -88,6 +88,34 @@ func TestSectionsWhoseTitlesShareNoLabelAreNotMerged(t *testing.T) {
 	}
 }
 
+func TestANameIsNotTakenForADate(t *testing.T) {
+	var readings []reading
+	for _, titles := range [][2]string{
+		{"Device,Separator 1001", "Device,Separator 1002"}, {"Device: Decanter-2001", "Device: Decanter-2002"}, {"DEC-2001", "DEC-2002"},
+		{"MAC,00:11:22:33:44:55", "MAC,00:11:22:33:44:56"}, {"Serial,1234-56-78", "Serial,1234-56-79"}, {"Serial,2024-03-09", "Serial,2024-03-10"},
+		{"Meter A-2024-03-09", "Meter A-2024-03-10"}, {"Meter 2024-03-09-1", "Meter 2024-03-10-1"}, {"Slot 1:01", "Slot 1:02"}, {"Group 1/2/10", "Group 1/2/11"},
+		{"Depth,1.5 m", "Depth,15 m"}, {"Depth,-10", "Depth,10"}, {"Pump 1.12", "Pump 11.2"}, {"Pump 1 12", "Pump 11 2"}, {"Phase A+", "Phase A-"},
+		{"From,Tank 1", "From,Tank 2"}, {"Start,Tank 1", "Start,Tank 2"}, {"Log 2024-04-13 08:00:00,101", "Log 2024-04-13 08:00:00,102"}, {"Minimum", "Maximum"},
+	} {
+		readings = append(readings, reading{titles[0] + firstSection + titles[1] + secondSection, "!under another title", nil})
+	}
+	expect(t, "", readings...)
+}
+
+func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, titles := range [][2]string{
+		{"Report March 9, 2024", "Report April 21, 2024"}, {"Report March 2024", "Report April 2024"}, {"Logged 09-Mar-24 10:00", "Logged 21-Mar-24 10:00"},
+		{"Log started 09.03.24 10:00:00", "Log started 21.03.24 10:00:00"}, {"# Created Sat Mar  9 16:00:00 2024", "# Created Thu Mar 21 05:46:40 2024"},
+		{"Period,2024-03-01 to 2024-03-31", "Period,2024-04-01 to 2024-04-30"}, {"Pump 1 at 2024-03-09T10:00:00Z", "Pump 1 at 2024-04-09T11:00:00+02:00"},
+		{"Date:09.03.24", "Date:21.03.24"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
+	} {
+		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
+			t.Errorf("%q: %+v, %v", titles, report, err)
+		}
+	}
+}
+
 func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	around := func(above, row string) string {

@@ -9,16 +9,9 @@ import (
 	"unicode/utf8"
 )
 
-var (
-	// dateOrClock matches the parts of a title that say when, and not of what, the readings were taken.
-	dateOrClock = regexp.MustCompile(`(?i)(\b(mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?(\d{4}[-/.]\d\d?[-/.]\d\d?T?|\d\d?[-/.]\d\d?[-/.]\d{4}|\d\d?/\d\d?/\d\d|` +
-		`(\d{1,2}[- ])?\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[- ](\d{1,2},? )?\d{4})|\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[ap]m\b)?(Z| ?[-+]\d\d:?\d\d)?`)
-	// datedLabel matches the start of a title in which any digits are a date.
-	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|from|to|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
-	// closingWords matches the first cell of a row that sums up or remarks on a section, or tells why the header comes again.
-	closingWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|min(imum)?|max(imum)?|count|note|comment|` +
-		`end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
-)
+// closingWords matches the first cell of a row that sums up or remarks on a section, or tells why the header comes again.
+var closingWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count|note|comment|` +
+	`\d+ (rows?|records?)|(total )?(rows|records):? \d+|end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
 
 // labelOf returns what the titles of a file's sections share: "Device" of "Device,Pump 1" and "Device: Pump 1", and "Pump" of "Pump 1".
 func labelOf(cells []string) string {
@@ -29,15 +22,6 @@ func labelOf(cells []string) string {
 	return strings.TrimRightFunc(label, unicode.IsDigit)
 }
 
-// subjectOf returns a row's letters and digits, without its dates and times.
-func subjectOf(cells []string) string {
-	text := dateOrClock.ReplaceAllString(strings.Join(cells, ","), "")
-	if datedLabel.MatchString(text) {
-		text = strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
-	}
-	return plain(text)
-}
-
 // titles is the rows above a header, which may say what the readings are of.
 type titles struct {
 	// labels holds the labels of those without a time.
@@ -45,6 +29,8 @@ type titles struct {
 	subjects map[string]bool
 	// numbered is set if one is just a number.
 	numbered bool
+	// closing is set if one is just a word such as "Minimum", so that a lone "Maximum" is a title too.
+	closing bool
 	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
 	only headings
 }
@@ -59,6 +45,7 @@ func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
 	for _, row := range rows {
 		s.titles.subjects[subjectOf(row.cells)] = true
 		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
+		s.titles.closing = s.titles.closing || closingWords.MatchString(strings.Join(row.cells, ","))
 		if label := labelOf(row.cells); label != "" && !s.isData(row.cells) && !hasFullTime(row.cells) {
 			s.titles.labels[label] = true
 		}
@@ -79,6 +66,11 @@ func (s *sheet) narrowTitles(names []headings) {
 }
 
 func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.holds(labelOf(cells)) }
+
+// isClosing reports whether a row belongs to the section above it.
+func (t *titles) isClosing(cells []string) bool {
+	return closingWords.MatchString(cells[0]) && (!t.closing || !closingWords.MatchString(strings.Join(cells, ",")))
+}
 
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
 func (s *sheet) isOtherTitle(cells []string) bool {
@@ -117,7 +109,7 @@ func (s *sheet) noteSection(line int, cells []string, found *findings) {
 	switch {
 	case !s.titles.mayInclude(cells, time):
 		found.endGap()
-	case lostTime.MatchString(time) || closingWords.MatchString(cells[0]) || s.isOfKnownSource(cells) || s.lostItsTime(cells):
+	case lostTime.MatchString(time) || s.titles.isClosing(cells) || s.isOfKnownSource(cells) || s.lostItsTime(cells):
 	case s.titles.matters(cells) && !s.titles.subjects[subjectOf(cells)]:
 		found.gap.add(gap{title: line, startsSection: isRelabelled})
 	}

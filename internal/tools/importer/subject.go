@@ -1,0 +1,67 @@
+package importer
+
+import (
+	"regexp"
+	"strings"
+)
+
+// Two titles are of one thing if they are the same but for their dates. To take a name for a date would
+// merge two devices, and the reverse only costs a refusal. So whatever may be a name is kept.
+
+const (
+	dayPattern     = `(0?[1-9]|[12]\d|3[01])`
+	monthPattern   = `(0?[1-9]|1[0-2])`
+	yearPattern    = `(19|20)\d\d`
+	monthName      = `(january|february|march|april|may|june|july|august|september|october|november|december)`
+	anyMonthName   = `(` + monthName + `|jan|feb|mar|apr|jun|jul|aug|sept?|oct|nov|dec)`
+	weekdayPattern = `((mon|tue|wed|thu|fri|sat|sun|(mon|tues|wednes|thurs|fri|satur|sun)day)[, ]+)?`
+	clockPattern   = `([01]?\d|2[0-4]):[0-5]\d(:[0-5]\d(\.\d+)?)?( ?[ap]m)?(Z| ?[-+](0\d|1[0-4]):?(00|30|45))?`
+	dayAndMonth    = `(` + dayPattern + `[-/.]` + monthPattern + `|` + monthPattern + `[-/.]` + dayPattern + `)[-/.]`
+	fullDate       = `(` + yearPattern + `[-/.]` + monthPattern + `[-/.]` + dayPattern + `|` + dayAndMonth + yearPattern + `|` +
+		dayPattern + `[- ]` + anyMonthName + `[- ](19|20)?\d\d|` + anyMonthName + ` ` + dayPattern + `[, ]+(` + clockPattern + ` )?` + yearPattern + `)`
+	shortYearDate = dayAndMonth + `\d\d`
+	// sureDate can be nothing else. It may end a line that was cut short.
+	sureDate = weekdayPattern + `(` + fullDate + `([, T]+` + clockPattern + `|T[\d:]*$)?|` + shortYearDate + `[, ]+` + clockPattern + `|` + monthName + ` ` + yearPattern + `)`
+	// possibleDate could also be a version, an address or a serial number.
+	possibleDate = weekdayPattern + shortYearDate + `|` + clockPattern + `|` + anyMonthName + `[- ]` + yearPattern + `|` + yearPattern + `(0[1-9]|1[0-2])[0-3]\d`
+)
+
+var (
+	sureDates     = wholeWords(sureDate)
+	possibleDates = wholeWords(sureDate + `|` + possibleDate)
+	// datedLabel matches the start of a title that says when.
+	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
+	// namingLabel matches a label whose value is a name, however it looks.
+	namingLabel = regexp.MustCompile(`(?i)^\W*(plant|line|device|sensor|machine|unit|tag|channel|serial|s/?n|id|name|address)[ _]?(id|no|number|name)?\W*$`)
+	pageNumber  = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
+)
+
+// wholeWords matches a pattern that is no part of a longer name or number. It takes in its neighbours too.
+func wholeWords(pattern string) *regexp.Regexp {
+	compiled := regexp.MustCompile(`(?i)(?P<before>^|[^\pL\pN.:/-]|\pL:)(` + pattern + `)(?P<after>$|[^\pL\pN.:/-]|[.:](\pL| |$))`)
+	compiled.Longest()
+	return compiled
+}
+
+// subjectOf returns what a row says apart from its dates, or "" for a rule or a page number.
+func subjectOf(cells []string) string {
+	tidy := func(text string) string {
+		return strings.Trim(strings.Join(strings.Fields(strings.ReplaceAll(text, `"`, "")), " "), ", ")
+	}
+	text, dates := tidy(strings.Join(cells, ",")), sureDates
+	if datedLabel.MatchString(text) {
+		dates = possibleDates
+	}
+	subject := text
+	// Dates that share a neighbour take two passes.
+	for range 2 {
+		subject = tidy(dates.ReplaceAllString(subject, "${before} ${after}"))
+	}
+	switch {
+	case namingLabel.MatchString(subject):
+		return text
+	case plain(subject) == "" || pageNumber.MatchString(subject):
+		return ""
+	}
+	return subject
+}
