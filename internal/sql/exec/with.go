@@ -91,6 +91,21 @@ func isReadOnceBelowLimit(n *plan.With) bool {
 	}
 }
 
+// mayPause reports whether a definition should wait for its scans. A read that waits for a slow one outlives its snapshot.
+// So a definition with a read runs to its end, unless that could make calls that nobody wants, or never come.
+func (b builder) mayPause(definition plan.Node) bool {
+	reads, recurs := false, false
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n.(type) {
+		case *plan.Gather:
+			reads = true
+		case *plan.Recursion:
+			recurs = true
+		}
+	}}.WalkNode(definition)
+	return !reads || recurs || b.changesSession && treeMayCallSession(definition)
+}
+
 func (b builder) with(n *plan.With) operator {
 	shared, inner := &withRows{}, b
 	if b.stops || hasEarlyStop(n.Body) {
@@ -99,7 +114,7 @@ func (b builder) with(n *plan.With) operator {
 	if plan.NodeTraits(n.Definition).Volatile && isReadOnceBelowLimit(n) {
 		shared.streamed = n.Definition
 	} else {
-		shared.lazy, shared.input = inner.stops || inner.singly, inner.operator(n.Definition)
+		shared.lazy, shared.input = (inner.stops || inner.singly) && b.mayPause(n.Definition), inner.operator(n.Definition)
 		shared.stored = b.store(shared.input)
 		shared.vectors = columnsOf(&shared.stored, n.Definition.Output())
 	}
