@@ -294,8 +294,9 @@ func (x *execution) replan(p *Prepared) error {
 	return nil
 }
 
+// errResultChanged has the routine at which drivers prepare the statement anew and run it again, so nothing of it may have run.
 func errResultChanged() error {
-	return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
+	return &sqlstate.Error{Code: pgerrcode.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"}
 }
 
 func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error) {

@@ -11,5 +11,6 @@
 **Tests.** `TestRepliesWithoutRowsDoNotPileUp`, `TestResultsWithoutRowsCountTowardTheBudget`.
 
 **What failed on the way.** Another tester showed that unread errors which quote a value of 30 MB still took a node to twice its budget. Each field of an error is now cut at 16 KiB (`TestAnErrorQuotesOnlyTheStartOfALongValue`).
+That cut was on the SQL port only, and a third tester did the same through the console. It is now in `sqlstate.From`, which every way out uses (`TestTheConsoleQuotesOnlyTheStartOfALongValue`).
 
 **Cost.** The console refuses such a text once the budget is spent.

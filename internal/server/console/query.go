@@ -196,6 +196,7 @@ func (s *resultSink) Complete(tag string) error {
 
 func (s *resultSink) Notice(severity string, notice *sqlstate.Error) {
 	if len(s.current.Notes) < maxNotes {
+		notice = sqlstate.From(notice)
 		s.current.Notes = append(append(s.current.Notes, severity+": "+notice.Message), explain(notice)...)
 		s.bytes += len(notice.Message) + len(notice.Detail)
 	}

@@ -20,3 +20,13 @@ func TestResultsWithoutRowsCountTowardTheBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestTheConsoleQuotesOnlyTheStartOfALongValue(t *testing.T) {
+	c := sqltest.New(t)
+	console := Console{Engine: sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Memory: memory.New(256 << 20)})}
+	console.Query(t.Context(), c.Catalog(), true, auth.Identity{Name: sqltest.Admin}, "SELECT repeat('a', 1000000)::int", func(result *Result) {
+		if len(result.Error) > 20<<10 || !strings.HasSuffix(result.Error, "aaa... (22P02)") {
+			t.Errorf("the error has %d bytes: %.80s", len(result.Error), result.Error)
+		}
+	})
+}

@@ -319,14 +319,15 @@ func (c *connection) sendError(severity string, err error) {
 		c.broken = io.EOF
 		return
 	}
-	c.send(errorResponse(severity, sqlstate.From(err)))
+	c.send(errorResponse(severity, err))
 }
 
-func errorResponse(severity string, err *sqlstate.Error) *pgproto3.ErrorResponse {
+func errorResponse(severity string, cause error) *pgproto3.ErrorResponse {
+	err := sqlstate.From(cause)
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
 		Message: errorField(err.Message), Detail: errorField(err.Detail), Hint: errorField(err.Hint),
-		Position: int32(err.Position),
+		Position: int32(err.Position), Routine: err.Routine,
 	}
 }
 

@@ -3,6 +3,7 @@ package pgwire_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -187,4 +188,28 @@ func FuzzMessages(f *testing.F) {
 			t.Errorf("an internal error: %q", replies)
 		}
 	})
+}
+
+// asyncpg and pgJDBC prepare a statement anew only if the error names this routine.
+func TestAChangedResultTypeIsReportedAsDriversKnowIt(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0).PgConn()
+	must := func(_ any, err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(connection.Exec(t.Context(), "CREATE TABLE pumps (id int PRIMARY KEY)").ReadAll())
+	statements := []string{"SELECT * FROM pumps", "INSERT INTO pumps VALUES (1) RETURNING *"}
+	for _, text := range statements {
+		must(connection.Prepare(t.Context(), text, text, nil))
+	}
+	must(connection.Exec(t.Context(), "ALTER TABLE pumps ADD COLUMN note text").ReadAll())
+	for _, text := range statements {
+		err := connection.ExecPrepared(t.Context(), text, nil, nil, nil).Read().Err
+		if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != pgerrcode.FeatureNotSupported || failure.Routine != "RevalidateCachedQuery" {
+			t.Errorf("%s: %#v", text, err)
+		}
+		must(connection.Exec(t.Context(), text).ReadAll())
+	}
 }

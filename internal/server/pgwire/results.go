@@ -142,12 +142,7 @@ func (c *connection) sendDescription(columns []sql.Column, f formats) {
 	c.send(&pgproto3.RowDescription{Fields: fields})
 }
 
-// errorField bounds the input that an error quotes, as a reply that waits for its client is outside
-// the memory budget. It also keeps a NUL in it from ending the field early.
+// errorField keeps a NUL in the input that an error quotes from ending the field early.
 func errorField(text string) string {
-	const maxBytes = 16 << 10
-	if len(text) > maxBytes {
-		text = strings.ToValidUTF8(text[:maxBytes], "") + "..."
-	}
 	return strings.ReplaceAll(text, "\x00", `\0`)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime/debug"
+	"strings"
 
 	"shoal/internal/values/wire"
 )
@@ -47,11 +48,13 @@ type Error struct {
 	Hint    string
 	// Position counts characters of the statement from 1. It is 0 if unknown.
 	Position int
+	// Routine is the function of PostgreSQL's by whose name drivers know this error, if they do.
+	Routine string
 }
 
 func (e *Error) Error() string { return e.Message }
 
-// Append encodes all but the position, for another node.
+// Append encodes all but the position and routine, for another node.
 func (e *Error) Append(dst []byte) []byte {
 	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint} {
 		dst = wire.AppendBytes(dst, field)
@@ -80,15 +83,33 @@ func FromPanic(cause any) *Error {
 	return &Error{Code: Internal, Message: fmt.Sprint("internal error: ", cause), Hint: "This is a bug in Shoal. The node's log has the details."}
 }
 
-// From returns the form in which a client sees err, which must not be nil.
+// maxFieldBytes bounds the input that an error quotes, as a reply that waits for its client is outside the memory budget.
+const maxFieldBytes = 16 << 10
+
+// From returns the form in which a client sees err, which must not be nil. Long texts are cut.
 func From(err error) *Error {
-	if coded, ok := errors.AsType[*Error](err); ok {
+	coded, ok := errors.AsType[*Error](err)
+	switch {
+	case ok:
+	case errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded):
+		coded = Errorf(Canceled, "canceling statement: %v", err)
+	default:
+		coded = Errorf(Internal, "%v", err)
+	}
+	if max(len(coded.Message), len(coded.Detail), len(coded.Hint)) <= maxFieldBytes {
 		return coded
 	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
-		return Errorf(Canceled, "canceling statement: %v", err)
+	short := *coded
+	short.Message, short.Detail, short.Hint = cut(coded.Message), cut(coded.Detail), cut(coded.Hint)
+	return &short
+}
+
+func cut(text string) string {
+	const mark = "..."
+	if len(text) <= maxFieldBytes {
+		return text
 	}
-	return Errorf(Internal, "%v", err)
+	return strings.ToValidUTF8(text[:maxFieldBytes-len(mark)], "") + mark
 }
 
 // Is reports whether err has the given code.
