@@ -16,8 +16,12 @@ use. An aggregate that two uses need reads single readings, so their digits stil
 **What failed on the way.** Just not sharing such a view would have let `v = (SELECT max(v) ...)` find no row again.
 
 **Cost.** Such an aggregate uses no summaries, which is slow for wide buckets over many devices. `WITH ... NOT MATERIALIZED` and `MATERIALIZED` both use them.
+A view whose groups have several devices, or that groups a join, is still held whole.
 
-**Groups of several devices.** Those, and groups of a join, were still held whole. So one line's highest total, from such a view and a correlated subquery on it, was refused.
-Their sums depend on the order in which ranges answer. Sums that do not would have cost the summaries. Instead, if each use has its own condition on the groups, each computes
-only those, and the receiving node remembers each group's first results for the other uses (`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, `TestAQueryThatCanDriftIsComputedOnce`).
-A correlated use then takes a round for each outer value, as in the release. The view is still held if some use needs all of it, or if it also chooses among ties.
+**Groups of several devices.** So one line's highest total, from such a view and a correlated subquery on it, was refused. A use that equates a column with that of an enclosing use
+now needs no rows beyond that use's, so the held rows are narrowed to the line (`TestAViewOfSumsIsNarrowedForAUseThatFollowsAnother`). That only ever holds fewer rows.
+
+An earlier fix computed each use apart, and made the sums agree by keeping each group's first result. A tester showed that a correlated use then took 25 to 50 times as long,
+and that two broad uses needed more memory than before. Even `plant = 'p'` can be broad, and the planner cannot tell, so that fix was undone (`TestANarrowedQueryGivesTheRowsOfAWholeOneInOneRead`).
+
+**Open.** Uses that narrow different columns still hold the whole view, and can be refused (`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, expected to fail).

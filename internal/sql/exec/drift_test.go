@@ -45,7 +45,6 @@ func TestAQueryThatCanDriftIsComputedOnce(t *testing.T) {
 		top     = "(SELECT * FROM work_orders ORDER BY priority LIMIT 3)"
 		firstOf = "(SELECT %s FROM work_orders w WHERE w.plant = o.plant ORDER BY priority LIMIT 1)"
 		outer   = "(SELECT min(plant) AS plant FROM equipment) o"
-		planted = "WITH m AS (SELECT plant, line, sum(value) total FROM readings GROUP BY 1, 2) "
 		line    = "plant = 'p' AND line = 'l'"
 	)
 	first := func(column string) string { return fmt.Sprintf(firstOf, column) }
@@ -57,13 +56,6 @@ func TestAQueryThatCanDriftIsComputedOnce(t *testing.T) {
 	for _, test := range [][2]string{
 		{"WITH m AS (SELECT line, sum(value) a FROM readings GROUP BY line) SELECT line FROM m WHERE a = (SELECT max(a) FROM m)", "l"},
 		{"SELECT line FROM sums WHERE total = (SELECT max(total) FROM sums)", "l"},
-		{"SELECT line FROM sums a WHERE line > 'a' AND line < 'm' AND total = (SELECT max(total) FROM sums b WHERE b.line = a.line)", "l"},
-		{planted + "SELECT line FROM m a WHERE line = 'l' AND total = (SELECT max(total) FROM m b WHERE b.line = a.line)", "l"},
-		{planted + "SELECT line FROM m WHERE line = 'l' AND total IN (SELECT total FROM m WHERE plant = 'p')", "l"},
-		{planted + "SELECT count(*) FROM (SELECT * FROM m WHERE line = 'l' EXCEPT SELECT * FROM m WHERE plant = 'p') d", "0"},
-		{`WITH m AS (SELECT plant, line, device, sum(value) FROM readings JOIN equipment USING (plant, line, device) GROUP BY 1, 2, 3)
-			SELECT count(DISTINCT device) FROM (SELECT device FROM equipment UNION ALL SELECT device FROM readings) b
-			WHERE (device = '' OR device IN (SELECT device FROM m WHERE plant = 'p' AND sum IS NOT NULL LIMIT 2)) AND EXISTS (SELECT FROM m WHERE line = 'l')`, "2"},
 		{"WITH u AS " + top + " SELECT count(*) FROM u JOIN u v USING (id)", "3"},
 		{"WITH u AS MATERIALIZED " + top + " SELECT count(*) FROM u JOIN u v USING (id)", "3"},
 		{"WITH u AS " + top + ", v AS (SELECT id FROM u) SELECT count(*) FROM v JOIN v w USING (id)", "3"},

@@ -140,9 +140,6 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 	case plan.KeyName:
 		return operand{&keyName{number: b.expr(e.Device, from), key: keyColumns{replica: b.x.replica}, part: e.Part}, perRow}
 	case *plan.Call:
-		if e.Func.ID == plan.Agreed {
-			return b.agreed(e, from)
-		}
 		return b.call(e, from)
 	case *plan.Compare:
 		return b.compare(e, from)

@@ -99,9 +99,7 @@ type execution struct {
 	// env and gathers are set at the receiving node, and replica in a fragment.
 	env     *Env
 	gathers []*gather
-	// agreements holds those of the plan's calls of plan.Agreed, by their numbers.
-	agreements map[int64]*agreement
-	replica    *replica
+	replica *replica
 }
 
 func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int) {

@@ -51,7 +51,7 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 		return planned
 	}
 	if root = o.shareSubqueries(root, func(e *plan.Subquery) bool {
-		return plan.ExprDrift(e) != plan.Steady && contains(e.Input, func(n plan.Node) bool { return o.isCopied(n, copied) })
+		return plan.ExprDrift(e) != plan.Steady && contains(e.Input, func(n plan.Node) bool { return copied[scanID(n)] })
 	}); root != nil {
 		return o.plan(root)
 	}
@@ -77,8 +77,7 @@ type optimizer struct {
 	lastID   plan.ColumnID
 	lastWith int
 	// large holds the Withs whose rows are too many to send to the replicas.
-	large   map[int]bool
-	written []writtenScan
+	large map[int]bool
 }
 
 func (o *optimizer) newColumn(t types.Type) plan.Column {

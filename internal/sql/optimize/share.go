@@ -261,50 +261,6 @@ func (s *sharer) share(subquery *plan.Subquery, fixed bool) *plan.With {
 	return with
 }
 
-// narrowWith leaves out of a With the rows that none of its scans lets pass, or ends it if they need far fewer. It comes after push.
-func (o *optimizer) narrowWith(n plan.Node) plan.Node {
-	with, ok := n.(*plan.With)
-	if !ok || plan.NodeTraits(with.Definition).Volatile {
-		return n
-	}
-	own, scans := with.Definition.Output(), 0
-	alternatives := make([][]plan.Expr, len(own))
-	plan.Visitor{Node: func(n plan.Node) {
-		if scanOf(n, with) != nil {
-			scans++
-		}
-		filter, ok := n.(*plan.Filter)
-		if !ok || scanOf(filter.Input, with) == nil {
-			return
-		}
-		columns := filter.Output()
-		for i, c := range columns {
-			if test := weaken(filter.Where, func(e plan.Expr) plan.Expr {
-				if traits := plan.ExprTraits(e); len(traits.Free) == 1 && comparesOnly(e, c, columns) {
-					return e
-				}
-				return nil
-			}); test != nil {
-				alternatives[i] = append(alternatives[i], renamed([]plan.Expr{test}, columns, own)...)
-			}
-		}
-	}}.WalkNode(with.Body)
-	var conditions []plan.Expr
-	narrowed := make([]bool, len(own))
-	for i, tests := range alternatives {
-		if narrowed[i] = len(tests) == scans && scans > 0; narrowed[i] {
-			conditions = append(conditions, plan.Conjuncts(factor(&plan.Or{Args: tests}))...)
-		}
-	}
-	if apart := o.computeApart(with, narrowed); apart != nil {
-		return apart
-	}
-	if conditions != nil {
-		with.Definition = o.push(with.Definition, conditions)
-	}
-	return with
-}
-
 // scanOf returns n if it is a scan of the given With.
 func scanOf(n plan.Node, with *plan.With) *plan.WithScan {
 	if scan, ok := n.(*plan.WithScan); ok && scan.ID == with.ID {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/sql/builtin"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -25,7 +24,7 @@ const (
 
 // DriftOf returns the drift of a logical plan. What a Fixed With computes is the same throughout a
 // statement, so that counts only if the statement itself is to run again, which acrossRuns says.
-func DriftOf(n Node, acrossRuns bool) Drift { return driftOf(n, acrossRuns, OwnDrift) }
+func DriftOf(n Node, acrossRuns bool) Drift { return driftOf(n, acrossRuns, ownDrift) }
 
 // UsesAgree reports whether the uses of a query give the same rows when they are computed apart,
 // provided that its BucketSums have an Origin.
@@ -34,7 +33,7 @@ func UsesAgree(n Node) bool {
 		if BucketSums(n) != nil {
 			return Steady
 		}
-		return OwnDrift(n)
+		return ownDrift(n)
 	})
 }
 
@@ -85,22 +84,7 @@ func driftOf(n Node, acrossRuns bool, own func(Node) Drift) (drift Drift) {
 // ExprDrift is DriftOf for an expression, within one run.
 func ExprDrift(e Expr) Drift { return DriftOf(&Values{Rows: [][]Expr{{e}}}, false) }
 
-// Agreed is the id of the function that makes the copies of an aggregate call agree. Its arguments are a copy's result, a
-// number that all copies share, and the group's keys. It returns the first result that the statement has had for that group.
-const Agreed = "agreed"
-
-// NewAgreed returns a call of Agreed.
-func NewAgreed(original ColumnID, result Column, keys []Column) Expr {
-	args := []Expr{result, Const{Value: types.NewInt(int64(original)), Type: types.Int8}}
-	for _, key := range keys {
-		args = append(args, key)
-	}
-	f := &builtin.Function{ID: Agreed, Name: Agreed, Args: Map(args, Expr.ResultType), Result: result.Type, Volatility: builtin.Stable, NeedsSession: true}
-	return &Call{Func: f, Args: args, Type: result.Type}
-}
-
-// OwnDrift returns the drift that n adds to that of its inputs and subqueries.
-func OwnDrift(n Node) (drift Drift) {
+func ownDrift(n Node) (drift Drift) {
 	var keys []Expr
 	switch n := n.(type) {
 	case *Virtual:

@@ -1,0 +1,46 @@
+package sql_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"shoal/internal/sql/sqltest"
+)
+
+func TestANarrowedQueryGivesTheRowsOfAWholeOneInOneRead(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p' || d % 2, 'l' || l, 'd' || d, 's', to_timestamp(i), (i * d + l) % 7 FROM generate_series(1, 3) l, generate_series(1, 4) d, generate_series(1, 5) i`)
+	sorted := func(text string) []string { return slices.Sorted(strings.Lines(s.Must(text).String() + "\n")) }
+	for _, definition := range []string{
+		"SELECT line, ts, sum(value) FROM readings GROUP BY 1, 2",
+		"SELECT nullif(line, 'l3'), time_bucket('2 s', ts), avg(value * 2) FROM readings GROUP BY 1, 2",
+		"SELECT line, 'l' || value::int % 3, sum(value) FROM readings GROUP BY 1, 2",
+		"SELECT line, ts, rank() OVER (ORDER BY sum(value)) FROM readings GROUP BY 1, 2",
+	} {
+		for _, use := range []string{
+			"SELECT * FROM w x WHERE a = 'l1' AND v = (SELECT max(v) FROM w y WHERE y.a = x.a)",
+			"SELECT *, (SELECT sum(v) FROM w y WHERE y.a = x.a AND y.b <= x.b) FROM w x WHERE v > 8",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.a = x.a AND y.v < x.v) FROM w x WHERE a <> 'l1' AND v > 8",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.b = x.b AND y.v > x.v) FROM w x WHERE a IN ('l1', 'l2')",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.a >= x.a) FROM w x WHERE a = 'l1'",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.a = x.b::text) FROM w x WHERE a = 'l1'",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.a = x.a OR y.v = x.v) FROM w x WHERE a = 'l1'",
+			"SELECT *, (SELECT sum((SELECT count(*) FROM w z WHERE z.a = y.a)) FROM w y WHERE y.b = x.b) FROM w x WHERE a = 'l1'",
+			"SELECT *, (SELECT sum((SELECT count(*) FROM w z WHERE z.a = y.a)) FROM w y WHERE y.a = x.a) FROM w x WHERE a = 'l1'",
+			"SELECT *, (SELECT count(*) FROM w z WHERE z.a = y.a) FROM w x LEFT JOIN w y ON x.v = y.v AND y.a = 'l2' WHERE x.a = 'l1'",
+			"SELECT *, (SELECT count(*) FROM w z WHERE z.a = k) FROM (SELECT a k FROM w WHERE a = 'l1' UNION ALL SELECT 'l2') x",
+			"SELECT x.*, z.v FROM w x, LATERAL (SELECT v FROM w y WHERE y.a = x.a ORDER BY v DESC LIMIT 2) z WHERE x.a = 'l2'",
+			"SELECT count(*) FROM w WHERE a <> 'l1' AND v > (SELECT avg(v) FROM w WHERE b IS NOT NULL)",
+		} {
+			text := "WITH w (a, b, v) AS @ (" + definition + ") SELECT * FROM (" + use + ") u"
+			query := strings.Replace(text, "@", "", 1)
+			if got, want := sorted(query), sorted(strings.Replace(text, "@", "MATERIALIZED", 1)); !slices.Equal(got, want) {
+				t.Errorf("%s\n got %q\nwant %q", query, got, want)
+			}
+			if explained := s.Must("EXPLAIN " + query).String(); strings.Count(explained, "Gather") != 1 {
+				t.Errorf("%s is not read once:\n%s", query, explained)
+			}
+		}
+	}
+}
