@@ -105,7 +105,7 @@ func (v *View) checkUnscoped() error {
 // checkWhole fails if the view may have lost something since it was opened.
 func (v *View) checkWhole() error {
 	// Dropping a table also takes its columns from under the view.
-	if v.revoked.Load() {
+	if v.lost(v.scope) {
 		return ErrRetired
 	}
 	if late := v.freed.Load(); late != nil {

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -122,12 +123,34 @@ func TestDroppingATableThatARangeNeverHeldEndsNoneOfItsReads(t *testing.T) {
 	check(t, readAcrossDrop(t, newWhole(t, vfs.NewMem())))
 }
 
-// This is a known issue, so the test is expected to fail.
 func TestDroppingATableEndsNoReadOfAnotherInItsRange(t *testing.T) {
+	for dropped, want := range map[catalog.TableID]error{ordersTable: nil, readingsTable: ErrRetired} {
+		r := newWhole(t, vfs.NewMem())
+		expect(t, r, 1, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
+		appendReadings(r, 2, steady(deviceA, epoch, 5000))
+		view, unscoped := openWithin(r, 2, scan.TableScope{Table: readingsTable, Cutoff: math.MinInt64}), openAt(r, 2)
+		expect(t, r, 3, command.Change{Kind: command.DropTable, Table: dropped}, command.Done)
+		check(t, save(r))
+		if count, err := countReadings(view); !errors.Is(err, want) || err == nil && count != 5000 {
+			t.Errorf("with table %d dropped, the read counts %d readings, with the error %v", dropped, count, err)
+		}
+		if _, err := countReadings(unscoped); !errors.Is(err, ErrRetired) {
+			t.Errorf("a view that may read any table ended with %v", err)
+		}
+		view.Close()
+		unscoped.Close()
+	}
+}
+
+func TestDroppingATableOfReadingsEndsNoReadOfRows(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	expect(t, r, 1, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
-	if errors.Is(readAcrossDrop(t, r), ErrRetired) {
-		t.Skip("expected to fail: a drop revokes all the views of a range that held the table")
+	appendReadings(r, 2, steady(deviceA, epoch, 5000))
+	view := openWithin(r, 2, scan.TableScope{Table: ordersTable, Cutoff: math.MinInt64})
+	defer view.Close()
+	expect(t, r, 3, command.Change{Kind: command.DropTable, Table: readingsTable}, command.Done)
+	check(t, save(r))
+	if rows, err := readTable(view, ordersTable); err != nil || len(rows) != 1 {
+		t.Errorf("the view shows %d rows, with the error %v", len(rows), err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -251,7 +251,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 		from = []byte{kindBlock}
 	}
 	err := s.iterate(from, []byte{kindBlock + 1}, func(iterator *pebble.Iterator) error {
-		if p.revoked.Load() {
+		if p.lost(nil) {
 			return ErrRetired
 		}
 		var later []byte

@@ -1,10 +1,13 @@
 package storage
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -22,6 +25,17 @@ type pin struct {
 	number uint64
 	// freed holds the freeings of the span's rows since the pin was opened.
 	freed atomic.Pointer[freeings]
+	// dropped is like revoked, for the data of single tables. What it points to is immutable.
+	dropped atomic.Pointer[[]catalog.TableID]
+}
+
+// lost reports whether some data of a scope may be gone. A nil scope has every table.
+func (p *pin) lost(scope scan.Scope) bool {
+	dropped := p.dropped.Load()
+	return p.revoked.Load() || dropped != nil && (scope == nil || slices.ContainsFunc(*dropped, func(table catalog.TableID) bool {
+		_, reads := scope.Reads(table)
+		return reads
+	}))
 }
 
 // diskPin returns a pin that needs no stamps.
@@ -49,6 +63,9 @@ func (x *pins) add(p *pin, r *Range) error {
 	p.revoked.Store(false)
 	if p.freed.Load() != nil {
 		p.freed.Store(nil)
+	}
+	if p.dropped.Load() != nil {
+		p.dropped.Store(nil)
 	}
 	x.opened++
 	p.number, p.position, x.open = x.opened, len(x.open), append(x.open, p)
@@ -107,6 +124,16 @@ func (x *pins) awaitOpen(span keys.Span) {
 }
 
 func (x *pins) revoke(span keys.Span) { x.each(span, func(p *pin) { p.revoked.Store(true) }) }
+
+func (x *pins) revokeTable(span keys.Span, table catalog.TableID) {
+	x.each(span, func(p *pin) {
+		var known []catalog.TableID
+		if old := p.dropped.Load(); old != nil {
+			known = *old
+		}
+		p.dropped.Store(new(union(known, table)))
+	})
+}
 
 // close refuses new pins, and waits for the open ones.
 func (x *pins) close() {

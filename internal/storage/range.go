@@ -373,7 +373,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 	r.publish()
 	// Every range is told of every drop.
 	if held {
-		r.store.pins.revoke(r.span)
+		r.store.pins.revokeTable(r.span, layerOwner(table))
 	}
 	for _, e := range r.groups {
 		e.dropTable(table)

@@ -211,7 +211,7 @@ func (v *View) Decision(request command.Request) (command.Decision, error) {
 // newIterator returns an iterator that sees all of the view's data on disk.
 func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	iterator, err := v.store.db.NewIter(options)
-	if err == nil && v.revoked.Load() {
+	if err == nil && v.lost(v.scope) {
 		return nil, errors.Join(ErrRetired, iterator.Close())
 	}
 	return iterator, err

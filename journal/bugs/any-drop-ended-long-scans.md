@@ -8,6 +8,7 @@
 
 **Fix.** Only a range that held the table does (`TestDroppingATableThatARangeNeverHeldEndsNoneOfItsReads`).
 
-**What is left.** Such a range still ends the reads of its other tables, which are tried again. Narrowing that by a view's scope was not tried. `TestDroppingATableEndsNoReadOfAnotherInItsRange` is expected to fail.
+Such a range then still ended the reads of its other tables. A view now learns which tables were dropped, and fails only if its query reads one of them, or names no tables
+(`TestDroppingATableEndsNoReadOfAnotherInItsRange`, `TestDroppingATableOfReadingsEndsNoReadOfRows`).
 
 **Cost.** None.
