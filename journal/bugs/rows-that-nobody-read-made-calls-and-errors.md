@@ -18,6 +18,7 @@ In the same way, `WHERE 6 / (3 - g) > 0 LIMIT 2` failed on a third row that Post
 **What failed on the way.** The coroutine stores its rows, so it could not replace the streaming of a query with one plain reader.
 A tester showed that its read waited for a slow reader, and so outlived its snapshot. A `WITH` query that reads a table now runs to its end again, unless it calls the session
 or is recursive. Its error still counts only for a reader that gets so far (`TestTheReadOfAHeldQueryDoesNotWaitForItsScans`).
+What `EXISTS` dropped also escaped the check of an enclosing `GROUP BY`, as that tester saw. Its references to outer columns are now kept until then.
 
 **Cost.** Such a `WITH` query takes a goroutine, and one that calls the session or is recursive may keep a read open until its statement ends, as a subquery does.
 As in PostgreSQL, the number of calls depends on the plan: the stored side of a join, and rows that are sent to the replicas, are computed whole.

@@ -89,13 +89,20 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 		input = b.distinctOn(input, node, plan.Map(q.distinctOn, q.target), q.order)
 	}
 	input = b.sortAndLimit(input, q.order, node, q.scope)
-	if b.existential[node] && q.hasRowIfInputHas() {
-		if limit, ok := input.(*plan.Limit); ok {
-			return relation{node: &plan.Limit{Input: q.input, Count: limit.Count}}
-		}
-		return relation{node: q.input}
+	whole := computeLate(input, late)
+	if !b.existential[node] || !q.hasRowIfInputHas() {
+		return relation{whole, q.targets[:q.visible]}
 	}
-	return relation{computeLate(input, late), q.targets[:q.visible]}
+	rows := q.input
+	if limit, ok := input.(*plan.Limit); ok {
+		rows = &plan.Limit{Input: rows, Count: limit.Count}
+	}
+	// An enclosing query that groups must still see the columns that the dropped parts refer to.
+	kept := plan.NodeTraits(rows)
+	if dropped := slices.DeleteFunc(slices.Clone(plan.NodeTraits(whole).Free), func(c plan.Column) bool { return kept.Uses(c) }); len(dropped) > 0 {
+		rows = &plan.Project{Input: rows, Columns: plan.Map(dropped, func(c plan.Column) plan.Projection { return b.project(c) })}
+	}
+	return relation{node: rows}
 }
 
 // hasRowIfInputHas reports whether FROM, WHERE and LIMIT alone decide if a query has a row.
