@@ -114,6 +114,8 @@ type ledRange struct {
 	arrival            arrivalWatch
 	// The range looks at no merge before nextMerge.
 	nextMerge time.Duration
+	// endMerge ends the last job that looked at one, if that still runs. It may be nil.
+	endMerge context.CancelFunc
 	// Until its load is measured, a new piece is taken to have its part of the parent's, and
 	// the replicas of a range in a surge to have as many reads as this one.
 	assumed      rangeLoad
@@ -299,6 +301,10 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 			b.runLocked(ctx, r, &r.spreading, tick, func() error { return b.spread(ctx, r) })
 		}
 	}
+	if r.tending.running && r.endMerge != nil && b.viewLocked().LacksVoter(r.state.Range) {
+		// A merge waits for its neighbour's moves, however long they take. A repair must not.
+		r.endMerge()
+	}
 	if changing || r.spreading.running || !r.tending.free(now) {
 		return
 	}
@@ -306,8 +312,18 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 		b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.takeStep(ctx, r, step) })
 	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
 		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
-		b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.mergeIfCool(ctx, offer) })
+		b.runMergeLocked(ctx, r, func(ctx context.Context) error { return b.mergeIfCool(ctx, offer) })
 	}
+}
+
+// runMergeLocked starts a job that gives way to a repair.
+func (b *Balancer) runMergeLocked(ctx context.Context, r *ledRange, job func(context.Context) error) {
+	merging, end := context.WithCancel(ctx)
+	r.endMerge = end
+	b.runLocked(ctx, r, &r.tending, retryAfter, func() error {
+		defer end()
+		return job(merging)
+	})
 }
 
 // runLocked starts a job in a slot, which stays empty for pause if the job fails.

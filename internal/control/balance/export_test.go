@@ -27,3 +27,18 @@ func (b *Balancer) MergeAtOnce(ctx context.Context, id topology.RangeID) error {
 func (b *Balancer) MergeAsOf(ctx context.Context, r *topology.Range) error {
 	return b.command(ctx, r, policy.Step{Kind: policy.Merge}, true)
 }
+
+// StartEndlessMerge gives a range that this node leads a merge that waits until ctx ends, and reports whether it could.
+func (b *Balancer) StartEndlessMerge(ctx context.Context, id topology.RangeID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r := b.led[id]
+	if local := b.Host.LookupID(id); local == nil || local.Leader() != b.self || r == nil || r.state.Range == nil || r.working() {
+		return false
+	}
+	b.runMergeLocked(ctx, r, func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	return true
+}

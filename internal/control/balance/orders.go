@@ -154,14 +154,19 @@ func (b *Balancer) isMergedAway(ctx context.Context, r *topology.Range) bool {
 	return known && r.ID != topology.MetaRange && entry.Range.ID != r.ID && entry.Range.Generation > r.Generation
 }
 
-// sendOrder waits as long as the step takes, but only on a node that has just answered.
+// sendOrder waits as long as the step takes, but only on a node that keeps answering, and is part of the majority.
 func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request order, calls rollCall) (verdict, error) {
 	offer, err := callQuickly[offerReply](ctx, b, to, kindOffer, request.Step.Range)
 	calls.note(to, offer, err)
 	if err != nil || offer.Leader != to {
 		return verdict{notLeader, offer.Leader}, context.Cause(ctx)
 	}
-	answer, err := transport.CallValue[verdict](ctx, b.Transport, to, kindOrder, request)
+	answer, err := transport.WhileAnswering(ctx, func(ctx context.Context) bool {
+		offer, err := transport.CallValue[offerReply](ctx, b.Transport, to, kindOffer, request.Step.Range)
+		return err == nil && !offer.Stranded
+	}, func(ctx context.Context) (verdict, error) {
+		return transport.CallValue[verdict](ctx, b.Transport, to, kindOrder, request)
+	})
 	switch {
 	case errors.Is(err, transport.ErrNotSent):
 		return verdict{Outcome: notLeader}, nil

@@ -59,7 +59,12 @@ type Order struct {
 
 // Send gives an order to the node at a peer address.
 func Send(ctx context.Context, t *transport.Transport, address string, order Order) (Plan, error) {
-	return transport.CallValueAt[Plan](ctx, t, address, kindOrder, order)
+	return transport.WhileAnswering(ctx, func(ctx context.Context) bool {
+		_, err := transport.CallValueAt[bool](ctx, t, address, kindRunning, claim{})
+		return err == nil
+	}, func(ctx context.Context) (Plan, error) {
+		return transport.CallValueAt[Plan](ctx, t, address, kindOrder, order)
+	})
 }
 
 type service struct {
@@ -101,11 +106,26 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 	})
 	serveStep(s, kindSalvage, func(ctx context.Context, order salvageOrder) (bool, error) { return true, s.salvage(ctx, order) })
 	transport.ServeValues(t, kindAdopt, func(ctx context.Context, from topology.NodeID) (bool, error) {
-		if err := client.Sync(ctx, from); err != nil {
+		if err := s.syncView(ctx, from); err != nil {
 			return false, err
 		}
 		return true, client.Save()
 	})
+}
+
+// answers returns a check that a node still runs.
+func (s service) answers(node topology.NodeID) func(context.Context) bool {
+	return func(ctx context.Context) bool {
+		_, err := transport.CallValue[bool](ctx, s.transport, node, kindRunning, claim{})
+		return err == nil
+	}
+}
+
+// syncView brings this node's View up to another's.
+func (s service) syncView(ctx context.Context, from topology.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return s.meta.Sync(ctx, from)
 }
 
 func (s service) obey(ctx context.Context, order Order) (Plan, error) {
@@ -142,7 +162,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order)}, done); err != nil {
 			return err
 		}
-		if err := s.meta.Sync(ctx, plan.Revive[0].Node); err != nil {
+		if err := s.syncView(ctx, plan.Revive[0].Node); err != nil {
 			return err
 		}
 	}
@@ -250,7 +270,10 @@ func (s service) thaw(ctx context.Context, frozen *topology.Range) {
 
 func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, known []*topology.Range, done *Plan) error {
 	if others := donors(survivor, copies); len(others) > 0 {
-		if _, err := callStep(ctx, s, survivor.Node, kindSalvage, salvageOrder{survivor, others}); err != nil {
+		_, err := transport.WhileAnswering(ctx, s.answers(survivor.Node), func(ctx context.Context) (bool, error) {
+			return callStep(ctx, s, survivor.Node, kindSalvage, salvageOrder{survivor, others})
+		})
+		if err != nil {
 			return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 		}
 	}

@@ -159,7 +159,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 	if err := asking.Wait(); err != nil || newest.Node == 0 {
 		return found, allOf(failures)
 	}
-	if err := s.meta.Sync(ctx, newest.Node); err != nil {
+	if err := s.syncView(ctx, newest.Node); err != nil {
 		return nil, err
 	}
 	return s.survey(ctx, lost)

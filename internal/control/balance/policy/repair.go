@@ -48,6 +48,12 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	return Step{}, false
 }
 
+// LacksVoter reports whether a range has too few voters, or one that is not staying.
+func (c *Cluster) LacksVoter(r *topology.Range) bool {
+	current := voters(r)
+	return len(current) < c.WantedVoters(r.ID) || slices.ContainsFunc(current, func(id topology.NodeID) bool { return isLeaving(c.node(id)) })
+}
+
 // mayGrow reports whether a range should go from three voters to five. A fourth raises the majority
 // to three, so with one of them silent the range could not lose the newcomer.
 func (c *Cluster) mayGrow(r *Range) bool {
