@@ -25,6 +25,9 @@ const (
 	// probeEvery is the number of rounds between tries of nodes that are down.
 	// About probers nodes then try each, since one that is only slow would be buried by all.
 	probeEvery, probers = 4, 16
+	// A node has lost its link to a neighbour of which lostAfter beats in a row came only through others,
+	// and to all if nothing came for lostAfter rounds.
+	lostAfter = 10
 	// newsRounds is how many rounds repeat a change of liveness.
 	newsRounds = 2
 	// These bound what one message says of other nodes.
@@ -54,6 +57,8 @@ type entry struct {
 	heardAt, downAt time.Duration
 	// accused says that this node raised the suspicion.
 	accused bool
+	// relayed counts the beats that came since the node's own last message, or since it became a neighbour.
+	relayed int
 	// news is how many more rounds will mention the entry.
 	news int
 }
@@ -71,6 +76,8 @@ type table struct {
 	interval  time.Duration
 	roundAt   time.Duration
 	leniency  time.Duration
+	// rounds counts all rounds, and unanswered those since any message came.
+	rounds, unanswered int
 	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
 	changedCursor, loadCursor, downCursor, probeCursor int
 }
@@ -94,10 +101,30 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 	return e.down && now-e.downAt < keepSuspect
 }
 
+// cutOff reports whether this node hears nobody, or less than half of the neighbours that are known to be running.
+func (t *table) cutOff() bool {
+	heard, lost := 0, 0
+	for _, id := range t.neighbours {
+		switch e := t.entry(id); {
+		case e.down:
+		case e.relayed >= lostAfter:
+			lost++
+		default:
+			heard++
+		}
+	}
+	return t.unanswered >= lostAfter || lost > heard
+}
+
 // round beats once, and returns the message and the nodes to send it to.
 func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
+	// A node that is cut off is of no use as a replica. It goes on sending, so that it is
+	// answered once its links are back, but with no new beat, so that it counts as down.
+	if !t.cutOff() {
+		t.entry(t.self).beat++
+	}
+	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
 	own := t.entry(t.self)
-	own.beat++
 	own.load, own.beatAt = load, now
 	t.watch(now)
 	t.chooseNeighbours(now, view)
@@ -146,7 +173,8 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 	}
 	for _, id := range others {
 		if !slices.Contains(t.neighbours, id) {
-			t.entry(id).heardAt = now + introduction
+			e := t.entry(id)
+			e.heardAt, e.relayed = now+introduction, 0
 		}
 	}
 	t.neighbours = others
@@ -154,8 +182,7 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 
 // nextProbe picks a down node to try, so that the sides of a partition meet again.
 func (t *table) nextProbe(view *meta.View) topology.NodeID {
-	beat := t.entry(t.self).beat
-	if beat%probeEvery != 0 {
+	if t.rounds%probeEvery != 0 {
 		return 0
 	}
 	var down []topology.NodeID
@@ -164,7 +191,7 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 			down = append(down, node.ID)
 		}
 	}
-	lot := t.self.Hash(uint32(beat))
+	lot := t.self.Hash(uint32(t.rounds))
 	if len(down) == 0 || lot%uint64(t.live) >= uint64(probers*len(down)) {
 		return 0
 	}
@@ -236,6 +263,7 @@ func (t *table) receive(now time.Duration, from topology.NodeID, message []byte)
 			t.merge(now, id, heard)
 		}
 	}
+	t.unanswered, t.entry(from).relayed = 0, 0
 	return revision
 }
 
@@ -255,6 +283,7 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 	}
 	if heard.beat > e.beat {
 		e.heardAt = now
+		e.relayed++
 	}
 	if heard.down && !e.down {
 		e.downAt = now

@@ -185,3 +185,52 @@ func TestEveryFieldOfALoadTravels(t *testing.T) {
 		t.Errorf("sent %+v, got %+v", sent, got)
 	}
 }
+
+func TestANodeThatHearsFewOthersCountsAsDownUntilItHearsThem(t *testing.T) {
+	for name, blocked := range map[string]func(from, to topology.NodeID) bool{
+		"it hears nobody":     func(_, to topology.NodeID) bool { return to == 1 },
+		"it reaches one node": func(from, to topology.NodeID) bool { return min(from, to) == 1 && max(from, to) > 2 },
+	} {
+		for _, size := range []int{5, 12, 60} {
+			c := newCrowd(size)
+			c.rounds(20)
+			c.blocked = blocked
+			c.rounds(60)
+			for range 60 {
+				c.rounds(1)
+				for _, observer := range c.tables[2:] {
+					// In a ring, node 2 need not be the neighbour of node 1, and then becomes its only one.
+					if !observer.entry(1).down && (size <= meshLimit || name == "it hears nobody") {
+						t.Fatalf("%s of %d, and node %d has it as up", name, size, observer.self)
+					}
+				}
+			}
+			c.blocked = func(_, _ topology.NodeID) bool { return false }
+			c.rounds(30)
+			c.expectTruth(t, "after "+name)
+		}
+	}
+}
+
+func TestNodesThatAllHeardNobodyMeetAgain(t *testing.T) {
+	for _, size := range []int{2, 5, 60} {
+		c := newCrowd(size)
+		c.rounds(20)
+		c.blocked = func(_, _ topology.NodeID) bool { return true }
+		c.rounds(60)
+		c.blocked = func(_, _ topology.NodeID) bool { return false }
+		c.rounds(30)
+		c.expectTruth(t, "after all links were down")
+	}
+}
+
+func TestTheLastTwoNodesKeepEachOtherUp(t *testing.T) {
+	c := newCrowd(7)
+	c.rounds(20)
+	clear(c.tables[3:])
+	c.rounds(missedBeats + 1)
+	for range 60 {
+		c.rounds(1)
+		c.expectTruth(t, "with two nodes left")
+	}
+}

@@ -116,6 +116,8 @@ func (c TransferLeader) plan(h *Host, r *replica) (plan, *Refusal) {
 		return plan{}, r.refusef(Invalid, "node %d has no voter", c.To)
 	case !r.canLead(m):
 		return plan{}, r.refusef(Busy, "node %d is down, slow or behind", c.To)
+	case r.unreachedBy(c.To) > r.unreachedBy(h.node):
+		return plan{}, r.refusef(Busy, "node %d cannot reach all the voters that the leader can", c.To)
 	}
 	r.transfer(m)
 	deadline := h.now + startTimeout

@@ -61,6 +61,7 @@ func (f *framer) headerFor(p *peer) header {
 		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
 			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
 			flagIf(h.now < p.keenUntil, flagKeen),
+		unreached: h.liveness.unreached,
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset

@@ -43,7 +43,9 @@ type leadership struct {
 	// outgoingSince is when the leader found itself on the way out of a joint
 	// configuration, or 0.
 	outgoingSince time.Duration
-	merge         mergeProgress
+	// outreachedSince is since when another voter has reached more voters than this one, or 0.
+	outreachedSince time.Duration
+	merge           mergeProgress
 }
 
 // follower is what a leader knows of another member.
@@ -180,6 +182,7 @@ func (r *replica) tickLeader() {
 		} else if h.liveness.slow() {
 			r.handOver(func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
 		}
+		r.yieldToWiderReach()
 	}
 }
 

@@ -47,6 +47,8 @@ type liveness struct {
 	falseAlarms uint64
 	// anyMissing is as of the last tick.
 	anyMissing bool
+	// unreached lists, as of the last tick, the peers that share a range and are out of touch.
+	unreached []topology.NodeID
 }
 
 // peer is another node. Liveness goes by node pair, not by range.
@@ -97,6 +99,8 @@ type peer struct {
 	roundTrips [3]time.Duration
 	lag        time.Duration
 	draining   bool
+	// unreached is from the peer's last frame.
+	unreached []topology.NodeID
 }
 
 func (l *liveness) findPeer(node topology.NodeID) (int, bool) {
@@ -165,7 +169,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 		p.silent, p.owed = false, true
 	}
 	p.heard, p.echoOffset = *l.now, head.sentAt-*l.now
-	p.lag, p.draining = head.lag, head.flags&flagDraining != 0
+	p.lag, p.draining, p.unreached = head.lag, head.flags&flagDraining != 0, head.unreached
 	if head.echo != 0 && echoIsOurs {
 		l.lag.noteRoundTrip(*l.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}
@@ -227,11 +231,14 @@ func (l *liveness) clearSuspicion(p *peer) {
 // tick judges the peers' silence, and decides who is owed a frame. A node
 // that was itself stalled does not count that time against anyone.
 func (l *liveness) tick(stalled time.Duration, starting bool) {
-	l.anyMissing = false
+	l.anyMissing, l.unreached = false, l.unreached[:0]
 	for _, p := range l.peers {
 		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
 		p.watchFrom, p.suspectedAt = min(p.watchFrom+stalled, *l.now), min(p.suspectedAt+stalled, *l.now)
 		l.anyMissing = l.anyMissing || l.missing(p)
+		if l.outOfTouch(p) {
+			l.unreached = append(l.unreached, p.node)
+		}
 		watching := *l.now < p.watchUntil
 		overdue := func(since time.Duration) bool {
 			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)

@@ -27,6 +27,8 @@ type header struct {
 	lag          time.Duration
 	// allowed is how long the sender lets the receiver be silent.
 	allowed time.Duration
+	// unreached are the nodes that share a range with the sender, and that it has lost touch with.
+	unreached []topology.NodeID
 }
 
 type frameFlags uint8
@@ -46,6 +48,8 @@ const (
 	flagSharing
 	// flagKeen asks for frames well within allowed.
 	flagKeen
+	// flagUnreached says that the header ends with unreached, which is otherwise empty.
+	flagUnreached
 )
 
 // messageKind says what a message means, and which of its fields are used.
@@ -130,10 +134,16 @@ func (m *message) reply(kind messageKind) message {
 }
 
 func (h *header) append(dst []byte) []byte {
-	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags))))
+	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags|flagIf(len(h.unreached) > 0, flagUnreached)))))
 	dst = wire.AppendUint(dst, h.checked)
 	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
 		dst = wire.AppendInt(dst, d.Microseconds())
+	}
+	if len(h.unreached) > 0 {
+		for _, node := range h.unreached {
+			dst = wire.AppendUint(dst, node)
+		}
+		dst = wire.AppendUint(dst, topology.NodeID(0))
 	}
 	return dst
 }
@@ -163,6 +173,11 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	head := header{
 		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
 		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
+	}
+	if head.flags&flagUnreached != 0 {
+		for node := in.Uint(); node != 0 && in.Err() == nil; node = in.Uint() {
+			head.unreached = append(head.unreached, topology.NodeID(node))
+		}
 	}
 	messages := make([]message, 0, min(in.Len()/16, 256))
 	for in.Len() > 0 {
