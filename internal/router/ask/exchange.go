@@ -24,6 +24,19 @@ func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) bool {
 	return true
 }
 
+// farCost is what a far node adds to the cost of a request that is not hedged. Such a request is
+// too dear a way to learn whether the node has recovered, so a probe does that.
+func (a *Asker) farCost(node topology.NodeID, now time.Duration) time.Duration {
+	if node == a.config.Node {
+		return 0
+	}
+	farness, probeDue := a.peers.checkFar(node, now)
+	if probeDue {
+		a.probe(node, 0, now)
+	}
+	return avoidedFactor * farness
+}
+
 // ReceiveReply takes the reply to a call, and keeps body.
 func (a *Asker) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
 	now := a.now()

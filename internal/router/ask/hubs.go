@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -69,6 +70,7 @@ func (a *Asker) Reaches(nodes []topology.NodeID) bool {
 // that has no room for a bounded request, or 0.
 func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen, full topology.NodeID) {
 	peers, considered := &e.asker.peers, 0
+	var far topology.NodeID
 	for _, hub := range e.hubs {
 		if considered == usualHubs {
 			break
@@ -81,13 +83,15 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 		case e.isPassed(hub, key):
 		case bounded && peers.full(hub, now):
 			full = hub
-		case !peers.isAvoided(hub, now) && peers.heardAfter(hub, 0):
+		case peers.isAvoided(hub, now) || !peers.heardAfter(hub, 0):
+			chosen = cmp.Or(chosen, hub)
+		case !bounded && e.asker.farCost(hub, now) > 0:
+			far = cmp.Or(far, hub)
+		default:
 			return hub, 0
-		case chosen == 0:
-			chosen = hub
 		}
 	}
-	return chosen, full
+	return cmp.Or(far, chosen), full
 }
 
 // Guess returns a snapshot with no stamp, as backend.Guesser describes, if the node has hubs.

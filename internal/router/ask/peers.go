@@ -26,6 +26,8 @@ const (
 
 	// maxEcho caps what one probe can teach, since it may have sat out a long pause.
 	maxEcho = 250 * time.Millisecond
+	// A node is far while the last probe that it answered took farEcho or more.
+	farEcho = 100 * time.Millisecond
 	// longQuiet is how long a sign of life counts for a wary caller.
 	longQuiet = 2 * time.Second
 	// The time between probes of a quiet node grows with its silence and its delay.
@@ -54,6 +56,8 @@ type peer struct {
 	delay, sampled time.Duration
 	// roundTrip is the same for the network and the node's queues alone.
 	roundTrip time.Duration
+	// farness is the round trip of the last probe if the node is far, and otherwise 0. It does not fade.
+	farness time.Duration
 	// busy is the share of its cores that the node spent on reads, as of sampled.
 	busy     float64
 	inFlight int
@@ -109,6 +113,14 @@ func (p *peers) cost(node topology.NodeID, now, work time.Duration) time.Duratio
 		waiting *= avoidedFactor
 	}
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
+}
+
+// checkFar returns a node's farness, for a caller that will send a probe if one is due.
+func (p *peers) checkFar(node topology.NodeID, now time.Duration) (farness time.Duration, probeDue bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	return seen.farness, seen.farness > 0 && seen.probeDue(now)
 }
 
 func (p *peers) avoid(node topology.NodeID, now time.Duration) {
@@ -232,8 +244,13 @@ func (p *peers) owesEcho(node topology.NodeID) bool {
 func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.farness = 0
+	if roundTrip >= farEcho {
+		seen.farness = roundTrip
+	}
 	roundTrip = min(max(roundTrip, 0), maxEcho)
-	p.peerLocked(node).sample(now, roundTrip, roundTrip, backlog)
+	seen.sample(now, roundTrip, roundTrip, backlog)
 	p.sampleNetworkLocked(roundTrip)
 }
 

@@ -293,6 +293,9 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		} else if assigned != nil {
 			cost /= sharingDiscount
 		}
+		if j.query.Heavy {
+			cost += a.farCost(member.Node, now)
+		}
 		if cost < limit {
 			best, limit = member.Node, cost
 		}

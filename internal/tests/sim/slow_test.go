@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -32,6 +35,46 @@ func TestASlowNodeDoesNotSlowTheOthersClients(t *testing.T) {
 					t.Logf("p99 was %v, then %v for two seconds, and then %v", usual, onset, later)
 					if onset > 100*time.Millisecond || later > usual*3/2 {
 						t.Error("p99 must stay under 100 ms, and settle within half of its usual value")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestHeavyReadsKeepAwayFromANodeWithASlowLink(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 2500 * time.Millisecond} {
+		for name, victim := range map[string]topology.NodeID{"a replica": 3, "a hub": firstHub} {
+			t.Run(fmt.Sprintf("%s is late by %v", name, delay), func(t *testing.T) {
+				stage(t, firstQuiet, func(s *scene) {
+					s.useHubs()
+					// With few ranges, their leader would serve every read.
+					s.splitAt(2, 3, 4, 5, 6, 7, 8, 9)
+					through := s.node(firstQuiet).server
+					if victim != firstHub {
+						through = s.node(secondHub).server
+					}
+					worst := func(duration time.Duration) (worst time.Duration, failure error) {
+						for until := s.now + duration; s.now < until; s.clients.sleep(100 * time.Millisecond) {
+							op, snapshot, err := s.takeSnapshot(through)
+							began := s.now
+							if err == nil {
+								_, err = s.read(through, op, &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Heavy: true}, question{page: deviceCount})
+							}
+							worst, failure = max(worst, s.now-began), cmp.Or(failure, err)
+						}
+						return worst, failure
+					}
+					s.node(victim).networkDelay = delay
+					_, _ = worst(8 * time.Second) // The node has to be found out.
+					if took, err := worst(30 * time.Second); err != nil || took > 100*time.Millisecond {
+						t.Errorf("the slowest read took %v, and the first error was %v", took, err)
+					}
+					s.node(victim).networkDelay = 0
+					_, _ = worst(5 * time.Second)
+					before := s.node(victim).server.routerMessages
+					if _, _ = worst(10 * time.Second); s.node(victim).server.routerMessages < before+10 {
+						t.Error("the node gets no reads once its link is quick again")
 					}
 				})
 			})
