@@ -12,6 +12,6 @@ A node that hears nobody, or less than half of its running neighbours, stops rai
 **Tests.** `TestALeaderHandsOverToAVoterThatReachesMoreVoters`, `TestANodeThatHearsFewOthersCountsAsDownUntilItHearsThem`. Against needless change: `TestADeadVoterMovesNoLeadership`, `TestNodesThatAllHeardNobodyMeetAgain`, `TestTheLastTwoNodesKeepEachOtherUp`.
 
 **What remains.** A node that is no voter, and cannot reach a leader that reaches all its voters, still refuses that range's writes: nothing passes them on. Gossip keeps a node live that hears all
-and is heard by few, or that has one working link in a cluster of over 16, although it loses its leadership.
+and is heard by few, or that has one working link in a cluster of over 16, although a leader there hands over to a voter that reaches more. `TestWritesOutlastACutBetweenTheLeaderAndOneNode` and `TestANodeThatOnlyOneOtherHearsCountsAsDown` show these, and are expected to fail.
 
 **Cost.** A flag and a list in the replicas' frame header, of a byte or two for each peer that is out of touch. The replicas of a node that is cut off for `--dead-after` are now rebuilt.

@@ -234,3 +234,15 @@ func TestTheLastTwoNodesKeepEachOtherUp(t *testing.T) {
 		c.expectTruth(t, "with two nodes left")
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A node judges its links only by what it hears from its neighbours.
+func TestANodeThatOnlyOneOtherHearsCountsAsDown(t *testing.T) {
+	c := newCrowd(5)
+	c.rounds(20)
+	c.blocked = func(from, to topology.NodeID) bool { return from == 1 && to > 2 }
+	c.rounds(60)
+	if !c.tables[3].entry(1).down {
+		t.Skip("expected to fail: the node is up")
+	}
+	t.Error("the known issue is fixed, so make this a plain test")
+}
