@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -39,7 +38,7 @@ func servePoll[Request, Reply any](b *Balancer, kind transport.Kind, answer func
 		if err != nil {
 			return nil, err
 		}
-		return append(askGroups[Reply](ctx, b, kind, call.Request, slices.Collect(slices.Chunk(call.Others, 1))), own), nil
+		return append(askGroups[Reply](ctx, b, kind, call.Request, transport.Apart(call.Others)), own), nil
 	})
 }
 
@@ -87,19 +86,8 @@ func (b *Balancer) holders(ctx context.Context) map[topology.NodeID]bool {
 }
 
 func askGroups[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request, groups [][]topology.NodeID) []Reply {
-	replies := make([][]Reply, len(groups))
-	var calls sync.WaitGroup
-	for i, group := range groups {
-		calls.Go(func() {
-			wait := quickCall
-			if len(group) > 1 {
-				wait *= 2
-			}
-			ctx, cancel := context.WithTimeout(ctx, wait)
-			defer cancel()
-			replies[i], _ = transport.CallValue[[]Reply](ctx, b.Transport, group[0], kind, pollCall[Request]{request, group[1:]})
-		})
-	}
-	calls.Wait()
+	replies, _ := transport.AskGroups(ctx, groups, quickCall, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) ([]Reply, error) {
+		return transport.CallValue[[]Reply](ctx, b.Transport, first, kind, pollCall[Request]{request, others})
+	})
 	return slices.Concat(replies...)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/network/transport"
@@ -36,7 +35,7 @@ type Peers struct {
 func (p *Peers) serve(r *Registry) {
 	transport.ServeValues(p.Transport, kindSignal, r.deliver)
 	transport.ServeValues(p.Transport, kindList, func(ctx context.Context, others []topology.NodeID) (listing, error) {
-		all := p.ask(ctx, slices.Collect(slices.Chunk(others, 1)))
+		all := p.ask(ctx, transport.Apart(others))
 		all.Sessions = append(all.Sessions, r.listOwn()...)
 		return all, nil
 	})
@@ -45,7 +44,7 @@ func (p *Peers) serve(r *Registry) {
 func (p *Peers) list(ctx context.Context, self topology.NodeID) listing {
 	others := slices.DeleteFunc(p.Nodes(), func(id topology.NodeID) bool { return id == self })
 	if len(others) <= groupSize {
-		return p.ask(ctx, slices.Collect(slices.Chunk(others, 1)))
+		return p.ask(ctx, transport.Apart(others))
 	}
 	// Groups go by id, so that each keeps using the same connections.
 	groups := map[topology.NodeID][]topology.NodeID{}
@@ -55,24 +54,14 @@ func (p *Peers) list(ctx context.Context, self topology.NodeID) listing {
 	return p.ask(ctx, slices.Collect(maps.Values(groups)))
 }
 
-// ask has the first node of each group answer for all of it.
-func (p *Peers) ask(ctx context.Context, groups [][]topology.NodeID) (all listing) {
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for _, group := range groups {
-		calls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, time.Duration(min(len(group), 2))*callTimeout)
-			defer cancel()
-			part, err := transport.CallValue[listing](ctx, p.Transport, group[0], kindList, group[1:])
-			if err != nil {
-				part = listing{Silent: group}
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			all = listing{append(all.Sessions, part.Sessions...), append(all.Silent, part.Silent...)}
-		})
+func (p *Peers) ask(ctx context.Context, groups [][]topology.NodeID) listing {
+	parts, silent := transport.AskGroups(ctx, groups, callTimeout, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (listing, error) {
+		return transport.CallValue[listing](ctx, p.Transport, first, kindList, others)
+	})
+	all := listing{Silent: silent}
+	for _, part := range parts {
+		all = listing{append(all.Sessions, part.Sessions...), append(all.Silent, part.Silent...)}
 	}
-	calls.Wait()
 	return all
 }
 
