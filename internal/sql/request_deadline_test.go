@@ -342,3 +342,22 @@ func TestALongScriptHasOnlyOneDeadline(t *testing.T) {
 		}
 	})
 }
+
+// This is a known issue, so the test is expected to fail. A script that took over its earlier statements' short
+// waits could never run to its end on a cluster that is slow and healthy.
+func TestALongScriptIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) {
+	var left time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := &delaying{Cluster: c, delay: 180 * time.Millisecond}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		c.Session(t).Must(strings.Repeat("TABLE equipment;", 11))
+		// The last statement starts at 1.8 s. In an outage, the router lets it wait this long.
+		left = max(1850*time.Millisecond-node.ages[10], 400*time.Millisecond-node.before[10])
+	})
+	if left > 200*time.Millisecond {
+		t.Skipf("expected to fail: the script could be refused after %v", 1800*time.Millisecond+left)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

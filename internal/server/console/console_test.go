@@ -76,8 +76,9 @@ func TestConsoleInABrowser(t *testing.T) {
 		return chromedp.Func(func(context.Context, *chromedp.Target) error { cluster.Crash(slot); return nil })
 	}
 	query := func(text string) action {
-		// The tables above the button grow as the page polls, so a click at its coordinates can miss.
-		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.WaitVisible("#sql-run"), do(`document.getElementById("sql-run").click()`))
+		// The tables above the button grow as the page polls, so one script finds its place and clicks what is there.
+		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.WaitVisible("#sql-run"), do(`const b = document.getElementById("sql-run");
+			b.scrollIntoView({block: "center"}); const r = b.getBoundingClientRect(); document.elementFromPoint(r.x + r.width/2, r.y + r.height/2).click()`))
 	}
 	for _, step := range []struct {
 		name    string
