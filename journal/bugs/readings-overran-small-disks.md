@@ -10,4 +10,7 @@
 
 **Test.** `TestADiskIsFullOnceItHasNoRoomToSaveTheRecentReadings`.
 
+**What failed.** The room that a node offered to new replicas left those readings out. Another tester killed one node of four, and the repair made the others full, so all 16 ranges refused writes.
+Both figures now come from one function, and a new replica's recent readings count twice (`TestANodeOffersNewReplicasNoRoomThatItsRecentReadingsNeed`, `TestANewReplicaNeedsRoomToSaveItsRecentReadingsAgain`).
+
 **Cost.** A disk is full sooner, by about 1.1 KB for each sensor that its node holds.

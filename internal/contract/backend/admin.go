@@ -107,9 +107,12 @@ type Room struct {
 	Bytes, Sensors int64
 }
 
-// Holds reports whether replicas of that size fit.
+// BytesPerSensor is about what a sensor's recent readings take.
+const BytesPerSensor = 1200
+
+// Holds reports whether replicas of that size fit. Their recent readings count twice, as each save writes them again.
 func (r Room) Holds(bytes, sensors int64) bool {
-	return !r.Measured || bytes <= r.Bytes && sensors <= r.Sensors
+	return !r.Measured || bytes+min(bytes, sensors*BytesPerSensor) <= r.Bytes && sensors <= r.Sensors
 }
 
 // Event is a row of shoal.events.

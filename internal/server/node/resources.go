@@ -27,7 +27,7 @@ const (
 func (n *Node) tendReserve(ctx context.Context) {
 	for running := true; running; running = wait.Tick(ctx, reserveInterval) {
 		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
-		owed := n.store.OwedBytes() + n.recentBytes()
+		owed := n.owedBytes()
 		if n.store.Cramped() {
 			owed = math.MaxInt64
 		}
@@ -35,9 +35,10 @@ func (n *Node) tendReserve(ctx context.Context) {
 	}
 }
 
-// recentBytes is the room that saving the ranges' recent readings may take. A save writes them all before it
+// owedBytes is the room that the next saves may take. One writes all of a range's recent readings before it
 // frees the last one's file, and the log cannot be cut without it.
-func (n *Node) recentBytes() (bytes int64) {
+func (n *Node) owedBytes() int64 {
+	bytes := n.store.OwedBytes()
 	for _, local := range n.host.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}, nil) {
 		if data, ok := local.Data.(*storage.Range); ok {
 			bytes += data.RecentBytes()
@@ -63,13 +64,13 @@ func (n *Node) fill() (float64, backend.Room) {
 	held := n.config.memory.Usage()
 	fill, room := held.Fill(), backend.Room{Measured: true, Bytes: math.MaxInt64, Sensors: math.MaxInt64}
 	if held.Limit > 0 {
-		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / bytesPerSensor
+		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
 	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
 		data := float64(n.store.DiskBytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
-		room.Bytes = max(0, int64(usage.AvailBytes)-n.store.OwedBytes()-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
+		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
 	}
 	return fill, room
 }
@@ -78,5 +79,5 @@ const (
 	// New replicas leave twice as much of a disk free as writes do, so that repair never stops the writes.
 	diskMarginShare, maxDiskMargin = 10, 2 << 30
 	// They may take memory past the point at which new sensors are refused, but leave some for work.
-	replicaMemoryPercent, bytesPerSensor = 70, 1200
+	replicaMemoryPercent = 70
 )

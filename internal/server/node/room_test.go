@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
 )
 
@@ -84,4 +85,30 @@ func TestADiskIsFullOnceItHasNoRoomToSaveTheRecentReadings(t *testing.T) {
 		t.Log(err)
 	}
 	s.await(s.admin, "1", "SELECT count(*) FROM shoal.nodes WHERE problem = 'disk full'")
+}
+
+func TestANodeOffersNewReplicasNoRoomThatItsRecentReadingsNeed(t *testing.T) {
+	s := startSessions(t, 1)
+	// New replicas leave a tenth free.
+	s.SetFreeDisk(0, 1<<30/10+1<<19)
+	awaitRoom := func(want bool) {
+		t.Helper()
+		s.Eventually(func(ctx context.Context) error {
+			nodes, err := s.Node(0).Admin().Nodes(ctx)
+			if err == nil && (!nodes[0].Room.Measured || nodes[0].Room.Holds(1, 0) != want) {
+				err = fmt.Errorf("the node has the room %+v", nodes[0].Room)
+			}
+			return err
+		})
+	}
+	awaitRoom(true)
+	s.must(s.admin, "INSERT INTO readings SELECT 'p', 'l', 'd' || n / 20, 's' || n % 20, to_timestamp(i), random() FROM generate_series(1, 10000) n, generate_series(1, 20) i")
+	awaitRoom(false)
+}
+
+func TestANewReplicaNeedsRoomToSaveItsRecentReadingsAgain(t *testing.T) {
+	room := backend.Room{Measured: true, Bytes: 15 << 20, Sensors: 1e6}
+	if !room.Holds(10<<20, 100) || room.Holds(10<<20, 10_000) {
+		t.Error("10 MiB of archive should fit in 15, and 10 MiB of recent readings should not")
+	}
 }
