@@ -1,14 +1,15 @@
 package sql
 
 import (
-	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
 )
 
@@ -21,20 +22,32 @@ func (x *execution) IsFirstReleaseBackup() bool {
 }
 
 // NextValues implements system.BackupSource. A snapshot can show a row and not yet the change of the
-// counter that numbered it. So this learns the newest version from a deletion that must fail, since
+// counter that numbered it. So this learns the newest versions from deletions that must fail, since
 // no counter is negative. It writes nothing, and full disks do not refuse it.
 func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter, error) {
-	values := make([]system.Counter, len(sequences))
-	for i, s := range sequences {
-		_, err := x.config().Writer.Save(x.ctx, []backend.Mutation{{
-			Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, s.ID)),
-			Old: []types.Value{types.NewInt(-1)},
-		}})
+	// So many fit one command, and their rows one conflict.
+	const countersPerSave = 1000
+	values := make([]system.Counter, 0, len(sequences))
+	for batch := range slices.Chunk(sequences, countersPerSave) {
+		_, err := x.config().Writer.Save(x.ctx, plan.Map(batch, func(s *catalog.Sequence) backend.Mutation {
+			m := counterMutation(s)
+			m.Old = []types.Value{types.NewInt(-1)}
+			return m
+		}))
 		conflict, answered := errors.AsType[*backend.ConflictError](err)
 		if !answered {
 			return nil, err
 		}
-		values[i] = counterIn(conflict.Conflicts[0].Newest, s)
+		backend.TimesheetOf(x.ctx).EndContest()
+		if conflict.GiveUp != nil {
+			conflict.GiveUp()
+		}
+		if len(conflict.Conflicts) != len(batch) {
+			return nil, fmt.Errorf("only %d of %d sequences could be read", len(conflict.Conflicts), len(batch))
+		}
+		for _, found := range conflict.Conflicts {
+			values = append(values, counterIn(found.Newest, batch[found.Mutation]))
+		}
 	}
 	return values, nil
 }

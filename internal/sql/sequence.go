@@ -51,6 +51,11 @@ func (e *Engine) counter(s *catalog.Sequence) *counter {
 	return c.(*counter)
 }
 
+// counterMutation names a sequence's row.
+func counterMutation(s *catalog.Sequence) backend.Mutation {
+	return backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, s.ID))}
+}
+
 // counterIn reads a sequence's row, which is nil at first.
 func counterIn(row []types.Value, s *catalog.Sequence) system.Counter {
 	switch len(row) {
@@ -64,7 +69,7 @@ func counterIn(row []types.Value, s *catalog.Sequence) system.Counter {
 
 // change replaces the next value with what to makes of it. sets says that values below the old one may be in use. The caller holds saving.
 func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) error {
-	m := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
+	m := counterMutation(c.sequence)
 	for range maxAttempts {
 		state := counterIn(c.stored, c.sequence)
 		next := to(state.Next)

@@ -23,8 +23,8 @@ type Timesheet struct {
 	Contended atomic.Bool
 	// Ticket is that of a commit which a conflict has ended, for the one that follows it.
 	Ticket atomic.Pointer[Ticket]
-	// firstRival and lastRival are the request's ages when it met them. spent is the part of the first that was not waiting.
-	firstRival, lastRival, spent atomic.Int64
+	// lastRival is the request's age when it last met one, and contestEnds that at which it gives up, or 0 between contests.
+	lastRival, contestEnds atomic.Int64
 }
 
 type timesheetKey struct{}

@@ -11,10 +11,8 @@ const (
 	// LongWork is the work that makes a request a long one.
 	LongWork = 200 * time.Millisecond
 	// ContestLimit is the age at which a request stops contending with other transactions for its rows.
-	// A later attempt that met an outage could only be left in doubt, and after more than two seconds.
-	ContestLimit = 1500 * time.Millisecond
-	// A request that has spent ownDoing other than by waiting is old for reasons of its own, and its limit counts from its first rival.
-	ownDoing = time.Second
+	// One that meets its first rival late still gets leastContest.
+	ContestLimit, leastContest = 4 * time.Second, 1500 * time.Millisecond
 	// A request that has met no rival for contestGap starts a new contest with the next. No attempt takes that long.
 	contestGap = 2 * time.Second
 )
@@ -34,24 +32,22 @@ func (t *Timesheet) Contend() error {
 	if t == nil {
 		return nil
 	}
-	age, waited := t.Age(), time.Duration(t.Waited.Load())
-	if last := time.Duration(t.lastRival.Swap(int64(age))); !t.Contended.Swap(true) || age-last >= contestGap {
-		t.firstRival.Store(int64(age))
-		t.spent.Store(int64(age - waited))
+	age := t.Age()
+	t.Contended.Store(true)
+	if last := time.Duration(t.lastRival.Swap(int64(age))); t.contestEnds.Load() == 0 || age-last >= contestGap {
+		t.contestEnds.Store(int64(max(ContestLimit, age+leastContest)))
 	}
-	if t.Worked.Load() >= int64(LongWork) {
-		return nil
-	}
-	if spent := time.Duration(t.spent.Load()); spent >= ownDoing {
-		age -= time.Duration(t.firstRival.Load())
-	} else {
-		// The contest counts as waiting, so that the last attempt ends with the request's deadline.
-		t.Waited.Add(int64(max(age-spent-waited, 0)))
-	}
-	if age < ContestLimit {
+	if int64(age) < t.contestEnds.Load() || t.Worked.Load() >= int64(LongWork) {
 		return nil
 	}
 	err := sqlstate.Errorf(sqlstate.Conflict, "could not commit in time, because other transactions kept changing the same rows")
 	err.Hint = "The transaction might succeed if retried."
 	return err
+}
+
+// EndContest records that the request has got what it contended for. Its next rival starts a new contest. t may be nil.
+func (t *Timesheet) EndContest() {
+	if t != nil {
+		t.contestEnds.Store(0)
+	}
 }

@@ -81,6 +81,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
+	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
 	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
 	if err := c.checkTables(ctx); err != nil {
@@ -89,6 +90,9 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	c.takeTicket(ctx)
 	stamp, err := c.attempt(ctx)
 	c.keepOrLeave(ctx, err)
+	if err == nil {
+		request.EndContest()
+	}
 	return stamp, err
 }
 
