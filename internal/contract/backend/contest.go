@@ -22,6 +22,8 @@ type Ticket struct {
 	// The earlier Deadline is senior. Number tells those of one deadline apart.
 	Deadline topology.Stamp
 	Number   uint64
+	// Taken is the request's age at its first attempt.
+	Taken time.Duration
 	// Queued means that ranges may be keeping rows for it.
 	Queued bool
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// MaxRows is the size of the largest commit that keeps a place, and of the largest command that yields to one.
-	MaxRows = 64
+	// Once the places have maxRows in all, which take some 30 MB, none grows past fewRows.
+	maxRows, fewRows = 1 << 16, 64
 	// Lease is how long a place outlasts its holder's last command.
 	Lease = 500 * time.Millisecond
 )
@@ -41,6 +41,8 @@ type Queues struct {
 	mutex  sync.Mutex
 	places map[command.Contender]*place
 	byRow  map[row]map[*place]struct{}
+	// rows is the sum of the places' rows.
+	rows int
 	// swept is when the lapsed places were last removed.
 	swept time.Duration
 }
@@ -84,12 +86,16 @@ func (q *Queues) Join(change *command.Change, now time.Duration) {
 	}
 	own.request, own.lapses = change.Request, now+Lease
 	for i := range change.Mutations {
+		if q.rows >= maxRows && len(own.rows) >= fewRows {
+			return
+		}
 		id := rowOf(&change.Mutations[i])
 		if q.byRow[id] == nil {
 			q.byRow[id] = map[*place]struct{}{}
 		}
 		if _, joined := q.byRow[id][own]; !joined {
 			q.byRow[id][own], own.rows = struct{}{}, append(own.rows, id)
+			q.rows++
 		}
 	}
 }
@@ -105,6 +111,7 @@ func (q *Queues) Leave(contender command.Contender) {
 
 func (q *Queues) remove(p *place) {
 	delete(q.places, p.request.ID.Contender())
+	q.rows -= len(p.rows)
 	for _, id := range p.rows {
 		if delete(q.byRow[id], p); len(q.byRow[id]) == 0 {
 			delete(q.byRow, id)

@@ -3,7 +3,6 @@ package serve
 import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/protocol"
-	"shoal/internal/router/queues"
 	"shoal/internal/storage/command"
 )
 
@@ -12,7 +11,7 @@ import (
 func (srv *Server) queue(local *replica.Local, request *protocol.WriteRequest, encoded []byte) (answer *command.Result, applied func(result []byte)) {
 	applied = func([]byte) {}
 	kind, _ := command.KindOf(encoded)
-	takesRows := (kind == command.Commit || kind == command.Prepare) && request.Count <= queues.MaxRows
+	takesRows := kind == command.Commit || kind == command.Prepare
 	if !takesRows && kind != command.Decide && kind != command.Release || local.Leader() != srv.config.Node {
 		return nil, applied
 	}

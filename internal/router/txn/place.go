@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// queueAfter is the age from which a request that has met a rival keeps a place in its rows' queues.
+	// queueAfter is how long after its first attempt a commit that has met a rival keeps a place in its rows' queues.
 	// Until then it races for them, which gets more commits through a busy row.
-	queueAfter = 200 * time.Millisecond
+	queueAfter = 100 * time.Millisecond
 	// maxSeniority is the most of a commit's lifetime that its request's age uses up.
 	maxSeniority = 4 * time.Second
 )
@@ -31,7 +31,7 @@ func (c *commit) takeTicket(ctx context.Context) {
 	if kept := backend.TimesheetOf(ctx).Ticket.Swap(nil); kept != nil && kept.Deadline+clock.Ticks(maxSeniority) > ends {
 		c.ticket = *kept
 	} else {
-		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends}
+		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends, Taken: deadline.Of(ctx).Age()}
 	}
 	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.ticket.Deadline}
 }
@@ -47,7 +47,7 @@ func (c *commit) newID() command.RequestID {
 // keepsPlace reports whether the next command is to take a place in its rows' queues.
 func (c *commit) keepsPlace(ctx context.Context) bool {
 	request := backend.TimesheetOf(ctx)
-	if !c.large && len(c.rows) <= queues.MaxRows && request.Contended.Load() && request.Age() >= queueAfter {
+	if !c.large && request.Contended.Load() && request.Age()-c.ticket.Taken >= queueAfter {
 		c.ticket.Queued = true
 	}
 	return c.ticket.Queued

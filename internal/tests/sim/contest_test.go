@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -247,6 +248,50 @@ func TestARowIsKeptForASeniorUntilItGivesUpOrFallsSilent(t *testing.T) {
 			err := s.call(s.node(3).server, func(ctx context.Context, r *router.Router) error { return increment(ctx, r, map[int]int{}, 1) })
 			if took := s.now - began; err != nil || took < least || took > most {
 				t.Errorf("if the senior gives up (%v), a junior ends after %v with %v", givesUp, took, err)
+			}
+		})
+	}
+}
+
+// Its wait for its turn on its own node has made the request old, but has lost it no race.
+func TestACommitRacesForItsRowBeforeItKeepsAPlace(t *testing.T) {
+	stage(t, 3, func(s *scene) {
+		senior := s.node(2).server
+		_ = s.call(senior, func(ctx context.Context, r *router.Router) error {
+			_ = backend.TimesheetOf(ctx).Contend()
+			_ = sched.Sleep(ctx, senior.scheduler(), time.Second)
+			_, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 100, Device: deviceKey(1), RowKey: "counter", Old: listRow([]int{7})}})
+			return err
+		})
+		began := s.now
+		err := s.call(s.node(3).server, func(ctx context.Context, r *router.Router) error { return increment(ctx, r, map[int]int{}, 1) })
+		if took := s.now - began; err != nil || took > 100*time.Millisecond {
+			t.Errorf("a junior ends after %v with %v", took, err)
+		}
+	})
+}
+
+func TestCommitsOfManyRowsKeepPlacesAndYieldToThem(t *testing.T) {
+	for _, size := range []struct{ senior, junior int }{{900, 1}, {1, 900}} {
+		stage(t, 3, func(s *scene) {
+			inserts := func(count int) (rows []backend.Mutation) {
+				for i := range count {
+					rows = append(rows, backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(i), New: listRow([]int{1})})
+				}
+				return rows
+			}
+			senior, stale := s.node(2).server, inserts(size.senior)
+			stale[0].Old = listRow([]int{7})
+			_ = s.call(senior, func(ctx context.Context, r *router.Router) error {
+				_, _ = r.Save(ctx, stale)
+				_ = sched.Sleep(ctx, senior.scheduler(), 250*time.Millisecond)
+				_, err := r.Save(ctx, stale)
+				return err
+			})
+			began := s.now
+			err := s.call(s.node(3).server, func(ctx context.Context, r *router.Router) error { return r.Commit(ctx, inserts(size.junior)) })
+			if took := s.now - began; err != nil || took < 300*time.Millisecond {
+				t.Errorf("behind a senior of %d rows, a junior of %d ends after %v with %v", size.senior, size.junior, took, err)
 			}
 		})
 	}
