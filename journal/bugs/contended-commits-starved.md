@@ -18,7 +18,7 @@ Letting a junior pass a senior that is under 50 to 300 ms older gave more aborts
 
 **Measured.** Six runs each of the acceptance test, three at a time on two shared cores.
 
-| | Before | With queues | And the [limit of 1.5 s](contended-write-had-two-deadlines.md) |
+| | Before | With queues | And a limit of 1.5 s, [since undone](a-shorter-contest-refused-plain-use.md) |
 | --- | --- | --- | --- |
 | Median and longest transfer | 345 ms, 3.8 s | 371 ms, 0.84 s | 423 ms, 0.89 s |
 | Errors, with eight busy loops on those cores too | 36 | 0 | 13 |

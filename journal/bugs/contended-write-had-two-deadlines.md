@@ -20,7 +20,6 @@ in nine runs of nine, and more without the seniority. Nine runs of the old code 
 
 **Cost.** A small write gets `40001` at 4 s where it might have committed later. On a slow cluster, a contended write that is saved, or a commit of definitions, can get `40003` where a second deadline let it succeed.
 
-**The remainder.** A write that had lost over 1.5 s to rivals, and then met an outage while it was decided, still got `40003` over 2 s after it arrived. An attempt in doubt cannot be denied, so the only cure is not to start it.
-Once [commits took their rows oldest first](contended-commits-starved.md), the limit went from 4 s to 1.5 s, and the contest now counts as waiting, so that the last attempt ends at 1.85 s.
-`sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` cuts the node off as the write gets its rows: it was refused after up to 2.96 s. `backend` `TestAContestCountsAsWaitingUnlessTheRequestIsOldByItsOwnDoing` has the rule.
-**This costs availability:** a write with more than 1.5 s of others ahead of it gets `40001`. On the most crowded machine of that other entry, 13 of about 490 transfers did, where none did with 4 s.
+**Still open.** A write that has lost over 1.5 s to rivals, and then meets an outage while it is decided, gets `40003` over 2 s after it arrived. An attempt in doubt cannot be denied, so the only cure is not to start it.
+Once [commits took their rows oldest first](contended-commits-starved.md), a limit of 1.5 s was tried again. It cured this, but [refused plain use of a healthy cluster](a-shorter-contest-refused-plain-use.md), which is worse, and was undone.
+`sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` cuts the node off as the write gets its rows. It is refused after up to 2.96 s, so the test is expected to fail.
