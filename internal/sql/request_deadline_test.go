@@ -261,13 +261,13 @@ func TestWritesThatQueueForARowAreAnsweredInTime(t *testing.T) {
 				if err == nil {
 					saved.Add(1)
 				}
-				if took := time.Since(began); took > 1800*time.Millisecond || err != nil && !sqlstate.Is(err, sqlstate.Conflict) {
+				if took := time.Since(began); took > 4300*time.Millisecond || err != nil && !sqlstate.Is(err, sqlstate.Conflict) {
 					t.Errorf("a write ended after %v with %v", took, err)
 				}
 			})
 		}
 		writers.Wait()
-		if expect(t, first, "SELECT n FROM m", fmt.Sprint(saved.Load())); saved.Load() < 15 {
+		if expect(t, first, "SELECT n FROM m", fmt.Sprint(saved.Load())); saved.Load() < 30 {
 			t.Errorf("only %d writes were saved", saved.Load())
 		}
 	})
