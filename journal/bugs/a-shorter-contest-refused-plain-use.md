@@ -20,14 +20,15 @@ Every commit that is not large keeps a place, and all yield to one. A commit rac
 **Tests.** `sql` `TestReadingManySequencesIsNoContest`; `sim` `TestARequestMayWinOneContestAfterAnother`, `TestAWriteWaitsOutThreeSecondsOfRivals`, `TestCommitsOfManyRowsKeepPlacesAndYieldToThem`,
 `TestACommitRacesForItsRowBeforeItKeepsAPlace`. `queues` `TestFullQueuesStillKeepPlacesForFewRows` checks the bound on their memory.
 
-**Measured.** Clients with no pause, for 6 to 10 s on a crowded machine: the share of their statements that failed.
+**Measured.** Clients with no pause, for 6 to 25 s on a crowded machine: the share of their statements that failed.
 
 | Clients | Sync | Before the queues | Now |
 | --- | --- | --- | --- |
 | 200 on one row | 5 ms | 23% | None |
 | 8 on the same 100 rows | 5 ms | 46% | None |
 | 16 on one row | 40 ms | 25% | None |
-| 8 that transfer between four rows | 40 ms | 45% | 44% |
+| 4 that transfer between four rows | 40 ms | 19% | None |
+| 8 that transfer between four rows | 40 ms | 57% | 54% |
 
 The last release refused none of the first, 18% of the third and 36% of the last. More writers than a row can serve in 4 s are still refused, and so is a write that has waited long for slow disks at 1.85 s.
 
