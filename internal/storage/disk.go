@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -119,7 +120,7 @@ func (s *Store) settle() error {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          freezingFS{pacedFS{sectorFS{s.options.FS}, s}, s, new(sync.Map)},
+		FS:                          freezingFS{pacedFS{sectorFS{s.options.FS}, s}, s, new(sync.Map), new(atomic.Bool)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   s.options.Memory.Share(3, 64<<20),
 		DisableWAL:                  s.options.Volatile,

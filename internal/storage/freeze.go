@@ -3,6 +3,7 @@ package storage
 import (
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,8 @@ type freezingFS struct {
 	store *Store
 	// late holds the names of the tables that were made after the failure, each with the vfs.FS that it is on.
 	late *sync.Map
+	// started is set once Pebble has read its folder, and begun to make files of its own.
+	started *atomic.Bool
 }
 
 // change runs a change to the files, unless the store has failed. It never fails itself.
@@ -37,6 +40,7 @@ func (f freezingFS) change(run func() error) error {
 
 // create returns the file that open makes, or else a stand-in.
 func (f freezingFS) create(open func() (vfs.File, error)) (file vfs.File, err error) {
+	f.started.Store(true)
 	_ = f.change(func() error {
 		file, err = open()
 		return err
@@ -81,6 +85,17 @@ func (f freezingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 
 func (f freezingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return f.create(func() (vfs.File, error) { return f.FS.ReuseForWrite(from, to, category) })
+}
+
+// List fails the store in place of Pebble's opening, which cannot be given up once it has started its goroutines.
+// By then Pebble only looks for files to remove.
+func (f freezingFS) List(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	if err != nil && f.started.Load() {
+		_ = f.store.fail(err)
+		return nil, nil
+	}
+	return names, err
 }
 
 func (f freezingFS) OpenDir(name string) (vfs.File, error) {

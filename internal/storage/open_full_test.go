@@ -2,7 +2,9 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -46,4 +48,37 @@ func TestOpeningOnAFullDiskFailsAndLosesNothing(t *testing.T) {
 		t.Errorf("%d ranges are left", len(ranges))
 	}
 	check(t, store.Close())
+}
+
+func TestAFolderThatCannotBeListedFailsTheOpeningAndNothingElse(t *testing.T) {
+	saved := vfs.NewCrashableMem()
+	r := newWhole(t, saved)
+	appendReadings(r, 1, steady(deviceA, epoch, 5000))
+	check(t, save(r))
+	for nth := int64(1); ; nth++ {
+		var lists atomic.Int64
+		disk := saved.CrashClone(vfs.CrashCloneCfg{})
+		store, err := openOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			switch {
+			case op.Kind == errorfs.OpList && lists.Add(1) == nth:
+				time.Sleep(5 * time.Millisecond)
+				return syscall.EIO
+			case op.Kind == errorfs.OpFileReadAt && filepath.Ext(op.Path) == ".sst":
+				// Pebble is then still reading its new table.
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		})), "data")
+		if err == nil {
+			check(t, store.Close())
+		} else if !errors.Is(err, syscall.EIO) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("with listing %d refused, opening gave %v", nth, err)
+		}
+		if count, err := countFrom(reopen(t, disk)[0], 1, math.MinInt64); err != nil || count != 5000 {
+			t.Fatalf("after listing %d was refused, %d readings are left: %v", nth, count, err)
+		}
+		if lists.Load() < nth {
+			return
+		}
+	}
 }
