@@ -412,11 +412,9 @@ and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fail
 ## A click that missed
 
 `console` `TestConsoleInABrowser` timed out in one run of CI, and in one of 40 run side by side. In the latter the SQL box still showed the result before, so the click had not reached its button.
-The tables above it grow as the page polls, which is the likely cause. The test now clicks the element, and not its coordinates, and prints the box when it fails. No check or limit changed. Nobody else has checked this change.
+The tables above it grow as the page polls, which is the likely cause. The test now clicks the element, and not its coordinates, and prints the box when it fails. That proved [weaker](#the-check-of-the-changes-since-6242863), and was replaced.
 
 ## Outlines and excused doubts
-
-Nobody else has checked these changes.
 
 | Test | Change |
 | --- | --- |
@@ -427,4 +425,35 @@ Nobody else has checked these changes.
 ## Two recoveries at once
 
 `recovery` `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange` passed without the claims that it guards. It keeps its checks, and now repeats its loss until one order is refused while the other revives.
-It also sends a step with no claim. Nobody else has checked this change.
+It also sends a step with no claim.
+
+## The check of the changes since `6242863`
+
+A model that wrote none of them read every change to an existing test up to `a313f64`, which includes the sections from "Contended rows" on.
+Where a verdict says that a test fails or passes without something, that was tried on a scratch copy. The other verdicts are by reading.
+
+### Weaker
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `console` `TestConsoleInABrowser` | It passed with a Run button that no user can click, where the old form fails | **Restored:** one script finds the button's place and clicks what is there. That fails with such a button, and passed five times in five without |
+| `sql` `TestALongScriptHasOnlyOneDeadline` | Nothing showed that a script can be refused 2.2 s after it arrived, which is still so | **Restored** as `TestALongScriptIsRefusedWithinTwoSecondsOfItsArrival`, expected to fail. The new form stays too. It fails if statements take over no age, and if they take over all waits |
+| `importer` `TestARowWithAnEmptyTimeCostsOnlyItself` | It was expected to fail on `,3,4` below `1,2`, and now demands that refusal | **Weaker for that row, by design:** it looks like a header of numbered channels, and the file still needs `--single-header`. Six other files must import, and it fails without the fix |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim`'s and `backend`'s tests of a contest's limit; `sql` `TestWritesThatQueueForARowAreAnsweredInTime` | None in the end | The same limits, and 30 saved writes again |
+| `sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` | A real outage | Stricter, and still expected to fail |
+| `txn`'s two tests of a fence's anchor | Moved to `sim` | Stricter. Both fail if every fence names the first part. The one of a range without rows also fails if only such a range does |
+| `sim`, the check of stamps | A write may share the stamp of a commit that did not see it | As strict for every earlier client: only the new fenced commits both read and write. 500 seeds of `TestFences` also pass without the exception |
+| `sim`, the model and its clients | Fences. A client that loses a conflict gives up its place | Stricter. `TestSeeds` draws no fences |
+| `sim/remove-safeguards` | Three more removals, and two follow the code | Stricter: those five are caught. Inheritance at a split was missed by 400 seeds, and caught by the default 2,000. The others were not run |
+| `recovery` `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange` | It repeats its loss until an order is refused | Stricter: each round is checked. It fails if a claim is always granted, and if a step needs none |
+| `storage` `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem`; `importer` `TestSectionsWhoseTitlesShareNoLabelAreNotMerged` | Plain, with more checks | Stricter. Each fails without its fix |
+| `sql`'s two tests of calls under `LIMIT` and `EXISTS` | Their queries moved to `unread.txt`, and other queries are expected to fail | Stricter. The script fails on the code before the fix |
+| `sql` `TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse` | Its query moved to a plain test, and another is expected to fail | Stricter than at `6242863`. Cases that came with an undone fix went with it. The five of `TestAQueryThatCanDriftIsComputedOnce` still give the right answers |
+| `storage` `TestDroppingATableEndsNoReadOfAnotherInItsRange` | Plain, and its read names a table | Stricter. It fails without its fix |
+| `storage` `TestDamageToATablesIndexCostsOnlyItsKindOfKeys`; `replica`'s stand-in with a hole; `transport`'s greetings | The set-up, or calls follow the code | The same assertions |
+| `importer`'s tests of fine times; `auth`'s of passwords | More cases | Stricter |

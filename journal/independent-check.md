@@ -114,6 +114,37 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `ef261ce`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 130617, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work on the other cores kept the machine's load at 27 to 144.
+
+**All nine passed. No run lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 16-31 | Passed: 305,058 writes |
+| `first`; `later` | 16-23; 24-31 | Passed: 273,066 and 278,606 writes |
+| `bench` | 16-23 | Passed: 191,499 writes |
+| `starved`; `naps` | 24-25; 28-29 | Passed: 122,724 and 144,499 writes |
+| `starved-hubs` | 26-27 | Passed: 65,549 writes. 10 late replies were not judged |
+| `zombies` | 30-31 | Passed: 125,038 writes. 15 late replies were not judged, where the last two checks had one |
+| `shoal torture` | 16-31 | Passed: 235,361 operations |
+
+`hubs` had twice the cores on which it failed at `6242863`, and kept them 72% busy. That fits a lack of CPU as the cause of that failure, and does not prove it.
+
+### The cases of the known bugs
+
+The same model ran these once, at `0b1e2e4`. **Of 133 cases, 132 were right, none showed its bug, and one could not tell.**
+That one pauses a node under a backup, a restore and an import. It waits for `COPY "readings"`, and the tools now name the schema too, so it never pauses a node under the last two.
+A copy with only that pattern changed was run once, and was right: all three tools ended.
+
+### Not checked at this commit
+
+- **Any later change, by the standard runs.** Those include the handling of bad links (`9182752` to `932f618`) and the return to a contest of 4 s (`c8e4b9a`). At `ef261ce` a contest ended at 1.5 s, so contended writes may now be answered later than in these runs.
+- Any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- `veltra` at a fifth of its load or more, more than 18 nodes, and `shoal recover`, `shoal import` and the upgrade under faults.
+
 ## The check at `6242863`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 111407, on one 32-core machine.
