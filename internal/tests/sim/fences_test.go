@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
 )
 
 // TestFences runs the seeds' faults beside a client whose commits fence the table.
@@ -60,4 +64,36 @@ func loseFencer(t *testing.T, devices ...int) {
 	if waited < 5 {
 		t.Errorf("only %d writes met the fence", waited)
 	}
+}
+
+func TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		for _, n := range d.nodes {
+			n.networkDelay, n.diskDelay = 20*time.Millisecond, 120*time.Millisecond
+		}
+		_, err := d.transactBy(d.coordinator.server, []int{1}, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
+			check := func() error {
+				_, err := r.Snapshot(ctx)
+				return err
+			}
+			stamp, err := r.SaveAfter(ctx, mutations, backend.Prelude{Fence: backend.Fence{Tables: []backend.FencedTable{{ID: listTable, Span: everything()}}, Check: check}})
+			if err != nil {
+				return err
+			}
+			return r.AwaitVisible(ctx, stamp)
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAFencedCommitIsSoonRefusedWithoutAMajority(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		defer d.lose(5)()
+		began := d.now
+		if err := d.transactBehindFence(d.coordinator.server, 1); err == nil || d.now-began > 2*time.Second {
+			t.Errorf("after %v it gave %v", d.now-began, err)
+		}
+	})
 }
