@@ -8,6 +8,8 @@
 
 **Fix.** Both share one function, which then asks each of the group's other nodes for itself.
 
+**What failed.** At first that took an error from the first node. Another tester left it a link only to the asker, so that it answered for itself alone. It now names those that it missed.
+
 **Test.** `TestASilentNodeHidesNoOtherOfItsGroup`.
 
 **Cost.** Such a survey takes up to 0.5 s longer, or 1 s for sessions, and opens up to 31 more connections for each silent first node.

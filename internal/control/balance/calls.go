@@ -31,14 +31,22 @@ type pollCall[Request any] struct {
 	Others  []topology.NodeID
 }
 
+// pollReply has the replies of a group, and names the nodes that gave none.
+type pollReply[Reply any] struct {
+	Replies []Reply
+	Silent  []topology.NodeID
+}
+
 // servePoll makes the node answer one kind of poll.
 func servePoll[Request, Reply any](b *Balancer, kind transport.Kind, answer func(context.Context, Request) (Reply, error)) {
-	transport.ServeValues(b.Transport, kind, func(ctx context.Context, call pollCall[Request]) ([]Reply, error) {
+	transport.ServeValues(b.Transport, kind, func(ctx context.Context, call pollCall[Request]) (pollReply[Reply], error) {
 		own, err := answer(ctx, call.Request)
 		if err != nil {
-			return nil, err
+			return pollReply[Reply]{}, err
 		}
-		return append(askGroups[Reply](ctx, b, kind, call.Request, transport.Apart(call.Others)), own), nil
+		all := askGroups[Reply](ctx, b, kind, call.Request, transport.Apart(call.Others))
+		all.Replies = append(all.Replies, own)
+		return all, nil
 	})
 }
 
@@ -64,7 +72,7 @@ func poll[Reply, Request any](ctx context.Context, b *Balancer, kind transport.K
 			groups[member.ID/groupSize] = append(groups[member.ID/groupSize], member.ID)
 		}
 	}
-	return askGroups[Reply](ctx, b, kind, request, slices.AppendSeq(alone, maps.Values(groups)))
+	return askGroups[Reply](ctx, b, kind, request, slices.AppendSeq(alone, maps.Values(groups))).Replies
 }
 
 // holders returns the nodes that have replicas according to the meta range, which hears
@@ -85,9 +93,10 @@ func (b *Balancer) holders(ctx context.Context) map[topology.NodeID]bool {
 	return holders
 }
 
-func askGroups[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request, groups [][]topology.NodeID) []Reply {
-	replies, _ := transport.AskGroups(ctx, groups, quickCall, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) ([]Reply, error) {
-		return transport.CallValue[[]Reply](ctx, b.Transport, first, kind, pollCall[Request]{request, others})
+func askGroups[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request, groups [][]topology.NodeID) pollReply[Reply] {
+	replies, silent := transport.AskGroups(ctx, groups, quickCall, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) ([]Reply, []topology.NodeID, error) {
+		part, err := transport.CallValue[pollReply[Reply]](ctx, b.Transport, first, kind, pollCall[Request]{request, others})
+		return part.Replies, part.Silent, err
 	})
-	return slices.Concat(replies...)
+	return pollReply[Reply]{slices.Concat(replies...), silent}
 }

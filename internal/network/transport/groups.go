@@ -10,10 +10,10 @@ import (
 )
 
 // AskGroups has the first node of each group answer for all of it, so that no node opens many connections.
-// If that one fails, each of the others is asked for itself. silent lists those that were asked and failed.
+// Each node that it misses is then asked for itself. silent lists those that failed to answer for themselves.
 // A node has timeout to answer for itself, and twice that for a group.
 func AskGroups[Reply any](ctx context.Context, groups [][]topology.NodeID, timeout time.Duration,
-	ask func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (Reply, error),
+	ask func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (_ Reply, missed []topology.NodeID, _ error),
 ) (replies []Reply, silent []topology.NodeID) {
 	answers, failed := make([][]Reply, len(groups)), make([][]topology.NodeID, len(groups))
 	var calls sync.WaitGroup
@@ -21,12 +21,14 @@ func AskGroups[Reply any](ctx context.Context, groups [][]topology.NodeID, timeo
 		calls.Go(func() {
 			bounded, cancel := context.WithTimeout(ctx, time.Duration(min(len(group), 2))*timeout)
 			defer cancel()
-			if reply, err := ask(bounded, group[0], group[1:]); err == nil {
+			reply, missed, err := ask(bounded, group[0], group[1:])
+			if err == nil {
 				answers[i] = []Reply{reply}
-				return
+			} else {
+				failed[i], missed = []topology.NodeID{group[0]}, group[1:]
 			}
-			answers[i], failed[i] = AskGroups(ctx, Apart(group[1:]), timeout, ask)
-			failed[i] = slices.Insert(failed[i], 0, group[0])
+			more, unanswered := AskGroups(ctx, Apart(missed), timeout, ask)
+			answers[i], failed[i] = append(answers[i], more...), append(failed[i], unanswered...)
 		})
 	}
 	calls.Wait()

@@ -55,12 +55,13 @@ func (p *Peers) list(ctx context.Context, self topology.NodeID) listing {
 }
 
 func (p *Peers) ask(ctx context.Context, groups [][]topology.NodeID) listing {
-	parts, silent := transport.AskGroups(ctx, groups, callTimeout, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (listing, error) {
-		return transport.CallValue[listing](ctx, p.Transport, first, kindList, others)
+	parts, silent := transport.AskGroups(ctx, groups, callTimeout, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (listing, []topology.NodeID, error) {
+		part, err := transport.CallValue[listing](ctx, p.Transport, first, kindList, others)
+		return part, part.Silent, err
 	})
 	all := listing{Silent: silent}
 	for _, part := range parts {
-		all = listing{append(all.Sessions, part.Sessions...), append(all.Silent, part.Silent...)}
+		all.Sessions = append(all.Sessions, part.Sessions...)
 	}
 	return all
 }
