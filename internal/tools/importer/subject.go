@@ -33,7 +33,10 @@ var (
 	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
 	// namingLabel matches a label whose value is a name, however it looks.
 	namingLabel = regexp.MustCompile(`(?i)^\W*(plant|line|device|sensor|machine|unit|tag|channel|serial|s/?n|id|name|address)[ _]?(id|no|number|name)?\W*$`)
-	pageNumber  = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
+	// numberBeforeMonth matches "Tank 1 May", whose number may be the tank's, unless its word is a dateLeader.
+	numberBeforeMonth = regexp.MustCompile(`(?i)(\pL+) (\d\d? ` + anyMonthName + `\b)`)
+	dateLeader        = regexp.MustCompile(`(?i)^(` + weekdayPattern + `|(on|at|of|for|from|to|until|date|day|report|log|exported|created|printed|generated|logged|started) )$`)
+	pageNumber        = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
 // wholeWords matches a pattern that is no part of a longer name or number. It takes in its neighbours too.
@@ -52,7 +55,12 @@ func subjectOf(cells []string) string {
 	if datedLabel.MatchString(text) {
 		dates = possibleDates
 	}
-	subject := text
+	subject := numberBeforeMonth.ReplaceAllStringFunc(text, func(found string) string {
+		if word, rest, _ := strings.Cut(found, " "); !dateLeader.MatchString(word + " ") {
+			return word + rest
+		}
+		return found
+	})
 	// Dates that share a neighbour take two passes.
 	for range 2 {
 		subject = tidy(dates.ReplaceAllString(subject, "${before} ${after}"))

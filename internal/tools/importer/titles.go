@@ -4,14 +4,25 @@ import (
 	"bytes"
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-// closingWords matches the first cell of a row that sums up or remarks on a section, or tells why the header comes again.
-var closingWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count|note|comment|` +
-	`\d+ (rows?|records?)|(total )?(rows|records):? \d+|end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
+var (
+	// summaryWords matches the first cell of a row that sums up a section. Without figures, such a word may be a title.
+	summaryWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count)\W*$`)
+	// closingWords matches that of a row that remarks on a section, or tells why the header comes again.
+	closingWords = regexp.MustCompile(`(?i)^\W*(note|comment|\d+ (rows?|records?)|(total )?(rows|records):? \d+|` +
+		`end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
+	words, smallNumbers = regexp.MustCompile(`\pL+`), regexp.MustCompile(`\d{1,4}`)
+)
+
+// shapeOf returns what "101,Pump" and "9,Fan" share.
+func shapeOf(cells []string) string {
+	return smallNumbers.ReplaceAllString(words.ReplaceAllString(strings.Join(cells, ","), "a"), "0")
+}
 
 // labelOf returns what the titles of a file's sections share: "Device" of "Device,Pump 1" and "Device: Pump 1", and "Pump" of "Pump 1".
 func labelOf(cells []string) string {
@@ -29,14 +40,19 @@ type titles struct {
 	subjects map[string]bool
 	// numbered is set if one is just a number.
 	numbered bool
-	// closing is set if one is just a word such as "Minimum", so that a lone "Maximum" is a title too.
+	// shapes holds those of the ones that start like a row with a bad time.
+	shapes map[string]bool
+	// closing is set if one is just a word such as "Note", so that a lone "Comment" is a title too.
 	closing bool
 	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
 	only headings
 }
 
+// longestSmallName is shorter than any time.
+const longestSmallName = 7
+
 func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
-	s.titles = &titles{labels: map[string]bool{}, subjects: map[string]bool{"": true}}
+	s.titles = &titles{labels: map[string]bool{}, subjects: map[string]bool{"": true}, shapes: map[string]bool{}}
 	for line := 1; line < s.headerLine && len(sample) > 0; line++ {
 		// The rows lack those with a stray quote.
 		s.titles.subjects[subjectOf(s.splitUnquoted(sample, 1))] = true
@@ -46,6 +62,9 @@ func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
 		s.titles.subjects[subjectOf(row.cells)] = true
 		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
 		s.titles.closing = s.titles.closing || closingWords.MatchString(strings.Join(row.cells, ","))
+		if len(row.cells) > 0 && hasDigit(row.cells[0]) && !couldHeadTimes(row.cells[0]) && !hasFullTime(row.cells) && len(row.cells[0]) <= longestSmallName {
+			s.titles.shapes[shapeOf(row.cells)] = true
+		}
 		if label := labelOf(row.cells); label != "" && !s.isData(row.cells) && !hasFullTime(row.cells) {
 			s.titles.labels[label] = true
 		}
@@ -69,6 +88,9 @@ func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.h
 
 // isClosing reports whether a row belongs to the section above it.
 func (t *titles) isClosing(cells []string) bool {
+	if summaryWords.MatchString(cells[0]) {
+		return slices.ContainsFunc(cells, looksNumeric)
+	}
 	return closingWords.MatchString(cells[0]) && (!t.closing || !closingWords.MatchString(strings.Join(cells, ",")))
 }
 
@@ -84,7 +106,7 @@ func (s *sheet) isOtherTitle(cells []string) bool {
 func (t *titles) mayInclude(cells []string, time string) bool {
 	first, _ := utf8.DecodeRuneInString(time)
 	switch {
-	case couldHeadTimes(time):
+	case couldHeadTimes(time), len(t.shapes) > 0 && len(cells[0]) <= longestSmallName && t.shapes[shapeOf(cells)] && !hasFullTime(cells):
 		return true
 	case len(cells) == 1:
 		return t.numbered || strings.ContainsFunc(time, unicode.IsLetter) && strings.ContainsFunc(subjectOf(cells), unicode.IsLetter)
