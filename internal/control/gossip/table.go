@@ -101,26 +101,27 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 	return e.down && now-e.downAt < keepSuspect
 }
 
-// cutOff reports whether this node hears nobody, or less than half of the neighbours that are known to be running.
-func (t *table) cutOff() bool {
-	heard, lost := 0, 0
-	for _, id := range t.neighbours {
-		switch e := t.entry(id); {
-		case e.down:
-		case e.relayed >= lostAfter:
-			lost++
-		default:
-			heard++
+// cutOff reports whether this node is surely no part of a majority whose nodes all reach each other: it hears nobody,
+// or half of all members only through others. That holds only if every node beats to every other. In a ring, most
+// of a sound node's neighbours may be among the faulty.
+func (t *table) cutOff(view *meta.View) bool {
+	members, lost := 0, 0
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced {
+			members++
+			if e := t.entry(node.ID); !e.down && e.relayed >= lostAfter {
+				lost++
+			}
 		}
 	}
-	return t.unanswered >= lostAfter || lost > heard
+	return members > 1 && members <= meshLimit && (t.unanswered >= lostAfter || 2*lost >= members)
 }
 
 // round beats once, and returns the message and the nodes to send it to.
 func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
 	// A node that is cut off is of no use as a replica. It goes on sending, so that it is
 	// answered once its links are back, but with no new beat, so that it counts as down.
-	if !t.cutOff() {
+	if !t.cutOff(view) {
 		t.entry(t.self).beat++
 	}
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1

@@ -63,21 +63,36 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 // answerTimeout bounds the call that shows whether a node is up, and allAnswersTimeout those of one choice.
 const answerTimeout, allAnswersTimeout = time.Second, 5 * time.Second
 
-// chooseAnswering is ChooseKeepers, but asks each member of a larger set first. Gossip takes seconds to
-// miss a node, and a larger set needs a larger majority. It marks the silent ones among nodes as suspect.
-func chooseAnswering(current clock.Set, nodes []backend.NodeStatus, answers func(topology.NodeID) bool) []topology.NodeID {
+// chooseAnswering is ChooseKeepers, but asks the members of a new set first. Gossip takes seconds to miss a node, and
+// may never miss one that hears nothing, and only a set whose majority answers can be changed again. So every newcomer has
+// answered, and a set keeps a silent member only if most answer, and no fewer than now. It marks the silent ones among nodes as suspect.
+func chooseAnswering(current clock.Set, nodes []backend.NodeStatus, ask func(topology.NodeID) bool) []topology.NodeID {
+	answered := map[topology.NodeID]bool{}
+	answers := func(id topology.NodeID) bool {
+		if _, asked := answered[id]; !asked {
+			answered[id] = ask(id)
+		}
+		return answered[id]
+	}
+	answering := func(ids []topology.NodeID) int {
+		return len(slices.DeleteFunc(slices.Clone(ids), func(id topology.NodeID) bool { return !answers(id) }))
+	}
 	for {
 		wanted := ChooseKeepers(current, nodes)
-		if len(wanted) <= len(current.Nodes()) {
+		if slices.Equal(wanted, current.Nodes()) {
 			return wanted
 		}
 		silent := slices.IndexFunc(nodes, func(node backend.NodeStatus) bool {
 			return node.State == backend.NodeLive && slices.Contains(wanted, node.ID) && !answers(node.ID)
 		})
-		if silent < 0 {
+		if silent >= 0 {
+			nodes[silent].State = backend.NodeSuspect
+			continue
+		}
+		if count := answering(wanted); count == len(wanted) || 2*count > len(wanted) && count >= answering(current.Nodes()) {
 			return wanted
 		}
-		nodes[silent].State = backend.NodeSuspect
+		return current.Nodes()
 	}
 }
 

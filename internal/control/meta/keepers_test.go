@@ -29,3 +29,30 @@ func TestKeepersDoNotGrowOntoNodesThatAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepersChangeOnlyTowardsNodesThatAnswer(t *testing.T) {
+	type ids = []topology.NodeID
+	for name, test := range map[string]struct {
+		size               topology.NodeID
+		dead, silent, want ids
+	}{
+		"a silent node is passed over":           {8, ids{3}, ids{3, 6}, ids{1, 2, 4, 5, 7}},
+		"a silent keeper does not stop a change": {8, ids{3}, ids{3, 4}, ids{1, 2, 4, 5, 6}},
+		"no other node answers":                  {6, ids{3}, ids{4, 5, 6}, ids{1, 2, 3, 4, 5}},
+		"the dead are dropped":                   {5, ids{4, 5}, ids{4, 5}, ids{1, 2, 3}},
+		"those taken for dead answer":            {5, ids{4, 5}, ids{1}, ids{1, 2, 3, 4, 5}},
+		"nobody answers":                         {8, ids{4, 5}, ids{2, 3, 4, 5, 6, 7, 8}, ids{1, 2, 3, 4, 5}},
+	} {
+		var nodes []backend.NodeStatus
+		for id := range test.size {
+			nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1, Machine: fmt.Sprint(id)}, State: backend.NodeLive})
+		}
+		for _, id := range test.dead {
+			nodes[id-1].State = backend.NodeDead
+		}
+		got := chooseAnswering(clock.FirstSet(1, 2, 3, 4, 5), nodes, func(id topology.NodeID) bool { return !slices.Contains(test.silent, id) })
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %v, want %v", name, got, test.want)
+		}
+	}
+}
