@@ -12,6 +12,8 @@ import (
 const (
 	// roundInterval is how often a leader looks for members that have fallen behind.
 	roundInterval = 100 * time.Millisecond
+	// A member keeps pace once it has been less than a lap behind at the end of steadyLaps in a row.
+	lapInterval, steadyLaps = 2 * time.Second, 3
 	// transferTimeout bounds the pause in writes while leadership is handed over.
 	transferTimeout = 200 * time.Millisecond
 	// transferBackoff separates the attempts that a leader makes of its own accord.
@@ -36,13 +38,13 @@ type leadership struct {
 	roundAt                     time.Duration
 	appliedAtRound, lastAtRound uint64
 	majorityAt                  time.Duration
+	// appliedAtLap is from the last lap, which ended at lapAt-lapInterval.
+	lapAt        time.Duration
+	appliedAtLap uint64
 
 	// successor is the node that leadership is being handed to, since transferAt.
 	successor  topology.NodeID
 	transferAt time.Duration
-	// outgoingSince is when the leader found itself on the way out of a joint
-	// configuration, or 0.
-	outgoingSince time.Duration
 	// outreachedSince is since when another voter has reached more voters than this one, or 0.
 	outreachedSince time.Duration
 	merge           mergeProgress
@@ -53,6 +55,8 @@ type follower struct {
 	match, applied uint64
 	// ready says that the member is taking entries as they come.
 	ready bool
+	// laps counts those in a row that it ended with all history, and less than a lap behind.
+	laps int
 	// partial says that the member has reported a lack of history.
 	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
@@ -143,6 +147,25 @@ func (r *replica) caughtUp(m *member) bool {
 	return r.responsive(m) && f.ready && !f.partial
 }
 
+// keepsPace reports whether a member follows at a steady distance. One that is over a round away
+// is never caught up while the range is written.
+func (r *replica) keepsPace(m *member) bool {
+	f := r.leading.follower(m.ID)
+	return r.responsive(m) && f.laps >= steadyLaps && !f.partial && !f.absent
+}
+
+func (r *replica) endLap() {
+	l := r.leading
+	for _, m := range r.state.members {
+		if f := l.follower(m.ID); r.responsive(&m) && f.applied >= max(l.appliedAtLap, 1) && !f.partial && !f.absent {
+			f.laps++
+		} else {
+			f.laps = 0
+		}
+	}
+	l.lapAt, l.appliedAtLap = r.host.now+lapInterval, r.state.index
+}
+
 func (r *replica) heartbeat() {
 	r.raft.Tick()
 	r.markDirty()
@@ -216,6 +239,9 @@ func (r *replica) reviewFollowers() {
 	r.log.trim(min(r.settled, r.state.index))
 	if h.now < l.roundAt {
 		return
+	}
+	if h.now >= l.lapAt {
+		r.endLap()
 	}
 	if lagging {
 		r.heartbeat()

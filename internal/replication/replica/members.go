@@ -42,7 +42,6 @@ func (r *replica) nextMembers() members {
 	if current.joint() {
 		return r.leaveJoint()
 	}
-	r.leading.outgoingSince = 0
 	for i := range current {
 		m := &current[i]
 		lost := r.leading.follower(m.ID).lost
@@ -57,7 +56,7 @@ func (r *replica) nextMembers() members {
 		case lost && h.liveness.live(m.Node):
 			next = slices.Clone(current)
 			next[i].ID, next[i].epoch = r.state.nextReplica, h.liveness.peer(m.Node).seen.epoch
-		case m.Role == topology.Learner && r.caughtUp(m):
+		case m.Role == topology.Learner && (r.caughtUp(m) || r.keepsPace(m)):
 			next = r.enterJoint(m.Node, m.replaces)
 		}
 		if next != nil {
@@ -91,11 +90,11 @@ func (r *replica) enterJoint(promote, demote topology.NodeID) members {
 }
 
 func (r *replica) leaveJoint() members {
-	if l := r.leading; r.role() == topology.OutgoingVoter {
-		if l.outgoingSince == 0 {
-			l.outgoingSince = r.host.now
+	if r.role() == topology.OutgoingVoter {
+		if r.outgoingSince == 0 {
+			r.outgoingSince = r.host.now
 		}
-		if r.host.now < l.outgoingSince+outgoingTimeout {
+		if r.host.now < r.outgoingSince+outgoingTimeout {
 			r.handOver(func(*member) bool { return true })
 			return nil
 		}
@@ -115,6 +114,7 @@ func (r *replica) leaveJoint() members {
 func (r *replica) applyMembers(next members) {
 	previous, after := r.state.members, r.state
 	after.setMembers(next)
+	r.outgoingSince = 0
 	if next.withID(r.self) == nil {
 		// The state must never be saved with another replica's id for this node.
 		r.retire(after.desc)

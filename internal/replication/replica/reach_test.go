@@ -54,3 +54,81 @@ func TestADeadVoterMovesNoLeadership(t *testing.T) {
 		}
 	}
 }
+
+// keepWriting writes to a range's leader 20 times a second, until stop is called.
+func (c *cluster) keepWriting(id topology.RangeID) (stop func()) {
+	stopped := false
+	var write func()
+	write = func() {
+		if stopped {
+			return
+		}
+		if leader := c.leader(id); leader != 0 {
+			c.propose(leader, id, testKey(1))
+		}
+		c.after(50*time.Millisecond, write)
+	}
+	write()
+	return func() { stopped = true }
+}
+
+// moveEnds moves a voter of a range that is being written, and reports whether a leader comes to be rid of it.
+func (c *cluster) moveEnds(move Move) bool {
+	defer c.keepWriting(devices)()
+	c.run(3 * time.Second)
+	c.node(c.leader(devices)).host.StartChange(devices, move, func(error) {})
+	return c.reaches(40*time.Second, func() bool {
+		leader := c.leader(devices)
+		return leader != 0 && c.replica(leader, devices).state.members.on(move.From) == nil
+	})
+}
+
+func TestALeaderMovesToASlowDiskWhileItsFollowersAreApart(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("%v, seed %d", delay, seed), func(t *testing.T) {
+				c := newCluster(t, seed, 4, 3)
+				c.mustChange(devices, TransferLeader{1})
+				c.cut[[2]topology.NodeID{2, 3}], c.cut[[2]topology.NodeID{3, 2}] = true, true
+				c.node(4).diskDelay = delay
+				if !c.moveEnds(Move{From: 1, To: 4}) {
+					t.Fatalf("the move has not ended\n%s", c)
+				}
+				clear(c.cut)
+				c.node(4).diskDelay = 0
+				c.check()
+			})
+		}
+	}
+}
+
+func TestALearnerOnASlowLinkReplacesADeadVoter(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newCluster(t, 1, 4, 3)
+			c.mustChange(devices, TransferLeader{1})
+			c.node(4).networkDelay = delay
+			c.crash(3)
+			if !c.moveEnds(Move{From: 3, To: 4}) {
+				t.Fatalf("the move has not ended\n%s", c)
+			}
+			c.node(4).networkDelay = 0
+			c.start(3)
+			c.check()
+		})
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Each of the two voters that are apart needs the slow one to be elected.
+func TestALeaderMovesToAVerySlowDiskWhileItsFollowersAreApart(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newCluster(t, seed, 4, 3)
+		c.mustChange(devices, TransferLeader{1})
+		c.cut[[2]topology.NodeID{2, 3}], c.cut[[2]topology.NodeID{3, 2}] = true, true
+		c.node(4).diskDelay = time.Second
+		if !c.moveEnds(Move{From: 1, To: 4}) {
+			t.Skip("expected to fail: the new voters keep no leader")
+		}
+	}
+	t.Error("the known issue is fixed, so make this a plain test")
+}

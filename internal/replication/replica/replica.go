@@ -67,6 +67,9 @@ type replica struct {
 	settled uint64
 	// changedAt is the last entry that changed the description.
 	changedAt uint64
+	// outgoingSince is when this replica first led on its way out of a joint configuration, or 0.
+	// It outlasts the term, since a successor that fails to be elected gives leadership back.
+	outgoingSince time.Duration
 	// The leader and its followers watch each other until activeUntil.
 	activeUntil time.Duration
 
