@@ -457,3 +457,8 @@ Where a verdict says that a test fails or passes without something, that was tri
 | `storage` `TestDroppingATableEndsNoReadOfAnotherInItsRange` | Plain, and its read names a table | Stricter. It fails without its fix |
 | `storage` `TestDamageToATablesIndexCostsOnlyItsKindOfKeys`; `replica`'s stand-in with a hole; `transport`'s greetings | The set-up, or calls follow the code | The same assertions |
 | `importer`'s tests of fine times; `auth`'s of passwords | More cases | Stricter |
+
+## A deaf node in a ring
+
+`gossip` `TestANodeThatHearsFewOthersCountsAsDownUntilItHearsThem` no longer asks that a deaf node of 60 counts as down, since [the rule behind that was unsound](bugs/deaf-minority-got-healthy-nodes-declared-dead.md).
+That check is now `TestADeafNodeOfALargeClusterCountsAsDown`, which is expected to fail. The other checks stand. Nobody else has checked this change.
