@@ -12,5 +12,6 @@
 
 **What failed.** The room that a node offered to new replicas left those readings out. Another tester killed one node of four, and the repair made the others full, so all 16 ranges refused writes.
 Both figures now come from one function, and a new replica's recent readings count twice (`TestANodeOffersNewReplicasNoRoomThatItsRecentReadingsNeed`, `TestANewReplicaNeedsRoomToSaveItsRecentReadingsAgain`).
+A drain's check then still counted them once, and a third tester's drain was neither refused nor ever done. The check now asks what a move asks, of memory too.
 
 **Cost.** A disk is full sooner, by about 1.1 KB for each sensor that its node holds.

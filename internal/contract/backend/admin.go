@@ -42,7 +42,7 @@ type RangeStatus struct {
 	QueriesPerSecond   float64
 	WritesPerSecond    float64
 	CPUMillisPerSecond float64
-	Bytes              int64
+	Bytes, Sensors     int64
 }
 
 // NodeState is the text of shoal.nodes.state.

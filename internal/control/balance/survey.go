@@ -60,7 +60,8 @@ func (b *Balancer) serveSurvey(ctx context.Context, _ bool) (holdings, error) {
 	for i, local := range status.Ranges {
 		seen := &held.Sightings[i]
 		if local.Leader == b.self {
-			seen.Status.Leader, seen.Status.Bytes = b.self, sizeOf(local).Bytes
+			size := sizeOf(local)
+			seen.Status.Leader, seen.Status.Bytes, seen.Status.Sensors = b.self, size.Bytes, size.Sensors
 		}
 		if r := b.led[local.Range.ID]; r != nil && r.state.Range != nil && local.Leader == b.self {
 			seen.Status.QueriesPerSecond, seen.Status.WritesPerSecond = r.usage.queriesPerSecond, r.usage.readingsPerSecond

@@ -45,7 +45,7 @@ func (c *Cluster) CheckDrain(id topology.NodeID, ranges []backend.RangeStatus) e
 
 // checkRoomWithout gives each of a node's voters that is not on its way yet to the emptiest disk that may have it.
 func (c *Cluster) checkRoomWithout(id topology.NodeID, ranges []backend.RangeStatus) error {
-	given := map[topology.NodeID]int64{}
+	given, sensors := map[topology.NodeID]int64{}, map[topology.NodeID]int64{}
 	for _, r := range ranges {
 		members := voters(r.Range)
 		if !slices.Contains(members, id) || len(members) > backend.WantedVoters || r.Range.ID == topology.MetaRange {
@@ -54,15 +54,16 @@ func (c *Cluster) checkRoomWithout(id topology.NodeID, ranges []backend.RangeSta
 		others := without(members, []topology.NodeID{id})
 		var best *backend.NodeStatus
 		for _, node := range c.live {
-			if node.ID != id && !c.SharesMachine(node.ID, others) && Fits(&node.NodeLoad, r.Range.ID, given[node.ID]+r.Bytes, 0) &&
+			if node.ID != id && !c.SharesMachine(node.ID, others) && Fits(&node.NodeLoad, r.Range.ID, given[node.ID]+r.Bytes, sensors[node.ID]+r.Sensors) &&
 				(best == nil || node.Room.Bytes-given[node.ID] > best.Room.Bytes-given[best.ID]) {
 				best = node
 			}
 		}
 		if best == nil {
-			return fmt.Errorf("no other node has room for range %d, of %d MiB; add a node or free some disk first", r.Range.ID, r.Bytes>>20)
+			return fmt.Errorf("no other node has room for range %d, of %d MiB and %d sensors; add a node, or free some disk or memory first", r.Range.ID, r.Bytes>>20, r.Sensors)
 		}
 		given[best.ID] += r.Bytes
+		sensors[best.ID] += r.Sensors
 	}
 	return nil
 }

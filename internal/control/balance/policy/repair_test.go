@@ -71,6 +71,11 @@ func TestADrainThatDoesNotFitIsRefused(t *testing.T) {
 	if fits, overflows := c.CheckDrain(1, []backend.RangeStatus{one}), c.CheckDrain(1, []backend.RangeStatus{one, one}); fits != nil || overflows == nil {
 		t.Fatalf("one range gave %v, and two gave %v", fits, overflows)
 	}
+	// A move counts recent readings twice.
+	one.Sensors = one.Bytes / backend.BytesPerSensor
+	if c.CheckDrain(1, []backend.RangeStatus{one}) == nil {
+		t.Error("a drain was allowed whose move would not be")
+	}
 }
 
 func TestRepairTriesAShunnedNodeOnlyIfThereIsNoOther(t *testing.T) {
