@@ -70,6 +70,11 @@ func TestSectionsWhoseTitlesShareNoLabelAreNotMerged(t *testing.T) {
 		reading{"Tank 1 May 2024" + firstSection + "Tank 2 May 2024" + secondSection, refusal, nil},
 		reading{"Minimum,Pump 1" + firstSection + "Maximum,Pump 1" + secondSection, refusal, nil},
 		reading{"Instantaneous" + firstSection + "Average" + secondSection, refusal, nil},
+		reading{"101,Pump" + firstSection + "102A,Main pump" + secondSection, refusal, nil},
+		reading{"Tank #1 May 2024" + firstSection + "Tank #2 May 2024" + secondSection, refusal, nil},
+		reading{"Tank No. 1 May 2024" + firstSection + "Tank No. 2 May 2024" + secondSection, refusal, nil},
+		reading{"Minimum,1" + firstSection + "Maximum,1" + secondSection, refusal, nil},
+		reading{"Minimum" + firstSection + "Note" + secondSection, refusal, nil},
 		reading{"北" + firstSection + "南" + secondSection, refusal, nil},
 		reading{"time,flow\nNorth\n2024-04-13 10:00,1\ntime,flow\nSouth\n2024-04-13 11:00,7\n", refusal, nil},
 		reading{"Pump 1" + firstSection + "Pump 2\n2024-04-13 11:00,7\n", refusal, nil},
@@ -114,7 +119,8 @@ func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
 		{"Report March 9, 2024", "Report April 21, 2024"}, {"Report March 2024", "Report April 2024"}, {"Logged 09-Mar-24 10:00", "Logged 21-Mar-24 10:00"},
 		{"Log started 09.03.24 10:00:00", "Log started 21.03.24 10:00:00"}, {"# Created Sat Mar  9 16:00:00 2024", "# Created Thu Mar 21 05:46:40 2024"},
 		{"Period,2024-03-01 to 2024-03-31", "Period,2024-04-01 to 2024-04-30"}, {"Pump 1 at 2024-03-09T10:00:00Z", "Pump 1 at 2024-04-09T11:00:00+02:00"},
-		{"Date:09.03.24", "Date:21.03.24"}, {"Log of 9 March 2024", "Log of 21 March 2024"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
+		{"Date:09.03.24", "Date:21.03.24"}, {"Log of 9 March 2024", "Log of 21 March 2024"}, {"Daily readings 13 Apr 2024", "Daily readings 14 Apr 2024"},
+		{"Pump 1", "Total,12 kWh"}, {"Pump 1", "Average,NaN"}, {"Pump 1", "Total,-"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
 	} {
 		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
 			t.Errorf("%q: %+v, %v", titles, report, err)

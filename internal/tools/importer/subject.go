@@ -34,8 +34,8 @@ var (
 	// namingLabel matches a label whose value is a name, however it looks.
 	namingLabel = regexp.MustCompile(`(?i)^\W*(plant|line|device|sensor|machine|unit|tag|channel|serial|s/?n|id|name|address)[ _]?(id|no|number|name)?\W*$`)
 	// numberBeforeMonth matches "Tank 1 May", whose number may be the tank's, unless its word is a dateLeader.
-	numberBeforeMonth = regexp.MustCompile(`(?i)(\pL+) (\d\d? ` + anyMonthName + `\b)`)
-	dateLeader        = regexp.MustCompile(`(?i)^(` + weekdayPattern + `|(on|at|of|for|from|to|until|date|day|report|log|exported|created|printed|generated|logged|started) )$`)
+	numberBeforeMonth = regexp.MustCompile(`(?i)(\pL+)\.? #?(\d\d? ` + anyMonthName + `\b)`)
+	dateLeader        = regexp.MustCompile(`(?i)^(` + weekdayPattern + `|(on|at|of|for|from|to|until|date|day|report|log|export|start|end|period|readings|exported|created|printed|generated|logged|started) )$`)
 	pageNumber        = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
@@ -57,7 +57,7 @@ func subjectOf(cells []string) string {
 	}
 	subject := numberBeforeMonth.ReplaceAllStringFunc(text, func(found string) string {
 		if word, rest, _ := strings.Cut(found, " "); !dateLeader.MatchString(word + " ") {
-			return word + rest
+			return word + strings.TrimPrefix(rest, "#")
 		}
 		return found
 	})

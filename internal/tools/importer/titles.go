@@ -11,12 +11,12 @@ import (
 )
 
 var (
-	// summaryWords matches the first cell of a row that sums up a section. Without figures, such a word may be a title.
+	// summaryWords matches the first cell of a row that sums up a section. Alone, or beside a word, it may be a title.
 	summaryWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count)\W*$`)
 	// closingWords matches that of a row that remarks on a section, or tells why the header comes again.
 	closingWords = regexp.MustCompile(`(?i)^\W*(note|comment|\d+ (rows?|records?)|(total )?(rows|records):? \d+|` +
 		`end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
-	words, smallNumbers = regexp.MustCompile(`\pL+`), regexp.MustCompile(`\d{1,4}`)
+	words, smallNumbers = regexp.MustCompile(`\pL[\pL ]*`), regexp.MustCompile(`\d{1,4}a?`)
 )
 
 // shapeOf returns what "101,Pump" and "9,Fan" share.
@@ -44,6 +44,8 @@ type titles struct {
 	shapes map[string]bool
 	// closing is set if one is just a word such as "Note", so that a lone "Comment" is a title too.
 	closing bool
+	// summary is set if one starts like a summary, as "Minimum,1" does.
+	summary bool
 	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
 	only headings
 }
@@ -61,7 +63,8 @@ func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
 	for _, row := range rows {
 		s.titles.subjects[subjectOf(row.cells)] = true
 		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
-		s.titles.closing = s.titles.closing || closingWords.MatchString(strings.Join(row.cells, ","))
+		s.titles.summary = s.titles.summary || len(row.cells) > 0 && summaryWords.MatchString(row.cells[0])
+		s.titles.closing = s.titles.closing || s.titles.summary || closingWords.MatchString(strings.Join(row.cells, ","))
 		if len(row.cells) > 0 && hasDigit(row.cells[0]) && !couldHeadTimes(row.cells[0]) && !hasFullTime(row.cells) && len(row.cells[0]) <= longestSmallName {
 			s.titles.shapes[shapeOf(row.cells)] = true
 		}
@@ -89,9 +92,14 @@ func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.h
 // isClosing reports whether a row belongs to the section above it.
 func (t *titles) isClosing(cells []string) bool {
 	if summaryWords.MatchString(cells[0]) {
-		return slices.ContainsFunc(cells, looksNumeric)
+		return len(cells) > 1 && !t.summary && !slices.ContainsFunc(cells[1:], startsWithWord)
 	}
 	return closingWords.MatchString(cells[0]) && (!t.closing || !closingWords.MatchString(strings.Join(cells, ",")))
+}
+
+func startsWithWord(cell string) bool {
+	first, _ := utf8.DecodeRuneInString(cell)
+	return unicode.IsLetter(first) && !isMissing(cell) && !looksNumeric(cell)
 }
 
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
