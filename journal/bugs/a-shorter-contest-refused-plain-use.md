@@ -32,4 +32,7 @@ Every commit that is not large keeps a place, and all yield to one. A commit rac
 
 The last release refused none of the first, 18% of the third and 36% of the last. More writers than a row can serve in 4 s are still refused, and so is a write that has waited long for slow disks at 1.85 s.
 
+**A later find.** A third tester saw updates of a busy row that call `nextval` fall from 39 a second to 6, with `40001`. The counter's commit took the request's one ticket, and left the row's place to nobody.
+Tickets are now kept by table (`TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest`).
+
 **Cost.** [The late `40003`](contended-write-had-two-deadlines.md) is back. A leader's queues may take some 30 MB.

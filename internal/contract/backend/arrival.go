@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -21,8 +22,9 @@ type Timesheet struct {
 	Waited, Worked atomic.Int64
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
-	// Ticket is that of a commit which a conflict has ended, for the one that follows it.
-	Ticket atomic.Pointer[Ticket]
+	// Tickets maps the lowest table of a commit that a conflict has ended to its Ticket, for the commit that follows it.
+	// Those of other tables, such as a sequence's counter, may come in between.
+	Tickets sync.Map
 	// lastRival is the request's age when it last met one, and contestEnds that at which it gives up, or 0 between contests.
 	lastRival, contestEnds atomic.Int64
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"shoal/internal/clock"
@@ -28,8 +29,9 @@ const (
 // out again after a conflict has the very same rank, and so the places of the one before.
 func (c *commit) takeTicket(ctx context.Context) {
 	ends := c.floor + command.RequestLifetime - clock.Ticks(min(deadline.Of(ctx).Age(), maxSeniority))
-	if kept := backend.TimesheetOf(ctx).Ticket.Swap(nil); kept != nil && kept.Deadline+clock.Ticks(maxSeniority) > ends {
-		c.ticket = *kept
+	found, _ := backend.TimesheetOf(ctx).Tickets.LoadAndDelete(slices.Min(c.tables))
+	if kept, ok := found.(backend.Ticket); ok && kept.Deadline+clock.Ticks(maxSeniority) > ends {
+		c.ticket = kept
 	} else {
 		c.ticket = backend.Ticket{Number: c.coordinator.scheduler.Random(), Deadline: ends, Taken: deadline.Of(ctx).Age()}
 	}
@@ -57,9 +59,9 @@ func (c *commit) keepsPlace(ctx context.Context) bool {
 func (c *commit) keepOrLeave(ctx context.Context, err error) {
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 		request := backend.TimesheetOf(ctx)
-		request.Ticket.Store(new(c.ticket))
+		request.Tickets.Store(slices.Min(c.tables), c.ticket)
 		conflict.GiveUp = func() {
-			request.Ticket.Store(nil)
+			request.Tickets.Delete(slices.Min(c.tables))
 			c.leave()
 		}
 	} else if err != nil {

@@ -296,3 +296,31 @@ func TestCommitsOfManyRowsKeepPlacesAndYieldToThem(t *testing.T) {
 		})
 	}
 }
+
+// So it is when an UPDATE works its row out again with nextval.
+func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		for round := range 8 {
+			err := d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error {
+				row := backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(round), Old: listRow([]int{7}), New: listRow([]int{1})}
+				for range 2 {
+					_ = sched.Sleep(ctx, d.coordinator.server.scheduler(), 150*time.Millisecond)
+					_, _ = r.Save(ctx, []backend.Mutation{row})
+				}
+				if _, err := r.Save(ctx, []backend.Mutation{{Table: listTable + 101, Device: deviceKey(5), RowKey: row.RowKey, New: row.New}}); err != nil {
+					return err
+				}
+				began := d.now
+				row.Old = nil
+				_, err := r.Save(ctx, []backend.Mutation{row})
+				if took := d.now - began; took > 200*time.Millisecond {
+					t.Errorf("the commit waited %v behind its own place", took)
+				}
+				return err
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
