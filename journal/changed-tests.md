@@ -406,7 +406,7 @@ and the unchanged `TestReadersDoNotStarveALargeCommitWhoseOtherRangeIsSlow` fail
 | `sim` `TestACommitThatKeepsMeetingIntentsIsAnsweredInTime`, `TestAWriteThatKeepsFindingItsRowChangedIsAnsweredInTime`; `sql` `TestWritesThatQueueForARowAreAnsweredInTime`; `backend`'s tests of a contest | None in the end | They followed a limit of 1.5 s, and went back to their first form when that was [undone](bugs/a-shorter-contest-refused-plain-use.md) |
 | `sim` `TestAWriteStartsNoAttemptThatCouldOnlyBeRefusedLate` | It is still expected to fail. It now really cuts the node off, behind two to five rivals | Stricter: it also fails outright if the write succeeds, or takes over 4.5 s |
 | `txn` `TestAFenceNamesItsOwnRangesPart`, `TestAFenceInARangeWithoutRowsNeedsNoOtherRange` | They looked at an encoded command. The second moved to `sim`, where the range is really lost, and the first is its other case | Both outcomes are now seen by a writer |
-| `sql` `TestALongScriptHasOnlyOneDeadline` | It was expected to fail. It demanded a refusal within 2 s of a script's arrival, however late the outage was met. After 1.6 s it now counts from the meeting, and demands that slow scripts succeed | **The test changed, and not the store.** [The old demand cannot be met](bugs/short-waits-put-off-a-messages-refusal.md) |
+| `sql` `TestALongScriptHasOnlyOneDeadline` | It was expected to fail. It demanded a refusal within 2 s of a script's arrival, however late the outage was met. After 1.6 s it now counts from the meeting, and demands that slow scripts succeed | **The test changed, and not the store.** [The old demand cannot be met](bugs/short-waits-put-off-a-messages-refusal.md), and is back as `TestALongScriptIsRefusedWithinTwoSecondsOfItsArrival`, expected to fail |
 | `acceptance` `TestAcrossCuts/transfers`, `node` `TestMajorityRestartsWithNoOperator` | None | Their first forms held a starved process to wall-clock time, which the documents do not promise. Those demands are made in simulated time, with no excuse: by `sim` `TestContendingTransfersAllCommitInTime`, which is new and has three times the transfers, and by `TestTheOnlyNodeThatIsBackNamesTheMissingMajorityAtItsFirstTry` |
 
 ## A click that missed

@@ -11,6 +11,6 @@ Giving it up instead would throw away a whole copy.
 
 **Test.** `TestALearnerOnASlowLinkReplacesADeadVoter`.
 
-**What remains.** A learner still waits while writes go on if it stays over 2 s behind, or if the new voters have no caught-up majority without it.
+**What remains.** A learner still waits while writes go on if it stays over 2 s behind, or if the new voters have no caught-up majority without it (`TestALearnerThatStaysFarBehindReplacesADeadVoter`, expected to fail).
 
 **Cost.** A written range can now get a distant voter, as an idle one always could.

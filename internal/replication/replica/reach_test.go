@@ -132,3 +132,15 @@ func TestALeaderMovesToAVerySlowDiskWhileItsFollowersAreApart(t *testing.T) {
 	}
 	t.Error("the known issue is fixed, so make this a plain test")
 }
+
+// This is a known issue, so the test is expected to fail. A voter that far behind would hold up its range at the next fault.
+func TestALearnerThatStaysFarBehindReplacesADeadVoter(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustChange(devices, TransferLeader{1})
+	c.node(4).networkDelay = 2500 * time.Millisecond
+	c.crash(3)
+	if !c.moveEnds(Move{From: 3, To: 4}) {
+		t.Skip("expected to fail: the learner is never promoted")
+	}
+	t.Error("the known issue is fixed, so make this a plain test")
+}

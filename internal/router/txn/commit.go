@@ -81,12 +81,6 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
-	if len(after.Fence.Tables) > 0 {
-		// Fences take about ten steps in every range, which distant nodes cannot make in a small write's time.
-		// Their check reads as part of the caller's request, so that is long too.
-		c.patient = true
-		deadline.Of(ctx).NoteWork(deadline.LongWork)
-	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
 	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
