@@ -29,6 +29,19 @@ Since then a write also [waits for the third voter](bugs/last-write-of-a-lost-hi
 
 None failed or was wrong. The host was short of CPU in the first run of `8c18952`, and the first and third of `e5794a0`. By the medians, a write takes 3.4 ms longer, a query's p99 is 0.5 ms higher, and the store needs 6% more CPU.
 
+And again, after the fixes of disks, links and contended rows:
+
+| Measure | `8c18952` | `f2aa5f1` |
+| --- | --- | --- |
+| Query p99, ms | 8.5, 7.1, 7.3 | 8.0, **13.2**, 7.2 |
+| Query p99, worst 10 s | 9.8, 7.4, 7.8 | 8.4, **105**, 7.5 |
+| Write acknowledgement p99 | 28.3, 25.5, 26.0 | 29.8, 38.7, 28.2 |
+| Cores | 12.9, 11.1, 11.7 | 12.3, 11.6, 11.6 |
+| Ready after a restart, s | 2.2, 1.9, 2.0 | 2.6, 2.1, 1.8 |
+
+None failed or was wrong. The host was short of CPU in the first run of each. It was not in the second of `f2aa5f1`, which **missed the target** with a second at 156 ms. The cause is not known.
+That did not come again in five more runs at `efe0a59`, whose worst 10 s were 7.2 to 8.7 ms, against 7.7 to 9.5 at `1235487`, before those fixes. Their other figures did not differ either.
+
 With one node killed under that load and started 4 s later (`scripts/bench-restart --set 'writes.preload="2m"'`), it was ready after 1.6, 1.5 and 2.0 s
 at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
 
