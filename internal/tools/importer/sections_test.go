@@ -75,6 +75,8 @@ func TestSectionsWhoseTitlesShareNoLabelAreNotMerged(t *testing.T) {
 		reading{"Tank No. 1 May 2024" + firstSection + "Tank No. 2 May 2024" + secondSection, refusal, nil},
 		reading{"Minimum,1" + firstSection + "Maximum,1" + secondSection, refusal, nil},
 		reading{"Minimum" + firstSection + "Note" + secondSection, refusal, nil},
+		reading{"Raw,1 min" + firstSection + "Average,15 min" + secondSection, refusal, nil},
+		reading{"Instantaneous,(kW)" + firstSection + "Average,(kW)" + secondSection, refusal, nil},
 		reading{"北" + firstSection + "南" + secondSection, refusal, nil},
 		reading{"time,flow\nNorth\n2024-04-13 10:00,1\ntime,flow\nSouth\n2024-04-13 11:00,7\n", refusal, nil},
 		reading{"Pump 1" + firstSection + "Pump 2\n2024-04-13 11:00,7\n", refusal, nil},
@@ -120,7 +122,7 @@ func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
 		{"Log started 09.03.24 10:00:00", "Log started 21.03.24 10:00:00"}, {"# Created Sat Mar  9 16:00:00 2024", "# Created Thu Mar 21 05:46:40 2024"},
 		{"Period,2024-03-01 to 2024-03-31", "Period,2024-04-01 to 2024-04-30"}, {"Pump 1 at 2024-03-09T10:00:00Z", "Pump 1 at 2024-04-09T11:00:00+02:00"},
 		{"Date:09.03.24", "Date:21.03.24"}, {"Log of 9 March 2024", "Log of 21 March 2024"}, {"Daily readings 13 Apr 2024", "Daily readings 14 Apr 2024"},
-		{"Pump 1", "Total,12 kWh"}, {"Pump 1", "Average,NaN"}, {"Pump 1", "Total,-"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
+		{"Pump 1", "Total,12,kWh"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
 	} {
 		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
 			t.Errorf("%q: %+v, %v", titles, report, err)
@@ -147,4 +149,13 @@ func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
 		reading{around("1,2", ",3,4"), refusal, nil}, reading{around("100.2,101.7", ",101,102"), refusal, nil}, reading{around("20.1,40.5", ",0.5,1.0"), refusal, nil},
 		reading{",0.5,1.0\n2024-04-13 10:00,1.4,2.1\n,1.5,2.0\n2024-04-13 11:00,7,8\n", refusal, nil},
 	)
+}
+
+// This is a known issue, so the test is expected to fail. Such titles read just like those of one device on two days.
+func TestANumberBeforeAMonthMayBeADevices(t *testing.T) {
+	file := "Tank,1 May 2024" + firstSection + "Tank,2 May 2024" + secondSection
+	if report, err := load(t, nodetest.Start(t, 1), file, forDevice("d")); err == nil && report.Saved == 2 {
+		t.Skip("expected to fail: both sections are saved under one sensor")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

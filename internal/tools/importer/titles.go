@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	// summaryWords matches the first cell of a row that sums up a section. Alone, or beside a word, it may be a title.
+	// summaryWords matches the first cell of a row that sums up a section. Without a plain number, it may be a title.
 	summaryWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count)\W*$`)
 	// closingWords matches that of a row that remarks on a section, or tells why the header comes again.
 	closingWords = regexp.MustCompile(`(?i)^\W*(note|comment|\d+ (rows?|records?)|(total )?(rows|records):? \d+|` +
@@ -92,14 +92,9 @@ func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.h
 // isClosing reports whether a row belongs to the section above it.
 func (t *titles) isClosing(cells []string) bool {
 	if summaryWords.MatchString(cells[0]) {
-		return len(cells) > 1 && !t.summary && !slices.ContainsFunc(cells[1:], startsWithWord)
+		return !t.summary && slices.ContainsFunc(cells, looksNumeric)
 	}
 	return closingWords.MatchString(cells[0]) && (!t.closing || !closingWords.MatchString(strings.Join(cells, ",")))
-}
-
-func startsWithWord(cell string) bool {
-	first, _ := utf8.DecodeRuneInString(cell)
-	return unicode.IsLetter(first) && !isMissing(cell) && !looksNumeric(cell)
 }
 
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
