@@ -461,4 +461,19 @@ Where a verdict says that a test fails or passes without something, that was tri
 ## A deaf node in a ring
 
 `gossip` `TestANodeThatHearsFewOthersCountsAsDownUntilItHearsThem` no longer asks that a deaf node of 60 counts as down, since [the rule behind that was unsound](bugs/deaf-minority-got-healthy-nodes-declared-dead.md).
-That check is now `TestADeafNodeOfALargeClusterCountsAsDown`, which is expected to fail. The other checks stand. Nobody else has checked this change.
+That check is now `TestADeafNodeOfALargeClusterCountsAsDown`, which is expected to fail. The other checks stand.
+
+## The check of the changes since `a313f64`
+
+A model that wrote none of them read every change to an existing test up to `427cec2`. Where a verdict says that a test fails or passes without something, that was tried on a scratch copy.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `gossip` `TestANodeThatHearsFewOthersCountsAsDownUntilItHearsThem` | A deaf node of 60 need not count as down | **Weaker, since the store is:** that fix was undone. The demand lives on in a test that is expected to fail, which asks one observer where the old one asked all. Clusters of 5 and 12 are checked as before |
+| `sim` `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes` | Added plain, and now expected to fail | **Weaker than when added, since its fix was undone.** It has the same delays, excuses only `53000` and `40003`, and fails if the commit succeeds. It alone guards the undoing: `TestAFencedCommitIsSoonRefusedWithoutAMajority` also passes with the deadline that refused late |
+| `importer` `TestSectionsWhoseTitlesDifferOnlyInADateAreSaved` | Six cases were added, and three of them removed again | Stricter than at `a313f64`. **Weaker than at `efe0a59`, by design:** files with `Total,12 kWh`, `Average,NaN` or `Total,-` are now refused, and no test has them |
+| `importer` `TestSectionsWhoseTitlesShareNoLabelAreNotMerged` | More cases | Stricter. Its form at `efe0a59` fails on the code before `2813a50` |
+| `policy` `TestADrainThatDoesNotFitIsRefused` | One more refusal | Stricter |
+| `transport` `TestASilentNodeHidesNoOtherOfItsGroup` | Calls follow the code, and a third group's first node reaches only the asker | Stricter, with the same time limit |
+
+All other changes add tests. Of those, `sim` `TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest` was tried without its fix, and fails.

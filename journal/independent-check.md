@@ -114,6 +114,44 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `efe0a59`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 141603, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work ran on the other cores.
+
+**All nine passed. No run lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 16-31 | Passed: 284,681 writes |
+| `first`; `later` | 16-23; 24-31 | Passed: 264,863 and 268,984 writes |
+| `bench` | 16-23 | Passed: 190,276 writes |
+| `starved`; `naps` | 24-25; 28-29 | Passed: 123,369 and 140,247 writes |
+| `starved-hubs` | 26-27 | Passed: 67,096 writes. 4 late replies were not judged |
+| `zombies` | 30-31 | Passed: 116,434 writes. 9 late replies were not judged |
+| `shoal torture` | 16-23, and 16-31 from `overload` on | Passed: 231,136 operations |
+
+### Tries at the last three commits
+
+These ran on real nodes, once each, with no fixed seed. "Before" is `f2aa5f1`.
+
+| Try | Result at `efe0a59` |
+| --- | --- |
+| Three of five nodes pause under `TRUNCATE`s; a message with two of them meets a lost range | Right: 71 refusals, all within 1.7 s |
+| 16 or 32 clients on one row, which draw from sequences in five ways, with syncs of 5 ms | Right: 16 to 25 a second, with no `40001` and no lost update. Before, the three of those ways that were tried got `40001`, and 32 clients saved 4 a second |
+| The same in a transaction block | Most get `40001`, as before and as `sql.md` says. The same try on `8c18952` gave no result, since its cluster was not founded |
+| A backup of 150 serial tables; bulk loads of serials beside another client; commits of 64 to 900 busy rows | Right: none was refused |
+| `shoal import` of 61 files of two sections, 22 of them also before and at `8c18952` | **A new bug.** It merged `Raw,1 min` with `Average,15 min`, and refused files with a row `Total,12,kWh`. [`427cec2`](bugs/import-merged-sections-with-different-titles.md) mends both, as the same files then showed |
+
+At `427cec2`, import still merges titles that differ only in what reads as a date, which is a known issue.
+It also refuses two kinds of file that it saved before: those with a summary row and a row such as `Count,5` above the first header, and those titled `Exp. 13 Apr 2024` and `Exp. 14 Apr 2024`.
+
+### Not checked at this commit
+
+- `427cec2`, by the standard runs. It changes only the importer.
+- The cases of the known bugs, any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- `veltra` at a fifth of its load or more, more than 18 nodes, and `shoal recover`, `shoal import` and the upgrade under faults.
+
 ## The check at `ef261ce`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 130617, on one 32-core machine.
