@@ -139,9 +139,9 @@ These ran on real nodes, once each, with no fixed seed. "Before" is `f2aa5f1`.
 | --- | --- |
 | Three of five nodes pause under `TRUNCATE`s; a message with two of them meets a lost range | Right: 71 refusals, all within 1.7 s |
 | 16 or 32 clients on one row, which draw from sequences in five ways, with syncs of 5 ms | Right: 16 to 25 a second, with no `40001` and no lost update. Before, the three of those ways that were tried got `40001`, and 32 clients saved 4 a second |
-| The same in a transaction block | Most get `40001`, as before and as `sql.md` says. The same try on `8c18952` gave no result, since its cluster was not founded |
+| The same in a transaction block | Most get `40001`, as before and as `sql.md` says. The same try on `8c18952` gave no result, since the script passes a flag that it lacks |
 | A backup of 150 serial tables; bulk loads of serials beside another client; commits of 64 to 900 busy rows | Right: none was refused |
-| `shoal import` of 61 files of two sections, 22 of them also before and at `8c18952` | **A new bug.** It merged `Raw,1 min` with `Average,15 min`, and refused files with a row `Total,12,kWh`. [`427cec2`](bugs/import-merged-sections-with-different-titles.md) mends both, as the same files then showed |
+| `shoal import` of 60 files of two sections, 22 of them also before and at `8c18952` | **A new bug.** It merged `Raw,1 min` with `Average,15 min`, and refused files with a row `Total,12,kWh`. [`427cec2`](bugs/import-merged-sections-with-different-titles.md) mends both, as the same files then showed |
 
 At `427cec2`, import still merges titles that differ only in what reads as a date, which is a known issue.
 It also refuses two kinds of file that it saved before: those with a summary row and a row such as `Count,5` above the first header, and those titled `Exp. 13 Apr 2024` and `Exp. 14 Apr 2024`.
