@@ -47,7 +47,8 @@ so one that was removed still has its doubt when it is dropped, and the store th
 
 **On the way.** Holding up the repair would leave ranges a replica short for a loss that is rare. Taking blocks from a removed replica was not built: its history may be one that a recovery has given up.
 
-**What is left.** Answers lack such a block while its only holder is silent, and for good if that is replaced first: no command reads the kept files. A follower that has pulled the history keeps its copy until it is dropped.
+**What is left.** Answers lack such a block while its only holder is silent, and for good if that is replaced first: no command reads the kept files. `TestNoAnswerLacksABlockThatOnlyASilentVoterHas` shows the first, and is expected to fail.
+A follower that has pulled the history keeps its copy until it is dropped.
 A holder that ends its own doubt, and is lost again in the seconds before the others have asked it, keeps no files when it later learns of its replacement.
 
 **Cost.** One more byte in a hole's record and in a piece. While a voter is missing, each start and each new replica compares such a range's keys again. A replaced node's old files take their room until an operator deletes them.

@@ -10,6 +10,7 @@ Nine idle processes on two saturated cores, restarted in turn, made 28 moves bef
 
 **Test.** `TestARestartedNodeGivesReliefOnlyIfItsMachineIsQuiet`.
 
-**What is not shown.** That these moves caused that run's two late replies. A cluster that is short of CPU can still refuse late.
+**What is not shown.** That these moves caused that run's two late replies. A cluster that is short of CPU can still refuse late, since a node can reply only when it gets to run.
+`TestAStarvedClusterRefusesWithinTwoSeconds` shows that in the simulation, and is expected to fail.
 
 **Cost.** A node gives no relief for up to 20 s after its start.

@@ -35,8 +35,8 @@ func awaitCount(c *nodetest.Cluster, slot int, right func(count int) bool) {
 	})
 }
 
-// upgradeWithoutTheHolder returns a cluster whose first two nodes have gone on without a block that only the third has, which is down.
-func upgradeWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cluster {
+// startWithoutTheHolder returns an upgraded cluster whose first two nodes lack a block that only the third has, which is down.
+func startWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cluster {
 	c := nodetest.Start(t, 3, func(config *server.Config) { config.DeadAfter = deadAfter })
 	connection := c.Connect(0)
 	for _, statement := range []string{
@@ -70,6 +70,12 @@ func upgradeWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cl
 	for slot := range 2 {
 		c.Restart(slot)
 	}
+	return c
+}
+
+// upgradeWithoutTheHolder also waits until those two have gone on without the block.
+func upgradeWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cluster {
+	c := startWithoutTheHolder(t, deadAfter)
 	for slot := range 2 {
 		awaitCount(c, slot, func(count int) bool { return count < doubtedReadings })
 	}
@@ -78,6 +84,19 @@ func upgradeWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cl
 
 func blockEnd(key []byte) (unixSeconds int64) {
 	return int64(binary.BigEndian.Uint64(key[len(key)-8:])^1<<63) / 1e6
+}
+
+// This is a known issue, so the test is expected to fail. Refusing instead would stop the history of every such range for one dead node.
+func TestNoAnswerLacksABlockThatOnlyASilentVoterHas(t *testing.T) {
+	t.Parallel()
+	c := startWithoutTheHolder(t, time.Hour)
+	connection := c.Connect(0)
+	var count int
+	c.Eventually(func(ctx context.Context) error { return connection.QueryRow(ctx, countByScan).Scan(&count) })
+	if count < doubtedReadings {
+		t.Skipf("expected to fail: it counts %d of %d readings", count, doubtedReadings)
+	}
+	t.Errorf("this now counts %d: make it a plain test, and remove the known issue", count)
 }
 
 func TestAVoterThatReturnsLongAfterAnUpgradeGivesWhatOnlyItHas(t *testing.T) {
