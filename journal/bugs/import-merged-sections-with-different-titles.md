@@ -15,7 +15,18 @@ Beside a column of devices, only a title counts whose label names a plant, line 
 **What failed on the way.** The first fix asked for a label in common, so `North` and `South` were still merged, and so were titles with dates, stray quotes, or names that look like dates.
 The second compared only letters and digits, and had a loose idea of a date. A tester showed that it merged `Separator 1001` with `Separator 1002`, and `1.5 m` with `15 m`.
 Titles are now compared as written, less only whole, possible dates (`TestANameIsNotTakenForADate`, `TestSectionsWhoseTitlesDifferOnlyInADateAreSaved`).
-Another tester still merged `101,Pump` with `102,Pump`, `Tank 1 May 2024` with `Tank 2 May 2024`, and `Instantaneous` with `Average`. A row now counts as a title if it has the shape of the first, a number after a name is kept, and a summary needs a figure. A third showed that this refused some dated titles, which are saved again, and `Total,12 kWh`. Allowing that merged `Raw,1 min` with `Average,15 min`, as a fourth found, so it is refused after all. Titles that differ only in what reads as a date are still merged (`TestANumberBeforeAMonthMayBeADevices`, expected to fail). Other day-first dates straight after a name stay refused.
+Another tester still merged `101,Pump` with `102,Pump`, `Tank 1 May 2024` with `Tank 2 May 2024`, and `Instantaneous` with `Average`. A row now counts as a title if it has the shape of the first, a number after a name is kept, and a summary needs a figure. A third showed that this refused some dated titles, which are saved again, and `Total,12 kWh`. Allowing that merged `Raw,1 min` with `Average,15 min`, as a fourth found, so it is refused after all.
+
+**The last fix turns the defaults round.** A number before a month was a day unless a word stood right before it, so `Tank,1 May 2024` merged. It is now a name unless something shows it to be a day
+(`TestANumberBeforeAMonthMayBeADevices`). A summary or a note was judged by its words alone, so `Raw,1` merged with `Average,15`, while `Total,12 kWh` was refused. It is now judged by its place:
+it is no title if all the first titles follow it (`TestASummaryInThePlaceOfATitleMayBeOne`, `TestASummaryAboveTheSameTitlesIsNoTitle`). A title such as `10.0.0.15`, or a date on its own line,
+was taken for data, and hid the titles above it (`TestATitleMayStartLikeData`).
+
+**Considered, and not built.** The sections' times cannot decide: two devices can have times that do not overlap, as in every tester's file, and two exports of one device can overlap.
+Allowing no difference at all would refuse joined exports that each say when they were made, which the release saves.
+
+**Still open.** Harmless rows that read just like another device's title are refused: `Exp. 14 Apr 2024`, `North, 14 Apr 2024`, `Average,45%`, and `Total,12` where the title does not come again
+(`TestHarmlessRowsThatCouldBeTitlesAreSaved`, expected to fail).
 
 **Cost.** Sections of one device under titles such as `Part 1` and `Part 2`, or with other remarks beside a repeated header, need `--single-header`.
 A lone word among the data, with no header near it and no title's label, is still one malformed row.

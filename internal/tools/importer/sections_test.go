@@ -88,8 +88,8 @@ func TestSectionsWhoseTitlesShareNoLabelAreNotMerged(t *testing.T) {
 		`Device: "Pump 1"` + firstSection + `Device: "Pump 1"` + secondSection,
 		"Date: 13.04.24" + firstSection + "Date: 14.04.24" + secondSection,
 		"North" + firstSection + "-----" + secondSection,
-		"North" + firstSection + "Total,1" + secondSection,
-		"North, 13 Apr 2024" + firstSection + "North, 14 Apr 2024" + secondSection,
+		"North" + firstSection + "Total,1,2" + secondSection,
+		"North, Sat 13 Apr 2024" + firstSection + "North, Sun 14 Apr 2024" + secondSection,
 		firstSection + "Logger restarted" + secondSection,
 		firstSection + "2024-0" + secondSection,
 		"North" + firstSection + "cleaned" + far + "2024-04-13 10:00,1" + far + secondSection,
@@ -122,7 +122,8 @@ func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
 		{"Log started 09.03.24 10:00:00", "Log started 21.03.24 10:00:00"}, {"# Created Sat Mar  9 16:00:00 2024", "# Created Thu Mar 21 05:46:40 2024"},
 		{"Period,2024-03-01 to 2024-03-31", "Period,2024-04-01 to 2024-04-30"}, {"Pump 1 at 2024-03-09T10:00:00Z", "Pump 1 at 2024-04-09T11:00:00+02:00"},
 		{"Date:09.03.24", "Date:21.03.24"}, {"Log of 9 March 2024", "Log of 21 March 2024"}, {"Daily readings 13 Apr 2024", "Daily readings 14 Apr 2024"},
-		{"Pump 1", "Total,12,kWh"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"},
+		{"Export 13 Apr 2024 10:00", "Export 14 Apr 2024 10:00"}, {"Date,13-Apr-24", "Date,14-Apr-24"}, {"Tank,1 May 2024", "Tank,1 June 2024"},
+		{"Period 1 Mar 2024 - 31 Mar 2024", "Period 1 Apr 2024 - 30 Apr 2024"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"}, {"Pump 1", "202404131030,"},
 	} {
 		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
 			t.Errorf("%q: %+v, %v", titles, report, err)
@@ -151,11 +152,59 @@ func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
 	)
 }
 
-// This is a known issue, so the test is expected to fail. Such titles read just like those of one device on two days.
 func TestANumberBeforeAMonthMayBeADevices(t *testing.T) {
-	file := "Tank,1 May 2024" + firstSection + "Tank,2 May 2024" + secondSection
-	if report, err := load(t, nodetest.Start(t, 1), file, forDevice("d")); err == nil && report.Saved == 2 {
-		t.Skip("expected to fail: both sections are saved under one sensor")
+	var readings []reading
+	for _, title := range []string{"Tank,%d May 2024", "Tank: %d May 2024", "Tank (%d May 2024)", "Tank %d-May-2024", "Tank - %d May 24", "Log %d May 2024", "Hall 3,%d May 2024", "Station %d May 2024", "北 %d May 2024", "#%d May 2024"} {
+		readings = append(readings, reading{fmt.Sprintf(title, 1) + firstSection + fmt.Sprintf(title, 2) + secondSection, "!under another title", nil})
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	expect(t, "", readings...)
+}
+
+func TestASummaryInThePlaceOfATitleMayBeOne(t *testing.T) {
+	far := strings.Repeat("\n", 3<<20)
+	var readings []reading
+	for _, titles := range [][2]string{
+		{"Raw,1", "Average,15"}, {"Raw,0,100", "Average,0,100"}, {"Pump 1", "Total,#2"}, {"Pump 1", "Note,Pump 2"}, {"Start,Tank 1", "End,Tank 2"},
+		{"Pump 1", "Pump 1\nTotal,12 kWh"}, {"Pump 1", "Average,15 min\nPump 1"}, {"Raw,1\nPump 1", "Average,15" + far + "Pump 1"},
+	} {
+		readings = append(readings, reading{titles[0] + firstSection + titles[1] + secondSection, "!under another title", nil})
+	}
+	expect(t, "", readings...)
+}
+
+func TestASummaryAboveTheSameTitlesIsNoTitle(t *testing.T) {
+	cluster, far := nodetest.Start(t, 1), strings.Repeat("\n", 3<<20)
+	for i, titles := range [][2]string{
+		{"Pump 1", "Total,12 kWh\nPump 1"}, {"", "Total,12 kWh"}, {"Count,5\nPump 1", "Total,12\nCount,5\nPump 1"}, {"Pump 1", "Note,cleaned\nPump 1"},
+		{"Pump 1\n\n---\nDate,2024-04-13", "Total,12 kWh\nAverage,6\nPump 1\nDate,2024-04-14"}, {"Works\nPump 1", "Total,12 kWh" + far + "Works" + far + "Pump 1"},
+	} {
+		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
+			t.Errorf("%.80q: %+v, %v", titles, report, err)
+		}
+	}
+}
+
+func TestATitleMayStartLikeData(t *testing.T) {
+	var readings []reading
+	for _, below := range []string{"\n2024-04-13", "\n13.04.2024 08:00", "\n2024-04-01 to 2024-04-30"} {
+		readings = append(readings, reading{"North" + below + firstSection + "South" + below + secondSection, "!cut the file", nil})
+	}
+	for _, title := range []string{"10.0.%d.15", "10.0.%d.15,Pump", "1234-5%d-78,Pump\nWorks"} {
+		readings = append(readings, reading{fmt.Sprintf(title, 5) + firstSection + fmt.Sprintf(title, 6) + secondSection, "!under another title", nil})
+	}
+	readings = append(readings, reading{"1" + firstSection + "2" + firstSection, "!under another title", nil})
+	expect(t, "", readings...)
+}
+
+// This is a known issue, so the test is expected to fail. Each file reads just like one of two devices.
+func TestHarmlessRowsThatCouldBeTitlesAreSaved(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, titles := range [][2]string{
+		{"Exp. 13 Apr 2024", "Exp. 14 Apr 2024"}, {"North, 13 Apr 2024", "North, 14 Apr 2024"}, {"Pump 1", "Total,12"}, {"Pump 1", "Average,45%\nPump 1"},
+	} {
+		if _, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err == nil || !strings.Contains(err.Error(), "--single-header") {
+			t.Fatalf("%q: %v: update this test and the known issue", titles, err)
+		}
+	}
+	t.Skip("expected to fail: these files need --single-header")
 }

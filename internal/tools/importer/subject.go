@@ -14,7 +14,8 @@ const (
 	yearPattern    = `(19|20)\d\d`
 	monthName      = `(january|february|march|april|may|june|july|august|september|october|november|december)`
 	anyMonthName   = `(` + monthName + `|jan|feb|mar|apr|jun|jul|aug|sept?|oct|nov|dec)`
-	weekdayPattern = `((mon|tue|wed|thu|fri|sat|sun|(mon|tues|wednes|thurs|fri|satur|sun)day)[, ]+)?`
+	weekday        = `(mon|tue|wed|thu|fri|sat|sun|(mon|tues|wednes|thurs|fri|satur|sun)day)`
+	weekdayPattern = `(` + weekday + `[, ]+)?`
 	clockPattern   = `([01]?\d|2[0-4]):[0-5]\d(:[0-5]\d(\.\d+)?)?( ?[ap]m)?(Z| ?[-+](0\d|1[0-4]):?(00|30|45))?`
 	dayAndMonth    = `(` + dayPattern + `[-/.]` + monthPattern + `|` + monthPattern + `[-/.]` + dayPattern + `)[-/.]`
 	fullDate       = `(` + yearPattern + `[-/.]` + monthPattern + `[-/.]` + dayPattern + `|` + dayAndMonth + yearPattern + `|` +
@@ -33,10 +34,13 @@ var (
 	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
 	// namingLabel matches a label whose value is a name, however it looks.
 	namingLabel = regexp.MustCompile(`(?i)^\W*(plant|line|device|sensor|machine|unit|tag|channel|serial|s/?n|id|name|address)[ _]?(id|no|number|name)?\W*$`)
-	// numberBeforeMonth matches "Tank 1 May", whose number may be the tank's, unless its word is a dateLeader.
-	numberBeforeMonth = regexp.MustCompile(`(?i)(\pL+)\.? #?(\d\d? ` + anyMonthName + `\b)`)
-	dateLeader        = regexp.MustCompile(`(?i)^(` + weekdayPattern + `|(on|at|of|for|from|to|until|date|day|report|log|export|start|end|period|readings|exported|created|printed|generated|logged|started) )$`)
-	pageNumber        = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
+	// numberBeforeMonth matches the end of "Tank 1 May", whose number may be the tank's. It is a day only after a
+	// dateLeader, or at the start of a timedDate.
+	numberBeforeMonth = regexp.MustCompile(`(?i)\b\d\d?[- ]` + anyMonthName + `\b`)
+	dateLeader        = regexp.MustCompile(`(?i)(^([^\pL\pN]*[^\pL\pN#])?|` + anyMonthName + `[- ]\d{2,4} ?[-–] ?|(^|[^\pL\pN])(` + weekday +
+		`|on|at|of|for|from|to|until|date|datum|time|day|start|end|period|readings|exported|created|printed|generated|logged|started)[ ,:=]+)$`)
+	timedDate  = regexp.MustCompile(`(?i)^\d\d?[- ]` + anyMonthName + `[- ]` + yearPattern + `[, T]+` + clockPattern)
+	pageNumber = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
 // wholeWords matches a pattern that is no part of a longer name or number. It takes in its neighbours too.
@@ -44,6 +48,21 @@ func wholeWords(pattern string) *regexp.Regexp {
 	compiled := regexp.MustCompile(`(?i)(?P<before>^|[^\pL\pN.:/-]|\pL:)(` + pattern + `)(?P<after>$|[^\pL\pN.:/-]|[.:](\pL| |$))`)
 	compiled.Longest()
 	return compiled
+}
+
+// markNames joins a letter to each number before a month that may be a name, so that no date takes it in.
+func markNames(text string) string {
+	var marked strings.Builder
+	done, previous := 0, 0
+	for _, found := range numberBeforeMonth.FindAllStringIndex(text, -1) {
+		start := found[0]
+		if !dateLeader.MatchString(text[previous:start]) && !timedDate.MatchString(text[start:]) {
+			marked.WriteString(text[done:start] + "n")
+			done = start
+		}
+		previous = start
+	}
+	return marked.String() + text[done:]
 }
 
 // subjectOf returns what a row says apart from its dates, or "" for a rule or a page number.
@@ -55,12 +74,7 @@ func subjectOf(cells []string) string {
 	if datedLabel.MatchString(text) {
 		dates = possibleDates
 	}
-	subject := numberBeforeMonth.ReplaceAllStringFunc(text, func(found string) string {
-		if word, rest, _ := strings.Cut(found, " "); !dateLeader.MatchString(word + " ") {
-			return word + strings.TrimPrefix(rest, "#")
-		}
-		return found
-	})
+	subject := markNames(text)
 	// Dates that share a neighbour take two passes.
 	for range 2 {
 		subject = tidy(dates.ReplaceAllString(subject, "${before} ${after}"))

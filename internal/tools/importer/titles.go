@@ -10,12 +10,17 @@ import (
 	"unicode/utf8"
 )
 
+const totalPattern = `(sub|grand )?totals?|sum|summe`
+
 var (
-	// summaryWords matches the first cell of a row that sums up a section. Without a plain number, it may be a title.
-	summaryWords = regexp.MustCompile(`(?i)^\W*((sub|grand )?totals?|sum|summe|average|avg|mean|median|min(imum)?|max(imum)?|count)\W*$`)
-	// closingWords matches that of a row that remarks on a section, or tells why the header comes again.
-	closingWords = regexp.MustCompile(`(?i)^\W*(note|comment|\d+ (rows?|records?)|(total )?(rows|records):? \d+|` +
-		`end( of (file|data|report|export))?|((logger|logging|device|system) )?(restart|reboot|reset)(ed)?)\W*$`)
+	// summaryWords matches the first cell of a row that may sum up a section, and totalWords that of one that adds it up.
+	summaryWords = regexp.MustCompile(`(?i)^\W*(` + totalPattern + `|average|avg|mean|median|min(imum)?|max(imum)?|count)\W*$`)
+	totalWords   = regexp.MustCompile(`(?i)^\W*(` + totalPattern + `)\W*$`)
+	// remarkWords matches that of a row that may remark on a section.
+	remarkWords = regexp.MustCompile(`(?i)^\W*(note|comment|end|restart|reboot|reset)\W*$`)
+	// closingWords matches that of a row that can only end a section, or tell why the header comes again.
+	closingWords = regexp.MustCompile(`(?i)^\W*(\d+ (rows?|records?)|(total )?(rows|records):? \d+|` +
+		`end of (file|data|report|export)|(logger|logging|device|system) (restart|reboot|reset)(ed)?|restarted|rebooted)\W*$`)
 	words, smallNumbers = regexp.MustCompile(`\pL[\pL ]*`), regexp.MustCompile(`\d{1,4}a?`)
 )
 
@@ -36,35 +41,56 @@ func labelOf(cells []string) string {
 // titles is the rows above a header, which may say what the readings are of.
 type titles struct {
 	// labels holds the labels of those without a time.
-	labels   map[string]bool
-	subjects map[string]bool
+	labels map[string]bool
+	// subjects holds the lines that have each subject, and all those that have any.
+	subjects map[string]lineSet
+	all      lineSet
 	// numbered is set if one is just a number.
 	numbered bool
 	// shapes holds those of the ones that start like a row with a bad time.
 	shapes map[string]bool
-	// closing is set if one is just a word such as "Note", so that a lone "Comment" is a title too.
-	closing bool
-	// summary is set if one starts like a summary, as "Minimum,1" does.
+	// coded is set if one starts with a digit, and is not data, as an address does.
+	coded bool
+	// summary is set if one is like a summary, as "Minimum,1" and "Raw,0,100" are.
 	summary bool
 	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
 	only headings
+}
+
+// lineSet has a bit for each line above the header. The lines that do not fit share farLines, which never counts as repeated.
+type lineSet uint64
+
+const farLines lineSet = 1 << 63
+
+func (t *titles) noteSubject(line int, cells []string) {
+	if subject := subjectOf(cells); subject != "" {
+		bit := lineSet(1) << min(line-1, 63)
+		t.subjects[subject] |= bit &^ farLines
+		t.all |= bit
+	}
+}
+
+// repeatedBy returns the titles that a row repeats, and whether it says nothing else.
+func (t *titles) repeatedBy(cells []string) (lines lineSet, isRepeat bool) {
+	lines, isRepeat = t.subjects[subjectOf(cells)]
+	return lines, isRepeat
 }
 
 // longestSmallName is shorter than any time.
 const longestSmallName = 7
 
 func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
-	s.titles = &titles{labels: map[string]bool{}, subjects: map[string]bool{"": true}, shapes: map[string]bool{}}
+	s.titles = &titles{labels: map[string]bool{}, subjects: map[string]lineSet{"": 0}, shapes: map[string]bool{}}
 	for line := 1; line < s.headerLine && len(sample) > 0; line++ {
 		// The rows lack those with a stray quote.
-		s.titles.subjects[subjectOf(s.splitUnquoted(sample, 1))] = true
+		s.titles.noteSubject(line, s.splitUnquoted(sample, 1))
 		_, sample, _ = bytes.Cut(sample, []byte("\n"))
 	}
 	for _, row := range rows {
-		s.titles.subjects[subjectOf(row.cells)] = true
+		s.titles.noteSubject(row.line, row.cells)
 		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
-		s.titles.summary = s.titles.summary || len(row.cells) > 0 && summaryWords.MatchString(row.cells[0])
-		s.titles.closing = s.titles.closing || s.titles.summary || closingWords.MatchString(strings.Join(row.cells, ","))
+		s.titles.summary = s.titles.summary || len(row.cells) > 0 && summaryWords.MatchString(row.cells[0]) || hasFigures(row.cells)
+		s.titles.coded = s.titles.coded || len(row.cells) > 1 && !couldHeadTimes(row.cells[0]) && !s.isData(row.cells)
 		if len(row.cells) > 0 && hasDigit(row.cells[0]) && !couldHeadTimes(row.cells[0]) && !hasFullTime(row.cells) && len(row.cells[0]) <= longestSmallName {
 			s.titles.shapes[shapeOf(row.cells)] = true
 		}
@@ -89,20 +115,34 @@ func (s *sheet) narrowTitles(names []headings) {
 
 func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.holds(labelOf(cells)) }
 
-// isClosing reports whether a row belongs to the section above it.
+// isClosing reports whether a row belongs to the section above it, wherever it stands.
 func (t *titles) isClosing(cells []string) bool {
-	if summaryWords.MatchString(cells[0]) {
-		return !t.summary && slices.ContainsFunc(cells, looksNumeric)
+	if !summaryWords.MatchString(cells[0]) {
+		return closingWords.MatchString(cells[0])
 	}
-	return closingWords.MatchString(cells[0]) && (!t.closing || !closingWords.MatchString(strings.Join(cells, ",")))
+	return !t.summary && hasFigures(cells)
+}
+
+// hasFigures reports whether a row has several plain numbers.
+func hasFigures(cells []string) bool {
+	first := slices.IndexFunc(cells, looksNumeric)
+	return first >= 0 && slices.ContainsFunc(cells[first+1:], looksNumeric)
+}
+
+// mayBeClosing reports whether a row belongs to the section above it, unless it stands in the place of a title.
+func mayBeClosing(cells []string) bool {
+	return remarkWords.MatchString(cells[0]) ||
+		summaryWords.MatchString(cells[0]) && slices.ContainsFunc(cells, looksNumeric) ||
+		totalWords.MatchString(cells[0]) && slices.ContainsFunc(cells, hasDigit)
 }
 
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
 func (s *sheet) isOtherTitle(cells []string) bool {
-	if len(s.titles.labels) == 0 {
+	if len(s.titles.labels) == 0 || !s.titles.labels[labelOf(cells)] || !s.titles.matters(cells) || s.isData(cells) {
 		return false
 	}
-	return s.titles.labels[labelOf(cells)] && s.titles.matters(cells) && !s.isData(cells) && !s.titles.subjects[subjectOf(cells)]
+	_, isRepeat := s.titles.repeatedBy(cells)
+	return !isRepeat
 }
 
 // mayInclude reports whether a row, with the given cell under the times, could be a title and not data.
@@ -131,11 +171,22 @@ func (s *sheet) noteSection(line int, cells []string, found *findings) {
 	if isRelabelled {
 		found.otherTitle = cmp.Or(found.otherTitle, line)
 	}
-	switch {
-	case !s.titles.mayInclude(cells, time):
-		found.endGap()
-	case lostTime.MatchString(time) || s.titles.isClosing(cells) || s.isOfKnownSource(cells) || s.lostItsTime(cells):
-	case s.titles.matters(cells) && !s.titles.subjects[subjectOf(cells)]:
+	mayBeTitle := s.titles.mayInclude(cells, time)
+	if !mayBeTitle && (len(cells) > 1 && !s.titles.coded || s.isData(cells)) {
+		// A time alone has no reading, and may be a title's date.
+		if len(cells) > 1 {
+			found.endGap()
+		}
+		return
+	}
+	switch lines, isRepeat := s.titles.repeatedBy(cells); {
+	case isRepeat:
+		found.gap.add(gap{repeated: lines})
+	case lostTime.MatchString(time) || s.titles.isClosing(cells) || s.isOfKnownSource(cells) || s.lostItsTime(cells) || !s.titles.matters(cells):
+	case (!mayBeTitle || mayBeClosing(cells)) && !isRelabelled:
+		// What starts like a time may be a row that was cut short.
+		found.gap.add(gap{closing: line, awaited: s.titles.all})
+	default:
 		found.gap.add(gap{title: line, startsSection: isRelabelled})
 	}
 }
@@ -144,18 +195,22 @@ func (s *sheet) noteSection(line int, cells []string, found *findings) {
 type gap struct {
 	// title is the line of the first row that may name another device.
 	title int
+	// closing is the line of the last row that is no title if all the first titles follow it. awaited holds those that have not.
+	closing           int
+	awaited, repeated lineSet
 	// startsSection is set if the header comes again, or the label of one of the first titles does.
 	startsSection bool
 }
 
 func (g *gap) add(later gap) {
 	g.title, g.startsSection = cmp.Or(g.title, later.title), g.startsSection || later.startsSection
+	g.closing, g.awaited, g.repeated = cmp.Or(later.closing, g.closing), g.awaited&^later.repeated|later.awaited, g.repeated|later.repeated
 }
 
 // endGap notes a row of data.
 func (f *findings) endGap() {
-	if f.gap.title != 0 && f.gap.startsSection {
-		f.report(f.gap.title, errOtherTitle)
+	if (f.gap.title != 0 || f.gap.awaited != 0) && f.gap.startsSection {
+		f.report(cmp.Or(f.gap.title, f.gap.closing), errOtherTitle)
 	}
 	if !f.gapEnded {
 		f.firstGap, f.gapEnded = f.gap, true
