@@ -209,8 +209,12 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 	if a.next == a.end {
 		x.session.Pause()
 		a.size = min(max(2*a.size, 1), mostAtOnce)
+		if err := x.session.engine.checkCounters(); err != nil {
+			return 0, err
+		}
 		first, err := a.take(x.ctx, x.config().Writer, a.size)
-		if err != nil {
+		// The draw may have waited for the counter's range to be revived.
+		if err := cmp.Or(err, x.session.engine.checkCounters()); err != nil {
 			return 0, err
 		}
 		a.next, a.end = first, a.after(first, a.size)

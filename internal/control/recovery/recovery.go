@@ -73,6 +73,7 @@ type service struct {
 	meta      *meta.Client
 	clock     *clock.Clock
 	claims    *claims
+	raise     RaiseFunc
 	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
 	claim        claim
 	lastSurveyed topology.NodeID
@@ -84,8 +85,8 @@ type revival struct {
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims)}
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, raise RaiseFunc) {
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), raise: raise}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
@@ -141,6 +142,8 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return Plan{}, err
 	}
 	plan := makePlan(order.Lost, found)
+	known := found.view.Catalog
+	plan.RaiseSequences = known.CountersInDoubt || known.HasSequences() && slices.ContainsFunc(plan.Revive, Copy.setsCountersBack)
 	if err := found.checkLost(plan); err != nil || !order.Apply {
 		return plan, err
 	}
@@ -190,7 +193,10 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 	if err := s.reviveData(ctx, plan.Lost, done); err != nil {
 		return err
 	}
-	return errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx))
+	if err := errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx)); err != nil {
+		return err
+	}
+	return s.raiseSequences(ctx, done)
 }
 
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.
@@ -275,6 +281,11 @@ func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, 
 		})
 		if err != nil {
 			return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
+		}
+	}
+	if survivor.setsCountersBack() && s.meta.Catalog().HasSequences() {
+		if err := s.doubtCounters(ctx, true); err != nil {
+			return fmt.Errorf("stopping the sequences: %w", err)
 		}
 	}
 	change := replica.Recover{Known: known}

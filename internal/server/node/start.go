@@ -61,6 +61,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.startRouting(meter)
 	n.startEngine()
+	recovery.Serve(n.transport, n.host, n.meta, n.engine.RaiseSequence)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
@@ -237,7 +238,6 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
 	})
 	n.background(n.healthy, room.run, n.tendReserve)
-	recovery.Serve(n.transport, n.host, n.meta)
 }
 
 // prefetch begins a snapshot for a batch of statements.

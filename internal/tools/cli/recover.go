@@ -122,6 +122,9 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	for _, survivor := range plan.Revive {
 		printRevival(out, survivor)
 	}
+	if plan.RaiseSequences {
+		fmt.Fprintln(out, "Each sequence goes on after the highest value in its column, unless it is further already.")
+	}
 	for _, span := range plan.Gone {
 		fmt.Fprintf(out, "No replica of %s survives. It stays unavailable until a backup is restored into a new cluster.\n", span)
 	}

@@ -31,6 +31,8 @@ type Catalog struct {
 	Pending map[uint64]*Pending `json:",omitempty"`
 	// LastCopied is at least the id of every table that a commit has read and then set out to destroy.
 	LastCopied TableID `json:",omitempty"`
+	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
+	CountersInDoubt bool `json:",omitempty"`
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
 

@@ -1,5 +1,7 @@
 package catalog
 
+import "iter"
+
 // SequenceTable holds the counter of each sequence, as a row under keys.Global, and the few rows by which
 // commits agree. No catalog issues its id.
 const SequenceTable TableID = 1 << 28
@@ -38,13 +40,32 @@ const (
 	IdentityByDefault Identity = "d"
 )
 
+// SequenceOwners yields each column that has a sequence, with its table.
+func (c *Catalog) SequenceOwners() iter.Seq2[*Table, *Column] {
+	return func(yield func(*Table, *Column) bool) {
+		for _, table := range c.Tables {
+			for i := range table.Columns {
+				if table.Columns[i].Sequence != nil && !yield(table, &table.Columns[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// HasSequences reports whether any column has a sequence.
+func (c *Catalog) HasSequences() bool {
+	for range c.SequenceOwners() {
+		return true
+	}
+	return false
+}
+
 // SequenceOwner returns the column whose sequence has the given name, or nil.
 func (c *Catalog) SequenceOwner(name string) *Column {
-	for _, table := range c.Tables {
-		for i := range table.Columns {
-			if s := table.Columns[i].Sequence; s != nil && s.Name == name {
-				return &table.Columns[i]
-			}
+	for _, column := range c.SequenceOwners() {
+		if column.Sequence.Name == name {
+			return column
 		}
 	}
 	return nil

@@ -1,0 +1,69 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+)
+
+// The counters of sequences lie under keys.Global, and the rows that they numbered in any range. So a revival can
+// set a counter back behind rows that survive. Before it, the catalog stops the sequences, and after the last
+// revival they are moved past those rows. An order that stops in between leaves that to the next.
+
+// raiseTimeout is how long a sequence's table is tried again, while revived ranges settle what was under way.
+const raiseTimeout = 30 * time.Second
+
+// RaiseFunc moves the sequence of a table's column past the highest value that the column has outside some spans.
+type RaiseFunc func(ctx context.Context, table string, column catalog.Column, gone []keys.Span) error
+
+// setsCountersBack reports whether a copy's revival may lose changes of the counters.
+func (c Copy) setsCountersBack() bool {
+	return !c.Current && slices.ContainsFunc(c.Spans(), func(span keys.Span) bool { return span.Contains(keys.Global) })
+}
+
+// doubtCounters returns once every survivor knows whether the counters are in doubt.
+func (s service) doubtCounters(ctx context.Context, inDoubt bool) error {
+	if err := s.awaitClock(ctx); err != nil {
+		return err
+	}
+	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.CountersInDoubt = inDoubt
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.spreadView(ctx)
+}
+
+// raiseSequences ends any doubt about the counters.
+func (s service) raiseSequences(ctx context.Context, done *Plan) error {
+	known := s.meta.Catalog()
+	if !known.CountersInDoubt {
+		return nil
+	}
+	for table, column := range known.SequenceOwners() {
+		if err := s.raiseSequence(ctx, table.Name, column, done.Gone); err != nil {
+			return fmt.Errorf("moving the sequence %q past the values in use: %w", column.Sequence.Name, err)
+		}
+	}
+	done.RaiseSequences = true
+	return s.doubtCounters(ctx, false)
+}
+
+func (s service) raiseSequence(ctx context.Context, table string, column *catalog.Column, gone []keys.Span) error {
+	for until := time.Now().Add(raiseTimeout); ; {
+		err := s.raise(ctx, table, *column, gone)
+		if owner := s.meta.Catalog().SequenceOwner(column.Sequence.Name); owner == nil || owner.Sequence.ID != column.Sequence.ID {
+			return nil // It has been dropped or restarted.
+		}
+		if err == nil || time.Now().After(until) || !wait.Sleep(ctx, passPause) {
+			return err
+		}
+	}
+}
