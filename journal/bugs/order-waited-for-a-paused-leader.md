@@ -10,6 +10,6 @@
 range lacks a voter, so a neighbour's long move does not delay repair either. Every other call between nodes was read for the same fault. Those of `shoal recover` had it:
 the order itself and the salvage of history are now watched, and the fetch of a View has a deadline.
 
-**Tests.** `TestAnOrderEndsWhenItsLeaderFallsSilent`, `TestAMergeThatWaitsGivesWayToARepair`, and `TestALongCall...` in `transport`. The calls of recovery have no test of their own.
+**Tests.** `TestAnOrderEndsWhenItsLeaderFallsSilent`, `TestAMergeThatWaitsGivesWayToARepair`, and `TestALongCall...` in `transport`. In `recovery`: `TestAnOrderEndsWhenTheNodeThatTookItFallsSilent` and `TestASalvageEndsWhenItsSurvivorFallsSilent`, which both fail without the watch.
 
 **Cost.** One small call every 1.5 s for each long order. An order to a leader that stalls for over 9 s gets `40003`, though it may yet be carried out.
