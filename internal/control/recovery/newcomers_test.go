@@ -5,13 +5,18 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
 )
 
 func TestAReplacementThatWaitsToJoinDoesNotStopARecovery(t *testing.T) {
@@ -39,6 +44,41 @@ func TestAReplacementThatWaitsToJoinDoesNotStopARecovery(t *testing.T) {
 	})
 	c.Eventually(func(context.Context) error {
 		plan, err := c.apply(2, 1, 2)
+		if strings.Contains(plan.Failure, "node 4") {
+			t.Fatalf("the recovery stopped: %s", plan.Failure)
+		}
+		if err == nil && plan.Failure != "" {
+			err = errors.New(plan.Failure)
+		}
+		return err
+	})
+	c.expectCount(2, "work_orders", 1)
+}
+
+func TestAReplacementThatDiedBeforeItWasAdmittedDoesNotStopARecovery(t *testing.T) {
+	c := start(t, 3)
+	c.run(0, insertOrder)
+	c.expectCount(2, "work_orders", 1)
+	dead := meta.Node{Folder: "new", Node: topology.Node{Machine: "new", PeerAddress: c.Node(0).Addresses().Peer}}
+	c.Crash(0, 1)
+
+	// Its request is still open when the meta range comes back.
+	survivor := c.Node(2).Meta()
+	ctx, cancel := context.WithCancel(t.Context())
+	var admitting sync.WaitGroup
+	defer admitting.Wait()
+	defer cancel()
+	admitting.Go(func() {
+		for wait.Sleep(ctx, time.Millisecond) {
+			if survivor.View().Era != 0 && survivor.Register(ctx, dead) == nil {
+				return
+			}
+		}
+	})
+	c.Eventually(func(context.Context) error {
+		// An order that comes after the node has joined must name it.
+		lost := []topology.NodeID{1, 2, 4}[:len(survivor.View().Nodes)-1]
+		plan, err := c.apply(2, lost...)
 		if strings.Contains(plan.Failure, "node 4") {
 			t.Fatalf("the recovery stopped: %s", plan.Failure)
 		}

@@ -208,11 +208,10 @@ func (s service) spreadView(ctx context.Context) error {
 			continue
 		}
 		telling.Go(func() error {
-			err := s.call(ctx, node.ID, func(ctx context.Context) error {
-				_, err := transport.CallValue[bool](ctx, s.transport, node.ID, kindAdopt, s.transport.Self())
-				return err
-			})
-			if err != nil {
+			brief, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			// A newcomer has been given a View of its own, and the next survey asks for it if it matters.
+			if _, err := transport.CallValue[bool](brief, s.transport, node.ID, kindAdopt, s.transport.Self()); err != nil && !s.isNewcomer(node.ID) {
 				return fmt.Errorf("telling node %d which nodes are lost: %w", node.ID, err)
 			}
 			return nil

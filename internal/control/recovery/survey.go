@@ -29,7 +29,7 @@ const (
 	maxUnknownNodes = 4096
 	// A node that is starting, or saving a new replica, has settleTimeout to know what it holds.
 	settleTimeout, settlePause = 3 * time.Second, 20 * time.Millisecond
-	// joinTimeout is how long a node that joins during a recovery has to start answering.
+	// joinTimeout is how long a node that joins during a recovery, and is given a part, has to say what it holds.
 	joinTimeout = 30 * time.Second
 )
 
@@ -130,39 +130,62 @@ func (s service) readLogs(ctx context.Context, ranges []replica.RangeStatus, hel
 	return nil
 }
 
+// survey asks every node, and again while only those that have joined since the order came fail to say what they hold.
 func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, error) {
+	for until := time.Now().Add(joinTimeout); ; {
+		found, newest, failures := s.askAll(ctx, lost)
+		failed := slices.IndexFunc(failures, func(err error) bool { return err != nil })
+		switch {
+		case failed >= 0:
+			// Nodes are in order of id, so all after a newcomer are newcomers.
+			if !s.isNewcomer(found.view.Nodes[failed].ID) || time.Now().After(until) || !wait.Sleep(ctx, passPause) {
+				return found, allOf(failures)
+			}
+		case newest == 0:
+			return found, nil
+		default:
+			if err := s.syncView(ctx, newest); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// askAll returns what the nodes of this node's View hold, any that has a newer View, and the failure of each.
+// A silent newcomer is no failure unless a range or the clock lists it: it came empty, and may have died before it was admitted.
+func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, topology.NodeID, []error) {
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers(), registered: map[topology.NodeID][]meta.Node{}}
 	var (
 		mu       sync.Mutex
 		newest   = holdings{Revision: found.view.Revision}
 		asking   errgroup.Group
 		failures = make([]error, len(found.view.Nodes))
+		answered = make([]bool, len(found.view.Nodes))
 	)
 	asking.SetLimit(maxSurveys)
 	for i, node := range found.view.Nodes {
 		asking.Go(func() error {
-			var held holdings
-			err := s.call(ctx, node.ID, func(ctx context.Context) (err error) {
-				held, err = s.ask(ctx, node, lost)
-				return err
-			})
+			brief, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			held, err := s.ask(brief, node, lost)
 			mu.Lock()
 			defer mu.Unlock()
 			found.add(held)
 			if held.Revision > newest.Revision {
 				newest = held
 			}
-			failures[i] = err
-			return err
+			failures[i], answered[i] = err, held.Node != 0 || held.Rival != 0
+			return nil
 		})
 	}
-	if err := asking.Wait(); err != nil || newest.Node == 0 {
-		return found, allOf(failures)
+	_ = asking.Wait()
+	mentioned := found.mentioned()
+	for i, node := range found.view.Nodes {
+		if !answered[i] && s.isNewcomer(node.ID) && !slices.Contains(mentioned, node.ID) {
+			failures[i] = nil
+		}
 	}
-	if err := s.syncView(ctx, newest.Node); err != nil {
-		return nil, err
-	}
-	return s.survey(ctx, lost)
+	return found, newest.Node, failures
 }
 
 // checkLost refuses ids that cannot have been given out. Only a meta range that has lost its majority may have forgotten some.
@@ -230,17 +253,9 @@ func (found *survey) add(held holdings) {
 	}
 }
 
-// call makes one attempt at a node, or several if it has joined since the order came. A revived meta range admits
-// the nodes that were waiting, before they answer. They cannot be passed over, since they may be given replicas.
-func (s service) call(ctx context.Context, node topology.NodeID, attempt func(context.Context) error) error {
-	for until := time.Now().Add(joinTimeout); ; {
-		brief, cancel := context.WithTimeout(ctx, surveyTimeout)
-		err := attempt(brief)
-		cancel()
-		if err == nil || s.lastSurveyed == 0 || node <= s.lastSurveyed || time.Now().After(until) || !wait.Sleep(ctx, passPause) {
-			return err
-		}
-	}
+// isNewcomer reports whether a node has joined since the order came. A revived meta range admits the nodes that were waiting, before they answer.
+func (s service) isNewcomer(node topology.NodeID) bool {
+	return s.lastSurveyed != 0 && node > s.lastSurveyed
 }
 
 func (s service) ask(ctx context.Context, node meta.Node, named []topology.NodeID) (holdings, error) {
