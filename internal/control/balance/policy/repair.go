@@ -15,13 +15,15 @@ import (
 func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
 	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
-	for _, id := range current {
+	silent := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return c.node(id).IsUp() })
+	for _, id := range slices.Concat(silent, without(voters(r.Range), silent)) {
 		node := c.node(id)
 		if !isLeaving(node) {
 			continue
 		}
-		// A voter too many needs no successor, which might never arrive.
-		if len(current) > wanted {
+		// A voter too many needs no successor, which might never arrive. But an odd number of voters needs the
+		// same majority with one fewer, so one that answers is not simply dropped while another is silent.
+		if len(current) > wanted && (!node.IsUp() || len(silent) == 0 || len(current)%2 == 0) {
 			return Step{Kind: DropVoter, From: id, Reason: leavingReason(node)}, true
 		}
 		if to := p.placeForRepair(r, id, c); to != nil {

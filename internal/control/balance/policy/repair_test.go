@@ -202,3 +202,14 @@ func TestTheMetaRangeTakesAFourthVoterOnlyWhileAllAreUp(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppingAVoterTooManyNeverLeavesABareMajority(t *testing.T) {
+	for other, want := range map[backend.NodeState]topology.NodeID{backend.NodeLive: 2, backend.NodeSuspect: 0, backend.NodeDead: 5} {
+		nodes, r := nodesAt("a1 a2 a3 a4 a5"), settledOn(1, 2, 3, 4, 5)
+		r.ID, r.Settled = topology.MetaRange, other == backend.NodeLive
+		nodes[1].State, nodes[4].State = backend.NodeDraining, other
+		if step, ok := repairOf(r, NewCluster(nodes, false)); step.From != want || ok != (step.Kind == DropVoter) {
+			t.Errorf("with node 2 draining and node 5 %s: %+v", other, step)
+		}
+	}
+}
