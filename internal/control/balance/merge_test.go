@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -98,4 +99,25 @@ func TestAnOrderForARangeThatWasMergedAwayBlamesNoOutage(t *testing.T) {
 	if err := only.MergeAsOf(t.Context(), gone); !sqlstate.Is(err, sqlstate.Conflict) {
 		t.Errorf("the order gave %v", err)
 	}
+}
+
+func TestAMergeThatNeedsANodeWhichIsDownNamesIt(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.DeadAfter = time.Hour })
+	cluster.AwaitReplication()
+	connection := cluster.Connect(0)
+	run(t, connection, "ALTER SYSTEM SET shoal.balancing = off")
+	cluster.Eventually(func(ctx context.Context) error {
+		_, err := connection.Exec(ctx, "SELECT shoal.split('p', 'l1', 'd')")
+		return err
+	})
+	down := fmt.Sprintf("needs node %d", cluster.Node(2).ID())
+	cluster.Crash(2)
+	cluster.Eventually(func(ctx context.Context) error {
+		err := balancerOf(cluster, 0).Merge(ctx, deviceRange)
+		if err == nil || !strings.Contains(err.Error(), down) {
+			return fmt.Errorf("the merge gave %w", err)
+		}
+		return nil
+	})
 }

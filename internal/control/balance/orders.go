@@ -126,6 +126,9 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 		case answer.Outcome == busy && b.now()-started > busyWait:
 			return errBusy(r.ID)
 		case answer.Outcome == busy:
+			if err := b.checkNeeded(r, step); err != nil {
+				return err
+			}
 			lastSawLeader = b.now()
 			clear(calls)
 		case b.now()-lastSawLeader > leaderWait:
@@ -143,6 +146,17 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// checkNeeded fails if a node is down without which a step cannot begin.
+func (b *Balancer) checkNeeded(r *topology.Range, step policy.Step) error {
+	for _, node := range b.Members() {
+		_, isMember := r.ReplicaOn(node.ID)
+		if !node.IsUp() && (node.ID == step.To || isMember && step.Kind == policy.Merge) {
+			return sqlstate.Errorf(sqlstate.Overloaded, "range %d needs node %d for this change, and that node is down; try again once it is back or replaced", r.ID, node.ID)
+		}
+	}
+	return nil
 }
 
 // isMergedAway reports whether the directory has a newer range in the place of one. Its nodes then answer as missing voters would.
