@@ -88,6 +88,15 @@ func (n *NodeStatus) Problem() string {
 	return strings.Join(problems, ", ")
 }
 
+// Fits reports whether a node has room for a replica. The meta range is small, and the cluster cannot change without it.
+func (n *NodeLoad) Fits(id topology.RangeID, bytes, sensors int64) bool {
+	const negligibleBytes = 1 << 20
+	if bytes < negligibleBytes {
+		bytes = 0
+	}
+	return id == topology.MetaRange || !n.DiskFull && n.Room.Holds(bytes, sensors)
+}
+
 // WeakRange is a range that lacks a leader or a working voter, or that one machine or zone could stop.
 type WeakRange struct {
 	Range   *topology.Range
@@ -106,14 +115,14 @@ func WeakRanges(ranges []RangeStatus, nodes []NodeStatus) []WeakRange {
 	}
 	var weak []WeakRange
 	for _, r := range ranges {
-		if problem, refusing := r.problem(up, len(zones)); problem != "" {
+		if problem, refusing := r.problem(up, len(zones), nodes); problem != "" {
 			weak = append(weak, WeakRange{r.Range, problem, refusing})
 		}
 	}
 	return weak
 }
 
-func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int) (problem string, refusing bool) {
+func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int, nodes []NodeStatus) (problem string, refusing bool) {
 	voters, live, lacking, crowded := 0, 0, "", ""
 	onMachine, inZone := map[string]int{}, map[string]int{}
 	for _, member := range r.Range.Replicas {
@@ -151,7 +160,26 @@ func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int) (
 	case r.Leader == 0:
 		return "no leader", false
 	case live < wanted:
+		if r.lacksRoom(nodes, onMachine) {
+			lacking += "; no other node has room for a replica"
+		}
 		return fmt.Sprintf("%d of %d voters are live%s", live, wanted, lacking), false
 	}
 	return crowded, false
+}
+
+// lacksRoom reports whether some nodes could hold one more replica but for their room, and none has the room.
+// onMachine counts the live voters.
+func (r *RangeStatus) lacksRoom(nodes []NodeStatus, onMachine map[string]int) (lacks bool) {
+	for _, node := range nodes {
+		member, isMember := r.Range.ReplicaOn(node.ID)
+		switch {
+		case node.State != NodeLive || onMachine[node.Machine] > 0 || isMember && member.Role.Votes():
+		case isMember || node.Fits(r.Range.ID, r.Bytes, r.Sensors):
+			return false
+		default:
+			lacks = true
+		}
+	}
+	return lacks
 }

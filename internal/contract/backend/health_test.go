@@ -62,3 +62,21 @@ func TestAVoterThatDidNotAnswerIsNotLiveWhateverGossipSays(t *testing.T) {
 		t.Errorf("the weak ranges are %+v", weak)
 	}
 }
+
+func TestARangeThatCannotBeRepairedForLackOfRoomSaysSo(t *testing.T) {
+	r := RangeStatus{Range: &topology.Range{ID: topology.FirstDeviceRange, Replicas: []topology.Replica{{Node: 1}, {Node: 2}, {Node: 3}}}, Leader: 1, Bytes: 100 << 20}
+	var nodes []NodeStatus
+	for i, state := range []NodeState{NodeLive, NodeLive, NodeDead, NodeLive} {
+		nodes = append(nodes, NodeStatus{Node: topology.Node{ID: topology.NodeID(i + 1), Machine: "abcd"[i:]}, State: state})
+	}
+	for _, each := range []struct {
+		nodes int
+		room  int64
+		lacks bool
+	}{{4, 99 << 20, true}, {4, 1 << 30, false}, {3, 0, false}} {
+		nodes[3].Room = Room{Measured: true, Bytes: each.room}
+		if problem := WeakRanges([]RangeStatus{r}, nodes[:each.nodes])[0].Problem; strings.Contains(problem, "room") != each.lacks {
+			t.Errorf("with %+v: %s", each, problem)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/tls"
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -37,5 +39,20 @@ func TestRefusedCertificateIsLoggedOnce(t *testing.T) {
 		if len(logged) != 1 || !strings.Contains(<-logged, "certificates") {
 			t.Errorf("when %s refuses, the log lacks its one warning", refuser)
 		}
+	}
+}
+
+func TestAPeerThatHasYetToJoinIsNotBlamedOnCertificates(t *testing.T) {
+	network := newNetwork(t)
+	network.start(2, func(t *Transport) {
+		t.config.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, errors.New("in no cluster yet") }
+	})
+	logged := make(logLines, 100)
+	dialler := network.start(1, func(t *Transport) { t.config.Logger = slog.New(slog.NewTextHandler(logged, nil)) })
+	if _, err := dialler.Call(t.Context(), 2, kindEcho, nil); err == nil {
+		t.Fatal("the node answered")
+	}
+	if len(logged) > 0 {
+		t.Errorf("the log has %s", <-logged)
 	}
 }

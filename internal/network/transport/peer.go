@@ -135,7 +135,9 @@ func (p *peer) dial(l *link, address string) {
 func (t *Transport) noteCertificate(err error) {
 	_, refusedHere := errors.AsType[*tls.CertificateVerificationError](err)
 	alert, _ := errors.AsType[*net.OpError](err)
-	if !refusedHere && (alert == nil || alert.Op != "remote error") {
+	// A node that has yet to join answers with an internal error. crypto/tls does not export the type of a peer's alert.
+	const internalError = tls.AlertError(80)
+	if !refusedHere && (alert == nil || alert.Op != "remote error" || alert.Err.Error() == internalError.Error()) {
 		return
 	}
 	now, due := int64(time.Since(t.started)), t.certificateWarningDue.Load()

@@ -41,6 +41,17 @@ func (n *Node) load() backend.NodeLoad {
 	return load
 }
 
+// isLarge reports whether a cluster has enough members for its ranges to be batched. A View also lists the nodes that have gone.
+func isLarge(view *meta.View) bool {
+	members := 0
+	for _, node := range view.Nodes {
+		if node.State != meta.Removed && !node.Displaced {
+			members++
+		}
+	}
+	return members > hub.DirectLimit
+}
+
 // followView keeps the node's parts in step with what the meta range says.
 func (n *Node) followView(ctx context.Context) {
 	var settings replica.Settings
@@ -49,7 +60,7 @@ func (n *Node) followView(ctx context.Context) {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
 		_, wanted.Held = n.keptSnapshots()
-		wanted.Lead, wanted.Batch = view.Catalog.Settings.Lead, len(view.Nodes) > hub.DirectLimit
+		wanted.Lead, wanted.Batch = view.Catalog.Settings.Lead, isLarge(view)
 		if wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)

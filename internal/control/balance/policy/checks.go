@@ -54,7 +54,7 @@ func (c *Cluster) checkRoomWithout(id topology.NodeID, ranges []backend.RangeSta
 		others := without(members, []topology.NodeID{id})
 		var best *backend.NodeStatus
 		for _, node := range c.live {
-			if node.ID != id && !c.SharesMachine(node.ID, others) && Fits(&node.NodeLoad, r.Range.ID, given[node.ID]+r.Bytes, sensors[node.ID]+r.Sensors) &&
+			if node.ID != id && !c.SharesMachine(node.ID, others) && node.Fits(r.Range.ID, given[node.ID]+r.Bytes, sensors[node.ID]+r.Sensors) &&
 				(best == nil || node.Room.Bytes-given[node.ID] > best.Room.Bytes-given[best.ID]) {
 				best = node
 			}
@@ -68,21 +68,12 @@ func (c *Cluster) checkRoomWithout(id topology.NodeID, ranges []backend.RangeSta
 	return nil
 }
 
-// Fits reports whether a node has room for a replica. The meta range is small, and the cluster cannot change without it.
-func Fits(node *backend.NodeLoad, id topology.RangeID, bytes, sensors int64) bool {
-	const negligibleBytes = 1 << 20
-	if bytes < negligibleBytes {
-		bytes = 0
-	}
-	return id == topology.MetaRange || !node.DiskFull && node.Room.Holds(bytes, sensors)
-}
-
-// HasRoom is Fits for one of the cluster's nodes.
+// HasRoom reports whether a node has room for a replica of a range.
 func (c *Cluster) HasRoom(id topology.NodeID, r *Range) bool {
-	return Fits(&c.node(id).NodeLoad, r.ID, r.Bytes, r.Sensors)
+	return c.node(id).Fits(r.ID, r.Bytes, r.Sensors)
 }
 
 // Overflows reports whether a node must stop loading a replica of a range.
 func (c *Cluster) Overflows(node topology.NodeID, id topology.RangeID) bool {
-	return !Fits(&c.node(node).NodeLoad, id, 0, 0)
+	return !c.node(node).Fits(id, 0, 0)
 }

@@ -125,7 +125,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	switch {
 	case claim.Purpose == ForLeaders:
 		helps = leaderMoves == 0
-	case arriving && (arrivals >= maxArrivals || !Fits(&own, claim.Range, bytes, sensors)):
+	case arriving && (arrivals >= maxArrivals || !own.Fits(claim.Range, bytes, sensors)):
 	case side == Target && claim.MostWork > 0 && work+claim.Work > claim.MostWork:
 	case claim.Purpose == ForRepair:
 		helps = repairs < maxRepairs
