@@ -57,7 +57,7 @@ func newChange(from *catalog.Catalog, bound *bind.Statement, whole *program) *ch
 	b := bound.Change
 	c := &change{
 		Change: b, query: whole, keeping: cmp.Or(optional(b.Query), whole), revision: optional(b.Revision), key: optional(b.Key), returning: optional(b.Returning),
-		kept: plan.Map(b.Kept, newProgram), literals: &bound.Literals, returns: bound.Result != nil,
+		kept: keptPrograms(b.Kept), literals: &bound.Literals, returns: bound.Result != nil,
 		uses:       newDependencies(from, append(slices.Clip(bound.Relations), b.Table.Name)),
 		repeatable: dependsOnlyOnInput(b.Revision) && dependsOnlyOnInput(b.Returning),
 	}
@@ -99,7 +99,8 @@ func (c *change) run(x *execution) (tag string, err error) {
 		return "", err
 	}
 	x.change = c
-	defer func() { x.kept, x.overlays = nil, nil }()
+	defer x.dropKept()
+	defer func() { x.overlays = nil }()
 	switch {
 	case c.Table.Kind != catalog.SeriesTable:
 		err = c.changeRows(x)
@@ -177,7 +178,7 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 		return err
 	}
 	env := x.storedEnv(x.args)
-	env.Virtual = x.virtualRows
+	env.Virtual, env.Growing = x.virtualRows, x.keptRows
 	if len(changes.Added)+len(changes.Removed) > 0 {
 		env.Changes = map[catalog.TableID]exec.Changes{c.Table.ID: changes}
 	}
@@ -198,6 +199,7 @@ func (c *change) changeRows(x *execution) error {
 		}
 		err = blameContention(x.ctx, err)
 	}
+	x.dropKept()
 	x.rows += int64(len(changes))
 	if err == nil && len(changes) > 0 && x.alone() {
 		x.noteSaved()
@@ -218,7 +220,7 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 
 // startAgain makes ready for another run of a statement that is a whole transaction.
 func (c *change) startAgain(x *execution) error {
-	x.kept = nil
+	x.dropKept()
 	return cmp.Or(x.renewSnapshot(c.uses), x.session.charge(-x.session.transaction.heldBytes))
 }
 

@@ -42,6 +42,8 @@ type cursor struct {
 	next   func() ([][]types.Value, bool)
 	stop   func()
 	cancel context.CancelFunc
+	// settle gives back the values of sequences that the query took ahead of its rows.
+	settle func()
 	// unread is the rest of the last batch, and err what ended the query.
 	unread [][]types.Value
 	err    error
@@ -132,6 +134,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own
+	c.settle = func() { own.settleSequences(task) }
 	env := own.queryEnv(query)
 	env.InParts = true
 	c.next, c.stop = iter.Pull(func(yield func([][]types.Value) bool) {
@@ -175,6 +178,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 		return err
 	}
 	defer context.AfterFunc(x.ctx, c.cancel)()
+	defer c.settle()
 	for x.rows < node.HowMany {
 		if len(c.unread) == 0 {
 			var more bool

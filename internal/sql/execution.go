@@ -66,7 +66,7 @@ type execution struct {
 	input [][]types.Value
 	// change is the plan of an INSERT, UPDATE or DELETE, and kept the results of its bind.Change.Kept so far.
 	change *change
-	kept   map[int][][]types.Value
+	kept   map[int]*keptResult
 	// overlays is set for a long INSERT.
 	overlays *overlays
 	// saved is set once the statement has committed by itself.

@@ -64,6 +64,17 @@ func (x *execution) holdForResult() {
 	}
 }
 
+// holdForCalls keeps the statement's snapshot until done is called, if a program's calls can make its reads
+// wait for those who take its rows. The snapshot of such a program is never a guess.
+func (x *execution) holdForCalls(p *program) (done func()) {
+	if !p.changesSession || len(p.tables) == 0 {
+		return func() {}
+	}
+	x.session.streaming++
+	x.session.hold(x.snapshot)
+	return func() { x.session.streaming-- }
+}
+
 func (x *execution) endHold() {
 	if x.streams {
 		x.session.streaming--

@@ -1,11 +1,18 @@
 package sql_test
 
 import (
+	"context"
 	"runtime/pprof"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestPowersOfSubnormalNumbers(t *testing.T) {
@@ -31,20 +38,82 @@ func TestAWithQueryThatIsGivenUpLeavesNothingRunning(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A window takes its whole partition, and an upsert keeps a WITH query for its retries.
 func TestALimitStopsTheCallsBelowAWindowAndInAnUpsert(t *testing.T) {
 	const numbers = "(SELECT nextval('t_id_seq') n FROM generate_series(1, 50))"
 	for _, query := range []string{
 		"SELECT n, row_number() OVER () FROM " + numbers + " s LIMIT 2",
 		"WITH c AS " + numbers + " INSERT INTO t VALUES (0) ON CONFLICT (id) DO UPDATE SET m = (SELECT n FROM c LIMIT 1 OFFSET 1)",
+		"WITH c AS " + numbers + " INSERT INTO t SELECT 0 * n FROM c LIMIT 1 ON CONFLICT (id) DO UPDATE SET m = (SELECT n FROM c LIMIT 1 OFFSET 1)",
+	} {
+		s := sqltest.New(t).Session(t)
+		s.Must("CREATE TABLE t (id serial PRIMARY KEY, m bigint); INSERT INTO t VALUES (0)")
+		s.Must(query)
+		expect(t, s, "SELECT lastval(), nextval('t_id_seq')", "2|3")
+	}
+	var stacks strings.Builder
+	if err := pprof.Lookup("goroutine").WriteTo(&stacks, 1); err != nil || strings.Contains(stacks.String(), "computeKept") {
+		t.Errorf("%v\n%s", err, &stacks)
+	}
+}
+
+// A window that may be cut short takes its rows one at a time, and one that may not takes them all at once.
+func TestAWindowGivesTheSameUnderALimit(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (id serial PRIMARY KEY)")
+	calls := []string{"row_number()", "rank()", "dense_rank()", "percent_rank()", "cume_dist()", "ntile(3)", "lag(v)", "lead(v)", "lead(v, g % 4 - 1, 'none')",
+		"lag(g, nullif(g % 3, 1))", "first_value(v)", "last_value(v)", "nth_value(v, nullif(g % 4, 0))", "count(*)", "sum(g) FILTER (WHERE g <> 3)", "string_agg(v, '-')", "array_agg(g)", "lag(NULL::int)"}
+	frames := []string{"", "ROWS UNBOUNDED PRECEDING", "ROWS 2 PRECEDING", "ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING", "ROWS BETWEEN 2 FOLLOWING AND 3 FOLLOWING",
+		"ROWS BETWEEN 30 PRECEDING AND 2 PRECEDING", "ROWS BETWEEN 1 PRECEDING AND 3 PRECEDING", "ROWS BETWEEN 3 FOLLOWING AND 1 FOLLOWING",
+		"ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING", "ROWS BETWEEN CURRENT ROW AND 30 FOLLOWING", "RANGE CURRENT ROW"}
+	for _, call := range calls {
+		for _, frame := range frames {
+			query := "SELECT g, n > 0, " + call + " OVER (" + frame + ") FROM (SELECT g, nullif(g, 2)::text v, nextval('t_id_seq') n FROM generate_series(1, 9) g) s"
+			expect(t, s, query+" LIMIT 20", s.Must(query).String())
+		}
+	}
+}
+
+func TestALimitStopsTheCallsThatChangeTheCluster(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("SELECT 1 FROM (SELECT shoal.create_token('t' || g, 'read') k FROM generate_series(1, 5) g) s WHERE k <> '' LIMIT 2")
+	expect(t, s, "SELECT count(*) FROM shoal.tokens", "2")
+}
+
+// holdWatcher notes whether a read's snapshot was held.
+type holdWatcher struct {
+	*sqltest.Cluster
+	held *bool
+}
+
+func (w holdWatcher) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	*w.held = w.Engine.OldestSnapshot(time.Now()).Stamp == read.Snapshot.Stamp
+	return w.Cluster.Read(ctx, read, consume)
+}
+
+func TestAReadThatWaitsForItsCallsKeepsItsSnapshot(t *testing.T) {
+	c, held := sqltest.New(t), new(bool)
+	c.Engine = sql.NewEngine(sql.Config{Reader: holdWatcher{c, held}, Writer: c, Schema: c})
+	s := c.Session(t)
+	s.Must("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)")
+	s.Must("WITH c AS (SELECT value, nextval('t_id_seq') FROM readings) TABLE c UNION ALL TABLE c LIMIT 5")
+	if after := c.Engine.OldestSnapshot(time.Now()).Stamp; !*held || after != 0 {
+		t.Errorf("the snapshot was held during the read: %v, and %d is held after it", *held, after)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. A replica fails its whole page, and a window that makes no calls reads all its input first.
+func TestACursorRaisesNoErrorOfAStoredRowThatIsNotFetched(t *testing.T) {
+	for _, query := range []string{
+		"SELECT 6 / (3 - value) FROM readings",
+		"SELECT g, row_number() OVER () FROM generate_series(1, 50) g WHERE 6 / (3 - g) > 0",
 	} {
 		t.Run(query, func(t *testing.T) {
 			s := sqltest.New(t).Session(t)
-			s.Must("CREATE TABLE t (id serial PRIMARY KEY, m bigint); INSERT INTO t VALUES (0); " + query)
-			if last := s.Must("SELECT lastval()").String(); last != "2" {
-				t.Skipf("expected to fail: %s values were taken", last)
+			s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(g), g FROM generate_series(1, 50) g")
+			if _, err := s.Run("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH 2 FROM c"); sqlstate.Is(err, pgerrcode.DivisionByZero) {
+				t.Skipf("expected to fail: %v", err)
 			}
-			t.Error("this now passes: make it a plain test, and remove the known issue")
+			t.Error("if this now passes, make it a plain test, and remove the known issue")
 		})
 	}
 }

@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -23,6 +25,39 @@ func (s *Session) Open(ctx context.Context, p *Prepared, args []types.Value, sin
 	x.awaitFetch = wait
 	x.continueFrom(p)
 	return s.failed(s.executeInMessage(x, p, args))
+}
+
+// answer sends a query's rows. The error and the calls of a row belong to the fetch that reaches it.
+func (x *execution) answer(p *program) error {
+	compiled, err := x.compile(p)
+	if err != nil {
+		return err
+	}
+	env := x.queryEnv(p)
+	if err := x.pauseIfOpened(); err != nil {
+		return err
+	}
+	defer x.holdForCalls(p)()
+	sink, ok := x.sink.(LimitedSink)
+	if env.InParts = ok && sink.HasLimit(); !env.InParts {
+		return compiled.Run(x.ctx, env, x.emit)
+	}
+	awaitRoom := func() error {
+		x.session.held.noteIdle()
+		defer func() { x.session.held.noteWork() }()
+		return sink.AwaitRoom()
+	}
+	// Other queries look one row ahead, so that one whose rows have all been fetched ends at once.
+	err = compiled.Run(x.ctx, env, func(rows [][]types.Value) error {
+		if err := x.emit(rows); err != nil || !p.changesSession {
+			return err
+		}
+		return awaitRoom()
+	})
+	if err == nil || x.ctx.Err() != nil {
+		return err
+	}
+	return cmp.Or(awaitRoom(), err)
 }
 
 // pauseIfOpened holds an opened query's snapshot until its first fetch.
@@ -46,7 +81,7 @@ func (x *execution) pauseIfOpened() error {
 // starts anew afterwards. It returns ErrAbandoned if wait returns false.
 func (s *Session) Suspend(wait func(struct{}) bool) error {
 	task, x := s.task, s.running
-	task.Pause()
+	x.settleSequences(task)
 	s.task, s.running = nil, nil
 	if x.timer != nil {
 		x.timer.Stop()
@@ -60,6 +95,13 @@ func (s *Session) Suspend(wait func(struct{}) bool) error {
 		return ErrAbandoned
 	}
 	return x.reauthorize(x.role)
+}
+
+// settleSequences comes before other statements run, whose values must follow those that this one has shown. It leaves task paused.
+func (x *execution) settleSequences(task *cpu.Task) {
+	task.Pause()
+	x.returnUnused()
+	task.Pause()
 }
 
 // startTimeout applies statement_timeout until stop is called.

@@ -28,10 +28,12 @@ type program struct {
 	tables []*catalog.Table
 	// virtual is set if it reads tables whose rows the session supplies.
 	virtual bool
+	// changesSession is set if a row that nobody reads must not be computed.
+	changesSession bool
 }
 
 func newProgram(logical plan.Node) *program {
-	p := &program{logical: logical}
+	p := &program{logical: logical, changesSession: exec.ChangesSession(logical)}
 	plan.Visitor{Node: func(n plan.Node) {
 		switch n := n.(type) {
 		case *plan.Scan:
@@ -74,11 +76,8 @@ func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 	if err != nil {
 		return err
 	}
-	env := x.queryEnv(p)
-	if err := x.pauseIfOpened(); err != nil {
-		return err
-	}
-	return compiled.Run(x.ctx, env, emit)
+	defer x.holdForCalls(p)()
+	return compiled.Run(x.ctx, x.queryEnv(p), emit)
 }
 
 // queryStored runs a program over the snapshot alone.
@@ -110,7 +109,7 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 	env := x.storedEnv(x.args)
 	env.KeepsTurn = x.proposing
 	if p.virtual {
-		env.Virtual = x.virtualRows
+		env.Virtual, env.Growing = x.virtualRows, x.keptRows
 	}
 	t := &x.session.transaction
 	if len(p.tables) > 0 {
@@ -136,9 +135,6 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
 	if qualified == bind.InputTable {
 		return x.input, nil
-	}
-	if position, ok := bind.KeptPosition(qualified); ok {
-		return x.keptRows(position)
 	}
 	schema, name, _ := strings.Cut(qualified, ".")
 	if schema == system.Schema {

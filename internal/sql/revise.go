@@ -7,16 +7,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/bind"
-	"shoal/internal/sql/exec"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
-
-// keptRowBytes is what a kept row costs, besides its values.
-const keptRowBytes = 24
 
 // dependsOnlyOnInput reports whether a plan, which may be nil, gives the same for the same
 // rows of bind.InputTable and the same arguments, whenever it runs.
@@ -35,32 +31,6 @@ func dependsOnlyOnInput(n plan.Node) bool {
 		}
 	}}.WalkNode(n)
 	return only
-}
-
-// keptRows returns the result of one of the statement's bind.Change.Kept, which runs when it is first needed.
-func (x *execution) keptRows(position int) (rows [][]types.Value, err error) {
-	if rows, known := x.kept[position]; known {
-		return rows, nil
-	}
-	// Another of the statement's queries is under way.
-	defer func(outer exec.Env) { x.runEnv = outer }(x.runEnv)
-	err = x.query(x.change.kept[position], func(found [][]types.Value) error {
-		for _, row := range found {
-			if err := x.session.charge(keptRowBytes + footprint(row)); err != nil {
-				return err
-			}
-			rows = cpu.Append(rows, slices.Clone(row))
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if x.kept == nil {
-		x.kept = map[int][][]types.Value{}
-	}
-	x.kept[position] = rows
-	return rows, nil
 }
 
 // revise returns what the statement does, given what is known to be stored.

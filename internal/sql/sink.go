@@ -40,6 +40,14 @@ type Sink interface {
 	CopyOut(binary bool, columns int) (io.WriteCloser, error)
 }
 
+// LimitedSink is a Sink whose client may fetch a query's rows some at a time.
+type LimitedSink interface {
+	// HasLimit reports whether the current fetch is of a query, and asks for only so many rows.
+	HasLimit() bool
+	// AwaitRoom suspends the portal, as Rows would at the next row, if the current fetch has all its rows.
+	AwaitRoom() error
+}
+
 // PipelinedInput is the input of a COPY whose client shows only afterwards whether the transaction ends with it.
 type PipelinedInput interface {
 	// SyncIsNext is called once the input has ended.

@@ -176,7 +176,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.hasEffects = hasEffects(bound.Query)
 	if bound.Change == nil {
 		p.run = func(x *execution) (string, error) {
-			err := x.query(query, x.emit)
+			err := x.answer(query)
 			return countTag("SELECT", x.rows), err
 		}
 	} else {

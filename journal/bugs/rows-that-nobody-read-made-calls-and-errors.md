@@ -23,5 +23,24 @@ What `EXISTS` dropped also escaped the check of an enclosing `GROUP BY`, as that
 **Cost.** Such a `WITH` query takes a goroutine, and one that calls the session or is recursive may keep a read open until its statement ends, as a subquery does.
 As in PostgreSQL, the number of calls depends on the plan: the stored side of a join, and rows that are sent to the replicas, are computed whole.
 
-**Open.** `nextval` still runs past a `LIMIT` below a window, and in a `WITH` query that `ON CONFLICT DO UPDATE` reads (`TestALimitStopsTheCallsBelowAWindowAndInAnUpsert`).
-A driver's portal, unlike a cursor, computes a batch ahead of its fetches (`TestAPortalRaisesNoErrorOfARowThatIsNotFetched`). Both tests are expected to fail. No fix was tried.
+## Windows, upserts and portals
+
+**How it showed.** `nextval` still ran past a `LIMIT` below a window, and in a `WITH` query that `ON CONFLICT DO UPDATE` reads. A driver's portal, unlike a cursor,
+computed a batch ahead of its fetches. A lazy `WITH` query with `nextval` could get `72000`. During the fix, `shoal.create_token` was seen to run past a `LIMIT` too.
+
+**Fix.**
+
+- A window with nothing to sort by, over such calls and below a reader that may stop, hands on each row once the rows that it needs have come.
+- A part that a change keeps for its retries runs as a coroutine if it makes such calls and its first reader may stop.
+- A portal with a row limit runs as a cursor does. It stops at its last fetched row if it makes such calls. Otherwise it looks ahead as before, and an error that it meets waits for the next fetch.
+- Between fetches, portals and cursors give back the values of sequences that they took ahead.
+- The functions of the schema `shoal`, `pg_cancel_backend` and `pg_terminate_backend` count as such calls. A query that makes any keeps its snapshot.
+
+**Tests.** `postgres/unread.txt`, `TestALimitStopsTheCallsBelowAWindowAndInAnUpsert`, `TestALimitStopsTheCallsThatChangeTheCluster`, `TestAReadThatWaitsForItsCallsKeepsItsSnapshot`,
+`TestAPortalRaisesNoErrorOfARowThatIsNotFetched` and `TestAPortalMakesNoCallOfARowThatIsNotFetched`. `TestAWindowGivesTheSameUnderALimit` compares the two ways to compute a window.
+
+**Cost.** Such a portal goes a row at a time. Each fetch of n rows with `nextval` takes about log2(n) + 2 rounds of Raft, where the whole query used to take that many.
+A long statement that reads a table and calls `nextval` makes the replicas remember what is written meanwhile, as a cursor does.
+
+**Open.** An error in what a replica computes, or below a window that makes no such calls, still comes before the rows that precede it
+(`TestACursorRaisesNoErrorOfAStoredRowThatIsNotFetched`, expected to fail). The first would need pages that carry both rows and an error. No fix was tried.

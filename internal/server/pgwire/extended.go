@@ -55,7 +55,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	if err != nil {
 		return err
 	}
-	sink := resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes}
+	sink := resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes, ofQuery: statement.IsQuery()}
 	if err := c.addPortal(name, &portal{statement: statement, arguments: arguments, rounded: rounded, sink: sink}); err != nil {
 		return err
 	}

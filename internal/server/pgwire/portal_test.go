@@ -282,14 +282,47 @@ func TestTextsThatChangesCameFromCountTowardTheBudget(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A portal computes a batch ahead, to know whether rows remain.
 func TestAPortalRaisesNoErrorOfARowThatIsNotFetched(t *testing.T) {
 	connection := nodetest.Start(t, 1).Connect(0)
-	must(t, connection, "BEGIN")
-	openPortal(t, connection, "p", "SELECT 6 / (3 - g) FROM generate_series(1, 50) g")
-	got := exchange(t, connection, &pgproto3.Execute{Portal: "p", MaxRows: 2}, &pgproto3.Sync{})
-	if strings.Contains(got, "22012") {
-		t.Skipf("expected to fail: %s", got)
+	for _, query := range []string{"SELECT 6 / (3 - g) FROM generate_series(1, 50) g", "SELECT 3 * g FROM generate_series(1, 50) g WHERE 6 / (3 - g) > 0"} {
+		first := []pgproto3.FrontendMessage{&pgproto3.Parse{Query: query}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Execute{Portal: "p", MaxRows: 2}, &pgproto3.Sync{}}
+		const fetched = `ParseComplete BindComplete ["3"] ["6"] PortalSuspended `
+		if got := exchange(t, connection, first...); got != fetched+"I" {
+			t.Errorf("outside a block: %s", got)
+		}
+		must(t, connection, "BEGIN")
+		if got := exchange(t, connection, first...); got != fetched+"T" {
+			t.Errorf("in a block: %s", got)
+		}
+		must(t, connection, "COMMIT; BEGIN")
+		openPortal(t, connection, "p", query)
+		expectFetch(t, connection, "p", 2, `["3"] ["6"] PortalSuspended T`)
+		expectFetch(t, connection, "p", 2, "22012 E")
+		must(t, connection, "ROLLBACK; BEGIN")
+		openPortal(t, connection, "p", query)
+		expectFetch(t, connection, "p", 1, `["3"] PortalSuspended T`)
+		expectFetch(t, connection, "p", 5, `["6"] 22012 E`)
+		must(t, connection, "ROLLBACK")
 	}
-	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
+}
+
+func TestAPortalMakesNoCallOfARowThatIsNotFetched(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "CREATE TABLE t (id serial PRIMARY KEY)")
+	const query = "SELECT nextval('t_id_seq') FROM generate_series(1, 4)"
+	expectNext := func(want string) {
+		t.Helper()
+		if got := exchange(t, connection, &pgproto3.Query{String: "SELECT nextval('t_id_seq')"}); !strings.Contains(got, `["`+want+`"]`) {
+			t.Errorf("the next value is %s, want %s", got, want)
+		}
+	}
+	exchange(t, connection, &pgproto3.Parse{Query: query}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Sync{})
+	expectNext("3")
+	must(t, connection, "BEGIN")
+	openPortal(t, connection, "p", query)
+	expectFetch(t, connection, "p", 2, `["4"] ["5"] PortalSuspended T`)
+	expectNext("6")
+	expectFetch(t, connection, "p", 2, `["7"] ["8"] PortalSuspended T`)
+	expectFetch(t, connection, "p", 2, "CommandComplete T")
+	expectNext("9")
 }

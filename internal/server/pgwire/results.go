@@ -43,6 +43,8 @@ type resultSink struct {
 	limit, sent int
 	atLimit     func(rows [][]types.Value) error
 	batchIsNew  bool
+	// ofQuery says that the statement only returns rows.
+	ofQuery bool
 	// sawIdle says that a statement has ended outside a transaction block.
 	sawIdle   bool
 	abandoned bool
@@ -58,11 +60,8 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 	c := s.connection
 	s.batchIsNew = true
 	for _, row := range rows {
-		if s.limit > 0 && s.sent == s.limit {
-			if err := s.atLimit(rows); err != nil {
-				s.abandoned = true
-				return err
-			}
+		if err := s.awaitRoom(rows); err != nil {
+			return err
 		}
 		s.sent++
 		c.out = s.appendRow(c.out, row)
@@ -74,6 +73,26 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 		}
 	}
 	return c.broken
+}
+
+// HasLimit implements sql.LimitedSink.
+func (s *resultSink) HasLimit() bool { return s.ofQuery && s.limit > 0 }
+
+// AwaitRoom implements sql.LimitedSink.
+func (s *resultSink) AwaitRoom() error {
+	if s.abandoned || s.connection.broken != nil {
+		return s.connection.broken
+	}
+	return s.awaitRoom(nil)
+}
+
+func (s *resultSink) awaitRoom(rows [][]types.Value) error {
+	if s.limit == 0 || s.sent < s.limit {
+		return nil
+	}
+	err := s.atLimit(rows)
+	s.abandoned = err != nil
+	return err
 }
 
 // appendRow writes a DataRow in place, to spare a buffer for each cell.

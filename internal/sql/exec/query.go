@@ -47,6 +47,9 @@ type Env struct {
 	Params   []types.Value
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)
+	// Growing, if it is set and claims a plan.Virtual, takes the place of Virtual. It returns the rows so far, which
+	// are more than have unless there are no more. A reader that will want them all says so with whole.
+	Growing func(name string, have int, whole bool) (rows [][]types.Value, claimed bool, err error)
 	// Changes holds the uncommitted writes of the statement's own transaction.
 	Changes map[catalog.TableID]Changes
 	// MemoryLimit is in bytes. 0 means DefaultMemoryLimit.

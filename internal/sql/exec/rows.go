@@ -56,13 +56,41 @@ func (b builder) virtual(n *plan.Virtual) operator {
 	// A table that is read twice, or for each outer row, must be the same each time.
 	var epoch uint64
 	var fetched [][]types.Value
-	return &rowList{b.rowWriter(n.Columns), func() (_ [][]types.Value, err error) {
+	var err error
+	return &virtual{name: n.Name, stops: b.stops, rowList: rowList{b.rowWriter(n.Columns), func() ([][]types.Value, error) {
 		if epoch != b.x.epoch {
 			epoch = b.x.epoch
 			fetched, err = b.x.env.Virtual(n.Name)
 		}
 		return fetched, err
-	}}
+	}}}
+}
+
+// virtual asks for rows that are computed on demand only once it has handed on the earlier ones.
+type virtual struct {
+	rowList
+	name  string
+	stops bool
+}
+
+func (v *virtual) run(next sink) error {
+	growing := v.x.env.Growing
+	if growing == nil {
+		return v.rowList.run(next)
+	}
+	for sent := 0; ; {
+		rows, claimed, err := growing(v.name, sent, !v.stops)
+		if !claimed {
+			return v.rowList.run(next)
+		}
+		if err != nil || len(rows) == sent {
+			return err
+		}
+		if err := v.pushRows(rows[sent:], next); err != nil {
+			return err
+		}
+		sent = len(rows)
+	}
 }
 
 func (b builder) changed(n *plan.Changed) operator {
@@ -79,13 +107,17 @@ func (l *rowList) run(next sink) error {
 	if err != nil {
 		return err
 	}
-	l.start(next)
-	for _, row := range all {
-		if err := l.write(row); err != nil {
+	return l.pushRows(all, next)
+}
+
+func (w *rowWriter) pushRows(rows [][]types.Value, next sink) error {
+	w.start(next)
+	for _, row := range rows {
+		if err := w.write(row); err != nil {
 			return err
 		}
 	}
-	return l.flush()
+	return w.flush()
 }
 
 type values struct {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"strings"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
@@ -12,14 +13,21 @@ import (
 
 // sessionCall returns e if it is a call that changes the session or reads what another changes.
 func sessionCall(e plan.Expr) *plan.Call {
-	if call, ok := e.(*plan.Call); ok && slices.Contains([]string{"nextval", "setval", "currval", "lastval", "set_config", "current_setting"}, call.Func.Name) {
+	if call, ok := e.(*plan.Call); ok && (changesSession(call) || slices.Contains([]string{"currval", "lastval", "current_setting"}, call.Func.Name)) {
 		return call
 	}
 	return nil
 }
 
+// changesSession reports whether a call has an effect that lasts, on the session or through it on the cluster.
 func changesSession(call *plan.Call) bool {
-	return slices.Contains([]string{"nextval", "setval", "set_config"}, call.Func.Name)
+	name := call.Func.Name
+	return slices.Contains([]string{"nextval", "setval", "set_config", "pg_cancel_backend", "pg_terminate_backend"}, name) || strings.HasPrefix(name, "shoal.")
+}
+
+// ChangesSession reports whether some call in a plan has an effect that lasts. A run that may stop early makes such calls a row at a time.
+func ChangesSession(root plan.Node) bool {
+	return slices.ContainsFunc(sessionCalls(root), changesSession)
 }
 
 func sessionCalls(root plan.Node) (calls []*plan.Call) {

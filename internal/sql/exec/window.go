@@ -44,18 +44,33 @@ type windowCall struct {
 	args      operands
 	aggregate *aggregateCall
 	offsets   [2]operand
-	// bounds holds the values of offsets.
+	// values and bounds hold the values of args and offsets.
+	values []*types.Vector
 	bounds [2]*types.Vector
 	one    types.Vector
 	out    *types.Vector
+	// An aggregate's state has the rows from heldFrom up to heldTo, or is stale if heldFrom is -1. A growing
+	// string_agg shares the memory of its earlier results, of which shared bytes are counted.
+	heldFrom, heldTo, shared int
 }
 
 func (b builder) window(n *plan.Window) operator {
 	keys := plan.Map(n.Partition, func(e plan.Expr) plan.SortKey { return plan.SortKey{Expr: e} })
-	w := &window{x: b.x, sorter: b.sorter(b.operator(n.Input), append(keys, n.Order...)), partitionKeys: len(keys)}
+	w, input := &window{x: b.x, partitionKeys: len(keys)}, b.operator(n.Input)
+	if len(keys)+len(n.Order) == 0 && b.stops && b.changesSession && treeMayCallSession(n) {
+		w.ordered.from = input
+		b.addCalls(w, n.Calls)
+		return newRunningWindow(w, input)
+	}
+	w.sorter = b.sorter(input, append(keys, n.Order...))
 	w.ordered.from = w.sorter
 	w.keys = plan.Map(w.sorter.keys.stored, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
-	for _, c := range n.Calls {
+	b.addCalls(w, n.Calls)
+	return w
+}
+
+func (b builder) addCalls(w *window, calls []plan.WindowCall) {
+	for _, c := range calls {
 		call := &windowCall{WindowCall: c, out: w.results.add(c.Result), one: *newVector(c.Result.Type)}
 		if c.Aggregate != 0 {
 			call.aggregate = b.aggregateCall(plan.AggregateCall{Result: c.Result, Func: c.Aggregate, Args: c.Args, Filter: c.Filter}, &w.ordered)
@@ -69,7 +84,6 @@ func (b builder) window(n *plan.Window) operator {
 		}
 		w.calls = append(w.calls, call)
 	}
-	return w
 }
 
 func (w *window) column(c plan.Column) *types.Vector {
@@ -126,26 +140,32 @@ func (c *windowCall) prepare(n int) (err error) {
 	c.out.Resize(c.out.Kind, n)
 	clear(c.out.Strings)
 	clear(c.out.Values)
-	if _, err = c.args.eval(rows{n: n}); err != nil {
-		return err
+	c.values, c.bounds, err = c.evalOperands(rows{n: n})
+	return err
+}
+
+// evalOperands returns the arguments and the offsets of some rows.
+func (c *windowCall) evalOperands(r rows) (values []*types.Vector, bounds [2]*types.Vector, err error) {
+	if values, err = c.args.eval(r); err != nil {
+		return nil, bounds, err
 	}
 	for side, offset := range c.offsets {
 		if offset.evaluator == nil {
 			continue
 		}
-		if c.bounds[side], err = offset.eval(rows{n: n}); err != nil {
-			return err
+		if bounds[side], err = offset.eval(r); err != nil {
+			return nil, bounds, err
 		}
 		name := [...]string{"starting", "ending"}[side]
-		switch first := c.bounds[side].Get(0); {
+		switch first := bounds[side].Get(0); {
 		case c.Frame.Unit == plan.RangeFrame:
 		case first.IsNull():
-			return sqlstate.Errorf(pgerrcode.NullValueNotAllowedDataException, "frame %s offset must not be null", name)
+			return nil, bounds, sqlstate.Errorf(pgerrcode.NullValueNotAllowedDataException, "frame %s offset must not be null", name)
 		case first.Int() < 0:
-			return sqlstate.Errorf(pgerrcode.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", name)
+			return nil, bounds, sqlstate.Errorf(pgerrcode.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", name)
 		}
 	}
-	return nil
+	return values, bounds, nil
 }
 
 func (w *window) markChanges(changed []bool, keys []*types.Vector) []bool {
@@ -198,13 +218,13 @@ func (w *window) shift(c *windowCall) {
 		from, to, edge = to, from, w.end-1
 	}
 	n := w.end - w.start - 1
-	values := c.args.vectors[0].Slice(from, from+n)
+	values := c.values[0].Slice(from, from+n)
 	column.Scatter(c.out, &values, w.sequence[to:to+n])
 	c.out.SetNull(edge)
 }
 
 func (w *window) function(c *windowCall, row, group int) (types.Value, error) {
-	args, size := c.args.vectors, w.end-w.start
+	args, size := c.values, w.end-w.start
 	switch c.Func {
 	case plan.RowNumber:
 		return types.NewInt(int64(row - w.start + 1)), nil
@@ -254,16 +274,25 @@ func tile(buckets types.Value, position, size int64) (types.Value, error) {
 	return types.NewInt((position-larger)/small + 1), nil
 }
 
-func (w *window) neighbour(c *windowCall, row int) types.Value {
-	args := c.args.vectors
-	if args[1].IsNull(row) {
-		return types.Null()
+// neighbourOf returns the row that lag or lead reads, which need not exist. It is unknown if the distance is NULL.
+func (c *windowCall) neighbourOf(row int) (_ int, known bool) {
+	distance := 1
+	if len(c.values) > 1 {
+		if c.values[1].IsNull(row) {
+			return row, false
+		}
+		distance = int(c.values[1].Ints[row])
 	}
-	distance := int(args[1].Ints[row])
 	if c.Func == plan.Lag {
 		distance = -distance
 	}
-	switch other := row + distance; {
+	return row + distance, true
+}
+
+func (w *window) neighbour(c *windowCall, row int) types.Value {
+	args := c.values
+	switch other, known := c.neighbourOf(row); {
+	case !known:
 	case w.start <= other && other < w.end:
 		return args[0].Get(other)
 	case len(args) > 2:
@@ -308,36 +337,39 @@ func (w *window) bound(c *windowCall, kind plan.BoundKind, side, row, group int)
 	return w.peers[min(max(group+distance+side, 0), len(w.peers)-1)]
 }
 
-// computeAggregate adds to its state while the frame only grows, and otherwise starts over.
 func (w *window) computeAggregate(c *windowCall) error {
-	// A growing string_agg shares the memory of its earlier results, of which shared bytes are counted.
-	heldFrom, heldTo, shared := -1, -1, 0
+	c.heldFrom = -1
 	for row, group := w.start, 0; row < w.end; row++ {
 		if row == w.peers[group+1] {
 			group++
 		}
-		if from, to := w.frame(c, row, group); from != heldFrom || to != heldTo {
-			if from != heldFrom || to < heldTo {
-				c.aggregate.reset()
-				c.aggregate.state.Resize(1)
-				heldFrom, heldTo, shared = from, from, 0
-			}
-			if err := w.extend(c, heldTo, to); err != nil {
-				return err
-			}
-			heldTo = to
-			made := len(c.one.Get(0).Text())
-			w.bytes += made - shared
-			if c.Aggregate == plan.StringAgg {
-				shared = made
-			}
-			if err := w.x.charge(&w.held, w.bytes); err != nil {
+		if from, to := w.frame(c, row, group); from != c.heldFrom || to != c.heldTo {
+			if err := w.moveFrame(c, from, to); err != nil {
 				return err
 			}
 		}
 		c.out.Set(row, c.one.Get(0))
 	}
 	return nil
+}
+
+// moveFrame leaves a frame's aggregate in c.one. It adds to the state while the frame only grows, and otherwise starts over.
+func (w *window) moveFrame(c *windowCall, from, to int) error {
+	if from != c.heldFrom || to < c.heldTo {
+		c.aggregate.reset()
+		c.aggregate.state.Resize(1)
+		c.heldFrom, c.heldTo, c.shared = from, from, 0
+	}
+	if err := w.extend(c, c.heldTo, to); err != nil {
+		return err
+	}
+	c.heldTo = to
+	made := len(c.one.Get(0).Text())
+	w.bytes += made - c.shared
+	if c.Aggregate == plan.StringAgg {
+		c.shared = made
+	}
+	return w.x.charge(&w.held, w.bytes)
 }
 
 func (w *window) extend(c *windowCall, from, to int) error {
