@@ -3,10 +3,14 @@ package sql
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -33,6 +37,30 @@ type definitions struct {
 }
 
 func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }
+
+// changesExpiry reports whether the transaction has given a table or its companions another retention, or has made or dropped one.
+func (d *definitions) changesExpiry(name string) bool {
+	periods := func(c *catalog.Catalog) map[string]time.Duration {
+		found := map[string]time.Duration{}
+		if table := pgcatalog.FindTable(c, name); table != nil {
+			for _, member := range c.Family(table) {
+				found[member.Name] = c.Retention(member.ID).Period
+			}
+		}
+		return found
+	}
+	return d.catalog != nil && !maps.Equal(periods(d.base), periods(d.catalog))
+}
+
+// CheckFreeable implements system.Session.
+func (x *execution) CheckFreeable(table string) error {
+	if x.session.transaction.changesExpiry(table) {
+		err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.free_expired acts at once, and this transaction has yet to commit its change of %q or its retention", table)
+		err.Hint = "Commit the change, and then call the function by itself."
+		return err
+	}
+	return x.checkWritable("shoal.free_expired")
+}
 
 // editCatalog changes the catalog, at once or when the transaction commits.
 func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {

@@ -16,6 +16,9 @@ import (
 // delete them. It returns the table's new freed cutoff.
 func freeExpired(s Session, args []types.Value) (types.Value, error) {
 	name, freed := args[0].Text(), catalog.NoCutoff
+	if err := s.CheckFreeable(name); err != nil {
+		return types.Null(), err
+	}
 	now, err := s.SafeNow()
 	if err != nil {
 		return types.Null(), err

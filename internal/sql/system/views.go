@@ -35,6 +35,8 @@ type Session interface {
 	MoveRejected(table, condition string) (int64, error)
 	// LastCorrections is that of backend.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
+	// CheckFreeable fails unless the transaction may free a table's readings at once, by its committed definition.
+	CheckFreeable(table string) error
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
 	// ConfirmAdmin fails unless the caller has the role admin at this moment.
