@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -114,11 +115,24 @@ func (c *commit) decideParts(ctx context.Context) (decision command.Decision, do
 	}
 	decision = command.Decision{Outcome: command.Committed, Stamp: stamp}
 	// Nobody proposes to abort what no part disputes. Whatever else has become of the parts, a verdict covers it.
-	if confirmed, _, _ := c.pollParts(ctx, command.Decision{Outcome: command.Confirmed, Stamp: stamp}); confirmed {
+	scheduler := c.coordinator.scheduler
+	began := scheduler.Now()
+	confirmed, _, trouble := c.pollParts(ctx, command.Decision{Outcome: command.Confirmed, Stamp: stamp})
+	if confirmed {
 		return decision, false, nil
 	}
+	if trouble != nil && deadline.Of(ctx).Long() {
+		// The Judge may be down in the same outage, for which even a long request waits only once.
+		var cancel context.CancelFunc
+		ctx, cancel = scheduler.WithTimeout(ctx, max(deadline.EndAfter-(scheduler.Now()-began), deadline.ElectionTime))
+		defer cancel()
+	}
 	decision, err = c.coordinator.verdict(ctx, c.request, decision)
-	if err == nil && decision.Outcome == command.Undecided {
+	switch {
+	case err == nil && decision.Outcome == command.Aborted:
+		// Another attempt would wait for the same trouble again.
+		return decision, false, trouble
+	case err == nil && decision.Outcome == command.Undecided:
 		err = errRecordGone
 	}
 	return decision, err != nil, err

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
+	"shoal/internal/router/deadline"
+)
+
+// outages take the majority of device 5's range away, until their result is called.
+func outages() map[string]func(doubt) (heal func()) {
+	withMeta := func(d doubt) func() {
+		ranges, meta := d.lose(5), d.stopMeta(nil)
+		return func() { ranges(); meta() }
+	}
+	return map[string]func(doubt) func(){
+		"a range":                    func(d doubt) func() { return d.lose(5) },
+		"a range and the meta range": withMeta,
+		"a leader's followers and the meta range": func(d doubt) func() {
+			first, second, meta := d.isolate(d.node(d.voters[5][1])), d.isolate(d.node(d.voters[5][2])), d.stopMeta(nil)
+			return func() { first(); second(); meta() }
+		},
+		"a range and the clock": func(d doubt) func() {
+			ranges, clock := d.lose(5), d.isolate(d.bystander)
+			return func() { ranges(); clock() }
+		},
+		"everything": func(d doubt) func() {
+			ranges, clock := withMeta(d), d.isolate(d.bystander)
+			return func() { ranges(); clock() }
+		},
+	}
+}
+
+// strikeEachStep starts each outage ever later in a commit, until that ends before it. The commit has
+// until due, which like the outage's start counts from its arrival.
+func strikeEachStep(t *testing.T, stride time.Duration, commit func(doubt) error, due func(struck time.Duration) time.Duration) {
+	for name, strike := range outages() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			refusals := 0
+			for after, missed := time.Duration(0), false; !missed; after += stride {
+				stageDoubt(t, func(d doubt) {
+					var err error
+					began, ended := d.now, time.Duration(0)
+					d.clients.Go(func() { err, ended = commit(d), d.now })
+					d.clients.sleep(after)
+					missed = ended != 0
+					defer strike(d)()
+					for ended == 0 {
+						d.clients.sleep(10 * time.Millisecond)
+					}
+					if err != nil {
+						refusals++
+					}
+					if err != nil && (missed || ended-began > due(after)) || ended-began > after+2*time.Second {
+						t.Errorf("with an outage from %v, it ended at %v with %v", after, ended-began, err)
+					}
+				})
+			}
+			if refusals < 5 {
+				t.Errorf("only %d commits were refused", refusals)
+			}
+		})
+	}
+}
+
+func TestALongCommitAcrossRangesIsRefusedInTimeAtEachStep(t *testing.T) {
+	for name, excess := range map[string]int{"after a long scan": 0, "of large rows": 100 << 20} {
+		commit := func(d doubt) error {
+			d.coordinator.networkDelay = 5 * time.Millisecond
+			mutations := []backend.Mutation{
+				{Table: listTable + 100, Device: deviceKey(1), New: listRow([]int{0}), StoredExcess: excess},
+				{Table: listTable + 100, Device: deviceKey(5), New: listRow([]int{0})},
+			}
+			return d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error {
+				if excess == 0 {
+					deadline.Of(ctx).NoteWork(deadline.LongWork)
+				}
+				return r.Commit(ctx, mutations)
+			})
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			strikeEachStep(t, 5*time.Millisecond, commit, func(struck time.Duration) time.Duration { return struck + 2*time.Second })
+		})
+	}
+}
