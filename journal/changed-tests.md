@@ -477,3 +477,9 @@ A model that wrote none of them read every change to an existing test up to `427
 | `transport` `TestASilentNodeHidesNoOtherOfItsGroup` | Calls follow the code, and a third group's first node reaches only the asker | Stricter, with the same time limit |
 
 All other changes add tests. Of those, `sim` `TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest` was tried without its fix, and fails.
+
+## Delays that were an outage
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `sim` `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes` | Plain again. It reaches the same delays in 20 steps, has two more pairs of delays, and its check also reads the rows | Set at once, the delays cost every range its leader for up to 1 s, and that outage was what failed it: with steady delays it passed without the fix. Each of its three cases now fails without the fix |

@@ -146,6 +146,7 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	if len(ids) == 0 {
 		return nil
 	}
+	backend.TimesheetOf(ctx).ExpectManySteps()
 	v.draft = v.draft.Renumbered(ids)
 	v.writes.renumber(ids)
 	v.truncated = slices.Sorted(maps.Values(ids))

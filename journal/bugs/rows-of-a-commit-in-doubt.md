@@ -22,8 +22,7 @@ to commit if its record is confirmed, and otherwise, having made sure that it ne
 - The same tester read that a burst of proposals could push a catalog change out of the meta range's memory of commands, and so have it applied twice. They are no longer remembered (`TestProposalsPushNoOutcomeOut`).
 - And showed that a `TRUNCATE`'s fences all named its first range's record, so that healthy ranges refused inserts for 29 s. A fence now names its own range's.
   A range with none of the rows at first had no record, and still waited. It now keeps one at the lowest device that it could hold, so a `TRUNCATE` takes four more commands in each such range.
-  With those steps a `TRUNCATE` over nine ranges fails between nodes 30 ms apart, where it just passed. Giving it a large write's time mended that, but a tester then had `40003` 3.2 s into an outage, so that was undone.
-  `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes` is expected to fail.
+  With those steps it [ran out of time between distant nodes](truncate-ran-out-of-time-between-distant-nodes.md).
   `sim` `TestAFenceInARangeWithoutRowsNeedsNoOtherRange` loses the first range and the coordinator at each step, and `TestFences` runs fences under the seeds' faults.
 
 **Tests.** `sim` `TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority` loses either range at each step, with and without the coordinator. Four more in `doubt_test.go` cover slow commits and forgotten verdicts.

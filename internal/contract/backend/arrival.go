@@ -20,6 +20,10 @@ type Timesheet struct {
 	// Waited is how long the cluster has kept the request waiting, and Worked how long
 	// its scans have run, in nanoseconds.
 	Waited, Worked atomic.Int64
+	// ManySteps means that the request takes too many steps for one deadline, so that those
+	// which end soon are excused. Excused is their part of Waited.
+	ManySteps atomic.Bool
+	Excused   atomic.Int64
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
 	// Tickets maps the lowest table of a commit that a conflict has ended to its Ticket, for the commit that follows it.
@@ -46,6 +50,16 @@ func WithArrival(ctx context.Context, request Arrival) *Timesheet {
 	t := &Timesheet{Context: ctx, Arrival: request}
 	t.Waited.Store(int64(request.Age()))
 	return t
+}
+
+// Young is the age up to which a request can wait afresh, and still be refused in time.
+const Young = 1450 * time.Millisecond
+
+// ExpectManySteps sets ManySteps, and excuses the waits so far if the request is Young. t may be nil.
+func (t *Timesheet) ExpectManySteps() {
+	if t != nil && !t.ManySteps.Swap(true) && t.Age() <= Young {
+		t.Excused.Store(t.Waited.Load())
+	}
 }
 
 // TimesheetOf returns nil if ctx belongs to no request.

@@ -51,8 +51,10 @@ type fetch struct {
 	forOther bool
 	// quietSince is when the fetch first waited since its last result, or 0.
 	quietSince time.Duration
-	tiling     tiling.Tiling
-	calls      []*call
+	// waited is what it has charged the request.
+	waited time.Duration
+	tiling tiling.Tiling
+	calls  []*call
 	// box is nil until the first call.
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
@@ -105,6 +107,12 @@ func (e *fetch) reset(asker *Asker, spans []keys.Span, ordered bool) {
 func (e *fetch) run(ctx context.Context, work job) error {
 	defer e.abandonCalls()
 	e.deadline = deadline.Of(ctx)
+	defer func() {
+		if e.tiling.Complete() {
+			e.deadline.NoteStep(e.waited)
+		}
+		e.waited = 0
+	}()
 	if !e.forOther {
 		e.asker.counters.own.Add(1)
 	}
@@ -151,7 +159,9 @@ func (e *fetch) wait(ctx context.Context, until time.Duration) {
 	e.quietSince = cmp.Or(e.quietSince, began)
 	e.inbox().signal.Wait(ctx, until-began)
 	ended := e.asker.now()
-	e.deadline.NoteWait(min(ended, until) - max(began, e.quietSince+deadline.PromptAnswer))
+	charged := max(min(ended, until)-max(began, e.quietSince+deadline.PromptAnswer), 0)
+	e.waited += charged
+	e.deadline.NoteWait(charged)
 	if due := max(began, until); ended-due > stallAfter {
 		e.asker.peers.stalled(due, ended)
 	}

@@ -100,6 +100,9 @@ func within[T any](ctx context.Context, a *Asker, limit time.Duration, step func
 	stalled, timedOut := took > left+deadline.ElectionTime, errors.Is(err, context.DeadlineExceeded)
 	if !stalled {
 		p.NoteWait(took - deadline.PromptAnswer)
+		if err == nil {
+			p.NoteStep(took - deadline.PromptAnswer)
+		}
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || (!timedOut && !sqlstate.Is(err, sqlstate.Unavailable)):

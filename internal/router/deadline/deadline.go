@@ -20,9 +20,9 @@ const (
 	// waiting for. No later fault can then put off its refusal.
 	EndAfter = 1850 * time.Millisecond
 	// A request has been held up once it has waited heldUp in all.
-	heldUp = 400 * time.Millisecond
+	heldUp = EndAfter - Young
 	// Young is the age up to which a request that meets trouble still ends at EndAfter.
-	Young = EndAfter - heldUp
+	Young = backend.Young
 	// PromptAnswer is the start of each wait for an answer, which does not count.
 	PromptAnswer = 30 * time.Millisecond
 	// LongWork is the work that makes a request a long one, which EndAfter does not end.
@@ -83,13 +83,21 @@ func (d Deadline) waited() time.Duration {
 	if d.request == nil {
 		return 0
 	}
-	return time.Duration(d.request.Waited.Load())
+	return time.Duration(d.request.Waited.Load() - d.request.Excused.Load())
 }
 
 // NoteWait charges time for which the cluster kept the request waiting.
 func (d Deadline) NoteWait(length time.Duration) {
 	if d.request != nil && length > 0 {
 		d.request.Waited.Add(int64(length))
+	}
+}
+
+// NoteStep records that a step has succeeded, for which the given waits were noted. A request
+// of many steps is not charged for one that did not hold it up by itself.
+func (d Deadline) NoteStep(waited time.Duration) {
+	if d.request != nil && waited > 0 && waited < heldUp && d.request.ManySteps.Load() {
+		d.request.Excused.Add(int64(waited))
 	}
 }
 

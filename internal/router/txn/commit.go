@@ -83,6 +83,9 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
+	if len(after.Fence.Tables) > 0 {
+		backend.TimesheetOf(ctx).ExpectManySteps()
+	}
 	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err

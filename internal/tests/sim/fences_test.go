@@ -8,9 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/router"
-	"shoal/internal/values/sqlstate"
 )
 
 // TestFences runs the seeds' faults beside a client whose commits fence the table.
@@ -67,30 +65,44 @@ func loseFencer(t *testing.T, devices ...int) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. With more time, its refusal in an outage came late.
-func TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes(t *testing.T) {
-	var failure error
-	stageDoubt(t, func(d doubt) {
+// distance is the delays of every node.
+type distance struct{ network, disk time.Duration }
+
+// drift sets them little by little. A sudden delay would be an outage, as it costs each range its leader.
+func (far distance) drift(d doubt) {
+	const steps = 20
+	for step := range time.Duration(steps + 1) {
 		for _, n := range d.nodes {
-			n.networkDelay, n.diskDelay = 20*time.Millisecond, 120*time.Millisecond
+			n.networkDelay, n.diskDelay = far.network*step/steps, far.disk*step/steps
 		}
-		_, err := d.transactBy(d.coordinator.server, []int{1}, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
-			check := func() error {
-				_, err := r.Snapshot(ctx)
-				return err
-			}
-			stamp, err := r.SaveAfter(ctx, mutations, backend.Prelude{Fence: backend.Fence{Tables: []backend.FencedTable{{ID: listTable, Span: everything()}}, Check: check}})
-			if err != nil {
-				return err
-			}
-			return r.AwaitVisible(ctx, stamp)
-		})
-		failure = err
-	})
-	if sqlstate.Is(failure, sqlstate.Overloaded) || sqlstate.Is(failure, sqlstate.OutcomeUnknown) {
-		t.Skipf("expected to fail: %v", failure)
+		// Every range has to see each delay.
+		_, _ = d.write(d.bystander.id, 1), d.write(d.bystander.id, 5)
+		_ = d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error { return r.DropTable(ctx, listTable+100) })
 	}
-	t.Errorf("it gave %v: make this a plain test, and remove the known issue", failure)
+	d.clients.sleep(2 * time.Second)
+}
+
+func (d doubt) commitBehindFence() error { return d.transactBehindFence(d.coordinator.server, 1) }
+
+func TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes(t *testing.T) {
+	for _, far := range []distance{{20 * time.Millisecond, 120 * time.Millisecond}, {25 * time.Millisecond, 30 * time.Millisecond}, {30 * time.Millisecond, 0}} {
+		stageDoubt(t, func(d doubt) {
+			far.drift(d)
+			if err := d.commitBehindFence(); err != nil {
+				t.Errorf("with links of %v and disks of %v: %v", far.network, far.disk, err)
+			}
+		})
+	}
+}
+
+func TestAFencedCommitIsRefusedInTimeAtEachStep(t *testing.T) {
+	t.Run("near", func(t *testing.T) {
+		strikeEachStep(t, 5*time.Millisecond, stayNear, doubt.commitBehindFence, func(time.Duration) time.Duration { return 2 * time.Second })
+	})
+	// The step that the outage meets may be the one after that which is under way.
+	t.Run("far", func(t *testing.T) {
+		strikeEachStep(t, 200*time.Millisecond, distance{network: 30 * time.Millisecond}.drift, doubt.commitBehindFence, func(struck time.Duration) time.Duration { return max(2*time.Second, struck+time.Second) })
+	})
 }
 
 func TestAFencedCommitIsSoonRefusedWithoutAMajority(t *testing.T) {

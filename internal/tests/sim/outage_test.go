@@ -34,15 +34,18 @@ func outages() map[string]func(doubt) (heal func()) {
 	}
 }
 
+func stayNear(d doubt) { d.coordinator.networkDelay = 5 * time.Millisecond }
+
 // strikeEachStep starts each outage ever later in a commit, until that ends before it. The commit has
 // until due, which like the outage's start counts from its arrival.
-func strikeEachStep(t *testing.T, stride time.Duration, commit func(doubt) error, due func(struck time.Duration) time.Duration) {
+func strikeEachStep(t *testing.T, stride time.Duration, prepare func(doubt), commit func(doubt) error, due func(struck time.Duration) time.Duration) {
 	for name, strike := range outages() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			refusals := 0
 			for after, missed := time.Duration(0), false; !missed; after += stride {
 				stageDoubt(t, func(d doubt) {
+					prepare(d)
 					var err error
 					began, ended := d.now, time.Duration(0)
 					d.clients.Go(func() { err, ended = commit(d), d.now })
@@ -70,7 +73,6 @@ func strikeEachStep(t *testing.T, stride time.Duration, commit func(doubt) error
 func TestALongCommitAcrossRangesIsRefusedInTimeAtEachStep(t *testing.T) {
 	for name, excess := range map[string]int{"after a long scan": 0, "of large rows": 100 << 20} {
 		commit := func(d doubt) error {
-			d.coordinator.networkDelay = 5 * time.Millisecond
 			mutations := []backend.Mutation{
 				{Table: listTable + 100, Device: deviceKey(1), New: listRow([]int{0}), StoredExcess: excess},
 				{Table: listTable + 100, Device: deviceKey(5), New: listRow([]int{0})},
@@ -84,7 +86,7 @@ func TestALongCommitAcrossRangesIsRefusedInTimeAtEachStep(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			strikeEachStep(t, 5*time.Millisecond, commit, func(struck time.Duration) time.Duration { return struck + 2*time.Second })
+			strikeEachStep(t, 5*time.Millisecond, stayNear, commit, func(struck time.Duration) time.Duration { return struck + 2*time.Second })
 		})
 	}
 }
