@@ -55,29 +55,41 @@ func (x *execution) noteReplaced(before *catalog.Catalog) (err error) {
 
 // checkReplaced fails if another has changed a table that the transaction has read, and that the commit will destroy.
 func (v *saver) checkReplaced(ctx context.Context) error {
-	for id, seen := range v.replaced {
+	for id := range v.replaced {
 		if v.draft.Edited.TableByID(id) != nil {
-			continue // Its rows are deleted, and checked, one by one.
+			continue // It was checked as its rows were listed, and those are deleted one by one.
 		}
 		snapshot, err := v.config.Reader.Snapshot(ctx)
 		if err != nil {
 			return err
 		}
-		found, err := v.session.digest(ctx, snapshot, id)
-		if err != nil {
+		if err := v.checkDigest(ctx, snapshot, id); err != nil {
 			return err
 		}
-		if freed := snapshot.Catalog.Retention(id).Freed; freed != seen.snapshot.Catalog.Retention(id).Freed {
-			// What has expired meanwhile counts on neither side.
-			if seen.digest, err = v.session.digest(ctx, showingFrom(seen.snapshot, id, freed), id); err != nil {
-				return err
-			}
-		}
-		if found != seen.digest {
-			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
-			err.Hint = "Stop the table's writers, and run the transaction again."
+	}
+	return nil
+}
+
+// checkDigest fails if the transaction has read a table, and a snapshot shows that another has changed it since its digest was taken.
+func (v *saver) checkDigest(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID) error {
+	seen, read := v.replaced[id]
+	if !read {
+		return nil
+	}
+	found, err := v.session.digest(ctx, snapshot, id)
+	if err != nil {
+		return err
+	}
+	if freed := snapshot.Catalog.Retention(id).Freed; freed != seen.snapshot.Catalog.Retention(id).Freed {
+		// What has expired meanwhile counts on neither side.
+		if seen.digest, err = v.session.digest(ctx, showingFrom(seen.snapshot, id, freed), id); err != nil {
 			return err
 		}
+	}
+	if found != seen.digest {
+		err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
+		err.Hint = "Stop the table's writers, and run the transaction again."
+		return err
 	}
 	return nil
 }

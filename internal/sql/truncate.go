@@ -158,6 +158,10 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 		return err
 	}
 	for private, id := range ids {
+		// A row that another has deleted is not listed, so no conflict would show that.
+		if err := v.checkDigest(ctx, snapshot, id); err != nil {
+			return err
+		}
 		err := v.eachKey(ctx, snapshot, id, func(row rowID) error {
 			v.writes.replaceStored(row, v.emptied[private].seen)
 			return v.session.charge(rowBytes + len(row.key))

@@ -215,3 +215,29 @@ func TestRowThatArrivesJustBeforeATruncationCommitsDoesNotOutliveIt(t *testing.T
 		expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
 	})
 }
+
+func TestTruncationOfATableThatWasCopiedUndoesNoDeletion(t *testing.T) {
+	eachKindOfTable(t, func(t *testing.T, _ *sqltest.Cluster, s, other *sqltest.Session) {
+		for _, read := range []string{"TABLE t", "DELETE FROM t RETURNING id", "UPDATE t SET id = id RETURNING id"} {
+			for _, deletion := range []string{"DELETE FROM t WHERE id = 2", "TRUNCATE t"} {
+				for _, first := range []bool{false, true} {
+					s.Must("DELETE FROM t; INSERT INTO t (id) VALUES (1), (2)")
+					s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; " + read)
+					if first {
+						other.Must(deletion)
+					}
+					s.Must("TRUNCATE t; INSERT INTO t (id) VALUES (1), (2)")
+					if !first {
+						other.Must(deletion)
+					}
+					if _, err := s.Run("COMMIT"); !sqlstate.Is(err, sqlstate.Conflict) {
+						t.Errorf("after %s, and another's %s, COMMIT gave %v", read, deletion, err)
+					}
+					expect(t, s, "SELECT count(*) FROM t WHERE id = 2", "0")
+				}
+			}
+		}
+		s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; TRUNCATE t; INSERT INTO t (id) VALUES (7); COMMIT")
+		expect(t, s, "SELECT id FROM t", "7")
+	})
+}
