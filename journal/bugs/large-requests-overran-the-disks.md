@@ -12,4 +12,7 @@ In four runs of the same load, two with a range for each client, no node stopped
 
 **Cost.** Large requests get `53100` sooner: on those disks, about one of 21 MB is taken every 10 s.
 
+**An untrue message.** Another tester showed that such a refusal said that the disks "take no new data", while smaller writes were saved. It now blames the request's size,
+unless the disks are full for all writes (`TestALargeRequestNeedsRoomForAllOfIt`).
+
 **What is left.** Leaders on different nodes see each other's requests only through gossip, and the margin of seven must cover that. A node whose disk does run out still needs an operator to free some.

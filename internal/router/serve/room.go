@@ -61,7 +61,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	switch kind, _ := command.KindOf(encoded); kind {
 	case command.Append, command.Write, command.Reject, command.Stage:
 		if noDisk != nil {
-			return whole, errDiskFull(noDisk)
+			return whole, srv.errNoDisk(local.Range, kind, noDisk)
 		}
 		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:
@@ -71,7 +71,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		}
 	case command.Reveal:
 		if noDisk != nil {
-			return whole, errDiskFull(noDisk)
+			return whole, srv.errNoDisk(local.Range, kind, noDisk)
 		}
 	case command.Commit, command.Prepare, command.Insert:
 		// A commit that only frees space may need one of the engine's own rows.
@@ -141,6 +141,19 @@ func (srv *Server) shortages(r *topology.Range, staged int64) (noMemory topology
 		noDisk = nil
 	}
 	return noMemory, noDisk
+}
+
+// errNoDisk tells full disks from those that are only too full for a staged request.
+func (srv *Server) errNoDisk(r *topology.Range, kind command.Kind, nodes []topology.NodeID) *sqlstate.Error {
+	if kind != command.Stage && kind != command.Reveal {
+		return errDiskFull(nodes)
+	}
+	if _, full := srv.shortages(r, 0); full != nil {
+		return errDiskFull(full)
+	}
+	err := sqlstate.Errorf(pgerrcode.DiskFull, "the disks of nodes %v have no room for a request of this size for one device", nodes)
+	err.Hint = "Send less than 4 MiB of a device's readings at a time, or free space. Large requests of the last " + stagedLinger.String() + " count too."
+	return err
 }
 
 func errDiskFull(nodes []topology.NodeID) *sqlstate.Error {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -56,6 +57,9 @@ func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
 		for _, step := range [][2]string{{small, ""}, {large, pgerrcode.DiskFull}, {small, ""}} {
 			if _, err := s.admin.Exec(ctx, step[0]); client.Code(err) != step[1] {
 				return fmt.Errorf("%s: got %w, want code %q", step[0], err, step[1])
+			} else if err != nil && !strings.Contains(err.Error(), "a request of this size") {
+				// The first large request may be let in, and then the disk is truly full until it is saved.
+				return fmt.Errorf("the refusal does not blame the request's size: %w", err)
 			}
 		}
 		return nil
