@@ -38,6 +38,20 @@ So is one that is posted between SQL's look and its write, as a tester showed. F
 after the upgrade, became 1,499. Every gateway does that with what was in flight, and half of all times in nanoseconds would change, so this is worse than what it mends. Cutting in SQL was not built: a comparison rounds,
 so `WHERE ts =` the text that was inserted would miss half of the rows.
 
+**Tried, and not kept: each half apart.** Both trials were built and run, and each only trades one half for the other.
+
+| Trial | What it mends | What it breaks |
+| --- | --- | --- |
+| SQL does not look at the microsecond before | Neighbours are no longer merged | 10,000 readings, most of them posted before, become 14,461 in a backfill, and an `INSERT` rejects 4,460 as late |
+| `shoal.backfill` looks at the microsecond after | A reading that came late in both ways is stored once | A rejected row does not say that its time was cut. Of two equal readings at whole microseconds, one apart, the late one is deleted and never saved |
+
+**Why no rule on today's data can do it.** Post a reading at 1.6 µs, or insert one at 0.6 µs: the stored bytes are the same. An insert at 1.6 µs is then a repeat in the first case, and new in the second.
+Saving it is wrong in one, and dropping it in the other. Refusing it, or keeping it as `inexact`, fails about half of the readings of every import that overlaps a gateway's posts.
+
+**What is left to try, and was not built.** Each reading, and each rejected one, would keep a bit that says which way its time moved. Keeping it only for a sensor's newest is not enough, since resends and backfills
+meet older ones. That changes the log's commands, the blocks, snapshots, backups and the columns of the rejected readings, and what earlier releases stored would still lack it.
+Two arrivals at once also need the comparison to be made when a command is applied. A second look at `COMMIT` would only shorten that race.
+
 **A binary array of texts.** A tester found that finer digits were not seen in one, so the reading was stored again. Its elements are now searched like any text parameter.
 `TestAFineTimeInAParameterIsARepeatOfThePostedReading` has the case. It costs one more pass over such an array.
 
