@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"shoal/internal/values/sqlstate"
@@ -100,10 +101,13 @@ func (t *Transport) Serve(kind Kind, serve func(ctx context.Context, from topolo
 		request := bytes.Clone(m.Payload)
 		started := t.spawn(func() {
 			defer func() { <-slots }()
-			if reply, err := serve(t.lifetime, m.From, request); err != nil {
-				m.Fail(err)
-			} else {
+			switch reply, err := serve(t.lifetime, m.From, request); {
+			case err == nil:
 				m.Reply(reply)
+			case m.local == nil && t.lifetime.Err() != nil && errors.Is(err, context.Canceled):
+				// The caller canceled nothing. The link is closing, which tells it ErrLost.
+			default:
+				m.Fail(err)
 			}
 		})
 		if !started {

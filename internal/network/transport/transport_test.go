@@ -119,6 +119,39 @@ func TestErrorsKeepTheirCode(t *testing.T) {
 	}
 }
 
+func TestACallThatItsServersStopCutsShortIsLost(t *testing.T) {
+	// A reply races with the end of its link, so there are many.
+	const calls = 32
+	for range 20 {
+		n, arrived, ended := newNetwork(t), make(chan struct{}), make(chan error, calls)
+		server := n.start(2, func(t *Transport) {
+			t.Serve(kindOther, func(ctx context.Context, _ topology.NodeID, _ []byte) ([]byte, error) {
+				arrived <- struct{}{}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			})
+		})
+		caller := n.start(1)
+		for range calls {
+			go func() {
+				_, err := caller.Call(t.Context(), 2, kindOther, nil)
+				ended <- err
+			}()
+			select {
+			case <-arrived:
+			case err := <-ended:
+				t.Fatal(err)
+			}
+		}
+		server.Close()
+		for range calls {
+			if err := <-ended; !errors.Is(err, ErrLost) {
+				t.Fatalf("a call gave %v", err)
+			}
+		}
+	}
+}
+
 func TestLossIsToldFromNotSending(t *testing.T) {
 	n := newNetwork(t)
 	arrived, disconnected := make(chan struct{}), make(chan topology.NodeID, 8)
