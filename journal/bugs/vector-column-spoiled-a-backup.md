@@ -6,8 +6,11 @@
 
 **Cause.** A table's definition, like `format_type`, called those types `int2[]` and `oid[]`, so the backup defined the column as an array. Its values start at 0.
 
-**Fix.** Both give the types' own names. A restore takes such values from an earlier backup too. The column is then the array that the backup defines, and its subscripts start at 1.
+**Fix.** Both give the types' own names. In an earlier backup, a restore knows such a column by a value that starts at 0, and gives it its own type.
+A column with only NULLs and empty values cannot be told from an array, and comes back as one.
+
+**What failed on the way.** At first the restore loaded such values into the array that the backup defines. A view's `k[0]` then gave NULL, with no warning.
 
 **Tests.** `TestVectorsOfTheCatalogsAreRestored`, `TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored`.
 
-**Cost.** None.
+**Cost.** The restore of an earlier backup reads a table with `int2[]` or `oid[]` once more.

@@ -180,15 +180,8 @@ func (d *Decoder) parse(t types.Type, text string) (types.Value, error) {
 		return types.ParseText(t, text, d.zone)
 	}
 	d.scratch = append(d.scratch[:0], text...)
-	value, err := types.ParseBinary(t, d.scratch)
-	if vector := vectorsOf[t]; err != nil && d.verbatim && vector != 0 {
-		return types.ParseBinary(vector, d.scratch)
-	}
-	return value, err
+	return types.ParseBinary(t, d.scratch)
 }
-
-// vectorsOf has the types whose values an earlier release's backup holds in a column that it defines as an array.
-var vectorsOf = map[types.Type]types.Type{types.Int2Array: types.Int2Vector, types.OIDArray: types.OIDVector}
 
 func malformed(format string, args ...any) *sqlstate.Error {
 	return sqlstate.Errorf(pgerrcode.BadCopyFileFormat, format, args...)

@@ -39,8 +39,6 @@ type Layout struct {
 	header, matchHeader      bool
 	// packed lets a binary record hold many times and many doubles, and so stand for as many rows.
 	packed bool
-	// verbatim is set for a restore.
-	verbatim bool
 	// These are indexed by column.
 	forceQuote, forceNotNull, forceNull []bool
 }
@@ -106,7 +104,7 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 	switch name {
 	case "FORMAT", "FREEZE":
 	case "VERBATIM":
-		l.verbatim, err = parse.Flag(option)
+		_, err = parse.Flag(option)
 	case "DELIMITER":
 		l.delimiter, err = oneByte(name, value)
 	case "QUOTE":

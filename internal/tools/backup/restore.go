@@ -27,6 +27,9 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, err
 	}
+	if err := nameVectors(dir, manifest); err != nil {
+		return nil, err
+	}
 	var maxFuture string
 	var omitted []error
 	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {

@@ -252,14 +252,18 @@ func TestVectorsOfTheCatalogsAreRestored(t *testing.T) {
 
 func TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored(t *testing.T) {
 	source := nodetest.Start(t, 1)
-	mustRun(t, source.Connect(0), "CREATE TABLE vectors (small int2vector)", "INSERT INTO vectors VALUES ('1 2')")
+	original := source.Connect(0)
+	mustRun(t, original, `CREATE TABLE vectors ("a, (" numeric(5, 2), list int2[] DEFAULT ARRAY[1, 2], late int2vector, small int2vector DEFAULT '5 6', ids oidvector, zeros bytea)`,
+		`INSERT INTO vectors VALUES (1, '{}', '', NULL, NULL, NULL), (2, '{3}', '7', '1 2', '3 4', '\x`+strings.Repeat("00", 24)+`')`,
+		"CREATE VIEW firsts AS SELECT *, list[1] l, small[0] s, ids[0] i FROM vectors")
 	dir := backUp(t, source)
 	editManifest(t, dir, "int2vector", "int2[]")
+	editManifest(t, dir, "oidvector", "oid[]")
+	editManifest(t, dir, `"format": 3`, `"format": 0`)
 	_, restored, err := restoreNew(t, dir)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got := valueOf(t, restored, "SELECT small::text FROM vectors"); got != "{1,2}" {
-		t.Errorf("the vector is restored as %s", got)
-	}
+	expectSame(t, original, restored, "SELECT late::text, small::text, l, s, i FROM firsts ORDER BY l")
+	expectSame(t, original, restored, "SELECT statement FROM shoal.definitions WHERE name = 'vectors'")
 }
