@@ -19,7 +19,13 @@ import (
 
 // enlist shows a new session in pg_stat_activity, until it is closed.
 func (s *Session) enlist() {
-	s.entry = s.engine.sessions.Add(activity.Caller{Name: s.user, Token: s.isToken}, func(c *catalog.Catalog) bool { return s.role(c) != 0 })
+	caller := activity.Caller{Name: s.user, Token: s.isToken}
+	if token := s.confirmed.Tokens[s.user]; s.isToken && token != nil {
+		caller.TokenHash = token.Hash
+	} else if user := s.confirmed.Users[s.user]; !s.isToken && user != nil {
+		caller.UserID = user.ID
+	}
+	s.entry = s.engine.sessions.Add(caller, func(c *catalog.Catalog) bool { return s.role(c) != 0 })
 	s.changes, s.prepared = s.Reserve(memory.Transactions), s.Reserve(memory.Statements)
 	s.entry.Update(s.state())
 }
@@ -108,7 +114,7 @@ func (x *execution) Caller() (caller activity.Caller, isAdmin bool) {
 	if !s.rightsAreFresh {
 		s.refreshRights(x.ctx)
 	}
-	return activity.Caller{Name: s.user, Token: s.isToken}, s.role(s.newestCatalog()) == catalog.AdminRole
+	return s.entry.Caller(), s.role(s.newestCatalog()) == catalog.AdminRole
 }
 
 // Warn implements system.Session.

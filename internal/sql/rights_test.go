@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -78,6 +79,42 @@ func TestRevokedAdminCannotSeeOtherSessions(t *testing.T) {
 	c.Session(t).Must("SELECT 'private'")
 	admin.Must("REVOKE admin FROM planner")
 	expect(t, planner, "SELECT query FROM pg_stat_activity WHERE usename = 'admin'", "<insufficient privilege>")
+}
+
+func TestANamesakeNeitherSeesNorEndsTheSessionsOfWhoWasDropped(t *testing.T) {
+	for _, each := range []struct {
+		create, drop string
+		open         func(c *sqltest.Cluster) (*sql.Session, error)
+	}{
+		{"CREATE USER x PASSWORD 'secret'", "DROP USER x", func(c *sqltest.Cluster) (*sql.Session, error) { return c.Engine.NewSession("x", nil) }},
+		{"SELECT shoal.create_token('x', 'read')", "SELECT shoal.drop_token('x')", func(c *sqltest.Cluster) (*sql.Session, error) { return c.Engine.NewTokenSession(c.Catalog(), "x") }},
+	} {
+		c := sqltest.New(t)
+		admin := c.Session(t)
+		open := func() *sql.Session {
+			s, err := each.open(c)
+			if err == nil {
+				t.Cleanup(s.Close)
+				err = s.Run(t.Context(), "SELECT 'private'", new(sqltest.Sink))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			return s
+		}
+		admin.Must(each.create)
+		dropped := open()
+		admin.Must(each.drop)
+		admin.Must(each.create)
+		namesake := open()
+		for seen, want := range map[*sql.Session]string{dropped: "<insufficient privilege>", open(): "SELECT 'private'"} {
+			var sink sqltest.Sink
+			if err := namesake.Run(t.Context(), fmt.Sprint("SELECT query FROM pg_stat_activity WHERE pid = ", seen.ProcessID()), &sink); err != nil || sink.Result.String() != want {
+				t.Errorf("after %s: got %s and %v, want %s", each.drop, &sink.Result, err, want)
+			}
+		}
+		expectCode(t, namesake.Run(t.Context(), fmt.Sprintf("SELECT pg_terminate_backend(%d)", dropped.ProcessID()), new(sqltest.Sink)), pgerrcode.InsufficientPrivilege)
+	}
 }
 
 // readerAfter is input that arrives once something else has happened.

@@ -51,6 +51,9 @@ const (
 type Caller struct {
 	Name  string
 	Token bool
+	// A user's id or a token's hash tells it from an earlier one of the same name.
+	UserID    catalog.TableID
+	TokenHash string
 }
 
 // State is what a session tells of itself.
@@ -116,6 +119,9 @@ func NewRegistry(config Config) *Registry {
 	}
 	return r
 }
+
+// Caller returns whose session it is.
+func (e *Entry) Caller() Caller { return e.caller }
 
 // Add lists a session until it is removed.
 func (r *Registry) Add(caller Caller, valid func(*catalog.Catalog) bool) *Entry {
