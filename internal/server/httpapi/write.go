@@ -163,15 +163,33 @@ func guessReadings(r *http.Request) int {
 
 // save decodes a body and writes its readings.
 func (a *api) save(ctx context.Context, p *post, d *decoding) (writeOutcome, *statusError) {
-	// A sender may keep its body back for minutes.
-	if time.Since(p.from.confirmed) >= snapshotLife && !p.from.stillWrites(a.Schema.Catalog()) {
-		return writeOutcome{}, &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked; nothing was saved")}
+	if failed := a.reauthorize(ctx, p); failed != nil {
+		return writeOutcome{}, failed
 	}
 	outcome, err := a.savePieces(ctx, p, d)
 	if err != nil {
 		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err)}
 	}
 	return outcome, nil
+}
+
+// reauthorize checks a sender again, who may have kept the body back for minutes. The node's own copy of the catalog
+// may lack a revocation that has been acknowledged.
+func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
+	asked := time.Now()
+	if asked.Sub(p.from.confirmed) < snapshotLife {
+		return nil
+	}
+	p.task.Pause()
+	current, err := a.Reader.Snapshot(p.from.writing(ctx))
+	p.from.waited += time.Since(asked)
+	switch {
+	case err != nil:
+		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
+	case !p.from.stillWrites(current.Catalog):
+		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked; nothing was saved")}
+	}
+	return nil
 }
 
 func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome writeOutcome, err error) {

@@ -1,0 +1,55 @@
+package httpapi_test
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"shoal/internal/server/httpapi"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/system/monitor"
+	"shoal/internal/values/catalog"
+)
+
+// laggingSchema is a node whose own copy of the catalog hears of no change.
+type laggingSchema struct {
+	*sqltest.Cluster
+	own *catalog.Catalog
+}
+
+func (s laggingSchema) Catalog() *catalog.Catalog { return s.own }
+
+// bodyAfter arrives once something else has happened.
+type bodyAfter struct {
+	happen func()
+	io.Reader
+}
+
+func (b bodyAfter) Read(into []byte) (int, error) {
+	b.happen()
+	return b.Reader.Read(into)
+}
+
+func TestAPostThatIsKeptBackEndsWithItsToken(t *testing.T) {
+	for meanwhile, want := range map[string]int{"SELECT shoal.drop_token('gateway')": http.StatusUnauthorized, "SELECT 1": http.StatusNoContent} {
+		node, log := sqltest.New(t), slog.New(slog.DiscardHandler)
+		admin := node.Session(t)
+		token := admin.Must("SELECT shoal.create_token('gateway', 'write')").String()
+		server := httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: laggingSchema{node, node.Catalog()}, Monitor: monitor.New(log), Log: log})
+		body := bodyAfter{sync.OnceFunc(func() {
+			time.Sleep(110 * time.Millisecond)
+			admin.Must(meanwhile)
+		}), strings.NewReader(tags + " s=1")}
+		request, got := httptest.NewRequestWithContext(t.Context(), "POST", "/write", body), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Token "+token)
+		server.Handler.ServeHTTP(got, request)
+		if saved := admin.Must("SELECT count(*) FROM readings").String() == "1"; got.Code != want || saved != (want == http.StatusNoContent) {
+			t.Errorf("after %s: got %d %s, and saved is %t", meanwhile, got.Code, got.Body, saved)
+		}
+	}
+}
