@@ -483,3 +483,9 @@ All other changes add tests. Of those, `sim` `TestACommitKeepsItsPlaceAcrossAnot
 | Test | Change | Why |
 | --- | --- | --- |
 | `sim` `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes` | Plain again. It reaches the same delays in 20 steps, has two more pairs of delays, and its check also reads the rows | Set at once, the delays cost every range its leader for up to 1 s, and that outage was what failed it: with steady delays it passed without the fix. Each of its three cases now fails without the fix |
+
+## A reader that waits for a commit
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `sql` `TestReplacedTableIsNeverSeenEmpty` | While the table is closed, the reader runs beside the commit, which goes on once the reader has its snapshot. It must still count 10, with no error | The test held the commit up until the reader had its answer, and [that reader now waits](bugs/a-write-that-a-copy-missed-was-seen.md). It no longer shows that such a read is answered at once |

@@ -129,7 +129,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	if err != nil {
 		return "", err
 	}
-	if err := x.plan(p); err != nil {
+	if err := x.planOpen(p); err != nil {
 		return "", withoutPosition(err)
 	}
 	x.executeText = x.source.Text

@@ -40,7 +40,9 @@ func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work 
 	var tables []catalog.TableID
 	stamp, saved, err := e.attemptRows(ctx, after, func(newest storedRows, moved bool) ([]backend.Mutation, error) {
 		mutations, err := work(newest, moved)
-		tables = backend.TablesChangedBy(mutations)
+		if len(mutations) > 0 {
+			tables = backend.TablesChangedBy(mutations)
+		}
 		return mutations, err
 	})
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
@@ -48,7 +50,8 @@ func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work 
 	}
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
-	if saved && late == nil {
+	if late == nil {
+		// So may a result with no change, and those rows may go with their table.
 		late = backend.ConfirmWrite(e.config.Schema.Catalog(), tables...)
 	}
 	if saved && late != nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"reflect"
+	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -189,11 +191,26 @@ func TestReplacedTableIsNeverSeenEmpty(t *testing.T) {
 		c := sqltest.New(t)
 		s, reader := c.Session(t), c.Session(t)
 		s.Must(beforeMigration)
+		var waiting sync.WaitGroup
 		c.BeforeWrite = func() error {
-			expect(t, reader, "SELECT count(*) FROM old", "10")
+			if len(c.Catalog().Closed()) == 0 {
+				expect(t, reader, "SELECT count(*) FROM old", "10")
+				return nil
+			}
+			// This reader may wait for the commit, which goes on once the reader has a snapshot of this step.
+			own, taken := c.Session(t), c.Snapshots.Load()
+			waiting.Go(func() {
+				if result, err := own.Run("SELECT count(*) FROM old"); err != nil || result.String() != "10" {
+					t.Errorf("a reader got %v, %v", result, err)
+				}
+			})
+			for c.Snapshots.Load() == taken {
+				runtime.Gosched()
+			}
 			return nil
 		}
 		s.Must(reload)
+		waiting.Wait()
 		expect(t, reader, "SELECT count(*) FROM old", "10")
 	}
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -134,7 +135,7 @@ func (x *execution) renewSnapshot(uses *dependencies) (err error) {
 		err.Hint = retryHint
 		return err
 	}
-	return x.authorize(x.session.transaction.role)
+	return cmp.Or(x.authorize(x.session.transaction.role), checkOpen(x.snapshot.Catalog, uses.tables()))
 }
 
 func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {

@@ -198,7 +198,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 			return tag, err
 		}
 	}
-	if err := x.plan(p); err != nil {
+	if err := x.planOpen(p); err != nil {
 		return "", err
 	}
 	if columns := x.columns(p.statement); p.described && p.statement.borrowedColumns != nil && columns != nil && !slices.Equal(columns, p.Columns) {
@@ -308,7 +308,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		x.session.refreshRights(x.ctx)
 	}
 	x.session.join(x.snapshot, s.readsTime)
-	if err := x.authorize(s.role); err != nil {
+	if err := cmp.Or(x.authorize(s.role), checkOpen(x.snapshot.Catalog, s.tables)); err != nil {
 		return "", err
 	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now

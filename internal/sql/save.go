@@ -123,12 +123,8 @@ func (v *saver) begin(ctx context.Context) (err error) {
 			return err
 		}
 		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
-		for id := range v.replaced {
-			if v.draft.Edited.TableByID(id) == nil {
-				c.LastCopied = max(c.LastCopied, id)
-			}
-		}
-		c.AddPending(key, numbered, now+lease.Microseconds())
+		copied := slices.DeleteFunc(slices.Sorted(maps.Keys(v.replaced)), func(id catalog.TableID) bool { return v.draft.Edited.TableByID(id) != nil })
+		c.AddPending(key, numbered, now+lease.Microseconds(), copied...)
 		return nil
 	})
 	if err != nil {

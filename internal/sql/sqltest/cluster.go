@@ -113,7 +113,7 @@ func (*Cluster) Now() int64 { return time.Now().UnixMicro() }
 
 // Snapshot implements backend.Reader.
 func (c *Cluster) Snapshot(context.Context) (backend.Snapshot, error) {
-	c.Snapshots.Add(1)
+	defer c.Snapshots.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return backend.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), SafeNow: c.Now(), Catalog: c.Catalog()}, nil
@@ -175,14 +175,24 @@ func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topolog
 }
 
 func (c *Cluster) commitLocked(mutations []backend.Mutation) (topology.Stamp, error) {
-	tables := backend.TablesChangedBy(mutations)
-	if err := backend.AdmitWrite(c.Catalog(), tables...); err != nil {
+	if err := backend.AdmitWrite(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
+	return c.applyLocked(mutations)
+}
+
+// SaveAdmitted is Save for a write that was checked against an earlier catalog.
+func (c *Cluster) SaveAdmitted(mutations []backend.Mutation) (topology.Stamp, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.applyLocked(mutations)
+}
+
+func (c *Cluster) applyLocked(mutations []backend.Mutation) (topology.Stamp, error) {
 	if err := c.store.Commit(mutations); err != nil {
 		return c.store.Stamp(), err
 	}
-	for _, id := range tables {
+	for _, id := range backend.TablesChangedBy(mutations) {
 		c.written[id] = c.store.Stamp()
 	}
 	return c.store.Stamp(), nil

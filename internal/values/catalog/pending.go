@@ -63,11 +63,16 @@ type Pending struct {
 	Subjects []Subject
 	// Until is when the commit is taken to have died, in Unix microseconds.
 	Until int64
+	// Copied are the tables that it has read, and will destroy.
+	Copied []TableID `json:",omitempty"`
 }
 
 // AddPending records a commit under a key.
-func (c *Catalog) AddPending(key uint64, d Draft, until int64) {
-	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until}
+func (c *Catalog) AddPending(key uint64, d Draft, until int64, copied ...TableID) {
+	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until, Copied: copied}
+	for _, id := range copied {
+		c.LastCopied = max(c.LastCopied, id)
+	}
 	for _, next := range c.newTables(p) {
 		c.SetRetention(next.Table.ID, next.Retention)
 	}
@@ -126,6 +131,14 @@ func (c *Catalog) Doomed(id TableID) bool {
 		}
 	}
 	return false
+}
+
+// Closed lists the tables that pending commits have read, and will destroy. No statement may use them.
+func (c *Catalog) Closed() (tables []TableID) {
+	for _, p := range c.Pending {
+		tables = append(tables, p.Copied...)
+	}
+	return slices.DeleteFunc(tables, func(id TableID) bool { return c.TableByID(id) == nil })
 }
 
 // Claimed returns one of the subjects that a pending commit has, or "".
