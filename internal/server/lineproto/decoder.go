@@ -172,11 +172,15 @@ func (d *Decoder) decodeAny(body []byte, next func(offset, number int) bool) boo
 		err := d.decodeEntry(entries, 0, feed.line)
 		if err != nil {
 			d.reportMalformed(afterFirstLine.line, err)
+			if !isSyntaxError(err) {
+				// Next would skip the rest of the entry, and hide an unclosed quote in it.
+				_, err = entries.TimeBytes()
+			}
 		}
 		if !next(len(body)-afterFirstLine.restAtLine, afterFirstLine.line) {
 			return false
 		}
-		if _, syntax := errors.AsType[*lineprotocol.DecodeError](err); syntax && feed.line > afterFirstLine.line {
+		if isSyntaxError(err) && feed.line > afterFirstLine.line {
 			// An unclosed quote swallowed later lines. Give them their own turn.
 			*feed = afterFirstLine
 			if feed.midLine {
@@ -187,6 +191,11 @@ func (d *Decoder) decodeAny(body []byte, next func(offset, number int) bool) boo
 		}
 	}
 	return true
+}
+
+func isSyntaxError(err error) bool {
+	_, is := errors.AsType[*lineprotocol.DecodeError](err)
+	return is
 }
 
 func (d *Decoder) reportMalformed(line int, err error) {

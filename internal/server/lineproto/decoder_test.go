@@ -84,6 +84,26 @@ func TestBadLineCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAnOpenQuoteBesideAnotherFaultCostsOnlyItsLine(t *testing.T) {
+	for _, start := range []string{
+		"cpu,host=a ", "equipment,plant=p,line=l,device=d ", "readings,plant=p,line=l ", tags + ",line=m ",
+		"text_" + tags + " v=1,", tags + " " + strings.Repeat("s", 2000) + "=1,", tags + strings.Repeat(",a=b", maxTags) + " ",
+	} {
+		for _, open := range []string{`note="never closed`, `path="C:\"`} {
+			for _, last := range []string{good, tags + ` note="closed"`} {
+				batch := decode(good + "\n" + start + open + "\n" + good + "\n" + last + "\n")
+				if batch.Malformed != 1 || batch.FirstMalformed[0].Line != 2 || len(batch.Readings) != 3 || batch.Readings[2].Line != 4 {
+					t.Errorf("%.60q with %s left %d readings, and %v", start, open, len(batch.Readings), batch.FirstMalformed)
+				}
+			}
+		}
+		// The lines of a string that is closed are no readings.
+		if batch := decode(start + "note=\"\n" + good + "\n\"\n" + good); batch.Malformed != 1 || len(batch.Readings) != 1 || batch.Readings[0].Line != 4 {
+			t.Errorf("%.60q left %v, and %v", start, batch.Readings, batch.FirstMalformed)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(good + "\n" + tags + `,a\ b=c s="x\"",v=1i`)
 	f.Fuzz(func(t *testing.T, body string) {
