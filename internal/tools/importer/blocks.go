@@ -9,6 +9,8 @@ import (
 	"io"
 	"runtime"
 	"sync"
+
+	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -39,7 +41,7 @@ type format struct {
 func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
 
 // loadBlocks takes a file's readings in order. It sends none of them until the whole file has borne out
-// the format's guesses, and gives them up if it does not.
+// the format's guesses and its own checksum, and gives them up if it does not.
 func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) error {
 	im.sender.startFile()
 	decoder := blockDecoder{format: f, streams: len(im.sender.streams), blocks: make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))}
@@ -55,12 +57,12 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 		im.sender.add(readings)
 		isFull, err := im.sender.isFull(), im.found.doubt
 		switch {
-		case err != nil || rest != nil || !f.guessed:
+		case err != nil || rest != nil || !f.guessed && !im.zipped:
 		case readErr != nil:
-			err = im.found.marks.check()
+			err = cmp.Or(im.checkEnd(readErr), im.found.marks.check())
 		case isFull:
 			if rest, err = newSpool(); err == nil {
-				err = decoder.checkRest(ctx, &reader, &im.found, rest)
+				err = decoder.checkRest(ctx, &reader, &im.found, rest, im.checkEnd)
 			}
 		}
 		if err != nil {
@@ -78,6 +80,14 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 			return readErr
 		}
 	}
+}
+
+// checkEnd fails if a read's error leaves the text before it unproved. A bad header can only follow a good checksum.
+func (im *Importer) checkEnd(readErr error) error {
+	if !im.zipped || readErr == nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, gzip.ErrHeader) {
+		return nil
+	}
+	return fmt.Errorf("%w; it has not passed gzip's check, so none of it was saved; import a good copy, or unzip it and check what is left", readErr)
 }
 
 // blockDecoder decodes blocks side by side.
@@ -111,13 +121,13 @@ func (d *blockDecoder) next(reader *blockReader, found *findings) (readings []*d
 }
 
 // checkRest fails if the rest of a file puts it in doubt. Otherwise reader goes on where it was, from the spool.
-func (d *blockDecoder) checkRest(ctx context.Context, reader *blockReader, before *findings, rest *spool) error {
+func (d *blockDecoder) checkRest(ctx context.Context, reader *blockReader, before *findings, rest *spool, checkEnd func(error) error) error {
 	ahead := blockReader{source: io.TeeReader(reader.source, rest), cut: reader.cut, rest: bytes.Clone(reader.rest), lines: reader.lines}
 	var found findings
 	found.merge(before)
 	for readErr := error(nil); readErr == nil; {
 		_, readErr = d.next(&ahead, &found)
-		if err := cmp.Or(ctx.Err(), found.doubt); err != nil {
+		if err := cmp.Or(ctx.Err(), checkEnd(readErr), found.doubt); err != nil {
 			return err
 		}
 	}

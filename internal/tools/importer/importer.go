@@ -97,6 +97,8 @@ type Importer struct {
 	// found is what the file that is being read has shown.
 	found findings
 	file  string
+	// zipped says that its text is proved only by the checksum at its end.
+	zipped bool
 }
 
 // problems counts what could not be read, and describes the first few.
@@ -132,7 +134,7 @@ var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S
 
 // Load reads one file, which may be gzipped. Its last readings are saved by Finish.
 func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
-	im.file, im.found = name, findings{}
+	im.file, im.found, im.zipped = name, findings{}, false
 	err := im.load(ctx, file)
 	im.report.Malformed += im.found.count
 	for _, problem := range im.found.first[:min(len(im.found.first), backend.MaxListedLines-len(im.report.Problems))] {
@@ -148,6 +150,7 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 	raw := bufio.NewReaderSize(file, blockBytes)
 	var unzipped io.Reader = raw
 	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
+		im.zipped = true
 		var err error
 		if unzipped, err = gzip.NewReader(raw); err != nil {
 			return err

@@ -1,6 +1,8 @@
 package importer_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
@@ -62,6 +64,40 @@ func TestAFileOfSeveralBatchesIsCheckedBeforeAnyIsSaved(t *testing.T) {
 		sum := column(t, connection, "SELECT coalesce(sum(value)::text, '') FROM readings WHERE device = $1", name)
 		if err != nil || sum != c.sum || !strings.Contains(fmt.Sprint(loadErr, report.Problems), c.cause) {
 			t.Errorf("%s: saved the sum %q: %+v, %v, %v", name, sum, report, loadErr, err)
+		}
+	}
+}
+
+func TestNothingIsSavedOfAGzipFileThatFailsItsCheck(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	connection := cluster.Connect(0)
+	for form, text := range map[string]string{
+		"csv":   "time;v;note\n" + long("%d;1;%s\n"),
+		"lines": "readings,plant=p,line=l,device=lines,quality=Bad w=1 1700000000\n" + long("readings,plant=p,line=l,device=lines v=1 %d\n# %s\n"),
+	} {
+		var zipped bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&zipped, gzip.NoCompression)
+		if _, err := io.WriteString(writer, text); errors.Join(err, writer.Close()) != nil {
+			t.Fatal(err)
+		}
+		intact := zipped.String()
+		importing := func(file string, batch int) (string, error) {
+			loader := inBatches(t, cluster, forDevice(form), batch, math.MaxInt)
+			loadErr := loader.Load(t.Context(), "file", strings.NewReader(file))
+			_, err := loader.Finish(t.Context())
+			const counts = "SELECT (SELECT count(*) FROM readings WHERE device = $1) || ' ' || (SELECT count(*) FROM rejected_readings WHERE device = $1)"
+			return column(t, connection, counts, form), errors.Join(loadErr, err)
+		}
+		for _, damaged := range []string{strings.NewReplacer("1700000005;1", "1700000005;3", "v=1 1700000005", "v=3 1700000005").Replace(intact), intact[:len(intact)-100]} {
+			for _, batch := range []int{100, math.MaxInt} {
+				if got, err := importing(damaged, batch); got != "0 0" || !strings.Contains(fmt.Sprint(err), "none of it was saved") {
+					t.Fatalf("%s in batches of %d left %s: %v", form, batch, got, err)
+				}
+			}
+		}
+		// What follows a stream that has passed its check costs nothing.
+		if got, err := importing(intact+strings.Repeat("\x00", 512), 100); !strings.HasPrefix(got, fmt.Sprint(longRows, " ")) {
+			t.Errorf("%s left %s: %v", form, got, err)
 		}
 	}
 }
