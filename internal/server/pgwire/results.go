@@ -161,7 +161,7 @@ func (c *connection) sendDescription(columns []sql.Column, f formats) {
 	c.send(&pgproto3.RowDescription{Fields: fields})
 }
 
-// errorField keeps a NUL in the input that an error quotes from ending the field early.
+// errorField keeps a NUL in the input that an error quotes from ending the field early, and other bytes from failing the client's decoder.
 func errorField(text string) string {
-	return strings.ReplaceAll(text, "\x00", `\0`)
+	return strings.ToValidUTF8(strings.ReplaceAll(text, "\x00", `\0`), "\uFFFD")
 }

@@ -43,3 +43,11 @@ func TestAnErrorQuotesOnlyTheStartOfALongValue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorIsUTF8WhateverItQuotes(t *testing.T) {
+	const quoted, want = "21\xb0C", "21\uFFFDC"
+	reply := errorResponse("ERROR", &sqlstate.Error{Message: quoted, Detail: quoted, Hint: quoted})
+	if reply.Message != want || reply.Detail != want || reply.Hint != want {
+		t.Errorf("the fields are %q, %q and %q", reply.Message, reply.Detail, reply.Hint)
+	}
+}
