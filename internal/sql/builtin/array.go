@@ -113,12 +113,12 @@ func countShared(compare order, a, b types.Value) (count int) {
 }
 
 // stringToArray splits into characters if the delimiter is NULL, and not at all if it is empty.
-func stringToArray(_ *Env, args []types.Value) (types.Value, error) {
+func stringToArray(env *Env, args []types.Value) (types.Value, error) {
 	s, delimiter := args[0].Text(), args[1]
 	if delimiter == types.NewText("") {
 		delimiter = types.NewText("\x00")
 	}
-	if err := checkSize(int64(strings.Count(s, delimiter.Text()) * delimiter.Footprint())); err != nil || s == "" {
+	if err := env.reserve(int64(strings.Count(s, delimiter.Text()) * delimiter.Footprint())); err != nil || s == "" {
 		return types.NewArray(nil), err
 	}
 	var parts []types.Value

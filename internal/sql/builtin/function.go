@@ -109,7 +109,8 @@ func (f *Function) Call(env *Env, args []types.Value) (types.Value, error) {
 	for _, arg := range args {
 		steps += stepsOf(arg)
 	}
-	return detached(result, args), env.spend(steps)
+	result = detached(result, args)
+	return result, env.spendHolding(steps, result)
 }
 
 // maxHiddenBytes is how much more than its own length a result may keep in memory.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxValueSize bounds the bytes of a string or array that a function builds, as those are counted only once it has returned.
+	// maxValueSize bounds the bytes of a string or array that a function builds, as most are counted only once it has returned.
 	maxValueSize = 32 << 20
 	// maxVectorSize bounds the bytes of the results of one Function.Apply.
 	maxVectorSize = 128 << 20
@@ -38,6 +38,17 @@ func (e *Env) spend(steps int) error {
 		return nil
 	}
 	return e.report()
+}
+
+// spendHolding is spend with a new value in hand, which must be counted before it waits for a turn.
+func (e *Env) spendHolding(steps int, value types.Value) error {
+	if e == nil {
+		return nil
+	}
+	e.made += len(value.Text())
+	err := e.spend(steps)
+	e.made -= len(value.Text())
+	return err
 }
 
 func (e *Env) report() error {
@@ -92,6 +103,16 @@ func (e *Env) spendRow(args []*types.Vector, out *types.Vector, i int) error {
 		e.made += len(out.Values[i].Text())
 	}
 	return e.spend(steps)
+}
+
+// reserve is checkSize for a value that is yet to be made, or to grow. A large one is counted first, since
+// any number of statements can be making theirs at once.
+func (e *Env) reserve(size int64) error {
+	const largeBytes = 64 << 10
+	if err := checkSize(size); err != nil || size < largeBytes || e == nil || e.Meter == nil {
+		return err
+	}
+	return e.Meter.Hold(e.made + int(size))
 }
 
 func checkSize(size int64) error {

@@ -1,6 +1,8 @@
 package builtin_test
 
 import (
+	"io"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -26,6 +28,58 @@ func TestAPieceDoesNotKeepItsWholeString(t *testing.T) {
 		piece, err := f.Call(&builtin.Env{}, append([]types.Value{types.NewText(whole)}, more...))
 		if shared := unsafe.StringData(piece.Text()) == unsafe.StringData(whole); err != nil || piece.Text() != "a" || shared {
 			t.Errorf("%s gives %q (%v), in its argument's memory: %t", name, piece.Text(), err, shared)
+		}
+	}
+}
+
+// waitMeter notes what was held at each wait for a turn.
+type waitMeter struct {
+	held    int
+	atWaits []int
+}
+
+func (m *waitMeter) Yield() error {
+	m.atWaits = append(m.atWaits, m.held)
+	return nil
+}
+
+func (m *waitMeter) Hold(bytes int) error {
+	m.held = bytes
+	return nil
+}
+
+func (*waitMeter) HoldPatterns(int) error { return nil }
+
+func TestAResultIsCountedBeforeItWaitsForATurn(t *testing.T) {
+	const size = 1 << 20
+	f, err := builtin.Resolve("repeat", []types.Type{types.Text, types.Int4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	meter := &waitMeter{}
+	args := []*types.Vector{{Kind: types.KindText, Strings: []string{"a"}}, {Kind: types.KindInt, Ints: []int64{size}}}
+	if err := f.Apply(&builtin.Env{Meter: meter}, args, 2, &types.Vector{}); err != nil || !slices.Equal(meter.atWaits, []int{size, 2 * size}) {
+		t.Errorf("at its waits the call held %v: %v", meter.atWaits, err)
+	}
+}
+
+type fullMeter struct{ waitMeter }
+
+func (*fullMeter) Hold(int) error { return io.ErrShortBuffer }
+
+func TestALargeResultIsCountedBeforeItIsMade(t *testing.T) {
+	const size = 4 << 20
+	a, count := types.NewText("a"), types.NewInt(size)
+	part, half := types.NewText(strings.Repeat("a", 2<<10)), types.NewText(strings.Repeat("a", size/2))
+	for id, args := range map[string][]types.Value{
+		"repeat(text,int4)": {a, count}, "lpad(text,int4,text)": {a, count, a}, "replace(text,text,text)": {part, a, part}, "||(text,text)": {half, half},
+	} {
+		f, err := builtin.Lookup(id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if result, err := f.Call(&builtin.Env{Meter: &fullMeter{}}, args); err == nil || len(result.Text()) > 1 {
+			t.Errorf("with no room, %s made %d bytes: %v", id, len(result.Text()), err)
 		}
 	}
 }

@@ -90,7 +90,7 @@ func (e *Env) join(valueTypes []types.Type, values []types.Value, separator stri
 			continue
 		}
 		text = types.AppendText(append(text, gap...), valueTypes[min(i, len(valueTypes)-1)], v, e.Zone)
-		if err := cmp.Or(checkSize(int64(len(text))), e.spend(stepsOf(v))); err != nil {
+		if err := cmp.Or(e.reserve(int64(len(text))), e.spend(stepsOf(v))); err != nil {
 			return "", err
 		}
 		gap = separator
@@ -145,7 +145,7 @@ func format(env *Env, argTypes []types.Type, args []types.Value) (string, error)
 			return "", err
 		}
 		width, _ := strconv.ParseInt(specifier[3], 10, 64)
-		if err := checkSize(int64(len(text)+len(field)) + width); err != nil {
+		if err := env.reserve(int64(len(text)+len(field)) + width); err != nil {
 			return "", err
 		}
 		if padding := strings.Repeat(" ", int(max(width-characters(field), 0))); specifier[2] == "-" {

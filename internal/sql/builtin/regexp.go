@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"regexp/syntax"
@@ -291,7 +292,7 @@ func (e *Env) replaceMatches(args []types.Value, start, nth int64, flags string)
 	var result []byte
 	end := 0
 	for _, match := range found {
-		if err := e.spend(len(replacement)); err != nil {
+		if err := cmp.Or(e.reserve(int64(len(result))), e.spend(len(replacement))); err != nil {
 			return types.Null(), err
 		}
 		result, end = append(result, s[end:match[0]]...), match[1]

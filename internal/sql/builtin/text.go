@@ -14,7 +14,7 @@ import (
 
 func textFunctions() []*definition {
 	all := []*definition{
-		try2("||(text, text) text", concatenate), try2("||(bytea, bytea) bytea", concatenate),
+		env2("||(text, text) text", concatenate), env2("||(bytea, bytea) bytea", concatenate),
 		concatenation("||(text, anynonarray) text"), concatenation("||(anynonarray, text) text"),
 		pure1("bit_length(text) int4", func(s string) int64 { return 8 * byteLength(s) }),
 		pure1("octet_length(text) int4", byteLength), pure1("octet_length(bpchar) int4", byteLength),
@@ -26,16 +26,16 @@ func textFunctions() []*definition {
 		pure2("strpos(text, text) int4", position), pure2("position(text, text) int4", position),
 		pure2("starts_with(text, text) bool", strings.HasPrefix), pure2("^@(text, text) bool", strings.HasPrefix),
 		pure2("left(text, int4) text", left), pure2("right(text, int4) text", right),
-		try3("lpad(text, int4, text= ) text", func(s string, length int64, fill string) (string, error) {
-			kept, padding, err := pad(s, length, fill)
+		env3("lpad(text, int4, text= ) text", func(env *Env, s string, length int64, fill string) (string, error) {
+			kept, padding, err := pad(env, s, length, fill)
 			return padding + kept, err
 		}),
-		try3("rpad(text, int4, text= ) text", func(s string, length int64, fill string) (string, error) {
-			kept, padding, err := pad(s, length, fill)
+		env3("rpad(text, int4, text= ) text", func(env *Env, s string, length int64, fill string) (string, error) {
+			kept, padding, err := pad(env, s, length, fill)
 			return kept + padding, err
 		}),
-		try2("repeat(text, int4) text", repeat),
-		try3("replace(text, text, text) text", replace),
+		env2("repeat(text, int4) text", repeat),
+		env3("replace(text, text, text) text", replace),
 		try3("translate(text, text, text) text", translate),
 		try3("split_part(text, text, int4) text", splitPart),
 		pure1("reverse(text) text", reverse),
@@ -60,8 +60,8 @@ func textFunctions() []*definition {
 func byteLength(s string) int64 { return int64(len(s)) }
 func characters(s string) int64 { return int64(utf8.RuneCountInString(s)) }
 
-func concatenate(a, b string) (string, error) {
-	if err := checkSize(byteLength(a) + byteLength(b)); err != nil {
+func concatenate(env *Env, a, b string) (string, error) {
+	if err := env.reserve(byteLength(a) + byteLength(b)); err != nil {
 		return "", err
 	}
 	return a + b, nil
@@ -89,7 +89,7 @@ func typeAware(declaration string, row func(env *Env, argTypes []types.Type, arg
 
 func concatenation(declaration string) *definition {
 	return typeAware(declaration, func(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
-		return concatenate(env.castToText(argTypes[0], args[0]), env.castToText(argTypes[1], args[1]))
+		return concatenate(env, env.castToText(argTypes[0], args[0]), env.castToText(argTypes[1], args[1]))
 	})
 }
 
@@ -188,7 +188,7 @@ func substring(s string, start, length int64) (string, error) {
 	return suffixFrom(head, start), nil
 }
 
-func overlay(_ *Env, args []types.Value) (types.Value, error) {
+func overlay(env *Env, args []types.Value) (types.Value, error) {
 	s, inserted, start, length := args[0].Text(), args[1].Text(), args[2].Int(), args[3].Int()
 	if args[3].IsNull() {
 		length = characters(inserted)
@@ -196,32 +196,32 @@ func overlay(_ *Env, args []types.Value) (types.Value, error) {
 	if start <= 0 {
 		return types.Null(), errNegativeSubstring()
 	}
-	result, err := concatenate(left(s, start-1)+inserted, suffixFrom(s, start+length))
+	result, err := concatenate(env, left(s, start-1)+inserted, suffixFrom(s, start+length))
 	return types.NewText(result), err
 }
 
-func pad(s string, length int64, fill string) (kept, padding string, err error) {
+func pad(env *Env, s string, length int64, fill string) (kept, padding string, err error) {
 	kept, _ = cutAtCharacter(s, length)
 	missing := length - characters(kept)
 	if missing <= 0 || fill == "" {
 		return kept, "", nil
 	}
-	padding, err = repeat(fill, missing/characters(fill)+1)
+	padding, err = repeat(env, fill, missing/characters(fill)+1)
 	return kept, left(padding, missing), err
 }
 
-func repeat(s string, count int64) (string, error) {
-	if err := checkSize(byteLength(s) * count); err != nil {
+func repeat(env *Env, s string, count int64) (string, error) {
+	if err := env.reserve(byteLength(s) * count); err != nil {
 		return "", err
 	}
 	return strings.Repeat(s, int(max(count, 0))), nil
 }
 
-func replace(s, from, to string) (string, error) {
+func replace(env *Env, s, from, to string) (string, error) {
 	if from == "" {
 		return s, nil
 	}
-	if err := checkSize(byteLength(s) + int64(strings.Count(s, from))*(byteLength(to)-byteLength(from))); err != nil {
+	if err := env.reserve(byteLength(s) + int64(strings.Count(s, from))*(byteLength(to)-byteLength(from))); err != nil {
 		return "", err
 	}
 	return strings.ReplaceAll(s, from, to), nil

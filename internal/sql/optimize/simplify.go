@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"errors"
 	"slices"
 
 	"shoal/internal/sql/builtin"
@@ -98,6 +99,22 @@ const maxFoldedBytes = 256
 // foldSteps is what a folded call counts for.
 const foldSteps = 64
 
+var errNotFolded = errors.New("the value is too large to fold")
+
+// foldMeter ends a call that would make a large value, which nothing counts during planning.
+type foldMeter struct{}
+
+func (foldMeter) Yield() error { return nil }
+
+func (foldMeter) HoldPatterns(int) error { return nil }
+
+func (foldMeter) Hold(bytes int) error {
+	if bytes > maxFoldedBytes {
+		return errNotFolded
+	}
+	return nil
+}
+
 // fold computes an immutable call on constants. One that fails is left to fail if it runs.
 func (o *optimizer) fold(call *plan.Call) plan.Expr {
 	if call.Func.Volatility != builtin.Immutable || call.Func.NeedsSession {
@@ -111,7 +128,7 @@ func (o *optimizer) fold(call *plan.Call) plan.Expr {
 		}
 		args[i] = constant.Value
 	}
-	value, err := call.Func.Call(&builtin.Env{}, args)
+	value, err := call.Func.Call(&builtin.Env{Meter: foldMeter{}}, args)
 	o.effort.Step(foldSteps + value.WrittenBytes())
 	if err != nil || len(value.Text()) > maxFoldedBytes {
 		return call
