@@ -38,6 +38,9 @@ type readingsOutcome struct {
 	code sqlstate.Code
 }
 
+// maxReasonBytes lets the detail of an error hold all the listed problems.
+const maxReasonBytes = 1 << 10
+
 type problem struct {
 	line   int
 	reason string
@@ -63,7 +66,11 @@ func (o *readingsOutcome) trim() {
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
 	o.malformed++
 	if o.malformed <= backend.MaxListedLines {
-		o.problems, o.code = append(o.problems, problem{line, cause.Message}), cmp.Or(o.code, cause.Code)
+		reason := cause.Message
+		if len(reason) > maxReasonBytes {
+			reason = strings.ToValidUTF8(reason[:maxReasonBytes], "") + "..."
+		}
+		o.problems, o.code = append(o.problems, problem{line, reason}), cmp.Or(o.code, cause.Code)
 	}
 }
 
