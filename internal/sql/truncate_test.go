@@ -241,3 +241,30 @@ func TestTruncationOfATableThatWasCopiedUndoesNoDeletion(t *testing.T) {
 		expect(t, s, "SELECT id FROM t", "7")
 	})
 }
+
+// This is a known issue, so the test is expected to fail. Nothing locks the table, so a busy writer comes first every time.
+func TestATruncationInATransactionGetsPastABusyWriter(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id int)")
+	const reload = "TRUNCATE t; INSERT INTO t VALUES (1)"
+	writing := false
+	c.BeforeWrite = func() error {
+		if !writing {
+			writing = true
+			other.Must("INSERT INTO t VALUES (2)")
+			writing = false
+		}
+		return nil
+	}
+	for range 10 {
+		if _, err := s.Run(reload); !sqlstate.Is(err, sqlstate.Conflict) {
+			t.Fatalf("it gave %v; if this now passes, make it a plain test, and remove the known issue", err)
+		}
+	}
+	c.BeforeWrite = nil
+	expect(t, s, "SELECT DISTINCT id FROM t", "2")
+	s.Must(reload)
+	expect(t, s, "SELECT id FROM t", "1")
+	t.Skip("expected to fail: it got through only once the writer had stopped")
+}

@@ -324,3 +324,50 @@ func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
 		}
 	})
 }
+
+// This is a known issue, so the test is expected to fail. A large commit keeps no place, so its busy row has changed again by each next attempt.
+func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
+	starved := false
+	stage(t, 3, func(s *scene) {
+		for _, n := range s.nodes {
+			n.networkDelay = 10 * time.Millisecond
+		}
+		counters, stopAt, stopped := map[int]int{}, s.now+3*time.Second, false
+		s.clients.Go(func() {
+			for s.now < stopAt {
+				s.expect("a small write", func() error {
+					return s.call(s.node(s.rangeOf(1).Leader()).server, func(ctx context.Context, r *router.Router) error { return increment(ctx, r, counters, 1) })
+				})
+			}
+			stopped = true
+		})
+		s.clients.sleep(200 * time.Millisecond)
+		rows := make([]backend.Mutation, 2500)
+		for i := range rows {
+			rows[i] = backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: fmt.Sprint(i), New: listRow([]int{0})}
+		}
+		busy := &rows[0]
+		busy.RowKey = "counter"
+		err := s.call(s.node(2).server, func(ctx context.Context, r *router.Router) error {
+			for {
+				err := r.Commit(ctx, rows)
+				conflict, lost := errors.AsType[*backend.ConflictError](err)
+				if !lost {
+					return err
+				}
+				busy.Old = conflict.Conflicts[0].Newest
+				busy.New = listRow([]int{listOf(busy.Old)[0] + 1})
+			}
+		})
+		if starved = s.now >= stopAt; err != nil {
+			t.Errorf("the large update ended with %v", err)
+		}
+		for !stopped {
+			s.clients.sleep(10 * time.Millisecond)
+		}
+	})
+	if starved {
+		t.Skip("expected to fail: it got through only once the writer had stopped")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
