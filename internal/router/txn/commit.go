@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
@@ -49,6 +51,8 @@ type commit struct {
 	// request is the attempt's first part.
 	request command.Request
 	ticket  backend.Ticket
+	// tickets are the request's, in which a conflict leaves this one.
+	tickets *sync.Map
 	parts   parts
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
@@ -90,9 +94,11 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
+	// A large commit's deadline is its own, but its rank is its request's.
+	c.tickets = &cmp.Or(request, backend.TimesheetOf(ctx)).Tickets
 	c.takeTicket(ctx)
 	stamp, err := c.attempt(ctx)
-	c.keepOrLeave(ctx, err)
+	c.keepOrLeave(err)
 	if err == nil {
 		request.EndContest()
 	}

@@ -29,7 +29,7 @@ const (
 // out again after a conflict has the very same rank, and so the places of the one before.
 func (c *commit) takeTicket(ctx context.Context) {
 	ends := c.floor + command.RequestLifetime - clock.Ticks(min(deadline.Of(ctx).Age(), maxSeniority))
-	found, _ := backend.TimesheetOf(ctx).Tickets.LoadAndDelete(slices.Min(c.tables))
+	found, _ := c.tickets.LoadAndDelete(slices.Min(c.tables))
 	if kept, ok := found.(backend.Ticket); ok && kept.Deadline+clock.Ticks(maxSeniority) > ends {
 		c.ticket = kept
 	} else {
@@ -56,12 +56,11 @@ func (c *commit) keepsPlace(ctx context.Context) bool {
 }
 
 // keepOrLeave follows the commit's last attempt. Only a conflict, which the caller may answer with another commit, keeps its places.
-func (c *commit) keepOrLeave(ctx context.Context, err error) {
+func (c *commit) keepOrLeave(err error) {
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
-		request := backend.TimesheetOf(ctx)
-		request.Tickets.Store(slices.Min(c.tables), c.ticket)
+		c.tickets.Store(slices.Min(c.tables), c.ticket)
 		conflict.GiveUp = func() {
-			request.Tickets.Delete(slices.Min(c.tables))
+			c.tickets.Delete(slices.Min(c.tables))
 			c.leave()
 		}
 	} else if err != nil {

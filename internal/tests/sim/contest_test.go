@@ -371,3 +371,28 @@ func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
+
+func TestALargeCommitKeepsItsRankAfterAConflict(t *testing.T) {
+	stage(t, 3, func(s *scene) {
+		rows := []backend.Mutation{{Table: listTable, Device: deviceKey(1), Old: listRow([]int{7}), New: listRow([]int{1})}}
+		for i := range 2500 {
+			rows = append(rows, backend.Mutation{Table: listTable + 100, Device: deviceKey(2), RowKey: fmt.Sprint(i), New: listRow([]int{0})})
+		}
+		server := s.node(2).server
+		_ = s.call(server, func(ctx context.Context, r *router.Router) error {
+			if _, err := r.Save(ctx, rows); !errors.As(err, new(*backend.ConflictError)) {
+				t.Errorf("the stale commit gave %v", err)
+			}
+			s.after(200*time.Millisecond, func() { s.startRival(1, 1) })
+			_ = sched.Sleep(ctx, server.scheduler(), 400*time.Millisecond)
+			began := s.now
+			rows[0].Old = nil
+			_, err := r.SaveAfter(ctx, rows, backend.Prelude{Step: func() error { return errRolledBack }})
+			if !errors.Is(err, errRolledBack) || s.now-began > 200*time.Millisecond {
+				t.Errorf("it took %v to get its rows from a junior: %v", s.now-began, err)
+			}
+			return nil
+		})
+		s.clients.sleep(10 * time.Second)
+	})
+}
