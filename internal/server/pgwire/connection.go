@@ -294,11 +294,18 @@ func (c *connection) receive() (pgproto3.FrontendMessage, error) {
 }
 
 // syncIsNext looks at the next message. A client that wants a reply to Execute must
-// follow it with Sync or Flush, so this cannot hold one up.
+// follow it with Sync or Flush, so this cannot hold one up. Past a Flush or a Close, which run
+// nothing, it looks only at what has arrived.
 func (c *connection) syncIsNext() bool {
 	c.peeked, _ = c.receive() // A failure is kept in broken.
-	_, sync := c.peeked.(*pgproto3.Sync)
-	return sync
+	switch c.peeked.(type) {
+	case *pgproto3.Sync:
+		return true
+	case *pgproto3.Flush, *pgproto3.Close:
+		return c.in.onlySyncIsAhead()
+	default:
+		return false
+	}
 }
 
 func (c *connection) send(message pgproto3.BackendMessage) {

@@ -191,6 +191,15 @@ func (in *input) executesBeforeSync() (count int, known bool) {
 	return 0, false
 }
 
+// onlySyncIsAhead reports whether a Sync has arrived, with nothing but Flushes and Closes before it.
+func (in *input) onlySyncIsAhead() bool {
+	rest := in.buffer[in.start:in.end]
+	for len(rest) > lengthBytes && (rest[0] == 'H' || rest[0] == 'C') {
+		rest = rest[min(1+int(binary.BigEndian.Uint32(rest[1:])), len(rest)):]
+	}
+	return len(rest) > lengthBytes && rest[0] == 'S'
+}
+
 // settle lets go of the messages that have been handled.
 func (in *input) settle() {
 	// A buffer that is less than half unread gives way to one that fits.

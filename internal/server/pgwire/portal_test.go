@@ -326,3 +326,31 @@ func TestAPortalMakesNoCallOfARowThatIsNotFetched(t *testing.T) {
 	expectFetch(t, connection, "p", 2, "CommandComplete T")
 	expectNext("9")
 }
+
+func TestAFlushOrACloseBeforeItsSyncLeavesAStatementAlone(t *testing.T) {
+	type messages = []pgproto3.FrontendMessage
+	connection := nodetest.Start(t, 1).Connect(0)
+	// Only a statement that is a whole transaction can delete readings.
+	deletion := messages{&pgproto3.Parse{Query: "DELETE FROM readings WHERE device = 'd'"}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+	flush, closing := &pgproto3.Flush{}, &pgproto3.Close{ObjectType: 'P'}
+	for want, between := range map[string]messages{
+		"CommandComplete I":               {flush},
+		"CommandComplete CloseComplete I": {closing, flush},
+		"25001 I":                         {flush, &pgproto3.Parse{Query: "SELECT 1 / 0"}, &pgproto3.Bind{}, &pgproto3.Execute{}},
+	} {
+		if got := exchange(t, connection, slices.Concat(deletion, between, messages{&pgproto3.Sync{}})...); got != "ParseComplete BindComplete "+want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. A statement that keeps a snapshot is never taken to be alone.
+func TestALoneStatementDeletesReadingsUnderRepeatableRead(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "SET default_transaction_isolation = 'repeatable read'")
+	got := exchange(t, connection, &pgproto3.Query{String: "DELETE FROM readings WHERE device = 'd'"})
+	if strings.Contains(got, "25001") {
+		t.Skipf("expected to fail: %s", got)
+	}
+	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
+}
