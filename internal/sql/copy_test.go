@@ -36,3 +36,14 @@ func TestLineOfACopyCountsTowardTheBudget(t *testing.T) {
 		t.Errorf("%d bytes were reserved for a line of 12 MiB, and %d afterwards", held, left)
 	}
 }
+
+// This is a known issue, so the test is expected to fail. One query applies the columns' limits to many lines.
+func TestCopySavesTheReadingsAroundANameThatIsTooLong(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE v (plant text, line text, device text, sensor varchar(4), ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts))")
+	_, err := s.Copy("COPY v FROM STDIN (FORMAT csv)", "p,l,d,s,2024-01-01,1\np,l,d,toolong,2024-01-02,1\np,l,d,s,2024-01-03,1\n")
+	if saved := s.Must("SELECT count(*) FROM v").String(); saved != "2" {
+		t.Skipf("expected to fail: %s were saved: %v", saved, err)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

@@ -354,3 +354,13 @@ func TestALoneStatementDeletesReadingsUnderRepeatableRead(t *testing.T) {
 	}
 	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
 }
+
+// This is a known issue, so the test is expected to fail. Arguments are decoded before the statement has a time.
+func TestAnArgumentCanBeNow(t *testing.T) {
+	got := exchange(t, nodetest.Start(t, 1).Connect(0), &pgproto3.Parse{Query: "SELECT $1::timestamptz"},
+		&pgproto3.Bind{Parameters: [][]byte{[]byte("now")}}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	if strings.Contains(got, "22007") {
+		t.Skipf("expected to fail: %s", got)
+	}
+	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
+}
