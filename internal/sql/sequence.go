@@ -24,6 +24,7 @@ import (
 // any transaction, and no query reads it. So taking values costs one round of Raft, with no wait
 // until that is visible. No node keeps values for later, so they rise in the order of the calls.
 // Once setval has lowered it, the row also holds how often, by which a backup knows that it only rose meanwhile.
+// Once setval has left it as it was, the row holds how often that was too.
 
 // counter is a node's way to one sequence's row. Any goroutine may use it.
 type counter struct {
@@ -40,10 +41,12 @@ type counter struct {
 // draw is a run of values that some sessions take together.
 type draw struct {
 	count int64
-	// first and err may be read once done is closed.
+	// The rest may be read once done is closed.
 	done  chan struct{}
 	first int64
 	err   error
+	// hiddenSets is the counter's, as the values were taken.
+	hiddenSets int64
 }
 
 func (e *Engine) counter(s *catalog.Sequence) *counter {
@@ -67,17 +70,30 @@ func counterIn(row []types.Value, s *catalog.Sequence) system.Counter {
 	return system.Counter{Next: row[0].Int(), SetBacks: row[1].Int()}
 }
 
+// hiddenSets counts the calls of setval that did not raise a sequence, and so may not show in its next value.
+func hiddenSets(row []types.Value) (count int64) {
+	for _, calls := range row[min(1, len(row)):] {
+		count += calls.Int()
+	}
+	return count
+}
+
 // change replaces the next value with what to makes of it. sets says that values below the old one may be in use. The caller holds saving.
 func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) error {
 	m := counterMutation(c.sequence)
 	for range maxAttempts {
 		state := counterIn(c.stored, c.sequence)
 		next := to(state.Next)
+		idleSets := hiddenSets(c.stored) - state.SetBacks
 		if sets && next < state.Next {
 			state.SetBacks++
+		} else if sets && next == state.Next {
+			idleSets++
 		}
 		m.Old, m.New = c.stored, []types.Value{types.NewInt(next)}
-		if state.SetBacks > 0 {
+		if idleSets > 0 {
+			m.New = append(m.New, types.NewInt(state.SetBacks), types.NewInt(idleSets))
+		} else if state.SetBacks > 0 {
 			m.New = append(m.New, types.NewInt(state.SetBacks))
 		}
 		_, err := w.Save(ctx, []backend.Mutation{m})
@@ -106,8 +122,11 @@ func (c *counter) after(value, count int64) int64 {
 	return value + count*c.sequence.Increment
 }
 
-// take returns the first of count new values.
-func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (int64, error) {
+// taken is the first of a run of values, and the counter's hiddenSets at that time.
+type taken struct{ first, hiddenSets int64 }
+
+// take takes count new values.
+func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (taken, error) {
 	c.mu.Lock()
 	leads := c.open == nil
 	if leads {
@@ -121,7 +140,7 @@ func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (int6
 	} else {
 		awaitOthers(ctx, func() { <-d.done })
 	}
-	return c.after(d.first, offset), d.err
+	return taken{c.after(d.first, offset), d.hiddenSets}, d.err
 }
 
 // awaitOthers charges a request for a wait on another's change of a counter. It is the cluster that
@@ -144,7 +163,7 @@ func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
 	c.open = nil
 	c.mu.Unlock()
 	d.err = c.change(ctx, w, false, func(next int64) int64 {
-		d.first = next
+		d.first, d.hiddenSets = next, hiddenSets(c.stored)
 		return c.after(next, d.count)
 	})
 }
@@ -155,6 +174,8 @@ type allotment struct {
 	next, end int64
 	// most is the highest that fits the column, and size the number that was last taken.
 	most, size int64
+	// hiddenSets is the counter's, as those were taken.
+	hiddenSets int64
 }
 
 // takenValues is what currval and lastval answer from.
@@ -212,12 +233,12 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 		if err := x.session.engine.checkCounters(); err != nil {
 			return 0, err
 		}
-		first, err := a.take(x.ctx, x.config().Writer, a.size)
+		run, err := a.take(x.ctx, x.config().Writer, a.size)
 		// The draw may have waited for the counter's range to be revived.
 		if err := cmp.Or(err, x.session.engine.checkCounters()); err != nil {
 			return 0, err
 		}
-		a.next, a.end = first, a.after(first, a.size)
+		a.next, a.end, a.hiddenSets = run.first, a.after(run.first, a.size), run.hiddenSets
 	}
 	if a.next > a.most {
 		return 0, sqlstate.Errorf(pgerrcode.SequenceGeneratorLimitExceeded, "nextval: reached maximum value of sequence %q (%d)", a.sequence.Name, a.most)
@@ -228,7 +249,7 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 	return value, nil
 }
 
-// returnUnused gives back the values that the statement did not use, if nobody has taken later ones.
+// returnUnused gives back the values that the statement did not use, if nobody has taken later ones or set the counter.
 func (x *execution) returnUnused() {
 	for _, a := range x.allotments {
 		if a.next == a.end || !a.saving.TryLock() {
@@ -236,7 +257,7 @@ func (x *execution) returnUnused() {
 		}
 		// A failure only leaves a gap.
 		_ = a.change(x.ctx, x.config().Writer, false, func(next int64) int64 {
-			if next == a.end {
+			if next == a.end && hiddenSets(a.stored) == a.hiddenSets {
 				return a.next
 			}
 			return next

@@ -81,3 +81,28 @@ func TestLastvalEndsWithItsSequence(t *testing.T) {
 		expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 	}
 }
+
+func TestAStatementGivesNoValuesBackOverASetval(t *testing.T) {
+	for meanwhile, want := range map[string]string{
+		"SELECT 1":                      "9",
+		"SELECT setval('t_id_seq', 15)": "16",
+		"SELECT setval('t_id_seq', 16)": "17",
+		"SELECT setval('t_id_seq', 14); SELECT nextval('t_id_seq')": "16",
+	} {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c})
+		other := c.Session(t)
+		s.Must("CREATE TABLE t (id serial PRIMARY KEY)")
+		// Four draws take the values up to 15, and the fifth write follows them.
+		writes := 0
+		c.BeforeWrite = func() error {
+			if writes++; writes == 5 {
+				other.Must(meanwhile)
+			}
+			return nil
+		}
+		s.Must("INSERT INTO t SELECT FROM generate_series(1, 8)")
+		expect(t, s, "SELECT nextval('t_id_seq')", want)
+	}
+}
