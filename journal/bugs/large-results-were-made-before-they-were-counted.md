@@ -14,3 +14,15 @@ reserve its memory first. In the planner they stop there. The same load now peak
 **Tests.** `TestAResultIsCountedBeforeItWaitsForATurn`, `TestALargeResultIsCountedBeforeItIsMade`.
 
 **Cost.** A comparison for each such call.
+
+## A query that had run before counted nothing
+
+**How it showed.** With values of 3 MB, the same load still peaked at 1,050 MiB. A heap profile had 770 MB of them.
+
+**Cause.** A tree of operators that holds up to 4 MiB goes back to its pool. Its next run reserved only what it needed beyond that.
+
+**Fix.** A run first reserves what its tree has kept, at the receiving node and at a replica. With no room for that it takes a new tree, so a small query is not refused for a large one's leftovers. The load now peaks at 470 MiB.
+
+**Test.** `TestAQueryThatHasRunBeforeStillCountsItsMemory`.
+
+**Cost.** A run whose tree holds 64 KiB or more takes the budget's lock twice.

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func listOf(n int, format, separator string) string {
@@ -50,6 +52,22 @@ func TestWhatExpressionsMakeCountsTowardTheMemoryLimit(t *testing.T) {
 		query, env = prepare(t, c, text)
 		if err := query.Run(t.Context(), env, ignore); err != nil {
 			t.Errorf("%s, with room: %v", name, err)
+		}
+	}
+}
+
+func TestAQueryThatHasRunBeforeStillCountsItsMemory(t *testing.T) {
+	query, env := prepare(t, sqltest.New(t), "SELECT length(repeat('x', 3000000 + g)) FROM generate_series(1, 1) g")
+	env.Memory = &memory.Owner{Budget: memory.New(1 << 30)}
+	for run := range 10 {
+		err := query.Run(t.Context(), env, func([][]types.Value) error {
+			if counted := env.Memory.Bytes(); counted < 2_900_000 {
+				t.Errorf("run %d holds 3 MB, and counts %d bytes", run, counted)
+			}
+			return nil
+		})
+		if err != nil || env.Memory.Bytes() != 0 {
+			t.Fatalf("run %d left %d bytes: %v", run, env.Memory.Bytes(), err)
 		}
 	}
 }

@@ -78,9 +78,10 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 
 // fillPage runs a fragment on at most so many devices, and says how many it came to.
 func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte, mostDevices int) (result []byte, resume keys.Key, devices int, err error) {
+	user := cpu.From(ctx).User()
 	tree, ok := f.idle.Get().(*fragmentTree)
-	if !ok {
-		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, cpu.From(ctx).User()), f.plan); err != nil {
+	if !ok || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
+		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan); err != nil {
 			return nil, keys.Max, 0, err
 		}
 	}
@@ -95,9 +96,10 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 			state.tables = append(state.tables[:0], table)
 		}
 		scan.Narrow(views, tree)
-		user := tree.task.User()
-		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
+		tree.results = e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
+	} else {
+		tree.release()
 	}
 	result, resume, devices = state.out, state.resume, state.covered
 	if len(views) > 0 && resume >= views[len(views)-1].Span().End {
@@ -142,6 +144,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 
 func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment) (*fragmentTree, error) {
 	t := &fragmentTree{scanned: tablesOf(f)}
+	t.operators = held
 	t.replica, t.functions.Meter = &t.state, &t.execution
 	t.state.prepare(f)
 	t.visitSingle = func(batch scan.Batch) error {

@@ -16,7 +16,7 @@ const (
 type meter struct {
 	// held is the most that each operator has held in the tree's life, added up.
 	held, limit int
-	// operators is what the run has added to held, and results the pages that it is making or reading.
+	// operators is the run's reservation for held, and results the pages that it is making or reading.
 	operators, results memory.Reservation
 }
 
@@ -45,6 +45,12 @@ func (m *meter) grow(a *account, bytes int) error {
 
 // reusable reports whether the tree is small enough to keep.
 func (m *meter) reusable() bool { return m.held <= min(smallTreeBytes, m.limit) }
+
+// resume reserves what a tree from a pool has kept, and reports whether there was room. If not, a new tree may need less.
+func (m *meter) resume(operators memory.Reservation) bool {
+	m.operators = operators
+	return m.operators.Grow(int64(m.held)) == nil
+}
 
 // release ends a run. It must come before the tree is given to anyone else.
 func (m *meter) release() {

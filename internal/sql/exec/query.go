@@ -165,7 +165,7 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 		idle = &p.idleInParts
 	}
 	tree, ok := idle.Get().(*queryTree)
-	if !ok {
+	if !ok || !tree.resume(env.Memory.Reserve(memory.Queries)) {
 		if tree, err = newQueryTree(ctx, env, p.plan, nil); err != nil {
 			return err
 		}
@@ -190,6 +190,7 @@ type queryTree struct {
 
 func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[plan.Node]*measured) (*queryTree, error) {
 	t := &queryTree{}
+	t.operators = env.Memory.Reserve(memory.Queries)
 	return t, t.build(ctx, env.Memory.Reserve(memory.Queries), func(b builder) {
 		calls := sessionCalls(root)
 		b.profile, b.singly, b.changesSession = profile, callsInterfere(calls), slices.ContainsFunc(calls, changesSession)
@@ -203,7 +204,7 @@ func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[pla
 
 func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value) error) error {
 	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit)
-	t.operators, t.results = env.Memory.Reserve(memory.Queries), env.Memory.Reserve(memory.Results)
+	t.results = env.Memory.Reserve(memory.Results)
 	defer t.release()
 	if !env.KeepsTurn {
 		defer t.task.Pause()
