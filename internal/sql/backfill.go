@@ -82,6 +82,12 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 	if max(rejected.ID, m.loader.table.ID) >= catalog.FirstPrivateID {
 		return 0, errInTransaction("shoal.backfill of a table that its transaction has created or truncated")
 	}
+	if own, _ := x.ownChanges(rejected); len(own.Added) > 0 {
+		// It removes stored rows at once, and the commit would then store these.
+		err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.backfill cannot move rows of %q that its transaction has not committed", rejected.Name)
+		err.Hint = "Commit the change first, and call it by itself."
+		return 0, err
+	}
 	if err := cmp.Or(x.checkWritable("shoal.backfill"), checkBackfill(m.loader.table)); err != nil {
 		return 0, err
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
@@ -234,4 +236,15 @@ func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBackfillMovesNoRowThatItsTransactionHasChanged(t *testing.T) {
+	const move = "SELECT shoal.backfill('rejected_t', 'true')"
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (LIKE readings INCLUDING ALL) WITH (backfill = on)")
+	s.Must("INSERT INTO rejected_t (plant, line, device, sensor, ts, value, reason) SELECT 'p', 'l', 'd', 's', to_timestamp(i), i, 'late' FROM generate_series(1, 2) i")
+	_, err := s.Run("UPDATE rejected_t SET value = value * 10; " + move)
+	expectCode(t, err, pgerrcode.ActiveSQLTransaction)
+	expect(t, s, "DELETE FROM rejected_t WHERE value = 1; "+move, "1")
+	expect(t, s, "SELECT (SELECT sum(value) FROM t) + (SELECT count(*) FROM rejected_t)", "2")
 }

@@ -183,6 +183,20 @@ func TestADeletionUnderARetentionReachesBackToTheReadingsThatItHides(t *testing.
 	expectCount(t, r, 3, math.MinInt64, 2)
 }
 
+// This is a known issue, so the test is expected to fail. The tombstone starts at the retention's cutoff, as an earlier release made it.
+func TestAnEarlierDeletionUnderARetentionMakesNoNewerReadingLate(t *testing.T) {
+	const day = 24 * 3600 * second
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, append(steady(deviceA, epoch, 1), steady(deviceA, epoch+10*day, 1)...))
+	deletion := tombstonesOf(r, sensorA, 1, epoch+8*day, scan.Window{From: epoch + 10*day, To: epoch + 10*day})
+	deletion.Sensors[0].Tombstones[0].From = epoch + 8*day
+	r.Apply(2, deletion.Encode(nil))
+	if len(apply(r, 3, command.EncodeWrite(nil, command.Terms{Since: 2}, steady(deviceA, epoch+5*day, 1))).Skipped) > 0 {
+		t.Skip("expected to fail: a reading that is newer than any other is late")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
 // scatteredRange has a sensor with as many deleted runs as it may, and then three readings.
 func scatteredRange(t *testing.T) *Range {
 	r, named := newWhole(t, vfs.NewMem()), command.SensorTombstones{Device: deviceA, Sensor: "s"}

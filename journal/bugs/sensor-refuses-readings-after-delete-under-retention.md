@@ -13,3 +13,6 @@ stopped at the hidden cutoff, and the tombstone then started there.
 **Test.** `TestADeletionUnderARetentionReachesBackToTheReadingsThatItHides`.
 
 **Cost.** None. A tombstone that an earlier release wrote keeps its start.
+
+**What is left.** A tester, a model that wrote none of the code, met such a tombstone after an upgrade. The readings are kept in `rejected_readings`, and their sender is told. No fix was tried:
+applying a write would have to search the archive. `TestAnEarlierDeletionUnderARetentionMakesNoNewerReadingLate` shows it, and is expected to fail.
