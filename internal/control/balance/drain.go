@@ -2,6 +2,7 @@ package balance
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -46,15 +47,37 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 			_, holds := r.Range.ReplicaOn(id)
 			return holds
 		}) {
-			return b.Meta.SetNodeState(ctx, id, meta.Removed)
+			if err = checkCurrent(ranges); err == nil || b.saysItIsEmpty(ctx, id) {
+				return b.Meta.SetNodeState(ctx, id, meta.Removed)
+			}
+		} else {
+			err = b.checkDrain(ctx, id, ranges)
 		}
-		if err := b.checkDrain(ctx, id, ranges); err == nil {
+		if err == nil {
 			possibleAt = b.now()
 		} else if b.now()-possibleAt > drainPatience {
 			return b.callOffDrain(ctx, id, err)
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// checkCurrent fails unless a leader vouches for each range's members. Without one, they may be those of a replica
+// that has missed a move. What is left of one that has missed a split has the id, and so the leader, of another range.
+func checkCurrent(ranges []backend.RangeStatus) error {
+	seen := map[topology.RangeID]bool{}
+	for _, r := range ranges {
+		if r.Leader == 0 || seen[r.Range.ID] {
+			return fmt.Errorf("it may hold some of %s, whose range has no leader that answers; start the nodes that are down, or see shoal recover", r.Range.Span)
+		}
+		seen[r.Range.ID] = true
+	}
+	return nil
+}
+
+func (b *Balancer) saysItIsEmpty(ctx context.Context, id topology.NodeID) bool {
+	held := askGroups[holdings](ctx, b, kindSurvey, true, [][]topology.NodeID{{id}}).Replies
+	return len(held) == 1 && len(held[0].Sightings) == 0
 }
 
 func (b *Balancer) checkDrain(ctx context.Context, id topology.NodeID, ranges []backend.RangeStatus) error {
