@@ -128,11 +128,18 @@ func IsBadQuality(quality []byte) bool {
 	if code := digitsOf(quality); code >= 0 {
 		return code >= badSeverity
 	}
+	if digits, negative := bytes.CutPrefix(quality, []byte("-")); negative && IsSignedBadCode(-digitsOf(digits)) {
+		return true
+	}
 	if bytes.HasSuffix(quality, []byte("(0x0)")) || bytes.EqualFold(quality, []byte("good")) {
 		return false
 	}
 	return badQuality.Match(quality)
 }
+
+// IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.
+// Those are 0x80000000 to 0xBFFFFFFF. A small negative number, such as a signal's strength, is none.
+func IsSignedBadCode(code int64) bool { return code >= math.MinInt32 && code < math.MinInt32/2 }
 
 // lineTime is a line's time, with the nanoseconds that storing it drops.
 type lineTime struct {

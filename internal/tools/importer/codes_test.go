@@ -2,6 +2,15 @@ package importer_test
 
 import "testing"
 
+func TestABadUnifiedCodeCanHaveASign(t *testing.T) {
+	for _, bad := range []string{"-2138308608", "-2138308608 (BadSensorFailure)", "SensorFailure (-2138308608)"} {
+		expect(t, "",
+			reading{"time,sensor,value,quality\n2024-04-13 10:00,a,1,0\n2024-04-13 11:00,a,2," + bad + "\n", "a=1; a=bad", nil},
+			reading{"time,a,quality\n2024-04-13 10:00,1,0\n2024-04-13 11:00,2," + bad + "\n", "a=1; a=bad", nil},
+		)
+	}
+}
+
 func TestBadClassicQualitiesAreDoubtedInAnySpelling(t *testing.T) {
 	file := func(first, second string) string {
 		return "time,sensor,value,quality\n2024-04-13 10:00,a,1," + first + "\n2024-04-13 11:00,a,2," + second + "\n"

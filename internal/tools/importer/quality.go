@@ -26,7 +26,7 @@ const (
 var qualityHeadings = headings{"quality", "status code"}
 
 // labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad" and "Bad (0)".
-var labelledCode = regexp.MustCompile(`(?i)^(?:(0x[\da-f]+|\d+)[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[](0x[\da-f]+|\d+)[)\]])$`)
+var labelledCode = regexp.MustCompile(`(?i)^(?:(0x[\da-f]+|\d+|-\d{10})[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[](0x[\da-f]+|\d+|-\d{10})[)\]])$`)
 
 func splitLabel(cell string) (code, label string) {
 	if strings.ContainsAny(cell, "-:= ([") {
@@ -102,7 +102,7 @@ func (q QualityCodes) holds(cell string) bool {
 		return ok && isClassic(code) && code&levelBits != unusedLevel && code&0xFF <= highestGood
 	}
 	// Below 65,536, a code has only flags.
-	return ok && (code == 0 || code > 0xFFFF && code <= math.MaxUint32)
+	return ok && (code == 0 || code > 0xFFFF && code <= math.MaxUint32 || lineproto.IsSignedBadCode(code))
 }
 
 // qualityReader judges the cells of a column that is headed as a quality.

@@ -1,0 +1,14 @@
+# A bad status with a sign was taken for good
+
+**How it showed.** A post with `quality=-2138308608`, which is OPC UA's `0x808C0000` as a signed 32-bit integer, was saved as good.
+An import missed such a code beside a label, and took a wide file's column of them for a sensor.
+
+**Found by** a tester, a model that wrote none of the code, by reading.
+
+**Cause.** Only unsigned numbers were recognised as codes.
+
+**Fix.** The signed forms of `0x80000000` to `0xBFFFFFFF` are bad codes too. In a post, other negative numbers are not, as a `quality` of `-70` may be a signal's strength.
+
+**Tests.** `TestQualities`, `TestABadUnifiedCodeCanHaveASign`.
+
+**Cost.** None.
