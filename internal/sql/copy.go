@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/bind"
@@ -124,7 +125,7 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err := x.checkWritable("COPY FROM"); err != nil {
 		return "", err
 	}
-	if c.backfills && !x.alone() {
+	if c.backfills && !x.aloneWithReadings() {
 		return "", errInTransaction("COPY with BACKFILL")
 	}
 	input, err := x.sink.CopyIn(c.layout.Format == copyformat.Binary, len(c.layout.Columns))
@@ -137,6 +138,7 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err != nil {
 		return "", err
 	}
+	decoder.Now = func() (int64, error) { return x.env.Now, nil }
 	moreFollows := func() bool {
 		pipelined, ok := input.(PipelinedInput)
 		return ok && x.last && !pipelined.SyncIsNext()
@@ -202,6 +204,9 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 			return malformed
 		}
 		l.outcome.addMalformed(malformed.Line, malformed.Cause)
+		if malformed.Line == decoder.Line() {
+			l.outcome.swallowed += decoder.MoreLines()
+		}
 		return nil
 	}
 	time, value := slices.Index(c.load.Positions, catalog.TimeColumn), slices.Index(c.load.Positions, catalog.ValueColumn)
@@ -223,13 +228,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 	})
 	if err = l.takeBack(l.release(err)); err == nil && moreFollows() {
 		x.last = false
-		// A load that streams has never waited for a commit.
-		if !l.streams() && l.spool == nil {
-			for _, reading := range l.batch {
-				x.session.transaction.writes.addReading(reading)
-			}
-			l.batch = l.batch[:0]
-		}
+		err = l.joinTransaction()
 	}
 	return l.finish(err, "line")
 }
@@ -254,14 +253,14 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, decoder.Line())
 			bytes += footprint(fields)
 		case errors.Is(err, io.EOF):
-			return c.complete(x, lines, take)
+			return c.complete(x, lines, skip, take)
 		default:
 			if malformed, ok := errors.AsType[*copyformat.LineError](err); ok {
 				err = skip(malformed)
 			}
 		}
 		if err == nil && (count%copyRows == 0 || bytes >= copyBytes) {
-			err, lines, bytes = c.complete(x, lines, take), lines[:0], 0
+			err, lines, bytes = c.complete(x, lines, skip, take), lines[:0], 0
 		}
 		if err != nil {
 			return err
@@ -269,15 +268,37 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 	}
 }
 
-// complete gives the rows in x.input, which came from the given lines, their defaults.
-func (c *copyIn) complete(x *execution, lines []int, take func(row []types.Value, line int) error) error {
+// complete gives the rows in x.input, which came from the given lines, their defaults and their columns' limits.
+// A reading that does not fit those is malformed.
+func (c *copyIn) complete(x *execution, lines []int, skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
 	if len(lines) == 0 {
 		return x.ctx.Err()
 	}
-	defer func() { x.input = slices.Delete(x.input, 0, len(x.input)) }()
-	return x.query(c.query, divertedSink{take: func(row []types.Value) error {
-		line := lines[0]
-		lines = lines[1:]
-		return take(row, line)
-	}}.Rows)
+	input := x.input
+	defer func() { x.input = slices.Delete(input, 0, len(input)) }()
+	var refusal error
+	taken := 0
+	emit := divertedSink{take: func(row []types.Value) error {
+		refusal = take(row, lines[taken])
+		taken++
+		return refusal
+	}}.Rows
+	misfits := func(err error) bool {
+		return err != nil && refusal == nil && c.Table.Kind == catalog.SeriesTable && pgerrcode.IsDataException(sqlstate.From(err).Code)
+	}
+	if err := x.query(c.query, emit); !misfits(err) {
+		return err
+	}
+	// The error does not say which row it is of.
+	for i := taken; i < len(lines); i++ {
+		x.input, taken = input[i:i+1], i
+		err := x.query(c.query, emit)
+		if misfits(err) {
+			err = skip(&copyformat.LineError{Line: lines[i], Cause: sqlstate.From(err)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

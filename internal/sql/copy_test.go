@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -37,13 +38,56 @@ func TestLineOfACopyCountsTowardTheBudget(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. One query applies the columns' limits to many lines.
 func TestCopySavesTheReadingsAroundANameThatIsTooLong(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	s.Must("CREATE TABLE v (plant text, line text, device text, sensor varchar(4), ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts))")
-	_, err := s.Copy("COPY v FROM STDIN (FORMAT csv)", "p,l,d,s,2024-01-01,1\np,l,d,toolong,2024-01-02,1\np,l,d,s,2024-01-03,1\n")
-	if saved := s.Must("SELECT count(*) FROM v").String(); saved != "2" {
-		t.Skipf("expected to fail: %s were saved: %v", saved, err)
+	var input strings.Builder
+	for line := 1; line <= 3000; line++ {
+		sensor, value := strconv.Itoa(line), "1"
+		switch {
+		case line == 2 || line == 1024 || line == 1700 || line == 3000:
+			sensor = "toolong"
+		case line > 10 && line <= 30:
+			value = "x"
+		}
+		input.WriteString("p,l,d," + sensor + ",2024-01-01," + value + "\n")
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	s.Must("BEGIN")
+	if _, err := s.Copy("COPY v FROM STDIN (FORMAT csv)", "p,l,d,s,2024-01-01,1\np,l,d,toolong,2024-01-01,1\n"); !sqlstate.Is(err, "22001") || !strings.Contains(err.Error(), "line 2") {
+		t.Errorf("in a block, the error is %v", err)
+	}
+	s.Must("COMMIT")
+	_, err := s.Copy("COPY v FROM STDIN (FORMAT csv)", input.String())
+	if !sqlstate.Is(err, "22001") || !strings.Contains(err.Error(), "2976 readings were saved, 0 rejected and 24 malformed; line 2:") {
+		t.Errorf("the error is %v", err)
+	}
+	expect(t, s, "SELECT count(*) FROM v", "2976")
+}
+
+func TestCopyCountsTheLinesThatAStrayQuoteSwallows(t *testing.T) {
+	const good, stray = "p,l,d,s,2024-01-01,1\n", "p,l,d,5\" pipe,2024-01-01,1\n"
+	for _, c := range []struct{ input, want string }{
+		{good + stray + good + good + good, "; 3 more lines were not saved"},
+		{stray + good + strings.TrimSpace(good), "; 2 more lines were not saved"},
+		{good + stray + good + "p,l,d,s,2024-01-01,\"1\n" + good, "; 2 more lines were not saved"},
+		{strings.Repeat("bad\n", 20) + stray + good + good, "; 2 more lines were not saved"},
+		{good + stray, "unterminated"},
+	} {
+		for _, end := range []string{"\n", "\r\n", "\r"} {
+			_, err := sqltest.New(t).Session(t).Copy("COPY readings FROM STDIN (FORMAT csv)", strings.ReplaceAll(c.input, "\n", end))
+			if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "more lines") != strings.Contains(c.want, "more lines") {
+				t.Errorf("%q with lines that end in %q gave %v", c.input, end, err)
+			}
+		}
+	}
+}
+
+func TestACopiedTimeCanBeNow(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE times (ts timestamptz PRIMARY KEY, day date)")
+	s.Must("BEGIN")
+	if _, err := s.Copy("COPY times FROM STDIN", "now\tyesterday\n"); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, "SELECT count(*) FROM times WHERE ts = now() AND day = current_date - 1", "1")
 }

@@ -35,6 +35,7 @@ type cursor struct {
 	// savepoints is how many the transaction had at the declaration.
 	savepoints int
 	held       bool
+	snapshot   *hold
 	// role is what the query needs. kept is the memory of its statement, and batch that of the rows that it gave last.
 	role        catalog.Role
 	kept, batch memory.Reservation
@@ -52,7 +53,8 @@ type cursor struct {
 func (c *cursor) close() {
 	c.cancel()
 	c.stop()
-	c.unread = nil
+	c.snapshot.drop()
+	c.unread, c.snapshot = nil, nil
 	c.batch.Release()
 	c.kept.Release()
 }
@@ -147,7 +149,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 		})
 	})
 	t.cursors = append(t.cursors, c)
-	x.session.hold(x.snapshot)
+	c.snapshot = x.session.hold(x.snapshot)
 	return nil
 }
 

@@ -30,7 +30,7 @@ func errInTransaction(what string) error {
 
 // deleteReadings removes the readings that the statement's snapshot shows and its query matches.
 func (c *change) deleteReadings(x *execution) error {
-	if !x.alone() {
+	if !x.aloneWithReadings() {
 		return errInTransaction("DELETE on a table of readings")
 	}
 	doomed := erasures{x: x, positions: map[sensorNames]int{}}

@@ -45,6 +45,8 @@ type execution struct {
 	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
 	last bool
+	// first is set if no earlier statement of the transaction took a snapshot.
+	first bool
 	// timer ends the statement after timeout, unless it is nil.
 	timer   *time.Timer
 	timeout time.Duration
@@ -83,8 +85,8 @@ type execution struct {
 	runEnv   exec.Env
 	// rows counts those returned or changed.
 	rows int64
-	// streams is set once the result is long enough to hold the snapshot.
-	streams bool
+	// held is set once the result is long enough to hold the snapshot.
+	held *hold
 	// writes is set once the statement has needed more than the right to read.
 	writes bool
 }
@@ -307,6 +309,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if x.snapshot.Catalog != nil && x.session.transaction.snapshot.Catalog != nil {
 		x.session.refreshRights(x.ctx)
 	}
+	x.first = x.first || !x.session.transaction.queried
 	x.session.join(x.snapshot, s.readsTime)
 	if err := cmp.Or(x.authorize(s.role), checkOpen(x.snapshot.Catalog, s.tables)); err != nil {
 		return "", err

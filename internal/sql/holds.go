@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,51 +17,73 @@ const (
 	holdRows = 100
 )
 
-// hold is the oldest snapshot that a session will go on reading.
+// hold is a snapshot that a session will go on reading. Each has its own age, so one that lapses takes no later one with it.
 type hold struct {
 	snapshot backend.Snapshot
 	since    time.Time
 	// idleFrom is when, counting from since, the session last began to wait for its client.
 	// It is 0 while the session works.
 	idleFrom atomic.Int64
+	// users counts the session's statements, cursors and transaction that read the snapshot.
+	users int
 }
 
-// hold keeps a snapshot, unless the session keeps an older one already.
-func (s *Session) hold(snapshot backend.Snapshot) {
-	if stamp := snapshot.KnownStamp(); s.held == nil && stamp != 0 {
-		// Other goroutines read the hold, and a guess belongs to the statement's.
-		snapshot.Stamp, snapshot.Guess = stamp, nil
-		s.held = &hold{snapshot: snapshot, since: time.Now()}
-		s.engine.holds.Store(s.held, nil)
+// holds are those of one session.
+type holds []*hold
+
+// hold keeps a snapshot until the result is dropped. That is nil if there is nothing to keep.
+func (s *Session) hold(snapshot backend.Snapshot) *hold {
+	stamp := snapshot.KnownStamp()
+	if stamp == 0 {
+		return nil
 	}
-}
-
-// releaseUnused lets go of the session's snapshot, unless a later statement may read it.
-func (s *Session) releaseUnused() {
-	if t := &s.transaction; s.held != nil && s.streaming == 0 && t.snapshot.Catalog == nil && len(t.cursors) == 0 {
-		s.engine.holds.Delete(s.held)
-		s.held = nil
+	for _, h := range s.held {
+		if h.snapshot.Stamp == stamp {
+			h.users++
+			return h
+		}
 	}
+	// Other goroutines read the hold, and a guess belongs to the statement's.
+	snapshot.Stamp, snapshot.Guess = stamp, nil
+	h := &hold{snapshot: snapshot, since: time.Now(), users: 1}
+	s.held = append(s.held, h)
+	s.engine.holds.Store(h, nil)
+	return h
 }
 
-func (h *hold) noteWork() {
+// drop ends one use. The snapshot is kept until releaseUnused.
+func (h *hold) drop() {
 	if h != nil {
+		h.users--
+	}
+}
+
+// releaseUnused lets go of the snapshots that no later statement can read.
+func (s *Session) releaseUnused() {
+	s.held = slices.DeleteFunc(s.held, func(h *hold) bool {
+		if h.users == 0 {
+			s.engine.holds.Delete(h)
+		}
+		return h.users == 0
+	})
+}
+
+func (all *holds) noteWork() {
+	for _, h := range *all {
 		h.idleFrom.Store(0)
 	}
 }
 
-func (h *hold) noteIdle() {
-	if h != nil {
+func (all *holds) noteIdle() {
+	for _, h := range *all {
 		h.idleFrom.Store(int64(max(time.Since(h.since), 1)))
 	}
 }
 
 // holdForResult keeps the statement's snapshot until it ends, once its result is long.
 func (x *execution) holdForResult() {
-	if !x.streams && x.rows >= holdRows {
-		x.streams = true
-		x.session.streaming++
-		x.session.hold(x.snapshot)
+	if x.held == nil && x.rows >= holdRows {
+		x.held = x.session.hold(x.snapshot)
 	}
 }
 
@@ -70,15 +93,12 @@ func (x *execution) holdForCalls(p *program) (done func()) {
 	if !p.changesSession || len(p.tables) == 0 {
 		return func() {}
 	}
-	x.session.streaming++
-	x.session.hold(x.snapshot)
-	return func() { x.session.streaming-- }
+	return x.session.hold(x.snapshot).drop
 }
 
 func (x *execution) endHold() {
-	if x.streams {
-		x.session.streaming--
-	}
+	x.held.drop()
+	x.held = nil
 	x.session.releaseUnused()
 	x.session.held.noteIdle()
 }

@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shoal/internal/sql/sqltest"
@@ -51,4 +52,30 @@ func TestSnapshotsAreHeldWhileTheyAreInUse(t *testing.T) {
 	s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
 	s.Close()
 	check("after the session", 0, false)
+}
+
+func TestALaterCursorIsHeldAfterAnOldOneHasLapsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		// The watcher of sessions ends a while after the last of them.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (0)")
+		s.Must("DECLARE old CURSOR WITH HOLD FOR TABLE t")
+		old := c.Engine.OldestSnapshot(time.Now()).Stamp
+		time.Sleep(59 * time.Minute)
+		s.Must("INSERT INTO t VALUES (1)")
+		s.Must("DECLARE later CURSOR WITH HOLD FOR TABLE t")
+		if held := c.Engine.OldestSnapshot(time.Now()).Stamp; held != old || old == 0 {
+			t.Errorf("within the hour, %v is held instead of %v", held, old)
+		}
+		time.Sleep(2 * time.Minute)
+		if held := c.Engine.OldestSnapshot(time.Now()).Stamp; held <= old {
+			t.Errorf("after the hour of %v, %v is held", old, held)
+		}
+		s.Must("CLOSE later")
+		if held := c.Engine.OldestSnapshot(time.Now()).Stamp; held != 0 {
+			t.Errorf("%v is held for a cursor that is closed", held)
+		}
+	})
 }

@@ -102,6 +102,7 @@ func (s *Session) endTransaction() {
 	t := &s.transaction
 	s.changes.Release()
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
+	t.held.drop()
 	*t = transaction{cursors: t.cursors, text: t.text}
 	s.releaseUnused()
 }

@@ -66,10 +66,8 @@ func (x *execution) pauseIfOpened() error {
 	if wait == nil {
 		return nil
 	}
-	x.awaitFetch, x.streams = nil, true
 	s := x.session
-	s.streaming++
-	s.hold(x.snapshot)
+	x.awaitFetch, x.held = nil, s.hold(x.snapshot)
 	s.held.noteIdle()
 	defer func() { s.held.noteWork() }()
 	err := s.Suspend(wait)

@@ -34,8 +34,11 @@ type readingsOutcome struct {
 	refused int
 	// problems holds the first few.
 	problems []problem
-	// code is that of the first malformed line.
-	code sqlstate.Code
+	// code is that of the first malformed line, which is firstMalformed.
+	code           sqlstate.Code
+	firstMalformed int
+	// swallowed counts the lines of malformed rows, other than the first of each.
+	swallowed int
 }
 
 // maxReasonBytes lets the detail of an error hold all the listed problems.
@@ -63,15 +66,20 @@ func (o *readingsOutcome) trim() {
 	o.problems = o.problems[:min(len(o.problems), backend.MaxListedLines)]
 }
 
+// addMalformed takes lines in any order, since some are checked later than others.
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
-	o.malformed++
-	if o.malformed <= backend.MaxListedLines {
-		reason := cause.Message
-		if len(reason) > maxReasonBytes {
-			reason = strings.ToValidUTF8(reason[:maxReasonBytes], "") + "..."
-		}
-		o.problems, o.code = append(o.problems, problem{line, reason}), cmp.Or(o.code, cause.Code)
+	if o.malformed++; o.malformed == 1 || line < o.firstMalformed {
+		o.code, o.firstMalformed = cause.Code, line
 	}
+	if len(o.problems) == backend.MaxListedLines && line > o.problems[len(o.problems)-1].line {
+		return
+	}
+	reason := cause.Message
+	if len(reason) > maxReasonBytes {
+		reason = strings.ToValidUTF8(reason[:maxReasonBytes], "") + "..."
+	}
+	o.problems = append(o.problems, problem{line, reason})
+	o.trim()
 }
 
 // err returns nil if all was saved. The noun says what the problems' numbers count.
@@ -86,6 +94,9 @@ func (o *readingsOutcome) err(noun string) error {
 	}
 	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
 		"%d readings were saved, %d rejected and %d malformed; %s", o.saved, o.rejected, o.malformed, lines[0])
+	if o.swallowed > 0 {
+		err.Message += fmt.Sprintf("; %d more lines were not saved, because an open quote or an escape made them part of a malformed one", o.swallowed)
+	}
 	err.Detail = strings.Join(lines[1:], "\n")
 	if o.rejected > 0 {
 		err.Hint = "A table T keeps its rejected readings in rejected_T."
@@ -154,7 +165,7 @@ type batchResult struct {
 }
 
 func newLoader(x *execution, table *catalog.Table) *loader {
-	return &loader{x: x, table: table, alone: x.alone(), batchLength: readingsBatch, turn: x.ctx, leave: func() {}}
+	return &loader{x: x, table: table, alone: x.aloneWithReadings(), batchLength: readingsBatch, turn: x.ctx, leave: func() {}}
 }
 
 // reading checks a row and converts it.

@@ -62,9 +62,8 @@ type Session struct {
 
 	message message
 	taken   takenValues
-	// held is nil unless a snapshot is in lasting use. streaming counts the long results under way.
-	held      *hold
-	streaming int
+	// held has the snapshots that are in lasting use.
+	held holds
 
 	statements     map[string]*Prepared
 	preparedWeight int

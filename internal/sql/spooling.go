@@ -135,3 +135,43 @@ func (l *loader) saveTogether(segments []spool.Segment, count int) error {
 	result.rejections, result.err = l.stream.WriteTogether(l.x.ctx, spool.InOrder(segments, batchTextBytes))
 	return l.count(count, result)
 }
+
+// joinTransaction leaves the readings to the commit, for a statement that has turned out not to be its transaction's last.
+func (l *loader) joinTransaction() error {
+	if l.backfills {
+		return errInTransaction("COPY with BACKFILL")
+	}
+	if l.spool != nil {
+		if err := l.unspool(); err != nil {
+			return err
+		}
+	}
+	for _, reading := range l.batch {
+		l.x.session.transaction.writes.addReading(reading)
+	}
+	l.batch = l.batch[:0]
+	return nil
+}
+
+// unspool moves the spooled readings to the transaction.
+func (l *loader) unspool() error {
+	file, s := l.spool, l.x.session
+	l.spool = nil
+	defer file.Close()
+	var readings []backend.Reading
+	for segments, err := range file.Devices() {
+		for i := 0; i < len(segments) && err == nil; i++ {
+			if err = cmp.Or(s.charge(segments[i].Bytes+readingBytes*segments[i].Readings), l.yield()); err != nil {
+				break
+			}
+			readings, err = segments[i].AppendTo(readings[:0])
+			for _, reading := range readings {
+				s.transaction.writes.addReading(reading)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

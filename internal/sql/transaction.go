@@ -27,6 +27,7 @@ type transaction struct {
 	// snapshot if the isolation level asks for that.
 	queried  bool
 	snapshot backend.Snapshot
+	held     *hold
 	// settingsBefore is what a rollback restores.
 	settingsBefore *settings.Values
 	savepoints     []savepoint
@@ -79,10 +80,22 @@ func (s *Session) join(snapshot backend.Snapshot, readsTime bool) {
 	if !t.queried && snapshot.Catalog != nil {
 		t.queried = true
 		if s.keepsSnapshot() {
-			t.snapshot = snapshot
-			s.hold(snapshot)
+			t.snapshot, t.held = snapshot, s.hold(snapshot)
 		}
 	}
+}
+
+// Now returns the transaction's now(), for an argument that needs it before its statement runs. It fixes no snapshot.
+func (s *Session) Now(ctx context.Context) (int64, error) {
+	if s.transaction.started == 0 {
+		began := time.Now()
+		snapshot, err := s.freshSnapshot(backend.WithArrival(ctx, arrival(began)), began)
+		if err != nil {
+			return 0, err
+		}
+		s.join(backend.Snapshot{Now: snapshot.Now}, true)
+	}
+	return s.transaction.started, nil
 }
 
 // keepsSnapshot reports whether the isolation level gives the transaction one snapshot.
@@ -96,6 +109,13 @@ func (s *Session) keepsSnapshot() bool {
 func (x *execution) alone() bool {
 	t := &x.session.transaction
 	return x.last && !t.explicit && t.snapshot.Catalog == nil && !t.hasWork()
+}
+
+// aloneWithReadings is alone for a statement that writes only readings. A commit checks none of those
+// against its snapshot, so the isolation level makes no difference if that snapshot is the statement's own.
+func (x *execution) aloneWithReadings() bool {
+	t := &x.session.transaction
+	return x.alone() || x.first && x.last && !t.explicit && !t.hasWork()
 }
 
 func (x *execution) checkWritable(command string) error {

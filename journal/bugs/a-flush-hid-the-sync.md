@@ -14,5 +14,6 @@ So a statement whose `Sync` comes in a later read is still part of a block.
 
 **Cost.** None.
 
-**Open.** With `default_transaction_isolation` at `repeatable read`, a lone statement also counts as a block
-(`TestALoneStatementDeletesReadingsUnderRepeatableRead`, expected to fail). No fix was tried.
+**A twin.** With `default_transaction_isolation` at `repeatable read`, a lone statement also counted as a block, because it keeps its snapshot.
+A commit checks no reading against that snapshot, so a lone statement that writes only readings now acts as at the default level
+(`TestALoneStatementDeletesReadingsUnderRepeatableRead`). One that changes rows still gets `40001` for a conflict, as the level promises.

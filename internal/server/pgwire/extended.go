@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/sql"
+	"shoal/internal/sql/builtin"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -65,6 +66,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 
 func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.Rounded) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
+	now := func() (int64, error) { return c.session.Now(c.statement) }
 	room, fine := types.MaxExpansion, false
 	for i, encoded := range message.Parameters {
 		var err error
@@ -79,7 +81,7 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 			text := c.text(encoded)
 			rounded.Integers.NoteParameter(parameters[i], text)
 			fine = fine || sql.HasFineTime(text)
-			arguments[i], err = types.ParseText(parameters[i], text, c.session.Zone())
+			arguments[i], err = builtin.ParseInput(parameters[i], text, c.session.Zone(), now)
 		}
 		if err != nil {
 			return nil, err

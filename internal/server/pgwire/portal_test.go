@@ -206,6 +206,32 @@ func TestCopyByExecuteWaitsForItsSync(t *testing.T) {
 	}
 }
 
+func TestALargeCopyByExecuteWaitsForItsSync(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "ALTER TABLE readings SET (backfill = on)")
+	// Long texts fill a batch sooner than numbers do.
+	var texts []byte
+	for i := range 5000 {
+		texts = fmt.Appendf(texts, "p\tl\td%d\ts%d\t2024-01-01\t%04000d\n", i%7, i, i)
+	}
+	for _, c := range []struct {
+		copy, next, want, saved string
+		data                    []byte
+	}{
+		{"text_readings FROM STDIN", "SELECT 1 / 0", "22012", "0", texts},
+		{"text_readings FROM STDIN", "SELECT count(*) FROM text_readings", `["5000"]`, "5000", texts},
+		{"readings FROM STDIN (BACKFILL)", "SELECT 1 / 0", "25001", "0", []byte("p\tl\td\ts0\t2024-01-01\t0\n")},
+	} {
+		got := exchange(t, connection, &pgproto3.Parse{Query: "COPY " + c.copy}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+			&pgproto3.CopyData{Data: c.data}, &pgproto3.CopyDone{},
+			&pgproto3.Parse{Query: c.next}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
+		saved := exchange(t, connection, &pgproto3.Query{String: "SELECT count(*) FROM " + strings.Fields(c.copy)[0] + " WHERE sensor = 's' || value::int"})
+		if !strings.Contains(got, c.want) || !strings.Contains(saved, `["`+c.saved+`"]`) {
+			t.Errorf("COPY %s and %s gave %s, and the count is %s", c.copy, c.next, got, saved)
+		}
+	}
+}
+
 func TestAPortalThatFailedNeverSeemsToHaveEnded(t *testing.T) {
 	connection := nodetest.Start(t, 1).Connect(0)
 	for _, limit := range []uint32{0, 5000} {
@@ -344,23 +370,39 @@ func TestAFlushOrACloseBeforeItsSyncLeavesAStatementAlone(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A statement that keeps a snapshot is never taken to be alone.
 func TestALoneStatementDeletesReadingsUnderRepeatableRead(t *testing.T) {
 	connection := nodetest.Start(t, 1).Connect(0)
 	must(t, connection, "SET default_transaction_isolation = 'repeatable read'")
-	got := exchange(t, connection, &pgproto3.Query{String: "DELETE FROM readings WHERE device = 'd'"})
-	if strings.Contains(got, "25001") {
-		t.Skipf("expected to fail: %s", got)
+	const insert, remove, count = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', ", "DELETE FROM readings WHERE device = 'd'", "SELECT count(*) FROM readings"
+	for _, step := range [][2]string{
+		{insert + "1); SELECT 1 / 0", "22012"}, {count, `["0"]`},
+		{insert + "1)", "CommandComplete"}, {insert + "2) ON CONFLICT DO NOTHING", "CommandComplete"},
+		{count + "; " + remove, "25001"}, {remove + "; " + count, "25001"}, {"BEGIN; " + remove, "25001"}, {"ROLLBACK", ""}, {count, `["1"]`},
+		{remove, "CommandComplete"}, {count, `["0"]`},
+	} {
+		if got := exchange(t, connection, &pgproto3.Query{String: step[0]}); !strings.Contains(got, step[1]) {
+			t.Errorf("%s gave %s, without %s", step[0], got, step[1])
+		}
 	}
-	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
 }
 
-// This is a known issue, so the test is expected to fail. Arguments are decoded before the statement has a time.
 func TestAnArgumentCanBeNow(t *testing.T) {
-	got := exchange(t, nodetest.Start(t, 1).Connect(0), &pgproto3.Parse{Query: "SELECT $1::timestamptz"},
-		&pgproto3.Bind{Parameters: [][]byte{[]byte("now")}}, &pgproto3.Execute{}, &pgproto3.Sync{})
-	if strings.Contains(got, "22007") {
-		t.Skipf("expected to fail: %s", got)
+	connection := nodetest.Start(t, 1).Connect(0)
+	for _, before := range []string{"SELECT 1", "SET TIME ZONE 'Pacific/Auckland'", "BEGIN ISOLATION LEVEL REPEATABLE READ"} {
+		must(t, connection, before)
+		for _, c := range []struct{ test, argument, want string }{
+			{"$1::timestamptz = now() AND now() > '2000-01-01'", "now", `["t"]`},
+			{"$1::timestamp = localtimestamp", " NOW ", `["t"]`},
+			{"$1::date = current_date - 1", "yesterday", `["t"]`},
+			{"$1::timestamptz = current_date + 1 + time '10:00'", "tomorrow 10:00", `["t"]`},
+			{"$1::text = 'now'", "now", `["t"]`},
+			{"$1::timestamptz = now()", "not today", "22007"},
+		} {
+			got := exchange(t, connection, &pgproto3.Parse{Query: "SELECT " + c.test},
+				&pgproto3.Bind{Parameters: [][]byte{[]byte(c.argument)}}, &pgproto3.Execute{}, &pgproto3.Sync{})
+			if !strings.Contains(got, c.want) {
+				t.Errorf("after %s, %s with %q gave %s", before, c.test, c.argument, got)
+			}
+		}
 	}
-	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %s", got)
 }

@@ -169,6 +169,24 @@ func (e *Env) castToText(from types.Type, v types.Value) string {
 	}
 }
 
+// ParseInput is types.ParseText for a client's argument or field, which can also be now, today, yesterday or tomorrow.
+// It calls now only for those.
+func ParseInput(t types.Type, text string, zone *types.Zone, now func() (int64, error)) (types.Value, error) {
+	value, refusal := types.ParseText(t, text, zone)
+	if refusal == nil || now == nil || t.Category() != types.DateTimeCategory {
+		return value, refusal
+	}
+	env := Env{Zone: zone}
+	if _, err := types.ParseText(t, env.resolveRelativeDate(text), zone); err != nil {
+		return value, refusal
+	}
+	var err error
+	if env.Now, err = now(); err != nil {
+		return value, err
+	}
+	return types.ParseText(t, env.resolveRelativeDate(text), zone)
+}
+
 // resolveRelativeDate spells out now, today, yesterday or tomorrow.
 func (e *Env) resolveRelativeDate(text string) string {
 	// Each of the words has one of these letters, and the usual timestamp has neither.

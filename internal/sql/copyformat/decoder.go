@@ -50,6 +50,9 @@ func (e *LineError) Unwrap() error {
 // Decoder reads rows.
 type Decoder struct {
 	*Layout
+	// Now gives the time that fields such as "now" and "yesterday" go by. If it is nil, they are malformed.
+	Now func() (int64, error)
+
 	input io.Reader
 	zone  *types.Zone
 
@@ -61,6 +64,8 @@ type Decoder struct {
 	restIsLarge bool
 	// line is where the last record began, and nextLine where the next will.
 	line, nextLine int
+	// moreLines is how many lines the last record has after its first.
+	moreLines int
 	// lineEnd is the last byte of the first line's line break, or 0 before that.
 	lineEnd byte
 	fields  []field
@@ -113,6 +118,9 @@ func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, er
 
 // Line returns the line on which the last row began. In the binary format, it counts rows.
 func (d *Decoder) Line() int { return d.line }
+
+// MoreLines returns how many lines after that one belong to the last row.
+func (d *Decoder) MoreLines() int { return d.moreLines }
 
 // Text returns a field of the last row as it was written, or "" in the binary format.
 func (d *Decoder) Text(column int) string {
@@ -177,7 +185,7 @@ func (d *Decoder) parseField(column int, text string) (types.Value, error) {
 
 func (d *Decoder) parse(t types.Type, text string) (types.Value, error) {
 	if d.Format != Binary || t == types.Text {
-		return types.ParseText(t, text, d.zone)
+		return builtin.ParseInput(t, text, d.zone, d.Now)
 	}
 	d.scratch = append(d.scratch[:0], text...)
 	return types.ParseBinary(t, d.scratch)
@@ -188,7 +196,7 @@ func malformed(format string, args ...any) *sqlstate.Error {
 }
 
 func (d *Decoder) readFields() error {
-	d.fields, d.line = d.fields[:0], d.nextLine
+	d.fields, d.line, d.moreLines = d.fields[:0], d.nextLine, 0
 	if d.Format == Binary {
 		return d.readBinaryFields()
 	}

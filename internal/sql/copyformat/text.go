@@ -28,6 +28,11 @@ func (d *Decoder) readRecord() (record string, plain bool, err error) {
 	if !found.plain && d.lineEnd != 0 {
 		d.nextLine += strings.Count(record, string(rune(d.lineEnd)))
 	}
+	if !found.plain {
+		// An open quote takes in the last line's break too, and may hide which kind the input has.
+		lines := strings.TrimRight(record, "\r\n")
+		d.moreLines = max(strings.Count(lines, "\n"), strings.Count(lines, "\r"))
+	}
 	switch {
 	case found.inQuotes:
 		return "", false, &LineError{Line: d.line, Cause: malformed("unterminated CSV quoted field")}
