@@ -12,4 +12,7 @@ A drain that gets neither for 30 s is called off, and says why. In the same case
 
 **Tests.** `TestOnlyRangesThatALeaderVouchesForShowThatANodeIsEmpty` and `TestOnlyANodeThatAnswersSaysThatItIsEmpty` cover the two checks. The whole case takes eight nodes, and was run only by hand, before and after.
 
-**Cost.** A node that is down cannot be drained while any range has no leader. `shoal recover --lost` still removes it. `shoal.ranges` can still show the stale members meanwhile.
+**Cost.** A node that is down cannot be drained while any range has no leader. `shoal recover --lost` still removes it.
+
+**The listing itself.** `shoal.ranges` showed those stale members, since the directory was asked only for keys that no replica had. It is now also asked while any range has no leader
+(`TestAReplicaThatMissedAMoveDoesNotNameItsRangesVoters`). If the meta range is down too, that costs a listing 0.5 s, and the node's own copy of the directory is all it has.

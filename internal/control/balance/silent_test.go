@@ -116,3 +116,48 @@ func TestOnlyANodeThatAnswersSaysThatItIsEmpty(t *testing.T) {
 		t.Error("a node that is down, or has replicas, was taken to be empty")
 	}
 }
+
+func TestAReplicaThatMissedAMoveDoesNotNameItsRangesVoters(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.DeadAfter = time.Hour })
+	run(t, cluster.Connect(1), "ALTER SYSTEM SET shoal.balancing = off")
+	cluster.AwaitReplication()
+	added := cluster.Add()
+	stale, voter := cluster.Node(0).ID(), cluster.Node(added).ID()
+	cluster.Crash(0)
+	listsTheMove := func(slot int) func(context.Context) error {
+		return func(ctx context.Context) error {
+			ranges, err := balancerOf(cluster, slot).Ranges(ctx)
+			for _, r := range ranges {
+				_, left := r.Range.ReplicaOn(stale)
+				if _, joined := r.Range.ReplicaOn(voter); r.Range.ID == deviceRange && joined && !left {
+					return nil
+				}
+			}
+			return errors.Join(err, errors.New("the range is listed with its old voters"))
+		}
+	}
+	cluster.Eventually(func(ctx context.Context) error {
+		if listsTheMove(1)(ctx) == nil {
+			return nil
+		}
+		return errors.Join(balancerOf(cluster, 1).Move(ctx, deviceRange, stale, voter), listsTheMove(1)(ctx))
+	})
+	asker := cluster.Add()
+	connection := cluster.Connect(asker)
+	cluster.Eventually(func(ctx context.Context) error {
+		_, err := connection.Exec(ctx, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2026-01-01Z', 1)")
+		return err
+	})
+	for _, slot := range []int{1, 2, added} {
+		cluster.Crash(slot)
+	}
+	cluster.Restart(0)
+	cluster.Eventually(func(ctx context.Context) error {
+		ranges, err := balancerOf(cluster, asker).Ranges(ctx)
+		if err != nil || slices.Contains(ranges[0].Silent, stale) {
+			return errors.Join(err, errors.New("the old replica has not answered"))
+		}
+		return listsTheMove(asker)(ctx)
+	})
+}

@@ -103,8 +103,12 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 			}
 		}
 	}
-	if !tiles(newest, everything) {
-		// Some range has no replica that answers. The directory still knows of it.
+	unled := false
+	for entry := range newest.Overlapping(everything) {
+		unled = unled || leaders[entry.Range.ID].Status.Leader == 0
+	}
+	if unled || !tiles(newest, everything) {
+		// Some range has no replica that answers, or perhaps only one that is out of date. The directory still knows of it.
 		refresh, cancel := context.WithTimeout(ctx, quickCall)
 		defer cancel()
 		_ = b.Directory.Refresh(refresh, everything)
