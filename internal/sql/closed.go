@@ -1,25 +1,47 @@
 package sql
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
-// A write that began before a table was closed can land after the digest, and then goes with the table although it was not
+// A write that began before a commit became pending can land after its last digest, and then goes with the table although it was not
 // copied. It is not acknowledged, and nobody may see it either: every snapshot that could show it has the table closed or gone.
 
 // closedWait is how long a statement waits for the commit that has closed one of its tables.
-const closedWait = 4 * time.Second
+const closedWait = 1500 * time.Millisecond
+
+func (v *saver) close(ctx context.Context, tables []catalog.TableID) error {
+	v.session.engine.closing.Store(v.pending, nil)
+	return unseen(v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if !c.Close(v.pending, v.config.Node, tables) {
+			return errLapsed
+		}
+		return nil
+	}))
+}
+
+// Reopen settles the commits that have closed tables and no longer run, on this node or on one that is down. Any goroutine may call it.
+func (e *Engine) Reopen(ctx context.Context, isDown func(topology.NodeID) bool) (err error) {
+	for key, p := range e.config.Schema.Catalog().Pending {
+		_, running := e.closing.Load(key)
+		if len(p.Closed) > 0 && !running && (p.Closer == e.config.Node || isDown(p.Closer)) {
+			err = errors.Join(err, e.Settle(ctx, key))
+		}
+	}
+	return err
+}
 
 // noteTables records the stored tables that a statement reads or changes.
 func (p *planner) noteTables(query *program, change *bind.Change) {
-	for _, table := range query.tables {
-		p.tables = append(p.tables, table.ID)
-	}
+	p.tables = append(p.tables, query.ids...)
 	if change == nil {
 		return
 	}
@@ -48,11 +70,12 @@ func checkOpen(c *catalog.Catalog, tables []catalog.TableID) error {
 
 // planOpen is plan for a statement that is about to run. If it may, it waits for a snapshot in which its tables are open.
 func (x *execution) planOpen(p *Prepared) error {
-	for began := time.Now(); ; {
-		if err := x.plan(p); err != nil || !x.meetsClosed(p.statement) || time.Since(began) > closedWait {
+	limit := x.started.Add(closedWait)
+	for last := false; ; last = time.Now().After(limit) {
+		if err := x.plan(p); err != nil || last || !x.meetsClosed(p.statement) {
 			return err
 		}
-		if err := x.awaitCatalogAfter(x.snapshot.Catalog.Version, began.Add(closedWait)); err != nil {
+		if err := x.awaitCatalogAfter(x.snapshot.Catalog.Version, limit); err != nil {
 			return err
 		}
 		x.snapshot.Catalog, x.session.recent = nil, sharedSnapshot{}

@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -17,8 +18,8 @@ import (
 type delayed struct {
 	*sqltest.Cluster
 	meanwhile func()
-	// closedSeen gets a value when a snapshot with a pending commit is taken.
-	closedSeen chan struct{}
+	// afterSnapshot, if set, runs before a snapshot is returned.
+	afterSnapshot func()
 }
 
 func (d *delayed) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
@@ -33,29 +34,31 @@ func (d *delayed) Save(ctx context.Context, mutations []backend.Mutation) (topol
 
 func (d *delayed) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 	snapshot, err := d.Cluster.Snapshot(ctx)
-	if len(snapshot.Catalog.Pending) > 0 {
-		select {
-		case d.closedSeen <- struct{}{}:
-		default:
-		}
+	if d.afterSnapshot != nil {
+		d.afterSnapshot()
 	}
 	return snapshot, err
 }
 
+const copierNode = 7
+
 // closing is a table of rows 1 and 2, and a transaction that has replaced it with its copy and is about to commit.
 type closing struct {
 	*delayed
-	copier *sqltest.Session
+	copier        *sqltest.Session
+	copiersEngine *sql.Engine
+	// outcome is the error of the commit, once finish has returned.
+	outcome error
 	// finish lets the commit take its last step, and waits for it.
 	finish func()
 }
 
 func newClosing(t *testing.T) *closing {
-	c := &closing{delayed: &delayed{Cluster: sqltest.New(t), closedSeen: make(chan struct{}, 1)}}
+	c := &closing{delayed: &delayed{Cluster: sqltest.New(t)}}
 	c.Session(t).Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE TABLE other (id int); CREATE VIEW v AS TABLE other")
 	reached, release, done := make(chan struct{}), make(chan struct{}), make(chan error)
-	c.Engine = sql.NewEngine(sql.Config{Reader: c.Cluster, Writer: c.Cluster, Schema: lastStep{c.Cluster, func() { close(reached); <-release }}})
-	c.copier = c.Session(t)
+	c.Engine = sql.NewEngine(sql.Config{Node: copierNode, Reader: c.Cluster, Writer: c.Cluster, Schema: lastStep{c.Cluster, func() { close(reached); <-release }}})
+	c.copier, c.copiersEngine = c.Session(t), c.Engine
 	c.copier.Must(`BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE kept (id int); INSERT INTO kept TABLE t; DROP TABLE t;
 		CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t TABLE kept; DROP TABLE kept`)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c.delayed, Writer: c.delayed, Schema: c.Cluster})
@@ -68,11 +71,13 @@ func newClosing(t *testing.T) *closing {
 	}
 	c.finish = sync.OnceFunc(func() {
 		close(release)
-		if err := <-done; err != nil {
-			t.Error(err)
+		c.outcome = <-done
+	})
+	t.Cleanup(func() {
+		if c.finish(); c.outcome != nil {
+			t.Error(c.outcome)
 		}
 	})
-	t.Cleanup(c.finish)
 	return c
 }
 
@@ -83,7 +88,7 @@ type lastStep struct {
 }
 
 func (l lastStep) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	if len(l.Catalog().Pending) > 0 {
+	if len(l.Catalog().Closed()) > 0 {
 		l.before()
 	}
 	return l.Cluster.ChangeCatalog(ctx, edit)
@@ -100,20 +105,18 @@ func TestAWriteThatACopyMissedIsNeverSeen(t *testing.T) {
 		"SELECT count(*) FROM t",
 		"DELETE FROM t WHERE id = 2 RETURNING id",
 		"INSERT INTO other TABLE t; SELECT count(*) FROM v",
-		"PREPARE p AS SELECT count(*) FROM t; EXECUTE p",
+		"EXECUTE p",
 		"BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM t; FETCH c",
 		"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE other; SELECT max(id) FROM t",
 	} {
 		t.Run(text, func(t *testing.T) {
 			c := newClosing(t)
 			c.deleteTooLate(t)
-			c.Session(t).Must("TABLE v")
-			<-c.closedSeen
-			go func() {
-				<-c.closedSeen
-				c.finish()
-			}()
-			if got := c.Session(t).Must(text).String(); got != "2" {
+			s := c.Session(t)
+			s.Must("TABLE v")
+			s.Must("PREPARE p AS SELECT count(*) FROM t")
+			c.afterSnapshot = c.finish
+			if got := s.Must(text).String(); got != "2" {
 				t.Errorf("got %q, which lacks the row that the copy has", got)
 			}
 		})
@@ -137,4 +140,71 @@ func TestAWriteDoesNotGiveWayToOneThatACopyMissed(t *testing.T) {
 	}
 	_, err := c.Session(t).Run("DELETE FROM t WHERE id = 2")
 	expectCode(t, err, sqlstate.Conflict)
+}
+
+func TestQueriesOutsideAStatementsPlanReadNoClosedTable(t *testing.T) {
+	c := newClosing(t)
+	c.deleteTooLate(t)
+	for _, text := range []string{
+		"INSERT INTO other VALUES " + strings.Repeat("(1), ", 300) + "((SELECT count(*) FROM t))",
+		"PREPARE p (int) AS SELECT $1; EXECUTE p((SELECT count(*) FROM t))",
+	} {
+		_, err := c.Session(t).Run(text)
+		expectCode(t, err, sqlstate.Conflict)
+	}
+}
+
+func TestATableIsOpenWhileItsCopyIsPrepared(t *testing.T) {
+	c := sqltest.New(t)
+	s, steps, closed := c.Session(t), 0, 0
+	s.Must("BEGIN; TABLE readings; TRUNCATE readings; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1); INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')")
+	c.BeforeWrite = func() error {
+		steps, closed = steps+1, closed+len(c.Catalog().Closed())
+		return nil
+	}
+	s.Must("COMMIT")
+	if closed != 2 || steps <= 3 {
+		t.Errorf("it was closed in %d of %d steps, and not only to commit the rows and the definitions", closed, steps)
+	}
+}
+
+func TestATableIsReopenedOnceItsCloserHasDied(t *testing.T) {
+	isDown := func(down bool) func(topology.NodeID) bool {
+		return func(id topology.NodeID) bool { return down && id == copierNode }
+	}
+	for _, restarted := range []bool{false, true} {
+		c := newClosing(t)
+		c.deleteTooLate(t)
+		for _, e := range []*sql.Engine{c.Engine, c.copiersEngine} {
+			if err := e.Reopen(t.Context(), isDown(false)); err != nil || len(c.Catalog().Closed()) == 0 {
+				t.Fatalf("a commit that is running was ended: %v", err)
+			}
+		}
+		e := c.Engine
+		if restarted {
+			e = sql.NewEngine(sql.Config{Node: copierNode, Reader: c.Cluster, Writer: c.Cluster, Schema: c.Cluster})
+		}
+		if err := e.Reopen(t.Context(), isDown(!restarted)); err != nil {
+			t.Fatal(err)
+		}
+		// The commit has failed, so the deletion stands.
+		expect(t, c.Session(t), "SELECT count(*) FROM t", "1")
+		c.finish()
+		expectCode(t, c.outcome, sqlstate.Conflict)
+		c.outcome = nil
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Whether the commit's rows were saved is kept in the range of the small tables.
+func TestAClosedTableCanBeReadWhileItsCommitCannotBeSettled(t *testing.T) {
+	t.Parallel()
+	c := newClosing(t)
+	c.deleteTooLate(t)
+	c.BeforeWrite = func() error { return sqlstate.Errorf(sqlstate.Unavailable, "the range has no majority") }
+	defer func() { c.BeforeWrite = nil }()
+	_ = c.Engine.Reopen(t.Context(), func(topology.NodeID) bool { return true })
+	if _, err := c.Session(t).Run("TABLE t"); sqlstate.Is(err, sqlstate.Conflict) {
+		t.Skipf("expected to fail: %v", err)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"reflect"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -192,24 +191,29 @@ func TestReplacedTableIsNeverSeenEmpty(t *testing.T) {
 		s, reader := c.Session(t), c.Session(t)
 		s.Must(beforeMigration)
 		var waiting sync.WaitGroup
+		committed := make(chan struct{})
 		c.BeforeWrite = func() error {
 			if len(c.Catalog().Closed()) == 0 {
 				expect(t, reader, "SELECT count(*) FROM old", "10")
 				return nil
 			}
 			// This reader may wait for the commit, which goes on once the reader has a snapshot of this step.
-			own, taken := c.Session(t), c.Snapshots.Load()
+			taken := make(chan struct{})
+			c.Engine = sql.NewEngine(sql.Config{Writer: c, Schema: c, Reader: &delayed{Cluster: c, afterSnapshot: sync.OnceFunc(func() {
+				close(taken)
+				<-committed
+			})}})
+			own := c.Session(t)
 			waiting.Go(func() {
 				if result, err := own.Run("SELECT count(*) FROM old"); err != nil || result.String() != "10" {
 					t.Errorf("a reader got %v, %v", result, err)
 				}
 			})
-			for c.Snapshots.Load() == taken {
-				runtime.Gosched()
-			}
+			<-taken
 			return nil
 		}
 		s.Must(reload)
+		close(committed)
 		waiting.Wait()
 		expect(t, reader, "SELECT count(*) FROM old", "10")
 	}

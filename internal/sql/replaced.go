@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"maps"
+	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
@@ -53,12 +54,21 @@ func (x *execution) noteReplaced(before *catalog.Catalog) (err error) {
 	return nil
 }
 
-// checkReplaced fails if another has changed a table that the transaction has read, and that the commit will destroy.
-func (v *saver) checkReplaced(ctx context.Context) error {
-	for id := range v.replaced {
-		if v.draft.Edited.TableByID(id) != nil {
-			continue // It was checked as its rows were listed, and those are deleted one by one.
+// copied lists the tables that the transaction has read, and that the commit will destroy. One that keeps
+// its id was checked as its rows were listed, and those are deleted one by one.
+func (v *saver) copied() []catalog.TableID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.replaced)), func(id catalog.TableID) bool { return v.draft.Edited.TableByID(id) != nil })
+}
+
+// checkReplaced fails if another has changed a copied table. The last check closes them first.
+func (v *saver) checkReplaced(ctx context.Context, last bool) error {
+	copied := v.copied()
+	if last && len(copied) > 0 {
+		if err := v.close(ctx, copied); err != nil {
+			return err
 		}
+	}
+	for _, id := range copied {
 		snapshot, err := v.config.Reader.Snapshot(ctx)
 		if err != nil {
 			return err

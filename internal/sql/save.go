@@ -60,6 +60,7 @@ type saver struct {
 func (s *Session) save(ctx context.Context) error {
 	v := &saver{transaction: &s.transaction, session: s, config: &s.engine.config}
 	if v.catalog != nil {
+		defer func() { s.engine.closing.Delete(v.pending) }()
 		if err := v.begin(ctx); err != nil {
 			return v.fail(ctx, err)
 		}
@@ -123,8 +124,10 @@ func (v *saver) begin(ctx context.Context) (err error) {
 			return err
 		}
 		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
-		copied := slices.DeleteFunc(slices.Sorted(maps.Keys(v.replaced)), func(id catalog.TableID) bool { return v.draft.Edited.TableByID(id) != nil })
-		c.AddPending(key, numbered, now+lease.Microseconds(), copied...)
+		for _, id := range v.copied() {
+			c.LastCopied = max(c.LastCopied, id)
+		}
+		c.AddPending(key, numbered, now+lease.Microseconds())
 		return nil
 	})
 	if err != nil {
@@ -163,7 +166,7 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
-		if err := v.checkReplaced(ctx); err != nil {
+		if err := v.checkReplaced(ctx, len(v.writes.readings) == 0); err != nil {
 			return err
 		}
 		if defines || len(v.writes.readings) > 0 {
@@ -183,7 +186,7 @@ func (v *saver) saveWrites(ctx context.Context) error {
 		}
 		if err == nil && len(v.writes.readings) > 0 {
 			// Saving them may have taken long.
-			return v.checkReplaced(ctx)
+			return v.checkReplaced(ctx, true)
 		}
 		return err
 	}

@@ -113,7 +113,7 @@ func (*Cluster) Now() int64 { return time.Now().UnixMicro() }
 
 // Snapshot implements backend.Reader.
 func (c *Cluster) Snapshot(context.Context) (backend.Snapshot, error) {
-	defer c.Snapshots.Add(1)
+	c.Snapshots.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return backend.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), SafeNow: c.Now(), Catalog: c.Catalog()}, nil

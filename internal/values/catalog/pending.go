@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"shoal/internal/values/topology"
+)
 
 // Changes is what some definitions do, in a form that can be stored. It never changes.
 type Changes struct {
@@ -63,16 +67,14 @@ type Pending struct {
 	Subjects []Subject
 	// Until is when the commit is taken to have died, in Unix microseconds.
 	Until int64
-	// Copied are the tables that it has read, and will destroy.
-	Copied []TableID `json:",omitempty"`
+	// Closed are tables that it has read and will destroy, once it is about to compare them for the last time. Closer is its node.
+	Closed []TableID       `json:",omitempty"`
+	Closer topology.NodeID `json:",omitempty"`
 }
 
 // AddPending records a commit under a key.
-func (c *Catalog) AddPending(key uint64, d Draft, until int64, copied ...TableID) {
-	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until, Copied: copied}
-	for _, id := range copied {
-		c.LastCopied = max(c.LastCopied, id)
-	}
+func (c *Catalog) AddPending(key uint64, d Draft, until int64) {
+	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until}
 	for _, next := range c.newTables(p) {
 		c.SetRetention(next.Table.ID, next.Retention)
 	}
@@ -133,10 +135,21 @@ func (c *Catalog) Doomed(id TableID) bool {
 	return false
 }
 
-// Closed lists the tables that pending commits have read, and will destroy. No statement may use them.
+// Close has a pending commit close some tables until it ends, and reports whether there is such a commit.
+func (c *Catalog) Close(key uint64, closer topology.NodeID, tables []TableID) bool {
+	if c.Pending[key] == nil {
+		return false
+	}
+	p := *c.Pending[key]
+	p.Closed, p.Closer = tables, closer
+	c.Pending[key] = &p
+	return true
+}
+
+// Closed lists the tables that no statement may use.
 func (c *Catalog) Closed() (tables []TableID) {
 	for _, p := range c.Pending {
-		tables = append(tables, p.Copied...)
+		tables = append(tables, p.Closed...)
 	}
 	return slices.DeleteFunc(tables, func(id TableID) bool { return c.TableByID(id) == nil })
 }
