@@ -17,16 +17,21 @@ The second compared only letters and digits, and had a loose idea of a date. A t
 Titles are now compared as written, less only whole, possible dates (`TestANameIsNotTakenForADate`, `TestSectionsWhoseTitlesDifferOnlyInADateAreSaved`).
 Another tester still merged `101,Pump` with `102,Pump`, `Tank 1 May 2024` with `Tank 2 May 2024`, and `Instantaneous` with `Average`. A row now counts as a title if it has the shape of the first, a number after a name is kept, and a summary needs a figure. A third showed that this refused some dated titles, which are saved again, and `Total,12 kWh`. Allowing that merged `Raw,1 min` with `Average,15 min`, as a fourth found, so it is refused after all.
 
-**The last fix turns the defaults round.** A number before a month was a day unless a word stood right before it, so `Tank,1 May 2024` merged. It is now a name unless something shows it to be a day
+**A later fix turned the defaults round.** A number before a month was a day unless a word stood right before it, so `Tank,1 May 2024` merged. It is now a name unless something shows it to be a day
 (`TestANumberBeforeAMonthMayBeADevices`). A summary or a note was judged by its words alone, so `Raw,1` merged with `Average,15`, while `Total,12 kWh` was refused. It is now judged by its place:
 it is no title if all the first titles follow it (`TestASummaryInThePlaceOfATitleMayBeOne`, `TestASummaryAboveTheSameTitlesIsNoTitle`). A title such as `10.0.0.15`, or a date on its own line,
 was taken for data, and hid the titles above it (`TestATitleMayStartLikeData`).
 
+**That fix added exemptions, and a tester merged files through them:** `Tank 1 May 2024 08:00` with `Tank 2 May 2024 08:00`, and `Total,Pump 2` with a section that had no title.
+They are removed. A time no longer makes a number a day, a summary again needs a plain number and first titles that are unlike it, and `Tank_1 May 2024` keeps its number.
+A plain `Total,12`, and a day after `Updated:` or `Downloaded,`, are saved again (`TestAPlainTotalIsNoTitle`). Of 534 generated pairs of titles, none is saved that `67c2df8` refused.
+
 **Considered, and not built.** The sections' times cannot decide: two devices can have times that do not overlap, as in every tester's file, and two exports of one device can overlap.
 Allowing no difference at all would refuse joined exports that each say when they were made, which the release saves.
 
-**Still open.** Harmless rows that read just like another device's title are refused: `Exp. 14 Apr 2024`, `North, 14 Apr 2024`, `Average,45%`, and `Total,12` where the title does not come again
-(`TestHarmlessRowsThatCouldBeTitlesAreSaved`, expected to fail).
+**Still open.** Harmless rows that read just like another device's title are refused: `Exp. 14 Apr 2024`, `North, 14 Apr 2024`, `Export 14 Apr 2024 10:00`, `Average,45%`, `Total,12 kWh`,
+and `Note,cleaned` where the title does not come again (`TestHarmlessRowsThatCouldBeTitlesAreSaved`, expected to fail).
+A row that starts with `Note` or `End` is taken at its word where no title is missing, even if it is `Note,Pump 2`.
 
 **Cost.** Sections of one device under titles such as `Part 1` and `Part 2`, or with other remarks beside a repeated header, need `--single-header`.
 A lone word among the data, with no header near it and no title's label, is still one malformed row.

@@ -9,8 +9,6 @@ import (
 	"io"
 	"runtime"
 	"sync"
-
-	"github.com/klauspost/compress/gzip"
 )
 
 const (
@@ -82,9 +80,9 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 	}
 }
 
-// checkEnd fails if a read's error leaves the text before it unproved. A bad header can only follow a good checksum.
+// checkEnd fails if a read's error leaves the text before it unproved.
 func (im *Importer) checkEnd(readErr error) error {
-	if !im.zipped || readErr == nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, gzip.ErrHeader) {
+	if !im.zipped || readErr == nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, errAfterGzip) {
 		return nil
 	}
 	return fmt.Errorf("%w; it has not passed gzip's check, so none of it was saved; import a good copy, or unzip it and check what is left", readErr)

@@ -17,7 +17,6 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -149,12 +148,8 @@ func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error
 func (im *Importer) load(ctx context.Context, file io.Reader) error {
 	raw := bufio.NewReaderSize(file, blockBytes)
 	var unzipped io.Reader = raw
-	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
-		im.zipped = true
-		var err error
-		if unzipped, err = gzip.NewReader(raw); err != nil {
-			return err
-		}
+	if magic, _ := raw.Peek(len(gzipMagic)); string(magic) == gzipMagic {
+		im.zipped, unzipped = true, &gzipStreams{raw: raw}
 	}
 	fallback := encoding.Nop
 	if im.options.Encoding != nil {
@@ -167,7 +162,7 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 		sample, err = text.Peek(sampleBytes)
 	}
 	switch {
-	case err == nil:
+	case err == nil, errors.Is(err, errAfterGzip) && wholeLines(sample) > 0:
 		sample = sample[:wholeLines(sample)]
 	case !errors.Is(err, io.EOF):
 		return fmt.Errorf("the file cannot be read: %w", err)

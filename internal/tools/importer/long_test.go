@@ -102,6 +102,35 @@ func TestNothingIsSavedOfAGzipFileThatFailsItsCheck(t *testing.T) {
 	}
 }
 
+func TestBytesAfterAWholeGzipFileCostNoReading(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	zip := func(text string) string {
+		var zipped bytes.Buffer
+		writer := gzip.NewWriter(&zipped)
+		if _, err := io.WriteString(writer, text); errors.Join(err, writer.Close()) != nil {
+			t.Fatal(err)
+		}
+		return zipped.String()
+	}
+	short, next := zip("time;v\n1700000001;1\n1700000002;1"), zip("5\n")
+	for i, c := range []struct {
+		file, problem string
+		saved         int64
+	}{
+		{zip("time;v;note\n"+long("%d;1;%s\n")) + "\n", "follow the end", longRows},
+		{short + next + "\x00\x00\x00\x00", "follow the end", 2},
+		{short + zip("") + next, "<nil>", 2},
+		// The last line may go on in a stream whose start is damaged or cut short.
+		{short + "x" + next[1:], "follow the end", 1},
+		{short + next[:1], "unexpected EOF", 0},
+		{short + next[:5], "unexpected EOF", 0},
+	} {
+		if report, err := load(t, cluster, c.file, forDevice(fmt.Sprint(i))); report.Saved != c.saved || !strings.Contains(fmt.Sprint(err), c.problem) {
+			t.Errorf("file %d: %+v, %v", i, report, err)
+		}
+	}
+}
+
 func TestLongTextsFillABatchBeforeTheirNumberDoes(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	for name, tags := range map[string]string{"good": "", "bad": ",quality=Bad"} {

@@ -109,6 +109,7 @@ func TestANameIsNotTakenForADate(t *testing.T) {
 		{"Meter A-2024-03-09", "Meter A-2024-03-10"}, {"Meter 2024-03-09-1", "Meter 2024-03-10-1"}, {"Slot 1:01", "Slot 1:02"}, {"Group 1/2/10", "Group 1/2/11"},
 		{"Depth,1.5 m", "Depth,15 m"}, {"Depth,-10", "Depth,10"}, {"Pump 1.12", "Pump 11.2"}, {"Pump 1 12", "Pump 11 2"}, {"Phase A+", "Phase A-"},
 		{"From,Tank 1", "From,Tank 2"}, {"Start,Tank 1", "Start,Tank 2"}, {"Log 2024-04-13 08:00:00,101", "Log 2024-04-13 08:00:00,102"}, {"Minimum", "Maximum"},
+		{"Serial,1 May 2024", "Serial,1 June 2024"}, {"Tank 1 May 2024", "Tank n1 May 2024"},
 	} {
 		readings = append(readings, reading{titles[0] + firstSection + titles[1] + secondSection, "!under another title", nil})
 	}
@@ -122,7 +123,7 @@ func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
 		{"Log started 09.03.24 10:00:00", "Log started 21.03.24 10:00:00"}, {"# Created Sat Mar  9 16:00:00 2024", "# Created Thu Mar 21 05:46:40 2024"},
 		{"Period,2024-03-01 to 2024-03-31", "Period,2024-04-01 to 2024-04-30"}, {"Pump 1 at 2024-03-09T10:00:00Z", "Pump 1 at 2024-04-09T11:00:00+02:00"},
 		{"Date:09.03.24", "Date:21.03.24"}, {"Log of 9 March 2024", "Log of 21 March 2024"}, {"Daily readings 13 Apr 2024", "Daily readings 14 Apr 2024"},
-		{"Export 13 Apr 2024 10:00", "Export 14 Apr 2024 10:00"}, {"Date,13-Apr-24", "Date,14-Apr-24"}, {"Tank,1 May 2024", "Tank,1 June 2024"},
+		{"Updated: 13 Apr 2024", "Updated: 14 Apr 2024"}, {"Downloaded,13-Apr-2024", "Downloaded,14-Apr-2024"}, {"Date,13-Apr-24", "Date,14-Apr-24"}, {"Tank,1 May 2024", "Tank,1 June 2024"},
 		{"Period 1 Mar 2024 - 31 Mar 2024", "Period 1 Apr 2024 - 30 Apr 2024"}, {"Page 1 of 2", "Page 2 of 2"}, {"Pump 1", "(1 row)"}, {"Pump 1", "Total rows: 1"}, {"Pump 1", "2024-04-13T10:"}, {"Pump 1", "202404131030,"},
 	} {
 		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
@@ -154,7 +155,10 @@ func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
 
 func TestANumberBeforeAMonthMayBeADevices(t *testing.T) {
 	var readings []reading
-	for _, title := range []string{"Tank,%d May 2024", "Tank: %d May 2024", "Tank (%d May 2024)", "Tank %d-May-2024", "Tank - %d May 24", "Log %d May 2024", "Hall 3,%d May 2024", "Station %d May 2024", "北 %d May 2024", "#%d May 2024"} {
+	for _, title := range []string{
+		"Tank,%d May 2024", "Tank: %d May 2024", "Tank (%d May 2024)", "Tank %d-May-2024", "Tank - %d May 24", "Log %d May 2024", "Hall 3,%d May 2024", "Station %d May 2024", "北 %d May 2024", "#%d May 2024",
+		"Tank_%d May 2024", "Tank %d May 2024 08:00", "Tank,%d May 2024 10:00", "Pump %d Mar-2024 00:00", "Datum %d May 2024",
+	} {
 		readings = append(readings, reading{fmt.Sprintf(title, 1) + firstSection + fmt.Sprintf(title, 2) + secondSection, "!under another title", nil})
 	}
 	expect(t, "", readings...)
@@ -166,6 +170,8 @@ func TestASummaryInThePlaceOfATitleMayBeOne(t *testing.T) {
 	for _, titles := range [][2]string{
 		{"Raw,1", "Average,15"}, {"Raw,0,100", "Average,0,100"}, {"Pump 1", "Total,#2"}, {"Pump 1", "Note,Pump 2"}, {"Start,Tank 1", "End,Tank 2"},
 		{"Pump 1", "Pump 1\nTotal,12 kWh"}, {"Pump 1", "Average,15 min\nPump 1"}, {"Raw,1\nPump 1", "Average,15" + far + "Pump 1"},
+		{"", "Total,Pump 2"}, {"-----", "Total,Line 2"}, {"2024-05-01", "Total,Pump 2"}, {"Export 2024-05-01", "Total,Pump 2\nExport 2024-05-02"},
+		{"Pump,1", "Total,2"}, {"", "Total,Pump,2"}, {"Pump 1", "Average,15"}, {"Minimum,1", "Maximum,1\nMinimum,1"}, {"Restarted", "Rebooted"}, {"Note", "Comment\nNote"},
 	} {
 		readings = append(readings, reading{titles[0] + firstSection + titles[1] + secondSection, "!under another title", nil})
 	}
@@ -175,11 +181,20 @@ func TestASummaryInThePlaceOfATitleMayBeOne(t *testing.T) {
 func TestASummaryAboveTheSameTitlesIsNoTitle(t *testing.T) {
 	cluster, far := nodetest.Start(t, 1), strings.Repeat("\n", 3<<20)
 	for i, titles := range [][2]string{
-		{"Pump 1", "Total,12 kWh\nPump 1"}, {"", "Total,12 kWh"}, {"Count,5\nPump 1", "Total,12\nCount,5\nPump 1"}, {"Pump 1", "Note,cleaned\nPump 1"},
-		{"Pump 1\n\n---\nDate,2024-04-13", "Total,12 kWh\nAverage,6\nPump 1\nDate,2024-04-14"}, {"Works\nPump 1", "Total,12 kWh" + far + "Works" + far + "Pump 1"},
+		{"Pump 1", "Total,12,kWh\nPump 1"}, {"", "Average,12"}, {"Range,5\nPump 1", "Total,12\nRange,5\nPump 1"}, {"Pump 1", "Note,cleaned\nPump 1"},
+		{"Pump 1\n\n---\nDate,2024-04-13", "Total,12\nAverage,6\nPump 1\nDate,2024-04-14"}, {"Works\nPump 1", "Average,12" + far + "Works" + far + "Pump 1"},
 	} {
 		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
 			t.Errorf("%.80q: %+v, %v", titles, report, err)
+		}
+	}
+}
+
+func TestAPlainTotalIsNoTitle(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, titles := range [][2]string{{"Pump 1", "Total,12"}, {"North", "Sum,,1.5"}, {"Logger X\nPump 1", "Total,12\nPump 1"}} {
+		if report, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
+			t.Errorf("%q: %+v, %v", titles, report, err)
 		}
 	}
 }
@@ -200,7 +215,10 @@ func TestATitleMayStartLikeData(t *testing.T) {
 func TestHarmlessRowsThatCouldBeTitlesAreSaved(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	for i, titles := range [][2]string{
-		{"Exp. 13 Apr 2024", "Exp. 14 Apr 2024"}, {"North, 13 Apr 2024", "North, 14 Apr 2024"}, {"Pump 1", "Total,12"}, {"Pump 1", "Average,45%\nPump 1"},
+		{"Exp. 13 Apr 2024", "Exp. 14 Apr 2024"}, {"North, 13 Apr 2024", "North, 14 Apr 2024"}, {"Pump 1", "Average,45%\nPump 1"},
+		{"Export 13 Apr 2024 10:00", "Export 14 Apr 2024 10:00"}, {"Report 13 Apr 2024", "Report 14 Apr 2024"}, {"Daily report - 13 Apr 2024", "Daily report - 14 Apr 2024"},
+		{"Pump 1", "Total,12 kWh\nPump 1"}, {"", "Total,12 kWh"}, {"Count,5\nPump 1", "Total,12\nCount,5\nPump 1"}, {"Pump 1\nRange,0,100", "Total,12,13"},
+		{"Pump 1", "Note,cleaned"}, {"Pump 1", "Restart"}, {"Pump 1", "End"},
 	} {
 		if _, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err == nil || !strings.Contains(err.Error(), "--single-header") {
 			t.Fatalf("%q: %v: update this test and the known issue", titles, err)

@@ -34,12 +34,11 @@ var (
 	datedLabel = regexp.MustCompile(`(?i)^\W*((start|end|export) )?(date|time|datum|day|start|end|exported|created|printed|generated)( (on|at))? ?[,:=]`)
 	// namingLabel matches a label whose value is a name, however it looks.
 	namingLabel = regexp.MustCompile(`(?i)^\W*(plant|line|device|sensor|machine|unit|tag|channel|serial|s/?n|id|name|address)[ _]?(id|no|number|name)?\W*$`)
-	// numberBeforeMonth matches the end of "Tank 1 May", whose number may be the tank's. It is a day only after a
-	// dateLeader, or at the start of a timedDate.
-	numberBeforeMonth = regexp.MustCompile(`(?i)\b\d\d?[- ]` + anyMonthName + `\b`)
+	// numberBeforeMonth matches the end of "Tank 1 May", whose number may be the tank's. It is a day only after a dateLeader.
+	numberBeforeMonth = regexp.MustCompile(`(?i)\d+[- ]` + anyMonthName + `\b`)
 	dateLeader        = regexp.MustCompile(`(?i)(^([^\pL\pN]*[^\pL\pN#])?|` + anyMonthName + `[- ]\d{2,4} ?[-–] ?|(^|[^\pL\pN])(` + weekday +
-		`|on|at|of|for|from|to|until|date|datum|time|day|start|end|period|readings|exported|created|printed|generated|logged|started)[ ,:=]+)$`)
-	timedDate  = regexp.MustCompile(`(?i)^\d\d?[- ]` + anyMonthName + `[- ]` + yearPattern + `[, T]+` + clockPattern)
+		`|on|at|of|for|from|to|until|date|day|start|end|period|readings|exported|created|printed|generated|logged|started|(datum|time|updated|downloaded) ?[,:=])` +
+		`[ ,:=]*)$`)
 	pageNumber = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
@@ -52,12 +51,13 @@ func wholeWords(pattern string) *regexp.Regexp {
 
 // markNames joins a letter to each number before a month that may be a name, so that no date takes it in.
 func markNames(text string) string {
+	const rareLetter = "ǂ"
 	var marked strings.Builder
 	done, previous := 0, 0
 	for _, found := range numberBeforeMonth.FindAllStringIndex(text, -1) {
 		start := found[0]
-		if !dateLeader.MatchString(text[previous:start]) && !timedDate.MatchString(text[start:]) {
-			marked.WriteString(text[done:start] + "n")
+		if !dateLeader.MatchString(text[previous:start]) {
+			marked.WriteString(text[done:start] + rareLetter)
 			done = start
 		}
 		previous = start
@@ -74,13 +74,17 @@ func subjectOf(cells []string) string {
 	if datedLabel.MatchString(text) {
 		dates = possibleDates
 	}
-	subject := markNames(text)
-	// Dates that share a neighbour take two passes.
-	for range 2 {
-		subject = tidy(dates.ReplaceAllString(subject, "${before} ${after}"))
+	undated := func(text string) string {
+		// Dates that share a neighbour take two passes.
+		for range 2 {
+			text = tidy(dates.ReplaceAllString(text, "${before} ${after}"))
+		}
+		return text
 	}
+	marked := markNames(text)
+	subject := undated(marked)
 	switch {
-	case namingLabel.MatchString(subject):
+	case namingLabel.MatchString(subject), marked != text && namingLabel.MatchString(undated(text)):
 		return text
 	case plain(subject) == "" || pageNumber.MatchString(subject):
 		return ""

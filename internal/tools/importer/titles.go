@@ -51,8 +51,12 @@ type titles struct {
 	shapes map[string]bool
 	// coded is set if one starts with a digit, and is not data, as an address does.
 	coded bool
-	// summary is set if one is like a summary, as "Minimum,1" and "Raw,0,100" are.
+	// summary is set if one starts like a summary, as "Minimum,1" does.
 	summary bool
+	// closing is set if one does, or is just a word such as "Note", so that a lone "Comment" is a title too.
+	closing bool
+	// figures is the most plain numbers that one has.
+	figures int
 	// only, unless it is nil, holds the labels that matter. In a file with a column of devices, those are the names that it lacks.
 	only headings
 }
@@ -89,7 +93,9 @@ func (s *sheet) noteTitles(sample []byte, rows []numberedRow) {
 	for _, row := range rows {
 		s.titles.noteSubject(row.line, row.cells)
 		s.titles.numbered = s.titles.numbered || len(row.cells) == 1 && looksNumeric(row.cells[0])
-		s.titles.summary = s.titles.summary || len(row.cells) > 0 && summaryWords.MatchString(row.cells[0]) || hasFigures(row.cells)
+		s.titles.summary = s.titles.summary || len(row.cells) > 0 && summaryWords.MatchString(row.cells[0])
+		s.titles.closing = s.titles.closing || s.titles.summary || isLoneRemark(row.cells)
+		s.titles.figures = max(s.titles.figures, countFigures(row.cells))
 		s.titles.coded = s.titles.coded || len(row.cells) > 1 && !couldHeadTimes(row.cells[0]) && !s.isData(row.cells)
 		if len(row.cells) > 0 && hasDigit(row.cells[0]) && !couldHeadTimes(row.cells[0]) && !hasFullTime(row.cells) && len(row.cells[0]) <= longestSmallName {
 			s.titles.shapes[shapeOf(row.cells)] = true
@@ -117,23 +123,39 @@ func (t *titles) matters(cells []string) bool { return t.only == nil || t.only.h
 
 // isClosing reports whether a row belongs to the section above it, wherever it stands.
 func (t *titles) isClosing(cells []string) bool {
-	if !summaryWords.MatchString(cells[0]) {
+	switch figures := countFigures(cells); {
+	case !t.mayBeClosing(cells):
+		return false
+	case !summaryWords.MatchString(cells[0]):
 		return closingWords.MatchString(cells[0])
+	case figures > 1:
+		return t.figures <= 1
 	}
-	return !t.summary && hasFigures(cells)
+	return t.figures == 0 && totalWords.MatchString(cells[0]) && looksNumeric(strings.Join(cells[1:], ""))
 }
 
-// hasFigures reports whether a row has several plain numbers.
-func hasFigures(cells []string) bool {
-	first := slices.IndexFunc(cells, looksNumeric)
-	return first >= 0 && slices.ContainsFunc(cells[first+1:], looksNumeric)
+func countFigures(cells []string) (count int) {
+	for _, cell := range cells {
+		if looksNumeric(cell) {
+			count++
+		}
+	}
+	return count
 }
+
+func isRemark(text string) bool {
+	return remarkWords.MatchString(text) || closingWords.MatchString(text)
+}
+
+func isLoneRemark(cells []string) bool { return isRemark(strings.Join(cells, ",")) }
 
 // mayBeClosing reports whether a row belongs to the section above it, unless it stands in the place of a title.
-func mayBeClosing(cells []string) bool {
-	return remarkWords.MatchString(cells[0]) ||
-		summaryWords.MatchString(cells[0]) && slices.ContainsFunc(cells, looksNumeric) ||
-		totalWords.MatchString(cells[0]) && slices.ContainsFunc(cells, hasDigit)
+func (t *titles) mayBeClosing(cells []string) bool {
+	if summaryWords.MatchString(cells[0]) {
+		first := slices.IndexFunc(cells, looksNumeric)
+		return !t.summary && first > 0 && !words.MatchString(strings.Join(cells[1:first], ""))
+	}
+	return isRemark(cells[0]) && (!t.closing || !isLoneRemark(cells))
 }
 
 // isOtherTitle reports whether a row has the label of one of the sheet's titles, and another text.
@@ -183,7 +205,7 @@ func (s *sheet) noteSection(line int, cells []string, found *findings) {
 	case isRepeat:
 		found.gap.add(gap{repeated: lines})
 	case lostTime.MatchString(time) || s.titles.isClosing(cells) || s.isOfKnownSource(cells) || s.lostItsTime(cells) || !s.titles.matters(cells):
-	case (!mayBeTitle || mayBeClosing(cells)) && !isRelabelled:
+	case (!mayBeTitle || s.titles.mayBeClosing(cells)) && !isRelabelled:
 		// What starts like a time may be a row that was cut short.
 		found.gap.add(gap{closing: line, awaited: s.titles.all})
 	default:
