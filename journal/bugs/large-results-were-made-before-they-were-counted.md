@@ -10,10 +10,12 @@
 reserve its memory first. In the planner they stop there. The same load now peaks at 490 MiB, and most statements get `53000`.
 
 **What failed on the way.** Counting before the wait was not enough: the peak stayed over 4 GiB, as many statements were making their values at once.
+A tester then reached 3.4 GiB with `regexp_replace`, whose result grew uncounted within one match. It now measures its result first, and that load peaks at 480 MiB.
+`array_replace`, `json_build_object`, `encode`, casts of arrays and the groups of a match had the same gap, and reserve too.
 
-**Tests.** `TestAResultIsCountedBeforeItWaitsForATurn`, `TestALargeResultIsCountedBeforeItIsMade`.
+**Tests.** `TestAResultIsCountedBeforeItWaitsForATurn`, `TestALargeResultIsCountedBeforeItIsMade`, `TestAResultOfManyCopiesIsCountedBeforeItIsMade`.
 
-**Cost.** A comparison for each such call.
+**Cost.** A comparison for each such call. `regexp_replace` reads its replacement twice for each match.
 
 ## A query that had run before counted nothing
 

@@ -46,9 +46,7 @@ func arrayFunctions() []*definition {
 		comparing("array_remove(anyarray, anyelement) anyarray", func(compare order, args []types.Value) (types.Value, error) {
 			return newArray(slices.DeleteFunc(args[0].Elements(), equalTo(compare, args[1])))
 		}).strictIn(0),
-		comparing("array_replace(anyarray, anyelement, anyelement) anyarray", func(compare order, args []types.Value) (types.Value, error) {
-			return newArray(replaced(compare, args[0].Elements(), args[1], args[2]))
-		}).strictIn(0),
+		arrayReplacement().strictIn(0),
 		typeAware("array_to_string(anyarray, text, text=null) text", func(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
 			return env.join([]types.Type{argTypes[0].Elem()}, replaced(types.Compare, args[0].Elements(), types.Null(), args[2]), args[1].Text())
 		}).strictIn(0, 1),
@@ -69,12 +67,26 @@ func slice(array types.Value, from, to int64) (types.Value, error) {
 	return newArray(array.Elements()[min(max(from-1, 0), to):to])
 }
 
-func newArray(elems []types.Value) (types.Value, error) {
+func arrayReplacement() *definition {
+	d := declare("array_replace(anyarray, anyelement, anyelement) anyarray")
+	d.specialize = func(f *Function) {
+		compare := types.CompareAs(f.Args[0])
+		f.row = func(env *Env, args []types.Value) (types.Value, error) {
+			return env.reserveArray(replaced(compare, args[0].Elements(), args[1], args[2]))
+		}
+	}
+	return d
+}
+
+func newArray(elems []types.Value) (types.Value, error) { return (*Env)(nil).reserveArray(elems) }
+
+// reserveArray is newArray for elements that may be many copies of one.
+func (e *Env) reserveArray(elems []types.Value) (types.Value, error) {
 	var size int64
 	for _, elem := range elems {
 		size += int64(elem.Footprint())
 	}
-	if err := checkSize(size); err != nil {
+	if err := e.reserve(size); err != nil {
 		return types.Null(), err
 	}
 	return types.NewArray(elems), nil

@@ -127,7 +127,7 @@ func eachElement(f *Function) rowFunc {
 			args[0] = elems[i]
 			elems[i], err = f.Call(env, args)
 			size += byteLength(elems[i].Text())
-			if err = cmp.Or(err, checkSize(size)); err != nil {
+			if err = cmp.Or(err, env.reserve(size)); err != nil {
 				return types.Null(), err
 			}
 		}

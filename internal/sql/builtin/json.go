@@ -32,7 +32,7 @@ func buildObject(env *Env, argTypes []types.Type, args []types.Value) (string, e
 		}
 		members = append(members, quoteJSON(env.castToText(argTypes[i], args[i]))+" : "+value)
 		size += byteLength(members[len(members)-1])
-		if err := checkSize(size); err != nil {
+		if err := env.reserve(size); err != nil {
 			return "", err
 		}
 	}

@@ -1,6 +1,7 @@
 package builtin_test
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -67,12 +68,34 @@ type fullMeter struct{ waitMeter }
 
 func (*fullMeter) Hold(int) error { return io.ErrShortBuffer }
 
+func TestAResultOfManyCopiesIsCountedBeforeItIsMade(t *testing.T) {
+	a, part := types.NewText("a"), types.NewText(strings.Repeat("a", 32<<10))
+	for name, call := range map[string]struct {
+		argTypes []types.Type
+		args     []types.Value
+	}{
+		"array_replace":     {[]types.Type{types.Text.Array(), types.Text, types.Text}, []types.Value{types.NewArray(slices.Repeat([]types.Value{a}, 8)), a, part}},
+		"json_build_object": {slices.Repeat([]types.Type{types.Text}, 8), slices.Repeat([]types.Value{part}, 8)},
+		"regexp_match":      {[]types.Type{types.Text, types.Text, types.Text}, []types.Value{part, types.NewText("(((((.*)))))"), types.NewText("")}},
+	} {
+		f, err := builtin.Resolve(name, call.argTypes)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if result, err := f.Call(&builtin.Env{Meter: &fullMeter{}}, call.args); !errors.Is(err, io.ErrShortBuffer) || len(result.Text()) > 1 {
+			t.Errorf("with no room, %s made %d bytes: %v", name, len(result.Text()), err)
+		}
+	}
+}
+
 func TestALargeResultIsCountedBeforeItIsMade(t *testing.T) {
 	const size = 4 << 20
 	a, count := types.NewText("a"), types.NewInt(size)
 	part, half := types.NewText(strings.Repeat("a", 2<<10)), types.NewText(strings.Repeat("a", size/2))
 	for id, args := range map[string][]types.Value{
 		"repeat(text,int4)": {a, count}, "lpad(text,int4,text)": {a, count, a}, "replace(text,text,text)": {part, a, part}, "||(text,text)": {half, half},
+		"regexp_replace(text,text,text,text)": {part, types.NewText(".+"), types.NewText(strings.Repeat(`\&`, 2<<10)), types.NewText("")},
+		"encode(bytea,text)":                  {half, types.NewText("hex")},
 	} {
 		f, err := builtin.Lookup(id)
 		if err != nil {

@@ -57,7 +57,7 @@ func quotingFunctions() []*definition {
 			sum := sha256.Sum256([]byte(s))
 			return string(sum[:])
 		}),
-		try2("encode(bytea, text) text", encode), try2("decode(text, text) bytea", decode),
+		env2("encode(bytea, text) text", encode), try2("decode(text, text) bytea", decode),
 		try2("convert_to(text, name) bytea", recode), try2("convert_from(bytea, name) text", recode),
 	}
 }
@@ -172,8 +172,8 @@ func formatField(env *Env, verb string, t types.Type, v types.Value) (string, er
 	return types.Format(t, v, env.Zone), nil
 }
 
-func encode(data, encoding string) (string, error) {
-	if err := checkSize(2 * byteLength(data)); err != nil {
+func encode(env *Env, data, encoding string) (string, error) {
+	if err := env.reserve(2 * byteLength(data)); err != nil {
 		return "", err
 	}
 	switch lower(encoding) {

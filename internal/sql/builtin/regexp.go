@@ -180,7 +180,7 @@ func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]i
 		for number := 1; number < len(match)/2; number++ {
 			captured += len(group(s, match, number).Text())
 		}
-		if err := checkSize(int64(captured)); err != nil {
+		if err := e.reserve(int64(captured)); err != nil {
 			return nil, err
 		}
 		found = append(found, match)
@@ -289,25 +289,50 @@ func (e *Env) replaceMatches(args []types.Value, start, nth int64, flags string)
 	if count := int64(len(found)); nth > 0 {
 		found = found[min(nth-1, count):min(nth, count)]
 	}
-	var result []byte
+	if err != nil || len(found) == 0 {
+		return args[0], err
+	}
+	size := 0
+	err = e.eachPiece(s, replacement, found, func(piece string) error {
+		size += len(piece)
+		return checkSize(int64(size))
+	})
+	if err := cmp.Or(err, e.reserve(int64(size))); err != nil {
+		return types.Null(), err
+	}
+	// The result stays counted while it waits for a turn.
+	e.made += size
+	defer func() { e.made -= size }()
+	var result strings.Builder
+	result.Grow(size)
+	err = e.eachPiece(s, replacement, found, func(piece string) error {
+		_, err := result.WriteString(piece)
+		return err
+	})
+	return types.NewText(result.String()), err
+}
+
+// eachPiece gives take the pieces of s with its matches replaced, in order.
+func (e *Env) eachPiece(s, replacement string, matches [][]int, take func(piece string) error) error {
 	end := 0
-	for _, match := range found {
-		if err := cmp.Or(e.reserve(int64(len(result))), e.spend(len(replacement))); err != nil {
-			return types.Null(), err
+	for _, match := range matches {
+		if err := cmp.Or(e.spend(len(replacement)), take(s[end:match[0]])); err != nil {
+			return err
 		}
-		result, end = append(result, s[end:match[0]]...), match[1]
+		end = match[1]
 		for i := 0; i < len(replacement); i++ {
-			if reference := strings.IndexByte(`&123456789\`, replacement[min(i+1, len(replacement)-1)]); replacement[i] != '\\' || reference < 0 {
-				result = append(result, replacement[i])
-			} else if i++; reference > 9 {
-				result = append(result, '\\')
-			} else {
-				result = append(result, group(s, match, reference).Text()...)
+			piece := replacement[i : i+1]
+			if piece == `\` && i+1 < len(replacement) {
+				if reference := strings.IndexByte(`&123456789\`, replacement[i+1]); reference > 9 {
+					i++
+				} else if reference >= 0 {
+					piece, i = group(s, match, reference).Text(), i+1
+				}
 			}
-			if err := checkSize(int64(len(result))); err != nil {
-				return types.Null(), err
+			if err := take(piece); err != nil {
+				return err
 			}
 		}
 	}
-	return types.NewText(string(result) + s[end:]), err
+	return take(s[end:])
 }
