@@ -76,6 +76,8 @@ type execution struct {
 
 	// allotments holds the sequences that the statement has used, by name.
 	allotments map[string]*allotment
+	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
+	lastFetched map[string]int64
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column

@@ -174,6 +174,8 @@ type allotment struct {
 	next, end int64
 	// most is the highest that fits the column, and size the number that was last taken.
 	most, size int64
+	// used counts the values that have been given out.
+	used int64
 	// hiddenSets is the counter's, as those were taken.
 	hiddenSets int64
 }
@@ -229,7 +231,7 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 	}
 	if a.next == a.end {
 		x.session.Pause()
-		a.size = min(max(2*a.size, 1), mostAtOnce)
+		a.size = min(cmp.Or(2*a.size, x.lastFetched[name], 1), mostAtOnce)
 		if err := x.session.engine.checkCounters(); err != nil {
 			return 0, err
 		}
@@ -243,7 +245,7 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 	if a.next > a.most {
 		return 0, sqlstate.Errorf(pgerrcode.SequenceGeneratorLimitExceeded, "nextval: reached maximum value of sequence %q (%d)", a.sequence.Name, a.most)
 	}
-	value, a.next = a.next, a.after(a.next, 1)
+	value, a.next, a.used = a.next, a.after(a.next, 1), a.used+1
 	x.session.taken.note(a.sequence, value)
 	x.session.taken.last = a.sequence
 	return value, nil

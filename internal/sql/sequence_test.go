@@ -1,13 +1,17 @@
 package sql_test
 
 import (
+	"context"
+	"fmt"
 	"sync"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/topology"
 )
 
 func TestNodesNeverGiveOutOneValueTwice(t *testing.T) {
@@ -33,6 +37,39 @@ func TestNodesNeverGiveOutOneValueTwice(t *testing.T) {
 	}
 	group.Wait()
 	expect(t, c.Session(t), "SELECT count(*) FROM t", "1800")
+}
+
+type countedSaves struct {
+	*sqltest.Cluster
+	count int
+}
+
+func (c *countedSaves) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	c.count++
+	return c.Cluster.Save(ctx, mutations)
+}
+
+func TestAFetchTakesAsManyValuesAtOnceAsTheLastUsed(t *testing.T) {
+	c := sqltest.New(t)
+	saves := &countedSaves{Cluster: c}
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: saves, Schema: c, Admin: c})
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id serial PRIMARY KEY)")
+	s.Must("BEGIN; DECLARE c CURSOR FOR SELECT nextval('t_id_seq') FROM generate_series(1, 1000); FETCH 50 FROM c")
+	saves.count = 0
+	for range 4 {
+		s.Must("FETCH 50 FROM c")
+	}
+	if saves.count != 4 {
+		t.Errorf("4 fetches changed the counter %d times", saves.count)
+	}
+	// Fetches of other sizes leave no gap, and others' values come in between.
+	last := 250
+	for _, rows := range []int{1, 70, 3} {
+		s.Must(fmt.Sprintf("FETCH %d FROM c", rows))
+		last += rows + 1
+		expect(t, other, "SELECT nextval('t_id_seq')", fmt.Sprint(last))
+	}
 }
 
 func TestDefinitionsResumeSequences(t *testing.T) {

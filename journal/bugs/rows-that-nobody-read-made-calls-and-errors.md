@@ -39,7 +39,10 @@ computed a batch ahead of its fetches. A lazy `WITH` query with `nextval` could 
 **Tests.** `postgres/unread.txt`, `TestALimitStopsTheCallsBelowAWindowAndInAnUpsert`, `TestALimitStopsTheCallsThatChangeTheCluster`, `TestAReadThatWaitsForItsCallsKeepsItsSnapshot`,
 `TestAPortalRaisesNoErrorOfARowThatIsNotFetched` and `TestAPortalMakesNoCallOfARowThatIsNotFetched`. `TestAWindowGivesTheSameUnderALimit` compares the two ways to compute a window.
 
-**Cost.** Such a portal goes a row at a time. Each fetch of n rows with `nextval` takes about log2(n) + 2 rounds of Raft, where the whole query used to take that many.
+**Cost.** Such a portal goes a row at a time. The first fetch of n rows with `nextval` takes about log2(n) + 2 rounds of Raft, where the whole query used to take that many.
+A later one starts with as many values as the last used, so it takes one round if it is of the same size (`TestAFetchTakesAsManyValuesAtOnceAsTheLastUsed`).
+To go on doubling across fetches would waste ever more values beside other sessions. On three nodes, 10,000 rows in fetches of 50 took 1.4 s.
+A tester had measured 3.4 to 3.7 s when each fetch started from one value, and 0.16 to 0.59 s before values were given back between fetches.
 A long statement that reads a table and calls `nextval` makes the replicas remember what is written meanwhile, as a cursor does.
 
 **Open.** An error in what a replica computes, or below a window that makes no such calls, still comes before the rows that precede it
