@@ -41,11 +41,16 @@ func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base,
 
 // changesExpiry reports whether the transaction has given a table or its companions another retention, or has made or dropped one.
 func (d *definitions) changesExpiry(name string) bool {
-	periods := func(c *catalog.Catalog) map[string]time.Duration {
-		found := map[string]time.Duration{}
+	type expiry struct {
+		period time.Duration
+		// series tells a table of readings from an earlier one of its name.
+		series catalog.TableID
+	}
+	periods := func(c *catalog.Catalog) map[string]expiry {
+		found := map[string]expiry{}
 		if table := pgcatalog.FindTable(c, name); table != nil {
 			for _, member := range c.Family(table) {
-				found[member.Name] = c.Retention(member.ID).Period
+				found[member.Name] = expiry{c.Retention(member.ID).Period, cmp.Or(c.Owner(member), member).ID}
 			}
 		}
 		return found

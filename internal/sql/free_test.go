@@ -10,11 +10,14 @@ func TestNothingIsFreedByARetentionThatTheTransactionHasReplaced(t *testing.T) {
 	const free = "SELECT count(shoal.free_expired('readings'))"
 	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
 		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '10 days', 1)", "", ""},
+		{"CREATE TABLE like_it (LIKE readings INCLUDING ALL)", "", ""},
 		{"ALTER TABLE readings SET (retention = '3 days')", "", ""},
 		{"ALTER TABLE readings SET (retention = '30 days'); " + free, "", "25001"},
 		{"ALTER TABLE readings RESET (retention); " + free, "", "25001"},
 		{"ALTER SYSTEM SET shoal.retention = '30 days'; SELECT shoal.free_expired('public.text_readings')", "", "25001"},
 		{"DROP TABLE readings CASCADE; " + free, "", "25001"},
+		{"DROP TABLE readings CASCADE; CREATE TABLE readings (LIKE like_it INCLUDING ALL) WITH (retention = '3 days'); " + free, "", "25001"},
+		{"TRUNCATE readings; " + free, "", "25001"},
 		{"BEGIN READ ONLY; " + free, "", "25006"},
 		{"ROLLBACK", "", ""},
 		{"ALTER TABLE readings SET (retention = '30 days')", "", ""},

@@ -13,3 +13,5 @@ It also counts as a write. `shoal.backfill` after such a change was tried too: w
 **Test.** `TestNothingIsFreedByARetentionThatTheTransactionHasReplaced`.
 
 **Cost.** A program that sent the change and the call in one message must send them apart.
+
+**On the way.** Another tester dropped the table and made it again with the same retention, and the call freed the old one. The check now compares the table's id too, and the same test covers that.

@@ -12,6 +12,9 @@ The same case now gives no value twice, with six clients inserting throughout.
 
 **What lost.** A leap by a fixed amount, as for table ids: nothing bounds the lag, and a `smallserial` has no room for one.
 
+**On the way.** A tester, a model that wrote none of the code, took a backup while the counters were in doubt, and its restore gave values twice. `shoal.sequences` now refuses meanwhile.
+A small table's row with the id 32767 also had its sequence used up. Small tables go back with their counters, so they are now left out. The second test below covers both.
+
 **Tests.** `TestNoValueThatASurvivingRowHasIsGivenOutAgain`, `TestSequencesGiveNothingUntilARecoveryThatStoppedIsRunAgain`, `TestKeysWithNoReplicaDoNotKeepSequencesStopped`.
 
 **Cost.** Such a recovery reads each table once for each of its sequences, and `nextval` gets `58000` meanwhile. A high value that was inserted by hand moves its sequence too; `setval` puts it back.

@@ -48,6 +48,9 @@ func (s service) raiseSequences(ctx context.Context, done *Plan) error {
 		return nil
 	}
 	for table, column := range known.SequenceOwners() {
+		if table.Kind == catalog.GlobalTable {
+			continue // Its rows went back with its counters.
+		}
 		if err := s.raiseSequence(ctx, table.Name, column, done.Gone); err != nil {
 			return fmt.Errorf("moving the sequence %q past the values in use: %w", column.Sequence.Name, err)
 		}

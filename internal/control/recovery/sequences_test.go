@@ -65,6 +65,7 @@ func TestSequencesGiveNothingUntilARecoveryThatStoppedIsRunAgain(t *testing.T) {
 	c := start(t, 1)
 	c.run(0, numbered)
 	c.run(0, `INSERT INTO "Parts" VALUES ('p', 'l', 'other', 95) ON CONFLICT DO NOTHING`)
+	c.run(0, "CREATE TABLE IF NOT EXISTS kinds (id smallserial PRIMARY KEY); INSERT INTO kinds VALUES (32767) ON CONFLICT DO NOTHING")
 	c.Eventually(func(ctx context.Context) error {
 		return c.Node(0).Meta().ChangeCatalog(ctx, func(edited *catalog.Catalog) error {
 			edited.CountersInDoubt = true
@@ -81,7 +82,12 @@ func TestSequencesGiveNothingUntilARecoveryThatStoppedIsRunAgain(t *testing.T) {
 		}
 		return err
 	})
+	if _, err := c.Connect(0).Exec(t.Context(), "TABLE shoal.sequences"); err == nil {
+		t.Error("a backup could have kept the counters that are in doubt")
+	}
 	c.recover(0)
+	// The highest value of a small table has not used up its sequence.
+	c.run(0, "INSERT INTO kinds DEFAULT VALUES")
 	if id := c.nextPart(0); id <= 95 || id%10 != 1 {
 		t.Errorf("after 95 the sequence gave %d", id)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -40,6 +41,10 @@ func listSequences(s Session) (list []sequenceState, _ error) {
 				list = append(list, sequenceState{table: table.Name, column: column})
 			}
 		}
+	}
+	if len(list) > 0 && s.Catalog().CountersInDoubt {
+		// A backup would keep them, without the doubt.
+		return nil, sqlstate.Errorf(sqlstate.Unavailable, "the counters of sequences are not known until shoal recover has moved them past the values in use; if it has stopped, run it again")
 	}
 	values, err := s.NextValues(plan.Map(list, func(s sequenceState) *catalog.Sequence { return s.column.Sequence }))
 	for i, counter := range values {
