@@ -99,6 +99,10 @@ func (c *change) run(x *execution) (tag string, err error) {
 		return "", err
 	}
 	x.change = c
+	if c.returns && (c.Kind != bind.Insert || c.OnConflict == bind.DoUpdate) {
+		// It may find its rows by their keys, with no query.
+		x.noteRead(c.Table.ID)
+	}
 	defer x.dropKept()
 	defer func() { x.overlays = nil }()
 	switch {

@@ -208,3 +208,33 @@ func TestAClosedTableCanBeReadWhileItsCommitCannotBeSettled(t *testing.T) {
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
+
+func TestRowsThatAreReturnedByKeyCountAsCopied(t *testing.T) {
+	for _, copies := range []string{
+		"DELETE FROM t WHERE id = 2 RETURNING *", "UPDATE t SET v = v WHERE id = 2 RETURNING *",
+		"INSERT INTO t VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET v = t.v RETURNING *",
+	} {
+		for _, empties := range []string{"TRUNCATE t", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, v int)"} {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (2, 1)")
+			s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; " + copies + "; " + empties + "; INSERT INTO t VALUES (2, 1)")
+			other.Must("DELETE FROM t WHERE id = 2")
+			_, err := s.Run("COMMIT")
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, other, "SELECT count(*) FROM t", "0")
+		}
+	}
+}
+
+func TestATransactionNeverLosesSightOfItsOwnWrites(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	const create = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"
+	s.Must(create)
+	s.Must("BEGIN; SAVEPOINT before; DELETE FROM t")
+	other.Must("DROP TABLE t; " + create)
+	_, err := s.Run("TABLE t")
+	expectCode(t, err, sqlstate.Conflict)
+	expect(t, s, "ROLLBACK TO before; TABLE t", "1")
+}

@@ -316,6 +316,12 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if err := cmp.Or(x.authorize(s.role), checkOpen(x.snapshot.Catalog, s.tables)); err != nil {
 		return "", err
 	}
+	if len(s.tables) > 0 && x.snapshot.Catalog != nil {
+		// The table that has taken such a one's name lacks the transaction's own writes.
+		if err := backend.CheckTables(x.snapshot.Catalog, x.session.transaction.writes.tables...); err != nil {
+			return "", err
+		}
+	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	x.source, x.longInsert, x.parameters = p.source, p.rows, args

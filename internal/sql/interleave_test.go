@@ -172,6 +172,11 @@ func (s *modelSession) clashes(m *serialModel) bool {
 	return slices.ContainsFunc(s.ran, func(r ranOperation) bool { return r.recreates && m.made[r.table] > r.step })
 }
 
+// lostWrites reports whether another session has since replaced a table in which a READ COMMITTED transaction changed rows.
+func (s *modelSession) lostWrites(m *serialModel) bool {
+	return !s.repeatable && slices.ContainsFunc(s.ran, func(r ranOperation) bool { return r.told != "" && m.made[r.table] > r.step })
+}
+
 // interleaving runs sessions against a cluster and a model, a statement at a time.
 type interleaving struct {
 	t       *testing.T
@@ -289,7 +294,7 @@ func (x *interleaving) advance(s *modelSession) {
 		x.commit(s)
 	default:
 		o := drawOperation(x.random, 2*x.model.step)
-		if told := x.run(s.Session, o.text); told == duplicateKey || told == sqlstate.Conflict && s.clashes(x.model) {
+		if told := x.run(s.Session, o.text); told == duplicateKey || told == sqlstate.Conflict && (s.clashes(x.model) || s.lostWrites(x.model)) {
 			x.run(s.Session, "ROLLBACK")
 			s.began, s.ran = 0, nil
 		} else {

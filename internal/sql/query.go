@@ -122,9 +122,7 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		t.copiesReadings = t.copiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
 	}
 	for _, table := range p.tables {
-		if !x.alone() && !slices.Contains(t.read, table.ID) {
-			t.read = append(t.read, table.ID)
-		}
+		x.noteRead(table.ID)
 		changes, touched := x.ownChanges(table)
 		if !touched {
 			continue
@@ -135,6 +133,13 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		env.Changes[table.ID] = changes
 	}
 	return env
+}
+
+// noteRead says that the transaction may have copied some of a table's rows.
+func (x *execution) noteRead(id catalog.TableID) {
+	if t := &x.session.transaction; !x.alone() && !slices.Contains(t.read, id) {
+		t.read = append(t.read, id)
+	}
 }
 
 func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {

@@ -10,7 +10,7 @@ It also keeps no place, and so has to win a race for all its busy rows at once. 
 
 **Fix, of the first cause.** The ticket stays with the request (`sim` `TestALargeCommitKeepsItsRankAfterAConflict`). That `UPDATE` now takes 0.6 s.
 
-**Cost.** A large commit that has lost once aborts the small ones that came after it, as any senior does.
+**Cost.** A large commit that has lost once aborts the small ones that came after it, as any senior does. Beside three clients that update the same 2,500 rows, a tester's slowest small transfer took 1.8 to 2.2 s, against 0.5 to 0.7, and the large ones gained little.
 
 **What lost.** Letting a large commit keep places got every `UPDATE` through, of 20,000 rows too. It was left out: small writers, who now abort a slow large commit after 500 ms, would wait for all its attempts, and they have only 4 s.
 

@@ -35,3 +35,6 @@ A row that starts with `Note` or `End` is taken at its word where no title is mi
 
 **Cost.** Sections of one device under titles such as `Part 1` and `Part 2`, or with other remarks beside a repeated header, need `--single-header`.
 A lone word among the data, with no header near it and no title's label, is still one malformed row.
+
+**Still open.** A later section's title that reads as a note or a total, as `Note,Pump 2` does, is taken for one if the file has no first title, or repeats it below.
+Nothing tells it from `Note,calibrated 2024-05-01`, and the rules that refused such rows refused ordinary files. `TestATitleThatReadsLikeANoteIsNotTakenForOne` is expected to fail.

@@ -11,3 +11,6 @@
 **Test.** `sql` `TestTruncationOfATableThatWasCopiedUndoesNoDeletion`.
 
 **Cost.** One more scan at the commit of a transaction that has read and then truncated a table of rows.
+
+**On the way.** Another tester copied a row with `DELETE ... WHERE id = 2 RETURNING *`. A change by key runs no query, so the table did not count as read, and a `TRUNCATE` or `DROP` still undid others' writes.
+Now any `RETURNING` of stored rows counts (`TestRowsThatAreReturnedByKeyCountAsCopied`).

@@ -226,3 +226,14 @@ func TestHarmlessRowsThatCouldBeTitlesAreSaved(t *testing.T) {
 	}
 	t.Skip("expected to fail: these files need --single-header")
 }
+
+// This is a known issue, so the test is expected to fail. Each file reads just like one with a note or a total.
+func TestATitleThatReadsLikeANoteIsNotTakenForOne(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, title := range []string{"Note,Pump 2", "Total,2,Pump"} {
+		if _, err := load(t, cluster, firstSection+title+secondSection, forDevice(fmt.Sprint(i))); err != nil && strings.Contains(err.Error(), "--single-header") {
+			t.Fatalf("%q is now refused: update this test and the known issue", title)
+		}
+	}
+	t.Skip("expected to fail: both sections are saved under one device")
+}
