@@ -47,7 +47,7 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 			_, holds := r.Range.ReplicaOn(id)
 			return holds
 		}) {
-			if err = checkCurrent(ranges); err == nil || b.saysItIsEmpty(ctx, id) {
+			if err = checkCurrent(ranges); err == nil {
 				return b.Meta.SetNodeState(ctx, id, meta.Removed)
 			}
 		} else {
@@ -62,22 +62,23 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 	return context.Cause(ctx)
 }
 
-// checkCurrent fails unless a leader vouches for each range's members. Without one, they may be those of a replica
-// that has missed a move. What is left of one that has missed a split has the id, and so the leader, of another range.
+// checkCurrent fails unless a leader and most voters vouch for each range's members. Otherwise they may be those of a replica,
+// or a paused leader, that has missed a move. What is left of one that has missed a split has the id, and so the leader, of another range.
 func checkCurrent(ranges []backend.RangeStatus) error {
 	seen := map[topology.RangeID]bool{}
 	for _, r := range ranges {
-		if r.Leader == 0 || seen[r.Range.ID] {
-			return fmt.Errorf("it may hold some of %s, whose range has no leader that answers; start the nodes that are down, or see shoal recover", r.Range.Span)
+		voters := 0
+		for _, member := range r.Range.Replicas {
+			if member.Role.Votes() {
+				voters++
+			}
+		}
+		if r.Leader == 0 || seen[r.Range.ID] || 2*(len(r.Silent)+len(r.Lacking)) >= voters {
+			return fmt.Errorf("it may hold some of %s, whose range has no leader or no majority that answers; start the nodes that are down, or see shoal recover", r.Range.Span)
 		}
 		seen[r.Range.ID] = true
 	}
 	return nil
-}
-
-func (b *Balancer) saysItIsEmpty(ctx context.Context, id topology.NodeID) bool {
-	held := askGroups[holdings](ctx, b, kindSurvey, true, [][]topology.NodeID{{id}}).Replies
-	return len(held) == 1 && len(held[0].Sightings) == 0
 }
 
 func (b *Balancer) checkDrain(ctx context.Context, id topology.NodeID, ranges []backend.RangeStatus) error {

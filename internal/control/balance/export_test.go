@@ -42,8 +42,3 @@ func (b *Balancer) StartEndlessMerge(ctx context.Context, id topology.RangeID) b
 	})
 	return true
 }
-
-// SaysItIsEmpty reports whether a node answers that it has no replica.
-func (b *Balancer) SaysItIsEmpty(ctx context.Context, id topology.NodeID) bool {
-	return b.saysItIsEmpty(ctx, id)
-}

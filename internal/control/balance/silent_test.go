@@ -98,25 +98,6 @@ func TestAMergeThatWaitsGivesWayToARepair(t *testing.T) {
 	await(cluster, connection, "SELECT $1 <> ALL (voters) FROM shoal.ranges WHERE range_id = $2", lost, int64(deviceRange))
 }
 
-func TestOnlyANodeThatAnswersSaysThatItIsEmpty(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.DeadAfter = time.Hour })
-	run(t, cluster.Connect(0), "ALTER SYSTEM SET shoal.balancing = off")
-	cluster.AwaitReplication()
-	added := cluster.Add()
-	asker, empty := balancerOf(cluster, 0), cluster.Node(added).ID()
-	cluster.Eventually(func(ctx context.Context) error {
-		if !asker.SaysItIsEmpty(ctx, empty) {
-			return errors.New("the new node does not say that it is empty")
-		}
-		return nil
-	})
-	cluster.Crash(added)
-	if asker.SaysItIsEmpty(t.Context(), empty) || asker.SaysItIsEmpty(t.Context(), cluster.Node(1).ID()) {
-		t.Error("a node that is down, or has replicas, was taken to be empty")
-	}
-}
-
 func TestAReplicaThatMissedAMoveDoesNotNameItsRangesVoters(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.Start(t, 3, func(c *node.Config) { c.DeadAfter = time.Hour })
