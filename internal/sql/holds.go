@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,8 @@ func (s *Session) hold(snapshot backend.Snapshot) *hold {
 		return nil
 	}
 	for _, h := range s.held {
-		if h.snapshot.Stamp == stamp {
+		// While nothing is written, later snapshots have the same stamp.
+		if h.snapshot.Stamp == stamp && h.snapshot.Now == snapshot.Now {
 			h.users++
 			return h
 		}
@@ -109,7 +111,8 @@ func (e *Engine) OldestSnapshot(now time.Time) (oldest backend.Snapshot) {
 	for key := range e.holds.Range {
 		h := key.(*hold)
 		age, idleFrom := now.Sub(h.since), time.Duration(h.idleFrom.Load())
-		if age < maxHoldAge && (idleFrom == 0 || age-idleFrom < maxHoldIdle) && (oldest.Stamp == 0 || h.snapshot.Stamp < oldest.Stamp) {
+		older := cmp.Or(cmp.Compare(h.snapshot.Stamp, oldest.Stamp), cmp.Compare(h.snapshot.Now, oldest.Now)) < 0
+		if age < maxHoldAge && (idleFrom == 0 || age-idleFrom < maxHoldIdle) && (oldest.Stamp == 0 || older) {
 			oldest = h.snapshot
 		}
 	}

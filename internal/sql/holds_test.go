@@ -79,3 +79,29 @@ func TestALaterCursorIsHeldAfterAnOldOneHasLapsed(t *testing.T) {
 		}
 	})
 }
+
+func TestALaterCursorIsHeldThoughNothingWasWrittenSinceAnOldOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sqltest.New(t)
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (0)")
+		s.Must("DECLARE old CURSOR WITH HOLD FOR TABLE t")
+		old := c.Engine.OldestSnapshot(time.Now())
+		time.Sleep(59 * time.Minute)
+		s.Must("DECLARE later CURSOR WITH HOLD FOR TABLE t")
+		// Holds are visited in any order.
+		for range 20 {
+			s.Must("DECLARE brief CURSOR WITH HOLD FOR TABLE t")
+			if held := c.Engine.OldestSnapshot(time.Now()); held.Now != old.Now {
+				t.Fatalf("within the hour, the snapshot of %d is held instead of that of %d", held.Now, old.Now)
+			}
+			s.Must("CLOSE brief")
+			time.Sleep(time.Second)
+		}
+		time.Sleep(2 * time.Minute)
+		if held := c.Engine.OldestSnapshot(time.Now()); held.Stamp != old.Stamp || held.Now <= old.Now {
+			t.Errorf("after the hour of %v at %d, %v at %d is held", old.Stamp, old.Now, held.Stamp, held.Now)
+		}
+	})
+}

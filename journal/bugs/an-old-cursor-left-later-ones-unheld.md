@@ -12,3 +12,6 @@
 **Test.** `TestALaterCursorIsHeldAfterAnOldOneHasLapsed`.
 
 **Cost.** None.
+
+**A twin.** Snapshots with one stamp shared a hold, so if nothing was written between them, a new cursor took on an old one's age. A tester (a model) found it by reading.
+They now share only if their times are equal too, and the earliest of a stamp is published (`TestALaterCursorIsHeldThoughNothingWasWrittenSinceAnOldOne`).
