@@ -168,10 +168,10 @@ func (c *chargedInput) Read(into []byte) (int, error) {
 
 func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	batch, one := c.newBatch(x, bind.Insert), make([][]types.Value, 1)
-	err := c.decode(x, decoder, func() {}, func(malformed *copyformat.LineError) error { return malformed }, func(row []types.Value, line int) error {
+	err := c.decode(x, decoder, func() {}, func(malformed *copyformat.LineError, _ int) error { return malformed }, func(row []types.Value, at rowLines) error {
 		one[0] = row
 		if err := batch.add(one); err != nil {
-			return &copyformat.LineError{Line: line, Cause: sqlstate.From(err)}
+			return &copyformat.LineError{Line: at.first, Cause: sqlstate.From(err)}
 		}
 		return nil
 	})
@@ -199,14 +199,12 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		l.backfills, l.batchLength = true, backfillBatch
 		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
 	}
-	skip := func(malformed *copyformat.LineError) error {
+	skip := func(malformed *copyformat.LineError, moreLines int) error {
 		if !l.alone {
 			return malformed
 		}
 		l.outcome.addMalformed(malformed.Line, malformed.Cause)
-		if malformed.Line == decoder.Line() {
-			l.outcome.swallowed += decoder.MoreLines()
-		}
+		l.outcome.swallowed += moreLines
 		return nil
 	}
 	time, value := slices.Index(c.load.Positions, catalog.TimeColumn), slices.Index(c.load.Positions, catalog.ValueColumn)
@@ -219,10 +217,10 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 	inspect := func() {
 		l.rounded.noteRow(decoder.Line(), text(time), text(value), len(x.input) == 0)
 	}
-	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, line int) error {
-		reading, err := l.reading(row, line)
+	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, at rowLines) error {
+		reading, err := l.reading(row, at.first)
 		if err != nil {
-			return skip(&copyformat.LineError{Line: line, Cause: sqlstate.From(err)})
+			return skip(&copyformat.LineError{Line: at.first, Cause: sqlstate.From(err)}, at.more)
 		}
 		return l.add(reading)
 	})
@@ -233,13 +231,20 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 	return l.finish(err, "line")
 }
 
+// rowLines is where a row is in the input: its first line, and how many more belong to it.
+type rowLines struct{ first, more int }
+
+// A skipper is given a malformed row, and the count of its lines after the first.
+type skipper func(malformed *copyformat.LineError, moreLines int) error
+
 // decode passes each line of the input, as a whole row of the table, to take. It calls
 // inspect while the decoder is on the line.
-func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(), skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
+func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(), skip skipper, take func(row []types.Value, at rowLines) error) error {
 	fields, row := make([]types.Value, len(c.load.Positions)), make([]types.Value, len(c.Table.Columns))
-	var lines []int
+	var lines []rowLines
 	for count, bytes := 1, 0; ; count++ {
 		err := decoder.Next(fields)
+		at := rowLines{decoder.Line(), decoder.MoreLines()}
 		if err == nil {
 			inspect()
 		}
@@ -248,15 +253,15 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 			for i, position := range c.load.Positions {
 				row[position] = fields[i]
 			}
-			err = take(row, decoder.Line())
+			err = take(row, at)
 		case err == nil:
-			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, decoder.Line())
+			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, at)
 			bytes += footprint(fields)
 		case errors.Is(err, io.EOF):
 			return c.complete(x, lines, skip, take)
 		default:
 			if malformed, ok := errors.AsType[*copyformat.LineError](err); ok {
-				err = skip(malformed)
+				err = skip(malformed, at.more)
 			}
 		}
 		if err == nil && (count%copyRows == 0 || bytes >= copyBytes) {
@@ -270,7 +275,7 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 
 // complete gives the rows in x.input, which came from the given lines, their defaults and their columns' limits.
 // A reading that does not fit those is malformed.
-func (c *copyIn) complete(x *execution, lines []int, skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
+func (c *copyIn) complete(x *execution, lines []rowLines, skip skipper, take func(row []types.Value, at rowLines) error) error {
 	if len(lines) == 0 {
 		return x.ctx.Err()
 	}
@@ -294,7 +299,7 @@ func (c *copyIn) complete(x *execution, lines []int, skip func(*copyformat.LineE
 		x.input, taken = input[i:i+1], i
 		err := x.query(c.query, emit)
 		if misfits(err) {
-			err = skip(&copyformat.LineError{Line: lines[i], Cause: sqlstate.From(err)})
+			err = skip(&copyformat.LineError{Line: lines[i].first, Cause: sqlstate.From(err)}, lines[i].more)
 		}
 		if err != nil {
 			return err

@@ -82,6 +82,21 @@ func TestCopyCountsTheLinesThatAStrayQuoteSwallows(t *testing.T) {
 	}
 }
 
+func TestCopyCountsTheSwallowedLinesOfARowThatIsCheckedLater(t *testing.T) {
+	const good, stray = "p,l,d,s,2024-01-01,1\n", "p,l,d,5\",2024-01-01,1\n"
+	const tooLong, withNull = stray + good + good + stray, "p,l,d,\"\n\n\n\",2024-01-01,\n"
+	for _, bad := range []string{tooLong, withNull} {
+		for _, after := range []string{"", good, "p,l,d,\"a\nb\",2024-01-01,1\n", strings.Repeat(good, 1100)} {
+			s := sqltest.New(t).Session(t)
+			s.Must("CREATE TABLE t (plant text, line text, device text, sensor varchar(8), ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts))")
+			_, err := s.Copy("COPY t FROM STDIN (FORMAT csv)", good+bad+after)
+			if err == nil || !strings.Contains(err.Error(), "; 3 more lines were not saved") {
+				t.Errorf("%q before %.40q gave %v", bad, after, err)
+			}
+		}
+	}
+}
+
 func TestACopiedTimeCanBeNow(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	s.Must("CREATE TABLE times (ts timestamptz PRIMARY KEY, day date)")

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/spool"
@@ -153,12 +154,16 @@ func (l *loader) joinTransaction() error {
 	return nil
 }
 
-// unspool moves the spooled readings to the transaction.
+// unspool moves the spooled readings to the transaction. They come by device, and are numbered in the order of their lines.
 func (l *loader) unspool() error {
 	file, s := l.spool, l.x.session
 	l.spool = nil
 	defer file.Close()
 	var readings []backend.Reading
+	// Each of places has a reading's line in its upper half, and its position in the transaction in the lower.
+	var places []uint64
+	writes := &s.transaction.writes
+	first := len(writes.readings)
 	for segments, err := range file.Devices() {
 		for i := 0; i < len(segments) && err == nil; i++ {
 			if err = cmp.Or(s.charge(segments[i].Bytes+readingBytes*segments[i].Readings), l.yield()); err != nil {
@@ -166,12 +171,17 @@ func (l *loader) unspool() error {
 			}
 			readings, err = segments[i].AppendTo(readings[:0])
 			for _, reading := range readings {
-				s.transaction.writes.addReading(reading)
+				places = cpu.Append(places, uint64(reading.Line)<<32|uint64(len(writes.readings)))
+				writes.addReading(reading)
 			}
 		}
 		if err != nil {
 			return err
 		}
+	}
+	slices.Sort(places)
+	for rank, place := range places {
+		writes.readings[uint32(place)].Line = int32(first + rank + 1)
 	}
 	return nil
 }

@@ -11,4 +11,6 @@
 **Test.** `TestALargeCopyByExecuteWaitsForItsSync`.
 
 **Cost.** Such a `COPY` is held to a transaction's memory, in which up to 500,000 of its readings count twice. Past that it gets `54000`.
-The commit's error numbers its rejected readings in the order of their devices, not by line.
+
+**A fault of the fix.** The commit's error numbered the spooled readings by device, and so named the wrong one, as a tester (a model) found.
+They are now numbered in the order of their lines, for a sort of 8 bytes a reading (`TestALargeCopyByExecuteNamesTheReadingThatWasRejected`).

@@ -11,3 +11,6 @@
 **Test.** `TestCopyCountsTheLinesThatAStrayQuoteSwallows`.
 
 **Cost.** None.
+
+**A twin.** A tester (a model) found no count if the row failed after the decoder had moved on, as on a column's length.
+Each waiting row now keeps its count of lines (`TestCopyCountsTheSwallowedLinesOfARowThatIsCheckedLater`).

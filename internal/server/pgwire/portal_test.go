@@ -232,6 +232,37 @@ func TestALargeCopyByExecuteWaitsForItsSync(t *testing.T) {
 	}
 }
 
+func TestALargeCopyByExecuteNamesTheReadingThatWasRejected(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	data := []byte("p\tl\tz\ts\t2024-01-01\ta\np\tl\tz\ts\t2024-01-01\tb\n")
+	// Long texts fill a batch sooner than numbers do.
+	for i := range 5000 {
+		data = fmt.Appendf(data, "p\tl\td%d\ts%d\t2024-01-01\t%04000d\n", i%7, i, i)
+	}
+	frontend := connection.PgConn().Frontend()
+	for _, message := range []pgproto3.FrontendMessage{
+		&pgproto3.Parse{Query: "COPY text_readings FROM STDIN"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+		&pgproto3.CopyData{Data: data}, &pgproto3.CopyDone{},
+		&pgproto3.Parse{Query: "SELECT 1"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+	} {
+		frontend.Send(message)
+	}
+	if err := frontend.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	for {
+		switch reply, err := frontend.Receive(); reply := reply.(type) {
+		case nil, *pgproto3.ReadyForQuery:
+			t.Fatalf("no reading was rejected: %v", err)
+		case *pgproto3.ErrorResponse:
+			if !strings.Contains(reply.Message, "reading 2: conflict") {
+				t.Error(reply.Message)
+			}
+			return
+		}
+	}
+}
+
 func TestAPortalThatFailedNeverSeemsToHaveEnded(t *testing.T) {
 	connection := nodetest.Start(t, 1).Connect(0)
 	for _, limit := range []uint32{0, 5000} {
