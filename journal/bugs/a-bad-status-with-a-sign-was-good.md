@@ -12,3 +12,6 @@ An import missed such a code beside a label, and took a wide file's column of th
 **Tests.** `TestQualities`, `TestABadUnifiedCodeCanHaveASign`.
 
 **Cost.** None.
+
+**Twins.** A tester (a model) found that a post took `Comm failure (-2138308608)` and `2156658688 (x)` for good, unlike an import. So it did `0 (Bad)` and `Bad (0x0)`.
+Both now part a code from its label with one function (`TestQualities`). The usual good qualities reach no regular expression.

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,21 +24,9 @@ const (
 // qualityHeadings name a column in which a sender may mark bad readings.
 var qualityHeadings = headings{"quality", "status code"}
 
-// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad" and "Bad (0)".
-var labelledCode = regexp.MustCompile(`(?i)^(?:(0x[\da-f]+|\d+|-\d{10})[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[](0x[\da-f]+|\d+|-\d{10})[)\]])$`)
-
-func splitLabel(cell string) (code, label string) {
-	if strings.ContainsAny(cell, "-:= ([") {
-		if m := labelledCode.FindStringSubmatch(cell); m != nil {
-			return m[1] + m[4], m[2] + m[3]
-		}
-	}
-	return cell, ""
-}
-
 // parseCode reads a whole number, even one in hexadecimal, with a label, or that a data frame wrote as 192.0.
 func parseCode(cell string) (code int64, ok bool) {
-	cell, _ = splitLabel(cell)
+	cell, _ = lineproto.SplitLabel(cell)
 	if len(cell) > 2 && strings.EqualFold(cell[:2], "0x") {
 		code, err := strconv.ParseInt(cell[2:], 16, 64)
 		return code, err == nil
@@ -150,7 +137,7 @@ func judges(label string) bool {
 // isBad fails if the cell shows that the column was misjudged.
 func (r qualityReader) isBad(cell string) (bool, error) {
 	const goodOrUncertain, badSeverity = 0xC0, 1 << 31
-	number, label := splitLabel(cell)
+	number, label := lineproto.SplitLabel(cell)
 	code, isWhole := parseCode(number)
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
