@@ -489,3 +489,27 @@ All other changes add tests. Of those, `sim` `TestACommitKeepsItsPlaceAcrossAnot
 | Test | Change | Why |
 | --- | --- | --- |
 | `sql` `TestReplacedTableIsNeverSeenEmpty` | While the table is closed, the reader runs beside the commit, which goes on once the reader has its snapshot. It must still count 10, with no error | The test held the commit up until the reader had its answer, and [that reader now waits](bugs/a-write-that-a-copy-missed-was-seen.md). It no longer shows that such a read is answered at once |
+
+## The check of the changes since `67c2df8`
+
+A model that wrote none of them read every change to an existing test up to `d4145f7`. The verdicts come from reading: no test was tried without its fix.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim` `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes` | [As above](#delays-that-were-an-outage) | **Stricter in its demand, easier in its fault.** It excuses no error, where it skipped on two, and has two more cases and a read. But its delays no longer come at once, and no test demands that a commit survives that. It has little margin: run at `213f722` with the seeds 1 to 6, **it fails with the seed 2** (`53000`). The suite uses the seed 1 |
+| `sql` `TestReplacedTableIsNeverSeenEmpty` | [As above](#a-reader-that-waits-for-a-commit) | As strict on the answer: a reader with a snapshot of each step must count 10. **Weaker on waiting, since the store is:** that reader used to be answered while the commit stood still. `TestATableIsOpenWhileItsCopyIsPrepared` bounds the wait to two steps |
+| `importer` `TestSectionsWhoseTitlesShareNoLabelAreNotMerged` | Two files that must be saved were made easier | Its refusals are unchanged. **Weaker on saving, since the importer is:** `North, 13 Apr 2024` now needs a weekday, and the old file is in a test that is expected to fail. `Total,1` became `Total,1,2`; `TestAPlainTotalIsNoTitle` has its like, without the count of malformed rows |
+| `importer` `TestSectionsWhoseTitlesDifferOnlyInADateAreSaved` | Six cases were added, and one removed | Stricter but for that one. **`Total,12,kWh` with no repeated title need no longer be saved**, and no test has that file |
+| `importer` `TestANumberBeforeAMonthMayBeADevices`, `TestANameIsNotTakenForADate` | The first is now plain. Both have more cases | Stricter |
+| `pgwire` `TestAPortalRaisesNoErrorOfARowThatIsNotFetched`, `sql` `TestALimitStopsTheCallsBelowAWindowAndInAnUpsert` | Plain, with their old cases and more | Stricter |
+| `backup` `TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored` | It demands the original's types and values, where it accepted an array. Its manifest now has the earlier format's number | Stricter |
+| `node` `TestALargeRequestNeedsRoomForAllOfIt`, `lineproto` `TestQualities` | A check of the message, and more cases | Stricter |
+| `durability` `upgradeWithoutTheHolder`, and `sqltest`'s commit | Each was split in two | The same |
+| `sql` `TestInterleavedSessionsMatchASerialModel` | It also accepts `40001` for a statement of a `READ COMMITTED` transaction whose changed table another has replaced | **Weaker, narrowly, since the store now refuses there.** It accepts that for a statement on any table. Answers and commits are judged as before |
+| `balance` `TestOnlyRangesThatALeaderVouchesForShowThatANodeIsEmpty` | Its ranges have voters, and it has two more cases | Stricter |
+| `balance` `TestOnlyANodeThatAnswersSaysThatItIsEmpty` | Added, and removed with the shortcut that it tested | No loss: a drain no longer takes a node's own word |
+
+All other changes add tests.
+
+**`docs/promises.md` has one change, and it weakens a promise.** A `TRUNCATE` between distant nodes is now refused within 2 s of meeting an outage, and no longer of its arrival. The changelog says so.
+`TestAFencedCommitIsRefusedInTimeAtEachStep` still holds near nodes to the 2 s. The page does not mention that queries of a table wait, or get `40001`, while its copy is committed. `docs/sql.md` and the known issues do.

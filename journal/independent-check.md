@@ -114,6 +114,49 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `213f722`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 161213, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work ran on the other cores.
+
+**`hubs` and `later` failed, on three late refusals in all, and were not repeated. No run lost an acknowledged write or gave a wrong answer.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 16-31 | **Failed**: one `slow` reply, as below. Nothing else, in 315,413 writes |
+| `first` | 16-23 | Passed: 263,855 writes |
+| `later` | 24-31 | **Failed**: two `slow` replies, as below. Nothing else, in 295,438 writes |
+| `bench` | 24-31 | Passed: 182,652 writes |
+| `starved`; `naps` | 16-17; 20-21 | Passed: 97,080 and 133,881 writes |
+| `starved-hubs` | 18-19 | Passed: 66,398 writes. 6 late replies were not judged |
+| `zombies` | 22-23 | Passed: 123,919 writes. 3 late replies were not judged |
+| `shoal torture` | 16-31 | **Not finished, so no pass**: it was stopped for lack of time in `hubs`. The 10 scenarios before that had no violation. Not begun: `repair`, `random` |
+
+### The late refusals
+
+Each was an `INSERT` that draws a serial value, and got `53000`: after 2.37 s in `hubs`, and twice after 2.21 s in `later`. Each came from a node that had restarted about a second before, with its messages delayed by 640 ms.
+Those nodes refused other statements at 1.85 s, so a lack of CPU does not explain it. **This breaks the promise of a refusal within 2 s.**
+
+The likely cause is that a statement waits for another's change of the sequence with no regard to its own deadline. In `hubs`, the node's log has one such `INSERT` fail when the late one was 1.95 s old, and a third end in the same millisecond as the late one.
+That is not proven. Those waits are the same at `67c2df8`.
+
+### Tries at this round's bugs
+
+These ran on real nodes, once each, with no fixed seed.
+
+| Try | Result |
+| --- | --- |
+| 100 deletions that race the commit of a table's copy | Right: no row came back |
+| Five ways to empty a copied table beside another's write | Right: each got `40001`, and undid nothing |
+| The node that commits a table's copy is killed while a reader waits | **One query of a healthy range got `40001`** after 1.5 s, and a `REPEATABLE READ` of another table waited as long |
+| The same, and the range of the small tables loses its majority | **The same for every such query** until the try ended, 12 s later. It is a known issue, and breaks the promise that other ranges go on |
+
+### Not checked at this commit
+
+- **Any later change, by the standard runs.** Those include `b6c3d3b`, in which rows count as read, and `78c9577`, in when a drain ends.
+- The other cases of the known bugs, any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- `veltra` at a fifth of its load or more, more than 18 nodes, and `shoal recover`, `shoal import` and the upgrade under faults.
+
 ## The check at `efe0a59`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 141603, on one 32-core machine.
