@@ -30,7 +30,7 @@ import (
 type counter struct {
 	sequence *catalog.Sequence
 	// saving is held while the row is changed. It guards stored, the row as it was last seen.
-	saving sync.Mutex
+	saving latch
 	stored []types.Value
 
 	mu sync.Mutex
@@ -49,8 +49,14 @@ type draw struct {
 	hiddenSets int64
 }
 
+func newCounter(s *catalog.Sequence) *counter {
+	c := &counter{sequence: s, saving: make(latch, 1)}
+	c.saving.Unlock()
+	return c
+}
+
 func (e *Engine) counter(s *catalog.Sequence) *counter {
-	c, _ := e.counters.LoadOrStore(s.ID, &counter{sequence: s})
+	c, _ := e.counters.LoadOrStore(s.ID, newCounter(s))
 	return c.(*counter)
 }
 
@@ -137,31 +143,57 @@ func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (take
 	c.mu.Unlock()
 	if leads {
 		c.carryOut(context.WithoutCancel(ctx), w, d)
-	} else {
-		awaitOthers(ctx, func() { <-d.done })
+	} else if err := awaitOthers(ctx, d.done); err != nil {
+		// Its values are skipped.
+		return taken{}, err
 	}
 	return taken{c.after(d.first, offset), d.hiddenSets}, d.err
 }
 
-// awaitOthers charges a request for a wait on another's change of a counter. It is the cluster that
-// keeps that waiting, so a queue of requests must not each start their waiting afresh.
-func awaitOthers(ctx context.Context, wait func()) {
+// awaitOthers waits for another's change of a counter, and charges the request for that. It is the cluster that
+// keeps that waiting, so a queue of requests must not each start their waiting afresh, nor live by a younger one's deadline.
+func awaitOthers(ctx context.Context, done <-chan struct{}) error {
 	// A healthy cluster's answer does not count, as in the router.
 	const prompt = 30 * time.Millisecond
-	began := time.Now()
-	wait()
-	if request := backend.TimesheetOf(ctx); request != nil {
-		request.Waited.Add(int64(max(time.Since(began)-prompt, 0)))
+	began, request := time.Now(), backend.TimesheetOf(ctx)
+	if request == nil {
+		<-done
+		return nil
+	}
+	defer func() { request.Waited.Add(int64(max(time.Since(began)-prompt, 0))) }()
+	select {
+	case <-done:
+		return nil
+	case <-time.After(max(request.Left(), 0) + prompt):
+		return backend.OutOfTime()
+	}
+}
+
+// latch is a lock that is taken by receiving, so that a wait for it can end.
+type latch chan struct{}
+
+func (l latch) Lock()   { <-l }
+func (l latch) Unlock() { l <- struct{}{} }
+
+func (l latch) TryLock() bool {
+	select {
+	case <-l:
+		return true
+	default:
+		return false
 	}
 }
 
 func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
 	defer close(d.done)
-	awaitOthers(ctx, c.saving.Lock)
-	defer c.saving.Unlock()
+	d.err = awaitOthers(ctx, c.saving)
 	c.mu.Lock()
 	c.open = nil
 	c.mu.Unlock()
+	if d.err != nil {
+		return
+	}
+	defer c.saving.Unlock()
 	d.err = c.change(ctx, w, false, func(next int64) int64 {
 		d.first, d.hiddenSets = next, hiddenSets(c.stored)
 		return c.after(next, d.count)
@@ -315,7 +347,9 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 		value = a.after(value, 1)
 	}
 	x.session.Pause()
-	awaitOthers(x.ctx, a.saving.Lock)
+	if err := awaitOthers(x.ctx, a.saving); err != nil {
+		return err
+	}
 	defer a.saving.Unlock()
 	return a.change(x.ctx, x.config().Writer, true, func(int64) int64 { return value })
 }

@@ -15,3 +15,5 @@ An import missed such a code beside a label, and took a wide file's column of th
 
 **Twins.** A tester (a model) found that a post took `Comm failure (-2138308608)` and `2156658688 (x)` for good, unlike an import. So it did `0 (Bad)` and `Bad (0x0)`.
 Both now part a code from its label with one function (`TestQualities`). The usual good qualities reach no regular expression.
+
+**On the way.** Another tester found that a labelled number of over 32 bits, as in `Grade A (4006381333931)`, then counted as bad. No status is so large, so a post now takes none for one (`TestQualities`).

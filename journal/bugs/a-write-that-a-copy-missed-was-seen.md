@@ -21,6 +21,7 @@ A fence, as a `TRUNCATE` of rows lays, would only narrow the gap: it ends before
 
 **What is left.** A transaction that wrote to that table and to others keeps the rest, as it does when any drop overtakes it. Its `40003` says so.
 A dead commit cannot be settled without the meta range and that of the small tables, so its table stays closed meanwhile (`TestAClosedTableCanBeReadWhileItsCommitCannotBeSettled`, expected to fail).
+A third tester cut only the link from the committing node to the meta range's leader, and the table stayed closed for up to 14 s, until the commit lapsed. Those two odd ways to read it get `40001` without waiting.
 
 **Cost.** Such a commit changes the catalog once more. Queries of the table wait during its last steps, and get `40001` after 1.5 s. If its node is killed or paused just then, that lasts about 2 s, and a backup that begins then fails.
 A `REPEATABLE READ` transaction that begins meanwhile waits too, whatever it will read. A pending commit has two more fields.

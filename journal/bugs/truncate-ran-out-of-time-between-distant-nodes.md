@@ -14,4 +14,5 @@ Later statements of its message still take over all its waits. All of those `TRU
 **Tests.** `sim` `TestAFencedCommitHasTimeForItsStepsBetweenDistantNodes`, and `TestAFencedCommitIsRefusedInTimeAtEachStep` with five kinds of outage. `deadline` `TestOnlyShortStepsOfARequestOfManyAreExcused`, `sql` `TestATruncationExpectsManyStepsFromItsFirst`.
 
 **Cost.** One that is over about 1.5 s old when it meets an outage is refused some 400 ms later, and so more than 2 s after it arrived. It used to be refused with no outage.
-If it takes over 2 s, the rest of its message has a deadline of its own. Where one step takes over 430 ms, it is still refused.
+If it takes over 2 s, the rest of its message has a deadline of its own. Where one step takes over 430 ms, it is still refused, as the first test above shows with `-seed 2`.
+`TestAFencedCommitBetweenDistantNodesIsRefusedWithinTwoSecondsOfItsArrival` shows the late refusal, and is expected to fail.

@@ -2,9 +2,12 @@ package backend
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/values/sqlstate"
 )
 
 // Arrival is a client's request that is under way.
@@ -52,8 +55,27 @@ func WithArrival(ctx context.Context, request Arrival) *Timesheet {
 	return t
 }
 
-// Young is the age up to which a request can wait afresh, and still be refused in time.
-const Young = 1450 * time.Millisecond
+const (
+	// Young is the age up to which a request can wait afresh, and still be refused in time.
+	Young = 1450 * time.Millisecond
+	// EndAfter is the age at which a request that has been held up ends.
+	EndAfter = 1850 * time.Millisecond
+	// Forever is far enough from overflow to be added to.
+	Forever = time.Duration(math.MaxInt64 / 4)
+)
+
+// Left returns how much more waiting ends the request. t may be nil.
+func (t *Timesheet) Left() time.Duration {
+	if t == nil || t.Worked.Load() >= int64(LongWork) {
+		return Forever
+	}
+	return max(EndAfter-t.Age(), EndAfter-Young-time.Duration(t.Waited.Load()-t.Excused.Load()))
+}
+
+// OutOfTime ends a request that has been held up, though nothing is known to lack a majority.
+func OutOfTime() *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.Overloaded, "the cluster is answering too slowly; try again")
+}
 
 // ExpectManySteps sets ManySteps, and excuses the waits so far if the request is Young. t may be nil.
 func (t *Timesheet) ExpectManySteps() {

@@ -5,7 +5,6 @@ package deadline
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -18,7 +17,7 @@ const (
 	GiveUpAfter = 1500 * time.Millisecond
 	// EndAfter is the age at which a request that has been held up ends, whatever it is
 	// waiting for. No later fault can then put off its refusal.
-	EndAfter = 1850 * time.Millisecond
+	EndAfter = backend.EndAfter
 	// A request has been held up once it has waited heldUp in all.
 	heldUp = EndAfter - Young
 	// Young is the age up to which a request that meets trouble still ends at EndAfter.
@@ -35,8 +34,7 @@ const (
 	// BulkLimit replaces the other limits for a large write or a bulk
 	// load, unless the range is known to have no majority or nobody answers for it.
 	BulkLimit = 30 * time.Second
-	// forever is far enough from overflow to be added to.
-	forever = time.Duration(math.MaxInt64 / 4)
+	forever   = backend.Forever
 )
 
 // Deadline says how long a request may still wait. The node's own work has no request,
@@ -112,12 +110,7 @@ func (d Deadline) NoteWork(length time.Duration) {
 func (d Deadline) Contend() error { return d.request.Contend() }
 
 // Left returns how much more waiting ends the request.
-func (d Deadline) Left() time.Duration {
-	if d.Long() {
-		return forever
-	}
-	return max(EndAfter-d.Age(), heldUp-d.waited())
-}
+func (d Deadline) Left() time.Duration { return d.request.Left() }
 
 // Ended reports whether the request must end now.
 func (d Deadline) Ended() bool { return d.waited() >= heldUp && d.Left() <= 0 }
@@ -144,9 +137,7 @@ func (d Deadline) Explain(cause error) error {
 }
 
 // OutOfTime ends a request that has been held up, though nothing is known to lack a majority.
-func OutOfTime() *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.Overloaded, "the cluster is answering too slowly; try again")
-}
+func OutOfTime() *sqlstate.Error { return backend.OutOfTime() }
 
 // arrival is a backend.Arrival by the Scheduler's timer.
 type arrival struct {

@@ -174,7 +174,7 @@ func judgeCode(text []byte) (bad, isCode bool) {
 	if negative {
 		return IsSignedBadCode(-code), code >= 0
 	}
-	return code >= badSeverity, code >= 0
+	return code >= badSeverity && code <= math.MaxUint32, code >= 0
 }
 
 // IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.

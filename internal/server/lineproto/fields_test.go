@@ -59,7 +59,7 @@ func TestQualities(t *testing.T) {
 		"There has been a failure in the sensor from which the value is derived by the device/data source. StatusBadSensorFailure (0x808C0000)": true,
 		"-2138308608": true, "-2147483648": true, "-70": false, "-0": false, "-": false, "-2147483649": false,
 		"Comm failure (-2138308608)": true, "2156658688 (x)": true, "Lost [2156658688]": true, "-2138308608: lost": true, "0 (Bad)": true, "24 - Bad": true, "Bad (0x0)": true,
-		"Uncertain (1083506688)": false, "192 (Good)": false, "Good (2156658688)": false, "Signal (-70)": false, "0 (not bad)": false, "OK": false,
+		"Grade A (4006381333931)": false, "20240501123 A": false, "4294967296": false, "Uncertain (1083506688)": false, "192 (Good)": false, "Good (2156658688)": false, "Signal (-70)": false, "0 (not bad)": false, "OK": false,
 		"The operation succeeded. StatusGood (0x0)": false, "OK (0x0)": false, "Good": false, "192": false, "0": false, "": false, "not bad": false,
 		"The value is derived from multiple sources and has less than the required number of Good sources. StatusUncertainSubNormal (0x40950000)": false,
 	} {

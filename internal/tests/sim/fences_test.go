@@ -105,6 +105,27 @@ func TestAFencedCommitIsRefusedInTimeAtEachStep(t *testing.T) {
 	})
 }
 
+// This is a known issue, so the test is expected to fail. The commit's steps alone take about 2 s, and giving up before then would fail it with no outage.
+func TestAFencedCommitBetweenDistantNodesIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) {
+	var longest time.Duration
+	for struck := 1200 * time.Millisecond; struck <= 2400*time.Millisecond; struck += 200 * time.Millisecond {
+		stageDoubt(t, func(d doubt) {
+			distance{network: 30 * time.Millisecond}.drift(d)
+			began, heal := d.now, func() {}
+			d.after(struck, func() { heal = d.lose(1) })
+			if d.commitBehindFence() != nil {
+				longest = max(longest, d.now-began)
+			}
+			d.clients.sleep(struck)
+			heal()
+		})
+	}
+	if longest > 2*time.Second {
+		t.Skipf("expected to fail: it was refused after %v", longest)
+	}
+	t.Errorf("this now ends within %v: make it a plain test, and remove the known issue", longest)
+}
+
 func TestAFencedCommitIsSoonRefusedWithoutAMajority(t *testing.T) {
 	stageDoubt(t, func(d doubt) {
 		defer d.lose(5)()
