@@ -114,6 +114,68 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `357112c`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made the checker's runs, once each, on one 32-core machine.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work ran on the other cores.
+
+**All nine standard runs passed. None lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late. Three known issues still break promises, as below.**
+
+| Run | Seed | Cores | Result |
+| --- | --- | --- | --- |
+| `hubs` | 164807 | 16-31 | Passed: 305,549 writes |
+| `first`; `later` | 164807 | 16-23 | Passed: 247,288 and 297,422 writes |
+| `bench` | 164807 | 24-31 | Passed: 199,154 writes |
+| `starved`; `naps` | 164807 | 30-31; 28-29 | Passed: 118,100 and 132,899 writes |
+| `starved-hubs` | 164807 | 26-27 | Passed: 63,975 writes. 13 late replies were not judged |
+| `zombies` | 164807 | 24-25 | Passed: 108,657 writes. 6 late replies were not judged |
+| `shoal torture`, by another model | 330036 | 8-15 | Passed: 234,735 operations |
+| `hubs`, with the seed that failed at `213f722` | 161213 | 16-31 | Passed: 325,459 writes |
+
+**These runs do not show that the late `INSERT` is fixed.** It came with a delay of 640 ms. The checker's runs here drew 5 to 20 ms, and the old seed drew 10 ms this time.
+
+### The full `veltra` load under faults
+
+`shoal bench --faults` ran for 5 min with the seed 171207, on six nodes that shared 30 cores with it. Eight faults came one at a time: three kills of 4 s, pauses of 4, 4, 8 and 30 s, and a kill of 60 s.
+The pause of 30 s and the long kill led to repair. After the long kill, all 35 of that node's replicas had been replaced in 29 s.
+
+**None of 5,999,074 queries failed or was wrong, and the audit of 466,062,507 readings passed.** p99 was 5.2 ms, 50 ms in the worst 10 s, and 94 ms in the worst second.
+
+Each node then answered from its own replicas. All six gave the same rows of equipment and work orders, and for each device the same count, sum and extremes of its readings.
+A first comparison, by a slower client, was stopped with no result. A rehearsal at a fortieth of the load, for 20 s with five faults, also passed.
+
+### Tries at this round's bugs
+
+These ran on real nodes, with no fixed seed.
+
+| Try | Result |
+| --- | --- |
+| 100 deletions that race the commit of a table's copy; 29 ways to empty a copied table beside another's write | Right: nothing was undone |
+| Serial `INSERT`s through a node that restarts ten times with a delay of 640 ms | Right: all refusals within 1.9 s. So they were at `e626e8a`, before the fix, so this try shows nothing of it |
+| The node that commits a table's copy is killed: once alone, and twice with a majority of the small tables' range | No refusal. The kills probably came before the commit's last steps, so that known issue stands |
+| A machine is rolled back with its anchor, while the other holder of a row is paused | **The acknowledged row was missing**, a known issue. A time limit ended the second round, before the control |
+| A message of 12 statements meets a lost majority, with 50 ms between nodes | **`58000` after 4.95 s**, twice, a known issue. Two statements took 1.6 s |
+| A node with no voter is cut from the leader alone | **Its writes got `53000`** although the range had its majority, a known issue |
+
+### By another model
+
+These are as it reported them.
+
+| Run | Result |
+| --- | --- |
+| The cases of the known bugs, once | **Of 133, 132 were right, none showed its bug, and one could not tell**, as [before](#the-check-at-ef261ce). A copy of that one with its pattern corrected was right |
+| 72 posted lines with a `quality` | Right |
+| Serials on five nodes under kills, pauses, cuts and slow links, with the seeds 4711 and 4712 | Right in 60,205 statements: no repeat, fall, loss or late refusal |
+| About 55 clients on one sequence, on three healthy nodes with delays of 0, 10 and 30 ms: five runs, and four at `e626e8a` | All values were right. No refusal was late, against 16 before the fix. **Many statements got `53000` with no outage**, as before: with no delay 8 of 46 slow `COPY`s, and with 10 ms every bulk load of one run |
+
+**In one of those five runs, a client had no answer 20 s after the load stopped. That is not explained.** Its statement was not recorded, and three repeats did not show it.
+It may have been a query of `nextval` and `pg_sleep` over 140 rows, which took up to 16.5 s in the repeats.
+
+### Not checked at this commit
+
+- Any run on a disk, real power cuts, separate machines, and disks whose writes fail.
+- More than 19 nodes, partitions under the full load, and `shoal recover`, `shoal import` and the upgrade under faults.
+
 ## The check at `213f722`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 161213, on one 32-core machine.
