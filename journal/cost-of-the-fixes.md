@@ -42,6 +42,19 @@ And again, after the fixes of disks, links and contended rows:
 None failed or was wrong. The host was short of CPU in the first run of each. It was not in the second of `f2aa5f1`, which **missed the target** with a second at 156 ms. The cause is not known.
 That did not come again in five more runs at `efe0a59`, whose worst 10 s were 7.2 to 8.7 ms, against 7.7 to 9.5 at `1235487`, before those fixes. Their other figures did not differ either.
 
+After the fixes of copied tables, drains and sequences, two more sets:
+
+| Measure | `8c18952` | `78c9577` | `8c18952` | `357112c` |
+| --- | --- | --- | --- | --- |
+| Query p99, ms | 7.5, 7.3, 7.1 | 7.5, **18.3**, 7.4 | 14.5, 6.9, 7.0 | 7.7, **19.6**, 7.1 |
+| Query p99, worst 10 s | 7.7, 7.7, 7.3 | 7.8, **99.3**, 7.7 | 17.9, 7.1, 7.4 | 8.3, **40.7**, 7.6 |
+| Write acknowledgement p99 | 26.8, 26.6, 26.4 | 28.5, 53.0, 28.8 | 43.3, 26.1, 25.6 | 28.5, 42.5, 27.9 |
+| Cores | 11.8, 11.7, 10.9 | 12.4, 11.4, 12.1 | 13.4, 10.5, 11.1 | 12.0, 12.2, 11.3 |
+| Ready after a restart, s | 2.3, 1.8, 1.9 | 2.1, 1.7, 1.7 | 3.4, 2.1, 1.9 | 2.0, 2.3, 2.0 |
+
+None failed or was wrong. The host was short of CPU in the first run of `8c18952` in each set, and not in the two slow runs.
+So three of these nine runs after the fixes had a slow spell on a quiet host, and none of `8c18952` did. Each was the second run of its set. The cause is not known.
+
 With one node killed under that load and started 4 s later (`scripts/bench-restart --set 'writes.preload="2m"'`), it was ready after 1.6, 1.5 and 2.0 s
 at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
 
