@@ -131,6 +131,7 @@ The checker and its runs are those of [an earlier check](#the-check-of-the-fixes
 | `zombies` | 164807 | 24-25 | Passed: 108,657 writes. 6 late replies were not judged |
 | `shoal torture`, by another model | 330036 | 8-15 | Passed: 234,735 operations |
 | `hubs`, with the seed that failed at `213f722` | 161213 | 16-31 | Passed: 325,459 writes |
+| `later`, with that seed, by the author of the fix | 161213 | | Passed: 288,499 writes |
 
 **These runs do not show that the late `INSERT` is fixed.** It came with a delay of 640 ms. The checker's runs here drew 5 to 20 ms, and the old seed drew 10 ms this time.
 
