@@ -1,10 +1,8 @@
 package lineproto
 
 import (
-	"bytes"
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -114,72 +112,6 @@ func storable(text string) string {
 	}
 	return text
 }
-
-func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality")) }
-
-// badQuality matches "Bad" and OPC's names that start so, alone or within the description that
-// Telegraf sends, and an OPC UA status code whose top bit is set.
-var badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
-
-// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad" and "Bad (0)".
-var labelledCode = regexp.MustCompile(`(?i)^(?:(0x[\da-f]+|\d+|-\d{10})[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[](0x[\da-f]+|\d+|-\d{10})[)\]])$`)
-
-// SplitLabel parts a quality's code from its label. Without both, it returns the whole as the code.
-func SplitLabel(quality string) (code, label string) {
-	if strings.ContainsAny(quality, "-:= ([") {
-		if m := labelledCode.FindStringSubmatch(quality); m != nil {
-			return m[1] + m[4], m[2] + m[3]
-		}
-	}
-	return quality, ""
-}
-
-// IsBadQuality reports whether a quality says that the reading must not be used. "Uncertain" does not.
-func IsBadQuality(quality []byte) bool {
-	// Most qualities are good, and lack what every bad one has.
-	if bad, isCode := judgeCode(quality); isCode {
-		return bad
-	}
-	if bytes.HasSuffix(quality, []byte("(0x0)")) && quality[0]|0x20 != 'b' || bytes.EqualFold(quality, []byte("good")) {
-		return false
-	}
-	// A bad name has a B, and a bad code an X or ten digits.
-	const badCodeDigits = 10
-	digits := 0
-	for _, c := range quality {
-		if c-'0' <= 9 {
-			digits++
-		}
-	}
-	if digits < badCodeDigits && !bytes.ContainsAny(quality, "bBxX") {
-		return false
-	}
-	if badQuality.Match(quality) {
-		return true
-	}
-	// Otherwise only a long code, or a label that follows its code, can be bad.
-	if digits < badCodeDigits && quality[0]-'0' > 9 {
-		return false
-	}
-	code, label := SplitLabel(string(quality))
-	bad, _ := judgeCode([]byte(code))
-	return bad && !strings.EqualFold(label, "good") || badQuality.MatchString(label)
-}
-
-// judgeCode reports whether a decimal status code is bad, if the text is one.
-func judgeCode(text []byte) (bad, isCode bool) {
-	const badSeverity = 1 << 31
-	digits, negative := bytes.CutPrefix(text, []byte("-"))
-	code := digitsOf(digits)
-	if negative {
-		return IsSignedBadCode(-code), code >= 0
-	}
-	return code >= badSeverity && code <= math.MaxUint32, code >= 0
-}
-
-// IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.
-// Those are 0x80000000 to 0xBFFFFFFF. A small negative number, such as a signal's strength, is none.
-func IsSignedBadCode(code int64) bool { return code >= math.MinInt32 && code < math.MinInt32/2 }
 
 // lineTime is a line's time, with the nanoseconds that storing it drops.
 type lineTime struct {

@@ -60,6 +60,10 @@ func TestQualities(t *testing.T) {
 		"-2138308608": true, "-2147483648": true, "-70": false, "-0": false, "-": false, "-2147483649": false,
 		"Comm failure (-2138308608)": true, "2156658688 (x)": true, "Lost [2156658688]": true, "-2138308608: lost": true, "0 (Bad)": true, "24 - Bad": true, "Bad (0x0)": true,
 		"Grade A (4006381333931)": false, "20240501123 A": false, "4294967296": false, "Uncertain (1083506688)": false, "192 (Good)": false, "Good (2156658688)": false, "Signal (-70)": false, "0 (not bad)": false, "OK": false,
+		"2156658688.0": true, "-2138308608,00": true, "2.156658688e+09": true, "2,156,658,688": true, " 2156658689 ": true, "2156658689.0 (x)": true, "Lost: 2156658688": true, "(-2138308608)": true,
+		"StatusBad (0x0)": true, " Bad (0x0)": true, "(0) Bad": true, "[2156658689] Lost": true, "Comm failure (Bad)": true, "Comm failure - BAD": true, "Lost [BadTimeout] (0x0)": true, "0, Bad": true, "(Bad)": true,
+		"2156658688.5": false, "0.2156658688": false, "0.0": false, "192.0": false, "1.083506688e9": false, "1e30": false, "(192) Good": false, "(2156658688) Good": false, "Lot: 3012345678": false, "Lot A2156658688": false,
+		"Good (Bad)": false, "Uncertain (bad)": false, "not-bad": false, "Fair (not bad)": false, "Grade A (badge)": false, "Made in (Bad Homburg)": false, "Passed: 10, Bad: 0": false, "(BADEN)": false,
 		"The operation succeeded. StatusGood (0x0)": false, "OK (0x0)": false, "Good": false, "192": false, "0": false, "": false, "not bad": false,
 		"The value is derived from multiple sources and has less than the required number of Good sources. StatusUncertainSubNormal (0x40950000)": false,
 	} {

@@ -30,3 +30,15 @@ func TestBadClassicQualitiesAreDoubtedInAnySpelling(t *testing.T) {
 		reading{file("216", "216"), "a=1; a=2", nil},
 	)
 }
+
+func TestABadQualityIsBadInAnySpelling(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"0.0", "2156658688.0"}, {"0", "2.156658688e+09"}, {"0", `"2,156,658,688"`}, {"0.0 (OK)", "2156658688.0 (Lost)"}, {"0", "Lost: 2156658688"}, {"StatusGood (0x0)", "StatusBad (0x0)"},
+		{"(192) Good", "(0) Bad"}, {"(192) Good", "(24) Comm failure"}, {"Fair (not bad)", "Comm failure (Bad)"}, {"0 - OK", "0 - Comm failure (Bad)"},
+	} {
+		expect(t, "",
+			reading{"time,sensor,value,quality\n2024-04-13 10:00,a,1," + pair[0] + "\n2024-04-13 11:00,a,2," + pair[1] + "\n", "a=1; a=bad", nil},
+			reading{"time,a,quality\n2024-04-13 10:00,1," + pair[0] + "\n2024-04-13 11:00,2," + pair[1] + "\n", "a=1; a=bad", nil},
+		)
+	}
+}

@@ -3,7 +3,6 @@ package importer
 import (
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"shoal/internal/server/lineproto"
@@ -24,21 +23,10 @@ const (
 // qualityHeadings name a column in which a sender may mark bad readings.
 var qualityHeadings = headings{"quality", "status code"}
 
-// parseCode reads a whole number, even one in hexadecimal, with a label, or that a data frame wrote as 192.0.
+// parseCode reads a code, with or without a label.
 func parseCode(cell string) (code int64, ok bool) {
 	cell, _ = lineproto.SplitLabel(cell)
-	if len(cell) > 2 && strings.EqualFold(cell[:2], "0x") {
-		code, err := strconv.ParseInt(cell[2:], 16, 64)
-		return code, err == nil
-	}
-	if mark := strings.IndexAny(cell, ".,"); mark >= 0 && strings.Trim(cell[mark+1:], "0") == "" {
-		cell = cell[:mark]
-	}
-	if cell == "" || cell[0] > '9' {
-		return 0, false
-	}
-	code, err := strconv.ParseInt(cell, 10, 64)
-	return code, err == nil
+	return lineproto.ParseCode(cell)
 }
 
 func isCode(cell string) bool {

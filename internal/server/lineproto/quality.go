@@ -1,0 +1,121 @@
+package lineproto
+
+import (
+	"bytes"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality")) }
+
+const (
+	codePattern    = `(0x[\da-f]+|(?:\d+|-\d{10})(?:\.0+)?)`
+	badNamePattern = `((?i:bad(_\w+)?)|Bad[A-Z]\w*)`
+)
+
+var (
+	// badQuality matches "Bad" and OPC's names that start so, alone or within the description that
+	// Telegraf sends, and an OPC UA status code whose top bit is set.
+	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
+	// badVerdict matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
+	badVerdict = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
+	// otherVerdict matches a quality that starts by saying that it is not bad.
+	otherVerdict = regexp.MustCompile(`(?i)^(good|ok|uncertain)\b`)
+	// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad", "Bad (0)" and "(0) Bad".
+	labelledCode = regexp.MustCompile(`(?i)^(?:` + codePattern + `[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[]` + codePattern + `[)\]]|[(\[]` + codePattern + `[)\]][-:= ]*(\pL.*))$`)
+	// groupedCode matches ten digits in groups of three, and exponentCode a number that may have as many.
+	groupedCode, exponentCode = regexp.MustCompile(`^-?\d([,.' ]\d{3}){3}$`), regexp.MustCompile(`^-?\d[.,]\d+[eE]\+?0*9$`)
+)
+
+// SplitLabel parts a quality's code from its label. Without both, it returns the whole as the code.
+func SplitLabel(quality string) (code, label string) {
+	if strings.ContainsAny(quality, "-:= ([") {
+		if m := labelledCode.FindStringSubmatch(quality); m != nil {
+			return m[1] + m[4] + m[5], m[2] + m[3] + m[6]
+		}
+	}
+	return quality, ""
+}
+
+// ParseCode reads a whole number, even one in hexadecimal, or that a data frame wrote as 192.0.
+// A bad OPC UA code may also have an exponent, or its digits in groups.
+func ParseCode(text string) (code int64, ok bool) {
+	if text == "" || text[0] > '9' {
+		return 0, false
+	}
+	if len(text) > 2 && strings.EqualFold(text[:2], "0x") {
+		code, err := strconv.ParseInt(text[2:], 16, 64)
+		return code, err == nil
+	}
+	mark := strings.IndexAny(text, ".,' ")
+	switch {
+	case mark < 0:
+	case text[mark] >= ',' && strings.Trim(text[mark+1:], "0") == "":
+		text = text[:mark]
+	case groupedCode.MatchString(text):
+		code, _ = strconv.ParseInt(strings.ReplaceAll(text, text[mark:mark+1], ""), 10, 64)
+		return code, isBadCode(code)
+	case exponentCode.MatchString(text):
+		number, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+		return int64(number), number == math.Trunc(number) && isBadCode(int64(number))
+	}
+	code, err := strconv.ParseInt(text, 10, 64)
+	return code, err == nil
+}
+
+// IsBadQuality reports whether a quality says that the reading must not be used. "Uncertain" does not.
+func IsBadQuality(quality []byte) bool {
+	if quality = bytes.TrimSpace(quality); !mayBeBad(quality) {
+		return false
+	}
+	if badQuality.Match(quality) {
+		return true
+	}
+	text := string(quality)
+	number, label := SplitLabel(text)
+	code, isCode := ParseCode(number)
+	switch {
+	case strings.EqualFold(label, "good"):
+		return false
+	case isCode && isBadCode(code), badQuality.MatchString(label):
+		return true
+	}
+	words := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ()[]:=,;|", r) })
+	return !otherVerdict.MatchString(text) && (badVerdict.MatchString(text) || slices.ContainsFunc(words, isSurelyBadCode))
+}
+
+// mayBeBad spares the usual good qualities all regular expressions. A bad one has "bad", eight digits of which the first
+// is hexadecimal and high, ten decimal ones, or an exponent of 9.
+func mayBeBad(quality []byte) bool {
+	const badCodeDigits = 10
+	digits := 0
+	for i, c := range quality {
+		switch rest := quality[i+1:]; {
+		case c-'0' <= 9:
+			digits++
+		case c|0x20 == 'b' && len(rest) >= 2 && bytes.EqualFold(rest[:2], []byte("ad")),
+			c|0x20 == 'x' && digits > 0 && len(rest) >= 8 && rest[0] >= '8',
+			c|0x20 == 'e' && digits > 0 && bytes.HasSuffix(rest, []byte("9")):
+			return true
+		}
+	}
+	return digits >= badCodeDigits
+}
+
+func isBadCode(code int64) bool {
+	const badSeverity = 1 << 31
+	return code >= badSeverity && code <= math.MaxUint32 || IsSignedBadCode(code)
+}
+
+// isSurelyBadCode reports whether a word is a bad code with no flags in its lower half, as a serial number hardly ever is.
+func isSurelyBadCode(word string) bool {
+	code, ok := ParseCode(word)
+	return ok && isBadCode(code) && code&0xFFFF == 0
+}
+
+// IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.
+// Those are 0x80000000 to 0xBFFFFFFF. A small negative number, such as a signal's strength, is none.
+func IsSignedBadCode(code int64) bool { return code >= math.MinInt32 && code < math.MinInt32/2 }
