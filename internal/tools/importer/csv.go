@@ -123,6 +123,8 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take row
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line
 			found.add(line, "the row looks like another header")
+			// It may also be a title, such as "Time series,Pump 2".
+			s.noteSection(line, cells, found)
 			continue
 		case s.mayBeHeader(cells):
 			found.suspect(line, len(cells)+s.unheaded)

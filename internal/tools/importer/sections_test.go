@@ -132,6 +132,34 @@ func TestSectionsWhoseTitlesDifferOnlyInADateAreSaved(t *testing.T) {
 	}
 }
 
+func TestANumberIsADayAfterALabelThatIsJustDate(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, title := range []string{"Date - %d Apr 2024", "# Date – %d-Apr-24", "Timestamp: %d Apr 2024 10:00", "Date/Time,%d Apr 2024 10:00", "Pump 1\nDate - %d Apr 2024"} {
+		if report, err := load(t, cluster, fmt.Sprintf(title, 13)+firstSection+fmt.Sprintf(title, 14)+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 2 {
+			t.Errorf("%q: %+v, %v", title, report, err)
+		}
+	}
+	var readings []reading
+	for _, title := range []string{
+		"Date - Tank %d May 2024", "Date - 13 Apr 2024 - %d", "Date - 13 Apr 2024,%d May 2024", "Line End - %d May 2024", "Day - %d May 2024", "Date-%d May 2024", "Timestamp %d May 2024",
+		"Timestamp: 13 Apr 2024 10:00,Pump %d", "Timestamp: %d", "Timestamp: 1.%d.24", "Tank Date - %d May 2024",
+	} {
+		readings = append(readings, reading{fmt.Sprintf(title, 1) + firstSection + fmt.Sprintf(title, 2) + secondSection, "!under another title", nil})
+	}
+	expect(t, "", readings...)
+}
+
+func TestATitleMayStartLikeAHeader(t *testing.T) {
+	var readings []reading
+	for _, title := range []string{"Timestamp: 13 Apr 2024 10:00,Pump %d", "Date: 2024-04-13,Pump %d", "Time series,Pump %d"} {
+		readings = append(readings, reading{fmt.Sprintf(title, 1) + firstSection + fmt.Sprintf(title, 2) + secondSection, "!under another title", nil})
+	}
+	expect(t, "", append(readings, reading{firstSection + "Time series,Pump 2" + secondSection, "!under another title", nil})...)
+	if report, err := load(t, nodetest.Start(t, 1), "Date: 2024-04-13,Pump 1"+firstSection+"Date: 2024-04-14,Pump 1"+secondSection, forDevice("d")); err != nil || report.Saved != 2 {
+		t.Errorf("under the same title: %+v, %v", report, err)
+	}
+}
+
 func TestARowWithAnEmptyTimeCostsOnlyItself(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	around := func(above, row string) string {

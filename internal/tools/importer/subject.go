@@ -39,6 +39,8 @@ var (
 	dateLeader        = regexp.MustCompile(`(?i)(^([^\pL\pN]*[^\pL\pN#])?|` + anyMonthName + `[- ]\d{2,4} ?[-–] ?|(^|[^\pL\pN])(` + weekday +
 		`|on|at|of|for|from|to|until|date|day|start|end|period|readings|exported|created|printed|generated|logged|started|(datum|time|updated|downloaded) ?[,:=])` +
 		`[ ,:=]*)$`)
+	// dateLabel matches the whole start of a title whose label leaves no doubt of that either.
+	dateLabel  = regexp.MustCompile(`(?i)^[^\pL\pN]*(date [-–] |timestamp( ?[,:=] ?| [-–] ))$`)
 	pageNumber = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
@@ -56,7 +58,7 @@ func markNames(text string) string {
 	done, previous := 0, 0
 	for _, found := range numberBeforeMonth.FindAllStringIndex(text, -1) {
 		start := found[0]
-		if !dateLeader.MatchString(text[previous:start]) {
+		if !dateLeader.MatchString(text[previous:start]) && (previous > 0 || !dateLabel.MatchString(text[:start])) {
 			marked.WriteString(text[done:start] + rareLetter)
 			done = start
 		}
