@@ -229,7 +229,7 @@ func isFullMove(rows, bytes int) bool { return rows >= moveRows || bytes >= move
 
 func (m *mover) flush() error {
 	defer func() { m.rows, m.readings, m.bytes = nil, nil, 0 }()
-	ctx, stream := m.x.ctx, m.x.config().Writer.BackfillReadings()
+	ctx, stream := m.x.ctx, m.x.config().Writer.BackfillReadings(m.x.snapshot.Stamp)
 	if m.moved+m.left > 0 {
 		// Each further batch has a deadline of its own.
 		ctx = backend.WithArrival(ctx, arrival(time.Now()))

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.
@@ -199,8 +200,8 @@ type batchWatcher struct {
 	batches map[keys.Key]int
 }
 
-func (w batchWatcher) BackfillReadings() backend.ReadingStream {
-	w.ReadingStream = w.Cluster.BackfillReadings()
+func (w batchWatcher) BackfillReadings(since topology.Stamp) backend.ReadingStream {
+	w.ReadingStream = w.Cluster.BackfillReadings(since)
 	return w
 }
 

@@ -15,7 +15,7 @@ func (l *loader) streams() bool { return l.backfills || l.spool != nil }
 
 func (l *loader) openStream() backend.ReadingStream {
 	if l.backfills {
-		return l.x.config().Writer.BackfillReadings()
+		return l.x.config().Writer.BackfillReadings(0)
 	}
 	return l.x.config().Writer.StreamReadings()
 }

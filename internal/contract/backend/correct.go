@@ -17,8 +17,8 @@ type Corrector interface {
 	// readings at one stamp, and all have once the call returns no error.
 	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure) error
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
-	// time is vacant.
-	BackfillReadings() ReadingStream
+	// time is vacant. Unless since is 0, the readings are from a snapshot with that stamp, and undo no deletion after it.
+	BackfillReadings(since topology.Stamp) ReadingStream
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.
 	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)

@@ -20,17 +20,17 @@ const backfillBytes = 3 * chunkBytes / 2
 
 // BackfillReadings starts a load of old readings, as backend.Corrector describes. It keeps its
 // caller's deadline until it has had a large batch.
-func (w *Writer) BackfillReadings() backend.ReadingStream {
-	return &readingStream{writer: w, backfills: true}
+func (w *Writer) BackfillReadings(since topology.Stamp) backend.ReadingStream {
+	return &readingStream{writer: w, backfills: true, since: since}
 }
 
 // backfill saves sorted readings wherever their times are vacant, and appends the others to
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
-func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+func (s *readingStream) backfill(ctx context.Context, floor topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	tries, heldRounds := 0, 0
 	for len(sorted) > 0 && tries < backfillTries {
-		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest), Whole: true}}
+		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Checked: max(floor, s.highest), Whole: true}}
 		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
 		if err != nil {
 			return nil, err

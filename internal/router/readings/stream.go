@@ -50,8 +50,10 @@ type readingStream struct {
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
 	doubtful bool
-	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
-	repeatsSince topology.Stamp
+	// since is the Since of every batch's writes. It is the first batch's stamp, unless the readings are from an earlier one.
+	since topology.Stamp
+	// repeats is set while readings that have been revealed are written again.
+	repeats bool
 	// sinceQueue is set if the last batch was small and had to queue. Finish shares its deadline.
 	sinceQueue backend.Arrival
 }
@@ -108,6 +110,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	if err != nil {
 		return err
 	}
+	s.since = cmp.Or(s.since, snapshot.Stamp)
 	s.tables = backend.TablesOf(s.tables, readings)
 	if err := backend.AdmitWrite(w.asker.NewestCatalog(), s.tables...); err != nil {
 		return err
@@ -132,17 +135,16 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
-	since := cmp.Or(s.repeatsSince, snapshot.Stamp)
 	if !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
-		if readings, err = s.saveLongDevices(ctx, since, readings); err != nil {
+		if readings, err = s.saveLongDevices(ctx, snapshot.Stamp, readings); err != nil {
 			return nil, err
 		}
 	}
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for len(readings) > 0 {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since, Whole: true}}
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}}
 		wave.readings, readings = asSaved.firstChunks(readings)
 		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err

@@ -1,7 +1,6 @@
 package readings
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -31,20 +30,20 @@ const (
 // staging is one attempt to save a device's readings together.
 type staging struct {
 	command.Staging
-	since, floor topology.Stamp
+	floor topology.Stamp
 }
 
 // WriteTogether implements backend.ReadingStream.
 func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) (all []backend.Rejection, err error) {
 	timely := true
-	outcome, since, err := s.together(ctx, func(st *staging) error {
+	outcome, err := s.together(ctx, func(st *staging) error {
 		for batch, err := range batches {
 			if err == nil {
 				err = s.admit(deadline.WithArrival(ctx, s.writer.scheduler, true), batch, func(ctx context.Context, snapshot backend.Snapshot) error {
 					sorted, rejected := setAside(batch, snapshot)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 					timely = timely && len(rejected) == 0
-					return s.stage(ctx, st, command.Terms{Since: snapshot.Stamp, Whole: true}, sorted)
+					return s.stage(ctx, st, snapshot.Stamp, command.Terms{Since: s.since, Whole: true}, sorted)
 				})
 			}
 			if err != nil {
@@ -56,8 +55,8 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 	if err != nil || outcome == command.Done && timely {
 		return nil, s.explain(err)
 	}
-	s.repeatsSince = since
-	defer func() { s.repeatsSince = 0 }()
+	s.repeats = true
+	defer func() { s.repeats = false }()
 	for batch, err := range batches {
 		if err != nil {
 			return nil, s.explain(err)
@@ -73,8 +72,8 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 
 // saveLongDevices saves the readings of each device that must appear together and are several
 // chunks. It returns the readings that are left to write.
-func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stamp, sorted []backend.Reading) ([]backend.Reading, error) {
-	if s.repeatsSince != 0 {
+func (s *readingStream) saveLongDevices(ctx context.Context, floor topology.Stamp, sorted []backend.Reading) ([]backend.Reading, error) {
+	if s.repeats {
 		return sorted, nil
 	}
 	var long [][2]int
@@ -88,8 +87,8 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 		}
 	}
 	for _, device := range slices.Backward(long) {
-		outcome, _, err := s.together(ctx, func(st *staging) error {
-			return s.stage(ctx, st, command.Terms{Since: since, Whole: true}, sorted[device[0]:device[1]])
+		outcome, err := s.together(ctx, func(st *staging) error {
+			return s.stage(ctx, st, floor, command.Terms{Since: s.since, Whole: true}, sorted[device[0]:device[1]])
 		})
 		if err != nil {
 			return nil, err
@@ -101,23 +100,22 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 	return sorted, nil
 }
 
-// together reveals what a function stages. It returns how the Reveal ended, and from when the first chunk is.
-func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (_ command.Status, since topology.Stamp, _ error) {
+// together reveals what a function stages. It returns how the Reveal ended.
+func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (command.Status, error) {
 	s.large = true
 	for range stagingTries {
-		// The readings may have been saved and deleted since an attempt that expired.
-		st := staging{since: since}
+		var st staging
 		binary.LittleEndian.PutUint64(st.ID[:8], s.writer.scheduler.Random())
 		binary.LittleEndian.PutUint64(st.ID[8:], s.writer.scheduler.Random())
 		if err := stageAll(&st); err != nil || st.Number == 0 {
-			return command.Done, st.since, err
+			return command.Done, err
 		}
 		outcome, err := s.reveal(deadline.WithArrival(ctx, s.writer.scheduler, true), &st)
-		if since = st.since; err != nil || outcome != command.Expired {
-			return outcome, since, err
+		if err != nil || outcome != command.Expired {
+			return outcome, err
 		}
 	}
-	return command.Expired, 0, deadline.OutOfTime()
+	return command.Expired, deadline.OutOfTime()
 }
 
 // reveal has the staged chunks applied. Only a backfill's can be Held.
@@ -144,11 +142,8 @@ func (st *staging) count(sorted []backend.Reading) error {
 	return err
 }
 
-// stage has a range keep some sorted readings of one device. All of an attempt's are since the first one's stamp.
-func (s *readingStream) stage(ctx context.Context, st *staging, terms command.Terms, sorted []backend.Reading) error {
-	floor := max(terms.Since, terms.Checked)
-	st.since = cmp.Or(st.since, terms.Since)
-	terms.Since = st.since
+// stage has a range keep some sorted readings of one device.
+func (s *readingStream) stage(ctx context.Context, st *staging, floor topology.Stamp, terms command.Terms, sorted []backend.Reading) error {
 	err := st.count(sorted)
 	for len(sorted) > 0 && err == nil {
 		length, _ := asSaved.measure(sorted)

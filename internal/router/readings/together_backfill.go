@@ -20,7 +20,7 @@ func (s *readingStream) backfillLongDevices(ctx context.Context, b *backfills) (
 		if len(late)+len(ahead) > backend.AtomicReadings || fitOneCommand(late, ahead) {
 			continue
 		}
-		outcome, _, err := s.together(ctx, func(st *staging) error { return s.stageBackfill(ctx, st, b.terms, late, ahead) })
+		outcome, err := s.together(ctx, func(st *staging) error { return s.stageBackfill(ctx, st, b.terms, late, ahead) })
 		if err != nil {
 			return 0, err
 		}
@@ -48,7 +48,6 @@ func fitOneCommand(late, ahead []backend.Reading) bool {
 }
 
 func (s *readingStream) stageBackfill(ctx context.Context, st *staging, terms command.Terms, late, ahead []backend.Reading) error {
-	st.since = terms.Since
 	if err := st.count(late); err != nil {
 		return err
 	}
@@ -66,5 +65,5 @@ func (s *readingStream) stageBackfill(ctx context.Context, st *staging, terms co
 		rest = rest[length:]
 	}
 	st.Continues = false
-	return s.stage(ctx, st, terms, ahead)
+	return s.stage(ctx, st, terms.Checked, terms, ahead)
 }

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/monitor"
+	"shoal/internal/values/topology"
 )
 
 // ownAdmin adds to the list of nodes what this one lacks, which the others learn by gossip.
@@ -42,8 +43,8 @@ func (w countingWriter) StreamReadings() backend.ReadingStream {
 	return countingStream{w.Writer.StreamReadings(), w.monitor}
 }
 
-func (w countingWriter) BackfillReadings() backend.ReadingStream {
-	return countingStream{w.Writer.BackfillReadings(), w.monitor}
+func (w countingWriter) BackfillReadings(since topology.Stamp) backend.ReadingStream {
+	return countingStream{w.Writer.BackfillReadings(since), w.monitor}
 }
 
 type countingStream struct {

@@ -276,7 +276,7 @@ func (c *Cluster) FindRepeats(_ context.Context, readings []backend.Reading) ([]
 }
 
 // BackfillReadings implements backend.Corrector, but rejects late readings as any write does.
-func (c *Cluster) BackfillReadings() backend.ReadingStream { return stream{c} }
+func (c *Cluster) BackfillReadings(topology.Stamp) backend.ReadingStream { return stream{c} }
 
 type stream struct{ cluster *Cluster }
 

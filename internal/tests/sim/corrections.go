@@ -245,7 +245,7 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed)
 		}
 	case "backfills":
-		stream := r.BackfillReadings()
+		stream := r.BackfillReadings(0)
 		rejections, err = stream.Write(ctx, readings)
 		if err == nil {
 			err = stream.Finish(ctx)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -117,4 +118,38 @@ func TestARepeatedWriteIsSavedBesideADeletionOfOtherTimes(t *testing.T) {
 		}
 		s.expectAmended("[2 3 5 6]")
 	}, func(s *setup) { s.keepers = 1 })
+}
+
+func TestALaterBatchBringsNoDeletedReadingsBack(t *testing.T) {
+	for kind, want := range map[string]string{"writes": "[1 2]", "backfills": "[1 2 100]"} {
+		t.Run(kind, func(t *testing.T) {
+			stage(t, 4, func(s *scene) {
+				s.place(1, 1, 2, 3)
+				var stream backend.ReadingStream
+				send := func(time int64) error {
+					return s.call(s.node(4).server, func(ctx context.Context, r *router.Router) error {
+						if stream == nil && kind == "writes" {
+							stream = r.StreamReadings()
+						} else if stream == nil {
+							stream = r.BackfillReadings(0)
+						}
+						_, err := stream.Write(ctx, []backend.Reading{{Table: correctedTable, Device: deviceKey(1), Sensor: sensorNames()[0], Time: time}})
+						return cmp.Or(err, stream.Finish(ctx))
+					})
+				}
+				if kind == "backfills" {
+					s.mustAmend("writes", 100, 100)
+				}
+				if err := cmp.Or(send(1), send(2)); err != nil {
+					s.failf("the first batches got %v", err)
+				}
+				s.mustAmend(kind, 5, 5)
+				s.mustAmend("deletes", 5, 5)
+				if err := send(5); !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+					s.failf("the overtaken batch got %v", err)
+				}
+				s.expectAmended(want)
+			}, func(s *setup) { s.keepers = 1 })
+		})
+	}
 }
