@@ -17,3 +17,8 @@ An import missed such a code beside a label, and took a wide file's column of th
 Both now part a code from its label with one function (`TestQualities`). The usual good qualities reach no regular expression.
 
 **On the way.** Another tester found that a labelled number of over 32 bits, as in `Grade A (4006381333931)`, then counted as bad. No status is so large, so a post now takes none for one (`TestQualities`).
+
+**More twins.** A tester found that `2156658688.0`, `StatusBad (0x0)`, `(0) Bad` and `Comm failure (Bad)` were good in a post. Imports missed the last three too, and `2.156658688e+09` and `2,156,658,688`.
+A post had its own reader of codes, and shortcuts that took most texts with `(0x0)` for good. Both now use one reader, and the one shortcut left asks only for what every bad quality has.
+A later `Bad` counts only in brackets or at the end after a separator, so `not bad` and `Bad: 0` among counts do not (`TestQualities`, `TestABadQualityIsBadInAnySpelling`).
+A field `quality` whose type is a number stays an ordinary sensor, as documented.

@@ -26,15 +26,17 @@ was taken for data, and hid the titles above it (`TestATitleMayStartLikeData`).
 They are removed. A time no longer makes a number a day, a summary again needs a plain number and first titles that are unlike it, and `Tank_1 May 2024` keeps its number.
 A plain `Total,12`, and a day after `Updated:` or `Downloaded,`, are saved again (`TestAPlainTotalIsNoTitle`). Of 534 generated pairs of titles, none is saved that `67c2df8` refused.
 
+**`Date - 13 Apr 2024` and `Timestamp: 13 Apr 2024 10:00` were refused,** against the manual, as a tester found. They are saved, but only where that label starts the title,
+so `Line End - 1 May 2024` keeps its number (`TestANumberIsADayAfterALabelThatIsJustDate`). That test found another merge. A title of several cells that starts with a word for time,
+as `Time series,Pump 2` does, was taken for a stray header and never compared. It now is (`TestATitleMayStartLikeAHeader`), so a stray header right beside the file's own needs `--single-header` too.
+
 **Considered, and not built.** The sections' times cannot decide: two devices can have times that do not overlap, as in every tester's file, and two exports of one device can overlap.
 Allowing no difference at all would refuse joined exports that each say when they were made, which the release saves.
 
 **Still open.** Harmless rows that read just like another device's title are refused: `Exp. 14 Apr 2024`, `North, 14 Apr 2024`, `Export 14 Apr 2024 10:00`, `Average,45%`, `Total,12 kWh`,
 and `Note,cleaned` where the title does not come again (`TestHarmlessRowsThatCouldBeTitlesAreSaved`, expected to fail).
-A row that starts with `Note` or `End` is taken at its word where no title is missing, even if it is `Note,Pump 2`.
+A later section's title that reads as a note or a total, as `Note,Pump 2` does, is taken for one if the file has no first title, or repeats it below.
+Nothing tells it from `Note,calibrated 2024-05-01`, and the rules that refused such rows refused ordinary files. `TestATitleThatReadsLikeANoteIsNotTakenForOne` is expected to fail.
 
 **Cost.** Sections of one device under titles such as `Part 1` and `Part 2`, or with other remarks beside a repeated header, need `--single-header`.
 A lone word among the data, with no header near it and no title's label, is still one malformed row.
-
-**Still open.** A later section's title that reads as a note or a total, as `Note,Pump 2` does, is taken for one if the file has no first title, or repeats it below.
-Nothing tells it from `Note,calibrated 2024-05-01`, and the rules that refused such rows refused ordinary files. `TestATitleThatReadsLikeANoteIsNotTakenForOne` is expected to fail.
