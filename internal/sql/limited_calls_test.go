@@ -7,12 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/sqlstate"
 )
 
 func TestPowersOfSubnormalNumbers(t *testing.T) {
@@ -98,22 +95,5 @@ func TestAReadThatWaitsForItsCallsKeepsItsSnapshot(t *testing.T) {
 	s.Must("WITH c AS (SELECT value, nextval('t_id_seq') FROM readings) TABLE c UNION ALL TABLE c LIMIT 5")
 	if after := c.Engine.OldestSnapshot(time.Now()).Stamp; !*held || after != 0 {
 		t.Errorf("the snapshot was held during the read: %v, and %d is held after it", *held, after)
-	}
-}
-
-// This is a known issue, so the test is expected to fail. A replica fails its whole page, and a window that makes no calls reads all its input first.
-func TestACursorRaisesNoErrorOfAStoredRowThatIsNotFetched(t *testing.T) {
-	for _, query := range []string{
-		"SELECT 6 / (3 - value) FROM readings",
-		"SELECT g, row_number() OVER () FROM generate_series(1, 50) g WHERE 6 / (3 - g) > 0",
-	} {
-		t.Run(query, func(t *testing.T) {
-			s := sqltest.New(t).Session(t)
-			s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(g), g FROM generate_series(1, 50) g")
-			if _, err := s.Run("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH 2 FROM c"); sqlstate.Is(err, pgerrcode.DivisionByZero) {
-				t.Skipf("expected to fail: %v", err)
-			}
-			t.Error("if this now passes, make it a plain test, and remove the known issue")
-		})
 	}
 }

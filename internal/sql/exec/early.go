@@ -107,7 +107,8 @@ func (allowed retrier) retry(err error, r rows, push func(rows) error) error {
 		return err
 	}
 	for i := range r.n {
-		if err := push(pick([]int32{r.at(i)})); err != nil {
+		// A page that ended here would go on after the batch, and so miss its error.
+		if err := push(pick([]int32{r.at(i)})); err != nil && !errors.Is(err, errResumable) {
 			return err
 		}
 	}

@@ -97,7 +97,10 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 		}
 		scan.Narrow(views, tree)
 		tree.results = e.Memory.Reserve(memory.Results, user)
-		err = tree.run(f.plan.Single)
+		if err = tree.run(f.plan.Single); f.plan.Stops && isOfOneRow(err) {
+			state.endWithError(err)
+			err = nil
+		}
 	} else {
 		tree.release()
 	}
@@ -161,6 +164,7 @@ func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragme
 		return err
 	}
 	return t, t.build(ctx, held, func(b builder) {
+		b.stops = f.Stops
 		t.root = b.operator(f.Root)
 		t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
 	})

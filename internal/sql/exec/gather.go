@@ -78,10 +78,14 @@ type decoder struct {
 	outputs
 }
 
-// decode stops at the end of the input, or after a count of no rows, which it reports.
+// decode stops at the end of the input, at a row's error, which it returns, or before a remainder, which it reports.
 func (d *decoder) decode(r *wire.Reader, next sink) (interrupted bool, err error) {
 	for r.Len() > 0 {
 		n := int(uint32(r.Uint()))
+		if n == 0 && r.Bool() {
+			failure := sqlstate.Read(r)
+			return false, cmp.Or[error](r.Err(), failure)
+		}
 		if n == 0 {
 			return true, r.Err()
 		}
@@ -142,8 +146,10 @@ type gather struct {
 }
 
 func (b builder) gather(n *plan.Gather) operator {
+	fragment := n.Fragment
+	fragment.Stops = b.stops
 	g := &gather{
-		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(), scanned: tablesOf(n.Fragment),
+		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), scanned: tablesOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}),
 	}

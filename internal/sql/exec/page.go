@@ -2,11 +2,13 @@ package exec
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -29,6 +31,9 @@ const (
 )
 
 var errOverfull = errors.New("BUG: an overfull page was not caught")
+
+// errResumable is errOverfull for a page that has taken all the rows of the push, and whose scan will go on after them.
+var errResumable = fmt.Errorf("%w", errOverfull)
 
 // errPageTooLarge has the fragment run again on fewer devices.
 var errPageTooLarge = errors.New("BUG: a page that is too large was not caught")
@@ -178,7 +183,9 @@ func (p *page) push(r rows) error {
 	switch size := len(p.out) - p.start; {
 	case size > maxPageBytes:
 		return errPageTooLarge
-	case p.inDevice && (p.resumable && size > resumableBytes || p.repeatable && size > overfullBytes):
+	case p.inDevice && p.resumable && size > resumableBytes:
+		return errResumable
+	case p.inDevice && p.repeatable && size > overfullBytes:
 		return errOverfull
 	}
 	return nil
@@ -186,8 +193,14 @@ func (p *page) push(r rows) error {
 
 // endWithin ends the page within the device that overfilled it.
 func (p *page) endWithin(device keys.Key) {
-	p.out = p.next.append(wire.AppendBytes(wire.AppendUint(p.out, 0), device))
+	p.out = p.next.append(wire.AppendBytes(wire.AppendBool(wire.AppendUint(p.out, 0), false), device))
 	p.resume = device.Next()
+}
+
+// endWithError ends the page with the error of its next row. It stands for all the rest, as no reader gets past it.
+func (p *page) endWithError(err error) {
+	p.out = sqlstate.From(err).Append(wire.AppendBool(wire.AppendUint(p.out, 0), true))
+	p.resume = keys.Max
 }
 
 // remainder is the rows of a device that a page had no room for.
@@ -196,5 +209,5 @@ type remainder struct {
 	from   position
 }
 
-// readRemainder reads what endWithin wrote after its count of no rows.
+// readRemainder reads what endWithin wrote after its count of no rows and its flag.
 func readRemainder(r *wire.Reader) remainder { return remainder{keys.Key(r.Text()), readPosition(r)} }

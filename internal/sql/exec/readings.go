@@ -15,6 +15,7 @@ import (
 // read storage too.
 type readingScan struct {
 	*seriesScan
+	retrier
 	node     *plan.ReadingScan
 	own      outputs
 	where    predicate
@@ -32,7 +33,7 @@ type readingScan struct {
 }
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
-	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.where, s.visit = b.predicate(n.Where, s), s.addRun
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
@@ -171,15 +172,23 @@ func (s *readingScan) addRun(times []int64, values []float64) bool {
 func (s *readingScan) flush(next position) (passed int, err error) {
 	r, err := s.take()
 	if err == nil {
-		r, err = s.where.filter(r)
-	}
-	if err == nil {
-		err = pushAny(s.next, r)
+		passed, err = s.pushPassing(r)
 	}
 	if s.x.replica.follows(s.node, err) {
 		s.x.replica.next = next
 	}
 	s.clear()
 	s.own.truncate()
-	return r.n, err
+	return passed, err
+}
+
+func (s *readingScan) pushPassing(r rows) (int, error) {
+	passed, err := s.where.filter(r)
+	if err != nil {
+		return 0, s.retry(err, r, func(one rows) error {
+			_, err := s.pushPassing(one)
+			return err
+		})
+	}
+	return passed.n, pushAny(s.next, passed)
 }

@@ -82,7 +82,7 @@ func (w *runningWindow) handOn(size int) error {
 	w.end, w.peers = size, append(w.peers[:0], 0, size)
 	for ; w.done < w.n; w.done++ {
 		for _, c := range w.calls {
-			if size > w.n && !w.isKnown(c, w.done) {
+			if size > w.n && !w.isKnown(c, w.done, w.n) {
 				return nil
 			}
 		}
@@ -101,8 +101,9 @@ func (w *runningWindow) handOn(size int) error {
 	return nil
 }
 
-// isKnown reports whether no later input can change a call's result for a row.
-func (w *runningWindow) isKnown(c *windowCall, row int) bool {
+// isKnown reports whether no input after the first n rows can change a call's result for a row. The
+// window must have no keys, and be taken to have one more row.
+func (w *window) isKnown(c *windowCall, row, n int) bool {
 	switch c.Func {
 	case plan.RowNumber, plan.Rank, plan.DenseRank:
 		return true
@@ -110,18 +111,19 @@ func (w *runningWindow) isKnown(c *windowCall, row int) bool {
 		return false
 	case plan.Lag, plan.Lead:
 		other, _ := c.neighbourOf(row)
-		return other < w.n
+		return other < n
 	}
 	switch from, to := w.frame(c, row, 0); {
 	case c.aggregate != nil:
 		// As in PostgreSQL, an aggregate looks at the row after its frame.
-		return to < w.n
-	case to <= w.n:
-		return true
+		return to < n
 	case c.Func == plan.NthValue:
-		return c.values[1].IsNull(row) || from+int(c.values[1].Ints[row]) <= w.n
+		// These look at their row even if it lies past the frame.
+		return c.values[1].IsNull(row) || from+int(c.values[1].Ints[row]) <= n
+	case c.Func == plan.FirstValue:
+		return from < n
 	default:
-		return c.Func == plan.FirstValue && from < w.n
+		return to <= n
 	}
 }
 

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
@@ -166,18 +167,22 @@ func (h *heldRows) run(next sink) error { return h.pushAll(h.x, h.n, next) }
 type once struct {
 	heldRows
 	epoch uint64
+	// stops is the builder's. failure is then the error of the row after those that are held, or nil.
+	stops   bool
+	failure error
 }
 
 func (b builder) once(input operator) operator {
-	return &once{heldRows: heldRows{store: b.store(input), input: input}}
+	return &once{heldRows: heldRows{store: b.store(input), input: input}, stops: b.stops}
 }
 
 func (o *once) run(next sink) error {
 	if o.epoch != o.x.epoch {
-		if err := o.load(); err != nil {
+		err := o.load()
+		if err != nil && (!o.stops || !isOfOneRow(err)) {
 			return err
 		}
-		o.epoch = o.x.epoch
+		o.epoch, o.failure = o.x.epoch, err
 	}
-	return o.heldRows.run(next)
+	return cmp.Or(o.heldRows.run(next), o.failure)
 }

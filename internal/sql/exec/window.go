@@ -28,6 +28,8 @@ type window struct {
 	results       outputs
 	calls         []*windowCall
 	held          account
+	// stops says that there are no keys, and that the reader may not want all the rows.
+	stops bool
 
 	// newPartition and newPeers mark the rows at which those keys change.
 	newPartition, newPeers []bool
@@ -57,7 +59,8 @@ type windowCall struct {
 func (b builder) window(n *plan.Window) operator {
 	keys := plan.Map(n.Partition, func(e plan.Expr) plan.SortKey { return plan.SortKey{Expr: e} })
 	w, input := &window{x: b.x, partitionKeys: len(keys)}, b.operator(n.Input)
-	if len(keys)+len(n.Order) == 0 && b.stops && b.changesSession && treeMayCallSession(n) {
+	w.stops = len(keys)+len(n.Order) == 0 && b.stops
+	if w.stops && b.changesSession && treeMayCallSession(n) {
 		w.ordered.from = input
 		b.addCalls(w, n.Calls)
 		return newRunningWindow(w, input)
@@ -91,9 +94,39 @@ func (w *window) column(c plan.Column) *types.Vector {
 }
 
 func (w *window) run(next sink) error {
-	if err := w.sorter.load(); err != nil || w.sorter.n == 0 {
+	err := w.sorter.load()
+	switch {
+	case w.sorter.n == 0:
+		return err
+	case w.stops && isOfOneRow(err):
+		return cmp.Or(w.pushKnown(next), err)
+	case err != nil:
 		return err
 	}
+	if err := w.computeAll(); err != nil {
+		return err
+	}
+	return w.pushAll(w.x, w.sorter.n, next)
+}
+
+// pushKnown comes after the input has failed. It pushes the first rows, as far as their results do not depend on the rest.
+func (w *window) pushKnown(next sink) error {
+	if err := w.sorter.sort(); err != nil {
+		return err
+	}
+	if err := w.computeAll(); err != nil {
+		return err
+	}
+	n, known := w.sorter.n, 0
+	w.end, w.peers = n+1, append(w.peers[:0], 0, n+1)
+	for known < n && !slices.ContainsFunc(w.calls, func(c *windowCall) bool { return !w.isKnown(c, known, n) }) {
+		known++
+	}
+	return w.x.pushPicked(w.sequence[:known], next)
+}
+
+// computeAll fills in the results of all the sorter's rows.
+func (w *window) computeAll() error {
 	n := w.sorter.n
 	if err := w.arrange(); err != nil {
 		return err
@@ -119,7 +152,7 @@ func (w *window) run(next sink) error {
 			}
 		}
 	}
-	return w.pushAll(w.x, n, next)
+	return nil
 }
 
 // arrange copies the columns and the keys in sorted order.

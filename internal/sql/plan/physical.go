@@ -38,6 +38,8 @@ type Fragment struct {
 	// Single says that the spans hold one key. Root then has no EachBatch, and runs
 	// exactly once, whether or not there is such a device.
 	Single bool
+	// Stops says that its reader may not want all the rows. A row's error then ends a page, after the rows before it.
+	Stops bool
 }
 
 // Shipped is, in a fragment, the rows of its Gather's Tables[Index].
