@@ -81,7 +81,7 @@ func TestAPageThatFillsUpBeforeARowsErrorLosesNeitherRowsNorError(t *testing.T) 
 func TestACursorRaisesNoErrorOfARowThatIsWorkedOutAhead(t *testing.T) {
 	for _, query := range []string{
 		"SELECT value FROM readings WHERE 6 / (3 - sensor::int) > 0",
-		"SELECT value FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND sensor = '1' AND 6 / (3 - value) > 0 ORDER BY ts",
+		"SELECT value FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND sensor = '1' AND 6 / (3 - value) > 0 ORDER BY ts LIMIT 2",
 		"SELECT sum(6 / (4 - g)) OVER (ROWS UNBOUNDED PRECEDING) FROM generate_series(1, 50) g",
 	} {
 		t.Run(query, func(t *testing.T) {

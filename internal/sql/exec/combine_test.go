@@ -7,10 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -64,6 +67,22 @@ func TestCombinedResultsGiveTheSameAnswer(t *testing.T) {
 		if merges != (relay.given < relay.taken) {
 			t.Errorf("%s\nrelays made %d bytes of %d", text, relay.given, relay.taken)
 		}
+	}
+}
+
+func TestCombinedResultsKeepARowsErrorInItsPlace(t *testing.T) {
+	c := sqltest.New(t)
+	c.Cut(keys.Device("p", "l", "d3"), keys.Device("p", "l", "d6"))
+	c.Session(t).Must("INSERT INTO readings SELECT 'p', 'l', 'd' || g, 's', to_timestamp(g), g FROM generate_series(1, 9) g")
+	query, env := prepare(t, c, "SELECT value FROM readings WHERE 6 / (5 - value) <> 0 ORDER BY plant, line, device, sensor, ts")
+	env.Reader, env.InParts = &combiner{Reader: c}, true
+	count := 0
+	err := query.Run(t.Context(), env, func(rows [][]types.Value) error {
+		count += len(rows)
+		return nil
+	})
+	if count != 4 || !sqlstate.Is(err, pgerrcode.DivisionByZero) {
+		t.Errorf("%d rows, then %v", count, err)
 	}
 }
 

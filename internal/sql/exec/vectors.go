@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
