@@ -72,10 +72,20 @@ func TestAViewOfSumsIsNarrowedForAUseThatFollowsAnother(t *testing.T) {
 	expect(t, s, "SELECT count(*) FROM totals a WHERE line IN ('l1', 'l2') AND v > (SELECT avg(v) FROM totals b WHERE a.line = b.line AND b.ts > to_timestamp(100))", "400")
 }
 
-// This is a known issue, so the test is expected to fail. Sums over several devices depend on the order in which ranges
-// answer, so two uses agree only if they share their rows. Those are narrowed only by a column that all uses narrow.
 func TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse(t *testing.T) {
-	const query = "SELECT count(*) FROM (SELECT v FROM totals WHERE line = 'l1' INTERSECT SELECT v FROM totals WHERE ts = to_timestamp(7)) s"
+	s := withTotals(t)
+	s.Must("CREATE VIEW buckets AS SELECT plant, line, time_bucket('1 s', ts) AS ts, sum(value) v FROM readings GROUP BY 1, 2, 3")
+	for _, view := range []string{"totals", "buckets"} {
+		expect(t, s, "SELECT v FROM "+view+" WHERE line = 'l1' INTERSECT SELECT v FROM "+view+" WHERE ts = to_timestamp(7)", "14")
+		expect(t, s, "SELECT v FROM "+view+" WHERE plant = 'p' AND line = 'l1' AND v > 2 INTERSECT SELECT v FROM "+view+" WHERE plant = 'p' AND ts = to_timestamp(7)", "14")
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Sums over several devices depend on the order in which ranges
+// answer, so two uses agree only if they share their rows. A computed column narrows those only if all uses test it.
+func TestAViewOfSumsIsNarrowedForAUseThatTestsAComputedColumn(t *testing.T) {
+	const query = `WITH w AS (SELECT upper(line) AS line, ts, sum(value) v FROM readings GROUP BY 1, 2)
+		SELECT v FROM w WHERE line = 'L1' INTERSECT SELECT v FROM w WHERE ts = to_timestamp(7)`
 	if _, err := withTotals(t).Run(query); sqlstate.Is(err, sqlstate.PastLimit) || sqlstate.Is(err, sqlstate.Overloaded) {
 		t.Skipf("expected to fail: %v", err)
 	} else if err != nil {

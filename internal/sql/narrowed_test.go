@@ -44,3 +44,34 @@ func TestANarrowedQueryGivesTheRowsOfAWholeOneInOneRead(t *testing.T) {
 		}
 	}
 }
+
+func TestUsesThatTestDifferentColumnsKeepTheirRowsAndSummaries(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l' || l, 'd' || d, 's', to_timestamp(i * 1200), (i * d + l) % 7 FROM generate_series(1, 3) l, generate_series(0, 3) d, generate_series(1, 9) i;
+		CREATE TABLE areas (line text PRIMARY KEY, area text); INSERT INTO areas VALUES ('l1', 'l1'), ('l2', 'east')`)
+	for _, definition := range []string{
+		"SELECT line, time_bucket('1 h', ts), sum(value) FROM readings GROUP BY 1, 2",
+		"SELECT line, ts, rank() OVER (ORDER BY sum(value)) FROM readings GROUP BY 1, 2",
+		"SELECT area, time_bucket('1 h', ts), sum(value) FROM readings JOIN areas USING (line) GROUP BY 1, 2",
+		"SELECT 'l' || 3 / substr(device, 2)::int, ts, sum(value) FROM readings WHERE value > 3 GROUP BY 1, 2",
+	} {
+		for _, use := range []string{
+			"SELECT * FROM w WHERE a = 'l1' UNION ALL SELECT * FROM w WHERE b = to_timestamp(3600)",
+			"SELECT * FROM w WHERE a = 'l1' OR v > 8 UNION ALL SELECT * FROM w WHERE b = to_timestamp(3600)",
+			"SELECT * FROM w WHERE a = 'l1' UNION ALL SELECT * FROM w WHERE b = to_timestamp(3600) UNION ALL TABLE w",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.a = x.a AND y.b > to_timestamp(3600)) FROM w x WHERE b = to_timestamp(3600) OR a = 'l1'",
+			"SELECT *, (SELECT count(*) FROM w y WHERE y.b = x.b) FROM w x WHERE a = 'l1' UNION ALL SELECT *, 0 FROM w WHERE b = to_timestamp(3600)",
+		} {
+			var answers [2][]string
+			var summaries [2]bool
+			for i, how := range []string{"", "MATERIALIZED"} {
+				query := "WITH w (a, b, v) AS " + how + " (" + definition + ") " + use
+				answers[i] = slices.Sorted(strings.Lines(s.Must(query).String() + "\n"))
+				summaries[i] = strings.Contains(s.Must("EXPLAIN "+query).String(), "Summarize")
+			}
+			if !slices.Equal(answers[0], answers[1]) || summaries[0] != summaries[1] {
+				t.Errorf("%s\n%s\n got %q\nwant %q\nsummaries: %v", definition, use, answers[0], answers[1], summaries)
+			}
+		}
+	}
+}

@@ -45,5 +45,27 @@ To go on doubling across fetches would waste ever more values beside other sessi
 A tester had measured 3.4 to 3.7 s when each fetch started from one value, and 0.16 to 0.59 s before values were given back between fetches.
 A long statement that reads a table and calls `nextval` makes the replicas remember what is written meanwhile, as a cursor does.
 
-**Open.** An error in what a replica computes, or below a window that makes no such calls, still comes before the rows that precede it
-(`TestACursorRaisesNoErrorOfAStoredRowThatIsNotFetched`, expected to fail). The first would need pages that carry both rows and an error. No fix was tried.
+## Replicas, and windows that make no calls
+
+**How it showed.** `FETCH 2` from `SELECT 6 / (3 - value) FROM readings` failed on the third row. So did `LIMIT`, `EXISTS`, and `row_number() OVER ()` above such a filter.
+
+**Cause.** A replica failed its whole page, a scan tested its condition on a whole batch, a subquery's read was held whole before any row was looked at, and a window read all its input first.
+
+**Fix.**
+
+- A fragment says whether its reader may stop. If so, the replica tries a failed batch again a row at a time, and ends the page with the error. Whoever reads past the rows gets it.
+- A subquery's held read keeps its error behind its rows.
+- A window with no keys whose input fails hands on the rows whose results do not depend on the rest, and then fails.
+
+**Tests.** `postgres/unread_errors.txt`, whose output is PostgreSQL 15's, `TestACursorRaisesNoErrorOfAStoredRowThatIsNotFetched`,
+`TestAPageThatFillsUpBeforeARowsErrorLosesNeitherRowsNorError` and `TestCombinedResultsKeepARowsErrorInItsPlace`.
+
+**What failed on the way.** A page that fills up while a batch is tried again would go on after that batch, and lose both rows and the error. So such a page takes the rest of the batch.
+PostgreSQL raised some errors that the first version did not: `first_value` and `nth_value` look at their row even if it is past the frame. They now do here, and 5,184 queries with different calls, frames and limits agree.
+To keep expressions that can fail from the replicas would slow queries that work. To read again after an error would need to know which spans had been consumed.
+
+**Cost.** Fragments are of format 4. They are never stored. A query in which no row fails does the same work as before.
+
+**Open.** Three things are still worked out ahead of the rows (`TestACursorRaisesNoErrorOfARowThatIsWorkedOutAhead`, expected to fail): a condition on the names of devices or sensors, a window function's arguments,
+and the input of a sort, a grouping or a window with keys. PostgreSQL reads all of that input too, unless an index gives the order, as it can for one sensor's `ORDER BY ts LIMIT`.
+The scan cannot drop such an error by itself, since over several sensors PostgreSQL sorts, and raises it.

@@ -24,4 +24,11 @@ now needs no rows beyond that use's, so the held rows are narrowed to the line (
 An earlier fix computed each use apart, and made the sums agree by keeping each group's first result. A tester showed that a correlated use then took 25 to 50 times as long,
 and that two broad uses needed more memory than before. Even `plant = 'p'` can be broad, and the planner cannot tell, so that fix was undone (`TestANarrowedQueryGivesTheRowsOfAWholeOneInOneRead`).
 
-**Open.** Uses that narrow different columns still hold the whole view, and can be refused (`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, expected to fail).
+**Uses that test different columns.** One use for a line and one for a time narrowed neither column, so the whole view was held. It is now narrowed by the `OR` of the uses' tests
+(`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`). The replicas still read as much as before, and test that `OR` on each reading or summary.
+
+The first version did this for any column. Of 978 generated queries, 48 then lost their summaries or their merging of devices, as the `OR` came between a join and its scan. In 22 a computed column raised an error
+for a row that the view leaves out. So only the stored columns of a view of one table count, and roundings of its times. With that, none of the 978 changed (`TestUsesThatTestDifferentColumnsKeepTheirRowsAndSummaries`).
+
+**Open.** Uses that narrow different columns still hold the whole view if it has a join, or if some use tests only computed columns. They can be refused
+(`TestAViewOfSumsIsNarrowedForAUseThatTestsAComputedColumn`, expected to fail).

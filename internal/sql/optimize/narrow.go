@@ -25,10 +25,18 @@ func (o *optimizer) narrowWith(n plan.Node) plan.Node {
 		return with
 	}
 	var conditions []plan.Expr
+	var loose []int
 	for i, own := range with.Definition.Output() {
-		if tests := testsOfColumn(filters, i, own); tests != nil {
+		if tests := testsOfColumn(filters, i, with.Definition.Output()); tests != nil {
 			conditions = append(conditions, plan.Conjuncts(factor(&plan.Or{Args: tests}))...)
+		} else if isStored(with.Definition, own) {
+			loose = append(loose, i)
 		}
+	}
+	// Scans that test different columns narrow none of them alone.
+	tests := plan.Map(filters, func(filter *plan.Filter) plan.Expr { return testOf(filter, loose, with.Definition.Output()) })
+	if !slices.Contains(tests, nil) {
+		conditions = append(conditions, &plan.Or{Args: tests})
 	}
 	if conditions != nil {
 		with.Definition = o.push(with.Definition, conditions)
@@ -36,24 +44,51 @@ func (o *optimizer) narrowWith(n plan.Node) plan.Node {
 	return with
 }
 
-// testsOfColumn takes the filters of all a With's scans. It returns tests of its column own, at position i,
+// testsOfColumn takes the filters of all a With's scans. It returns tests of column i of its own,
 // one of which holds for each row that a scan needs. It returns nil if there are none such.
-func testsOfColumn(filters []*plan.Filter, i int, own plan.Column) (tests []plan.Expr) {
+func testsOfColumn(filters []*plan.Filter, i int, own []plan.Column) (tests []plan.Expr) {
 	for _, filter := range filters {
-		columns := filter.Output()
-		test := weaken(filter.Where, func(e plan.Expr) plan.Expr {
-			if traits := plan.ExprTraits(e); len(traits.Free) == 1 && comparesOnly(e, columns[i], columns) {
-				return e
-			}
-			return nil
-		})
-		if test != nil {
-			tests = append(tests, renamed([]plan.Expr{test}, columns[i:i+1], []plan.Column{own})...)
+		if test := testOf(filter, []int{i}, own); test != nil {
+			tests = append(tests, test)
 		} else if !followsOuterScan(filter, filters, i) {
 			return nil
 		}
 	}
 	return tests
+}
+
+// isStored reports whether a column of n is one of its only table, or a rounding of such a time. A test of another
+// could fail on rows that n leaves out, or come between a join and the summaries below it.
+func isStored(n plan.Node, c plan.Column) bool {
+	switch n := n.(type) {
+	case *plan.Scan:
+		return true
+	case *plan.Filter:
+		return isStored(n.Input, c)
+	case *plan.Project, *plan.Aggregate:
+		through, _ := transparent(n)
+		e := replacementsOf(through)[c.ID]
+		if rounded := roundedTime(e); rounded != nil {
+			e = rounded
+		}
+		below, ok := e.(plan.Column)
+		return ok && isStored(plan.Inputs(n)[0], below)
+	default:
+		return false
+	}
+}
+
+// testOf returns what a scan's filter says of the columns at some positions, in terms of the With's own, or nil.
+func testOf(filter *plan.Filter, positions []int, own []plan.Column) plan.Expr {
+	columns := filter.Output()
+	return weaken(filter.Where, func(e plan.Expr) plan.Expr {
+		for _, i := range positions {
+			if comparesOnly(e, columns[i], columns) && len(plan.ExprTraits(e).Free) == 1 {
+				return renamed([]plan.Expr{e}, columns[i:i+1], own[i:i+1])[0]
+			}
+		}
+		return nil
+	})
 }
 
 // followsOuterScan reports whether a scan wants only rows that equal, in column i, the current row of an enclosing scan.

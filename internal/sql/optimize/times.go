@@ -188,9 +188,15 @@ func truncation(unit types.Unit, zone, time plan.Expr) plan.Expr {
 // isRounding reports whether e rounds a scan's times down, by arguments that are known
 // wherever the scan runs.
 func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
+	return isColumn(roundedTime(e), scan.Time)
+}
+
+// roundedTime returns the time that e rounds down by arguments that are the same for all rows, or nil.
+func roundedTime(e plan.Expr) plan.Expr {
 	call, ok := e.(*plan.Call)
-	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) || !call.Func.CanFollow(1) {
-		return false
+	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !call.Func.CanFollow(1) ||
+		!plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant() {
+		return nil
 	}
-	return plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant()
+	return call.Args[1]
 }
