@@ -15,7 +15,7 @@ Their users also take it that a later row has a higher id: `last()` sorts by it.
 
 A write is normally acknowledged only once it is visible, a lead later. No query reads the counter, and a conflict returns its
 newest value, so taking a value skips that wait. Sessions of one node that wait together share one change. A statement does not
-know how many rows it will have, so it takes 1, 2, 4 and so on, and gives the rest back if nobody has taken later ones.
+know how many rows it will have, unless it lists them, so it takes 1, 2, 4 and so on, and gives the rest back if nobody has taken later ones.
 
 With 48 pgbench clients on three local nodes, one row a statement, that gave 2,580 inserts a second and no gap in 7,377 ids.
 

@@ -78,6 +78,8 @@ type execution struct {
 	allotments map[string]*allotment
 	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
 	lastFetched map[string]int64
+	// changedCounter is set once the statement has begun to change a sequence's counter.
+	changedCounter bool
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column
@@ -160,6 +162,10 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		if err != nil && !errors.Is(err, ErrAbandoned) {
 			err = partly("the statement was committed", err)
 		}
+	}
+	if sqlstate.Is(err, sqlstate.Unavailable) || sqlstate.Is(err, sqlstate.Overloaded) || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		// Giving values back could put off the refusal.
+		x.allotments = nil
 	}
 	x.returnUnused()
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {

@@ -84,8 +84,8 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 		m.worked += worked
 	default:
 		m.age, m.waited, m.worked = m.age+time.Since(x.started), m.waited+waited-before, m.worked+worked
-		if waited-before >= heldUpFrom {
-			m.heldUp += waited - before
+		if held := waited - max(before, time.Duration(sheet.Excused.Load())); held >= heldUpFrom {
+			m.heldUp += held
 		}
 	}
 	return err

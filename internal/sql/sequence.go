@@ -7,7 +7,6 @@ import (
 	"errors"
 	"math"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -36,17 +35,8 @@ type counter struct {
 	mu sync.Mutex
 	// open gathers the sessions that will share the next change.
 	open *draw
-}
 
-// draw is a run of values that some sessions take together.
-type draw struct {
-	count int64
-	// The rest may be read once done is closed.
-	done  chan struct{}
-	first int64
-	err   error
-	// hiddenSets is the counter's, as the values were taken.
-	hiddenSets int64
+	progress progress
 }
 
 func newCounter(s *catalog.Sequence) *counter {
@@ -85,7 +75,9 @@ func hiddenSets(row []types.Value) (count int64) {
 }
 
 // change replaces the next value with what to makes of it. sets says that values below the old one may be in use. The caller holds saving.
-func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) error {
+func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to func(next int64) int64) (err error) {
+	end := c.progress.follow(backend.TimesheetOf(ctx))
+	defer func() { end(err) }()
 	m := counterMutation(c.sequence)
 	for range maxAttempts {
 		state := counterIn(c.stored, c.sequence)
@@ -126,78 +118,6 @@ func (c *counter) after(value, count int64) int64 {
 		return math.MaxInt64
 	}
 	return value + count*c.sequence.Increment
-}
-
-// taken is the first of a run of values, and the counter's hiddenSets at that time.
-type taken struct{ first, hiddenSets int64 }
-
-// take takes count new values.
-func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (taken, error) {
-	c.mu.Lock()
-	leads := c.open == nil
-	if leads {
-		c.open = &draw{done: make(chan struct{})}
-	}
-	d, offset := c.open, c.open.count
-	d.count += count
-	c.mu.Unlock()
-	if leads {
-		c.carryOut(context.WithoutCancel(ctx), w, d)
-	} else if err := awaitOthers(ctx, d.done); err != nil {
-		// Its values are skipped.
-		return taken{}, err
-	}
-	return taken{c.after(d.first, offset), d.hiddenSets}, d.err
-}
-
-// awaitOthers waits for another's change of a counter, and charges the request for that. It is the cluster that
-// keeps that waiting, so a queue of requests must not each start their waiting afresh, nor live by a younger one's deadline.
-func awaitOthers(ctx context.Context, done <-chan struct{}) error {
-	// A healthy cluster's answer does not count, as in the router.
-	const prompt = 30 * time.Millisecond
-	began, request := time.Now(), backend.TimesheetOf(ctx)
-	if request == nil {
-		<-done
-		return nil
-	}
-	defer func() { request.Waited.Add(int64(max(time.Since(began)-prompt, 0))) }()
-	select {
-	case <-done:
-		return nil
-	case <-time.After(max(request.Left(), 0) + prompt):
-		return backend.OutOfTime()
-	}
-}
-
-// latch is a lock that is taken by receiving, so that a wait for it can end.
-type latch chan struct{}
-
-func (l latch) Lock()   { <-l }
-func (l latch) Unlock() { l <- struct{}{} }
-
-func (l latch) TryLock() bool {
-	select {
-	case <-l:
-		return true
-	default:
-		return false
-	}
-}
-
-func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
-	defer close(d.done)
-	d.err = awaitOthers(ctx, c.saving)
-	c.mu.Lock()
-	c.open = nil
-	c.mu.Unlock()
-	if d.err != nil {
-		return
-	}
-	defer c.saving.Unlock()
-	d.err = c.change(ctx, w, false, func(next int64) int64 {
-		d.first, d.hiddenSets = next, hiddenSets(c.stored)
-		return c.after(next, d.count)
-	})
 }
 
 // allotment is the values of one sequence that a statement has taken and not used: from next up to end.
@@ -254,7 +174,30 @@ func (x *execution) allotment(function, name string) (*allotment, error) {
 	return x.allotments[name], nil
 }
 
-// NextValue implements builtin.Session. A statement takes twice as many values each time.
+// listedRows returns the length of an INSERT's VALUES list, or 0.
+func (x *execution) listedRows() int64 {
+	switch {
+	case x.longInsert != nil:
+		return int64(x.longInsert.Len())
+	case x.change != nil:
+		return int64(x.change.Listed)
+	}
+	return 0
+}
+
+// beginCounterChange pauses the statement before it changes a counter. One that does so again and again,
+// as does a long script, or that is too old to be refused in time, is not charged for steps that end soon.
+func (x *execution) beginCounterChange() {
+	const bulkRows = 1000
+	x.session.Pause()
+	loads, inScript := len(x.input) > 1 || x.listedRows() > bulkRows, !x.session.message.short && x.session.message.statements > 1
+	if x.changedCounter || loads || inScript || x.Age() >= refusalLimit {
+		backend.TimesheetOf(x.ctx).ExpectManySteps()
+	}
+	x.changedCounter = true
+}
+
+// NextValue implements builtin.Session. A statement first takes a value for each row that it lists, and then twice as many each time.
 func (x *execution) NextValue(name string) (value int64, err error) {
 	const mostAtOnce = 1 << 16
 	a, err := x.allotment("nextval()", name)
@@ -262,8 +205,8 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 		return 0, err
 	}
 	if a.next == a.end {
-		x.session.Pause()
-		a.size = min(cmp.Or(2*a.size, x.lastFetched[name], 1), mostAtOnce)
+		x.beginCounterChange()
+		a.size = min(cmp.Or(2*a.size, x.lastFetched[name], x.listedRows(), 1), mostAtOnce)
 		if err := x.session.engine.checkCounters(); err != nil {
 			return 0, err
 		}
@@ -346,10 +289,11 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 		x.session.taken.note(a.sequence, value)
 		value = a.after(value, 1)
 	}
-	x.session.Pause()
-	if err := awaitOthers(x.ctx, a.saving); err != nil {
+	x.beginCounterChange()
+	wait := a.newWait(x.ctx)
+	if _, err := wait.until(nil); err != nil {
 		return err
 	}
 	defer a.saving.Unlock()
-	return a.change(x.ctx, x.config().Writer, true, func(int64) int64 { return value })
+	return a.change(wait.rest(x.ctx), x.config().Writer, true, func(int64) int64 { return value })
 }

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // waitNoter notes how long a change's request has been kept waiting.
@@ -68,4 +69,73 @@ func TestARequestDoesNotWaitForASequenceByAYoungerOnesDeadline(t *testing.T) {
 			}
 		})
 	}
+}
+
+// scripted is a cluster whose changes have the given outcomes, and then succeed.
+type scripted struct {
+	backend.Writer
+	outcomes []func(context.Context) error
+	saves    int
+}
+
+func (s *scripted) Save(ctx context.Context, _ []backend.Mutation) (topology.Stamp, error) {
+	if s.saves++; s.saves <= len(s.outcomes) {
+		return 0, s.outcomes[s.saves-1](ctx)
+	}
+	return 1, nil
+}
+
+func TestARequestIsNotRefusedASequenceByAnOlderOnesDeadline(t *testing.T) {
+	// The old one runs out of time as it waits for the turn, or as it saves.
+	for _, held := range []time.Duration{100 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) })
+			c, old := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), backend.WithArrival(t.Context(), arrival(time.Now().Add(-1500*time.Millisecond)))
+			c.saving.Lock()
+			time.AfterFunc(held, c.saving.Unlock)
+			go func() { _, _ = c.take(old, stalled{}, 1) }()
+			time.Sleep(time.Millisecond)
+			if _, err := c.take(backend.WithArrival(t.Context(), arrival(time.Now())), new(scripted), 1); err != nil {
+				t.Errorf("with the counter held for %v: %v", held, err)
+			}
+		})
+	}
+}
+
+func TestAChangeOfASequenceThatIsTriedAgainServesNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCounter(&catalog.Sequence{Start: 1, Increment: 2})
+		node := &scripted{outcomes: []func(context.Context) error{func(context.Context) error {
+			time.Sleep(time.Second)
+			return &backend.ConflictError{Conflicts: []backend.Conflict{{Newest: []types.Value{types.NewInt(101)}}}}
+		}}}
+		earlier := make(chan taken)
+		go func() {
+			run, _ := c.take(t.Context(), node, 3)
+			earlier <- run
+		}()
+		time.Sleep(time.Millisecond)
+		later, err := c.take(t.Context(), node, 5)
+		if first := <-earlier; err != nil || first.first != 101 || later.first != 107 || c.stored[0].Int() != 117 || node.saves != 2 {
+			t.Errorf("they got %v and %v in %d attempts, with the error %v, and left %v", first, later, node.saves, err, c.stored)
+		}
+	})
+}
+
+func TestALongRequestWaitsForASequenceOnceInAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCounter(&catalog.Sequence{Start: 1, Increment: 1})
+		outage := func(ctx context.Context) error {
+			time.Sleep(min(backend.TimesheetOf(ctx).Left(), 1500*time.Millisecond))
+			return backend.OutOfTime()
+		}
+		node := &scripted{outcomes: []func(context.Context) error{outage, outage}}
+		go func() { _, _ = c.take(backend.WithArrival(t.Context(), arrival(time.Now())), node, 1) }()
+		time.Sleep(time.Millisecond)
+		long := backend.WithArrival(t.Context(), arrival(time.Now()))
+		long.Worked.Store(int64(backend.LongWork))
+		if _, err := c.take(long, node, 1); err == nil || long.Age() > 2*time.Second {
+			t.Errorf("it ended after %v with %v", long.Age(), err)
+		}
+	})
 }

@@ -13,4 +13,4 @@ So a request that reached the counter after a younger one lived by that one's.
 
 **What failed.** The first attempt to repeat it showed nothing. It showed once the catalog kept changing too, and the statements came only in the node's first seconds.
 
-**Cost.** A timer for each wait. If the request that leads a shared change runs out of time, the younger ones that share it are refused with it.
+**Cost.** A timer for each wait. If the request that leads a shared change runs out of time, the younger ones that share it were refused with it, until [a later fix](short-waits-for-a-sequence-added-up.md).

@@ -27,6 +27,8 @@ type Timesheet struct {
 	// which end soon are excused. Excused is their part of Waited.
 	ManySteps atomic.Bool
 	Excused   atomic.Int64
+	// OnStep, if set, is called after each step that ends soon, for the sake of others who wait behind the request.
+	OnStep atomic.Pointer[func()]
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
 	// Tickets maps the lowest table of a commit that a conflict has ended to its Ticket, for the commit that follows it.

@@ -94,8 +94,14 @@ func (d Deadline) NoteWait(length time.Duration) {
 // NoteStep records that a step has succeeded, for which the given waits were noted. A request
 // of many steps is not charged for one that did not hold it up by itself.
 func (d Deadline) NoteStep(waited time.Duration) {
-	if d.request != nil && waited > 0 && waited < heldUp && d.request.ManySteps.Load() {
+	if d.request == nil || waited >= heldUp {
+		return
+	}
+	if waited > 0 && d.request.ManySteps.Load() {
 		d.request.Excused.Add(int64(waited))
+	}
+	if notify := d.request.OnStep.Load(); notify != nil {
+		(*notify)()
 	}
 }
 

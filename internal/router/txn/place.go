@@ -13,6 +13,7 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/queues"
 	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -28,7 +29,12 @@ const (
 // takeTicket gives the commit its rank. The lifetime runs from the request's arrival, and a commit that is worked
 // out again after a conflict has the very same rank, and so the places of the one before.
 func (c *commit) takeTicket(ctx context.Context) {
-	ends := c.floor + command.RequestLifetime - clock.Ticks(min(deadline.Of(ctx).Age(), maxSeniority))
+	seniority := min(deadline.Of(ctx).Age(), maxSeniority)
+	if len(c.rows) == 1 && c.rows[0].Table == catalog.SequenceTable && !c.slow() {
+		// A node's requests wait behind its change of a counter, so old ones on other nodes must not keep passing it.
+		seniority = 0
+	}
+	ends := c.floor + command.RequestLifetime - clock.Ticks(seniority)
 	found, _ := c.tickets.LoadAndDelete(slices.Min(c.tables))
 	if kept, ok := found.(backend.Ticket); ok && kept.Deadline+clock.Ticks(maxSeniority) > ends {
 		c.ticket = kept

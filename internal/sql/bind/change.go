@@ -63,6 +63,8 @@ type Change struct {
 	Joins bool
 	// AnySize lifts the limit on a row, which an added column's default can have taken it past.
 	AnySize bool
+	// Listed is the number of rows in an INSERT's VALUES list, or 0.
+	Listed int
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -155,6 +157,7 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	case len(query.ValuesLists) > 0 && len(query.SortClause) == 0 && query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil:
 		rows := b.valueRows(query.ValuesLists)
 		checkWidth(rows[0])
+		change.Listed = len(rows)
 		input, given = b.insertedValues(rows, table, positions, outer)
 	default:
 		r := b.query(query, outer)

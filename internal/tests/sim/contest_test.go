@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/router/sched"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -267,6 +270,40 @@ func TestACommitRacesForItsRowBeforeItKeepsAPlace(t *testing.T) {
 		err := s.call(s.node(3).server, func(ctx context.Context, r *router.Router) error { return increment(ctx, r, map[int]int{}, 1) })
 		if took := s.now - began; err != nil || took > 100*time.Millisecond {
 			t.Errorf("a junior ends after %v with %v", took, err)
+		}
+	})
+}
+
+// All of a node's requests wait behind its change of a counter, whichever of them makes it.
+func TestAnOldRequestDoesNotPassOthersAtASequencesCounter(t *testing.T) {
+	stage(t, 3, func(s *scene) {
+		stale := []backend.Mutation{{Table: catalog.SequenceTable, Device: keys.Global, RowKey: "counter", Old: listRow([]int{7}), New: listRow([]int{1})}}
+		first, old := s.node(2).server, s.node(3).server
+		var waited time.Duration
+		done := false
+		s.clients.Go(func() {
+			_ = s.call(old, func(ctx context.Context, r *router.Router) error {
+				_ = sched.Sleep(ctx, old.scheduler(), 3300*time.Millisecond)
+				began, fresh := s.now, slices.Clone(stale)
+				fresh[0].Old = nil
+				if _, err := r.Save(ctx, fresh); err != nil {
+					t.Error(err)
+				}
+				waited, done = s.now-began, true
+				return nil
+			})
+		})
+		s.clients.sleep(3 * time.Second)
+		// This one takes a place, and lets it lapse.
+		_ = s.call(first, func(ctx context.Context, r *router.Router) error {
+			_, _ = r.Save(ctx, stale)
+			_ = sched.Sleep(ctx, first.scheduler(), 200*time.Millisecond)
+			_, err := r.Save(ctx, stale)
+			return err
+		})
+		s.clients.sleep(3 * time.Second)
+		if !done || waited < 200*time.Millisecond {
+			t.Errorf("the old request waited %v behind a change that began before its own", waited)
 		}
 	})
 }
