@@ -24,13 +24,10 @@ func (e *Engine) checkCounters() error {
 // RaiseSequence moves the sequence of a table's column past the highest value that the column has outside some spans.
 // It never lowers one.
 func (e *Engine) RaiseSequence(ctx context.Context, table string, column catalog.Column, unreadable []keys.Span) error {
-	config := e.config
-	reading := NewEngine(Config{Reader: readerAround{config.Reader, unreadable}, Writer: config.Writer, Schema: config.Schema, CPU: config.CPU, Memory: config.Memory})
-	s, err := reading.newSession(config.Schema.Catalog(), "", func(*catalog.Catalog) catalog.Role { return catalog.AdminRole })
+	s, err := e.sessionAround(unreadable)
 	if err != nil {
 		return err
 	}
-	s.enlist()
 	defer s.Close()
 	var highest numberSink
 	query := fmt.Sprintf("SET statement_timeout = 0; SELECT max(%s) FROM public.%s", pgcatalog.QuoteIdentifier(column.Name), pgcatalog.QuoteIdentifier(table))
@@ -40,12 +37,23 @@ func (e *Engine) RaiseSequence(ctx context.Context, table string, column catalog
 	c := e.counter(column.Sequence)
 	c.saving.Lock()
 	defer c.saving.Unlock()
-	return c.change(ctx, config.Writer, false, func(next int64) int64 {
+	return c.change(ctx, e.config.Writer, false, func(next int64) int64 {
 		if next > highest.value {
 			return next
 		}
 		return c.after(next, (highest.value-next)/c.sequence.Increment+1)
 	})
+}
+
+// sessionAround returns an admin's session that reads as if some spans were empty.
+func (e *Engine) sessionAround(unreadable []keys.Span) (*Session, error) {
+	config := e.config
+	reading := NewEngine(Config{Reader: readerAround{config.Reader, unreadable}, Writer: config.Writer, Schema: config.Schema, CPU: config.CPU, Memory: config.Memory})
+	s, err := reading.newSession(config.Schema.Catalog(), "", func(*catalog.Catalog) catalog.Role { return catalog.AdminRole })
+	if err == nil {
+		s.enlist()
+	}
+	return s, err
 }
 
 // readerAround reads as if some spans were empty.

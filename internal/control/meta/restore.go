@@ -113,12 +113,14 @@ func (v *View) shutOut(recovery Recovery, surveyed int) {
 }
 
 // leap starts an era. It passes the catalog versions that the clock may carry, and the table ids under which ranges may hold data.
+// The positions of lost columns can be passed only once the rows have been read.
 func (v *View) leap(at int64) error {
 	v.Revision = max(v.Revision+revisionLeap, uint64(max(at, 0)))
 	v.Era = v.Revision
 	leapt := v.Catalog.Clone()
 	leapt.Version += revisionLeap
 	leapt.NextTableID += tableIDLeap
+	leapt.ColumnsInDoubt = true
 	encoded, err := json.Marshal(leapt)
 	if err != nil {
 		return err

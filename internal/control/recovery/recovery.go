@@ -24,8 +24,11 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -67,13 +70,21 @@ func Send(ctx context.Context, t *transport.Transport, address string, order Ord
 	})
 }
 
+// Rows reads the rows that survive, which are those outside some spans.
+type Rows interface {
+	// RaiseSequence moves the sequence of a table's column past the highest value that the column has.
+	RaiseSequence(ctx context.Context, table string, column catalog.Column, gone []keys.Span) error
+	// StoredKinds returns the kind of the values at each position of a table's rows, as far as the widest goes.
+	StoredKinds(ctx context.Context, table *catalog.Table, gone []keys.Span) ([]types.Kind, error)
+}
+
 type service struct {
 	transport *transport.Transport
 	host      *replica.Host
 	meta      *meta.Client
 	clock     *clock.Clock
 	claims    *claims
-	raise     RaiseFunc
+	rows      Rows
 	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
 	claim        claim
 	lastSurveyed topology.NodeID
@@ -85,8 +96,8 @@ type revival struct {
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, raise RaiseFunc) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), raise: raise}
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows) {
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
@@ -196,7 +207,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 	if err := errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx)); err != nil {
 		return err
 	}
-	return s.raiseSequences(ctx, done)
+	return errors.Join(s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
 }
 
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 )
@@ -15,11 +14,8 @@ import (
 // set a counter back behind rows that survive. Before it, the catalog stops the sequences, and after the last
 // revival they are moved past those rows. An order that stops in between leaves that to the next.
 
-// raiseTimeout is how long a sequence's table is tried again, while revived ranges settle what was under way.
-const raiseTimeout = 30 * time.Second
-
-// RaiseFunc moves the sequence of a table's column past the highest value that the column has outside some spans.
-type RaiseFunc func(ctx context.Context, table string, column catalog.Column, gone []keys.Span) error
+// retryTimeout is how long a table is tried again, while revived ranges settle what was under way.
+const retryTimeout = 30 * time.Second
 
 // setsCountersBack reports whether a copy's revival may lose changes of the counters.
 func (c Copy) setsCountersBack() bool {
@@ -60,13 +56,11 @@ func (s service) raiseSequences(ctx context.Context, done *Plan) error {
 }
 
 func (s service) raiseSequence(ctx context.Context, table string, column *catalog.Column, gone []keys.Span) error {
-	for until := time.Now().Add(raiseTimeout); ; {
-		err := s.raise(ctx, table, *column, gone)
+	return untilSettled(ctx, func() error {
+		err := s.rows.RaiseSequence(ctx, table, *column, gone)
 		if owner := s.meta.Catalog().SequenceOwner(column.Sequence.Name); owner == nil || owner.Sequence.ID != column.Sequence.ID {
 			return nil // It has been dropped or restarted.
 		}
-		if err == nil || time.Now().After(until) || !wait.Sleep(ctx, passPause) {
-			return err
-		}
-	}
+		return err
+	})
 }

@@ -61,7 +61,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.startRouting(meter)
 	n.startEngine()
-	recovery.Serve(n.transport, n.host, n.meta, n.engine.RaiseSequence)
+	recovery.Serve(n.transport, n.host, n.meta, n.engine)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {

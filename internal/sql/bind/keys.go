@@ -1,15 +1,26 @@
 package bind
 
 import (
+	"slices"
+
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // Keys returns a query for the primary keys of all a table's rows.
 func Keys(table *catalog.Table) plan.Node {
 	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
 	return &plan.Project{Input: scan, Columns: passThrough(plan.Map(table.PrimaryKey, func(position int) plan.Column { return scan.Columns[position] }))}
+}
+
+// Shapes returns a query for the catalog.Column.Shape of each of a table's rows.
+func Shapes(table *catalog.Table) plan.Node {
+	shaped := *table
+	shaped.Columns = append(slices.Clip(table.Columns), catalog.Column{Type: types.Bytea, Shape: true})
+	scan := newBinder(nil, &parse.Statement{}).scan(&shaped).node.(*plan.Scan)
+	return &plan.Project{Input: scan, Columns: passThrough(scan.Columns[len(table.Columns):])}
 }
 
 // Rows returns a query for all a table's rows.

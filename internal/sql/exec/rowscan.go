@@ -201,11 +201,26 @@ func (f *field) show(piece *scan.Rows, from, to int) {
 func (f *field) gather(piece *scan.Rows, from, to, step int) {
 	column.Truncate(&f.patched)
 	for row := from; row != to; row += step {
-		if f.Position < len(piece.Columns) && (piece.Width == nil || f.Position < int(piece.Width[row])) {
+		switch {
+		case f.Position < len(piece.Columns) && (piece.Width == nil || f.Position < int(piece.Width[row])):
 			f.patched.Append(piece.Columns[f.Position].Get(row))
-		} else {
+		case f.Position == plan.ShapePosition:
+			f.patched.Append(shapeOf(piece, row))
+		default:
 			f.patched.Append(f.Missing)
 		}
 	}
 	f.out = f.patched
+}
+
+// shapeOf returns a text with the kind of each value that a row has.
+func shapeOf(piece *scan.Rows, row int) types.Value {
+	kinds := make([]byte, len(piece.Columns))
+	if piece.Width != nil {
+		kinds = kinds[:piece.Width[row]]
+	}
+	for i := range kinds {
+		kinds[i] = byte(piece.Columns[i].Get(row).Kind())
+	}
+	return types.NewText(string(kinds))
 }

@@ -49,7 +49,11 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 	}
 	for position, c := range n.Columns {
 		if !plan.Has(devices.Key[:], c.ID) {
-			scan.Fields = append(scan.Fields, plan.Field{Column: c, Name: table.Columns[position].Name, Position: position, Missing: table.Columns[position].Missing})
+			field := plan.Field{Column: c, Name: table.Columns[position].Name, Position: position, Missing: table.Columns[position].Missing}
+			if table.Columns[position].Shape {
+				field.Position = plan.ShapePosition
+			}
+			scan.Fields = append(scan.Fields, field)
 		}
 	}
 	return scan

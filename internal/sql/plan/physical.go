@@ -105,6 +105,9 @@ type RowScan struct {
 	Backward bool
 }
 
+// ShapePosition is the Position of a Field that is a catalog.Column's Shape.
+const ShapePosition = 1 << 16
+
 // Field is a stored column.
 type Field struct {
 	Name     string

@@ -137,7 +137,7 @@ func createView(c *catalog.Catalog, view *catalog.View) string {
 	for _, name := range slices.Sorted(maps.Keys(view.Uses)) {
 		var columns []catalog.Column
 		if table := c.Tables[name]; table != nil {
-			columns = slices.DeleteFunc(slices.Clone(table.Columns), func(c catalog.Column) bool { return c.Hidden })
+			columns = visibleColumns(table)
 		} else {
 			columns = c.Views[name].Columns
 		}
@@ -150,6 +150,10 @@ func createView(c *catalog.Catalog, view *catalog.View) string {
 		head += " WITH (" + strings.Join(options, ", ") + ")"
 	}
 	return head + " AS " + view.Query
+}
+
+func visibleColumns(table *catalog.Table) []catalog.Column {
+	return slices.DeleteFunc(slices.Clone(table.Columns), func(c catalog.Column) bool { return c.Hidden })
 }
 
 func names(columns []catalog.Column) string {
@@ -189,7 +193,7 @@ func createTable(table *catalog.Table) string {
 		elements = append(elements, "PRIMARY KEY"+nameList(key))
 	}
 	statement := fmt.Sprintf("CREATE TABLE %s (%s)", pgcatalog.QuoteIdentifier(table.Name), strings.Join(elements, ", "))
-	if table.Kind == catalog.RowTable && len(table.Columns) == catalog.ValueColumn+1 && len(table.PrimaryKey) == catalog.ValueColumn {
+	if table.Kind == catalog.RowTable && len(visibleColumns(table)) == catalog.ValueColumn+1 && len(table.PrimaryKey) == catalog.ValueColumn {
 		statement += " WITH (append_only = false)"
 	}
 	return statement

@@ -102,3 +102,17 @@ func TestBudgetKeepsWhatIsInUse(t *testing.T) {
 		t.Fatalf("%d tables are kept, want 4", kept)
 	}
 }
+
+// A recovery can give a column's position to one of another type, if no row is left with the first.
+func TestAColumnDoesNotKeepTheKindOfRowsThatAreGone(t *testing.T) {
+	want := types.NewText("new")
+	chain := Chain{Versions: []Version{{Stamp: 30, Row: types.AppendRow(nil, []types.Value{want})}}}
+	b := NewBuilder(1, 1, 35, nil)
+	b.Rebase(tableAt(t, 25))
+	if _, err := b.Add(0, chain.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got := b.Finish().Columns[0].Get(0); got != want {
+		t.Errorf("read %v, want %v", got, want)
+	}
+}

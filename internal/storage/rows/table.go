@@ -194,7 +194,12 @@ func (b *Builder) addRow(device int32) {
 		if i < len(b.row) {
 			value = b.intern(b.row[i], i)
 		}
-		t.Columns[i].Append(value)
+		column := &t.Columns[i]
+		if !value.IsNull() && value.Kind() != column.Kind && len(column.Nulls) == len(t.Device) && !slices.Contains(column.Nulls, false) {
+			// The base's kind may be that of a column which a recovery lost, and whose rows have been deleted.
+			column.Resize(types.KindNull, len(t.Device))
+		}
+		column.Append(value)
 	}
 	t.Device, t.Width = append(t.Device, device), append(t.Width, uint16(len(b.row)))
 	t.bytes += cellBytes * len(t.Columns)

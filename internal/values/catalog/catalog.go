@@ -33,6 +33,8 @@ type Catalog struct {
 	LastCopied TableID `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
+	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.
+	ColumnsInDoubt bool `json:",omitempty"`
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
 
@@ -126,8 +128,8 @@ type Column struct {
 	// Modifiers are the numbers in a type such as numeric(10, 2).
 	Modifiers []int64 `json:",omitzero"`
 	NotNull   bool    `json:",omitzero"`
-	// Hidden marks the generated key of a table that was created without one.
-	// Users cannot see or name it.
+	// Hidden marks the generated key of a table that was created without one, or a column
+	// that a recovery lost. Users cannot see or name it.
 	Hidden bool `json:",omitzero"`
 	// Default is the text of an SQL expression, or empty.
 	Default string `json:",omitzero"`
@@ -135,6 +137,8 @@ type Column struct {
 	Missing types.Value `json:",omitzero"`
 	// Sequence gives the default of a serial or identity column.
 	Sequence *Sequence `json:",omitzero"`
+	// Shape makes the column read as a text with the types.Kind of each value in the stored row. No stored table has one.
+	Shape bool `json:"-"`
 }
 
 // View is a named query.

@@ -98,7 +98,7 @@ func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
 	changes, before := d.Changes(), c.Clone()
 	relations := slices.Sorted(maps.Keys(changes.Relations))
 	for _, name := range relations {
-		if !reflect.DeepEqual(d.Base.relation(name), c.relation(name)) {
+		if !reflect.DeepEqual(d.Base.relation(name), c.relation(name)) || c.ColumnsInDoubt && d.widens(name) {
 			return relationSubject(name)
 		}
 	}
@@ -115,6 +115,12 @@ func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
 		return usersSubject
 	}
 	return d.brokenLink(before, c, relations)
+}
+
+// widens reports whether the draft adds columns to a table that keeps its rows.
+func (d Draft) widens(name string) bool {
+	old, next := d.Base.Tables[name], d.Edited.Tables[name]
+	return old != nil && next != nil && old.ID == next.ID && len(next.Columns) > len(old.Columns)
 }
 
 // Changes returns what the draft does.
