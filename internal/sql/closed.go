@@ -12,7 +12,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// A write that began before a commit became pending can land after its last digest, and then goes with the table although it was not
+// A write of readings, which no seal stops, that began before a commit became pending can land after its last digest, and then goes with the table although it was not
 // copied. It is not acknowledged, and nobody may see it either: every snapshot that could show it has the table closed or gone.
 
 // closedWait is how long a statement waits for the commit that has closed one of its tables.

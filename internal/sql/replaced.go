@@ -60,6 +60,27 @@ func (v *saver) copied() []catalog.TableID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(v.replaced)), func(id catalog.TableID) bool { return v.draft.Edited.TableByID(id) != nil })
 }
 
+// sealDoomed ends the writes that were admitted to the tables of rows which the commit destroys, before it became pending. One that
+// landed after its last digest, or its rows, would keep only its rows of other tables. The commit holds no row yet that they could wait for.
+func (v *saver) sealDoomed(ctx context.Context) error {
+	var tables []backend.FencedTable
+	for _, table := range v.draft.Base.Tables {
+		if table.Kind == catalog.SeriesTable || v.draft.Edited.TableByID(table.ID) != nil {
+			continue
+		}
+		// Rejected readings are not atomic with rows, so they only matter to a copy.
+		if _, read := v.replaced[table.ID]; read || v.draft.Base.Owner(table) == nil {
+			tables = append(tables, fencedTable(table))
+		}
+	}
+	if len(tables) == 0 {
+		return nil
+	}
+	backend.TimesheetOf(ctx).ExpectManySteps()
+	v.session.Pause()
+	return unseen(v.config.Writer.Seal(ctx, tables))
+}
+
 // checkReplaced fails if another has changed a copied table. The last check closes them first.
 func (v *saver) checkReplaced(ctx context.Context, last bool) error {
 	copied := v.copied()

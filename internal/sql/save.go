@@ -135,7 +135,7 @@ func (v *saver) begin(ctx context.Context) (err error) {
 	}
 	v.draft = v.draft.Renumbered(ids)
 	v.writes.renumber(ids)
-	return nil
+	return v.sealDoomed(ctx)
 }
 
 // deletesRows reports whether the transaction deletes a stored row.

@@ -228,13 +228,16 @@ func (v *saver) truncationFence(ctx context.Context) backend.Fence {
 		return v.checkNoneArrived(ctx)
 	}}
 	for _, id := range v.truncated {
-		span := keys.Prefix()
-		if v.draft.Edited.TableByID(id).Kind == catalog.GlobalTable {
-			span = keys.Point(keys.Global)
-		}
-		fence.Tables = append(fence.Tables, backend.FencedTable{ID: id, Span: span})
+		fence.Tables = append(fence.Tables, fencedTable(v.draft.Edited.TableByID(id)))
 	}
 	return fence
+}
+
+func fencedTable(table *catalog.Table) backend.FencedTable {
+	if table.Kind == catalog.GlobalTable {
+		return backend.FencedTable{ID: table.ID, Span: keys.Point(keys.Global)}
+	}
+	return backend.FencedTable{ID: table.ID, Span: keys.Prefix()}
 }
 
 // checkNoneArrived fails if a truncated table has gained a row since deleteEmptied, other than the commit's own rejected readings.

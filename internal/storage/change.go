@@ -248,6 +248,10 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 			chains, heldBytes = append(chains, chain), heldBytes+chainBytes(&chain)
 		}
 		if slices.Contains(c.r.dropped, m.Table) {
+			// A seal still refuses the request, or its other rows would be saved without this one.
+			if blocked, fenced := c.fencedOut(m.Table, c.Request.ID); fenced {
+				return nil, blocked
+			}
 			continue
 		}
 		if chain.Locked {

@@ -30,6 +30,11 @@ func (all fences) without(ended func(fence) bool) fences {
 
 func (f fence) lapsedAt(stamp topology.Stamp) bool { return stamp > f.request.Deadline }
 
+// givesWayTo reports whether a later seal does all that f does. Those of failed commits would otherwise pile up before the next writer.
+func (f fence) givesWayTo(table catalog.TableID, later command.Request) bool {
+	return f.table == table && f.request.ID.IsSeal() && later.ID.IsSeal() && f.request.Deadline < later.Deadline
+}
+
 func (all fences) append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, len(all))
 	for _, f := range all {
@@ -67,7 +72,7 @@ func (c *changer) fence() command.Result {
 	if c.stamp > c.Request.Deadline {
 		return status(command.Expired)
 	}
-	c.r.fences = union(c.r.fences.without(func(f fence) bool { return f.lapsedAt(c.stamp) }), fence{c.Table, c.Request})
+	c.r.fences = union(c.r.fences.without(func(f fence) bool { return f.lapsedAt(c.stamp) || f.givesWayTo(c.Table, c.Request) }), fence{c.Table, c.Request})
 	byID := func(a, b command.RequestID) int { return bytes.Compare(a[:], b[:]) }
 	for _, id := range slices.SortedFunc(maps.Keys(c.r.intents.requests), byID) {
 		if id.Commit() == c.Request.ID.Commit() {

@@ -69,3 +69,21 @@ func TestAFenceKeepsRejectedReadingsOutUntilItsDeadline(t *testing.T) {
 		t.Fatalf("after the deadline, a Reject answered %+v", got)
 	}
 }
+
+func TestOnlyTheLatestSealOfATableStays(t *testing.T) {
+	r, writer := newWhole(t, vfs.NewMem()), request(1, deviceB)
+	earlier := command.Request{ID: command.SealID(1, ordersTable), Anchor: deviceA, Deadline: writer.Deadline}
+	later := command.Request{ID: command.SealID(2, ordersTable), Anchor: deviceA, Deadline: writer.Deadline + 1}
+	expect(t, r, 1, fenceOf(ordersTable, earlier), command.Done)
+	expect(t, r, 1, fenceOf(ordersTable, later), command.Done)
+	write := change(command.Commit, writer, mutation(deviceB, 0, 1))
+	if got := expect(t, r, 2, write, command.Blocked); got.Blocker != later {
+		t.Fatalf("the blocker is %+v", got.Blocker)
+	}
+	// A copy of the earlier command comes late.
+	expect(t, r, 2, fenceOf(ordersTable, earlier), command.Done)
+	expect(t, r, 2, decide(command.Resolve, earlier, command.Aborted, 0), command.Done)
+	expect(t, r, 2, write, command.Blocked)
+	expect(t, r, 2, decide(command.Resolve, later, command.Aborted, 0), command.Done)
+	expect(t, r, 2, write, command.Done)
+}

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
@@ -12,9 +13,9 @@ import (
 // fencing is the commands that fence one table in every range of a span.
 type fencing struct {
 	broadcast
-	commit  *commit
-	blocked []Blockage
-	expired bool
+	requestIn func(keys.Span) command.Request
+	blocked   []Blockage
+	expired   bool
 }
 
 // First skips the ranges in which nobody can write.
@@ -22,7 +23,7 @@ func (*fencing) First(from keys.Key) keys.Key { return from.LowestDevice() }
 
 // Encode names the range's own part, so that a writer can end the attempt without another range.
 func (f *fencing) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	f.Request = f.commit.requestIn(within)
+	f.Request = f.requestIn(within)
 	return f.broadcast.Encode(dst, within)
 }
 
@@ -38,23 +39,8 @@ func (f *fencing) Applied(covered keys.Span, result *command.Result, _ topology.
 // Nobody passes a fence without aborting the attempt, so what the check finds still holds if that commits.
 func (c *commit) checkFenced(ctx context.Context) error {
 	for _, table := range c.fence.Tables {
-		for {
-			work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Table: table.ID}}, commit: c}
-			j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.patient, Bulk: c.patient}
-			err := j.Do(ctx, c.coordinator.asker, table.Span)
-			c.floor = max(c.floor, j.Highest)
-			if err != nil {
-				return err
-			}
-			if work.expired {
-				return errOutlived
-			}
-			if len(work.blocked) == 0 {
-				break
-			}
-			if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.blocked); err != nil {
-				return err
-			}
+		if err := c.lay(ctx, table, &c.request, c.requestIn); err != nil {
+			return err
 		}
 	}
 	if err := c.coordinator.asker.AwaitVisible(ctx, c.floor); err != nil {
@@ -64,6 +50,28 @@ func (c *commit) checkFenced(ctx context.Context) error {
 		return err
 	}
 	return c.checkTables(ctx)
+}
+
+// lay fences a table, and settles the intents that others have on it. own is as for Blockers.Wait.
+func (c *commit) lay(ctx context.Context, table backend.FencedTable, own *command.Request, requestIn func(keys.Span) command.Request) error {
+	for {
+		work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Table: table.ID}}, requestIn: requestIn}
+		j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.patient, Bulk: c.patient}
+		err := j.Do(ctx, c.coordinator.asker, table.Span)
+		c.floor = max(c.floor, j.Highest)
+		if err != nil {
+			return err
+		}
+		if work.expired {
+			return errOutlived
+		}
+		if len(work.blocked) == 0 {
+			return nil
+		}
+		if err := c.blockers.Wait(ctx, c.coordinator, own, work.blocked); err != nil {
+			return err
+		}
+	}
 }
 
 // extent returns the span in which an attempt may have left intents or fences.

@@ -51,6 +51,13 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 			pause = max(pause, min(time.Duration(met.ahead)*minPoll, maxPoll))
 			continue
 		}
+		if met.request.ID.IsSeal() {
+			if err := co.passSeal(ctx, met); err != nil {
+				return err
+			}
+			finished = true
+			continue
+		}
 		_, known := b.since[met.request.ID]
 		if !known {
 			b.since[met.request.ID] = now

@@ -242,6 +242,9 @@ func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, a
 	return c.saveFenced(ctx, mutations, after.Fence)
 }
 
+// Seal implements backend.Writer. A Save is admitted and applied in one step, so none is under way.
+func (*Cluster) Seal(context.Context, []backend.FencedTable) error { return nil }
+
 // AwaitVisible implements backend.Writer. Every write is visible at once.
 func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil }
 
