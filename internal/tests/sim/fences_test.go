@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 )
 
@@ -131,6 +132,20 @@ func TestAFencedCommitIsSoonRefusedWithoutAMajority(t *testing.T) {
 		defer d.lose(5)()
 		began := d.now
 		if err := d.transactBehindFence(d.coordinator.server, 1); err == nil || d.now-began > 2*time.Second {
+			t.Errorf("after %v it gave %v", d.now-began, err)
+		}
+	})
+}
+
+func TestASealIsSoonRefusedWithoutAMajority(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		defer d.lose(5)()
+		began := d.now
+		err := d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error {
+			backend.TimesheetOf(ctx).ExpectManySteps()
+			return r.Seal(ctx, []backend.FencedTable{{ID: listTable, Span: everything()}})
+		})
+		if err == nil || d.now-began > 2*time.Second {
 			t.Errorf("after %v it gave %v", d.now-began, err)
 		}
 	})
