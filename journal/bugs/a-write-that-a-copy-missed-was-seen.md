@@ -19,7 +19,7 @@ That tester also read a closed table through a late row of a long `INSERT`, and 
 A fence, as a `TRUNCATE` of rows lays, would only narrow the gap: it ends before the definitions are stored, and readings have none.
 `TestReplacedTableIsNeverSeenEmpty` held the commit up until its reader had an answer, and had to [let that reader wait](../changed-tests.md).
 
-**What is left.** A transaction that wrote to that table and to others keeps the rest, as it does when any drop overtakes it. Its `40003` says so.
+**What is left.** A transaction that wrote to that table and to others kept the rest, until [tables of rows were sealed](half-of-a-transaction-outlived-a-rebuild.md).
 A dead commit cannot be settled without the meta range and that of the small tables, so its table stays closed meanwhile (`TestAClosedTableCanBeReadWhileItsCommitCannotBeSettled`, expected to fail).
 A third tester cut only the link from the committing node to the meta range's leader, and the table stayed closed for up to 14 s, until the commit lapsed. Those two odd ways to read it get `40001` without waiting.
 
