@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/sqltest"
 )
 
@@ -72,6 +74,40 @@ func TestUsesThatTestDifferentColumnsKeepTheirRowsAndSummaries(t *testing.T) {
 			if !slices.Equal(answers[0], answers[1]) || summaries[0] != summaries[1] {
 				t.Errorf("%s\n%s\n got %q\nwant %q\nsummaries: %v", definition, use, answers[0], answers[1], summaries)
 			}
+		}
+	}
+}
+
+func TestAUseThatIsSwitchedOffRaisesNoError(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l' || l, 'd' || d, 's', to_timestamp(i), i FROM generate_series(1, 2) l, generate_series(1, 2) d, generate_series(1, 5) i;
+		CREATE TABLE small (ts timestamptz, line text, device text, value float8, PRIMARY KEY (ts, line, device)); INSERT INTO small SELECT ts, line, device, value FROM readings`)
+	for _, definition := range []string{
+		"SELECT line, ts, sum(value) FROM readings GROUP BY 1, 2",
+		"SELECT line, time_bucket('2 s', ts), sum(value) FROM readings GROUP BY 1, 2",
+		"SELECT line, ts, sum(value) FROM small GROUP BY 1, 2",
+	} {
+		for _, test := range []string{
+			"b > to_timestamp(4 / $1)", "to_timestamp(4 / $1) >= b", "b = to_timestamp(4 / $1)", "b IN (to_timestamp(4 / $1), to_timestamp(2))",
+			"a = 'l' || 2 / $1", "a = ANY (ARRAY['l' || 2 / $1])", "a LIKE 'l' || 2 / $1 || '%'", "a = 'l2' AND b < to_timestamp(4 / $1)",
+		} {
+			for _, other := range []string{"a = 'l1'", "b > to_timestamp(3)", "$1 > 0 AND " + test} {
+				for _, use := range []string{
+					"SELECT count(*), sum(v) FROM (SELECT * FROM w WHERE " + other + " UNION ALL SELECT * FROM w WHERE $1 > 0 AND " + test + ") z",
+					"SELECT (SELECT sum(v) FROM w WHERE " + other + "), CASE WHEN $1 > 0 THEN (SELECT sum(v) FROM w WHERE " + test + ") END",
+				} {
+					s.Must("DEALLOCATE ALL; PREPARE narrowed (int) AS WITH w (a, b, v) AS (" + definition + ") " + use)
+					s.Must("PREPARE whole (int) AS WITH w (a, b, v) AS MATERIALIZED (" + definition + ") " + use)
+					for _, argument := range []string{"(0)", "(1)", "(NULL)"} {
+						want := s.Must("EXECUTE whole " + argument).String()
+						if got, err := s.Run("EXECUTE narrowed " + argument); err != nil || got.String() != want {
+							t.Errorf("%s\n%s\nwith %s: got %v, %v, want %s", definition, use, argument, got, err, want)
+						}
+					}
+				}
+			}
+			_, err := s.Run("WITH w (a, b, v) AS (" + definition + ") SELECT v FROM w WHERE a = 'l9' UNION ALL SELECT v FROM w WHERE " + strings.ReplaceAll(test, "$1", "0"))
+			expectCode(t, err, pgerrcode.DivisionByZero)
 		}
 	}
 }

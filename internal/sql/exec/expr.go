@@ -153,6 +153,9 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 	case *plan.IsNull:
 		arg := b.expr(e.Arg, from)
 		return operand{&nullTest{arg: arg}, arg.variation}
+	case *plan.Fails:
+		arg := b.expr(e.Arg, from)
+		return operand{&failureTest{arg: arg}, arg.variation}
 	case *plan.In:
 		return b.in(e, from)
 	case *plan.Quantified:

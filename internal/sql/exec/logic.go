@@ -150,6 +150,21 @@ func (n *nullTest) eval(r rows) (*types.Vector, error) {
 	return &n.out, nil
 }
 
+// failureTest is given one row, as its argument is the same for all.
+type failureTest struct {
+	arg operand
+	out types.Vector
+}
+
+func (f *failureTest) eval(r rows) (*types.Vector, error) {
+	_, err := f.arg.eval(r)
+	if err != nil && !isOfOneRow(err) {
+		return nil, err
+	}
+	booleans(&f.out, 1)[0] = truth(err != nil)
+	return &f.out, nil
+}
+
 type caseExpr struct {
 	// results has one more element than conditions, for ELSE.
 	conditions, results []operand

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/values/types"
 )
 
 // narrowWith leaves out of a With the rows that none of its scans lets pass. It comes after push.
@@ -84,11 +85,46 @@ func testOf(filter *plan.Filter, positions []int, own []plan.Column) plan.Expr {
 	return weaken(filter.Where, func(e plan.Expr) plan.Expr {
 		for _, i := range positions {
 			if comparesOnly(e, columns[i], columns) && len(plan.ExprTraits(e).Free) == 1 {
-				return renamed([]plan.Expr{e}, columns[i:i+1], own[i:i+1])[0]
+				return trueOnFailure(renamed([]plan.Expr{e}, columns[i:i+1], own[i:i+1])[0], own[i])
 			}
 		}
 		return nil
 	})
+}
+
+// trueOnFailure makes a test of c against constants pass all rows if one of those fails. The test has left behind
+// whatever guards it, so only the scan's own filter may raise its error.
+func trueOnFailure(test plan.Expr, c plan.Column) plan.Expr {
+	var failures []plan.Expr
+	plan.Rewriter{Expr: func(operand plan.Expr) plan.Expr {
+		if hasCall(operand) {
+			failures = append(failures, &plan.Fails{Arg: operand})
+		}
+		return operand
+	}}.InExpr(test)
+	if failures == nil {
+		return test
+	}
+	compare := comparisonOn(test, c, []plan.Column{c})
+	if compare == nil || c.Type != types.Timestamptz {
+		return &plan.Or{Args: append(failures, test)}
+	}
+	// Only as bounds do tests of a time narrow what is read.
+	bound := func(op plan.CompareOp) plan.Expr {
+		return switchedBound(&plan.Compare{Op: op, Left: c, Right: compare.Right}, failures)
+	}
+	if compare.Op == plan.Equal {
+		return plan.Conjoin(bound(plan.GreaterOrEqual), bound(plan.LessOrEqual))
+	}
+	return bound(compare.Op)
+}
+
+func hasCall(e plan.Expr) (found bool) {
+	plan.Visitor{Expr: func(e plan.Expr) {
+		_, isCall := e.(*plan.Call)
+		found = found || isCall
+	}}.WalkExpr(e)
+	return found
 }
 
 // followsOuterScan reports whether a scan wants only rows that equal, in column i, the current row of an enclosing scan.

@@ -76,14 +76,19 @@ func optionalBounds(or *plan.Or, scan *plan.ReadingScan) (bounds plan.Expr) {
 		if bound == nil || bound.Op == plan.Equal {
 			return nil
 		}
-		open := plan.Const{Value: types.NewTimestamp(types.Infinity), Type: scan.Time.Type}
-		if bound.Op >= plan.Greater {
-			open.Value = types.NewTimestamp(types.MinusInfinity)
-		}
-		edge := &plan.Case{Whens: []plan.When{{Condition: &plan.Or{Args: switches}, Result: open}}, Else: bound.Right}
-		bounds = plan.Conjoin(bounds, &plan.Compare{Op: bound.Op, Left: scan.Time, Right: edge})
+		bounds = plan.Conjoin(bounds, switchedBound(bound, switches))
 	}
 	return bounds
+}
+
+// switchedBound returns a bound on a time that lies at infinity if any of the switches holds.
+func switchedBound(bound *plan.Compare, switches []plan.Expr) plan.Expr {
+	open := plan.Const{Value: types.NewTimestamp(types.Infinity), Type: bound.Left.ResultType()}
+	if bound.Op >= plan.Greater {
+		open.Value = types.NewTimestamp(types.MinusInfinity)
+	}
+	edge := &plan.Case{Whens: []plan.When{{Condition: &plan.Or{Args: switches}, Result: open}}, Else: bound.Right}
+	return &plan.Compare{Op: bound.Op, Left: bound.Left, Right: edge}
 }
 
 // rounder finds one rounding of a scan's times within whose buckets some expressions are constant.

@@ -307,6 +307,8 @@ func (d *describer) bareExpr(e Expr) string {
 		return "(" + strings.Join(Map(e.Args, d.expr), " OR ") + ")"
 	case *Not:
 		return "NOT " + d.operand(e.Arg)
+	case *Fails:
+		return "fails(" + d.expr(e.Arg) + ")"
 	case *IsNull:
 		return d.operand(e.Arg) + " IS NULL"
 	case *In:

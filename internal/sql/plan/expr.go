@@ -79,6 +79,10 @@ type Not struct{ Arg Expr }
 // IsNull is IS NULL.
 type IsNull struct{ Arg Expr }
 
+// Fails reports whether working out Arg raises an error that is due to its values. Arg is
+// constant, so a fragment gets the outcome as a parameter.
+type Fails struct{ Arg Expr }
+
 // In is Arg IN (List). NOT IN is a Not of it.
 type In struct {
 	Arg  Expr
@@ -167,6 +171,9 @@ func (*Not) ResultType() types.Type { return types.Bool }
 
 // ResultType implements Expr.
 func (*IsNull) ResultType() types.Type { return types.Bool }
+
+// ResultType implements Expr.
+func (*Fails) ResultType() types.Type { return types.Bool }
 
 // ResultType implements Expr.
 func (*In) ResultType() types.Type { return types.Bool }

@@ -80,6 +80,7 @@ func (e *Compare) rewrite(r Rewriter) Expr  { return &Compare{e.Op, r.expr(e.Lef
 func (e *And) rewrite(r Rewriter) Expr      { return &And{r.exprs(e.Args)} }
 func (e *Or) rewrite(r Rewriter) Expr       { return &Or{r.exprs(e.Args)} }
 func (e *Not) rewrite(r Rewriter) Expr      { return &Not{r.expr(e.Arg)} }
+func (e *Fails) rewrite(r Rewriter) Expr    { return &Fails{r.expr(e.Arg)} }
 func (e *IsNull) rewrite(r Rewriter) Expr   { return &IsNull{r.expr(e.Arg)} }
 func (e *In) rewrite(r Rewriter) Expr       { return &In{r.expr(e.Arg), r.exprs(e.List)} }
 func (e *Coalesce) rewrite(r Rewriter) Expr { return &Coalesce{r.exprs(e.Args)} }
