@@ -238,3 +238,16 @@ func TestATransactionNeverLosesSightOfItsOwnWrites(t *testing.T) {
 	expectCode(t, err, sqlstate.Conflict)
 	expect(t, s, "ROLLBACK TO before; TABLE t", "1")
 }
+
+func TestExecuteReadsItsArgumentsInTheSnapshotThatItWaitedFor(t *testing.T) {
+	c := newClosing(t)
+	c.deleteTooLate(t)
+	s, writer := c.Session(t), c.Session(t)
+	s.Must("PREPARE p (int) AS SELECT $1, (SELECT count(*) FROM other) FROM t WHERE id = 1")
+	c.afterSnapshot = func() {
+		c.afterSnapshot = nil
+		c.finish()
+		writer.Must("INSERT INTO other VALUES (1)")
+	}
+	expect(t, s, "EXECUTE p((SELECT count(*) FROM other))", "1|1")
+}

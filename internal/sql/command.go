@@ -115,6 +115,10 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	case len(node.Params) != len(p.Parameters):
 		return "", sqlstate.Errorf(pgerrcode.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name)
 	}
+	// This may take another snapshot, which the arguments must read too.
+	if err := x.planOpen(p); err != nil {
+		return "", withoutPosition(err)
+	}
 	arguments, err := bind.Arguments(x.catalog, x.source, node.Params, p.Parameters)
 	if err != nil {
 		return "", err
@@ -128,9 +132,6 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	args, err := x.queryRow(arguments.Query)
 	if err != nil {
 		return "", err
-	}
-	if err := x.planOpen(p); err != nil {
-		return "", withoutPosition(err)
 	}
 	x.executeText = x.source.Text
 	tag, err = x.run(p, args)
