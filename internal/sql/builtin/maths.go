@@ -227,7 +227,10 @@ func widthBucket(args []types.Value, finite bool, inside func(count int64) (int6
 func floatWidthBucket(_ *Env, args []types.Value) (types.Value, error) {
 	operand, low, high := args[0].Float(), args[1].Float(), args[2].Float()
 	return widthBucket(args, !math.IsNaN(operand) && math.Abs(high-low) < math.Inf(1), func(count int64) (int64, error) {
-		return int64(float64(count) * (operand - low) / (high - low)), nil
+		if scaled := float64(count) * (operand - low); !math.IsInf(scaled, 0) {
+			return int64(scaled / (high - low)), nil
+		}
+		return int64(float64(count) * ((operand - low) / (high - low))), nil
 	})
 }
 

@@ -77,23 +77,34 @@ func sessionFunctions() []*definition {
 		constant("pg_client_encoding() name", types.NewText("UTF8")),
 		pure1("pg_encoding_to_char(int4) name", func(encoding int64) string { return map[int64]string{0: "SQL_ASCII", 6: "UTF8"}[encoding] }),
 		pure1("pg_size_pretty(int8) text", prettySize),
-		try1("pg_size_pretty(numeric) text", func(size types.Decimal) (string, error) {
-			whole, err := size.Int(types.Int8)
-			return prettySize(whole), err
-		}),
+		try1("pg_size_pretty(numeric) text", prettyNumericSize),
 		// ALTER SYSTEM takes effect by itself.
 		constant("pg_reload_conf() bool", types.NewBool(true)),
 	}
 }
 
+// prettyLimit is the size from which the next unit is used.
+const prettyLimit = 10 << 10
+
+func prettyNumericSize(size types.Decimal) (string, error) {
+	if size.Abs().Compare(whole(prettyLimit)) < 0 {
+		return size.String() + " bytes", nil
+	}
+	truncated, err := size.Round(0, types.TowardsZero)
+	if err != nil {
+		return "", err
+	}
+	bytes, err := truncated.Int(types.Int8)
+	return prettySize(bytes), err
+}
+
 func prettySize(size int64) string {
-	const limit = 10 << 10
-	if -limit < size && size < limit {
+	if -prettyLimit < size && size < prettyLimit {
 		return fmt.Sprintf("%d bytes", size)
 	}
 	// The size is kept in halves of the unit, to round it at the end.
 	halves, units := size/512, []string{"kB", "MB", "GB", "TB", "PB"}
-	for max(halves, -halves) >= 2*limit-1 && len(units) > 1 {
+	for max(halves, -halves) >= 2*prettyLimit-1 && len(units) > 1 {
 		halves, units = halves/1024, units[1:]
 	}
 	return fmt.Sprintf("%d %s", halves/2+halves%2, units[0])
