@@ -239,6 +239,63 @@ func TestATitleMayStartLikeData(t *testing.T) {
 	expect(t, "", readings...)
 }
 
+func TestATitleMayHaveADateUnderTheTimes(t *testing.T) {
+	const refusal = "!under another title"
+	far := strings.Repeat("\n", 3<<20)
+	readings := []reading{
+		{firstSection + "South\n14.04.2024,10:00" + secondSection, refusal, nil},
+		{"North\n13.04.2024,10:00" + firstSection + "South" + far + "14.04.2024,10:00" + far + secondSection, refusal, nil},
+		{"Pump 1,2024-04-13\nflow,time\n1,2024-04-13 10:00\nPump 2,2024-04-13\nflow,time\n7,2024-04-13 11:00\n", refusal, nil},
+	}
+	for _, title := range []string{
+		"%s\n13.04.2024,10:00", "%s\n2024-04-01,2024-04-13", "2024-04-13,%s", "2024-04-13,Device,%s", "2024-04-13 09:00,%s", "%s\n2024-04-13,Daily report", "2024-04-13,%s,5",
+	} {
+		readings = append(readings, reading{fmt.Sprintf(title, "North") + firstSection + fmt.Sprintf(title, "South") + secondSection, refusal, nil})
+	}
+	expect(t, "", readings...)
+}
+
+func TestReadingsBesideADatedTitleAreNoTitles(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, file := range []string{
+		"2024-04-13,Pump 1" + firstSection + "2024-04-14,Pump 1" + secondSection,
+		"North\n13.04.2024,10:00" + firstSection + "North\n14.04.2024,11:00" + secondSection,
+		"2024-04-13 09:00,Pump 1" + firstSection + "2024-04-13 10:30,NaN\n2024-04-13 09:00,Pump 1" + secondSection,
+		"2024-04-13,Pump 1\ntime,state\n2024-04-13 10:00,open\n2024-04-14,Pump 1\ntime,state\n2024-04-14 10:00,shut\n",
+		"2024-04-13 09:00,Pump 1\ntime,state\n2024-04-13 10:00,open\ntime,state\n2024-04-14 10:00,shut\n",
+		"2024-04-13,Pump 1\ntime,flow\n2024-04-13,1\n2024-04-14,Pump 1\ntime,flow\n2024-04-14,7\n",
+		"13.04.2024,10:00\ndate,time,flow\n13.04.2024,10:00,1\n13.04.2024,11:00,NaN\n14.04.2024,10:00\ndate,time,flow\n14.04.2024,10:00,7\n",
+	} {
+		if report, err := load(t, cluster, file, forDevice(fmt.Sprint(i))); err != nil || report.Saved < 2 {
+			t.Errorf("%q: %+v, %v", file, report, err)
+		}
+	}
+}
+
+func TestATitleMayBeJustAUnixTime(t *testing.T) {
+	const firstSection, secondSection = "\ntime,flow,temp,level\n2024-04-13 10:00,1,2,3\n", "\ntime,flow,temp,level\n2024-04-13 11:00,7,8,9\n"
+	cluster := nodetest.Start(t, 1)
+	for i, title := range []string{"Timestamp,171300000%d", "Timestamp,171300000%d000", "Pump 1\nTimestamp,171300000%d.5"} {
+		if report, err := load(t, cluster, fmt.Sprintf(title, 1)+firstSection+fmt.Sprintf(title, 2)+secondSection, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 6 {
+			t.Errorf("%q: %+v, %v", title, report, err)
+		}
+	}
+	var readings []reading
+	for _, title := range []string{"Timestamp,1713000000,Pump %d", "Pump %d\nTimestamp,1713000000", "Serial,171300000%d", "Timestamp,%d"} {
+		readings = append(readings, reading{fmt.Sprintf(title, 1) + firstSection + fmt.Sprintf(title, 2) + secondSection, "!--single-header", nil})
+	}
+	expect(t, "", readings...)
+}
+
+// This is a known issue, so the test is expected to fail. Each title reads just like a row of its file.
+func TestATitleThatReadsLikeAReadingIsNotTakenForOne(t *testing.T) {
+	file := "2024-04-13 09:00,Pump 1\ntime,state\n2024-04-13 10:00,open\n2024-04-13 10:30,Pump 2\ntime,state\n2024-04-13 11:00,shut\n"
+	if _, err := load(t, nodetest.Start(t, 1), file, forDevice("d")); err != nil {
+		t.Fatalf("%v: update this test and the known issue", err)
+	}
+	t.Skip("expected to fail: both sections are saved under one device")
+}
+
 // This is a known issue, so the test is expected to fail. Each file reads just like one of two devices.
 func TestHarmlessRowsThatCouldBeTitlesAreSaved(t *testing.T) {
 	cluster := nodetest.Start(t, 1)

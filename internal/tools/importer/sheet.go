@@ -87,13 +87,15 @@ func findSheet(sample []byte, wanted []headings, times headings, options *Option
 	for _, heading := range s.headings {
 		s.known[strings.ToLower(heading)] = heading != ""
 	}
+	rows := readSample(sample, s.delimiter, len(sample))
 	if times != nil {
 		s.time = header.time
 		if !s.singleHeader {
 			s.noteTitles(sample, header.rows[:header.position])
+			s.noteDatedTitles(header.rows[:header.position], rows)
 		}
 	}
-	for _, row := range readSample(sample, s.delimiter, len(sample)) {
+	for _, row := range rows {
 		switch {
 		case row.line <= s.headerLine || s.isOwnHeader(row.cells):
 		case len(s.sample) > maxUnitRows && s.isOtherHeader(row.cells):

@@ -40,7 +40,9 @@ var (
 		`|on|at|of|for|from|to|until|date|day|start|end|period|readings|exported|created|printed|generated|logged|started|(datum|time|updated|downloaded) ?[,:=])` +
 		`[ ,:=]*)$`)
 	// dateLabel matches the whole start of a title whose label leaves no doubt of that either.
-	dateLabel  = regexp.MustCompile(`(?i)^[^\pL\pN]*(date [-–] |timestamp( ?[,:=] ?| [-–] ))$`)
+	dateLabel = regexp.MustCompile(`(?i)^[^\pL\pN]*(date [-–] |timestamp( ?[,:=] ?| [-–] ))$`)
+	// unixTitle matches a title that is just a Unix time, under a label that says so.
+	unixTitle  = regexp.MustCompile(`(?i)^\W*(timestamp|time|date) ?[,:=] ?1\d{9}(\d{3}|\.\d+)?$`)
 	pageNumber = regexp.MustCompile(`(?i)^\W*page \d+(( of |/)\d+)?\W*$`)
 )
 
@@ -73,6 +75,9 @@ func subjectOf(cells []string) string {
 		return strings.Trim(strings.Join(strings.Fields(strings.ReplaceAll(text, `"`, "")), " "), ", ")
 	}
 	text, dates := tidy(strings.Join(cells, ",")), sureDates
+	if label := unixTitle.FindStringSubmatch(text); label != nil {
+		return label[1]
+	}
 	if datedLabel.MatchString(text) {
 		dates = possibleDates
 	}

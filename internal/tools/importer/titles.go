@@ -51,6 +51,8 @@ type titles struct {
 	shapes map[string]bool
 	// coded is set if one starts with a digit, and is not data, as an address does.
 	coded bool
+	// dated holds the forms of those that have a date under the times.
+	dated []rowForm
 	// summary is set if one starts like a summary, as "Minimum,1" does.
 	summary bool
 	// closing is set if one does, or is just a word such as "Note", so that a lone "Comment" is a title too.
@@ -193,10 +195,10 @@ func (s *sheet) noteSection(line int, cells []string, found *findings) {
 	if isRelabelled {
 		found.otherTitle = cmp.Or(found.otherTitle, line)
 	}
-	mayBeTitle := s.titles.mayInclude(cells, time)
+	mayBeTitle := s.titles.mayInclude(cells, time) || s.isDatedTitle(cells)
 	if !mayBeTitle && (len(cells) > 1 && !s.titles.coded || s.isData(cells)) {
-		// A time alone has no reading, and may be a title's date.
-		if len(cells) > 1 {
+		// Times alone are no reading, and may be a title's date.
+		if len(cells) > 1 && (!found.mayAwaitHeader() || !hasOnlyTimes(cells)) {
 			found.endGap()
 		}
 		return
@@ -227,6 +229,11 @@ type gap struct {
 func (g *gap) add(later gap) {
 	g.title, g.startsSection = cmp.Or(g.title, later.title), g.startsSection || later.startsSection
 	g.closing, g.awaited, g.repeated = cmp.Or(later.closing, g.closing), g.awaited&^later.repeated|later.awaited, g.repeated|later.repeated
+}
+
+// mayAwaitHeader reports whether a title may have come, here or in an earlier piece of the file, and no header after it.
+func (f *findings) mayAwaitHeader() bool {
+	return !f.gap.startsSection && (f.gap != gap{} || !f.gapEnded)
 }
 
 // endGap notes a row of data.
