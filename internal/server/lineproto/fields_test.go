@@ -63,6 +63,8 @@ func TestQualities(t *testing.T) {
 		"2156658688.0": true, "-2138308608,00": true, "2.156658688e+09": true, "2,156,658,688": true, " 2156658689 ": true, "2156658689.0 (x)": true, "Lost: 2156658688": true, "(-2138308608)": true,
 		"StatusBad (0x0)": true, " Bad (0x0)": true, "(0) Bad": true, "[2156658689] Lost": true, "Comm failure (Bad)": true, "Comm failure - BAD": true, "Lost [BadTimeout] (0x0)": true, "0, Bad": true, "(Bad)": true,
 		"2156658688.5": false, "0.2156658688": false, "0.0": false, "192.0": false, "1.083506688e9": false, "1e30": false, "(192) Good": false, "(2156658688) Good": false, "Lot: 3012345678": false, "Lot A2156658688": false,
+		"Valid [bad_blocks]": false, "free=3221225472": false, "free=2684354560": false, "Good_Clamped (Bad)": false, "GoodClamped (Bad)": false, "StatusCodes.Good": false, "status.bad_count=0": false,
+		"StatusCodes.BadTimeout": true, "ua.StatusCode.Bad": true, "StatusCodes::BadTimeout": true, "Lost (Bad_Timeout)": true, "Lost [BAD_TIMEOUT]": true, "Goodwin (Bad)": true, "code=2165637120": true, "Lost: -2138308608": true,
 		"Good (Bad)": false, "Uncertain (bad)": false, "not-bad": false, "Fair (not bad)": false, "Grade A (badge)": false, "Made in (Bad Homburg)": false, "Passed: 10, Bad: 0": false, "(BADEN)": false,
 		"The operation succeeded. StatusGood (0x0)": false, "OK (0x0)": false, "Good": false, "192": false, "0": false, "": false, "not bad": false,
 		"The value is derived from multiple sources and has less than the required number of Good sources. StatusUncertainSubNormal (0x40950000)": false,

@@ -13,17 +13,17 @@ func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality"))
 
 const (
 	codePattern    = `(0x[\da-f]+|(?:\d+|-\d{10})(?:\.0+)?)`
-	badNamePattern = `((?i:bad(_\w+)?)|Bad[A-Z]\w*)`
+	badNamePattern = `((?i:bad)|(Bad|BAD)_\w+|Bad[A-Z]\w*)`
 )
 
 var (
 	// badQuality matches "Bad" and OPC's names that start so, alone or within the description that
 	// Telegraf sends, and an OPC UA status code whose top bit is set.
-	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
+	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|statuscodes?([._]|::)|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
 	// badVerdict matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
 	badVerdict = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
 	// otherVerdict matches a quality that starts by saying that it is not bad.
-	otherVerdict = regexp.MustCompile(`(?i)^(good|ok|uncertain)\b`)
+	otherVerdict = regexp.MustCompile(`^((?i:good|ok|uncertain)(\b|_)|(Good|Uncertain)[A-Z])`)
 	// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad", "Bad (0)" and "(0) Bad".
 	labelledCode = regexp.MustCompile(`(?i)^(?:` + codePattern + `[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[]` + codePattern + `[)\]]|[(\[]` + codePattern + `[)\]][-:= ]*(\pL.*))$`)
 	// groupedCode matches ten digits in groups of three, and exponentCode a number that may have as many.
@@ -110,10 +110,12 @@ func isBadCode(code int64) bool {
 	return code >= badSeverity && code <= math.MaxUint32 || IsSignedBadCode(code)
 }
 
-// isSurelyBadCode reports whether a word is a bad code with no flags in its lower half, as a serial number hardly ever is.
+// isSurelyBadCode reports whether a word is among the bad codes that OPC UA assigns, with no flags in its lower half.
+// A serial number or a size hardly ever is.
 func isSurelyBadCode(word string) bool {
+	const subcode = 0x01FF0000
 	code, ok := ParseCode(word)
-	return ok && isBadCode(code) && code&0xFFFF == 0
+	return ok && isBadCode(code) && uint32(code)&^subcode == 1<<31
 }
 
 // IsSignedBadCode reports whether a number is a bad OPC UA status code that was written as a signed 32-bit integer.
