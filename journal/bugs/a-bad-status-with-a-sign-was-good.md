@@ -22,3 +22,7 @@ Both now part a code from its label with one function (`TestQualities`). The usu
 A post had its own reader of codes, and shortcuts that took most texts with `(0x0)` for good. Both now use one reader, and the one shortcut left asks only for what every bad quality has.
 A later `Bad` counts only in brackets or at the end after a separator, so `not bad` and `Bad: 0` among counts do not (`TestQualities`, `TestABadQualityIsBadInAnySpelling`).
 A field `quality` whose type is a number stays an ordinary sensor, as documented.
+
+**Too many.** A tester found that `Valid [bad_blocks]`, `free=3221225472` and `Good_Clamped (Bad)` had then become bad, and that `StatusCodes.BadTimeout` was still good.
+A longer name among other words now needs its capital, and a code there must start with `0x80` or `0x81`, as those that OPC UA assigns do (`TestQualities`).
+`free=2147483648` stays bad, since that number is the plain code `Bad`.

@@ -16,3 +16,8 @@ The same was true of a `COPY`, an `INSERT` or a post of several batches.
 
 **Cost.** The documented limit of about 30 s now counts from the request's first batch. A backfill that has run for longer gets `40003` if any reading of a sensor that it has yet to load is deleted.
 So does `shoal.backfill` under a transaction's snapshot that is so old. No format changes.
+
+**Still open.** A tester met that cost: a backfill of 45 s failed beside deletions of other times, and had worked before. `TestALongBackfillIsSavedBesideADeletionOfOtherTimes` is expected to fail.
+The fix stays, because the old bug silently brought deleted readings back, and this one is an explicit error that a second try gets past.
+Three ways out were considered, and none was built. A newer *since* for later batches is the old bug. Asking the tombstones for longer would let replicas disagree, as each joins old ones at a moment of its own.
+A longer `DeletionMemory` only moves the limit, and changes what logged commands do. A real fix needs a replicated record of the times that were deleted since each running backfill began, which changes a format.
