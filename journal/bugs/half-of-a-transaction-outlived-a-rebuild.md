@@ -17,9 +17,26 @@ Checking the catalog again between a writer's intents and its decision would cos
 **Tests.** `txn` `TestATransactionThatARebuildOvertakesLeavesNothing` and `TestATransactionThatEmptiesTwoTablesInTwoWaysLeavesNoHalfOfAnother`, and `storage` `TestOnlyTheLatestSealOfATableStays`, fail without it.
 `TestATableTakesWritesOnceItsRebuildHasFailed` guards the lifting, and `sim` `TestASealIsSoonRefusedWithoutAMajority` the refusal. The tester's sum stays 1000.
 
-**What is left.** A drop with no read and no write of its own is one change of the catalog. It lays no seal, because it is the way to be rid of a table whose range is lost. What remains in the end is as if the write
-had come first, but the write's other rows can appear after the drop (`TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables`, expected to fail).
-
 **Cost.** Such a commit takes a read of the clock, a round of each range's log for each table, and a wait for the lead. It needs every range that can have the table's rows, and waits up to 500 ms for others' intents.
 Its time is [counted as a `TRUNCATE`'s is](truncate-ran-out-of-time-between-distant-nodes.md), with the same late refusal between distant nodes.
 If it fails, the next write of the table in each range takes a read of the clock and two rounds more. A seal is stored as a fence with a reserved id, so no format changes.
+
+## A lone drop
+
+A drop with no read and no write of its own is one change of the catalog, and is the way to be rid of a table whose range is lost. It laid no seal, so a write's rows of other tables could appear after it.
+The figures are from single runs of three nodes on a busy machine. In each round six writers inserted into two tables through a node with 15 ms of delay, and a session dropped one of the tables.
+
+**What failed.** The first attempt doomed the table by its id in one change of the catalog, claiming no name, sealed it for up to 700 ms, and dropped it in a second change.
+No row was late in 38 rounds, against 23 of 56 before, and a table with a lost range was dropped in 0.72 s. But it brought new refusals, and was taken out:
+
+- With 100 ms of delay on every link, one change takes 1.6 to 1.8 s. No drop succeeded any more, from any of the three nodes.
+- Of concurrent transactions that each dropped and created one table, 66% got `40001`, against 38%, because the time in which they can clash grew.
+
+**Fix.** The drop stays one change, and seals the table after it, before it answers. It ignores a seal that fails or takes long. Rows appeared after its answer in 0 of 46 rounds, against 15 of 58.
+Those concurrent transactions got `40001` as often as before (29% against 30%), distant drops succeed as before, and refusals in an outage came within 1.87 s.
+`TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables` fails without it, and `sql` `TestALoneDropSucceedsWithoutARangeThatIsLost` guards the limit.
+
+**What is left.** Another session can see the drop before the seal is laid, and then a late row: in 1 of those 46 rounds, against 13 of 58. So can any session if the seal runs out of time
+(`TestNoRowsOfAWriteAppearAfterALoneDropWhoseSealIsLate`, expected to fail). What remains in the end is as if the write had come first.
+
+**Cost.** The median drop in those rounds took 92 ms instead of 47, and one with a lost range takes 0.72 s. Every lone definition copies the catalog once more.

@@ -14,7 +14,7 @@ import (
 // A seal is a fence that its owner never lifts. It outlasts every request that was admitted before it, and a writer
 // lifts it only after a catalog that is newer than the seal has admitted the table again.
 
-// Seal keeps the writes that are under way out of some doomed tables, as backend.Writer describes.
+// Seal keeps the writes that are under way out of some doomed or dropped tables, as backend.Writer describes.
 func (co *Coordinator) Seal(ctx context.Context, tables []backend.FencedTable) error {
 	ctx = deadline.WithArrival(ctx, co.scheduler, false)
 	snapshot, err := co.asker.Snapshot(ctx)
