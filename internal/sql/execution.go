@@ -78,8 +78,8 @@ type execution struct {
 	allotments map[string]*allotment
 	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
 	lastFetched map[string]int64
-	// changedCounter is set once the statement has begun to change a sequence's counter.
-	changedCounter bool
+	// changedCounters has those that the statement has begun to change.
+	changedCounters map[*counter]bool
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column

@@ -185,19 +185,37 @@ func (x *execution) listedRows() int64 {
 	return 0
 }
 
-// beginCounterChange pauses the statement before it changes a counter. One that does so again and again,
-// as does a long script, or that is too old to be refused in time, is not charged for steps that end soon.
-func (x *execution) beginCounterChange() {
-	const bulkRows = 1000
-	x.session.Pause()
-	loads, inScript := len(x.input) > 1 || x.listedRows() > bulkRows, !x.session.message.short && x.session.message.statements > 1
-	if x.changedCounter || loads || inScript || x.Age() >= refusalLimit {
-		backend.TimesheetOf(x.ctx).ExpectManySteps()
+// listedDraws returns a number of values that an INSERT's VALUES list is sure to take from a sequence.
+func (x *execution) listedDraws(name string) int64 {
+	switch {
+	case x.change == nil || x.change.Draws[name] == 0:
+		return 0
+	case x.longInsert != nil:
+		return int64(x.longInsert.WithFirstDefaults())
 	}
-	x.changedCounter = true
+	return int64(x.change.Draws[name])
 }
 
-// NextValue implements builtin.Session. A statement first takes a value for each row that it lists, and then twice as many each time.
+// beginCounterChange pauses the statement before it changes a counter. One that changes it again,
+// as does a long script, or that is too old to be refused in time, is not charged for steps that end soon.
+func (x *execution) beginCounterChange(c *counter) error {
+	const bulkRows = 1000
+	if err := x.ctx.Err(); err != nil {
+		return err
+	}
+	x.session.Pause()
+	loads, inScript := len(x.input) > 1 || x.listedRows() > bulkRows, !x.session.message.short && x.session.message.statements > 1
+	if x.changedCounters[c] || loads || inScript || x.Age() >= refusalLimit {
+		backend.TimesheetOf(x.ctx).ExpectManySteps()
+	}
+	if x.changedCounters == nil {
+		x.changedCounters = map[*counter]bool{}
+	}
+	x.changedCounters[c] = true
+	return nil
+}
+
+// NextValue implements builtin.Session. A statement first takes a value for each listed row that needs one, and then twice as many each time.
 func (x *execution) NextValue(name string) (value int64, err error) {
 	const mostAtOnce = 1 << 16
 	a, err := x.allotment("nextval()", name)
@@ -205,11 +223,10 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 		return 0, err
 	}
 	if a.next == a.end {
-		x.beginCounterChange()
-		a.size = min(cmp.Or(2*a.size, x.lastFetched[name], x.listedRows(), 1), mostAtOnce)
-		if err := x.session.engine.checkCounters(); err != nil {
+		if err := cmp.Or(x.beginCounterChange(a.counter), x.session.engine.checkCounters()); err != nil {
 			return 0, err
 		}
+		a.size = min(cmp.Or(2*a.size, x.lastFetched[name], x.listedDraws(name), 1), mostAtOnce)
 		run, err := a.take(x.ctx, x.config().Writer, a.size)
 		// The draw may have waited for the counter's range to be revived.
 		if err := cmp.Or(err, x.session.engine.checkCounters()); err != nil {
@@ -284,12 +301,14 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 	if value < 1 || value > a.most {
 		return sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (1..%d)", value, a.sequence.Name, a.most)
 	}
+	if err := x.beginCounterChange(a.counter); err != nil {
+		return err
+	}
 	a.next = a.end
 	if used {
 		x.session.taken.note(a.sequence, value)
 		value = a.after(value, 1)
 	}
-	x.beginCounterChange()
 	wait := a.newWait(x.ctx)
 	if _, err := wait.until(nil); err != nil {
 		return err

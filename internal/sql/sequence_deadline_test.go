@@ -1,7 +1,9 @@
 package sql_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,7 +50,7 @@ func runBeside(t *testing.T, others int, outage time.Duration, message string) (
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) })
 		c := sqltest.New(t)
-		c.Session(t).Must("CREATE TABLE t (id serial PRIMARY KEY, v int); CREATE TABLE u (id serial PRIMARY KEY)")
+		c.Session(t).Must("CREATE TABLE t (id serial PRIMARY KEY, v int); CREATE TABLE u (id serial PRIMARY KEY); CREATE TABLE w (id serial PRIMARY KEY, n serial)")
 		began := time.Now()
 		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: &farCounters{c, began.Add(outage)}, Schema: c, Admin: c})
 		var group sync.WaitGroup
@@ -108,6 +110,66 @@ func TestAListOfRowsTakesItsSerialsWithinOneDeadline(t *testing.T) {
 		for _, rows := range []int{2, 10, 500} {
 			if took, err := runBeside(t, 5, outage, "INSERT INTO t (v) VALUES (1)"+strings.Repeat(", (1)", rows-1)); took > 2*time.Second {
 				t.Errorf("with an outage from %v, %d rows ended after %v with %v", outage, rows, took, err)
+			}
+		}
+	}
+}
+
+func TestOneDrawFromEachOfSeveralSequencesHasOneDeadline(t *testing.T) {
+	const insert = "INSERT INTO t (v) VALUES (nextval('u_id_seq')), (nextval('w_id_seq')), (nextval('w_n_seq'))"
+	for outage := time.Duration(0); outage < 3*time.Second; outage += 190 * time.Millisecond {
+		if took, err := runBeside(t, 5, outage, insert); took > 2*time.Second {
+			t.Errorf("with an outage from %v, it ended after %v with %v", outage, took, err)
+		}
+	}
+}
+
+func TestATimeoutEndsAStatementBetweenItsChangesOfASequence(t *testing.T) {
+	for _, statement := range []string{bulkInsert, "SELECT setval('u_id_seq', g) FROM generate_series(1, 20) g"} {
+		took, err := runBeside(t, 0, time.Hour, "SET statement_timeout = 600; "+statement)
+		if !sqlstate.Is(err, sqlstate.Canceled) || took > 2*time.Second {
+			t.Errorf("%s ended after %v with %v", statement, took, err)
+		}
+	}
+}
+
+// firstDraw notes how far the first change of a counter moves it, and counts the changes.
+type firstDraw struct {
+	*sqltest.Cluster
+	next, changes int64
+}
+
+func (c *firstDraw) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	if m := mutations[0]; m.Table == catalog.SequenceTable {
+		c.next, c.changes = cmp.Or(c.next, m.New[0].Int()), c.changes+1
+	}
+	return c.Cluster.Save(ctx, mutations)
+}
+
+func TestAListOfRowsDrawsOnlyForThoseThatTakeTheDefault(t *testing.T) {
+	for _, rows := range []int64{5, 100} {
+		var given string
+		for i := range rows - 1 {
+			given += fmt.Sprintf(", (%d, 1)", 1000+i)
+		}
+		others := func(row string) string { return strings.Repeat(", "+row, int(rows-1)) }
+		for list, want := range map[string]int64{
+			"VALUES (DEFAULT, 1)" + given:                             1,
+			"VALUES (999, 1)" + given + ", (DEFAULT, 1)":              1,
+			"VALUES (nextval('t_id_seq'), 1)" + given:                 1,
+			"VALUES (DEFAULT, 1)" + others("(DEFAULT, 2)"):            rows,
+			"(v) VALUES (NULL)" + others("(2)"):                       rows,
+			"(v, id) VALUES (1, DEFAULT)" + others("(2, DEFAULT)"):    rows,
+			"VALUES (999, DEFAULT)" + given + ", (DEFAULT, DEFAULT) ": 1,
+		} {
+			c := sqltest.New(t)
+			counted := &firstDraw{Cluster: c}
+			c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: counted, Schema: c, Admin: c})
+			s := c.Session(t)
+			s.Must("CREATE TABLE t (id serial PRIMARY KEY, v int)")
+			s.Must("INSERT INTO t " + list)
+			if counted.next != 1+want || counted.changes != 1 {
+				t.Errorf("%.50s with %d rows first drew %d values, in the first of %d changes; want %d in one", list, rows, counted.next-1, counted.changes, want)
 			}
 		}
 	}

@@ -65,6 +65,8 @@ type Change struct {
 	AnySize bool
 	// Listed is the number of rows in an INSERT's VALUES list, or 0.
 	Listed int
+	// Draws has, by the name that nextval is given, how many of those rows take a sequence's default.
+	Draws map[string]int
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -157,7 +159,7 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	case len(query.ValuesLists) > 0 && len(query.SortClause) == 0 && query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil:
 		rows := b.valueRows(query.ValuesLists)
 		checkWidth(rows[0])
-		change.Listed = len(rows)
+		change.Listed, change.Draws = len(rows), defaultDraws(rows, table, positions)
 		input, given = b.insertedValues(rows, table, positions, outer)
 	default:
 		r := b.query(query, outer)

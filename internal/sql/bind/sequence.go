@@ -21,6 +21,23 @@ func (b *binder) nextValue(s *catalog.Sequence) plan.Expr {
 	return &plan.Call{Func: b.intern(f), Args: []plan.Expr{name}, Type: f.Result}
 }
 
+// defaultDraws returns Change.Draws for a VALUES list, whose items go to the columns at positions.
+func defaultDraws(rows [][]*pg.Node, table *catalog.Table, positions []int) map[string]int {
+	draws := map[string]int{}
+	for position, c := range table.Columns {
+		if c.Sequence == nil {
+			continue
+		}
+		item, name := slices.Index(positions, position), pgcatalog.QuoteIdentifier(c.Sequence.Name)
+		for _, row := range rows {
+			if item < 0 || item >= len(row) || row[item].GetSetToDefault() != nil {
+				draws[name]++
+			}
+		}
+	}
+	return draws
+}
+
 func isAlwaysGenerated(c catalog.Column) bool {
 	return c.Sequence != nil && c.Sequence.Identity == catalog.IdentityAlways
 }

@@ -70,6 +70,20 @@ func (s *Statement) Rows() *Rows {
 // Len returns the number of rows.
 func (r *Rows) Len() int { return len(r.rows) }
 
+// WithFirstDefaults counts rows that are sure to take each default that the first takes.
+func (r *Rows) WithFirstDefaults() (count int) {
+	first := r.rows[0].shape
+	if !bytes.Contains(bytes.ToLower(first), []byte("default")) {
+		return len(r.rows)
+	}
+	for _, row := range r.rows {
+		if bytes.Equal(bytes.TrimSpace(row.shape), bytes.TrimSpace(first)) {
+			count++
+		}
+	}
+	return count
+}
+
 // Select makes s the INSERT of one row. Its text is still that of all the rows, so
 // it must be Rebuilt before it is parsed.
 func (r *Rows) Select(row int, s *Statement) {
