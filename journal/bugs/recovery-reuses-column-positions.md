@@ -22,7 +22,7 @@ counted hidden columns, so a table of rows that looks like readings would have b
 **Tests.** `recovery`: `TestANewColumnShowsNoValueOfOneThatARecoveryLost`, `TestNoColumnIsAddedUntilARecoveryThatStoppedIsRunAgain`, `TestATableOfRowsThatLostAColumnIsNotRestoredAsOneOfReadings`.
 `rows`: `TestAColumnDoesNotKeepTheKindOfRowsThatAreGone`.
 
-**Cost.** A recovery of the meta range reads every table of rows once, and `ADD COLUMN` gets `58000` meanwhile. It waits for interrupted commits with definitions, and after 30 s stops, to be run again.
+**Cost.** A recovery of the meta range reads every table of rows once, and `ADD COLUMN` gets `58000` meanwhile. It waits for interrupted commits with definitions, and after 30 s stops, to be run again. A tester met that with a commit of 86 MB.
 The lost values stay in their rows, and count toward the limits on columns and on a row's size. The catalog gains a field, which older ones lack.
 Columns that an earlier release's recovery lost are covered only by the next recovery of the meta range, and only if none has been added since (`TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost`, expected to fail).
 That release left no mark, and once a column has been added, nothing tells its values from the lost ones.
