@@ -68,8 +68,8 @@ func (v *saver) sealDoomed(ctx context.Context) error {
 		if table.Kind == catalog.SeriesTable || v.draft.Edited.TableByID(table.ID) != nil {
 			continue
 		}
-		// Rejected readings are not atomic with rows, so they only matter to a copy.
-		if _, read := v.replaced[table.ID]; read || v.draft.Base.Owner(table) == nil {
+		// Rejected readings are not atomic with rows, so they only matter to a copy, or to a change of them.
+		if _, read := v.replaced[table.ID]; read || v.discarded[table.ID] != nil || v.draft.Base.Owner(table) == nil {
 			tables = append(tables, fencedTable(table))
 		}
 	}
@@ -168,10 +168,7 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 	if err != nil {
 		return err
 	}
-	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
-		snapshot = showingFrom(snapshot, id, retention.Freed)
-	}
-	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: snapshot, Memory: &s.entry.Memory}
+	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: unhidden(snapshot, id), Memory: &s.entry.Memory}
 	return query.Run(ctx, &env, func(rows [][]types.Value) error {
 		for _, row := range rows {
 			if err := visit(row); err != nil {
@@ -180,6 +177,14 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 		}
 		return nil
 	})
+}
+
+// unhidden returns a snapshot for reading one table, with what its retention hides.
+func unhidden(snapshot backend.Snapshot, id catalog.TableID) backend.Snapshot {
+	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
+		return showingFrom(snapshot, id, retention.Freed)
+	}
+	return snapshot
 }
 
 // showingFrom returns a snapshot for reading one table, in which only the times below cutoff are hidden.

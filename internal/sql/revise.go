@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -158,9 +159,7 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 	if c.Table.HasHiddenKey() {
 		return stored, nil
 	}
-	key, fixed := c.Table.PrimaryKey, fixedKeyParts(c.Table)
-	wanted := map[rowID]bool{}
-	lines := map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value{}
+	wanted, lines := map[rowID]bool{}, rowsByLine{}
 	task := cpu.From(x.ctx)
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {
@@ -175,17 +174,10 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 			}
 			continue
 		}
-		var line [catalog.DeviceKeyLength - 1]types.Value
-		for i := range fixed {
-			line[i] = r.new[key[i]]
-		}
-		wanted[r.newID], lines[line] = true, append(lines[line], r.new)
+		wanted[r.newID] = true
+		lines.add(c.Table, r.new)
 	}
-	for line, rows := range lines {
-		args := slices.Clone(line[:fixed])
-		for _, position := range key[fixed:] {
-			args = append(args, candidates(rows, position))
-		}
+	for args := range lines.lookups(c.Table) {
 		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
 			for _, row := range found {
 				if id := identify(c.Table, row); wanted[id] {
@@ -202,6 +194,33 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 		}
 	}
 	return stored, nil
+}
+
+// rowsByLine groups the rows whose keys one run of bind.Lookup can find.
+type rowsByLine map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value
+
+func (l rowsByLine) add(table *catalog.Table, row []types.Value) {
+	var line [catalog.DeviceKeyLength - 1]types.Value
+	for i := range fixedKeyParts(table) {
+		line[i] = row[table.PrimaryKey[i]]
+	}
+	l[line] = append(l[line], row)
+}
+
+// lookups yields the arguments of each run.
+func (l rowsByLine) lookups(table *catalog.Table) iter.Seq[[]types.Value] {
+	return func(yield func([]types.Value) bool) {
+		fixed := fixedKeyParts(table)
+		for line, rows := range l {
+			args := slices.Clone(line[:fixed])
+			for _, position := range table.PrimaryKey[fixed:] {
+				args = append(args, candidates(rows, position))
+			}
+			if !yield(args) {
+				return
+			}
+		}
+	}
 }
 
 // candidates returns an array of the distinct values in one column of rows.

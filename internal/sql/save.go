@@ -48,6 +48,8 @@ type saver struct {
 	fresh []catalog.TableID
 	// truncated lists the tables whose rows it deletes.
 	truncated []catalog.TableID
+	// discarded has its first change to each row of the stored tables that it then dropped or truncated.
+	discarded map[catalog.TableID][]backend.Mutation
 	// saved names the parts that others can see already, and inDoubt says that they may see one more.
 	saved   []string
 	inDoubt bool
@@ -100,13 +102,11 @@ func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 // begin takes the first step. If the transaction has nothing but definitions, that stores them.
 func (v *saver) begin(ctx context.Context) (err error) {
 	v.draft = v.definitions.draft()
-	v.writes.discard(func(id catalog.TableID) bool {
-		return v.catalog.TableByID(id) == nil && (id >= catalog.FirstPrivateID || v.base.TableByID(id) != nil)
-	})
+	v.discardWrites()
 	if err := v.deleteEmptied(ctx); err != nil {
 		return err
 	}
-	if v.writes.empty() && len(v.replaced) == 0 {
+	if v.writes.empty() && len(v.replaced)+len(v.discarded) == 0 {
 		err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
@@ -139,7 +139,10 @@ func (v *saver) begin(ctx context.Context) (err error) {
 	}
 	v.draft = v.draft.Renumbered(ids)
 	v.writes.renumber(ids)
-	return v.sealDoomed(ctx)
+	if err := v.sealDoomed(ctx); err != nil {
+		return err
+	}
+	return v.checkDiscarded(ctx)
 }
 
 // deletesRows reports whether the transaction deletes a stored row.

@@ -166,6 +166,9 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 			v.writes.replaceStored(row, v.emptied[private].seen)
 			return v.session.charge(rowBytes + len(row.key))
 		})
+		if err == nil {
+			err = v.expectDiscarded(id)
+		}
 		mark := truncationMark(id)
 		if err == nil {
 			mark.StoredExcess, err = v.chargeLargeRows(ctx, snapshot, id, v.emptied[private].alone)

@@ -1,0 +1,117 @@
+package sql
+
+import (
+	"context"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+// The changes that a transaction makes to a table before it drops or truncates it are never stored. But the client was told
+// that they were made, and its other writes may rest on that. So the commit still fails if another has changed one of those rows.
+
+// lookupBatch bounds the keys of one lookup of discarded rows.
+const lookupBatch = 10_000
+
+// discardWrites drops the changes to the tables that the transaction has removed, and keeps the first to each row that others can write.
+func (v *saver) discardWrites() {
+	removed := func(id catalog.TableID) bool {
+		return v.catalog.TableByID(id) == nil && (id >= catalog.FirstPrivateID || v.base.TableByID(id) != nil)
+	}
+	v.discarded = map[catalog.TableID][]backend.Mutation{}
+	for _, id := range v.writes.tables {
+		if id >= catalog.FirstPrivateID || !removed(id) {
+			continue
+		}
+		// Nobody else can take a hidden key.
+		hidden, seen := v.base.TableByID(id).HasHiddenKey(), map[rowID]bool{}
+		for _, m := range v.writes.log {
+			if m.Table == id && (m.Old != nil || !hidden) && !seen[mutationID(&m)] {
+				seen[mutationID(&m)], v.discarded[id] = true, append(v.discarded[id], m)
+			}
+		}
+	}
+	v.writes.discard(removed)
+}
+
+// expectDiscarded makes the deletion of a truncated table's rows, which are listed by now, expect what the discarded changes found.
+func (v *saver) expectDiscarded(id catalog.TableID) error {
+	for _, m := range v.discarded[id] {
+		if row := mutationID(&m); m.Old != nil {
+			v.writes.replaceStored(row, m.Seen)
+		} else if i, written := v.writes.newest[row]; written && v.writes.log[i].Old != nil {
+			return errConflict()
+		}
+	}
+	delete(v.discarded, id)
+	return nil
+}
+
+// checkDiscarded fails unless the sealed tables have what the discarded changes found. They admit no write, so only values can be compared.
+func (v *saver) checkDiscarded(ctx context.Context) error {
+	if len(v.discarded) == 0 {
+		return nil
+	}
+	snapshot, err := v.config.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for id, changes := range v.discarded {
+		if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
+			return err
+		}
+		for batch := range slices.Chunk(changes, lookupBatch) {
+			if err := v.session.checkUnchanged(ctx, snapshot, snapshot.Catalog.TableByID(id), batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkUnchanged fails unless a snapshot has the old row of each change, and nothing under the key of one that has none.
+func (s *Session) checkUnchanged(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, changes []backend.Mutation) error {
+	query, err := exec.Compile(nil, bind.Lookup(table, fixedKeyParts(table)))
+	if err != nil {
+		return err
+	}
+	expected, lines, missing := storedRows{}, rowsByLine{}, 0
+	for _, m := range changes {
+		row := m.New
+		if m.Old != nil {
+			row = m.Old
+			missing++
+		}
+		expected[mutationID(&m)] = m.Old
+		lines.add(table, row)
+	}
+	compare := func(found [][]types.Value) error {
+		for _, row := range found {
+			old, wanted := expected[identify(table, row)]
+			if !wanted {
+				continue
+			}
+			// One may have columns that were added since.
+			if width := min(len(old), len(row)); old == nil || !slices.Equal(old[:width], row[:width]) {
+				return errConflict()
+			}
+			missing--
+		}
+		return nil
+	}
+	for args := range lines.lookups(table) {
+		env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: unhidden(snapshot, table.ID), Params: args, Memory: &s.entry.Memory}
+		if err := query.Run(ctx, &env, compare); err != nil {
+			return err
+		}
+	}
+	if missing > 0 {
+		return errConflict()
+	}
+	return nil
+}
