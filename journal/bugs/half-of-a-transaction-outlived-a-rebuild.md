@@ -17,7 +17,7 @@ Checking the catalog again between a writer's intents and its decision would cos
 **Tests.** `txn` `TestATransactionThatARebuildOvertakesLeavesNothing` and `TestATransactionThatEmptiesTwoTablesInTwoWaysLeavesNoHalfOfAnother`, and `storage` `TestOnlyTheLatestSealOfATableStays`, fail without it.
 `TestATableTakesWritesOnceItsRebuildHasFailed` guards the lifting, and `sim` `TestASealIsSoonRefusedWithoutAMajority` the refusal. The tester's sum stays 1000.
 
-**Cost.** Such a commit takes a read of the clock, a round of each range's log for each table, and a wait for the lead. It needs every range that can have the table's rows, and waits up to 500 ms for others' intents.
+**Cost.** Such a commit takes a read of the clock, a round of each range's log for the first table and for [each 32 more](seals-were-laid-and-lifted-one-at-a-time.md), and a wait for the lead. It needs every range that can have the table's rows, and waits up to 500 ms for others' intents.
 Its time is [counted as a `TRUNCATE`'s is](truncate-ran-out-of-time-between-distant-nodes.md), with the same late refusal between distant nodes.
 If it fails, the next write of the table in each range takes a read of the clock and two rounds more. A seal is stored as a fence with a reserved id, so no format changes.
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +36,13 @@ type Blockers struct {
 
 // Wait returns when it is worth trying again. own is nil for a write that has no request.
 func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Request, blocked []Blockage) error {
+	seals := slices.DeleteFunc(slices.Clone(blocked), func(met Blockage) bool { return !met.request.ID.IsSeal() })
+	if len(seals) > 0 {
+		// A seal that can be lifted is no rival.
+		if err := co.passSeals(ctx, seals); err != nil || len(seals) == len(blocked) {
+			return err
+		}
+	}
 	now := co.scheduler.Now()
 	if err := deadline.Of(ctx).Contend(); err != nil {
 		return err
@@ -45,17 +53,13 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 	if now-b.began > blockedLimit {
 		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change rows in %s", blocked[0].span)
 	}
-	finished, pause := false, minPoll
+	finished, pause := len(seals) > 0, minPoll
 	for _, met := range blocked {
 		if met.ahead > 0 {
 			pause = max(pause, min(time.Duration(met.ahead)*minPoll, maxPoll))
 			continue
 		}
 		if met.request.ID.IsSeal() {
-			if err := co.passSeal(ctx, met); err != nil {
-				return err
-			}
-			finished = true
 			continue
 		}
 		_, known := b.since[met.request.ID]

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -111,25 +110,14 @@ func (co *Coordinator) verdict(ctx context.Context, request command.Request, pro
 // LookUp adds to decisions those of the requests whose intents a scan met in span, as of the scan's stamp.
 // A request that had no record at a stamp which its anchor's range has closed can only commit above it.
 func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, span keys.Span, stamp topology.Stamp, decisions map[command.RequestID]command.Decision) error {
-	began, found, failures := co.scheduler.Now(), make([]command.Decision, len(requests)), make([]error, len(requests))
+	began, found := co.scheduler.Now(), make([]command.Decision, len(requests))
 	// A node that stops may leave hundreds pending, and each takes some rounds of a log.
-	var taken atomic.Int64
-	var failed atomic.Bool
-	workers := min(len(requests), maxLookUps)
-	done := sched.NewLatch(co.scheduler, workers)
-	for range workers {
-		co.scheduler.Go(func() {
-			defer done.CountDown()
-			for i := int(taken.Add(1)) - 1; i < len(requests) && !failed.Load(); i = int(taken.Add(1)) - 1 {
-				if found[i], failures[i] = co.lookUp(ctx, requests[i], span, stamp, began); failures[i] != nil {
-					failed.Store(true)
-				}
-			}
-		})
-	}
-	done.Wait()
-	if failed.Load() {
-		return cmp.Or(failures...)
+	err := co.inParallel(len(requests), maxLookUps, func(_, i int) (err error) {
+		found[i], err = co.lookUp(ctx, requests[i], span, stamp, began)
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	for i, request := range requests {
 		decisions[request.ID] = found[i]

@@ -45,6 +45,11 @@ func (id RequestID) SealedTable() catalog.TableID {
 	return catalog.TableID(binary.BigEndian.Uint32(id[8:]))
 }
 
+// SealOf returns the id that a seal's commit has given to its seal of a table, if it has one.
+func (id RequestID) SealOf(table catalog.TableID) RequestID {
+	return SealID(binary.BigEndian.Uint64(id[:]), table)
+}
+
 // Contender is what the attempts of one client's request have in common. Two requests may share it by chance, so only the order of commits may depend on it.
 type Contender [4]byte
 
