@@ -16,3 +16,4 @@ A commit seals one table, and then 32 at a time. Each worker has its own timeshe
 `TestAWriteLiftsSealsWithoutTheRangesBetweenItsRows` and `TestManySealsAreSoonRefusedWithoutAMajority` guard what held before. The tester's write now takes 1 s, and the drop of 150 tables 2 s.
 
 **Cost.** A step may queue for a round of the log behind the other tables' steps, which brings it nearer to the 430 ms at which such a commit is refused. The lease still does not count tables: at that distance it is enough for about 2,000, by extrapolation.
+Such a commit now ends at about its deadline. In one of three runs of 150 tables on a busy machine, its last change of the catalog ran out of time, and it answered `40003`, saying that it had committed.
