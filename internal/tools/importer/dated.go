@@ -26,23 +26,52 @@ func (s *sheet) formOf(cells []string) (form rowForm) {
 	return form
 }
 
+// outline is a row's form and its number of cells.
+type outline struct {
+	rowForm
+	width int
+}
+
+// datedTitle is a first title with a date under the times.
+type datedTitle struct {
+	outline
+	// readings holds the outlines of the sampled rows that cannot stand in its place.
+	readings map[outline]bool
+}
+
+// resembles reports whether a row has the title's form. Without a number, it must not have a width that only readings have.
+func (d datedTitle) resembles(row outline) bool {
+	numbered := row
+	numbered.figure = true
+	return row.rowForm == d.rowForm && (row.figure || row.width == d.width || !d.readings[row] && !d.readings[numbered])
+}
+
 // noteDatedTitles learns the forms of those among the titles, unless the rows below have them too.
-func (s *sheet) noteDatedTitles(titles, sample []numberedRow) {
+// The column of times must be settled: beside a column of dates, it is not the one that the header names.
+func (s *sheet) noteDatedTitles() {
+	if s.titles == nil {
+		return
+	}
+	titles, sample := s.titles.rows, s.titles.sample
+	s.titles.rows, s.titles.sample = nil, nil
 	for _, title := range titles {
 		cells := title.cells
 		if s.time < 0 || len(cells) < 2 || !s.hasTime(cells) || !slices.ContainsFunc(cells, looksLikeTime) {
 			continue
 		}
 		// A later title stands as far above its header as this one does.
-		form, height := s.formOf(cells), s.headerLine-title.line
+		dated, height := datedTitle{outline{s.formOf(cells), len(cells)}, map[outline]bool{}}, s.headerLine-title.line
 		isUsual := false
 		for i, row := range sample {
-			isUsual = isUsual || row.line > s.headerLine && s.formOf(row.cells) == form && (form.figure || len(row.cells) == len(cells)) &&
-				s.hasTime(row.cells) && !hasOnlyTimes(row.cells) &&
-				!slices.ContainsFunc(sample[i:min(i+height+1, len(sample))], func(below numberedRow) bool { return s.isOwnHeader(below.cells) })
+			seen := outline{s.formOf(row.cells), len(row.cells)}
+			if row.line > s.headerLine && !dated.readings[seen] && s.hasTime(row.cells) && !hasOnlyTimes(row.cells) &&
+				!slices.ContainsFunc(sample[i:min(i+height+1, len(sample))], func(below numberedRow) bool { return s.isOwnHeader(below.cells) }) {
+				dated.readings[seen] = true
+				isUsual = isUsual || dated.resembles(seen)
+			}
 		}
 		if !isUsual {
-			s.titles.dated = append(s.titles.dated, form)
+			s.titles.dated = append(s.titles.dated, dated)
 		}
 	}
 }
@@ -53,7 +82,11 @@ func (s *sheet) hasTime(cells []string) bool {
 
 // isDatedTitle reports whether a row has the form of one, and says more than when.
 func (s *sheet) isDatedTitle(cells []string) bool {
-	return len(s.titles.dated) > 0 && len(cells) > 1 && slices.Contains(s.titles.dated, s.formOf(cells)) && !hasOnlyTimes(cells)
+	if len(s.titles.dated) == 0 || len(cells) < 2 {
+		return false
+	}
+	row := outline{s.formOf(cells), len(cells)}
+	return slices.ContainsFunc(s.titles.dated, func(d datedTitle) bool { return d.resembles(row) }) && !hasOnlyTimes(cells)
 }
 
 // hasOnlyTimes reports whether each cell is a date or a time, or has no value.

@@ -111,6 +111,7 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 		return nil, err
 	}
 	s.time = l.time
+	s.noteDatedTitles()
 	l.findQuality(positions[valueColumn])
 	if err := l.findValues(positions[valueColumn], columns[valueColumn].Name); err != nil {
 		return nil, err

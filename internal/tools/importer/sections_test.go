@@ -272,6 +272,41 @@ func TestReadingsBesideADatedTitleAreNoTitles(t *testing.T) {
 	}
 }
 
+func TestTheWidthOfTextReadingsTellsThemFromDatedTitles(t *testing.T) {
+	file := func(first, last, second, next string) string {
+		const header = "\ntime,sensor,value\n"
+		return first + header + "2024-04-13 10:00," + last + "\n" + second + header + "2024-04-13 11:00," + next + "\n"
+	}
+	const north, south, refusal = "2024-04-13 09:00,North", "2024-04-13 09:00,South", "!under another title"
+	expect(t, "",
+		reading{file(north, "valve,open", south, "valve,shut"), refusal, nil},
+		reading{file("North\n"+north, "valve,open", "South\n"+north, "valve,shut"), refusal, nil},
+		reading{file(north, "flow,1", south+",Hall,East", "flow,7"), refusal, nil},
+		reading{file("2024-04-13,North", "flow,1", "2024-04-13,South,East", "flow,7"), refusal, nil},
+	)
+	cluster := nodetest.Start(t, 1)
+	for i, rows := range [][2]string{
+		{"flow,1\n2024-04-13 10:01,flow,NaN", "flow,7"}, {"flow,1", "flow,NaN\n2024-04-13 11:01,flow,7"}, {"valve,open", "flow,7"},
+	} {
+		if report, err := load(t, cluster, file(north, rows[0], north, rows[1]), forDevice(fmt.Sprint(i))); err != nil || report.Saved < 2 {
+			t.Errorf("%q: %+v, %v", rows, report, err)
+		}
+	}
+}
+
+func TestDatedTitlesAreJudgedByTheColumnOfDates(t *testing.T) {
+	const first, second = "\ndate,time,state\n2024-04-13,10:00,open\n", "\ndate,time,state\n2024-04-13,11:00,shut\n"
+	expect(t, "",
+		reading{"2024-04-13,North" + first + "2024-04-13,South" + second, "!under another title", nil},
+		reading{"North\n2024-04-01,2024-04-13" + first + "South\n2024-04-01,2024-04-13" + second, "!under another title", nil},
+	)
+	file := "Date,2024-04-13\ndate,time,sensor,value\n2024-04-13,10:00,flow,1\n2024-04-13,10:01,flow,NaN\n" +
+		"Date,2024-04-13\ndate,time,sensor,value\n2024-04-13,11:00,flow,7\n"
+	if report, err := load(t, nodetest.Start(t, 1), file, forDevice("d")); err != nil || report.Saved != 2 {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
+
 func TestATitleMayBeJustAUnixTime(t *testing.T) {
 	const firstSection, secondSection = "\ntime,flow,temp,level\n2024-04-13 10:00,1,2,3\n", "\ntime,flow,temp,level\n2024-04-13 11:00,7,8,9\n"
 	cluster := nodetest.Start(t, 1)
@@ -289,9 +324,14 @@ func TestATitleMayBeJustAUnixTime(t *testing.T) {
 
 // This is a known issue, so the test is expected to fail. Each title reads just like a row of its file.
 func TestATitleThatReadsLikeAReadingIsNotTakenForOne(t *testing.T) {
-	file := "2024-04-13 09:00,Pump 1\ntime,state\n2024-04-13 10:00,open\n2024-04-13 10:30,Pump 2\ntime,state\n2024-04-13 11:00,shut\n"
-	if _, err := load(t, nodetest.Start(t, 1), file, forDevice("d")); err != nil {
-		t.Fatalf("%v: update this test and the known issue", err)
+	cluster := nodetest.Start(t, 1)
+	for i, file := range []string{
+		"2024-04-13 09:00,Pump 1\ntime,state\n2024-04-13 10:00,open\n2024-04-13 10:30,Pump 2\ntime,state\n2024-04-13 11:00,shut\n",
+		"2024-04-13 09:00,Pump,1" + firstSection + "2024-04-13 10:30,Pump,2" + secondSection,
+	} {
+		if _, err := load(t, cluster, file, forDevice(fmt.Sprint(i))); err != nil {
+			t.Fatalf("%v: update this test and the known issue", err)
+		}
 	}
 	t.Skip("expected to fail: both sections are saved under one device")
 }
@@ -304,6 +344,7 @@ func TestHarmlessRowsThatCouldBeTitlesAreSaved(t *testing.T) {
 		{"Export 13 Apr 2024 10:00", "Export 14 Apr 2024 10:00"}, {"Report 13 Apr 2024", "Report 14 Apr 2024"}, {"Daily report - 13 Apr 2024", "Daily report - 14 Apr 2024"},
 		{"Pump 1", "Total,12 kWh\nPump 1"}, {"", "Total,12 kWh"}, {"Count,5\nPump 1", "Total,12\nCount,5\nPump 1"}, {"Pump 1\nRange,0,100", "Total,12,13"},
 		{"Pump 1", "Note,cleaned"}, {"Pump 1", "Restart"}, {"Pump 1", "End"},
+		{"2024-04-13 09:00,Pump 1", "2024-04-13 10:30,ERR"},
 	} {
 		if _, err := load(t, cluster, titles[0]+firstSection+titles[1]+secondSection, forDevice(fmt.Sprint(i))); err == nil || !strings.Contains(err.Error(), "--single-header") {
 			t.Fatalf("%q: %v: update this test and the known issue", titles, err)

@@ -92,7 +92,7 @@ func findSheet(sample []byte, wanted []headings, times headings, options *Option
 		s.time = header.time
 		if !s.singleHeader {
 			s.noteTitles(sample, header.rows[:header.position])
-			s.noteDatedTitles(header.rows[:header.position], rows)
+			s.titles.rows, s.titles.sample = header.rows[:header.position], rows
 		}
 	}
 	for _, row := range rows {

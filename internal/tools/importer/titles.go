@@ -51,8 +51,10 @@ type titles struct {
 	shapes map[string]bool
 	// coded is set if one starts with a digit, and is not data, as an address does.
 	coded bool
-	// dated holds the forms of those that have a date under the times.
-	dated []rowForm
+	// dated holds those that have a date under the times.
+	dated []datedTitle
+	// rows holds them all, and sample the sampled rows, until dated is learnt from them.
+	rows, sample []numberedRow
 	// summary is set if one starts like a summary, as "Minimum,1" does.
 	summary bool
 	// closing is set if one does, or is just a word such as "Note", so that a lone "Comment" is a title too.
