@@ -111,3 +111,41 @@ func TestAUseThatIsSwitchedOffRaisesNoError(t *testing.T) {
 		}
 	}
 }
+
+// switchedOff runs a query of a view that is used twice, and whose second use has a test of $2 that is switched off.
+func switchedOff(t *testing.T, test, argument string) error {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l' || l, 'd', 's', to_timestamp(1), 1 FROM generate_series(1, 2) l;
+		CREATE VIEW w AS SELECT line, ts, sum(value) FROM readings GROUP BY 1, 2`)
+	s.Must("PREPARE p (int, text) AS SELECT * FROM w WHERE ts > to_timestamp(5) UNION ALL SELECT * FROM w WHERE $1 > 0 AND " + test)
+	if _, err := s.Run("EXECUTE p (1, " + argument + ")"); err == nil {
+		t.Errorf("%s raised no error when it was switched on", test)
+	}
+	_, err := s.Run("EXECUTE p (0, " + argument + ")")
+	return err
+}
+
+func TestAUseThatIsSwitchedOffRaisesNoErrorOfANameOrALimit(t *testing.T) {
+	for test, argument := range map[string]string{
+		"line = current_setting($2)": "'a.b'",
+		"line = $2::regclass::text":  "'nothing'",
+		"line = chr($2::int)":        "'0'",
+		"ts > date_trunc($2, now())": "'dow'",
+	} {
+		if err := switchedOff(t, test, argument); err != nil {
+			t.Errorf("%s: %v", test, err)
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Each comparison is copied without its guard.
+func TestATestThatIsSwitchedOffRaisesNoErrorOfAPatternOrInAJoin(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd'); CREATE TABLE parts (LIKE equipment INCLUDING ALL); INSERT INTO parts TABLE equipment")
+	s.Must("PREPARE p (text) AS SELECT count(*) FROM equipment x JOIN parts y ON x.line = y.line WHERE $1 <> '' AND x.line = $1::int::text")
+	_, ofJoin := s.Run("EXECUTE p ('')")
+	if ofPattern := switchedOff(t, "line LIKE $2", `'l\'`); ofPattern != nil && ofJoin != nil {
+		t.Skipf("expected to fail: %v; %v", ofPattern, ofJoin)
+	}
+	t.Errorf("some of this now passes: make it a plain test, and narrow the known issue (the join gave %v)", ofJoin)
+}

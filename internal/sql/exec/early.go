@@ -95,6 +95,13 @@ func isOfOneRow(err error) bool {
 	return ok && (pgerrcode.IsDataException(failure.Code) || failure.Code == pgerrcode.CardinalityViolation)
 }
 
+// isOfItsArguments reports whether an expression's error is due to what it was given, and not to the node or the cluster.
+func isOfItsArguments(err error) bool {
+	failure, ok := errors.AsType[*sqlstate.Error](err)
+	return isOfOneRow(err) || ok && (pgerrcode.IsFeatureNotSupported(failure.Code) ||
+		pgerrcode.IsSyntaxErrororAccessRuleViolation(failure.Code) || pgerrcode.IsProgramLimitExceeded(failure.Code))
+}
+
 // retrier is true for an operator whose reader may stop early, and whose expressions can be worked out twice.
 type retrier bool
 

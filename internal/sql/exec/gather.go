@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/jackc/pgerrcode"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -288,7 +286,7 @@ func (g *gather) encodeArgs() ([]byte, error) {
 			continue
 		}
 		failure := sqlstate.From(err)
-		if !pgerrcode.IsDataException(failure.Code) && failure.Code != pgerrcode.CardinalityViolation {
+		if !isOfItsArguments(failure) {
 			return nil, err
 		}
 		g.encoded = wire.AppendBytes(wire.AppendBytes(g.encoded, failure.Code), failure.Message)

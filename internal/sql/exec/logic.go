@@ -158,7 +158,7 @@ type failureTest struct {
 
 func (f *failureTest) eval(r rows) (*types.Vector, error) {
 	_, err := f.arg.eval(r)
-	if err != nil && !isOfOneRow(err) {
+	if err != nil && !isOfItsArguments(err) {
 		return nil, err
 	}
 	booleans(&f.out, 1)[0] = truth(err != nil)
