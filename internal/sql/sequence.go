@@ -185,15 +185,19 @@ func (x *execution) listedRows() int64 {
 	return 0
 }
 
-// listedDraws returns a number of values that an INSERT's VALUES list is sure to take from a sequence.
+// listedDraws counts the rows of an INSERT's VALUES list that take their default from a sequence.
 func (x *execution) listedDraws(name string) int64 {
-	switch {
-	case x.change == nil || x.change.Draws[name] == 0:
+	if x.change == nil {
 		return 0
-	case x.longInsert != nil:
-		return int64(x.longInsert.WithFirstDefaults())
 	}
-	return int64(x.change.Draws[name])
+	switch draws, owned := x.change.Draws[name]; {
+	case !owned || x.longInsert == nil:
+		return int64(draws.Rows)
+	case draws.Item < 0:
+		return x.listedRows()
+	default:
+		return int64(x.longInsert.Defaults(draws.Item))
+	}
 }
 
 // beginCounterChange pauses the statement before it changes a counter. One that changes it again,

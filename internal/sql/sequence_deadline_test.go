@@ -158,6 +158,8 @@ func TestAListOfRowsDrawsOnlyForThoseThatTakeTheDefault(t *testing.T) {
 			"VALUES (999, 1)" + given + ", (DEFAULT, 1)":              1,
 			"VALUES (nextval('t_id_seq'), 1)" + given:                 1,
 			"VALUES (DEFAULT, 1)" + others("(DEFAULT, 2)"):            rows,
+			"VALUES (DEFAULT, NULL)" + others("( default, (2))"):      rows,
+			"VALUES (999, 1)" + others("(DEFAULT, 2)"):                rows - 1,
 			"(v) VALUES (NULL)" + others("(2)"):                       rows,
 			"(v, id) VALUES (1, DEFAULT)" + others("(2, DEFAULT)"):    rows,
 			"VALUES (999, DEFAULT)" + given + ", (DEFAULT, DEFAULT) ": 1,

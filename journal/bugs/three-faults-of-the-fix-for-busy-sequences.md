@@ -10,5 +10,8 @@
 
 **Tests.** `TestAListOfRowsDrawsOnlyForThoseThatTakeTheDefault`, `TestATimeoutEndsAStatementBetweenItsChangesOfASequence`, `TestOneDrawFromEachOfSeveralSequencesHasOneDeadline`.
 
-**Cost.** A cancel still waits for the change of the counter that is under way. A long list whose rows say `DEFAULT` and differ in form may draw more than once, as does one that calls `nextval`,
+**What failed.** A long list first counted only the rows that had its first row's form. Another tester showed that one `NULL` then made it draw again, and waste two thirds of the values.
+Each row's own item is now looked at.
+
+**Cost.** A cancel still waits for the change of the counter that is under way. A list that calls `nextval` draws more than once,
 and is then timed like a query. A row with several serials has 2 s for all of them, as before that fix.

@@ -65,8 +65,8 @@ type Change struct {
 	AnySize bool
 	// Listed is the number of rows in an INSERT's VALUES list, or 0.
 	Listed int
-	// Draws has, by the name that nextval is given, how many of those rows take a sequence's default.
-	Draws map[string]int
+	// Draws has those rows' use of each of the table's sequences, by the name that nextval is given.
+	Draws map[string]Draws
 }
 
 const defaultClause = "DEFAULT expressions"

@@ -21,21 +21,30 @@ func (b *binder) nextValue(s *catalog.Sequence) plan.Expr {
 	return &plan.Call{Func: b.intern(f), Args: []plan.Expr{name}, Type: f.Result}
 }
 
+// Draws is the use that a VALUES list makes of a column's sequence.
+type Draws struct {
+	// Item is the column's position in each row of the list, or -1 if they leave it out.
+	Item int
+	// Rows counts those that take its default.
+	Rows int
+}
+
 // defaultDraws returns Change.Draws for a VALUES list, whose items go to the columns at positions.
-func defaultDraws(rows [][]*pg.Node, table *catalog.Table, positions []int) map[string]int {
-	draws := map[string]int{}
+func defaultDraws(rows [][]*pg.Node, table *catalog.Table, positions []int) map[string]Draws {
+	all := map[string]Draws{}
 	for position, c := range table.Columns {
 		if c.Sequence == nil {
 			continue
 		}
-		item, name := slices.Index(positions, position), pgcatalog.QuoteIdentifier(c.Sequence.Name)
+		draws := Draws{Item: slices.Index(positions[:len(rows[0])], position)}
 		for _, row := range rows {
-			if item < 0 || item >= len(row) || row[item].GetSetToDefault() != nil {
-				draws[name]++
+			if draws.Item < 0 || row[draws.Item].GetSetToDefault() != nil {
+				draws.Rows++
 			}
 		}
+		all[pgcatalog.QuoteIdentifier(c.Sequence.Name)] = draws
 	}
-	return draws
+	return all
 }
 
 func isAlwaysGenerated(c catalog.Column) bool {

@@ -70,14 +70,19 @@ func (s *Statement) Rows() *Rows {
 // Len returns the number of rows.
 func (r *Rows) Len() int { return len(r.rows) }
 
-// WithFirstDefaults counts rows that are sure to take each default that the first takes.
-func (r *Rows) WithFirstDefaults() (count int) {
-	first := r.rows[0].shape
-	if !bytes.Contains(bytes.ToLower(first), []byte("default")) {
-		return len(r.rows)
-	}
+// Defaults counts the rows whose item at a position is DEFAULT.
+func (r *Rows) Defaults(item int) (count int) {
 	for _, row := range r.rows {
-		if bytes.Equal(bytes.TrimSpace(row.shape), bytes.TrimSpace(first)) {
+		c := cursor{rest: row}
+		if c.at("(") {
+			c.bytes++
+		}
+		for passed := 0; passed < item && !c.done(); c.skipToken() {
+			if c.at(",") {
+				passed++
+			}
+		}
+		if c.at("default") {
 			count++
 		}
 	}
