@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/system/cpu"
@@ -79,23 +78,18 @@ func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
 
 // editAtOnce commits a definition by itself.
 func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
-	var destroyed []backend.FencedTable
-	err := awaitClaims(x.ctx, func() error {
+	return awaitClaims(x.ctx, func() error {
 		return x.ChangeCatalog(func(c *catalog.Catalog) error {
+			if len(c.Pending) == 0 {
+				return edit(c)
+			}
 			before := c.Clone()
 			if err := edit(c); err != nil {
 				return err
 			}
-			if destroyed = destroyedTables(before, c); len(c.Pending) == 0 {
-				return nil
-			}
 			return checkUnclaimed(c, catalog.Draft{Base: before, Edited: c})
 		})
 	})
-	if err == nil {
-		x.session.sealDestroyed(x.ctx, destroyed)
-	}
-	return err
 }
 
 func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {

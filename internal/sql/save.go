@@ -107,13 +107,9 @@ func (v *saver) begin(ctx context.Context) (err error) {
 		return err
 	}
 	if v.writes.empty() && len(v.replaced)+len(v.discarded) == 0 {
-		err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+		return v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
-		if err == nil {
-			v.session.sealDestroyed(ctx, destroyedTables(v.draft.Base, v.draft.Edited))
-		}
-		return err
 	}
 	if len(v.draft.Subjects()) == 0 {
 		return nil
@@ -380,7 +376,7 @@ func (v *saver) finish(ctx context.Context) error {
 	if len(tables) < 2 {
 		return nil
 	}
-	// A drop may be stored before it stops commits, so readers may have seen it before the other tables' rows.
+	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
 	snapshot, err := v.config.Reader.Snapshot(ctx)
 	if err != nil {
 		return err

@@ -21,22 +21,14 @@ Checking the catalog again between a writer's intents and its decision would cos
 Its time is [counted as a `TRUNCATE`'s is](truncate-ran-out-of-time-between-distant-nodes.md), with the same late refusal between distant nodes.
 If it fails, the next write of the table in each range takes a read of the clock and two rounds more. A seal is stored as a fence with a reserved id, so no format changes.
 
-## A lone drop
+## A lone drop, which is still open
 
-A drop with no read and no write of its own is one change of the catalog, and is the way to be rid of a table whose range is lost. It laid no seal, so a write's rows of other tables could appear after it.
-The figures are from single runs of three nodes on a busy machine. In each round six writers inserted into two tables through a node with 15 ms of delay, and a session dropped one of the tables.
+A drop with no read and no write of its own is one change of the catalog. It lays no seal, because it is the way to be rid of a table whose range is lost. What remains in the end is as if the write
+had come first, but the write's other rows can appear after the drop (`TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables`, expected to fail). Such a write is told `40003`.
 
-**What failed.** The first attempt doomed the table by its id in one change of the catalog, claiming no name, sealed it for up to 700 ms, and dropped it in a second change.
-No row was late in 38 rounds, against 23 of 56 before, and a table with a lost range was dropped in 0.72 s. But it brought new refusals, and was taken out:
+Two fixes were built, and both were taken out. The figures are from single runs of three nodes on a busy machine, in which six writers inserted into two tables and a session dropped one.
 
-- With 100 ms of delay on every link, one change takes 1.6 to 1.8 s. No drop succeeded any more, from any of the three nodes.
-- Of concurrent transactions that each dropped and created one table, 66% got `40001`, against 38%, because the time in which they can clash grew.
-
-**Fix.** The drop stays one change, and seals the table after it, before it answers. It ignores a seal that fails or takes long. Rows appeared after its answer in 0 of 46 rounds, against 15 of 58.
-Those concurrent transactions got `40001` as often as before (29% against 30%), distant drops succeed as before, and refusals in an outage came within 1.87 s.
-`TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables` fails without it, and `sql` `TestALoneDropSucceedsWithoutARangeThatIsLost` guards the limit.
-
-**What is left.** Another session can see the drop before the seal is laid, and then a late row: in 1 of those 46 rounds, against 13 of 58. So can any session if the seal runs out of time
-(`TestNoRowsOfAWriteAppearAfterALoneDropWhoseSealIsLate`, expected to fail). What remains in the end is as if the write had come first.
-
-**Cost.** The median drop in those rounds took 92 ms instead of 47, and one with a lost range takes 0.72 s. Every lone definition copies the catalog once more.
+| Attempt | What it mended | What it broke |
+| --- | --- | --- |
+| Doom the table in one change, seal it for up to 700 ms, and drop it in a second | No row was late in 38 rounds, against 23 of 56 | With 100 ms of delay no drop succeeded. Of concurrent transactions that dropped and created one table, 66% got `40001`, against 38% |
+| Drop it, and then try to seal it for up to 700 ms before answering | The dropping session saw no late row in 46 rounds, against 15 of 58. Others still did, in 1 | A tester found that with a range lost, a script waited 700 ms for each drop, and was refused after 12.5 s instead of 5.1. Three drops in a message got `40003` on healthy links of 30 ms in 5 of 15 tries |

@@ -86,7 +86,7 @@ type Writer interface {
 	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
 	// SaveAfter is Save for mutations that must follow something else.
 	SaveAfter(ctx context.Context, mutations []Mutation, after Prelude) (topology.Stamp, error)
-	// Seal takes tables of rows that are gone, or that a pending commit dooms. When it returns, each Save that changes
+	// Seal takes tables of rows that a pending commit dooms. When it returns, each Save that changes
 	// one of them is visible, or is applied to no table unless that commit fails.
 	Seal(ctx context.Context, tables []FencedTable) error
 	// AwaitVisible returns once every later snapshot is at or above stamp.

@@ -16,7 +16,7 @@ import (
 // A seal is a fence that its owner never lifts. It outlasts every request that was admitted before it, and a writer
 // lifts it only after a catalog that is newer than one of that commit's seals has admitted the table again.
 
-// Seal keeps the writes that are under way out of some doomed or dropped tables, as backend.Writer describes. There must be a table.
+// Seal keeps the writes that are under way out of some doomed tables, as backend.Writer describes. There must be a table.
 func (co *Coordinator) Seal(ctx context.Context, tables []backend.FencedTable) error {
 	ctx = deadline.WithArrival(ctx, co.scheduler, false)
 	snapshot, err := co.asker.Snapshot(ctx)

@@ -32,7 +32,7 @@ func (id RequestID) Commit() CommitID { return CommitID(id[:]) }
 // sealPart is a number that no part of a commit has.
 const sealPart = math.MaxInt32
 
-// SealID returns the id of a fence around a table that is destroyed, or about to be. It has no record and no intents.
+// SealID returns the id of a fence around a table that is about to be destroyed. It has no record and no intents.
 func SealID(random uint64, table catalog.TableID) RequestID {
 	return CommitID(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, random), uint32(table))).Part(sealPart)
 }
