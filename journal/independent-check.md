@@ -114,6 +114,25 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `84f140c`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 32247, on one 32-core machine. No other run was begun.
+**Every cluster kept its folders on tmpfs**, so no run waited for a disk. Other work ran on the other cores.
+
+**All nine standard runs passed. None lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 16-31 | Passed: 316,205 writes |
+| `first`; `later`; `bench` | 16-23 | Passed: 249,808, 295,259 and 202,992 writes |
+| `starved`; `naps` | 30-31; 28-29 | Passed: 122,806 and 135,191 writes |
+| `starved-hubs` | 26-27 | Passed: 72,567 writes. 5 late replies were not judged |
+| `zombies` | 24-25 | Passed: 135,346 writes. 11 late replies were not judged |
+| `shoal torture` | 24-31 | Passed every scenario |
+
+The `slownet` fault drew delays of 20 and 160 ms in the runs that judge deadlines, so they show nothing of longer ones.
+These runs do not cover later commits, the cases of the known issues, the full `veltra` load, disks, real power cuts or separate machines.
+
 ## The check at `357112c`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made the checker's runs, once each, on one 32-core machine.
