@@ -6,8 +6,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
-	"shoal/internal/sql/builtin"
-	"shoal/internal/sql/exec"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -15,8 +13,12 @@ import (
 // The changes that a transaction makes to a table before it drops or truncates it are never stored. But the client was told
 // that they were made, and its other writes may rest on that. So the commit still fails if another has changed one of those rows.
 
-// lookupBatch bounds the keys of one lookup of discarded rows.
-const lookupBatch = 10_000
+const (
+	// lookupBatch bounds the keys of one lookup of discarded rows.
+	lookupBatch = 10_000
+	// mostLinesLookedUp bounds the lookups, which take a round trip each. Beyond it the table is read whole.
+	mostLinesLookedUp = 16
+)
 
 // discardWrites drops the changes to the tables that the transaction has removed, and keeps the first to each row that others can write.
 func (v *saver) discardWrites() {
@@ -65,10 +67,8 @@ func (v *saver) checkDiscarded(ctx context.Context) error {
 		if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(changes, lookupBatch) {
-			if err := v.session.checkUnchanged(ctx, snapshot, snapshot.Catalog.TableByID(id), batch); err != nil {
-				return err
-			}
+		if err := v.session.checkUnchanged(ctx, snapshot, snapshot.Catalog.TableByID(id), changes); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -76,10 +76,6 @@ func (v *saver) checkDiscarded(ctx context.Context) error {
 
 // checkUnchanged fails unless a snapshot has the old row of each change, and nothing under the key of one that has none.
 func (s *Session) checkUnchanged(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, changes []backend.Mutation) error {
-	query, err := exec.Compile(nil, bind.Lookup(table, fixedKeyParts(table)))
-	if err != nil {
-		return err
-	}
 	expected, lines, missing := storedRows{}, rowsByLine{}, 0
 	for _, m := range changes {
 		row := m.New
@@ -90,28 +86,39 @@ func (s *Session) checkUnchanged(ctx context.Context, snapshot backend.Snapshot,
 		expected[mutationID(&m)] = m.Old
 		lines.add(table, row)
 	}
-	compare := func(found [][]types.Value) error {
-		for _, row := range found {
-			old, wanted := expected[identify(table, row)]
-			if !wanted {
-				continue
-			}
-			// One may have columns that were added since.
-			if width := min(len(old), len(row)); old == nil || !slices.Equal(old[:width], row[:width]) {
-				return errConflict()
-			}
-			missing--
+	err := s.findRows(ctx, snapshot, table, lines, func(row []types.Value) error {
+		id := identify(table, row)
+		old, wanted := expected[id]
+		if !wanted {
+			return nil
 		}
+		// One may have columns that were added since.
+		if width := min(len(old), len(row)); old == nil || !slices.Equal(old[:width], row[:width]) {
+			return errConflict()
+		}
+		delete(expected, id)
+		missing--
 		return nil
-	}
-	for args := range lines.lookups(table) {
-		env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: unhidden(snapshot, table.ID), Params: args, Memory: &s.entry.Memory}
-		if err := query.Run(ctx, &env, compare); err != nil {
-			return err
-		}
-	}
-	if missing > 0 {
+	})
+	if err == nil && missing > 0 {
 		return errConflict()
+	}
+	return err
+}
+
+// findRows visits each stored row that has the key of one in lines, maybe twice, and maybe others.
+func (s *Session) findRows(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, lines rowsByLine, visit func([]types.Value) error) error {
+	if len(lines) > mostLinesLookedUp {
+		return s.queryUnhidden(ctx, snapshot, table.ID, bind.Rows(table), visit)
+	}
+	for line, rows := range lines {
+		for batch := range slices.Chunk(rows, lookupBatch) {
+			for args := range (rowsByLine{line: batch}).lookups(table) {
+				if err := s.queryUnhidden(ctx, snapshot, table.ID, bind.Lookup(table, fixedKeyParts(table)), visit, args...); err != nil {
+					return err
+				}
+			}
+		}
 	}
 	return nil
 }

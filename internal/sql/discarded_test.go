@@ -1,9 +1,12 @@
 package sql_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
 )
@@ -84,6 +87,41 @@ func TestADropIgnoresChangesToRowsThatItsTransactionLeftAlone(t *testing.T) {
 	s.Must("BEGIN; INSERT INTO t VALUES (1, 0), (3, 3) ON CONFLICT (id) DO UPDATE SET n = 0; DROP TABLE t")
 	other.Must("UPDATE t SET n = 0 WHERE id = 2; INSERT INTO t VALUES (4, 4)")
 	s.Must("COMMIT")
+}
+
+// readTally counts the reads of a node.
+type readTally struct {
+	*sqltest.Cluster
+	reads int
+}
+
+func (c *readTally) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	c.reads++
+	return c.Cluster.Read(ctx, read, consume)
+}
+
+func TestTheDiscardedChangesOfManyLinesAreCheckedInAFewReads(t *testing.T) {
+	for rival, conflicts := range map[string]bool{
+		"UPDATE t SET n = 1 WHERE line = '7'":  true,
+		"DELETE FROM t WHERE line = '7'":       true,
+		"INSERT INTO t VALUES ('p', 'a', 'd')": true,
+		"INSERT INTO t VALUES ('p', 'b', 'd')": false,
+		"UPDATE t SET n = 1 WHERE line = '1'":  false,
+	} {
+		c := sqltest.New(t)
+		other, counted := c.Session(t), &readTally{Cluster: c}
+		c.Engine = sql.NewEngine(sql.Config{Reader: counted, Writer: c, Schema: c, Admin: c})
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (plant text, line text, device text, n int, PRIMARY KEY (plant, line, device)); INSERT INTO t SELECT 'p', g, 'd', 0 FROM generate_series(1, 12000) g")
+		s.Must("BEGIN; DELETE FROM t WHERE line <> '1'; INSERT INTO t VALUES ('p', 'a', 'd')")
+		other.Must(rival)
+		s.Must("DROP TABLE t")
+		counted.reads = 0
+		_, err := s.Run("COMMIT")
+		if conflicts && !sqlstate.Is(err, sqlstate.Conflict) || !conflicts && err != nil || counted.reads > 5 {
+			t.Errorf("after %s, COMMIT gave %v in %d reads", rival, err, counted.reads)
+		}
+	}
 }
 
 func TestRejectedReadingsThatWereChangedCanBeTruncated(t *testing.T) {

@@ -163,12 +163,12 @@ func (s *Session) digest(ctx context.Context, snapshot backend.Snapshot, id cata
 }
 
 // queryUnhidden runs a query of one stored table, and includes what the table's retention hides.
-func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error) error {
+func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error, args ...types.Value) error {
 	query, err := exec.Compile(nil, logical)
 	if err != nil {
 		return err
 	}
-	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: unhidden(snapshot, id), Memory: &s.entry.Memory}
+	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: unhidden(snapshot, id), Params: args, Memory: &s.entry.Memory}
 	return query.Run(ctx, &env, func(rows [][]types.Value) error {
 		for _, row := range rows {
 			if err := visit(row); err != nil {

@@ -12,9 +12,12 @@ If it destroys the table, it becomes pending, seals the table, and then looks th
 
 **Test.** `TestTwoTransactionsDoNotBothTakeARowOfATableThatOneRemoves`. `TestALoneTransactionRemovesATableThatItHasWritten` guards against needless conflicts.
 
-**What failed on the way.** Nothing. One case is open: in a destroyed table, a row that others left with the same values passes, as `TestARowRewrittenWithItsOwnValuesFailsATransactionThatDropsItsTable` shows.
+**What failed on the way.** The keys were looked up one line at a time. A tester showed that 4,000 lines on six nodes with links of 5 ms outlasted the commit's lease, each time.
+Beyond 16 lines the table is now read once (`TestTheDiscardedChangesOfManyLinesAreCheckedInAFewReads`).
+
+One case is open: in a destroyed table, a row that others left with the same values passes, as `TestARowRewrittenWithItsOwnValuesFailsATransactionThatDropsItsTable` shows.
 A query shows no versions, and a doomed table admits no write that would check them. A trial write before the table is doomed would leave a gap until the seal, and was not tried.
 A whole fix needs a check of versions that a doomed table admits.
 
-**Cost.** A transaction that writes a stored table and then destroys it takes the steps of a pending commit, needs the table's ranges, and reads the changed keys once more.
+**Cost.** A transaction that writes a stored table and then destroys it takes the steps of a pending commit, needs the table's ranges, and reads the changed keys once more, or the whole table if they are in over 16 lines.
 On three local nodes, such a `COMMIT` took under 0.2 s after 60,000 inserts. Tables made in the transaction, and inserts into a table with no primary key, cost nothing more.
