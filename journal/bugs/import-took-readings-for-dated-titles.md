@@ -17,3 +17,6 @@ Of 794 generated files, none that was refused before either fix is now saved. Of
 **Still open.** `2024-04-13 10:30,ERR` beside a header reads just like a title of two cells (`TestHarmlessRowsThatCouldBeTitlesAreSaved`). The 14 have titles with the form of their readings (`TestATitleThatReadsLikeAReadingIsNotTakenForOne`).
 
 **Cost.** None measured.
+
+A later tester merged two more kinds, which that test now has, and for which no further rule was tried. `2024-04-13 09:00,South,East` has the width of the readings, and accepting `flow,NaN` beside a header lets it through.
+`South,09:00` has digits under the times, and is reported as malformed, as it was before.

@@ -322,12 +322,14 @@ func TestATitleMayBeJustAUnixTime(t *testing.T) {
 	expect(t, "", readings...)
 }
 
-// This is a known issue, so the test is expected to fail. Each title reads just like a row of its file.
+// This is a known issue, so the test is expected to fail. Each title reads like a row of its file, or a malformed one.
 func TestATitleThatReadsLikeAReadingIsNotTakenForOne(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	for i, file := range []string{
 		"2024-04-13 09:00,Pump 1\ntime,state\n2024-04-13 10:00,open\n2024-04-13 10:30,Pump 2\ntime,state\n2024-04-13 11:00,shut\n",
 		"2024-04-13 09:00,Pump,1" + firstSection + "2024-04-13 10:30,Pump,2" + secondSection,
+		"2024-04-13 09:00,North\ntime,sensor,value\n2024-04-13 10:00,flow,1.5\n2024-04-13 09:00,South,East\ntime,sensor,value\n2024-04-13 10:10,flow,1.5\n",
+		"North,09:00\nsensor,time,value\nflow,2024-04-13 10:00,1.5\nSouth,09:00\nsensor,time,value\nflow,2024-04-13 10:10,1.5\n",
 	} {
 		if _, err := load(t, cluster, file, forDevice(fmt.Sprint(i))); err != nil {
 			t.Fatalf("%v: update this test and the known issue", err)
