@@ -55,6 +55,18 @@ After the fixes of copied tables, drains and sequences, two more sets:
 None failed or was wrong. The host was short of CPU in the first run of `8c18952` in each set, and not in the two slow runs.
 So three of these nine runs after the fixes had a slow spell on a quiet host, and none of `8c18952` did. Each was the second run of its set. The cause is not known.
 
+After the last change of code:
+
+| Measure | `8c18952` | `dffd41e` |
+| --- | --- | --- |
+| Query p99, ms | 10.5, 8.1, 8.6 | 10.3, 7.3, 6.9 |
+| Query p99, worst 10 s | 17.7, 8.7, **60.7** | 12.2, 7.9, 7.4 |
+| Write acknowledgement p99 | 34.8, 28.0, 30.2 | 37.6, 27.8, 27.6 |
+| Cores | 12.3, 12.1, 10.8 | 13.4, 11.2, 11.3 |
+| Ready after a restart, s | 1.9, 1.9, 1.9 | 2.2, 1.5, 2.0 |
+
+None failed or was wrong. The host was short of CPU in the first two runs of `8c18952`, and the first of `dffd41e`. Here the slow spell on a quiet host came at `8c18952`, so the fixes are not its only cause.
+
 With one node killed under that load and started 4 s later (`scripts/bench-restart --set 'writes.preload="2m"'`), it was ready after 1.6, 1.5 and 2.0 s
 at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
 

@@ -89,15 +89,18 @@ func TestADropIgnoresChangesToRowsThatItsTransactionLeftAlone(t *testing.T) {
 	s.Must("COMMIT")
 }
 
-// readTally counts the reads of a node.
+// readTally counts the reads of a node, and the bytes that they bring.
 type readTally struct {
 	*sqltest.Cluster
-	reads int
+	reads, bytes int
 }
 
 func (c *readTally) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	c.reads++
-	return c.Cluster.Read(ctx, read, consume)
+	return c.Cluster.Read(ctx, read, func(page []byte) error {
+		c.bytes += len(page)
+		return consume(page)
+	})
 }
 
 func TestTheDiscardedChangesOfManyLinesAreCheckedInAFewReads(t *testing.T) {
@@ -146,4 +149,21 @@ func TestARowRewrittenWithItsOwnValuesFailsATransactionThatDropsItsTable(t *test
 		t.Fatalf("it gave %v; if that is a conflict, make this a plain test, and remove the known issue", err)
 	}
 	t.Skip("expected to fail: both committed")
+}
+
+// This is a known issue, so the test is expected to fail. To read a large table over a thin link outlasts the commit's lease.
+func TestAFewDiscardedChangesAreCheckedWithoutReadingTheWholeTable(t *testing.T) {
+	c := sqltest.New(t)
+	counted := &readTally{Cluster: c}
+	c.Engine = sql.NewEngine(sql.Config{Reader: counted, Writer: c, Schema: c, Admin: c})
+	s := c.Session(t)
+	s.Must(`CREATE TABLE t (plant text, line text, device text, note text, PRIMARY KEY (plant, line, device));
+		INSERT INTO t SELECT 'p', 'l', g, g || repeat('x', 1000) FROM generate_series(1, 1000) g`)
+	s.Must("BEGIN; INSERT INTO t SELECT 'p', g, 'd' FROM generate_series(1, 17) g; DROP TABLE t")
+	counted.bytes = 0
+	s.Must("COMMIT")
+	if counted.bytes > 500_000 {
+		t.Skipf("expected to fail: it read %d bytes", counted.bytes)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -14,8 +14,10 @@ If it destroys the table, it becomes pending, seals the table, and then looks th
 
 **What failed on the way.** The keys were looked up one line at a time. A tester showed that 4,000 lines on six nodes with links of 5 ms outlasted the commit's lease, each time.
 Beyond 16 lines the table is now read once (`TestTheDiscardedChangesOfManyLinesAreCheckedInAFewReads`).
+Another tester showed what that costs: with 800 MB of rows behind links of 100 Mbit/s, that read outlasts the lease too, where 10 million rows on local links took 5.1 s.
+That is open (`TestAFewDiscardedChangesAreCheckedWithoutReadingTheWholeTable`, expected to fail). A filter on the keys was not tried. The fix stays, since a refusal is better than a row that is taken twice.
 
-One case is open: in a destroyed table, a row that others left with the same values passes, as `TestARowRewrittenWithItsOwnValuesFailsATransactionThatDropsItsTable` shows.
+Another case is open: in a destroyed table, a row that others left with the same values passes, as `TestARowRewrittenWithItsOwnValuesFailsATransactionThatDropsItsTable` shows.
 A query shows no versions, and a doomed table admits no write that would check them. A trial write before the table is doomed would leave a gap until the seal, and was not tried.
 A whole fix needs a check of versions that a doomed table admits.
 
