@@ -114,6 +114,39 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `dffd41e`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each run once, on one 32-core machine. The standard runs had the seed 14023.
+**The clusters of the standard runs and of `veltra` kept their folders on tmpfs**, so none waited for a disk. Other work ran on the other cores.
+
+**All nine standard runs passed. None lost an acknowledged write or gave a wrong answer, and none that judges deadlines refused late. The full `veltra` load missed its p99 of 100 ms whenever a paused node resumed.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` at `b40e8cc`, with the seed 31949 | 16-31 | Stopped after 3 min with no verdict, because the code changed |
+| `hubs` | 16-31 | Passed: 309,322 writes |
+| `first`; `later`; `bench` | 16-23 | Passed: 251,899, 280,540 and 181,122 writes |
+| `starved`; `naps` | 30-31; 28-29 | Passed: 121,133 and 133,254 writes |
+| `starved-hubs` | 26-27 | Passed: 70,138 writes. 7 late replies were not judged |
+| `zombies` | 24-25 | Passed: 105,884 writes. 10 late replies were not judged |
+| `shoal torture` | 24-31 | Passed every scenario |
+| The cases of the known bugs | 2-15 | Of 133, 132 were right, none showed its bug, and one could not tell, as [before](#the-check-at-ef261ce) |
+| A rehearsal of `veltra` at a fortieth of the load, for 15 s with a kill and a pause, with the seed 14024 | 16-23 | Passed, and the six nodes gave the same rows |
+| The full `veltra` load under faults, with the seed 14025 | 2-31 | No failed or wrong answer. **p99 was 178 ms in the worst 10 s** |
+
+The full load was `shoal bench --faults` for 3 min, on six nodes that shared their cores with it. Seven faults came one at a time: three kills of 4 s, pauses of 4, 8 and 4 s, and a kill of 50 s, during which all 37 of that node's replicas were replaced.
+None of 3,601,556 queries failed or was wrong, and the audit passed. Each node then answered from its own replicas of the ranges in which it votes, while some ranges still split and moved.
+All six gave the same rows of equipment and work orders, and for each device the same count, sum and extremes, over 408,210,999 readings.
+
+**p99 was 208, 408 and 126 ms in the three seconds in which a paused node resumed**, at most 58 ms in any other second, and 9.6 ms in all. The longest query took 545 ms.
+Probably the node is asked again while it still works off its backlog. That was not traced, and one run does not show whether it is new: the worst second was 94 ms [at `357112c`](#the-check-at-357112c), and 156 ms at a resumption [at `603482f`](#veltra-under-faults).
+
+Not checked:
+
+- Later commits, and the cases of the known issues.
+- Delays over 320 ms in the checker's runs that judge deadlines, where `slownet` drew 5, 10 and 320 ms.
+- The standard runs or `veltra` on disks, real power cuts, separate machines, and partitions under the full load.
+
 ## The check at `84f140c`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each standard run once, with the seed 32247, on one 32-core machine. No other run was begun.
