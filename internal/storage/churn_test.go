@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -74,6 +75,31 @@ func readChurn(t *testing.T, r *Range, stamp int64) bool {
 		t.Errorf("devices %d to %d at %d show %d readings and %v, with error %v; want %d and %v", first, end, stamp, count, rows, err, wantCount, wantRows)
 	}
 	return true
+}
+
+// allReadings is the scope of a read of that one table.
+type allReadings struct{}
+
+func (allReadings) Reads(table catalog.TableID) (int64, bool) { return 0, table == readingsTable }
+
+func TestAReadThatStallsAsItOpensMissesNoFreedSensor(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, steady(churner(1).key(), churnTime(1), churnReadings))
+	expect(t, r, 2, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: churnTime(2)}, command.Done)
+	r.Forget(2)
+	expect(t, r, 3, command.Change{Kind: command.ForgetSensors, Table: readingsTable + 100, Span: everything, Before: churnTime(2)}, command.Done)
+	// The read had passed the floor before all that.
+	r.store.pins.raiseFloor(r, 0)
+	var count int64
+	view, err := r.Open(Read{Span: everything, Stamp: 1})
+	if err == nil {
+		defer view.Close()
+		view.Narrow(allReadings{})
+		count, err = countSince(view, churnTime(1))
+	}
+	if !errors.Is(err, ErrTooOld) {
+		t.Errorf("it found %d of %d readings, with error %v", count, churnReadings, err)
+	}
 }
 
 func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {

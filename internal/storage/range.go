@@ -98,6 +98,8 @@ type contents struct {
 	corrected bool
 	// change is the number of the last change that it includes.
 	change uint64
+	// oldest is the lowest stamp for which freed is whole.
+	oldest topology.Stamp
 }
 
 func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups index) *Range {
@@ -116,7 +118,7 @@ func (r *Range) publish() {
 	r.groupsShared, r.hiddenChanged = true, false
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
-		tables: r.tables, dropped: r.dropped, freed: r.freed, change: r.store.change.Load(),
+		tables: r.tables, dropped: r.dropped, freed: r.freed, oldest: r.oldest, change: r.store.change.Load(),
 		corrected: slices.ContainsFunc(r.tables, isLayerTable),
 	})
 }

@@ -97,6 +97,11 @@ func (r *Range) Open(read Read) (*View, error) {
 		v.Close()
 		return nil, err
 	}
+	// The range may have moved on since the pin was opened.
+	if read.Stamp < v.contents.oldest {
+		v.Close()
+		return nil, ErrTooOld
+	}
 	return v, nil
 }
 

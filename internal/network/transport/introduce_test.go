@@ -21,6 +21,12 @@ func TestASeedPassesOnTheAddressesThatItHasLearned(t *testing.T) {
 		if _, err := node.Introduce(t.Context(), seed); err != nil {
 			t.Fatal(err)
 		}
+		// The seed answers a greeting before it notes the address.
+		for deadline := time.Now().Add(time.Minute); nodes[2].introduction().Addresses[node.Self()] == ""; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the seed has not learned where node %d is", node.Self())
+			}
+		}
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(minRedialPause) {
 		_, err := nodes[1].Call(t.Context(), 1, kindEcho, nil)
