@@ -114,6 +114,28 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `6c7d241`
+
+The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made seven of the nine standard runs, each once, with the seed 58613, on one 32-core machine. No other run was begun.
+**The clusters kept their folders on tmpfs**, so none waited for a disk. Other work ran on the other cores.
+
+**All seven passed. `zombies` and `shoal torture` were not run, for lack of time.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 0-15 | Passed: 278,468 writes |
+| `first`; `later`; `bench` | 16-23; 24-31; 24-31 | Passed: 242,044, 263,835 and 200,285 writes |
+| `starved`; `naps` | 20-21; 18-19 | Passed: 114,101 and 136,337 writes |
+| `starved-hubs` | 16-17 | Passed: 62,788 writes. 21 late replies were not judged |
+
+The commit's changes were also read, with no test of their own:
+
+- **No way was found for a read to miss freed data through a dropped note.** A note is dropped only at or below the range's oldest stamp, which is published with the notes and survives splits and merges.
+  A read that the range overtakes as it opens can now be refused although nothing was freed. It would have been refused too, had it come a moment later.
+- `TestASeedPassesOnTheAddressesThatItHasLearned` asserts what it did, and also that the seed learns both addresses. It no longer meets a greeting that comes before the seed has noted the earlier one.
+
+Not checked: later commits, the cases of the known bugs and issues, `veltra`, disks, real power cuts and separate machines.
+
 ## The check at `dffd41e`
 
 The checker and its runs are those of [an earlier check](#the-check-of-the-fixes-after-8c18952). A model that wrote none of the code made each run once, on one 32-core machine. The standard runs had the seed 14023.
