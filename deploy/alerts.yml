@@ -1,4 +1,4 @@
-# Prometheus alert rules for a job named shoal. docs/operations.md explains the metrics.
+# Prometheus alert rules for a job named shoal. docs/operate/operations.md explains the metrics.
 groups:
   - name: shoal
     rules:

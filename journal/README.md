@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
-here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [docs/performance.md](../docs/performance.md).
+here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [docs/performance.md](../docs/reference/performance.md).
 
 ## The whole
 

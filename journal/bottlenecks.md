@@ -45,4 +45,4 @@ devices each, and every piece closes its own stamps. Joining neighbouring batche
 **A stall of about 200 ms**, in two of six runs on the slower machine, and now and then just after a large load on the faster one, where writes stalled with it.
 The guess is a slow sync of the disk that all the nodes share. It was never caught in a trace.
 
-[docs/performance.md](../docs/performance.md) has the commands.
+[docs/performance.md](../docs/reference/performance.md) has the commands.

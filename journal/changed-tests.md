@@ -350,7 +350,7 @@ These were found by running the suite again and again on a crowded machine, and 
 | `acceptance` `TestDeploymentAsDocumented` | Under `nohup` its nodes ignored SIGHUP, and it never ended | They get the signal's default |
 | `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | By reading: it had 3 s to start a node and take a backup | The restoring cluster's clock is two hours ahead |
 | `difftest`, PostgreSQL's port | By reading: another program could take it between its choice and the server's start | The server has a loopback address of its own |
-| `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | The same on a quiet machine, and **weaker in time on a crowded one:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again if a ticker saw the test's process lose 50 ms meanwhile, at most ten times for a client. Any other error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |
+| `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/internals/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | The same on a quiet machine, and **weaker in time on a crowded one:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again if a ticker saw the test's process lose 50 ms meanwhile, at most ten times for a client. Any other error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |
 
 ## The check of the changes since `29e4d2a`
 

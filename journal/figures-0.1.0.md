@@ -1,8 +1,8 @@
 # The figures of 0.1.0
 
-These were measured on the way to `da6b425`, and its scripts and package names apply. Today's are in [docs/performance.md](../docs/performance.md).
+These were measured on the way to `da6b425`, and its scripts and package names apply. Today's are in [docs/performance.md](../docs/reference/performance.md).
 
-Figures are from `shoal bench` ([bench.md](../docs/bench.md)), with default settings and a new seed for each run. Each is
+Figures are from `shoal bench` ([bench.md](../docs/reference/bench.md)), with default settings and a new seed for each run. Each is
 one run on the fast machine unless it says otherwise. Latencies are in ms, and **bold** marks a missed target. No run had a wrong answer.
 The commands need `go build -o bin/shoal ./cmd/shoal`, psql, curl and jq.
 
@@ -11,7 +11,7 @@ The commands need `go build -o bin/shoal ./cmd/shoal`, psql, curl and jq.
 | Fast | A virtual machine with 32 AMD EPYC cores, for the nodes and the load generator. Builds and tests ran on six of them, at a low priority, except during the runs of `8a68b69` |
 | Slow | The same kind with nothing else on it, on a host where the preload takes twice as long |
 
-[sizing.md](../docs/sizing.md) has the figures for separate machines. Runs marked † are of commits from `02891a0` to `66ebbac`, in which
+[sizing.md](../docs/operate/sizing.md) has the figures for separate machines. Runs marked † are of commits from `02891a0` to `66ebbac`, in which
 a node with four cores read the clock twice as often. That is [about 1 ms quicker](intake.md#the-length-of-the-beat), for a tenth more CPU.
 
 ## The main job
@@ -143,7 +143,7 @@ so its 2,000 a second leave little room. The target is a p99 of 100.
 | 30 days of two lines | | 2.5 |
 | 12 minutes of the whole fleet | **3.5** | **4.2** |
 
-[storage.md](../docs/storage.md#compression) has the figures for real files and for noise. These are of commits before `a2d02d4`, on a machine that was busy with other work:
+[storage.md](../docs/internals/storage.md#compression) has the figures for real files and for noise. These are of commits before `a2d02d4`, on a machine that was busy with other work:
 
 | Measure | Measured |
 | --- | --- |
@@ -162,7 +162,7 @@ these queries, and ran while the machine was busy, so it can do several times be
 | PostgreSQL, `scripts/bench-postgres` | 400 queries/s | 2,589 | 251 at 50 |
 | Shoal, `scripts/bench-case eight-cores` | 60,000, the last step | 6.7 | 3.9 at 1,600 |
 
-The [cookbook](../docs/cookbook.md)'s queries, one at a time, over 2.44 million readings of 274 devices. Shoal has three nodes
+The [cookbook](../docs/use/cookbook.md)'s queries, one at a time, over 2.44 million readings of 274 devices. Shoal has three nodes
 in one process, on disks in memory. PostgreSQL 15 has default settings and only the primary keys. Means of ten, on six cores:
 
 ```sh

@@ -98,7 +98,7 @@ nodes got 0.8 cores between them, where this one used 1.75.
 
 ## Compression
 
-[docs/storage.md](../docs/storage.md#compression) has the figures. At first, a block with one value that was
+[docs/storage.md](../docs/internals/storage.md#compression) has the figures. At first, a block with one value that was
 not a short decimal fell back to raw bits, and NAB took 6.95 bytes a reading: its file has values such as
 `74.93588199999998`. Those are decimals that arithmetic left a unit or two in the last place away, and any
 gateway that multiplies a register by 0.1 makes them.

@@ -7,7 +7,7 @@ meets who combines them.
 types, and 2,800 that mixed backfills, deletes, splits and merges with queries of numbers and text. Awkward schemas were then backed up and restored, from this release and from 0.1.0.
 
 **What differed.** Readings and corrections never did. The keys showed that `LIKE` dropped the padding of a `char(n)`. Two small
-[differences](../docs/functions.md#differences-from-postgresql) of that type remain. In another, a `timestamp` key in a skipped hour, PostgreSQL's index missed rows that its own scan finds.
+[differences](../docs/use/functions.md#differences-from-postgresql) of that type remain. In another, a `timestamp` key in a skipped hour, PostgreSQL's index missed rows that its own scan finds.
 
 Most faults were in the restore, because it replays definitions under rules that had changed since they were made.
 

@@ -1,4 +1,4 @@
-# Shortens the report of `shoal bench --json` to the figures that docs/performance.md quotes.
+# Shortens the report of `shoal bench --json` to the figures that docs/reference/performance.md quotes.
 #   shoal bench --cluster ./cluster --json | jq -r -f scripts/summary.jq
 # Times are in ms.
 def short: if type != "number" then . elif . >= 100 then round elif . >= 10 then . * 10 | round / 10 else . * 100 | round / 100 end;

@@ -11,7 +11,7 @@ import (
 
 // readLayers returns each layer's row in the architecture page's table, top first.
 func readLayers(t *testing.T) map[string]int {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func TestPackagesImportOnlyDownwards(t *testing.T) {
 		}
 		layer, listed := layers[topFolder(path)]
 		if !listed {
-			t.Errorf("docs/architecture.md does not list %s", path)
+			t.Errorf("docs/internals/architecture.md does not list %s", path)
 		}
 		for _, imported := range found.Imports {
 			if name, ours := strings.CutPrefix(imported, "shoal/internal/"); ours && layers[topFolder(name)] < layer {

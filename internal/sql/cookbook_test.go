@@ -11,7 +11,7 @@ import (
 
 // The device d01 has run for ten days but for one minute, and d02 has sent nothing for as long.
 func TestCookbookIsRightForSignalsThatReportOnChange(t *testing.T) {
-	page, err := os.ReadFile("../../docs/cookbook.md")
+	page, err := os.ReadFile("../../docs/use/cookbook.md")
 	if err != nil {
 		t.Fatal(err)
 	}

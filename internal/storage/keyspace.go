@@ -15,7 +15,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// The first byte of each key in Pebble. docs/formats/storage.md has the rest.
+// The first byte of each key in Pebble. docs/internals/formats/storage.md has the rest.
 const (
 	kindStore     = 'a'
 	kindRange     = 'b'

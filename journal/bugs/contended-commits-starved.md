@@ -8,7 +8,7 @@ In the simulation that took only 2 ms between nodes, and no fault: the median wa
 **Cause.** Seniority only let a commit abort a junior that was not yet ready, and a junior is ready one round after it has its rows, before the senior's abort arrives.
 A loser also needs a round to learn the row's new value, and the winner's next transaction does not. So whoever had just won mostly won again. The longer a commit had waited, the less often it looked.
 
-**Fix.** A range's leader keeps [a queue for each contended row](../../docs/routing.md#contended-rows), and does not log a junior's command while a senior has a place.
+**Fix.** A range's leader keeps [a queue for each contended row](../../docs/internals/routing.md#contended-rows), and does not log a junior's command while a senior has a place.
 A request's attempts share one rank. The pause between looks grows with the wait for one rival, and not for all.
 
 **What lost.** Keeping intents across a conflict was dropped at the design: it changes what replicas store, and leaves the race for a row that has just been freed.

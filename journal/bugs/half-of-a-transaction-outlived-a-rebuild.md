@@ -8,7 +8,7 @@ The sum rose from 1000 to between 1003 and 1018 in 30 s. Some transfers had got 
 **Cause.** A commit is checked against the catalog once, before it goes to its ranges. One that was checked before the rebuild became pending could land after the last digest, or after the drop.
 Reading found a twin with no copy: a transaction that replaced one table and truncated another left a late commit's row in the second only, which no serial order gives.
 
-**Fix.** Once it is pending, and before it holds any row, a commit [seals](../../docs/routing.md) the tables of rows that it destroys, and settles the intents on them.
+**Fix.** Once it is pending, and before it holds any row, a commit [seals](../../docs/internals/routing.md) the tables of rows that it destroys, and settles the intents on them.
 An earlier write is then visible to the digest, or is refused whole. A range that has freed the table's data still keeps to the seal.
 
 **What was set aside.** A `TRUNCATE`'s fence ends with the rows' commit, and the writer that waited for it would land just then.

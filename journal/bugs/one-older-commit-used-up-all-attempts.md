@@ -12,7 +12,7 @@ and is aborted again, as often as it happens to be quicker.
 
 **Tests.** `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt`. The test of `acceptance` is unchanged.
 
-**What remains.** "Answering too slowly" is the [deadline](../../docs/routing.md#errors) at work: in those runs a transfer took over a second on average. Letting such a request go on would
+**What remains.** "Answering too slowly" is the [deadline](../../docs/internals/routing.md#errors) at work: in those runs a transfer took over a second on average. Letting such a request go on would
 let an outage that it meets later be reported after more than 2 s.
 
 **Cost.** Under heavy contention a commit can take up to 10 s where it was refused sooner. A small one [now gives up at 4 s](contended-write-had-two-deadlines.md).

@@ -10,7 +10,7 @@
 it assumed that the deciding group is needed by every commit. It can instead be one that is asked only after a fault, so that it takes two losses to block.
 
 **Fix.** Each range of a commit has its own record. All become ready, and then all are confirmed, which is the commit. A range that is cut off from the others asks the meta range for a verdict:
-to commit if its record is confirmed, and otherwise, having made sure that it never will be, to abort. [Routing](../../docs/routing.md#interrupted-commits) has the rules. The meta range has five voters from five machines up, so the loss of two does not stop it.
+to commit if its record is confirmed, and otherwise, having made sure that it never will be, to abort. [Routing](../../docs/internals/routing.md#interrupted-commits) has the rules. The meta range has five voters from five machines up, so the loss of two does not stop it.
 
 **On the way.**
 

@@ -10,7 +10,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// frameForm says what a frame is. docs/formats/peer.md gives the layout.
+// frameForm says what a frame is. docs/internals/formats/peer.md gives the layout.
 type frameForm uint8
 
 const (

@@ -1,7 +1,7 @@
 // Package follow keeps copies of hot ranges on the nodes that keep asking for them. Such a
 // follower takes a snapshot and then the range's committed entries, from a voter or from another
 // follower, so the copies of a range form a tree. It is no member of the range: it never votes,
-// syncs nothing, and is gone after a restart. docs/replication.md describes the protocol.
+// syncs nothing, and is gone after a restart. docs/internals/replication.md describes the protocol.
 //
 // # Invariants
 //

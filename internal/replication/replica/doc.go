@@ -1,7 +1,7 @@
 // Package replica hosts a node's replicas: one Raft group for each range, over
 // one shared log. It stamps writes, closes stamps for readers, and carries out
 // splits, merges and changes of members. Commands and data are opaque to it; see
-// package statemachine. docs/replication.md describes the protocols.
+// package statemachine. docs/internals/replication.md describes the protocols.
 //
 // A Host runs the steps, and its parts each own some state of the node:
 //

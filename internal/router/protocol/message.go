@@ -1,6 +1,6 @@
 // Package protocol has the messages that routers exchange, and sends them.
 //
-// A decoded message aliases the bytes that it came in. docs/formats/peer.md has the layout.
+// A decoded message aliases the bytes that it came in. docs/internals/formats/peer.md has the layout.
 package protocol
 
 import (

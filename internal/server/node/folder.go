@@ -17,7 +17,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// The entries of a data folder. docs/formats/node.md describes them.
+// The entries of a data folder. docs/internals/formats/node.md describes them.
 const (
 	lockName     = "lock"
 	identityName = "identity"

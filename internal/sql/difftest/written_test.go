@@ -58,7 +58,7 @@ var cookbookExample = regexp.MustCompile("(?s)```sql\n(.*?);\n```")
 // cookbookQueries returns the cookbook's examples, as if they were
 // asked at the end of the data.
 func cookbookQueries(t testing.TB) (queries []query) {
-	page, err := os.ReadFile("../../../docs/cookbook.md")
+	page, err := os.ReadFile("../../../docs/use/cookbook.md")
 	must(t, err)
 	gapFill, err := os.ReadFile("testdata/gap_fill.sql")
 	must(t, err)

@@ -3,7 +3,7 @@
 // Times and values are each stored as a straight line plus fixed-width residuals.
 // So any reading can be reached without decoding those before it, and a window is
 // summed straight from the packed bits. The same payload serves in memory and on
-// disk; docs/formats/storage.md specifies it.
+// disk; docs/internals/formats/storage.md specifies it.
 //
 // Blocks are immutable, and any goroutine may read them. An Encoder belongs to one
 // goroutine.

@@ -2,7 +2,7 @@
 // it answers.
 //
 // A command is either an append of readings or a Change to rows. The encodings are
-// stored in Raft logs, and docs/formats/commands.md specifies them. The package
+// stored in Raft logs, and docs/internals/formats/commands.md specifies them. The package
 // holds no state, and any goroutine may call it.
 package command
 

@@ -4,7 +4,7 @@
 // Only one batch is ever being written, so a crash can tear only the last one.
 // Open drops such a tail, and reports any other flaw as damage. It also tells
 // whether the files are the very ones that were last written, or a copy.
-// docs/formats/log.md specifies the files.
+// docs/internals/formats/log.md specifies the files.
 //
 // A Log belongs to one goroutine at a time.
 package wal

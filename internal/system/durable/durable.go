@@ -1,7 +1,7 @@
 // Package durable keeps small files that are replaced whole.
 //
 // After a crash a file holds either its old or its new contents. Each file carries
-// a format version and a checksum, which docs/formats/node.md describes. One
+// a format version and a checksum, which docs/internals/formats/node.md describes. One
 // goroutine at a time may write a given file.
 package durable
 

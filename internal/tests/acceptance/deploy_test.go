@@ -33,7 +33,7 @@ func mustShoal(t *testing.T, args ...string) string {
 	return output
 }
 
-// TestDeploymentAsDocumented follows docs/deploy.md, with a loopback address for each machine.
+// TestDeploymentAsDocumented follows docs/operate/deploy.md, with a loopback address for each machine.
 func TestDeploymentAsDocumented(t *testing.T) {
 	// Under nohup the nodes would ignore SIGHUP too, unless this process handles it.
 	if signal.Ignored(syscall.SIGHUP) {

@@ -17,7 +17,7 @@ import (
 	"shoal/internal/tools/cli/clitest"
 )
 
-// site runs nodes as docs/deploy.md does. Each machine has a folder and a loopback address of its own.
+// site runs nodes as docs/operate/deploy.md does. Each machine has a folder and a loopback address of its own.
 type site struct {
 	t            *testing.T
 	dir, network string

@@ -132,7 +132,7 @@ func TestARolledBackVolumeCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 	c.connect(t, 2).awaitOnly("before later", listDevices)
 }
 
-// This follows docs/deploy.md. The snapshots are of different moments.
+// This follows docs/operate/deploy.md. The snapshots are of different moments.
 func TestRestoringEveryNodeOnPurpose(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range [][]int{{0}, {0, 1, 2}} {

@@ -19,7 +19,7 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-// editStore opens the Pebble database on a stopped node's disk. docs/formats/storage.md has its keys.
+// editStore opens the Pebble database on a stopped node's disk. docs/internals/formats/storage.md has its keys.
 func editStore(t *testing.T, disk vfs.FS, edit func(db *pebble.DB, blocks [][]byte) error) {
 	db, err := pebble.Open("node/data/pebble", &pebble.Options{FS: disk, ErrorIfNotExists: true})
 	if err != nil {

@@ -58,7 +58,7 @@ func writesCorrected(envelope *command.Envelope) bool {
 	return len(envelope.Late) > 0 || runs.Next() && runs.Sensors[0].Table == correctedTable
 }
 
-// writeCorrected follows the rules of docs/formats/commands.md.
+// writeCorrected follows the rules of docs/internals/formats/commands.md.
 func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command.Result) {
 	var runs command.Runs
 	bodies := slices.DeleteFunc([][]byte{envelope.Late, envelope.Append}, func(body []byte) bool { return len(body) == 0 })

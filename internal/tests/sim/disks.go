@@ -43,7 +43,7 @@ func (c *simulation) healBetweenLosses() {
 	c.calm, c.healing, c.excusable = false, false, 0
 }
 
-// rejoinWait is how long docs/replication.md lets a restarted replica wait for a silent voter.
+// rejoinWait is how long docs/internals/replication.md lets a restarted replica wait for a silent voter.
 const rejoinWait = 10 * time.Second
 
 // noteRejoinWait excuses the time for which a heal between two losses sits out that wait, up to one wait for each heal.

@@ -5,7 +5,7 @@
 // range are small models that keep only their contracts. Clients read and write
 // while ranges split, move and merge and while faults overlap. Then the faults end,
 // the cluster must serve again, and the clients' record must be strictly
-// serializable. docs/simulation.md has the details.
+// serializable. docs/internals/simulation.md has the details.
 //
 // A run depends on nothing but its seed. Runs share nothing, so any number may
 // go on at once.

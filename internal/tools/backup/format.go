@@ -4,7 +4,7 @@
 // A snapshot is readable for only some seconds, and a backup can take far longer. But a
 // sensor's readings only append. So a backup reads the rows, and each sensor's newest
 // time, in one snapshot. It then copies each sensor's readings up to that time at leisure.
-// docs/formats/backup.md describes the folder.
+// docs/internals/formats/backup.md describes the folder.
 package backup
 
 import (
