@@ -96,7 +96,7 @@ func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
 		{"INSERT INTO readings VALUES ('p', 'l', 'e', 's', now() - interval '1 day', 1)", "", "0 readings were saved, 1 rejected and 0 malformed; row 1: expired"},
 		{"ALTER TABLE readings SET (retention = 'P6M')", "", ""},
 		{counts, "", "1 1 1 2"},
-		{"SHOW shoal.retention", "", "180d"},
+		{"SHOW shoal.retention", "", "186d"},
 		{"ALTER TABLE readings SET (retention = '30 days')", "", ""},
 		{"SELECT table_name FROM shoal.retention WHERE undo_until > now() + interval '23 hours' AND freed_before IS NULL", "", "readings; rejected_readings; text_readings; rejected_text_readings"},
 		{"SELECT shoal.free_expired('readings') < now() - interval '29 days'", "", "t"},

@@ -15,7 +15,7 @@ const ClusterPrefix = "shoal."
 
 const (
 	maxLead = 500 * time.Millisecond
-	century = 36525 * 24 * time.Hour
+	century = 100 * longestYear * 24 * time.Hour
 )
 
 // Cluster yields the name and value of each cluster setting.

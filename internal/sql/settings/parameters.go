@@ -157,6 +157,9 @@ func setMessageLevel(v *Values, value string) (string, error) {
 	return value, nil
 }
 
+// Months and years count at their longest, in days, so that a duration covers as many of the calendar's from any day.
+const longestMonth, longestYear = 31, 366
+
 // parseDuration reads an interval. A bare number other than 0 counts bareUnit, or is
 // refused if that is empty.
 func parseDuration(value, bareUnit string, least, most time.Duration) (time.Duration, error) {
@@ -171,7 +174,10 @@ func parseDuration(value, bareUnit string, least, most time.Duration) (time.Dura
 		return 0, err
 	}
 	parts := parsed.Interval()
-	days := float64(parts.Months/12)*365.25 + float64(parts.Months%12)*types.DaysPerMonth + float64(parts.Days)
+	if parts.Months < 0 {
+		return 0, fmt.Errorf("%q has a negative number of months", value)
+	}
+	days := float64(parts.Months/12)*longestYear + float64(parts.Months%12)*longestMonth + float64(parts.Days)
 	micros := days*float64(types.Day) + float64(parts.Micros)
 	if micros != 0 && (micros < float64(least.Microseconds()) || micros > float64(most.Microseconds())) {
 		return 0, fmt.Errorf("%q is outside the valid range (%s .. %s)", value, formatDuration(least), formatDuration(most))
