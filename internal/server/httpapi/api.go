@@ -85,7 +85,7 @@ func NewServer(config Config) *http.Server {
 	a.decodings.New = func() any { return new(decoding) }
 
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("GET /ping", servePing)
 	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
 	})

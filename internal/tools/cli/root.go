@@ -42,7 +42,7 @@ Every flag can also be set in the environment: --base-port is SHOAL_BASE_PORT.`,
 		Example: `  shoal demo
   shoal local --nodes 3 --dir ./cluster
   shoal status --cluster ./cluster`,
-		Version:           version(),
+		Version:           describeVersion(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return readEnvironment(command.Flags()) },

@@ -5,13 +5,12 @@ import (
 	"runtime"
 
 	"github.com/spf13/cobra"
+
+	"shoal/internal/values/version"
 )
 
-// release is the version of this source. CHANGELOG.md has a section for it.
-const release = "0.1.0"
-
-func version() string {
-	return fmt.Sprintf("%s (%s, %s/%s)", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+func describeVersion() string {
+	return fmt.Sprintf("%s (%s, %s/%s)", version.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {
@@ -19,6 +18,6 @@ func newVersionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print the program's version",
 		Args:  cobra.NoArgs,
-		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "shoal", version()) },
+		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "shoal", describeVersion()) },
 	}
 }
