@@ -2,6 +2,7 @@ package define
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -56,6 +57,10 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 	}
 	if err := d.chooseKind(options); err != nil {
 		return err
+	}
+	if d.Kind == catalog.GlobalTable && d.looksLikeTimeSeries() {
+		e.notices = append(e.notices, fmt.Sprintf("%s looks like a time series, but is a small table: it stays in one range, is not compressed and takes no retention; "+
+			"for readings use CREATE TABLE ... (LIKE readings INCLUDING ALL), or start the primary key with plant, line, device", d.Name))
 	}
 	e.catalog.Tables[d.Name] = d.Table
 	e.nameSequences(d.Table, sequenceNames)
@@ -218,6 +223,17 @@ func (d *draft) looksLikeReadings() bool {
 	return d.hasDeviceKey() && len(d.Columns) == catalog.ValueColumn+1 && slices.Equal(d.PrimaryKey, []int{0, 1, 2, 3, 4}) &&
 		isText(d.Columns[catalog.SensorColumn]) && d.Columns[catalog.TimeColumn].Type == types.Timestamptz &&
 		d.Columns[catalog.ValueColumn].Type == types.Float8
+}
+
+func isTime(c catalog.Column) bool { return c.Type == types.Timestamptz || c.Type == types.Timestamp }
+
+// looksLikeTimeSeries reports whether a table has a time that is in its key, or that stands beside a measurement or has no key to yield to.
+func (d *draft) looksLikeTimeSeries() bool {
+	isMeasure := func(c catalog.Column) bool {
+		return c.Type == types.Float8 || c.Type == types.Float4 || c.Type == types.Numeric
+	}
+	return slices.ContainsFunc(d.PrimaryKey, func(part int) bool { return isTime(d.Columns[part]) }) ||
+		slices.ContainsFunc(d.Columns, isTime) && (d.key == nil || slices.ContainsFunc(d.Columns, isMeasure))
 }
 
 func (d *draft) chooseKind(options []*pg.Node) (err error) {
