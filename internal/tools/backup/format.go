@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,12 +85,23 @@ func (m *Manifest) Uncounted() (names []string) {
 	return names
 }
 
+// checkFolder refuses the address of something remote, such as s3://bucket or host:path, which would otherwise name a local folder.
+func checkFolder(dir string) error {
+	if first, _, _ := strings.Cut(dir, "/"); strings.Contains(first, ":") {
+		return fmt.Errorf("%s names something remote, and a backup is a local folder; for a folder of that name, write ./%[1]s", dir)
+	}
+	return nil
+}
+
 func manifestFile(dir string) durable.File {
 	return durable.File{FS: vfs.Default, Path: filepath.Join(dir, manifestName), Version: format}
 }
 
 // Verify returns a backup's manifest, having checked every byte of the backup.
 func Verify(dir string) (*Manifest, error) {
+	if err := checkFolder(dir); err != nil {
+		return nil, err
+	}
 	text, err := manifestFile(dir).Read()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s has no manifest: it is not a backup, or the backup did not finish", dir)

@@ -2,16 +2,14 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/tools/backup/legacy"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 )
@@ -76,60 +74,23 @@ func dropIfEmpty(ctx context.Context, connection *pgx.Conn, existing []client.De
 	return nil
 }
 
-// isRefusal reports whether the cluster turned a statement down for what it says, and not for its own state.
-func isRefusal(err error) bool {
-	code := client.Code(err)
-	return code != pgerrcode.InsufficientPrivilege && (pgerrcode.IsSyntaxErrororAccessRuleViolation(code) ||
-		pgerrcode.IsDataException(code) || pgerrcode.IsFeatureNotSupported(code) || pgerrcode.IsProgramLimitExceeded(code))
-}
-
 func createView(ctx context.Context, connection *pgx.Conn, view client.Definition, manifest *Manifest) (refused []error, err error) {
-	if narrowed, ok := withSeenColumns(view.Statement); ok && manifest.Format == 0 {
-		if _, err := connection.Exec(ctx, narrowed); !isRefusal(err) {
-			return nil, err
-		}
-	}
 	var doubts []error
 	if manifest.Format == 0 {
-		if doubts, err = doubtWidths(ctx, connection, view, manifest); err != nil {
+		var made bool
+		if made, doubts, err = legacy.NarrowView(ctx, connection, view, manifest.Definitions); made || err != nil {
 			return nil, err
 		}
 	}
-	if _, err = connection.Exec(ctx, view.Statement); !isRefusal(err) {
+	if _, err = connection.Exec(ctx, view.Statement); !client.IsRefusal(err) {
 		return doubts, err
 	}
 	return []error{fmt.Errorf("the view %s: %w\n    %s", view.Name, err, view.Statement)}, nil
 }
 
-// Before format 3, a view with a star was wrapped in a WITH query for each relation that had gained columns.
-const (
-	anyName      = `(?:"(?:[^"]|"")*"|[^\s",()]+)`
-	anyNames     = anyName + `(?:, ` + anyName + `)*`
-	anyNarrowing = `(` + anyName + `) AS \(SELECT (` + anyNames + `) FROM ` + anyName + `\)`
-)
-
-var (
-	namePattern      = regexp.MustCompile(anyName)
-	narrowingPattern = regexp.MustCompile(anyNarrowing)
-	wrapperPattern   = regexp.MustCompile(`(?s)^(CREATE VIEW ` + anyName + ` \(` + anyNames + `\)) AS WITH ((?:` + anyNarrowing + `,? )+)SELECT \* FROM \(.*\) original$`)
-)
-
-// withSeenColumns extends such a wrapper to the relations that the view names with their schema.
-func withSeenColumns(statement string) (_ string, ok bool) {
-	match := wrapperPattern.FindStringSubmatch(statement)
-	if match == nil {
-		return "", false
-	}
-	var options []string
-	for _, narrowing := range narrowingPattern.FindAllStringSubmatch(match[2], -1) {
-		options = append(options, fmt.Sprintf("%s.%s = %d", catalog.SeenColumnsOption, narrowing[1], len(namePattern.FindAllString(narrowing[2], -1))))
-	}
-	return match[1] + " WITH (" + strings.Join(options, ", ") + ")" + statement[len(match[1]):], true
-}
-
 // createTable leaves out those of the table's defaults that the cluster refuses.
 func createTable(ctx context.Context, connection *pgx.Conn, table client.Definition) (refused []error, err error) {
-	if _, err := connection.Exec(ctx, table.Statement); !isRefusal(err) {
+	if _, err := connection.Exec(ctx, table.Statement); !client.IsRefusal(err) {
 		return nil, err
 	}
 	pieces, err := cutDefaults(table.Statement)
@@ -142,7 +103,7 @@ func createTable(ctx context.Context, connection *pgx.Conn, table client.Definit
 	}
 	for i := 1; i < len(kept); i += 2 {
 		kept[i] = pieces[i]
-		tried, err := rehearse(ctx, connection, strings.Join(kept, ""))
+		tried, err := client.Rehearse(ctx, connection, strings.Join(kept, ""))
 		if err != nil {
 			return nil, err
 		}
@@ -154,18 +115,6 @@ func createTable(ctx context.Context, connection *pgx.Conn, table client.Definit
 	return refused, err
 }
 
-// rehearse returns the refusal that a statement would get, and keeps nothing of it.
-func rehearse(ctx context.Context, connection *pgx.Conn, statement string) (refusal, _ error) {
-	_, tried := connection.Exec(ctx, "BEGIN; "+statement)
-	if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil || tried != nil && !isRefusal(tried) {
-		return nil, errors.Join(tried, err)
-	}
-	return tried, nil
-}
-
-// sequenceOwnerPattern keeps the table's name in SQL and the column's name, each as it is inside a literal.
-var sequenceOwnerPattern = regexp.MustCompile(`^SELECT setval\(pg_get_serial_sequence\('(?:"public"\.)?((?:[^']|'')*)', '((?:[^']|'')*)'\)`)
-
 // withSequenceNames returns a table's statement with the names of its sequences, which would otherwise
 // depend on which names are free.
 func withSequenceNames(table client.Definition, definitions []client.Definition) string {
@@ -174,12 +123,8 @@ func withSequenceNames(table client.Definition, definitions []client.Definition)
 		if d.Kind != client.Sequence || table.Kind != client.RowTable && table.Kind != client.SeriesTable {
 			continue
 		}
-		owner := sequenceOwnerPattern.FindStringSubmatch(d.Statement)
-		if owner == nil {
-			continue
-		}
-		if name := strings.ReplaceAll(owner[1], "''", "'"); name == client.Quote(table.Name) || name == table.Name && !strings.HasPrefix(name, `"`) {
-			options = append(options, fmt.Sprintf("%s.%s = %s", catalog.SequenceNameOption, client.Quote(strings.ReplaceAll(owner[2], "''", "'")), literal(d.Name)))
+		if name, column := d.SequenceOwner(); name == client.Quote(table.Name) || name == table.Name && !strings.HasPrefix(name, `"`) {
+			options = append(options, fmt.Sprintf("%s.%s = %s", catalog.SequenceNameOption, client.Quote(column), literal(d.Name)))
 		}
 	}
 	if options == nil {

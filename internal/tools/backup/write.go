@@ -41,6 +41,9 @@ type Options struct {
 // Write backs up the cluster to dir, which must be new or empty. The backup holds every
 // write that was acknowledged before the call.
 func Write(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
+	if err := checkFolder(dir); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}

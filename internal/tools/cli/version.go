@@ -18,6 +18,8 @@ func newVersionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print the program's version",
 		Args:  cobra.NoArgs,
-		Run:   func(command *cobra.Command, _ []string) { fmt.Fprintln(command.OutOrStdout(), "shoal", describeVersion()) },
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintln(command.OutOrStdout(), "shoal", describeVersion())
+		},
 	}
 }

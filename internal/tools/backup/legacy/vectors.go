@@ -1,4 +1,4 @@
-package backup
+package legacy
 
 import (
 	"encoding/binary"
@@ -12,30 +12,25 @@ import (
 // The release that wrote format 2 defined a column of int2vector or oidvector as int2[] or oid[].
 // Only its values tell it from an array: they start at 0.
 
-// nameVectors gives such columns their own types in the manifest's definitions.
-func nameVectors(dir string, manifest *Manifest) error {
-	for i, d := range manifest.Definitions {
-		if manifest.Format != 0 || d.Kind != client.RowTable || !strings.Contains(d.Statement, "int2[]") && !strings.Contains(d.Statement, "oid[]") {
+// NameVectors gives such columns their own types in the definitions. eachRecord visits a table's records.
+func NameVectors(definitions []client.Definition, eachRecord func(table string, visit func(record []byte) error) error) error {
+	for i, d := range definitions {
+		if d.Kind != client.RowTable || !strings.Contains(d.Statement, "int2[]") && !strings.Contains(d.Statement, "oid[]") {
 			continue
 		}
 		fromZero := map[int]bool{}
-		for _, part := range manifest.Parts {
-			if part.Table != d.Name {
-				continue
-			}
-			err := part.eachRecord(dir, func(record []byte) error {
-				noteFromZero(record, fromZero)
-				return nil
-			})
-			if err != nil {
-				return err
-			}
+		err := eachRecord(d.Name, func(record []byte) error {
+			noteFromZero(record, fromZero)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 		statement, err := withVectors(d.Statement, fromZero)
 		if err != nil {
 			return err
 		}
-		manifest.Definitions[i].Statement = statement
+		definitions[i].Statement = statement
 	}
 	return nil
 }

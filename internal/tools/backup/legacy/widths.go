@@ -1,4 +1,4 @@
-package backup
+package legacy
 
 import (
 	"context"
@@ -92,19 +92,19 @@ func firstAddable(relation client.Definition, columns []string) int {
 // doubtWidths returns the ways in which a view of a backup before format 3 would be another, had some
 // column been added after it. Those formats record that only for a text with a star. A column is in doubt
 // if it can change the query's meaning, and the query is valid without it too.
-func doubtWidths(ctx context.Context, connection *pgx.Conn, view client.Definition, manifest *Manifest) (doubts []error, _ error) {
+func doubtWidths(ctx context.Context, connection *pgx.Conn, view client.Definition, all []client.Definition) (doubts []error, _ error) {
 	parts := viewHeadPattern.FindStringSubmatch(view.Statement)
 	if parts == nil || strings.Contains(strings.ReplaceAll(parts[2], "(*)", ""), "*") {
 		return nil, nil
 	}
 	use := findColumnUse(view.Statement)
 	relations, columns, sources := map[string]client.Definition{}, map[string][]string{}, map[string]int{}
-	for _, d := range manifest.Definitions {
+	for _, d := range all {
 		if use.relations[d.Name] == 0 || d.Kind == client.Sequence || d.Kind == client.Setting || d.Kind == client.Retention {
 			continue
 		}
 		fields, err := client.Columns(ctx, connection, d.Name)
-		if err != nil && !isRefusal(err) {
+		if err != nil && !client.IsRefusal(err) {
 			return nil, err
 		}
 		for _, field := range fields {
@@ -119,7 +119,7 @@ func doubtWidths(ctx context.Context, connection *pgx.Conn, view client.Definiti
 				continue
 			}
 			narrowed := fmt.Sprintf("%s WITH (%s.%s = %d)%s", parts[1], catalog.SeenColumnsOption, client.Quote(name), width, parts[2])
-			refusal, err := rehearse(ctx, connection, narrowed)
+			refusal, err := client.Rehearse(ctx, connection, narrowed)
 			if err != nil {
 				return nil, err
 			}
