@@ -194,7 +194,6 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 // roll them back anyway.
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	l := newLoader(x, c.Table)
-	l.verbatim = c.load.Verbatim
 	if c.backfills {
 		l.backfills, l.batchLength = true, backfillBatch
 		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
@@ -207,15 +206,11 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		l.outcome.swallowed += moreLines
 		return nil
 	}
-	time, value := slices.Index(c.load.Positions, catalog.TimeColumn), slices.Index(c.load.Positions, catalog.ValueColumn)
-	text := func(column int) string {
-		if column < 0 {
-			return ""
-		}
-		return decoder.Text(column)
-	}
+	value := slices.Index(c.load.Positions, catalog.ValueColumn)
 	inspect := func() {
-		l.rounded.noteRow(decoder.Line(), text(time), text(value), len(x.input) == 0)
+		if value >= 0 {
+			l.rounded.noteField(decoder.Text(value), len(x.input) == 0)
+		}
 	}
 	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, at rowLines) error {
 		reading, err := l.reading(row, at.first)
@@ -224,7 +219,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		}
 		return l.add(reading)
 	})
-	if err = l.takeBack(l.release(err)); err == nil && moreFollows() {
+	if err = l.takeBack(err); err == nil && moreFollows() {
 		x.last = false
 		err = l.joinTransaction()
 	}

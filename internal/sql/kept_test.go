@@ -54,10 +54,10 @@ func TestSQLReportsWhatItCannotStoreExactly(t *testing.T) {
 	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
 		{insert + "('p', 'l', 'a', 's', '2024-01-01', -9007199254740993)", "", "9007199254740993 cannot be stored exactly"},
 		{insert + "('p', 'l', 'a', 's', '2024-01-01', 9007199254740992), ('p', 'l', 'a', 't', '2024-01-01', 9007199254740993.0)", "", ""},
-		{insert + "('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000001', 1), ('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000002', 1)", "", "1 readings were saved, 1 rejected and 0 malformed; row 2: inexact"},
+		{insert + "('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000001', 1), ('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000002', 2)", "", "1 readings were saved, 1 rejected and 0 malformed; row 2: conflict"},
 		{insert + "('p', 'l', 'c', 's', '2024-01-01 00:00:00.1234567', 0.12345678901234567), ('p', 'l', 'c', 's', '2024-01-01 00:00:01.1234567', 1)", "", ""},
 		{copyIn, "p,l,d,s,2024-01-01,9007199254740993\np,l,d,s,2024-01-02,9007199254740992\n", "1 readings were saved, 0 rejected and 1 malformed; line 1: the value"},
-		{copyIn, "p,l,e,s,2024-01-01T00:00:00Z,1\np,l,e,s,2024-01-01T00:00:00.000000001Z,1\n", "1 readings were saved, 1 rejected"},
+		{copyIn, "p,l,e,s,2024-01-01T00:00:00Z,1\np,l,e,s,2024-01-01T00:00:00.000000001Z,2\n", "1 readings were saved, 1 rejected"},
 		{"SELECT device, count(*) FROM readings GROUP BY 1 ORDER BY 1", "", "a 2; b 1; c 2; d 1; e 1"},
 	})
 }
@@ -72,7 +72,7 @@ func TestAnExactRepeatAmongFineTimesIsStoredOnce(t *testing.T) {
 		{"INSERT INTO readings VALUES " + row + ", " + row, "", ""},
 		{"SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM ones), (SELECT count(*) FROM rejected_readings)", "", "4 2 0"},
 		{"SELECT count(*) FROM readings WHERE ts = '2024-01-01 00:00:00.123457'", "", "1"},
-		{"INSERT INTO readings VALUES ('p', 'l', 'f', 's', '2024-01-01 00:00:07.123457', 1), ('p', 'l', 'f', 's', '2024-01-01 00:00:07.1234567', 1)", "", "row 2: inexact"},
+		{"INSERT INTO readings VALUES ('p', 'l', 'f', 's', '2024-01-01 00:00:07.123457', 1), ('p', 'l', 'f', 's', '2024-01-01 00:00:07.1234567', 2)", "", "row 2: conflict"},
 	})
 }
 

@@ -115,14 +115,11 @@ type loader struct {
 	alone bool
 	// backfills says that readings are saved wherever their times are vacant.
 	backfills bool
-	// verbatim is set by that option of COPY, under which a finer time that rounds down was cut from one that rounds up.
-	verbatim bool
 	// repeatsAllowed is set by ON CONFLICT DO NOTHING.
 	repeatsAllowed bool
 	outcome        readingsOutcome
 	skipped        int
 	rounded        roundings
-	held           heldBack
 
 	// device is the key that belongs to names.
 	names  [catalog.DeviceKeyLength]types.Value
@@ -185,7 +182,7 @@ func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
 	}
 	if !l.table.HoldsText() {
 		reading.Value = row[catalog.ValueColumn].Float()
-		return l.rounded.check(reading)
+		return reading, l.rounded.check(reading.Value)
 	}
 	switch text := row[catalog.ValueColumn].Text(); {
 	case len(text) > backend.MaxTextBytes:
@@ -194,10 +191,13 @@ func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
 		l.text, l.textBytes = &backend.Detail{Text: text, IsText: true}, len(text)
 	}
 	reading.Detail = l.text
-	return l.rounded.check(reading)
+	return reading, nil
 }
 
-func (l *loader) keep(reading backend.Reading, textBytes int) error {
+// add takes the reading that was made last.
+func (l *loader) add(reading backend.Reading) error {
+	textBytes := l.textBytes
+	l.textBytes = 0
 	l.x.rows++
 	if l.x.rows%readingsPerYield == 0 {
 		if err := cpu.Yield(l.x.ctx); err != nil {
@@ -325,12 +325,11 @@ func (l *loader) finish(failure error, noun string) error {
 func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
 	l.rounded.insert = x
-	l.rounded.noteStatement(x)
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {
 		for _, row := range rows {
-			reading, err := l.reading(row, int(x.rows)+len(l.held.readings)+1)
+			reading, err := l.reading(row, int(x.rows)+1)
 			if err == nil && c.returns {
 				returning = append(returning, slices.Clone(row[len(c.Table.Columns):]))
 				err = x.session.charge(rowBytes + footprint(row))
@@ -344,7 +343,7 @@ func (c *change) insertReadings(x *execution) error {
 		}
 		return nil
 	})
-	if err := l.finish(l.release(err), "row"); err != nil {
+	if err := l.finish(err, "row"); err != nil {
 		return err
 	}
 	if l.alone {

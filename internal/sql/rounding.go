@@ -14,29 +14,21 @@ import (
 	"shoal/internal/values/types"
 )
 
-// roundings remembers what a statement's text says more exactly than readings can hold. The
+// roundings remembers the integers in a statement's text that a double cannot hold. The
 // types round as PostgreSQL's do, so only the text can tell.
 type roundings struct {
 	integers RoundedIntegers
-	// insert is the statement whose parameters have yet to be looked at. Few values are large enough to need that.
+	// insert is the statement that has yet to be looked at. Few values are large enough to need that.
 	insert *execution
 	// ofDoubles says that the text may be a driver's print of doubles, in which the fewest digits are padded with zeros.
 	ofDoubles bool
-	// byLine holds the remainders of a COPY's rows that are yet to be checked. byMicros holds those of an
-	// INSERT's times, by their microsecond in the minute, which no time zone changes. byTime tells apart those that share one.
-	byLine           map[int32]remainder
-	byMicros, byTime map[int64]remainder
-	// seen holds the recent readings' sensors and times, once some time has had over six decimals.
-	seen map[backend.Reading]remainder
-	last backend.Reading
 }
 
 // RoundedIntegers maps a double to the integer that was rounded to it.
 type RoundedIntegers map[float64]string
 
 const (
-	exactDigits  = 15
-	timeDecimals = 6
+	exactDigits = 15
 	// Below exactIntegers, a double holds every integer.
 	exactIntegers = 1 << 53
 )
@@ -50,35 +42,19 @@ func (r *RoundedIntegers) NoteParameter(t types.Type, text string) {
 	}
 }
 
-// Rounded is what the texts of parameters say more exactly than their values.
-type Rounded struct {
-	Integers RoundedIntegers
-	// Times holds the texts that may have times, if any of them HasFineTime.
-	Times []string
-}
-
 // Footprint returns about how much memory it takes.
-func (r Rounded) Footprint() int64 {
-	size := 80 * len(r.Integers)
-	for _, text := range r.Times {
-		size += 16 + len(text)
-	}
-	return int64(size)
-}
+func (r RoundedIntegers) Footprint() int64 { return 80 * int64(len(r)) }
 
 // SetRounded says what was rounded in the parameters of the statements that run until the next call.
-func (s *Session) SetRounded(rounded Rounded) { s.rounded = rounded }
+func (s *Session) SetRounded(rounded RoundedIntegers) { s.rounded = rounded }
 
-// noteParameters notes the integers that a statement was given apart from its own text.
-func (r *roundings) noteParameters(x *execution) {
-	found := roundings{integers: maps.Clone(x.session.rounded.Integers)}
+// noteStatement notes the integers in a statement and in its parameters.
+func (r *roundings) noteStatement(x *execution) {
+	found := roundings{integers: maps.Clone(x.session.rounded)}
+	found.note(x.source.Text)
 	found.note(x.executeText)
 	found.noteValues(x.parameters)
-	if r.integers == nil {
-		r.integers = found.integers
-	} else {
-		maps.Copy(r.integers, found.integers)
-	}
+	r.integers = found.integers
 }
 
 func (r *roundings) noteValues(values []types.Value) {
@@ -133,54 +109,31 @@ func (r *roundings) noteInteger(digits string) {
 	}
 }
 
-// noteRow is note for two fields of a COPY. settled says that all earlier rows have been checked.
-func (r *roundings) noteRow(line int, time, value string, settled bool) {
+// noteField is note for a value in a COPY. settled says that all earlier rows have been checked.
+func (r *roundings) noteField(value string, settled bool) {
 	if settled && len(r.integers) > 0 {
 		clear(r.integers)
-	}
-	if settled && len(r.byLine) > 0 {
-		clear(r.byLine)
-	}
-	if point := strings.LastIndexByte(time, '.'); point >= len(":00") && len(time)-point > len(".000000") && time[point+len(".000000")]-'0' <= 9 {
-		if _, rest, _ := splitSeconds(time[point-len(":00"):]); rest.digits != "" {
-			if r.seen == nil {
-				r.seen, r.byLine = map[backend.Reading]remainder{r.last: {}}, map[int32]remainder{}
-			}
-			r.byLine[int32(line)] = rest
-		}
 	}
 	if len(value) > exactDigits {
 		r.note(value)
 	}
 }
 
-// check refuses a reading whose value was rounded, and marks one that rounding may have merged
-// with an earlier one.
-func (r *roundings) check(reading backend.Reading) (backend.Reading, error) {
-	size := math.Abs(reading.Value)
-	if r.insert != nil && size >= exactIntegers {
-		r.noteParameters(r.insert)
+// check refuses a value that was rounded.
+func (r *roundings) check(value float64) error {
+	size := math.Abs(value)
+	if size < exactIntegers {
+		return nil
+	}
+	if r.insert != nil {
+		r.noteStatement(r.insert)
 		r.insert = nil
 	}
-	if digits, rounded := r.integers[size]; rounded {
-		err := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the value %s cannot be stored exactly, because %s", digits, backend.IntegerTooLong)
-		err.Hint = "Save it as a text reading, or write it with a decimal point to have it rounded."
-		return reading, err
+	digits, rounded := r.integers[size]
+	if !rounded {
+		return nil
 	}
-	r.last = backend.Reading{Device: reading.Device, Sensor: reading.Sensor, Time: reading.Time}
-	if r.seen == nil {
-		return reading, nil
-	}
-	rest := r.remainderOf(&reading)
-	if first, known := r.seen[r.last]; known {
-		if first != rest || rest.several {
-			backend.Reject(&reading, backend.RejectedInexact, backend.TimesTooClose)
-		}
-		return reading, nil
-	}
-	if len(r.seen) >= readingsBatch {
-		clear(r.seen)
-	}
-	r.seen[r.last] = rest
-	return reading, nil
+	err := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the value %s cannot be stored exactly, because %s", digits, backend.IntegerTooLong)
+	err.Hint = "Save it as a text reading, or write it with a decimal point to have it rounded."
+	return err
 }

@@ -31,7 +31,7 @@ const (
 // Every error that its methods return has already failed the transaction.
 type Session struct {
 	// rounded is what parsing has rounded in the running statement's parameters.
-	rounded Rounded
+	rounded RoundedIntegers
 
 	engine  *Engine
 	user    string

@@ -77,8 +77,6 @@ type Writer interface {
 	// WriteReadings may reorder readings, and keeps none of their strings. After an
 	// error it is safe to send them all again.
 	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)
-	// FindRepeats reports which of some readings are stored already, with the same time and value.
-	FindRepeats(ctx context.Context, readings []Reading) ([]bool, error)
 	// StreamReadings starts a bulk load, which waits out the lead only at its end.
 	StreamReadings() ReadingStream
 	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
@@ -208,7 +206,7 @@ const (
 	RejectedNoRoom RejectReason = "memory"
 	// RejectedBad is for a reading that its sender marked as bad.
 	RejectedBad RejectReason = "bad"
-	// RejectedInexact is for one whose value or time would change if it were stored.
+	// RejectedInexact is for one whose value would change if it were stored.
 	RejectedInexact RejectReason = "inexact"
 )
 

@@ -27,7 +27,6 @@ func (rejection Rejection) Explain() string {
 // Why a reading is inexact.
 const (
 	IntegerTooLong = "the integer has more digits than a double precision holds"
-	TimesTooClose  = "times are stored in microseconds, and the sensor has another reading in the same one"
 	TextTooLong    = "the string is longer than 64 KiB"
 	TextUnstorable = "the string has a NUL, or is not UTF-8"
 )

@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
-	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
@@ -40,9 +39,6 @@ const (
 func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	slices.SortFunc(skipped, compareForAppend)
 	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
-	if err == nil {
-		err = s.findRoundedUp(ctx, skipped, verdicts)
-	}
 	for i, v := range verdicts {
 		switch v {
 		case vacant:
@@ -52,50 +48,6 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 		}
 	}
 	return rejected, err
-}
-
-// findRoundedUp changes the verdicts on the readings that SQL has stored a microsecond later.
-// They are always among the skipped, so other writes pay nothing for it.
-func (s *readingStream) findRoundedUp(ctx context.Context, skipped []backend.Reading, verdicts []verdict) error {
-	cut := backend.CutDown(ctx)
-	var later []backend.Reading
-	var positions []int
-	for i, r := range skipped {
-		if verdicts[i] != sameValue && cut.Has(r.Line) {
-			r.Time++
-			later, positions = append(later, r), append(positions, i)
-		}
-	}
-	if len(later) == 0 {
-		return nil
-	}
-	found, err := s.compare(ctx, command.Terms{}, later)
-	for i, v := range found {
-		if v == sameValue {
-			verdicts[positions[i]] = v
-		}
-	}
-	return err
-}
-
-// FindRepeats implements backend.Writer.
-func (w *Writer) FindRepeats(ctx context.Context, readings []backend.Reading) ([]bool, error) {
-	ctx = deadline.WithArrival(ctx, w.scheduler, false)
-	snapshot, err := w.snapshot(ctx)
-	if err != nil {
-		return nil, err
-	}
-	sorted := slices.Clone(readings)
-	for i := range sorted {
-		sorted[i].Line = int32(i)
-	}
-	inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
-	verdicts, err := (&readingStream{writer: w, highest: snapshot.Stamp}).compare(ctx, command.Terms{}, sorted)
-	repeats := make([]bool, len(readings))
-	for i, v := range verdicts {
-		repeats[sorted[i].Line] = v == sameValue
-	}
-	return repeats, err
 }
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.

@@ -33,7 +33,7 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"tag", "@,quality=Bad temp=-9999 T0\n@,quality=Good temp=60 T1", 204, "", "temp 60; temp -9999 bad"},
 		{"field", `@ temp=-9999,Quality="StatusBadSensorFailure" T0`, 204, "", "Quality StatusBadSensorFailure; temp -9999 bad"},
 		{"serial", `@ serial=9007199254740993i,rpm=1 T0`, 400, "cannot be stored exactly, because the integer", "rpm 1; serial 9007199254740993 inexact"},
-		{"ns", fmt.Sprintf("@ parts=1 %d\n@ parts=1 %d\n@ parts=1 %d", now+1, now+2, now+3), 400, "1 readings saved, 2 kept", "parts 1; parts 1 inexact"},
+		{"ns", fmt.Sprintf("@ parts=1 %d\n@ parts=2 %d\n@ parts=3 %d", now+1, now+2, now+3), 400, "1 readings saved, 2 kept", "parts 1; parts 2 conflict; parts 3 conflict"},
 		{"old", fmt.Sprintf(`@ rpm=1,state="RUN" %d`, now-int64(31*24*time.Hour)), 400, "0 readings saved, 2 kept", "rpm 1 expired; state RUN expired"},
 	} {
 		body := strings.NewReplacer("@", "readings,plant=p,line=l,device="+step.device,

@@ -199,7 +199,6 @@ func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome wri
 	// The snapshot that authorised the request has told the node the cluster's time.
 	for piece := range d.decoder.Pieces(&p.task, d.text, p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
 		var rejections []backend.Rejection
-		ctx := backend.WithCutDown(ctx, d.decoder.CutDown())
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = a.Writer.StreamReadings()
 		}

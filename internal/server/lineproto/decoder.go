@@ -18,6 +18,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/quality"
 )
 
 const (
@@ -25,8 +26,6 @@ const (
 	maxReasonBytes = 300
 	// maxTags is more than a sensor's name has room for.
 	maxTags = 1000
-	// halfMicrosecond is in nanoseconds.
-	halfMicrosecond = 500
 )
 
 // BadLine is a line that was not saved in full, and why.
@@ -52,14 +51,11 @@ type Batch struct {
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
 type Decoder struct {
 	batch Batch
-	// cutDown covers the whole body.
-	cutDown backend.Lines
 	// names holds the batch's device keys and sensor names in one allocation.
 	names   strings.Builder
 	scratch []byte
-	// texts holds the batch's strings, and fineTimes its lines whose times are not whole microseconds.
-	texts     map[string]*backend.Detail
-	fineTimes []lineTime
+	// texts holds the batch's strings.
+	texts map[string]*backend.Detail
 
 	// What the body is decoded with.
 	tables *catalog.Catalog
@@ -100,21 +96,16 @@ var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 // Decode decodes body. A line with no timestamp gets now, in Unix microseconds.
 // The batch is valid until the next call.
 func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catalog, now int64) *Batch {
-	d.cutDown = d.cutDown[:0]
 	d.begin(len(body), precision, tables, now)
 	d.decodeLines(trimByteOrderMark(body), goOn)
-	d.finish(nil, true)
+	d.batch.Last = true
 	return &d.batch
 }
-
-// CutDown returns the body's lines whose times are at least as near to the next microsecond as to
-// the one that they were given. It is valid as long as the batch.
-func (d *Decoder) CutDown() backend.Lines { return d.cutDown }
 
 func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Catalog, now int64) {
 	d.batch = Batch{Readings: d.batch.Readings[:0]}
 	d.tables, d.clock, d.table, d.device = tables, newTimestamps(precision, now), nil, ""
-	d.texts, d.fineTimes = nil, d.fineTimes[:0]
+	d.texts = nil
 	d.plain.forget()
 	d.names.Reset()
 	d.names.Grow(bodyBytes / 4)
@@ -230,12 +221,12 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	}
 	first := len(d.batch.Readings)
 	err := d.decodeFields(entry, line)
-	at, nanos := d.clock.now, int16(0)
+	at := d.clock.now
 	if err == nil {
 		var text []byte
 		text, err = entry.TimeBytes()
 		if text != nil {
-			at, nanos, err = d.clock.parse(text)
+			at, err = d.clock.parse(text)
 		}
 	}
 	if err != nil {
@@ -244,12 +235,6 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	}
 	for i := first; i < len(d.batch.Readings); i++ {
 		d.batch.Readings[i].Time = at
-	}
-	if nanos != 0 && first < len(d.batch.Readings) {
-		d.fineTimes = append(d.fineTimes, lineTime{len(d.batch.Readings), nanos})
-		if nanos >= halfMicrosecond {
-			d.cutDown.Add(d.batch.Readings[first].Line)
-		}
 	}
 	if d.unkept != nil {
 		d.reportMalformed(line, d.unkept)
@@ -344,7 +329,7 @@ func (d *Decoder) sortOtherTags() error {
 			return fmt.Errorf("tag %q is repeated", d.otherTags[i].key)
 		}
 	}
-	d.markedBad = slices.ContainsFunc(d.otherTags, func(t tag) bool { return isQuality(t.key) && IsBadQuality(t.value) })
+	d.markedBad = slices.ContainsFunc(d.otherTags, func(t tag) bool { return isQuality(t.key) && quality.Unstated.IsBad(string(t.value)) })
 	d.otherTags = slices.DeleteFunc(d.otherTags, tag.describesDelivery)
 	return nil
 }

@@ -34,7 +34,7 @@ func decode(body string) *Batch {
 
 func TestLinesBecomeReadings(t *testing.T) {
 	for body, want := range map[string][]string{
-		tags + ",sensor=vibration value=0.42 1767607200000001999": {"1 /p/l/d vibration +1 0.42"},
+		tags + ",sensor=vibration value=0.42 1767607200000001999": {"1 /p/l/d vibration +2 0.42"},
 		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":           {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
 		tags + ",host=gw1,sensor=s value=1,raw=2":                 {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
 		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                     {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},

@@ -1,6 +1,7 @@
 package lineproto
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strconv"
@@ -10,11 +11,12 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/quality"
 )
 
 // decodeFields appends a reading for each field of the line.
 func (d *Decoder) decodeFields(entry tokens, line int) error {
-	first, quality, nameBytes := len(d.batch.Readings), -1, d.names.Len()
+	first, status, nameBytes := len(d.batch.Readings), -1, d.names.Len()
 	for {
 		field, value, err := entry.NextField()
 		if err != nil {
@@ -37,7 +39,7 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 			d.setValue(&reading, value)
 		}
 		if reading.Detail != nil && isQuality(field) {
-			quality, d.markedBad = len(d.batch.Readings), d.markedBad || IsBadQuality([]byte(reading.Detail.Text))
+			status, d.markedBad = len(d.batch.Readings), d.markedBad || quality.Unstated.IsBad(reading.Detail.Text)
 		}
 		if _, isText := reading.Text(); isText != d.intoText {
 			if d.intoText {
@@ -53,7 +55,7 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 	}
 	for i := first; d.markedBad && i < len(d.batch.Readings); i++ {
 		// The quality itself stays, to say what was wrong.
-		if i != quality {
+		if i != status {
 			backend.Reject(&d.batch.Readings[i], backend.RejectedBad, "")
 		}
 	}
@@ -113,55 +115,4 @@ func storable(text string) string {
 	return text
 }
 
-// lineTime is a line's time, with the nanoseconds that storing it drops.
-type lineTime struct {
-	// end is the position after the line's readings.
-	end   int
-	nanos int16
-}
-
-// rejectCollisions marks the readings that only their nanoseconds tell from an earlier one of
-// the same sensor. They would otherwise be taken for its repeats.
-func (d *Decoder) rejectCollisions() {
-	if len(d.fineTimes) == 0 {
-		return
-	}
-	readings := d.batch.Readings
-	nanosOf := func(visit func(r *backend.Reading, nanos int16)) {
-		fine := d.fineTimes
-		for i := range readings {
-			for len(fine) > 0 && fine[0].end <= i {
-				fine = fine[1:]
-			}
-			if len(fine) > 0 && readings[fine[0].end-1].Line == readings[i].Line {
-				visit(&readings[i], fine[0].nanos)
-			} else {
-				visit(&readings[i], 0)
-			}
-		}
-	}
-	// Few microseconds come with two remainders, and only those need their sensors compared.
-	const several = -1
-	byTime, shared := make(map[int64]int16, len(d.fineTimes)), false
-	nanosOf(func(r *backend.Reading, nanos int16) {
-		if seen, ok := byTime[r.Time]; ok && seen != nanos {
-			nanos, shared = several, true
-		}
-		byTime[r.Time] = nanos
-	})
-	if !shared {
-		return
-	}
-	first := map[backend.Reading]int16{}
-	nanosOf(func(r *backend.Reading, nanos int16) {
-		if byTime[r.Time] != several || r.Detail != nil && r.Detail.Reject != "" {
-			return
-		}
-		key := backend.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time, Table: r.Table}
-		if seen, ok := first[key]; !ok {
-			first[key] = nanos
-		} else if seen != nanos {
-			backend.Reject(r, backend.RejectedInexact, backend.TimesTooClose)
-		}
-	})
-}
+func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality")) }

@@ -46,7 +46,7 @@ func (t deviceTotals) needsParts() bool {
 func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, tables *catalog.Catalog, now int64) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		defer task.Pause()
-		body, d.cutDown = trimByteOrderMark(body), d.cutDown[:0]
+		body = trimByteOrderMark(body)
 		d.begin(min(len(body), wholeBytes), precision, tables, now)
 		fits := func(_, number int) bool { return !d.full() && (number%yieldLines != 0 || task.Yield() == nil) }
 		if len(body) <= wholeBytes && d.decodeLines(body, fits) {
@@ -99,7 +99,6 @@ func (d *Decoder) full() bool {
 }
 
 func (d *Decoder) finish(task *cpu.Task, last bool) {
-	d.rejectCollisions()
 	d.batch.Last = last
 	task.Pause()
 }
@@ -120,7 +119,7 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 			t.lines, t.readings, t.nameBytes = t.lines+1, t.readings+len(d.batch.Readings), t.nameBytes+len(d.device)+d.names.Len()-namesBefore
 			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
-		d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil
+		d.batch.Readings, d.texts = d.batch.Readings[:0], nil
 		if d.names.Len() > 64<<10 {
 			d.names.Reset()
 		}

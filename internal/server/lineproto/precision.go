@@ -5,6 +5,8 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"shoal/internal/values/types"
 )
 
 // Precision is the unit of a body's timestamps.
@@ -29,14 +31,13 @@ func ParsePrecision(name string) (Precision, error) {
 	return 0, fmt.Errorf("precision %q is not one of ns, us, ms, s, m and h", name)
 }
 
-// micros converts a count of p to microseconds, rounding down. It fails outside
-// line protocol's years, 1677 to 2262.
-func (p Precision) micros(count int64) (int64, bool) {
-	unit := int64(p)
-	if count > math.MaxInt64/unit || count < math.MinInt64/unit {
-		return 0, false
+// toMicros rounds a time in Unix nanoseconds as SQL does.
+func toMicros(nanos int64) int64 {
+	if nanos%int64(time.Microsecond) == 0 {
+		return nanos / int64(time.Microsecond)
 	}
-	return time.Unix(0, count*unit).UnixMicro(), true
+	seconds, rest := types.FloorDivide(nanos, int64(time.Second))
+	return seconds*types.Second + types.RoundNanos(rest)
 }
 
 // timestamps reads those of one body.
@@ -55,29 +56,27 @@ func newTimestamps(p Precision, now int64) timestamps {
 
 func (t timestamps) isRecent(count int64) bool { return count > t.low && count < t.high }
 
-// parse returns a line's time in Unix microseconds, and the nanoseconds beyond that. It refuses a
+// parse returns a line's time in Unix microseconds. It refuses a
 // number that is a recent time only in another unit, which would otherwise be saved in 1970.
-func (t *timestamps) parse(text []byte) (micros int64, nanos int16, _ error) {
+func (t *timestamps) parse(text []byte) (micros int64, _ error) {
 	if count := digitsOf(text); count > 0 && t.isRecent(count) {
-		count *= int64(t.precision)
-		return count / int64(time.Microsecond), int16(count % int64(time.Microsecond)), nil
+		return toMicros(count * int64(t.precision)), nil
 	}
 	count, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil {
-		return 0, 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
+		return 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
 	}
 	if !t.isRecent(count) {
 		for _, name := range [...]string{"s", "ms", "us", "ns"} {
 			if other, _ := ParsePrecision(name); newTimestamps(other, t.now).isRecent(count) {
-				return 0, 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
+				return 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
 			}
 		}
 	}
-	at, ok := t.precision.micros(count)
-	if !ok {
-		return 0, 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
+	if unit := int64(t.precision); count > math.MaxInt64/unit || count < math.MinInt64/unit {
+		return 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
 	}
-	return at, int16(count*int64(t.precision) - at*int64(time.Microsecond)), nil
+	return toMicros(count * int64(t.precision)), nil
 }
 
 // digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other

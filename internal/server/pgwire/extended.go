@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"iter"
 	"slices"
 	"strings"
 
@@ -10,7 +9,6 @@ import (
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/builtin"
-	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -51,7 +49,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	case len(c.portals) >= maxPortals:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction may hold %d open portals", maxPortals)
 	}
-	var rounded sql.Rounded
+	var rounded sql.RoundedIntegers
 	arguments, err := c.decodeArguments(statement.Parameters, message, &rounded)
 	if err != nil {
 		return err
@@ -64,23 +62,19 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	return nil
 }
 
-func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.Rounded) ([]types.Value, error) {
+func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.RoundedIntegers) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
 	now := func() (int64, error) { return c.session.Now(c.statement) }
-	room, fine := types.MaxExpansion, false
+	room := types.MaxExpansion
 	for i, encoded := range message.Parameters {
 		var err error
 		switch {
 		case encoded == nil:
 		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
 			arguments[i], err = types.ParseBinary(parameters[i], encoded)
-			for text := range textsOf(parameters[i], arguments[i]) {
-				fine = fine || sql.HasFineTime(text)
-			}
 		default:
 			text := c.text(encoded)
-			rounded.Integers.NoteParameter(parameters[i], text)
-			fine = fine || sql.HasFineTime(text)
+			rounded.NoteParameter(parameters[i], text)
 			arguments[i], err = builtin.ParseInput(parameters[i], text, c.session.Zone(), now)
 		}
 		if err != nil {
@@ -90,34 +84,7 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 			return nil, types.ErrExpansion()
 		}
 	}
-	for i := 0; fine && i < len(arguments); i++ {
-		if formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat {
-			rounded.Times = slices.AppendSeq(rounded.Times, textsOf(parameters[i], arguments[i]))
-		} else if len(message.Parameters[i]) > 0 {
-			rounded.Times = append(rounded.Times, string(message.Parameters[i]))
-		}
-	}
 	return arguments, nil
-}
-
-// textsOf yields the texts in an argument that may hold a time of day.
-func textsOf(t types.Type, argument types.Value) iter.Seq[string] {
-	const chunk = 256
-	return func(yield func(string) bool) {
-		chunks := slices.Values([][]types.Value{{argument}})
-		if argument.Kind() == types.KindArray && t.Elem().Kind() == types.KindText {
-			chunks = argument.Chunks(chunk)
-		}
-		var pacer cpu.Pacer
-		for values := range chunks {
-			for _, v := range values {
-				pacer.Step()
-				if v.Kind() == types.KindText && strings.Contains(v.Text(), ":") && !yield(v.Text()) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // text copies an argument. A large one goes in pieces, as the runtime cannot interrupt a copy.

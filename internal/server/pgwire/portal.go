@@ -25,7 +25,7 @@ const (
 type portal struct {
 	statement *sql.Prepared
 	arguments []types.Value
-	rounded   sql.Rounded
+	rounded   sql.RoundedIntegers
 	// bytes is the portal's share of its connection's memory. Of that, bound is for what Bind sent.
 	bytes, bound int64
 	sink         resultSink
@@ -103,7 +103,7 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 		c.session.Expect(1 + later)
 	}
 	c.session.SetRounded(p.rounded)
-	defer c.session.SetRounded(sql.Rounded{})
+	defer c.session.SetRounded(nil)
 	whole := limit == 0 || p.statement.Columns == nil
 	switch {
 	case p.resume != nil:

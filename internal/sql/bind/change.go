@@ -447,8 +447,6 @@ type Load struct {
 	// Direct is set if there are no defaults or modifiers to apply, so that putting
 	// the values in their positions makes whole rows.
 	Direct bool
-	// Verbatim is set by the option of that name.
-	Verbatim bool
 }
 
 // CopyFrom binds COPY FROM.
@@ -456,10 +454,10 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 	defer catch(&err)
 	b := newBinder(c, source)
 	table := b.target(node.Relation)
-	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true, Verbatim: b.isVerbatim(node.Options)}
+	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
 	change, input, columns := &Change{Kind: Insert, Table: table}, &plan.Virtual{Name: InputTable}, table.Columns
 	switch {
-	case !load.Verbatim:
+	case !b.isVerbatim(node.Options):
 	case table.Kind == catalog.SeriesTable:
 		// Line protocol applies no length or precision.
 		columns = plan.Map(columns, func(c catalog.Column) catalog.Column {

@@ -29,7 +29,7 @@ func randomReading(random *rand.Rand, devices, line int) backend.Reading {
 	case 0:
 		r.Table, r.Detail = 2, &backend.Detail{Text: strings.Repeat("x", random.IntN(2)*RunBytes), IsText: true}
 	case 1:
-		backend.Reject(&r, backend.RejectedInexact, backend.TimesTooClose)
+		backend.Reject(&r, backend.RejectedInexact, backend.IntegerTooLong)
 	}
 	return r
 }

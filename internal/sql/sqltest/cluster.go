@@ -273,11 +273,6 @@ func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableI
 	return sqlstate.NotSupported("deleting readings in a cluster for tests")
 }
 
-// FindRepeats implements backend.Writer. Only real nodes take line protocol, so it finds none.
-func (c *Cluster) FindRepeats(_ context.Context, readings []backend.Reading) ([]bool, error) {
-	return make([]bool, len(readings)), nil
-}
-
 // BackfillReadings implements backend.Corrector, but rejects late readings as any write does.
 func (c *Cluster) BackfillReadings(topology.Stamp) backend.ReadingStream { return stream{c} }
 

@@ -18,8 +18,8 @@ func TestBadClassicQualitiesAreDoubtedInAnySpelling(t *testing.T) {
 	const refusal = "!--quality-codes"
 	expect(t, "",
 		reading{"time,sensor,value,quality\n" + pastTheSample("%d,a,1,0\n") + "1710324000,a,2,216\n", refusal, nil},
-		reading{file("24 (Comm Failure)", "24 (Comm Failure)"), refusal, nil},
-		reading{file("216 (Local Override)", "24 (Comm Failure)"), refusal, nil},
+		reading{file("24 (Comm Failure)", "24 (Comm Failure)"), "a=bad; a=bad", nil},
+		reading{file("216 (Local Override)", "24 (Comm Failure)"), "a=1; a=bad", nil},
 		reading{file("216 (Good)", "0"), refusal, nil},
 		reading{file("0xD8", "0"), refusal, nil},
 		reading{file("262360", "262168"), refusal, nil},

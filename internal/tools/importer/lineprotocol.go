@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -34,7 +33,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 		var decoder lineproto.Decoder
 		return func(b *block) {
 			batch := decoder.Decode(b.text, im.options.Precision, tables, now)
-			im.takeBatch(b, batch, decoder.CutDown())
+			im.takeBatch(b, batch)
 		}
 	}})
 }
@@ -85,7 +84,7 @@ func entryLength(text []byte) (length int, whole bool) {
 	return firstLine, false
 }
 
-func (im *Importer) takeBatch(b *block, batch *lineproto.Batch, cutDown backend.Lines) {
+func (im *Importer) takeBatch(b *block, batch *lineproto.Batch) {
 	for _, bad := range batch.FirstMalformed {
 		b.add(b.linesBefore+bad.Line, bad.Reason)
 	}
@@ -93,7 +92,7 @@ func (im *Importer) takeBatch(b *block, batch *lineproto.Batch, cutDown backend.
 	for _, reading := range batch.Readings {
 		plant, line, device := reading.Device.Names()
 		table, sensor := im.definitions[reading.Table].Name, client.Sensor{plant, line, device, reading.Sensor}
-		when := moment{at: reading.Time, cutDown: cutDown.Has(reading.Line)}
+		when := moment{at: reading.Time}
 		switch detail := reading.Detail; {
 		case detail == nil:
 			b.readings.addAt(table, sensor, when, reading.Value)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/server/lineproto"
+	"shoal/internal/values/quality"
 )
 
 // QualityCodes says whose codes the numbers in a column of qualities are. It is also the flag's text.
@@ -25,8 +25,8 @@ var qualityHeadings = headings{"quality", "status code"}
 
 // parseCode reads a code, with or without a label.
 func parseCode(cell string) (code int64, ok bool) {
-	cell, _ = lineproto.SplitLabel(cell)
-	return lineproto.ParseCode(cell)
+	cell, _ = quality.SplitLabel(cell)
+	return quality.ParseCode(cell)
 }
 
 func isCode(cell string) bool {
@@ -77,7 +77,7 @@ func (q QualityCodes) holds(cell string) bool {
 		return ok && isClassic(code) && code&levelBits != unusedLevel && code&0xFF <= highestGood
 	}
 	// Below 65,536, a code has only flags.
-	return ok && (code == 0 || code > 0xFFFF && code <= math.MaxUint32 || lineproto.IsSignedBadCode(code))
+	return ok && (code == 0 || code > 0xFFFF && code <= math.MaxUint32 || quality.IsSignedBadCode(code))
 }
 
 // qualityReader judges the cells of a column that is headed as a quality.
@@ -119,13 +119,13 @@ func newQualityReader(heading string, sample []string, codes QualityCodes, maySe
 
 // judges reports whether a code's label says if the reading is good.
 func judges(label string) bool {
-	return label != "" && (strings.HasPrefix(strings.ToLower(label), "good") || lineproto.IsBadQuality([]byte(label)))
+	return label != "" && (strings.HasPrefix(strings.ToLower(label), "good") || quality.Unstated.IsBad(label))
 }
 
 // isBad fails if the cell shows that the column was misjudged.
 func (r qualityReader) isBad(cell string) (bool, error) {
 	const goodOrUncertain, badSeverity = 0xC0, 1 << 31
-	number, label := lineproto.SplitLabel(cell)
+	number, label := quality.SplitLabel(cell)
 	code, isWhole := parseCode(number)
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
@@ -136,10 +136,10 @@ func (r qualityReader) isBad(cell string) (bool, error) {
 		return false, doubtf("%q has %s, which is bad in OPC DA, and no 192 to show that its codes are those; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading, cell)
 	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)
-	case label != "" && lineproto.IsBadQuality([]byte(label)):
+	case label != "" && quality.Unstated.IsBad(label):
 		return true, nil
 	case !isWhole || strings.EqualFold(label, "good"):
-		return lineproto.IsBadQuality([]byte(cell)), nil
+		return quality.Unstated.IsBad(cell), nil
 	case r.codes == ClassicCodes && isClassic(code):
 		return code&goodOrUncertain == 0, nil
 	}

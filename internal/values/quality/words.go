@@ -1,15 +1,12 @@
-package lineproto
+package quality
 
 import (
-	"bytes"
 	"math"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
-
-func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality")) }
 
 const (
 	codePattern    = `(0x[\da-f]+|(?:\d+|-\d{10})(?:\.0+)?)`
@@ -20,10 +17,12 @@ var (
 	// badQuality matches "Bad" and OPC's names that start so, alone or within the description that
 	// Telegraf sends, and an OPC UA status code whose top bit is set.
 	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|statuscodes?([._]|::)|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
-	// badVerdict matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
-	badVerdict = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
-	// otherVerdict matches a quality that starts by saying that it is not bad.
-	otherVerdict = regexp.MustCompile(`^((?i:good|ok|uncertain)(\b|_)|(Good|Uncertain)[A-Z])`)
+	// troubleName matches the names of OPC DA's bad codes, and the words that Sparkplug and other protocols have for them.
+	troubleName = regexp.MustCompile(`(?i)^(false|stale|invalid|not.?connected|out.?of.?service|last.?known(.?value)?|config(uration)?.?error|(comm|device|sensor).?failure)$`)
+	// badPart matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
+	badPart = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
+	// goodStart matches a quality that starts by saying that it is not bad.
+	goodStart = regexp.MustCompile(`^((?i:good|ok|uncertain)(\b|_)|(Good|Uncertain)[A-Z])`)
 	// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad", "Bad (0)" and "(0) Bad".
 	labelledCode = regexp.MustCompile(`(?i)^(?:` + codePattern + `[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[]` + codePattern + `[)\]]|[(\[]` + codePattern + `[)\]][-:= ]*(\pL.*))$`)
 	// groupedCode matches ten digits in groups of three, and exponentCode a number that may have as many.
@@ -66,43 +65,13 @@ func ParseCode(text string) (code int64, ok bool) {
 	return code, err == nil
 }
 
-// IsBadQuality reports whether a quality says that the reading must not be used. "Uncertain" does not.
-func IsBadQuality(quality []byte) bool {
-	if quality = bytes.TrimSpace(quality); !mayBeBad(quality) {
+// namesTrouble reports whether a status that is no code says in words that its reading is bad.
+func namesTrouble(status string) bool {
+	if goodStart.MatchString(status) {
 		return false
 	}
-	if badQuality.Match(quality) {
-		return true
-	}
-	text := string(quality)
-	number, label := SplitLabel(text)
-	code, isCode := ParseCode(number)
-	switch {
-	case strings.EqualFold(label, "good"):
-		return false
-	case isCode && isBadCode(code), badQuality.MatchString(label):
-		return true
-	}
-	words := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" ()[]:=,;|", r) })
-	return !otherVerdict.MatchString(text) && (badVerdict.MatchString(text) || slices.ContainsFunc(words, isSurelyBadCode))
-}
-
-// mayBeBad spares the usual good qualities all regular expressions. A bad one has "bad", eight digits of which the first
-// is hexadecimal and high, ten decimal ones, or an exponent of 9.
-func mayBeBad(quality []byte) bool {
-	const badCodeDigits = 10
-	digits := 0
-	for i, c := range quality {
-		switch rest := quality[i+1:]; {
-		case c-'0' <= 9:
-			digits++
-		case c|0x20 == 'b' && len(rest) >= 2 && bytes.EqualFold(rest[:2], []byte("ad")),
-			c|0x20 == 'x' && digits > 0 && len(rest) >= 8 && rest[0] >= '8',
-			c|0x20 == 'e' && digits > 0 && bytes.HasSuffix(rest, []byte("9")):
-			return true
-		}
-	}
-	return digits >= badCodeDigits
+	words := strings.FieldsFunc(status, func(r rune) bool { return strings.ContainsRune(" ()[]:=,;|", r) })
+	return badPart.MatchString(status) || slices.ContainsFunc(words, isSurelyBadCode)
 }
 
 func isBadCode(code int64) bool {
