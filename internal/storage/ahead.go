@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/wire"
@@ -74,10 +75,10 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 		return nil
 	}
 	var record []byte
-	prefix, count := binary.BigEndian.AppendUint32(rangeKey(kindUndo, r.id), r.ahead.writes), uint32(0)
+	prefix, count := binary.BigEndian.AppendUint32(keyspace.RangeKey(keyspace.KindUndo, r.id), r.ahead.writes), uint32(0)
 	flush := func() error {
 		j := unsyncedJob()
-		set(j.batch, rangeKey(kindAhead, r.id), []byte{1})
+		set(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id), []byte{1})
 		set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
 		record, count = record[:0], count+1
 		return s.writer.submit(j)()
@@ -103,16 +104,16 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 // keepAhead has j, which saves or ends the range, drop its undo records.
 func (r *Range) keepAhead(j *job) {
 	if r.ahead.writes > 0 {
-		prefix := rangeKey(kindUndo, r.id)
-		_ = j.batch.DeleteRange(prefix, prefixEnd(prefix), nil) // As for set.
-		remove(j.batch, rangeKey(kindAhead, r.id))
+		prefix := keyspace.RangeKey(keyspace.KindUndo, r.id)
+		_ = j.batch.DeleteRange(prefix, keyspace.PrefixEnd(prefix), nil) // As for set.
+		remove(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id))
 		r.ahead.writes = 0
 	}
 }
 
 // undoAhead takes back the rows that went ahead of a save which never came, newest first.
 func (s *Store) undoAhead() error {
-	err := s.iterate([]byte{kindUndo}, []byte{kindUndo + 1}, func(records *pebble.Iterator) error {
+	err := s.iterate([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(records *pebble.Iterator) error {
 		for valid := records.Last(); valid; valid = records.Prev() {
 			record, err := records.ValueAndErr()
 			batch, in := s.db.NewBatch(), wire.NewReader(record)
@@ -132,7 +133,7 @@ func (s *Store) undoAhead() error {
 	if err != nil {
 		return err
 	}
-	return s.each([]byte{kindAhead}, []byte{kindAhead + 1}, func(mark, _ []byte) error {
+	return s.each([]byte{keyspace.KindAhead}, []byte{keyspace.KindAhead + 1}, func(mark, _ []byte) error {
 		batch := s.db.NewBatch()
 		remove(batch, mark)
 		return s.commit(batch, pebble.NoSync)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 )
 
 // One replica writes nearly every row ahead of its save. It must agree with the other and with
@@ -48,7 +49,7 @@ func TestACrashTakesBackTheRowsThatWentAheadOfASave(t *testing.T) {
 	replay(r)
 	// Any other range's save makes them durable.
 	check(t, r.store.writer.submit(newJob(nil))())
-	if keysOnDisk(r.store, kindUndo) == 0 {
+	if keysOnDisk(r.store, keyspace.KindUndo) == 0 {
 		t.Fatal("no row went ahead")
 	}
 
@@ -60,7 +61,7 @@ func TestACrashTakesBackTheRowsThatWentAheadOfASave(t *testing.T) {
 	saved := reopen(t, fs, r)[0]
 	expectRows(t, saved, 3, nil, 4, 3)
 	expectTexts(t, saved, 3, deviceA, 0, texts)
-	if left := keysOnDisk(r.store, kindUndo); left > 0 {
+	if left := keysOnDisk(r.store, keyspace.KindUndo); left > 0 {
 		t.Errorf("a save left %d undo records", left)
 	}
 }

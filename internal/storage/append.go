@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -102,7 +103,7 @@ func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) 
 
 // appendRuns adds the readings of an Append, whose first is at a position in the command.
 func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int, result *command.Result) (err error) {
-	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, isLayerTable)
+	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable)
 	resumed := 0
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
 	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
@@ -351,7 +352,7 @@ type archiver struct {
 }
 
 // KeepsRecent implements series.Archive. Further layers hold old readings, which dashboards seldom ask for.
-func (a *archiver) KeepsRecent() bool { return !isLayerTable(a.table) }
+func (a *archiver) KeepsRecent() bool { return !keyspace.IsLayerTable(a.table) }
 
 // Add implements series.Archive.
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
@@ -371,7 +372,7 @@ func (a *archiver) set(t target, slot series.Slot, last int64) {
 		written := new(atomic.Bool)
 		a.job, a.written = &job{batch: new(pebble.Batch), onWritten: []func(){func() { written.Store(true) }}}, written
 	}
-	a.key = appendTime(t.appendSeriesKey(a.key[:0], partitionOf(last), t.layout.nameOf(slot)), last)
+	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.nameOf(slot)), last)
 	set(a.job.batch, a.key, a.value)
 }
 

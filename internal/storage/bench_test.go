@@ -17,6 +17,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -48,7 +49,7 @@ type plant struct {
 
 func newPlant(b *testing.B, devices int) *plant {
 	p := &plant{dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
-	p.Range = must(openOn(vfs.Default, p.dir)).Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	p.Range = must(openOn(vfs.Default, p.dir)).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	b.Cleanup(func() { check(b, p.store.Close()) })
 	for i := range devices {
 		p.devices = append(p.devices, keys.Device("p01", fmt.Sprintf("l%03d", i/lineDevices), fmt.Sprintf("d%04d", i%lineDevices)))

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -69,7 +70,7 @@ func (s shape) measure(b *testing.B) {
 	b.ReportMetric(float64(heapBytes()-empty)/float64(p.Size().Sensors), "heap-B/sensor")
 	start, window := time.Now(), scan.Window{From: p.now - 125*s.period.Microseconds(), To: p.now}
 	out := make([]scan.Summary, scan.MaxBatchDevices)
-	p.read(b, everything, func(batch scan.Batch) (err error) {
+	p.read(b, keyspace.Everything, func(batch scan.Batch) (err error) {
 		devices := allDevices(batch)
 		for sensor := range batch.Sensors(readingsTable) {
 			if err == nil {

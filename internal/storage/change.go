@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -143,7 +144,7 @@ func (c *changer) insert() (result command.Result) {
 			return command.Result{Status: command.Blocked, Blocker: chains[i].Request}
 		}
 	}
-	added := map[rowID]bool{}
+	added := map[keyspace.RowID]bool{}
 	for i := range c.Mutations {
 		m := &c.Mutations[i]
 		if chains[i].At(c.stamp) != nil || added[idOf(m)] {
@@ -204,7 +205,7 @@ func (c *changer) settleRecord() {
 func (c *changer) resolveSome() command.Result {
 	if len(c.Mutations) > 0 {
 		for i := range c.Mutations {
-			c.resolve(c.Decision, []rowID{idOf(&c.Mutations[i])})
+			c.resolve(c.Decision, []keyspace.RowID{idOf(&c.Mutations[i])})
 		}
 		return status(command.Done)
 	}
@@ -216,7 +217,7 @@ func (c *changer) resolveSome() command.Result {
 }
 
 // resolve ends the request's intents on some rows.
-func (c *changer) resolve(decision command.Decision, ids []rowID) {
+func (c *changer) resolve(decision command.Decision, ids []keyspace.RowID) {
 	for _, id := range ids {
 		if !c.r.intents.remove(c.Request.ID, id) {
 			continue
@@ -224,7 +225,7 @@ func (c *changer) resolve(decision command.Decision, ids []rowID) {
 		if chain := c.get(id); chain.Locked {
 			chain.Resolve(decision)
 			if decision.Outcome == command.Committed && chain.Stamp() == decision.Stamp {
-				c.guard(id.table, &chain.Versions[len(chain.Versions)-1])
+				c.guard(id.Table, &chain.Versions[len(chain.Versions)-1])
 			}
 			c.put(id, &chain, chain.Intent.Stamp)
 		}
@@ -328,7 +329,9 @@ func (c *changer) inSpan() bool {
 	return !slices.ContainsFunc(c.Mutations, func(m backend.Mutation) bool { return !c.r.span.Contains(m.Device) })
 }
 
-func idOf(m *backend.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
+func idOf(m *backend.Mutation) keyspace.RowID {
+	return keyspace.RowID{Table: m.Table, Device: m.Device, Key: m.RowKey}
+}
 
 func (c *changer) version(m *backend.Mutation) rows.Version {
 	v := rows.Version{Stamp: c.stamp, Moves: m.Moves}
@@ -349,8 +352,8 @@ func (c *changer) decodeRow(encoded []byte) []types.Value {
 	return row
 }
 
-func recordID(request command.Request) rowID {
-	return rowID{requestTable, request.Anchor, string(request.ID[:])}
+func recordID(request command.Request) keyspace.RowID {
+	return keyspace.RowID{Table: keyspace.RequestTable, Device: request.Anchor, Key: string(request.ID[:])}
 }
 
 func decodeRecord(row []byte) command.Decision {
@@ -378,14 +381,14 @@ func (c *changer) note(err error) {
 }
 
 // get returns a row's newest chain.
-func (c *changer) get(id rowID) (chain rows.Chain) {
+func (c *changer) get(id keyspace.RowID) (chain rows.Chain) {
 	c.pacer.Step()
-	g := c.r.groups.holding(id.device)
-	if g == nil || !slices.Contains(c.r.tables, id.table) {
+	g := c.r.groups.holding(id.Device)
+	if g == nil || !slices.Contains(c.r.tables, id.Table) {
 		return chain
 	}
 	key := c.diskKey(id, g.shelf)
-	if hasPacks(c.r.tables, id.table) {
+	if hasPacks(c.r.tables, id.Table) {
 		c.note(c.r.unpackAround(key))
 		c.r.limitRows()
 	}
@@ -394,8 +397,8 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 }
 
 // diskKey returns a key that is valid until the next call.
-func (c *changer) diskKey(id rowID, s shelf) []byte {
-	c.key = id.appendDiskKey(c.key[:0], s)
+func (c *changer) diskKey(id keyspace.RowID, s keyspace.Shelf) []byte {
+	c.key = id.AppendDiskKey(c.key[:0], s)
 	return c.key
 }
 
@@ -421,23 +424,23 @@ func (c *changer) load(key []byte) []byte {
 
 // put replaces a row's chain, which differs from the old one at stamps from changed on.
 // It returns id in the memory of the stored key, or false if the row's table was dropped.
-func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) (kept rowID, ok bool) {
+func (c *changer) put(id keyspace.RowID, chain *rows.Chain, changed topology.Stamp) (kept keyspace.RowID, ok bool) {
 	c.pacer.Step()
 	a := c.r.appender
-	if c.err != nil || !c.r.noteTable(id.table) || !a.seek([]byte(id.device)) {
-		return rowID{}, false
+	if c.err != nil || !c.r.noteTable(id.Table) || !a.seek([]byte(id.Device)) {
+		return keyspace.RowID{}, false
 	}
 	chain.Prune(c.r.horizon)
-	if past, spilled := chain.Spill(); spilled && c.r.noteTable(spillTable) {
-		c.r.rows.Set(string(id.spilledAt(chain.Stamp()).diskKey(a.group.shelf)), past.Append(nil))
+	if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {
+		c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.shelf)), past.Append(nil))
 	}
 	a.group.occupied = false
-	a.group.rows.Changed(id.table, a.device, len(a.group.current().names), changed, c.number)
+	a.group.rows.Changed(id.Table, a.device, len(a.group.current().names), changed, c.number)
 	c.chain = chain.Append(c.chain[:0])
 	key, encoded := c.arena.Keep(c.diskKey(id, a.group.shelf), c.chain)
 	c.r.rows.Set(key, encoded)
 	c.r.limitRows()
 	c.note(c.r.store.Err())
-	names := key[rowPrefixLength:]
-	return rowID{id.table, keys.Key(names[:len(id.device)]), names[len(id.device):]}, true
+	names := key[keyspace.RowPrefixLength:]
+	return keyspace.RowID{Table: id.Table, Device: keys.Key(names[:len(id.Device)]), Key: names[len(id.Device):]}, true
 }

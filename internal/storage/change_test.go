@@ -15,6 +15,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -164,7 +165,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	left = recovered[0]
 	peer := newWhole(t, vfs.NewMem())
 	right = stage(t, recovered[1].Export(), peer.store, right.id, right.span).Install(nil, []statemachine.Range{peer}, ignore).(*Range)
-	if got := right.intents.first(txn.ID, 0); len(right.intents.requests) != 1 || len(got) != 1 || got[0].device != deviceB {
+	if got := right.intents.first(txn.ID, 0); len(right.intents.requests) != 1 || len(got) != 1 || got[0].Device != deviceB {
 		t.Fatalf("intents are %+v", got)
 	}
 	if got := expect(t, right, 7, change(command.Commit, request(2, deviceB), mutation(deviceB, 2, 4)), command.Blocked); got.Blocker != txn {
@@ -222,7 +223,7 @@ func TestRecordsLastUntilReleasedAndPastTheDeadline(t *testing.T) {
 	check(t, save(r))
 	r.Forget(501)
 	check(t, save(r))
-	if left := keysOnDisk(r.store, kindRow) + keysOnDisk(r.store, kindUnsettled); left != 0 {
+	if left := keysOnDisk(r.store, keyspace.KindRow) + keysOnDisk(r.store, keyspace.KindUnsettled); left != 0 {
 		t.Fatalf("%d keys remain on disk", left)
 	}
 }
@@ -253,11 +254,11 @@ func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	for _, table := range left.Tables() {
 		expect(t, left, 2, command.Change{Kind: command.DropTable, Table: table}, command.Done)
 	}
-	r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	appendReadings(r, 3, steady(deviceA, 2*epoch, 2000))
 	expect(t, r, 3, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
-	if size, keys := r.Size(), keysOnDisk(r.store, kindRow)+keysOnDisk(r.store, kindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.intents.requests) != 0 {
+	if size, keys := r.Size(), keysOnDisk(r.store, keyspace.KindRow)+keysOnDisk(r.store, keyspace.KindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.intents.requests) != 0 {
 		t.Fatalf("%+v, %d keys and tables %v remain", size, keys, r.Tables())
 	}
 	if _, err := numbers(r, 1, nil); !sqlstate.Is(err, pgerrcode.UndefinedTable) {

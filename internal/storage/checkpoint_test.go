@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 )
 
@@ -16,7 +17,7 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 	const lines, each = 100, 100
 	disk := vfs.NewMem()
 	s := must(openOn(disk, "data"))
-	r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	write := func(line int, round int64) {
 		appendReadings(r, 1, steady(keys.Device("p", fmt.Sprint(line), "d"), epoch+round*each*5*second, each))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -128,7 +129,7 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 func (d *imageDecoder) readGroup(in *wire.Reader) {
 	start := keys.Key(in.Text())
 	l, _ := lineOf(keys.Key(in.Text()))
-	g := newGroup(l, shelf(in.Uint()))
+	g := newGroup(l, keyspace.Shelf(in.Uint()))
 	g.draft.slots = slices.Clone(in.Bytes())
 	for range g.draft.slots {
 		g.draft.names = append(g.draft.names, in.Text())

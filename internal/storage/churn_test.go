@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -85,13 +86,13 @@ func (allReadings) Reads(table catalog.TableID) (int64, bool) { return 0, table 
 func TestAReadThatStallsAsItOpensMissesNoFreedSensor(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	appendReadings(r, 1, steady(churner(1).key(), churnTime(1), churnReadings))
-	expect(t, r, 2, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: churnTime(2)}, command.Done)
+	expect(t, r, 2, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keyspace.Everything, Before: churnTime(2)}, command.Done)
 	r.Forget(2)
-	expect(t, r, 3, command.Change{Kind: command.ForgetSensors, Table: readingsTable + 100, Span: everything, Before: churnTime(2)}, command.Done)
+	expect(t, r, 3, command.Change{Kind: command.ForgetSensors, Table: readingsTable + 100, Span: keyspace.Everything, Before: churnTime(2)}, command.Done)
 	// The read had passed the floor before all that.
 	r.store.pins.raiseFloor(r, 0)
 	var count int64
-	view, err := r.Open(Read{Span: everything, Stamp: 1})
+	view, err := r.Open(Read{Span: keyspace.Everything, Stamp: 1})
 	if err == nil {
 		defer view.Close()
 		view.Narrow(allReadings{})
@@ -141,7 +142,7 @@ func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {
 		switch {
 		case now%23 == 0:
 			left, right := splitAt(r, churner(now%churners).key())
-			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 			current.Store(r)
 		case now%5 == 0:
 			check(t, save(r))

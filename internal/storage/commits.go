@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/storage/keyspace"
 )
 
 // commitChain shows whether Pebble still has every commit up to its newest. Pebble takes
@@ -24,7 +26,7 @@ type commitChain struct {
 }
 
 func commitKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{kindCommit}, number)
+	return binary.BigEndian.AppendUint64([]byte{keyspace.KindCommit}, number)
 }
 
 // loadChain must come before the first commit.
@@ -40,7 +42,7 @@ func (s *Store) loadChain() error {
 func (r records) lastCommit() (uint64, error) {
 	var found []uint64
 	for key := range r {
-		if key[0] == kindCommit {
+		if key[0] == keyspace.KindCommit {
 			found = append(found, binary.BigEndian.Uint64([]byte(key[1:])))
 		}
 	}
@@ -73,7 +75,7 @@ func (s *Store) applyInOrder(batch *pebble.Batch, durability *pebble.WriteOption
 	}
 	s.chain.mu.Lock()
 	defer s.chain.mu.Unlock()
-	for _, prefix := range [][]byte{nil, {kindSpare}} {
+	for _, prefix := range [][]byte{nil, {keyspace.KindSpare}} {
 		if s.chain.last == 0 {
 			set(batch, append(prefix, commitKey(0)...), nil)
 		} else {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/topology"
 )
 
@@ -19,7 +20,7 @@ func TestDamagedManifestNeverLosesReadingsSilently(t *testing.T) {
 	const rounds, each = 4, 3000
 	intact := vfs.NewMem()
 	s := must(openOn(intact, "data"))
-	r, readings := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range), steady(deviceA, epoch, rounds*each)
+	r, readings := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range), steady(deviceA, epoch, rounds*each)
 	for round := range rounds {
 		check(t, s.db.Flush())
 		appendReadings(r, topology.Stamp(round+1), readings[round*each:][:each])
@@ -53,7 +54,7 @@ func countStored(fs vfs.FS, at topology.Stamp) (int64, error) {
 	if err != nil || len(recovered) == 0 {
 		return 0, err
 	}
-	view := must(recovered[0].Data.(*Range).Open(Read{Span: everything, Stamp: at}))
+	view := must(recovered[0].Data.(*Range).Open(Read{Span: keyspace.Everything, Stamp: at}))
 	defer view.Close()
 	return countReadings(view)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 )
 
@@ -60,14 +61,14 @@ type freedRows map[string]int64
 
 // add leaves out the store's own tables, whose rows are small, and come and go all the time. Staged writes are large.
 func (f freedRows) add(key []byte, bytes int) {
-	if table := tableOfRow(key); table < layerBit || table == stagedTable {
-		f[string(key[:rowPrefixLength])] += int64(len(key) + bytes)
+	if table := keyspace.TableOfRow(key); table < keyspace.LayerBit || table == keyspace.StagedTable {
+		f[string(key[:keyspace.RowPrefixLength])] += int64(len(key) + bytes)
 	}
 }
 
 func (c *compactor) offerRows(freed freedRows, span keys.Span) {
 	for prefix, bytes := range freed {
-		from, end := bounds([]byte(prefix), span)
+		from, end := keyspace.Bounds([]byte(prefix), span)
 		c.offer(from, end, bytes)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -19,9 +20,9 @@ type correctedSensor struct {
 }
 
 func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s correctedSensor, err error) {
-	s = correctedSensor{table: table, name: sensor, key: a.group.sensorPrefix(layerTable(table), a.group.current().names[a.device], sensor)}
+	s = correctedSensor{table: table, name: sensor, key: a.group.sensorPrefix(keyspace.LayerTable(table), a.group.current().names[a.device], sensor)}
 	var row []byte
-	if slices.Contains(a.r.tables, layerTable(table)) {
+	if slices.Contains(a.r.tables, keyspace.LayerTable(table)) {
 		if row, err = a.r.getHidden(s.key); err != nil {
 			return s, err
 		}
@@ -32,7 +33,7 @@ func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s corr
 
 func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
 	s.changed = stamp
-	a.r.noteTable(layerTable(s.table))
+	a.r.noteTable(keyspace.LayerTable(s.table))
 	a.r.setHidden(a.group, s.key, s.encode())
 	a.group.correctedAt.Store(a.r.store.nextChange())
 }
@@ -224,7 +225,7 @@ func (a *appender) chooseLayer(s correctedSensor, time int64) int {
 
 // appendToLayer adds readings to the current device. It splits no group, since the caller holds one of its columns.
 func (a *appender) appendToLayer(s correctedSensor, layer int, times []int64, values []float64, stamp topology.Stamp) {
-	g, open := a.group, openColumn{table: layerTable(s.table), sensor: layerName(s.name, layer)}
+	g, open := a.group, openColumn{table: keyspace.LayerTable(s.table), sensor: layerName(s.name, layer)}
 	open.Column, _ = g.findColumn(open.table, []byte(open.sensor))
 	if open.Column == nil {
 		open.Column = g.newColumn(open.table, open.sensor)
@@ -237,5 +238,5 @@ func (a *appender) appendToLayer(s correctedSensor, layer int, times []int64, va
 // isBehindCorrected reports whether the current run starts no later than its sensor's newest
 // reading, in a table from which something may have been deleted.
 func (a *appender) isBehindCorrected(column *series.Column, slot series.Slot) bool {
-	return a.runs.Times[0] <= column.Newest(slot) && !isLayerTable(a.runTable()) && slices.Contains(a.r.tables, layerTable(a.runTable()))
+	return a.runs.Times[0] <= column.Newest(slot) && !keyspace.IsLayerTable(a.runTable()) && slices.Contains(a.r.tables, keyspace.LayerTable(a.runTable()))
 }

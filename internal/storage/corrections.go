@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -25,23 +26,6 @@ import (
 // maxLayers bounds a sensor's layers. Each load that goes back before the last one needs another.
 const maxLayers = 1024
 
-// layerTable returns the number under which a series table keeps its further layers, and its
-// corrections as hidden rows.
-func layerTable(table catalog.TableID) catalog.TableID { return table | layerBit }
-
-const layerBit = 1 << 29
-
-// isLayerTable tells a layerTable from users' tables, and from the store's own above it.
-func isLayerTable(table catalog.TableID) bool { return table/layerBit == 1 }
-
-// layerOwner undoes layerTable, and returns any other table as it is.
-func layerOwner(table catalog.TableID) catalog.TableID {
-	if isLayerTable(table) {
-		return table - layerBit
-	}
-	return table
-}
-
 // layerName returns the name of the column that holds a layer. No sensor's name has a NUL.
 func layerName(sensor string, layer int) string {
 	return string(binary.BigEndian.AppendUint16(append([]byte(sensor), 0), uint16(layer)))
@@ -52,7 +36,7 @@ func layerColumn(table catalog.TableID, sensor string, layer int) (catalog.Table
 	if layer == 0 {
 		return table, sensor
 	}
-	return layerTable(table), layerName(sensor, layer)
+	return keyspace.LayerTable(table), layerName(sensor, layer)
 }
 
 // parseLayerName undoes layerName.

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -83,7 +84,7 @@ func inBlockOf(t *testing.T, disk vfs.FS, plant, nth int) func(string, []byte) i
 	s := must(openOn(disk, "data"))
 	defer s.Close()
 	var blocks []string
-	check(t, s.each([]byte{kindBlock}, appendTablePrefix(nil, readingsTable+1), func(key, value []byte) error {
+	check(t, s.each([]byte{keyspace.KindBlock}, keyspace.AppendTablePrefix(nil, readingsTable+1), func(key, value []byte) error {
 		if bytes.Contains(key, []byte(plantDevice(plant))) {
 			blocks = append(blocks, string(value))
 		}
@@ -286,7 +287,7 @@ func TestTheScrubGoesOnPastWhatItCannotRead(t *testing.T) {
 	r := newWhole(t, failReads(vfs.NewMem(), &refusals, syscall.ENOMEM))
 	check(t, r.store.db.Flush())
 	refusals.Store(1000)
-	if next, err := r.store.scrubStep([]byte{kindStore}); err == nil || bytes.Compare(next, []byte{kindStore}) <= 0 {
+	if next, err := r.store.scrubStep([]byte{keyspace.KindStore}); err == nil || bytes.Compare(next, []byte{keyspace.KindStore}) <= 0 {
 		t.Errorf("after the error %v the scrub goes on at %q", err, next)
 	}
 }
@@ -294,9 +295,9 @@ func TestTheScrubGoesOnPastWhatItCannotRead(t *testing.T) {
 func TestDamageToTheLastOfPebblesBlocksCostsNoRangeItsRows(t *testing.T) {
 	disk := threePlants(t)
 	s := must(openOn(disk, "data"))
-	last := append(appendTablePrefix(nil, rollupTable(readingsTable+1)), "\x00\x00\x00\x00the last rollup"...)
+	last := append(keyspace.AppendTablePrefix(nil, keyspace.RollupTable(readingsTable+1)), "\x00\x00\x00\x00the last rollup"...)
 	// Undo records would lie between this key and the next.
-	check(t, errors.Join(s.db.Set(last, nil, nil), s.db.Set([]byte{kindUndo + 1}, nil, nil), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), s.Close()))
+	check(t, errors.Join(s.db.Set(last, nil, nil), s.db.Set([]byte{keyspace.KindUndo + 1}, nil, nil), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), s.Close()))
 	flipAt(t, disk, "data/pebble", holding("the last rollup"))
 	check(t, rescue(t, disk))
 	for _, found := range recoverAll(t, disk) {
@@ -312,7 +313,7 @@ func TestARescueKeepsTheUndoOfRowsThatWentAhead(t *testing.T) {
 		s.maxUnsaved = 0
 		expect(t, r, 2, change(command.Commit, request(2, plantDevice(1)), mutation(keys.Device("plant1", "l", "new"), 0, 2)), command.Done)
 		var undo string
-		check(t, s.each([]byte{kindUndo}, []byte{kindUndo + 1}, func(_, value []byte) error {
+		check(t, s.each([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(_, value []byte) error {
 			undo = string(value)
 			return nil
 		}))
@@ -388,7 +389,7 @@ func TestDamageToATablesIndexCostsOnlyItsKindOfKeys(t *testing.T) {
 		check(t, rescue(t, disk))
 		found := recoverAll(t, disk)
 		damaged := slices.ContainsFunc(found, func(r statemachine.Recovered) bool { return r.Damage != nil })
-		if len(found) != 3 || damaged != (kind == kindRow) {
+		if len(found) != 3 || damaged != (kind == keyspace.KindRow) {
 			t.Errorf("damage to a table of kind %c left %v", kind, found)
 		}
 	}
@@ -409,7 +410,7 @@ func TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
 
 func TestALostTableOfRowsSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
 	intact := withNewRows(t, 0, 2)
-	tables := tablesOf(t, intact, pebble.WithKeyRangeFilter([]byte{kindRow}, []byte{kindRow + 1}))
+	tables := tablesOf(t, intact, pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
 	newest := slices.MaxFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.FileNum, b.FileNum) })
 	name := newest.FileNum.String() + ".sst"
 	// A place before the start stands for the whole file.
@@ -444,10 +445,10 @@ func TestALostTableThatDeletesARunOfRowsCostsOnlyTheirRange(t *testing.T) {
 	disk := threePlants(t)
 	s := must(openOn(disk, "data"))
 	batch := s.db.NewBatch()
-	from, end := bounds(rowPrefix(0, ordersTable), keys.Point(plantDevice(2)))
+	from, end := keyspace.Bounds(keyspace.RowPrefix(0, ordersTable), keys.Point(plantDevice(2)))
 	check(t, batch.DeleteRange(from, end, nil))
 	// All the ranges' shelves lie between the two.
-	set(batch, rowID{table: ordersTable, device: plantDevice(0), key: "newest"}.diskKey(1000), nil)
+	set(batch, keyspace.RowID{Table: ordersTable, Device: plantDevice(0), Key: "newest"}.DiskKey(1000), nil)
 	check(t, errors.Join(s.commit(batch, pebble.Sync), s.Close()))
 	flipLastByteOfTableWith(t, disk, "newest")
 	check(t, rescue(t, disk))

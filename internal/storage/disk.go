@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/durable"
 )
 
@@ -159,7 +160,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 // keepKindsApart ends each of Pebble's tables where its kind of keys does. Damage to a table may cost all keys from
 // its first to its last, so one that had records and their spares would cost every range.
 func keepKindsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, next := range []byte{kindUnsettled, kindRow, kindBlock, kindUndo, kindSpare} {
+	for _, next := range []byte{keyspace.KindUnsettled, keyspace.KindRow, keyspace.KindBlock, keyspace.KindUndo, keyspace.KindSpare} {
 		if len(first) == 0 || first[0] < next {
 			return pebble.SpanPolicy{}, []byte{next}, nil
 		}
@@ -169,7 +170,7 @@ func keepKindsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 
 // loadSettings reads the store's own record, and writes it if the store is new.
 func (s *Store) loadSettings() error {
-	record, err := s.get([]byte{kindStore})
+	record, err := s.get([]byte{keyspace.KindStore})
 	if err != nil {
 		return err
 	}
@@ -180,9 +181,9 @@ func (s *Store) loadSettings() error {
 	}
 	// From here on an older program would misread the folder, so it must refuse it.
 	batch := s.db.NewBatch()
-	set(batch, []byte{kindStore}, append([]byte{formatVersion}, record[min(1, len(record)):]...))
+	set(batch, []byte{keyspace.KindStore}, append([]byte{formatVersion}, record[min(1, len(record)):]...))
 	if len(record) == 0 {
-		set(batch, []byte{kindChecked}, []byte{1})
+		set(batch, []byte{keyspace.KindChecked}, []byte{1})
 	}
 	return s.commit(batch, pebble.Sync)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/durable/lossy"
 )
 
@@ -15,7 +16,7 @@ func TestWhatAStoreFindsAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 		for skipped := range 3 {
 			t.Run(fmt.Sprint(kind, skipped), func(t *testing.T) {
 				disk := lossy.New()
-				r := must(openOn(disk, "data")).Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+				r := must(openOn(disk, "data")).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 				check(t, save(r))
 				left := skipped
 				disk.FailSync(func(path string) bool {

@@ -7,11 +7,12 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 )
 
 func fenceOf(table catalog.TableID, r command.Request) command.Change {
-	return command.Change{Kind: command.Fence, Request: r, Table: table, Span: everything}
+	return command.Change{Kind: command.Fence, Request: r, Table: table, Span: keyspace.Everything}
 }
 
 func TestAFenceKeepsNewKeysOutUntilItIsResolved(t *testing.T) {
@@ -28,12 +29,12 @@ func TestAFenceKeepsNewKeysOutUntilItIsResolved(t *testing.T) {
 	}
 	expectFenced("at once", r)
 	other := newWhole(t, vfs.NewMem())
-	expectFenced("on a new replica", stage(t, r.Export(), other.store, 1, everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
+	expectFenced("on a new replica", stage(t, r.Export(), other.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
 	left, right := splitAt(r, deviceB)
 	expectFenced("after a split", right)
 	expect(t, left, 2, decide(command.Decide, owner, command.Aborted, 0), command.Done)
 	expect(t, left, 2, change(command.Commit, request(3, deviceA), mutation(deviceA, 0, 1)), command.Done)
-	r = reopen(t, disk, left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range))[0]
+	r = reopen(t, disk, left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range))[0]
 	expectFenced("after a merge and a restart", r)
 
 	elsewhere := mutation(deviceB, 0, 1)

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
@@ -35,7 +36,7 @@ func fixtureReadings() []backend.Reading {
 // makeFixture writes a store with a saved range, and returns the commands that follow the save.
 func makeFixture(t *testing.T, fs vfs.FS) []byte {
 	s, readings := must(openOn(fs, fixtureDir+"/store")), fixtureReadings()
-	r := s.Create(statemachine.Part{ID: 7, Span: everything}, ignore).(*Range)
+	r := s.Create(statemachine.Part{ID: 7, Span: keyspace.Everything}, ignore).(*Range)
 	appendReadings(r, 1, readings[:2800])
 	appendReadings(r, 2, readings[2800:2802])
 	expect(t, r, 2, change(command.Commit, request(1, keys.Global), mutation(keys.Global, 0, 1), mutation(deviceB, 0, 2)), command.Done)
@@ -62,7 +63,7 @@ func TestHistoryIsArchivedAsInTheFixture(t *testing.T) {
 	archive := func(from vfs.FS) map[string]string {
 		s, entries := openFixture(from), map[string]string{}
 		defer s.Close()
-		check(t, s.each([]byte{kindBlock}, []byte{kindBlock + 1}, func(key, value []byte) error {
+		check(t, s.each([]byte{keyspace.KindBlock}, []byte{keyspace.KindBlock + 1}, func(key, value []byte) error {
 			entries[string(key)] = string(value)
 			return nil
 		}))
@@ -80,7 +81,7 @@ func TestFixtureStillOpens(t *testing.T) {
 	s := openFixture(vfs.Default)
 	defer s.Close()
 	recovered := must(s.Recover())[0]
-	if recovered.ID != 7 || recovered.Span != everything || string(recovered.State) != "state" {
+	if recovered.ID != 7 || recovered.Span != keyspace.Everything || string(recovered.State) != "state" {
 		t.Fatalf("recovered %+v", recovered.Part)
 	}
 	r := recovered.Data.(*Range)

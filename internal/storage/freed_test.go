@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -23,9 +24,9 @@ func openWithin(r *Range, stamp topology.Stamp, scope scan.Scope) *View {
 func TestASnapshotFromBeforeAFreeingIsRefused(t *testing.T) {
 	const cutoff = epoch + 3600*second
 	for name, change := range map[string]command.Change{
-		"retention": {Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: cutoff},
+		"retention": {Kind: command.ForgetSensors, Table: readingsTable, Span: keyspace.Everything, Before: cutoff},
 		"truncate":  {Kind: command.DropTable, Table: readingsTable},
-		"rejected":  {Kind: command.ForgetRejected, Table: rejectedTable, Span: everything, Before: cutoff},
+		"rejected":  {Kind: command.ForgetRejected, Table: rejectedTable, Span: keyspace.Everything, Before: cutoff},
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewCrashableMem()
@@ -54,10 +55,10 @@ func TestASnapshotFromBeforeAFreeingIsRefused(t *testing.T) {
 			}
 			expectGuarded("at once", r)
 			other := newWhole(t, vfs.NewMem())
-			expectGuarded("on a new replica", stage(t, r.Export(), other.store, 1, everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
+			expectGuarded("on a new replica", stage(t, r.Export(), other.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
 			left, right := splitAt(r, deviceB)
 			expectGuarded("after a split", right)
-			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 			expectGuarded("after a merge and a restart", reopen(t, disk, r)[0])
 		})
 	}
@@ -72,7 +73,7 @@ func TestAnOpenViewNoticesThatItsRowsWereFreed(t *testing.T) {
 	check(t, save(r))
 	view := openWithin(r, 1, scan.TableScope{Table: rejectedTable, Cutoff: math.MinInt64})
 	defer view.Close()
-	expect(t, r, 2, command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: everything, Before: epoch + 1}, command.Done)
+	expect(t, r, 2, command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: keyspace.Everything, Before: epoch + 1}, command.Done)
 	check(t, save(r))
 	if rows, err := readTable(view, rejectedTable); !errors.Is(err, ErrTooOld) {
 		t.Fatalf("the view shows %d of %d rows, with the error %v", len(rows), len(readings), err)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -25,7 +26,7 @@ type line struct {
 
 // isDevice reports whether a key is keys.Global, or has three names with no NUL in them.
 func isDevice(key keys.Key) bool {
-	return key == keys.Global || strings.HasPrefix(string(key), string(keys.FirstDevice)) && deviceLength(string(key)) == len(key)
+	return key == keys.Global || strings.HasPrefix(string(key), string(keys.FirstDevice)) && keyspace.DeviceLength(string(key)) == len(key)
 }
 
 // lineOf splits a device's key. It returns nil if the key is not a device's.
@@ -76,7 +77,7 @@ func (l *line) phase(sensor string) uint8 {
 // was for the readers that hold it.
 type group struct {
 	line   *line
-	shelf  shelf
+	shelf  keyspace.Shelf
 	layout atomic.Pointer[layout]
 	rows   rows.Cache
 	// sensors counts the pairs of device and column that have readings, and bytes
@@ -109,7 +110,7 @@ type layout struct {
 	columnSet
 }
 
-func newGroup(l *line, s shelf) *group { return &group{line: l, shelf: s, draft: &layout{}} }
+func newGroup(l *line, s keyspace.Shelf) *group { return &group{line: l, shelf: s, draft: &layout{}} }
 
 // current returns the layout as the applier sees it.
 func (g *group) current() *layout {

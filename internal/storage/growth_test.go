@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -27,7 +28,7 @@ const smallBudget = 64 << 20
 func newSmall(t *testing.T) *Range {
 	s := must(Open(Options{FS: vfs.Default, Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Memory: memory.New(smallBudget)}))
 	t.Cleanup(func() { _ = s.Close() })
-	return s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	return s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 }
 
 func liveHeap() int64 {
@@ -93,9 +94,9 @@ func TestOneRejectedTextForManyReadingsFitsInMemory(t *testing.T) {
 			t.Errorf("%d readings of %d sensors are kept", count, shape[0])
 		}
 		check(t, save(r))
-		applyWithinBudget(t, r, 2, (&command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: everything, Before: 1}).Encode(nil))
+		applyWithinBudget(t, r, 2, (&command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: keyspace.Everything, Before: 1}).Encode(nil))
 		check(t, save(r))
-		if count := keysOnDisk(r.store, kindRow); count != 0 {
+		if count := keysOnDisk(r.store, keyspace.KindRow); count != 0 {
 			t.Errorf("%d chains of %d sensors have not expired", count, shape[0])
 		}
 	}
@@ -130,7 +131,7 @@ func TestDeletingARowOfEachPackUnpacksNoOther(t *testing.T) {
 	applyWithinBudget(t, r, 2, deletion.Encode(nil))
 	check(t, save(r))
 	// Beside the row and its neighbours there is its spilled version.
-	if chains := keysOnDisk(r.store, kindRow); chains > 4*packs+1 {
+	if chains := keysOnDisk(r.store, keyspace.KindRow); chains > 4*packs+1 {
 		t.Errorf("%d packs have become %d chains", packs, chains)
 	}
 	if before, after := countRejected(t, r, 1, text), countRejected(t, r, 2, text); before != packs*packRows || after != before-packs {

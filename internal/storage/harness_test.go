@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -23,7 +24,7 @@ const (
 	ordersTable   catalog.TableID = 2
 	second                        = int64(1e6)
 	// epoch is shortly before the start of a partition.
-	epoch = int64(25722<<partitionShift)/second*second - 3000*second
+	epoch = int64(25722<<keyspace.PartitionShift)/second*second - 3000*second
 )
 
 var allTime = scan.Window{From: math.MinInt64, To: math.MaxInt64}
@@ -51,7 +52,9 @@ func newWhole(t testing.TB, fs vfs.FS) *Range {
 	s := must(openOn(fs, "data"))
 	t.Cleanup(func() { _ = s.Close() })
 	var r *Range
-	check(t, await(func(done func(error)) { r = s.Create(statemachine.Part{ID: 1, Span: everything}, done).(*Range) }))
+	check(t, await(func(done func(error)) {
+		r = s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, done).(*Range)
+	}))
 	return r
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -17,7 +18,7 @@ import (
 
 // sensorPrefix returns what the keys of one sensor's hidden rows in a table share.
 func (g *group) sensorPrefix(table catalog.TableID, device, sensor string) []byte {
-	return slices.Clip(wire.AppendBytes(g.line.appendDevice(rowPrefix(g.shelf, table), device), sensor))
+	return slices.Clip(wire.AppendBytes(g.line.appendDevice(keyspace.RowPrefix(g.shelf, table), device), sensor))
 }
 
 // scanRaw shows the applier the chains from key from up to end, while visit returns true.
@@ -55,7 +56,7 @@ func (r *Range) freeHidden(g *group, key []byte, bytes int) {
 	if r.freedBytes == nil {
 		r.freedBytes = map[string]int64{}
 	}
-	prefix := string(key[:rowPrefixLength])
+	prefix := string(key[:keyspace.RowPrefixLength])
 	before := r.freedBytes[prefix]
 	r.freedBytes[prefix] += int64(len(key) + bytes)
 	// Only a save frees the disk.
@@ -74,10 +75,10 @@ func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, nee
 	names := g.current().names
 	from, to := g.deviceRows(table, names[first], names[end-1])
 	return r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
-		id := parseRowKey(key)
-		name, _ := nameIn(g.line, id.device)
+		id := keyspace.ParseRowKey(key)
+		name, _ := nameIn(g.line, id.Device)
 		device, _ := slices.BinarySearch(names, string(name))
-		in := wire.NewReader([]byte(id.key))
+		in := wire.NewReader([]byte(id.Key))
 		if needless(device, in.Text(), chain.At(noStamp)) {
 			r.freeHidden(g, key, len(chain.At(noStamp)))
 		}

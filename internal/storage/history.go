@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -37,7 +38,7 @@ type gap struct {
 	hole bool
 	// lost holds the keys of a hole that a damaged disk may have lost. unmet holds those before from that
 	// the peers had lost too, which are the next hole's.
-	lost, unmet keyRuns
+	lost, unmet keyspace.Runs
 	// doubted says that a hole may have blocks which are not among lost, and which the audit may not see. unproven says
 	// that some blocks before from came from a peer which could not settle that, so the next hole is doubted.
 	doubted, unproven bool
@@ -100,8 +101,8 @@ func (h *history) end(j *job) []gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ended = true
-	remove(j.batch, rangeKey(kindMissing, h.owner.id))
-	remove(j.batch, rangeKey(kindHole, h.owner.id))
+	remove(j.batch, keyspace.RangeKey(keyspace.KindMissing, h.owner.id))
+	remove(j.batch, keyspace.RangeKey(keyspace.KindHole, h.owner.id))
 	return h.gaps
 }
 
@@ -109,11 +110,11 @@ func (h *history) save(j *job) {
 	for _, kind := range gapKinds {
 		var record []byte
 		for _, g := range h.gaps {
-			if g.hole == (kind == kindHole) {
+			if g.hole == (kind == keyspace.KindHole) {
 				record = g.appendRecord(record)
 			}
 		}
-		if key := rangeKey(kind, h.owner.id); record == nil {
+		if key := keyspace.RangeKey(kind, h.owner.id); record == nil {
 			remove(j.batch, key)
 		} else {
 			set(j.batch, key, record)
@@ -124,7 +125,7 @@ func (h *history) save(j *job) {
 }
 
 // gapKinds are those of the keys that hold a range's gaps, in the order in which they are pulled.
-var gapKinds = [...]byte{kindMissing, kindHole}
+var gapKinds = [...]byte{keyspace.KindMissing, keyspace.KindHole}
 
 // show tells readers of gaps that are on disk.
 func (h *history) show(gaps []gap) {
@@ -147,11 +148,11 @@ func (h *history) load() error {
 }
 
 func (s *Store) readGaps(kind byte, id topology.RangeID) (gaps []gap, _ error) {
-	record, err := s.get(rangeKey(kind, id))
+	record, err := s.get(keyspace.RangeKey(kind, id))
 	in := wire.NewReader(record)
 	for in.Len() > 0 {
 		g := readExtent(&in)
-		if g.hole = kind == kindHole; g.hole {
+		if g.hole = kind == keyspace.KindHole; g.hole {
 			g.readLoss(&in)
 		}
 		gaps = append(gaps, g)
@@ -220,11 +221,11 @@ func (g gap) appendRecord(dst []byte) []byte {
 
 // appendLoss appends what a hole is known or feared to lack.
 func (g gap) appendLoss(dst []byte) []byte {
-	return wire.AppendBool(wire.AppendBool(g.lost.append(dst), g.doubted), g.excused)
+	return wire.AppendBool(wire.AppendBool(g.lost.Append(dst), g.doubted), g.excused)
 }
 
 func (g *gap) readLoss(in *wire.Reader) {
-	g.lost, g.doubted, g.excused = readKeyRuns(in), in.Bool(), in.Bool()
+	g.lost, g.doubted, g.excused = keyspace.ReadRuns(in), in.Bool(), in.Bool()
 }
 
 func readExtent(in *wire.Reader) gap {
@@ -248,25 +249,25 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 	defer s.pins.remove(p)
 	from := g.from
 	if len(from) == 0 {
-		from = []byte{kindBlock}
+		from = []byte{keyspace.KindBlock}
 	}
-	err := s.iterate(from, []byte{kindBlock + 1}, func(iterator *pebble.Iterator) error {
+	err := s.iterate(from, []byte{keyspace.KindBlock + 1}, func(iterator *pebble.Iterator) error {
 		if p.lost(nil) {
 			return ErrRetired
 		}
 		var later []byte
 		for valid := iterator.First(); valid; {
-			prefix := bytes.Clone(iterator.Key()[:blockPrefixLength])
-			start, end := bounds(prefix, g.span)
-			wanted := blockPartition(prefix) >= partitionOf(g.since) && blockPartition(prefix) <= partitionOf(until)
+			prefix := bytes.Clone(iterator.Key()[:keyspace.BlockPrefixLength])
+			start, end := keyspace.Bounds(prefix, g.span)
+			wanted := keyspace.BlockPartition(prefix) >= keyspace.PartitionOf(g.since) && keyspace.BlockPartition(prefix) <= keyspace.PartitionOf(until)
 			for valid = iterator.SeekGE(start); wanted && valid && bytes.Compare(iterator.Key(), end) < 0; {
 				yield(task)
-				if key := iterator.Key(); blockTime(key) < g.since {
-					later = appendTime(append(later[:0], key[:len(key)-timeLength]...), g.since)
+				if key := iterator.Key(); keyspace.BlockTime(key) < g.since {
+					later = keyspace.AppendTime(append(later[:0], key[:len(key)-keyspace.TimeLength]...), g.since)
 					valid = iterator.SeekGE(later)
 					continue
-				} else if blockTime(key) > until {
-					valid = iterator.SeekGE(prefixEnd(key[:len(key)-timeLength]))
+				} else if keyspace.BlockTime(key) > until {
+					valid = iterator.SeekGE(keyspace.PrefixEnd(key[:len(key)-keyspace.TimeLength]))
 					continue
 				}
 				more, err := visit(iterator.Key(), iterator)
@@ -275,7 +276,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 				}
 				valid = iterator.Next()
 			}
-			valid = valid && iterator.SeekGE(prefixEnd(prefix))
+			valid = valid && iterator.SeekGE(keyspace.PrefixEnd(prefix))
 		}
 		return nil
 	})
@@ -400,7 +401,7 @@ func (h *history) Fill(piece []byte) error {
 	}
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
-		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
+		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
 			in.Fail()
 		}
 		set(j.batch, key, value)
@@ -415,10 +416,10 @@ func (h *history) Fill(piece []byte) error {
 		return h.advance(j, asked, next, nil)
 	}
 	// The gap stays open until all that was pulled is on disk, and has been checked.
-	if err := h.advance(j, asked, []byte{kindBlock + 1}, nil); err != nil {
+	if err := h.advance(j, asked, []byte{keyspace.KindBlock + 1}, nil); err != nil {
 		return err
 	}
-	asked.from = []byte{kindBlock + 1}
+	asked.from = []byte{keyspace.KindBlock + 1}
 	hole, err := h.owner.findHole(task, asked)
 	task.Pause()
 	if err == nil {
@@ -443,7 +444,7 @@ func (h *history) noteUnmet(asked gap, next []byte, peer gap) {
 	}
 	h.gaps = slices.Clone(h.gaps)
 	g := &h.gaps[0]
-	g.unmet = g.unmet.union(g.stillLost(next, peer.lost, h.owner.published.Load().tables))
+	g.unmet = g.unmet.Union(g.stillLost(next, peer.lost, h.owner.published.Load().tables))
 	g.unproven = g.unproven || g.doubted || peer.doubted && !g.hole
 	g.unexcused = g.unexcused || !peer.excused
 }

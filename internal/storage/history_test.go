@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 )
 
 // A command shows a column's fold before it hands the fold's blocks to the writer.
@@ -17,7 +18,7 @@ func TestHistoryFromAPeerInTheMiddleOfACommandIsWhole(t *testing.T) {
 		source, peer := newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem())
 		readings := steady(deviceA, epoch, count)
 		appendReadings(source, 1, readings)
-		added := stage(t, source.Export(), must(openOn(vfs.NewMem(), "data")), 1, everything).Install(nil, nil, ignore).(*Range)
+		added := stage(t, source.Export(), must(openOn(vfs.NewMem(), "data")), 1, keyspace.Everything).Install(nil, nil, ignore).(*Range)
 		t.Cleanup(func() { _ = added.store.Close() })
 
 		// The peer counts the snapshot's command as applied, and folds its readings in the next.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 )
 
@@ -17,7 +18,7 @@ import (
 // findHeld lists the devices that the current Write must leave alone.
 func (a *appender) findHeld() error {
 	e := &a.envelope
-	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, isLayerTable) {
+	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable) {
 		return nil
 	}
 	if err := a.holdWhere(e.Late, a.isLateRunHeld); err != nil {

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -53,7 +54,7 @@ func (h *history) settle(keepDoubt bool) error {
 	}
 	s, hole := h.owner.store, gaps[0]
 	live := blockKeys(h.owner.published.Load().tables, *s.expired.Load())
-	lost := hole.lost.intersect(live)
+	lost := hole.lost.Intersect(live)
 	if len(lost) > 0 && h.settled.Load() != nil {
 		return errUnmended
 	}
@@ -65,7 +66,7 @@ func (h *history) settle(keepDoubt bool) error {
 	}
 	// Damage may cover keys that were never used. Those of tables of rows, or of times to come, would never expire.
 	suspect, span := keysThrough(a.until), hole.span
-	if lost = lost.intersect(keysThrough(a.newest)); len(lost) == 0 {
+	if lost = lost.Intersect(keysThrough(a.newest)); len(lost) == 0 {
 		if a.hole == nil && keepDoubt {
 			return h.excuse(hole)
 		} else if a.hole == nil {
@@ -82,14 +83,14 @@ func (h *history) settle(keepDoubt bool) error {
 	}
 	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
 		"their table is dropped or truncated, or shoal recover gives them up", "range", h.owner.id, "devices", span)
-	h.settled.Store(&gap{span: span, lost: lost.union(suspect)})
+	h.settled.Store(&gap{span: span, lost: lost.Union(suspect)})
 	return errUnmended
 }
 
 // hides reports whether a settled hole may hold blocks or rollups of a device that end at or after a time.
 func (g *gap) hides(table catalog.TableID, device keys.Key, from int64) bool {
-	return g.span.Contains(device) && slices.ContainsFunc([]catalog.TableID{table, rollupTable(table)}, func(id catalog.TableID) bool {
-		return len(g.lost.intersect(partitionsFrom(id, from))) > 0
+	return g.span.Contains(device) && slices.ContainsFunc([]catalog.TableID{table, keyspace.RollupTable(table)}, func(id catalog.TableID) bool {
+		return len(g.lost.Intersect(partitionsFrom(id, from))) > 0
 	})
 }
 
@@ -110,13 +111,13 @@ func (g gap) joined(other gap) gap {
 	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
 	return gap{
 		span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true,
-		lost: g.lost.union(other.lost), doubted: g.doubted || other.doubted, excused: g.excused && other.excused,
+		lost: g.lost.Union(other.lost), doubted: g.doubted || other.doubted, excused: g.excused && other.excused,
 	}
 }
 
 // checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
 func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
-	if checked, err := s.get([]byte{kindChecked}); checked != nil || err != nil {
+	if checked, err := s.get([]byte{keyspace.KindChecked}); checked != nil || err != nil {
 		return err
 	}
 	if len(recovered) > 0 {
@@ -134,7 +135,7 @@ func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
 		return err
 	}
 	batch := s.db.NewBatch()
-	set(batch, []byte{kindChecked}, []byte{1})
+	set(batch, []byte{keyspace.KindChecked}, []byte{1})
 	return s.commit(batch, pebble.Sync)
 }
 
@@ -170,11 +171,11 @@ func (r *Range) mayHideHoles() bool {
 }
 
 // keysThrough returns the keys of some tables' blocks and rollups, each up to the end of a time's partition.
-func keysThrough(times map[catalog.TableID]int64) (all keyRuns) {
+func keysThrough(times map[catalog.TableID]int64) (all keyspace.Runs) {
 	for table, time := range times {
-		all = slices.Concat(all, partitionsThrough(table, time), partitionsThrough(rollupTable(table), time))
+		all = slices.Concat(all, partitionsThrough(table, time), partitionsThrough(keyspace.RollupTable(table), time))
 	}
-	return all.union(nil)
+	return all.Union(nil)
 }
 
 func raise(times map[catalog.TableID]int64, table catalog.TableID, time int64) {
@@ -281,7 +282,7 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 	c := &a.view.blocks
 	archived, _ := snapshot.Archived(slot)
 	times := a.view.store.expired.Load()
-	expired := max(times.of(layerOwner(column.table)), times.of(anyTable))
+	expired := max(times.of(keyspace.LayerOwner(column.table)), times.of(anyTable))
 	from := max(a.since, expired)
 	if err := a.loadRollups(column, slot, scan.Window{From: from, To: archived}); err != nil || from > archived {
 		return nothingMissed, err
@@ -340,9 +341,9 @@ func (a *audit) loadRollups(column target, slot series.Slot, kept scan.Window) e
 		return err
 	}
 	c.target = column.rollups()
-	for c.step() && blockTime(c.iterator.Key()) <= kept.To {
+	for c.step() && keyspace.BlockTime(c.iterator.Key()) <= kept.To {
 		value, err := c.iterator.ValueAndErr()
-		in, keptAt := wire.NewReader(value), blockTime(c.iterator.Key())
+		in, keptAt := wire.NewReader(value), keyspace.BlockTime(c.iterator.Key())
 		s := block.ReadRollup(&in, keptAt)
 		if err := errors.Join(err, in.Err()); err != nil {
 			return err
@@ -391,10 +392,10 @@ func (d deadTimes) touches(w scan.Window) bool {
 // deadIn returns the times that are deleted from a device's column, which may be a further layer.
 func (b *batch) deadIn(column target, slot series.Slot) (deadTimes, error) {
 	sensor, layer := column.sensor, 0
-	if isLayerTable(column.table) {
+	if keyspace.IsLayerTable(column.table) {
 		sensor, layer = parseLayerName(sensor)
 	}
-	all, err := b.correctionsOf(layerOwner(column.table))
+	all, err := b.correctionsOf(keyspace.LayerOwner(column.table))
 	if all == nil || err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
@@ -28,8 +29,8 @@ func archivedRange(t *testing.T) (*Range, *vfs.MemFS) {
 }
 
 func archiveKeys(t *testing.T, r *Range, table catalog.TableID) (found [][]byte) {
-	prefix := appendTablePrefix(nil, table)
-	check(t, r.store.each(prefix, prefixEnd(prefix), func(key, _ []byte) error {
+	prefix := keyspace.AppendTablePrefix(nil, table)
+	check(t, r.store.each(prefix, keyspace.PrefixEnd(prefix), func(key, _ []byte) error {
 		found = append(found, bytes.Clone(key))
 		return nil
 	}))
@@ -40,7 +41,7 @@ func archiveKeys(t *testing.T, r *Range, table catalog.TableID) (found [][]byte)
 func holedRange(t *testing.T, block int) (*Range, *vfs.MemFS) {
 	r, disk := archivedRange(t)
 	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[block], pebble.Sync))
-	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+	check(t, r.store.db.Delete([]byte{keyspace.KindChecked}, pebble.Sync))
 	r = reopen(t, disk, r)[0]
 	return r, r.store.options.FS.(*vfs.MemFS)
 }
@@ -55,7 +56,7 @@ func pullOnce(r, peer *Range) (err error) {
 
 func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 	r, _ := archivedRange(t)
-	db, whole := r.store.db, gap{span: everything, since: math.MinInt64}
+	db, whole := r.store.db, gap{span: keyspace.Everything, since: math.MinInt64}
 	expectFound := func(lost ...[]byte) {
 		t.Helper()
 		restore := db.NewBatch()
@@ -64,7 +65,7 @@ func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 			check(t, db.Delete(key, pebble.NoSync))
 		}
 		hole := must(r.findHole(nil, whole))
-		if hole == nil || hole.since > blockTime(lost[len(lost)-1]) {
+		if hole == nil || hole.since > keyspace.BlockTime(lost[len(lost)-1]) {
 			t.Errorf("the loss of %q gave the hole %+v", lost, hole)
 		}
 		check(t, restore.Commit(pebble.NoSync))
@@ -73,8 +74,8 @@ func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 		expectFound(key)
 	}
 	seen := map[bool]bool{}
-	for _, key := range archiveKeys(t, r, rollupTable(readingsTable)) {
-		expectFound(key, append(appendTablePrefix(nil, readingsTable), key[tablePrefixLength:]...))
+	for _, key := range archiveKeys(t, r, keyspace.RollupTable(readingsTable)) {
+		expectFound(key, append(keyspace.AppendTablePrefix(nil, readingsTable), key[keyspace.TablePrefixLength:]...))
 		// Readers need no rollup before a sensor's first.
 		ofA := bytes.Contains(key, []byte(deviceA))
 		if seen[ofA] {
@@ -110,7 +111,7 @@ func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
 	check(t, source.store.db.Delete(archiveKeys(t, source, readingsTable)[7], pebble.Sync))
 	disk := vfs.NewCrashableMem()
 	empty := newWhole(t, disk)
-	r := stage(t, source.Export(), empty.store, 1, everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
+	r := stage(t, source.Export(), empty.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
 	if err := pullOnce(r, source); !errors.Is(err, statemachine.ErrHole) || r.History().Complete() {
 		t.Fatalf("the pull gave %v", err)
 	}
@@ -123,7 +124,7 @@ func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
 
 func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 	r, disk := holedRange(t, 1)
-	later := partitionStart(epoch) + 3<<partitionShift
+	later := keyspace.PartitionStart(epoch) + 3<<keyspace.PartitionShift
 	appendReadings(r, 2, steady(deviceA, later, 3000))
 	check(t, save(r))
 	expectRefusal := func(from int64) {
@@ -141,10 +142,10 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 		t.Error("another device or table is refused too")
 	}
 	// The audit excuses a rollup that has lost a block to a retention, though the missing block is not due yet.
-	cutoff := blockTime(archiveKeys(t, r, readingsTable)[0]) + 1
+	cutoff := keyspace.BlockTime(archiveKeys(t, r, readingsTable)[0]) + 1
 	check(t, r.store.Expire(t.Context(), readingsTable, cutoff))
 	r = reopen(t, disk, r)[0]
-	if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !pullGap(t, r, r) {
+	if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil || !pullGap(t, r, r) {
 		t.Fatalf("the audit still finds %v, or the hole has closed", hole)
 	}
 	expectRefusal(cutoff)
@@ -158,7 +159,7 @@ func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
 	r, _ := archivedRange(t)
 	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[1], pebble.Sync))
 	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
-	if must(r.findHole(nil, gap{span: everything, since: math.MinInt64})) == nil {
+	if must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})) == nil {
 		t.Error("a missing block that has not expired goes unseen")
 	}
 }
@@ -177,16 +178,16 @@ func TestAHoleThatNoCountCanShowIsMendedFromAPeer(t *testing.T) {
 			upgraded := func(lost ...int) *Range {
 				r, disk := archivedRange(t)
 				blocks := archiveKeys(t, r, readingsTable)
-				from = blockTime(blocks[0]) + 1
+				from = keyspace.BlockTime(blocks[0]) + 1
 				free(r, from-1)
 				check(t, save(r))
 				for _, block := range lost {
 					check(t, r.store.db.Delete(blocks[block], pebble.Sync))
 				}
-				if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil {
+				if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil {
 					t.Fatalf("the audit alone finds %v", hole)
 				}
-				check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+				check(t, r.store.db.Delete([]byte{keyspace.KindChecked}, pebble.Sync))
 				r = reopen(t, disk, r)[0]
 				return reopen(t, r.store.options.FS.(*vfs.MemFS), r)[0]
 			}
@@ -215,8 +216,8 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 	r, disk := archivedRange(t)
 	first := archiveKeys(t, r, readingsTable)[0]
 	check(t, r.store.db.Delete(first, pebble.Sync))
-	check(t, r.store.db.Set([]byte{kindStore}, wire.AppendInt([]byte{2}, blockTime(first)+1), pebble.Sync))
-	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+	check(t, r.store.db.Set([]byte{keyspace.KindStore}, wire.AppendInt([]byte{2}, keyspace.BlockTime(first)+1), pebble.Sync))
+	check(t, r.store.db.Delete([]byte{keyspace.KindChecked}, pebble.Sync))
 	for start := range 2 {
 		r = reopen(t, disk, r)[0]
 		disk = r.store.options.FS.(*vfs.MemFS)
@@ -224,7 +225,7 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 			// The only voter has nobody to compare its keys with.
 			check(t, r.history.Settle())
 		}
-		if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
+		if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
 			t.Fatalf("the audit finds %v", hole)
 		}
 		if _, err := countFrom(r, 1, math.MinInt64); err != nil {

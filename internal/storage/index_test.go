@@ -16,6 +16,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -206,7 +207,7 @@ func TestWindowJustWithinMemoryNeedsNoHistory(t *testing.T) {
 	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
 	l.report(500)
 	empty := newWhole(t, vfs.NewMem())
-	l.Range = stage(t, l.Export(), empty.store, 1, everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
+	l.Range = stage(t, l.Export(), empty.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
 	window := scan.Window{From: epoch, To: math.MaxInt64}
 	for errors.Is(l.compare(t, l.stamp, window, scan.NeedSum), scan.ErrHistoryMissing) {
 		window.From += second

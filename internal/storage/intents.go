@@ -1,13 +1,13 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/google/btree"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -18,30 +18,26 @@ import (
 // this index is rebuilt from them. It is ordered, so that all replicas resolve the same part
 // of a large request at each step. The zero value is empty.
 type intents struct {
-	requests map[command.RequestID]*btree.BTreeG[rowID]
+	requests map[command.RequestID]*btree.BTreeG[keyspace.RowID]
 }
 
-func (id rowID) less(other rowID) bool {
-	return cmp.Or(cmp.Compare(id.device, other.device), cmp.Compare(id.table, other.table), cmp.Compare(id.key, other.key)) < 0
-}
-
-func (x *intents) set(id command.RequestID, locked *btree.BTreeG[rowID]) {
+func (x *intents) set(id command.RequestID, locked *btree.BTreeG[keyspace.RowID]) {
 	if x.requests == nil {
-		x.requests = map[command.RequestID]*btree.BTreeG[rowID]{}
+		x.requests = map[command.RequestID]*btree.BTreeG[keyspace.RowID]{}
 	}
 	x.requests[id] = locked
 }
 
-func (x *intents) add(id command.RequestID, row rowID) {
+func (x *intents) add(id command.RequestID, row keyspace.RowID) {
 	const degree = 16
 	if x.requests[id] == nil {
-		x.set(id, btree.NewG(degree, rowID.less))
+		x.set(id, btree.NewG(degree, keyspace.RowID.Less))
 	}
 	x.requests[id].ReplaceOrInsert(row)
 }
 
 // remove reports whether the request had locked the row.
-func (x *intents) remove(id command.RequestID, row rowID) (found bool) {
+func (x *intents) remove(id command.RequestID, row keyspace.RowID) (found bool) {
 	locked := x.requests[id]
 	if locked == nil {
 		return false
@@ -54,9 +50,9 @@ func (x *intents) remove(id command.RequestID, row rowID) (found bool) {
 }
 
 // first returns a request's first rows, or all of them if limit is 0.
-func (x *intents) first(id command.RequestID, limit int) (ids []rowID) {
+func (x *intents) first(id command.RequestID, limit int) (ids []keyspace.RowID) {
 	if locked := x.requests[id]; locked != nil {
-		locked.Ascend(func(row rowID) bool {
+		locked.Ascend(func(row keyspace.RowID) bool {
 			ids = append(ids, row)
 			return len(ids) != limit
 		})
@@ -65,9 +61,9 @@ func (x *intents) first(id command.RequestID, limit int) (ids []rowID) {
 }
 
 // firstOf returns a request's first row of a table.
-func (x *intents) firstOf(id command.RequestID, table catalog.TableID) (first rowID, found bool) {
-	x.requests[id].Ascend(func(row rowID) bool {
-		first, found = row, row.table == table
+func (x *intents) firstOf(id command.RequestID, table catalog.TableID) (first keyspace.RowID, found bool) {
+	x.requests[id].Ascend(func(row keyspace.RowID) bool {
+		first, found = row, row.Table == table
 		return !found
 	})
 	return first, found
@@ -78,11 +74,11 @@ func (x *intents) inherit(from *intents, span keys.Span) {
 	for id, locked := range from.requests {
 		lowest, _ := locked.Min()
 		highest, _ := locked.Max()
-		if x.requests[id] == nil && span.Contains(lowest.device) && span.Contains(highest.device) {
+		if x.requests[id] == nil && span.Contains(lowest.Device) && span.Contains(highest.Device) {
 			x.set(id, locked.Clone())
 			continue
 		}
-		locked.AscendRange(rowID{device: span.Start}, rowID{device: span.End}, func(row rowID) bool {
+		locked.AscendRange(keyspace.RowID{Device: span.Start}, keyspace.RowID{Device: span.End}, func(row keyspace.RowID) bool {
 			x.add(id, row)
 			return true
 		})
@@ -92,7 +88,7 @@ func (x *intents) inherit(from *intents, span keys.Span) {
 func (x *intents) dropTable(table catalog.TableID) {
 	for id := range x.requests {
 		for _, row := range x.first(id, 0) {
-			if row.table == table {
+			if row.Table == table {
 				x.remove(id, row)
 			}
 		}
@@ -118,21 +114,21 @@ func (r *Range) Unreleased(before topology.Stamp) (requests []command.Request, e
 
 // Records visits the records in the view's span that have not expired by its stamp. Their requests have no Deadline.
 func (v *View) Records(visit func(command.Request, command.Decision)) (err error) {
-	if !slices.Contains(v.contents.tables, requestTable) {
+	if !slices.Contains(v.contents.tables, keyspace.RequestTable) {
 		return nil
 	}
-	var shelves []shelf
+	var shelves []keyspace.Shelf
 	for _, e := range v.contents.groups {
 		shelves = union(shelves, e.shelf)
 	}
 	var chain rows.Chain
 	for _, s := range shelves {
-		from, end := bounds(rowPrefix(s, requestTable), v.span)
+		from, end := keyspace.Bounds(keyspace.RowPrefix(s, keyspace.RequestTable), v.span)
 		err = errors.Join(err, v.scanChains(from, end, func(key, encoded []byte) (bool, error) {
 			err := chain.Decode(encoded)
 			if record := decodeRecord(chain.At(v.stamp)); record.Outcome != command.Undecided {
-				id := parseRowKey(key)
-				visit(command.Request{ID: command.RequestID([]byte(id.key)), Anchor: id.device}, record)
+				id := keyspace.ParseRowKey(key)
+				visit(command.Request{ID: command.RequestID([]byte(id.Key)), Anchor: id.Device}, record)
 			}
 			return true, err
 		}))

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -54,7 +55,7 @@ func (r *Range) Fits(o command.Offer) bool {
 	if !found || d.layout.find(o.Table, o.Sensor) == nil {
 		return false
 	}
-	corrected := slices.Contains(c.tables, layerTable(o.Table))
+	corrected := slices.Contains(c.tables, keyspace.LayerTable(o.Table))
 	if !corrected && !o.Backfill || len(o.Times) == 0 {
 		return true
 	}
@@ -98,7 +99,7 @@ func (d knownDevice) newestIn(o command.Offer, layer int) int64 {
 
 // hasLayerBefore reports whether the sensor has any further layer, and one that ends before the readings.
 func (d knownDevice) hasLayerBefore(o command.Offer) (layered, before bool) {
-	t := d.layout.table(layerTable(o.Table))
+	t := d.layout.table(keyspace.LayerTable(o.Table))
 	if t == nil {
 		return false, false
 	}
@@ -118,7 +119,7 @@ func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*c
 		return nil, err
 	}
 	defer r.store.pins.remove(p)
-	key, overlay := d.group.sensorPrefix(layerTable(o.Table), d.name, o.Sensor), c.rows.Overlay()
+	key, overlay := d.group.sensorPrefix(keyspace.LayerTable(o.Table), d.name, o.Sensor), c.rows.Overlay()
 	var encoded []byte
 	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
 		return overlay.Scan(disk, key, append(key, 0), func(_, chain []byte) bool {

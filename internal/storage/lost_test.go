@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 )
 
 // pullGap goes through a range's first gap, and reports whether a hole is left.
@@ -47,8 +48,8 @@ func TestALossIsKnownEvenIfTheAuditFindsNothing(t *testing.T) {
 	disk := threePlants(t)
 	// The audit excuses a rollup that a deletion touches, and blocks before the first rollup. So with no rollups it is blind.
 	s := must(openOn(disk, "data"))
-	rollups := appendTablePrefix(nil, rollupTable(readingsTable))
-	check(t, errors.Join(s.db.DeleteRange(rollups, prefixEnd(rollups), nil), s.Close()))
+	rollups := keyspace.AppendTablePrefix(nil, keyspace.RollupTable(readingsTable))
+	check(t, errors.Join(s.db.DeleteRange(rollups, keyspace.PrefixEnd(rollups), nil), s.Close()))
 	flipAt(t, disk, "data/pebble", inBlockOf(t, disk, 0, 40))
 	check(t, rescue(t, disk))
 	r := recoverAll(t, disk)[0].Data.(*Range)
@@ -85,7 +86,7 @@ func TestATableOfPebbleThatIsShortOrMissingIsDamageThatARescueMends(t *testing.T
 	intact := threePlants(t)
 	// A later table has only blocks.
 	found := must(openOn(intact, "data"))
-	block := append(appendTablePrefix(nil, readingsTable), "\xff\xff\xff\xffblock of the far future"...)
+	block := append(keyspace.AppendTablePrefix(nil, readingsTable), "\xff\xff\xff\xffblock of the far future"...)
 	check(t, errors.Join(found.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), found.db.Set(block, nil, nil), found.db.Flush(), found.Close()))
 	for _, missing := range []bool{false, true} {
 		disk, damaged := vfs.NewMem(), false
@@ -119,7 +120,9 @@ func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
 		func(r *Range) {
 			expect(t, r, 2, command.Change{Kind: command.DropTable, Table: readingsTable, Span: r.span}, command.Done)
 		},
-		func(r *Range) { check(t, r.store.Expire(t.Context(), readingsTable, epoch+10<<partitionShift)) },
+		func(r *Range) {
+			check(t, r.store.Expire(t.Context(), readingsTable, epoch+10<<keyspace.PartitionShift))
+		},
 	} {
 		r := rescuedPlant(t, 40)
 		// So much is lost with a whole table of Pebble's.
@@ -136,12 +139,12 @@ func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
 func TestAReplicaThatFellBehindInheritsNoLossOfWhatItHas(t *testing.T) {
 	source := rescuedPlant(t, 40)
 	behind := recoverAll(t, threePlants(t))[0].Data.(*Range)
-	later := partitionStart(epoch) + 10<<partitionShift
+	later := keyspace.PartitionStart(epoch) + 10<<keyspace.PartitionShift
 	for _, r := range []*Range{source, behind} {
 		appendReadings(r, 2, steady(plantDevice(0), later, 3000))
 		check(t, save(r))
 	}
-	appendReadings(source, 3, steady(plantDevice(0), later+1<<partitionShift, 3000))
+	appendReadings(source, 3, steady(plantDevice(0), later+1<<keyspace.PartitionShift, 3000))
 	check(t, save(source))
 	r := stage(t, source.Export(), behind.store, source.id, source.span).Install(nil, []statemachine.Range{behind}, ignore).(*Range)
 	if pullGap(t, r, source) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 )
 
 func TestACommandThatMakesNoSenseFailsAlone(t *testing.T) {
@@ -31,7 +32,7 @@ func TestARowThatMakesNoSenseFailsOnlyWhatTouchesIt(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	expect(t, r, 1, change(command.Commit, request(1, deviceA), mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
-	check(t, r.store.db.Set(rowID{ordersTable, deviceA, "k"}.diskKey(r.shelves[0]), []byte{0, 1}, pebble.Sync))
+	check(t, r.store.db.Set(keyspace.RowID{Table: ordersTable, Device: deviceA, Key: "k"}.DiskKey(r.shelves[0]), []byte{0, 1}, pebble.Sync))
 	if _, err := numbers(r, 1, nil); err == nil || errors.Is(err, ErrDamaged) {
 		t.Fatalf("reading it gives %v", err)
 	}

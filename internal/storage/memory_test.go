@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -21,7 +22,7 @@ func TestRangeThatLeftTheNodeLeavesItsMemory(t *testing.T) {
 	expectRows(t, r, 1, nil, 1)
 	old := weak.Make(r.groups[0].current().tables()[0].columns[0])
 
-	staged := stage(t, r.Export(), r.store, 1, everything)
+	staged := stage(t, r.Export(), r.store, 1, keyspace.Everything)
 	check(t, await(func(done func(error)) { r = staged.Install(nil, []statemachine.Range{r}, done).(*Range) }))
 	check(t, save(r))
 	runtime.GC()
@@ -120,7 +121,7 @@ func TestSensorThatComesBackIsAlikeOnAllReplicas(t *testing.T) {
 		}
 	}
 	appendReadings(source, 4, steady(deviceA, cutoff+(count-100)*5*second, count))
-	r := stage(t, source.Export(), behind.store, 1, everything).Install(nil, []statemachine.Range{behind}, ignore).(*Range)
+	r := stage(t, source.Export(), behind.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{behind}, ignore).(*Range)
 	pull(t, r, source)
 	expectCount(t, r, 4, cutoff, 2*count-100+1)
 }

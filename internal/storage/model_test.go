@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -18,7 +19,7 @@ import (
 // model is the naive store that the real one is compared with. It forgets nothing.
 type model struct {
 	readings map[sensorID][]stampedReading
-	rows     map[rowID][]stampedRow
+	rows     map[keyspace.RowID][]stampedRow
 	// forgotten counts a sensor's first readings that no longer make another one late.
 	forgotten map[sensorID]int
 }
@@ -42,7 +43,7 @@ type stampedRow struct {
 }
 
 func newModel() *model {
-	return &model{readings: map[sensorID][]stampedReading{}, rows: map[rowID][]stampedRow{}, forgotten: map[sensorID]int{}}
+	return &model{readings: map[sensorID][]stampedReading{}, rows: map[keyspace.RowID][]stampedRow{}, forgotten: map[sensorID]int{}}
 }
 
 func (m *model) append(stamp topology.Stamp, readings []backend.Reading) (skipped []int) {
@@ -72,7 +73,7 @@ func (m *model) commit(stamp topology.Stamp, mutations []backend.Mutation) {
 	}
 }
 
-func (m *model) row(id rowID, stamp topology.Stamp) (row []types.Value) {
+func (m *model) row(id keyspace.RowID, stamp topology.Stamp) (row []types.Value) {
 	for _, version := range m.rows[id] {
 		if version.stamp <= stamp {
 			row = version.row
@@ -97,12 +98,12 @@ type deviceRow struct {
 }
 
 func (m *model) table(table catalog.TableID, span keys.Span, stamp topology.Stamp) (all []deviceRow) {
-	ids := slices.SortedFunc(maps.Keys(m.rows), func(a, b rowID) int {
-		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.key, b.key))
+	ids := slices.SortedFunc(maps.Keys(m.rows), func(a, b keyspace.RowID) int {
+		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Key, b.Key))
 	})
 	for _, id := range ids {
-		if row := m.row(id, stamp); row != nil && id.table == table && span.Contains(id.device) {
-			all = append(all, deviceRow{id.device, row})
+		if row := m.row(id, stamp); row != nil && id.Table == table && span.Contains(id.Device) {
+			all = append(all, deviceRow{id.Device, row})
 		}
 	}
 	return all

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
@@ -24,11 +25,11 @@ const outlineName = "shoal.devices"
 const blockOutlineSpans, tableOutlineSpans = 32, 1024
 
 // outline is a set of devices, as spans.
-type outline = keyRuns
+type outline = keyspace.Runs
 
 // coarsened returns at most some sorted spans that cover an outline. It joins the neighbours whose keys are most alike, as ranges seldom part those.
 func coarsened(spans outline, most int) outline {
-	if spans = spans.union(nil); len(spans) <= most {
+	if spans = spans.Union(nil); len(spans) <= most {
 		return spans
 	}
 	type gap struct{ before, alike int }
@@ -40,7 +41,7 @@ func coarsened(spans outline, most int) outline {
 	for _, joined := range gaps[most-1:] {
 		spans[joined.before-1].End = spans[joined.before].Start
 	}
-	return spans.union(nil)
+	return spans.Union(nil)
 }
 
 func sharedLength(a, b keys.Key) (n int) {
@@ -94,10 +95,10 @@ func (*outliner) Name() string { return outlineName }
 
 func (o *outliner) AddPointKey(internal sstable.InternalKey, _ []byte) error {
 	key := internal.UserKey
-	if len(key) <= rowPrefixLength || key[0] != kindRow || len(o.device) > 0 && bytes.HasPrefix(key[rowPrefixLength:], o.device) {
+	if len(key) <= keyspace.RowPrefixLength || key[0] != keyspace.KindRow || len(o.device) > 0 && bytes.HasPrefix(key[keyspace.RowPrefixLength:], o.device) {
 		return nil
 	}
-	device, span := parseRowKey(key).device, everything
+	device, span := keyspace.ParseRowKey(key).Device, keyspace.Everything
 	if device != "" {
 		span = keys.Point(device)
 	}

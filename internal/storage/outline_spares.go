@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
@@ -104,7 +105,7 @@ func (s *Store) saveSpareOutlines() {
 
 // currentOutlines reads only the tables that are new.
 func (s *Store) currentOutlines() (spareOutlines, error) {
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter([]byte{kindRow}, []byte{kindRow + 1}))
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
 	spares := spareOutlines{}
 	for _, table := range slices.Concat(levels...) {
 		id := identifyTable(table)
@@ -140,7 +141,7 @@ func (s *Store) readOutline(table pebble.SSTableInfo) ([]byte, error) {
 	defer reader.Close()
 	property := reader.UserProperties[outlineName]
 	if property == "" {
-		return appendOutline(nil, outline{everything}), nil
+		return appendOutline(nil, outline{keyspace.Everything}), nil
 	}
 	// Pebble puts a byte of its own first.
 	encoded := []byte(property[1:])
@@ -159,10 +160,10 @@ func (s *Store) readOutline(table pebble.SSTableInfo) ([]byte, error) {
 
 // devicesBetween returns a span that has the devices of all rows from one key up to another.
 func devicesBetween(from, end []byte) keys.Span {
-	if len(from) < rowPrefixLength || len(end) < rowPrefixLength || !bytes.Equal(from[:rowPrefixLength], end[:rowPrefixLength]) {
-		return everything
+	if len(from) < keyspace.RowPrefixLength || len(end) < keyspace.RowPrefixLength || !bytes.Equal(from[:keyspace.RowPrefixLength], end[:keyspace.RowPrefixLength]) {
+		return keyspace.Everything
 	}
-	return keys.Span{Start: cmp.Or(parseRowKey(from).device, keys.Key(from[rowPrefixLength:])), End: keys.Key(end[rowPrefixLength:])}
+	return keys.Span{Start: cmp.Or(keyspace.ParseRowKey(from).Device, keys.Key(from[keyspace.RowPrefixLength:])), End: keys.Key(end[keyspace.RowPrefixLength:])}
 }
 
 // withoutOthersTables opens a damaged database a second time, with the tables that have no row of a span as if they were

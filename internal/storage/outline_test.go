@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 )
@@ -27,7 +28,7 @@ func TestOutlinesHideNoChangeToASpansRows(t *testing.T) {
 	for round, count := range []int{40_000, 3000, 200, 20, 20, 5} {
 		batch := s.db.NewBatch()
 		for range count {
-			key := rowID{table: catalog.TableID(random.IntN(3)), device: device(random.IntN(10)), key: fmt.Sprint(random.IntN(2))}.diskKey(1)
+			key := keyspace.RowID{Table: catalog.TableID(random.IntN(3)), Device: device(random.IntN(10)), Key: fmt.Sprint(random.IntN(2))}.DiskKey(1)
 			if written = append(written, key); random.IntN(3) == 0 {
 				remove(batch, written[random.IntN(len(written))])
 			} else {
@@ -35,7 +36,7 @@ func TestOutlinesHideNoChangeToASpansRows(t *testing.T) {
 			}
 		}
 		if round == 4 {
-			from, end := bounds(rowPrefix(1, 1), keys.Span{Start: device(2), End: device(6)})
+			from, end := keyspace.Bounds(keyspace.RowPrefix(1, 1), keys.Span{Start: device(2), End: device(6)})
 			check(t, batch.DeleteRange(from, end, nil))
 		}
 		check(t, s.commit(batch, pebble.Sync))
@@ -52,7 +53,7 @@ func TestOutlinesHideNoChangeToASpansRows(t *testing.T) {
 		span := keys.Span{Start: min(a, b), End: max(a, b)}
 		read := func(source *Store, filters ...pebble.BlockPropertyFilter) (rows []string) {
 			for table := range catalog.TableID(3) {
-				from, end := bounds(rowPrefix(1, table), span)
+				from, end := keyspace.Bounds(keyspace.RowPrefix(1, table), span)
 				check(t, source.each(from, end, func(key, value []byte) error {
 					rows = append(rows, string(key)+string(value[:1]))
 					return nil

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"sort"
@@ -10,6 +9,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
@@ -27,15 +27,8 @@ const (
 	packTextBytes = 16 << 10
 )
 
-// packMarker returns the number that a range lists among its tables once that table may have packs.
-func packMarker(table catalog.TableID) catalog.TableID { return table | packBit }
-
-const packBit = 1 << 30
-
-func isPackMarker(table catalog.TableID) bool { return table/packBit == 1 }
-
 func hasPacks(tables []catalog.TableID, table catalog.TableID) bool {
-	return table < packBit && slices.Contains(tables, packMarker(table))
+	return table < keyspace.PackBit && slices.Contains(tables, keyspace.PackMarker(table))
 }
 
 // pack is rejected readings of one sensor, with rising times.
@@ -127,8 +120,8 @@ func (u *unpacker) load(encoded []byte) (bool, error) {
 
 // start readies the loaded pack, which lies under packKey, for keyAt and chainAt.
 func (u *unpacker) start(packKey []byte) {
-	device := parseRowKey(packKey).device
-	u.prefixLength = rowPrefixLength + len(device)
+	device := keyspace.ParseRowKey(packKey).Device
+	u.prefixLength = keyspace.RowPrefixLength + len(device)
 	u.key, u.cells = append(u.key[:0], packKey[:u.prefixLength]...), u.Row(device, u.sensor, 0, types.Null())
 }
 
@@ -168,18 +161,13 @@ func (u *unpacker) each(packKey, from []byte, visit func(key, chain []byte) bool
 	}
 }
 
-// tableOfRow returns the table of a row's key, or of a bound on such keys.
-func tableOfRow(key []byte) catalog.TableID {
-	return catalog.TableID(binary.BigEndian.Uint32(key[shelfPrefixLength:]))
-}
-
 // scanPacked is scanChains for a table that has packs. The first key from end on may be that of a
 // pack with earlier rows.
 func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
 	var u unpacker
 	// An older overlay may hold a pack whose rows the disk has already. They are shown once.
 	next := bytes.Clone(from)
-	return v.scanStored(from, prefixEnd(from[:rowPrefixLength]), func(key, chain []byte) (more bool, err error) {
+	return v.scanStored(from, keyspace.PrefixEnd(from[:keyspace.RowPrefixLength]), func(key, chain []byte) (more bool, err error) {
 		show := func(key, chain []byte) bool {
 			more = bytes.Compare(key, end) < 0
 			if more {
@@ -202,12 +190,12 @@ func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool,
 // sensorEnd returns a key above those of all the packs that could hold a row. A scan that went further
 // would step over every key that the device's later sensors have had deleted.
 func sensorEnd(key []byte) []byte {
-	length := rowPrefixLength + len(parseRowKey(key).device)
+	length := keyspace.RowPrefixLength + len(keyspace.ParseRowKey(key).Device)
 	// A row key starts with the sensor's name, and two zeros end that.
 	if end := bytes.Index(key[length:], []byte{0, 0}); end >= 0 {
 		length += end + 2
 	}
-	return prefixEnd(key[:length])
+	return keyspace.PrefixEnd(key[:length])
 }
 
 // unpackAround splits the pack that has a key among its own, if one does. The key's row gets a chain
@@ -250,6 +238,6 @@ func (u *unpacker) split(packKey, key []byte, store func(key, chain []byte)) {
 
 // deviceRows returns the keys of the rows that some of a group's devices have in a table.
 func (g *group) deviceRows(table catalog.TableID, first, last string) (from, end []byte) {
-	prefix := slices.Clip(rowPrefix(g.shelf, table))
-	return g.line.appendDevice(prefix, first), appendBound(prefix, g.line.device(last).Next())
+	prefix := slices.Clip(keyspace.RowPrefix(g.shelf, table))
+	return g.line.appendDevice(prefix, first), keyspace.AppendBound(prefix, g.line.device(last).Next())
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -140,8 +141,6 @@ func (x *pins) close() {
 	x.mu.Lock()
 	x.closed = true
 	x.mu.Unlock()
-	x.revoke(everything)
+	x.revoke(keyspace.Everything)
 	x.inUse.Wait()
 }
-
-var everything = keys.Span{Start: keys.Min, End: keys.Max}

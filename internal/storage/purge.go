@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
@@ -39,7 +40,7 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 	err = r.store.writer.submit(p.job)()
 	v.blocks.release()
 	for prefix := range p.prefixes {
-		if from, end := bounds([]byte(prefix), r.span); err == nil {
+		if from, end := keyspace.Bounds([]byte(prefix), r.span); err == nil {
 			err = r.store.db.Compact(ctx, from, end, false)
 		}
 	}
@@ -73,10 +74,10 @@ func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 	}
 	mark := purgeMark{old.through, correctedAt <= p.view.contents.change, correctedAt}
 	for _, layers := range p.view.contents.tables {
-		if !isLayerTable(layers) {
+		if !keyspace.IsLayerTable(layers) {
 			continue
 		}
-		table := layerOwner(layers)
+		table := keyspace.LayerOwner(layers)
 		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
 			s, err := decodeCorrections(row)
 			if err != nil {
@@ -110,7 +111,7 @@ func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, 
 		return cpu.Yield(ctx)
 	}
 	store := p.view.store
-	store.noteExpired(layerTable(own.table), int64(due))
+	store.noteExpired(keyspace.LayerTable(own.table), int64(due))
 	for layer := range s.layers {
 		blocks := own
 		blocks.table, blocks.sensor = layerColumn(own.table, own.sensor, layer)
@@ -135,7 +136,7 @@ func (p *purger) purgeWindow(ctx context.Context, blocks target, slot series.Slo
 		}
 		// Only the first block can start before the window.
 		c.target = kept
-		for first := kept.table == blocks.table; c.step() && blockTime(c.iterator.Key()) <= dead.To; first = false {
+		for first := kept.table == blocks.table; c.step() && keyspace.BlockTime(c.iterator.Key()) <= dead.To; first = false {
 			if first {
 				if b, err := c.decode(); err != nil {
 					return p.view.store.readFailed(err)
@@ -159,7 +160,7 @@ func (p *purger) remove(key []byte) {
 	if p.prefixes == nil {
 		p.prefixes = map[string]bool{}
 	}
-	if prefix := key[:blockPrefixLength]; !p.prefixes[string(prefix)] {
+	if prefix := key[:keyspace.BlockPrefixLength]; !p.prefixes[string(prefix)] {
 		p.prefixes[string(prefix)] = true
 	}
 	remove(p.job.batch, key)

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -105,7 +106,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		n := &node{fs: vfs.NewCrashableMem()}
 		n.store = must(openOn(n.fs, "data"))
 		check(t, await(func(done func(error)) {
-			n.ranges = []*Range{n.store.Create(statemachine.Part{ID: 1, Span: everything, State: w.state()}, done).(*Range)}
+			n.ranges = []*Range{n.store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything, State: w.state()}, done).(*Range)}
 		}))
 		w.nodes = append(w.nodes, n)
 	}

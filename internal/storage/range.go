@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -81,7 +82,7 @@ type header struct {
 	// oldest is the lowest stamp that can be read.
 	oldest topology.Stamp
 	// shelves lists those that the groups use. New groups take the first.
-	shelves []shelf
+	shelves []keyspace.Shelf
 	// tables lists those that were written, and dropped those that were dropped since.
 	tables, dropped []catalog.TableID
 	freed           freeings
@@ -119,7 +120,7 @@ func (r *Range) publish() {
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, freed: r.freed, oldest: r.oldest, change: r.store.change.Load(),
-		corrected: slices.ContainsFunc(r.tables, isLayerTable),
+		corrected: slices.ContainsFunc(r.tables, keyspace.IsLayerTable),
 	})
 }
 
@@ -313,7 +314,9 @@ func (r *Range) Drop(done func(error)) {
 	if slices.ContainsFunc(r.discard(j), func(g gap) bool { return g.doubted && !g.excused && len(g.lost) == 0 }) {
 		j.fills = append(j.fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
 	}
-	j.sweep(func() error { return r.store.deleteRuns([]byte{kindBlock}, blockPrefixLength, r.span) })
+	j.sweep(func() error {
+		return r.store.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
+	})
 	r.store.writer.add(j)
 }
 
@@ -324,7 +327,7 @@ func (r *Range) retire(j *job) []gap {
 	r.sealRows(j)
 	j.removed = append(j.removed, r.id)
 	if r.damage != nil {
-		remove(j.batch, rangeKey(kindDamaged, r.id))
+		remove(j.batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
 	}
 	return r.history.end(j)
 }
@@ -362,20 +365,20 @@ func (r *Range) inherit(from *Range) {
 
 // dropTable forgets a table. The next save deletes it from the disk.
 func (r *Range) dropTable(table catalog.TableID) {
-	if !isLayerTable(table) && slices.Contains(r.tables, layerTable(table)) {
-		defer r.dropTable(layerTable(table))
+	if !keyspace.IsLayerTable(table) && slices.Contains(r.tables, keyspace.LayerTable(table)) {
+		defer r.dropTable(keyspace.LayerTable(table))
 	}
 	held := slices.Contains(r.tables, table)
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
-		return other == table || isPackMarker(other) && (other == packMarker(table) || other == guardMarker(table))
+		return other == table || keyspace.IsPackMarker(other) && (other == keyspace.PackMarker(table) || other == keyspace.GuardMarker(table))
 	})
 	r.intents.dropTable(table)
 	r.unswept, r.memoryChange = true, r.store.nextChange()
 	r.publish()
 	// Every range is told of every drop.
 	if held {
-		r.store.pins.revokeTable(r.span, layerOwner(table))
+		r.store.pins.revokeTable(r.span, keyspace.LayerOwner(table))
 	}
 	for _, e := range r.groups {
 		e.dropTable(table)
@@ -384,7 +387,9 @@ func (r *Range) dropTable(table catalog.TableID) {
 
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
-	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable || isLayerTable(t) || isPackMarker(t) })
+	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool {
+		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsPackMarker(t)
+	})
 }
 
 // Size is how large and how busy a range is.

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/topology"
 )
@@ -63,7 +64,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 	whole := named.Whole && newest[0] != math.MinInt64 && s.allDeleted(newest)
 	if whole || len(named.Dictionaries) > 0 {
 		r.noteFreed(freeing{c.Table, allTimes, s.deleted})
-		r.store.noteExpired(layerTable(c.Table), int64(s.deleted))
+		r.store.noteExpired(keyspace.LayerTable(c.Table), int64(s.deleted))
 	}
 	prefix := g.sensorPrefix(c.Table, g.current().names[a.device], named.Sensor)
 	for _, code := range named.Dictionaries {
@@ -88,7 +89,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 		}
 	}
 	a.saveCorrections(s, stamp)
-	return r.scanHidden(prefix, prefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
+	return r.scanHidden(prefix, keyspace.PrefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
 		r.freeHidden(g, key, len(chain.At(noStamp)))
 		return true
 	})
@@ -97,7 +98,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 // recall gives the current run's sensor, which has no reading in memory, the layers that a Reclaim took from it.
 func (a *appender) recall(sensor sensorSlot, stamp topology.Stamp) error {
 	table := a.runTable()
-	if isLayerTable(table) || !slices.Contains(a.r.tables, layerTable(table)) {
+	if keyspace.IsLayerTable(table) || !slices.Contains(a.r.tables, keyspace.LayerTable(table)) {
 		return nil
 	}
 	s, err := a.loadCorrections(table, string(a.runs.Sensors[a.runs.Sensor].Name))

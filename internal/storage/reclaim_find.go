@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -66,10 +67,10 @@ type reclaimFinder struct {
 func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology.Stamp) error {
 	f.found, f.waiting = false, false
 	for _, layers := range b.view.contents.tables {
-		if !isLayerTable(layers) {
+		if !keyspace.IsLayerTable(layers) {
 			continue
 		}
-		table := layerOwner(layers)
+		table := keyspace.LayerOwner(layers)
 		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
 			c, err := decodeCorrections(row)
 			if err != nil {
@@ -119,7 +120,7 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 // newest's. newest holds the time of each layer's newest reading.
 func (b *batch) unusedDictionaries(prefix []byte, c *corrections, newest []int64) (codes []int64, _ error) {
 	var found []dictionary
-	err := b.view.scanChains(prefix, prefixEnd(prefix), func(key, encoded []byte) (bool, error) {
+	err := b.view.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		if err := chain.Decode(encoded); err != nil || chain.Empty() {
 			return true, err

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -74,7 +75,7 @@ func TestASensorWithNoReadingLeftLeavesMemoryAndCanComeBack(t *testing.T) {
 	commands := reclaim(t, r, 3, 4)
 	unpurged.Apply(4, commands[0])
 	check(t, r.Purge(t.Context(), 3))
-	if left := len(archiveKeys(t, r, readingsTable)) + len(archiveKeys(t, r, layerTable(readingsTable))); r.Size().Sensors != 1 || left > 0 {
+	if left := len(archiveKeys(t, r, readingsTable)) + len(archiveKeys(t, r, keyspace.LayerTable(readingsTable))); r.Size().Sensors != 1 || left > 0 {
 		t.Fatalf("%d sensors and %d blocks are left", r.Size().Sensors, left)
 	}
 	for _, each := range []*Range{r, unpurged} {
@@ -88,7 +89,7 @@ func TestASensorWithNoReadingLeftLeavesMemoryAndCanComeBack(t *testing.T) {
 		each.Apply(7, commands[0])
 		check(t, save(each))
 		expectCount(t, each, 7, math.MinInt64, 10+2*count)
-		if hole := must(each.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil {
+		if hole := must(each.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil {
 			t.Errorf("the sensor has the hole %+v", hole)
 		}
 	}
@@ -100,7 +101,7 @@ func TestDecodedCorrectionsStayWithinTheirShareOfMemory(t *testing.T) {
 	for _, devices := range []int{2000, 1} {
 		s := must(Open(Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Memory: memory.New(limit)}))
 		defer s.Close()
-		r, doomed := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range), command.Deletion{Table: readingsTable}
+		r, doomed := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range), command.Deletion{Table: readingsTable}
 		var readings []backend.Reading
 		const sensors = 20_000
 		for i := range sensors {
@@ -150,7 +151,7 @@ func TestDeletedAndExpiredTextsLeaveTheDisk(t *testing.T) {
 			return texts[:kept]
 		},
 		"some expire": func(t *testing.T, r *Range) []string {
-			expect(t, r, 3, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: firstKept}, command.Done)
+			expect(t, r, 3, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keyspace.Everything, Before: firstKept}, command.Done)
 			return texts[count-kept:]
 		},
 		"the table is dropped": func(t *testing.T, r *Range) []string {
@@ -210,7 +211,7 @@ func scatteredRange(t *testing.T) *Range {
 
 func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	r, other := scatteredRange(t), newWhole(t, vfs.NewMem())
-	export, staged := r.Export(), other.store.Import(1, everything)
+	export, staged := r.Export(), other.store.Import(1, keyspace.Everything)
 	defer export.Close()
 	for chunk, err := export.Next(); !errors.Is(err, io.EOF); chunk, err = export.Next() {
 		if check(t, errors.Join(err, staged.Add(chunk))); len(chunk) > 2*chunkBytes {
@@ -219,7 +220,7 @@ func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	}
 	other = staged.Install(nil, []statemachine.Range{other}, ignore).(*Range)
 	row := func(r *Range) string {
-		return string(must(r.getHidden(r.groups[0].sensorPrefix(layerTable(readingsTable), r.groups[0].current().names[0], "s"))))
+		return string(must(r.getHidden(r.groups[0].sensorPrefix(keyspace.LayerTable(readingsTable), r.groups[0].current().names[0], "s"))))
 	}
 	if len(row(r)) < 4*chunkBytes || row(other) != row(r) {
 		t.Fatalf("a row of %d bytes arrived with %d", len(row(r)), len(row(other)))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -73,7 +74,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 
 // loadGroups reads a range's checkpoint. What is wrong with one range keeps only that from being used.
 func (s *Store) loadGroups(record *savedRange) error {
-	marked, err := s.get(rangeKey(kindDamaged, record.ID))
+	marked, err := s.get(keyspace.RangeKey(keyspace.KindDamaged, record.ID))
 	switch {
 	case marked != nil:
 		err = fmt.Errorf("%w: some of its rows could not be read", ErrDamaged)
@@ -91,7 +92,7 @@ func (s *Store) loadGroups(record *savedRange) error {
 
 // readRecords returns the ranges' records, in the order of their spans.
 func (s *Store) readRecords() (saved []*savedRange, err error) {
-	err = s.each([]byte{kindRange}, []byte{kindRange + 1}, func(key, value []byte) error {
+	err = s.each([]byte{keyspace.KindRange}, []byte{keyspace.KindRange + 1}, func(key, value []byte) error {
 		in := wire.NewReader(value)
 		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
 		record := &savedRange{Part: statemachine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
@@ -119,7 +120,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
 		if chain.Locked {
-			r.intents.add(chain.Request.ID, parseRowKey(key))
+			r.intents.add(chain.Request.ID, keyspace.ParseRowKey(key))
 		}
 		return err
 	})
@@ -148,13 +149,13 @@ func (s *Store) deleteOrphans(saved []*savedRange) error {
 		}
 	}
 	for _, span := range uncovered(saved, func(*savedRange) bool { return true }) {
-		err = errors.Join(err, s.deleteRuns([]byte{kindBlock}, blockPrefixLength, span))
+		err = errors.Join(err, s.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span))
 	}
-	for _, kind := range []byte{kindRow, kindUnsettled} {
-		err = errors.Join(err, s.eachPrefix([]byte{kind}, shelfPrefixLength, func(_ *pebble.Iterator, prefix []byte) (err error) {
-			found := shelf(binary.BigEndian.Uint64(prefix[1:]))
+	for _, kind := range []byte{keyspace.KindRow, keyspace.KindUnsettled} {
+		err = errors.Join(err, s.eachPrefix([]byte{kind}, keyspace.ShelfPrefixLength, func(_ *pebble.Iterator, prefix []byte) (err error) {
+			found := keyspace.Shelf(binary.BigEndian.Uint64(prefix[1:]))
 			for _, span := range uncovered(saved, func(r *savedRange) bool { return slices.Contains(r.shelves, found) }) {
-				err = errors.Join(err, s.deleteRuns(prefix, rowPrefixLength, span))
+				err = errors.Join(err, s.deleteRuns(prefix, keyspace.RowPrefixLength, span))
 			}
 			return err
 		}))

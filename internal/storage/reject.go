@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -30,7 +31,7 @@ type rejecter struct {
 	texts []types.Value
 
 	// run is the current run's sensor, and arriving its readings in the order of their keys.
-	run      rowID
+	run      keyspace.RowID
 	sensor   string
 	arriving []arrivingRow
 	// A key holds its row's text, so only these two are ever built at once.
@@ -48,13 +49,9 @@ type arrivingRow struct {
 	value types.Value
 }
 
-// guardMarker returns the number that a range lists among its tables once it remembers that
-// table's deletions for command.RejectLifetime. Unlike packMarker, all replicas list it alike.
-func guardMarker(table catalog.TableID) catalog.TableID { return packMarker(layerTable(table)) }
-
 // guard keeps a deletion from being pruned while a Reject from before it can still be applied.
 func (c *changer) guard(table catalog.TableID, v *rows.Version) {
-	if len(v.Row) == 0 && table < layerBit && slices.Contains(c.r.tables, guardMarker(table)) {
+	if len(v.Row) == 0 && table < keyspace.LayerBit && slices.Contains(c.r.tables, keyspace.GuardMarker(table)) {
 		v.Expires = v.Stamp + command.RejectLifetime
 	}
 }
@@ -94,9 +91,9 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 
 func (j *rejecter) startRun(runs *command.Runs, envelope *command.Envelope) {
 	named := runs.Sensors[runs.Sensor]
-	j.run, j.sensor, j.arriving = rowID{table: named.Table, device: keys.Key(runs.Device)}, string(named.Name), j.arriving[:0]
+	j.run, j.sensor, j.arriving = keyspace.RowID{Table: named.Table, Device: keys.Key(runs.Device)}, string(named.Name), j.arriving[:0]
 	if j.Since != 0 && !slices.Contains(j.r.dropped, named.Table) {
-		j.r.noteTable(guardMarker(named.Table))
+		j.r.noteTable(keyspace.GuardMarker(named.Table))
 	}
 	holdsText := envelope.HoldsText(named.Table)
 	for i, time := range runs.Times {
@@ -134,8 +131,8 @@ func (j *rejecter) addRun() {
 	rest := j.arriving
 	var singles []arrivingRow
 	single := func(row arrivingRow) { singles = append(singles, row) }
-	if g := j.r.groups.holding(j.run.device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.table) {
-		prefix, next := slices.Clip(j.run.diskKey(g.shelf)), j.keyOf(rest[0], 1)
+	if g := j.r.groups.holding(j.run.Device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.Table) {
+		prefix, next := slices.Clip(j.run.DiskKey(g.shelf)), j.keyOf(rest[0], 1)
 		from := append(prefix, next...)
 		advance := func() {
 			if rest = rest[1:]; len(rest) > 0 {
@@ -195,13 +192,13 @@ func (j *rejecter) endPack() {
 	}
 	p.Rejection, p.sensor = j.Rejection, j.sensor
 	if j.putRow(j.last, &rows.Chain{}, p.encode(&j.encoder)) {
-		j.r.noteTable(packMarker(j.run.table))
+		j.r.noteTable(keyspace.PackMarker(j.run.Table))
 	}
 	p.times, p.values, p.texts = p.times[:0], p.values[:0], p.texts[:0]
 }
 
-func (j *rejecter) idOf(row arrivingRow) rowID {
-	return rowID{j.run.table, j.run.device, string(j.keyOf(row, 0))}
+func (j *rejecter) idOf(row arrivingRow) keyspace.RowID {
+	return keyspace.RowID{Table: j.run.Table, Device: j.run.Device, Key: string(j.keyOf(row, 0))}
 }
 
 func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bool {
@@ -216,7 +213,7 @@ func (j *rejecter) addSingle(row arrivingRow) {
 		j.result = command.Result{Status: command.Blocked, Blocker: chain.Request}
 	case j.deletedSince(&chain):
 	case chain.At(j.stamp) == nil || j.receivedBefore(chain.At(j.stamp), j.Cutoff):
-		j.putRow(row, &chain, types.AppendRow(nil, j.Row(j.run.device, j.sensor, row.time, row.value)))
+		j.putRow(row, &chain, types.AppendRow(nil, j.Row(j.run.Device, j.sensor, row.time, row.value)))
 	}
 }
 
@@ -265,7 +262,7 @@ func (c *changer) forgetRejected() {
 				c.r.freeHidden(e.group, key, len(row))
 			default:
 				chain.Add(rows.Version{Stamp: c.stamp})
-				c.put(parseRowKey(key), chain, c.stamp)
+				c.put(keyspace.ParseRowKey(key), chain, c.stamp)
 			}
 			return c.err == nil
 		}))

@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -33,7 +34,7 @@ func TestARepeatedRejectUndoesNoDeletion(t *testing.T) {
 		}
 		r.Forget(last + 100)
 		check(t, save(r))
-		if rows := keysOnDisk(r.store, kindRow); rows > 1 {
+		if rows := keysOnDisk(r.store, keyspace.KindRow); rows > 1 {
 			t.Errorf("%d rows are left, beside the request's record", rows-1)
 		}
 		if rejectOne(r, last+100, 9) != command.Expired || countRejected(t, r, last+100, "x") != 0 {
@@ -51,7 +52,7 @@ func TestAnExpiredRejectedReadingIsKeptAgain(t *testing.T) {
 	rejectOne(r, 10, 9)
 	missing := backend.Mutation{Table: rejectedTable, Device: deviceA, RowKey: string(command.AppendRejectedKey(nil, "s00000", epoch, types.NewText("x")))}
 	expect(t, r, 11, change(command.Commit, request(1, deviceA), missing), command.Conflicted)
-	expect(t, r, 20, command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: everything, Before: 15}, command.Done)
+	expect(t, r, 20, command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: keyspace.Everything, Before: 15}, command.Done)
 	rejectOne(r, 21, 19)
 	if before, after := countRejected(t, r, 20, "x"), countRejected(t, r, 21, "x"); before != 0 || after != 1 {
 		t.Errorf("there are %d rows once it has expired, and then %d", before, after)

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -56,7 +57,7 @@ func (w *world) rejectSome(device keys.Key) {
 	}
 	w.propose(entry{stamp: w.stamp + 1, key: device, command: terms.Encode(nil, readings)})
 	for _, r := range readings {
-		id := rowID{rejectedTable, device, string(command.AppendRejectedKey(nil, sensor, r.Time, r.Datum()))}
+		id := keyspace.RowID{Table: rejectedTable, Device: device, Key: string(command.AppendRejectedKey(nil, sensor, r.Time, r.Datum()))}
 		if old := w.model.row(id, w.stamp+1); old == nil || received(old) < terms.Cutoff {
 			w.model.rows[id] = append(w.model.rows[id], stampedRow{terms.Row(device, sensor, r.Time, r.Datum()), w.stamp + 1})
 		}
@@ -85,7 +86,7 @@ func (w *world) forgetRejected(device keys.Key) {
 	forget := command.Change{Kind: command.ForgetRejected, Table: rejectedTable, Span: keys.Point(device), Before: w.rejectedBefore}
 	w.propose(entry{stamp: w.stamp + 1, key: device, command: forget.Encode(nil)})
 	for id := range w.model.rows {
-		if row := w.model.row(id, w.stamp+1); id.table == rejectedTable && id.device == device && row != nil && received(row) < w.rejectedBefore {
+		if row := w.model.row(id, w.stamp+1); id.Table == rejectedTable && id.Device == device && row != nil && received(row) < w.rejectedBefore {
 			w.model.rows[id] = append(w.model.rows[id], stampedRow{nil, w.stamp + 1})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/durable"
 )
 
@@ -179,7 +180,7 @@ func (s *Store) readSoundRecords() (records, error) {
 	found, err := s.readAllRecords()
 	if isDamage(err) {
 		s.options.Logger.Warn("the ranges' records cannot be read; trying their spares", "error", err)
-		found, err = s.readAllRecords(kindSpare)
+		found, err = s.readAllRecords(keyspace.KindSpare)
 	}
 	if err == nil {
 		_, err = found.lastCommit()
@@ -190,7 +191,7 @@ func (s *Store) readSoundRecords() (records, error) {
 func (c *rescuer) copyAll() error {
 	batch := c.to.db.NewBatch()
 	for key, value := range c.records {
-		if key[0] != kindCommit {
+		if key[0] != keyspace.KindCommit {
 			set(batch, []byte(key), value)
 		}
 	}
@@ -204,7 +205,7 @@ func (c *rescuer) copyAll() error {
 	for i := 0; i < len(saved) && err == nil; i++ {
 		if err = c.copyRows(saved[i]); isDamage(err) {
 			c.from.options.Logger.Error("some rows of a range cannot be read", "range", saved[i].ID, "error", err)
-			set(c.batch, rangeKey(kindDamaged, saved[i].ID), []byte{1})
+			set(c.batch, keyspace.RangeKey(keyspace.KindDamaged, saved[i].ID), []byte{1})
 			err = nil
 		}
 	}
@@ -219,13 +220,13 @@ func (c *rescuer) copyAll() error {
 }
 
 // recordLost gives a range its share of some keys. Replaying its log makes again the blocks of tables that it has had since its save.
-func (c *rescuer) recordLost(record *savedRange, lost keyRuns) error {
-	if lost = lost.forSpan(record.Span).intersect(blockKeys(record.tables, nil)); len(lost) == 0 {
+func (c *rescuer) recordLost(record *savedRange, lost keyspace.Runs) error {
+	if lost = lost.ForSpan(record.Span).Intersect(blockKeys(record.tables, nil)); len(lost) == 0 {
 		return nil
 	}
-	earlier, err := c.to.readGaps(kindHole, record.ID)
+	earlier, err := c.to.readGaps(keyspace.KindHole, record.ID)
 	hole := withHole(earlier, gap{span: record.Span, appends: record.appends, hole: true, lost: lost})[0]
-	set(c.batch, rangeKey(kindHole, record.ID), hole.appendRecord(nil))
+	set(c.batch, keyspace.RangeKey(keyspace.KindHole, record.ID), hole.appendRecord(nil))
 	return err
 }
 
@@ -243,17 +244,17 @@ func (c *rescuer) copyRows(record *savedRange) error {
 	if err != nil {
 		return err
 	}
-	if c.records[string(rangeKey(kindAhead, record.ID))] == nil {
+	if c.records[string(keyspace.RangeKey(keyspace.KindAhead, record.ID))] == nil {
 		return nil
 	}
-	undo := rangeKey(kindUndo, record.ID)
-	return c.copyRun(undo, prefixEnd(undo))
+	undo := keyspace.RangeKey(keyspace.KindUndo, record.ID)
+	return c.copyRun(undo, keyspace.PrefixEnd(undo))
 }
 
 func (c *rescuer) copyRowsFrom(source *Store, record *savedRange) error {
 	for _, shelf := range record.shelves {
 		for _, table := range record.tables {
-			from, end := bounds(rowPrefix(shelf, table), record.Span)
+			from, end := keyspace.Bounds(keyspace.RowPrefix(shelf, table), record.Span)
 			err := source.each(from, end, func(key, chain []byte) error {
 				// The markers are made anew, so damage among them costs nothing.
 				_, err := storeChain(c.batch, key, chain, 0)
@@ -268,8 +269,8 @@ func (c *rescuer) copyRowsFrom(source *Store, record *savedRange) error {
 }
 
 // copyBlocks goes a table at a time. In a damaged one it comes at the damage from both sides, and returns the keys in between.
-func (c *rescuer) copyBlocks() (lost keyRuns, _ error) {
-	for from, end := []byte{kindBlock}, []byte{kindBlock + 1}; bytes.Compare(from, end) < 0; {
+func (c *rescuer) copyBlocks() (lost keyspace.Runs, _ error) {
+	for from, end := []byte{keyspace.KindBlock}, []byte{keyspace.KindBlock + 1}; bytes.Compare(from, end) < 0; {
 		next, err := c.from.tableEndAfter(from)
 		if next == nil || bytes.Compare(next, end) > 0 {
 			next = end
@@ -288,7 +289,7 @@ func (c *rescuer) copyBlocks() (lost keyRuns, _ error) {
 				last = append(last[:0], key...)
 				return c.add(key, value)
 			})
-			lost = lost.union(runOf(first, last))
+			lost = lost.Union(keyspace.RunOf(first, last))
 		}
 		if err != nil && !isDamage(err) {
 			return nil, err

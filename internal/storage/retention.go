@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -19,7 +20,7 @@ import (
 // ExpiryStep returns how much time's readings are deleted at once. A step rewrites one
 // partition. If it would be longer than one, partitions go whole instead.
 func ExpiryStep(retention time.Duration) time.Duration {
-	return min(retention/16, time.Microsecond<<partitionShift)
+	return min(retention/16, time.Microsecond<<keyspace.PartitionShift)
 }
 
 // ExpiryPoint rounds a cutoff down to where a step of a retention ends.
@@ -29,7 +30,7 @@ func ExpiryPoint(cutoff int64, retention time.Duration) int64 {
 }
 
 // expiredTimes holds, for each series table that has one, the time below which its readings may
-// have been deleted. Under its layerTable is the stamp of the newest deletion that has been
+// have been deleted. Under its keyspace.LayerTable is the stamp of the newest deletion that has been
 // purged. It is immutable once published.
 type expiredTimes map[catalog.TableID]int64
 
@@ -65,7 +66,7 @@ func readExpiredTimes(in *wire.Reader) expiredTimes {
 // on, a view that asks for earlier times fails with ErrTooOld. It goes by time and not by
 // range, so splits and moves do not concern it. It may take long. Any one goroutine may call it.
 func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64) error {
-	p := diskPin(everything)
+	p := diskPin(keyspace.Everything)
 	if err := s.pins.add(p, nil); err != nil {
 		return err
 	}
@@ -73,9 +74,9 @@ func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64)
 	j := newJob(nil)
 	s.raiseExpired(j, expiredTimes{table: cutoff})
 	err := s.writer.submit(j)()
-	for _, id := range blockTables(table) {
+	for _, id := range keyspace.BlockTables(table) {
 		if err == nil {
-			err = s.expireBlocks(ctx, appendTablePrefix(nil, id), cutoff)
+			err = s.expireBlocks(ctx, keyspace.AppendTablePrefix(nil, id), cutoff)
 		}
 	}
 	return err
@@ -112,20 +113,20 @@ func (s *Store) showExpired(times expiredTimes) {
 // saveExpired must be in every job that frees something. That a time is in memory does not mean that it was saved.
 func (s *Store) saveExpired(j *job) {
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
-		set(batch, []byte{kindExpired}, s.expired.Load().append(nil))
+		set(batch, []byte{keyspace.KindExpired}, s.expired.Load().append(nil))
 		return nil
 	})
 }
 
 func (s *Store) loadExpired() error {
 	times := expiredTimes{}
-	record, err := s.get([]byte{kindExpired})
+	record, err := s.get([]byte{keyspace.KindExpired})
 	in := wire.NewReader(record)
 	if record != nil {
 		times = readExpiredTimes(&in)
 	}
 	s.expired.Store(&times)
-	own, ownErr := s.get([]byte{kindStore})
+	own, ownErr := s.get([]byte{keyspace.KindStore})
 	if len(own) > 1 {
 		rest := wire.NewReader(own[1:])
 		s.showExpired(expiredTimes{anyTable: rest.Int()})
@@ -137,8 +138,8 @@ func (s *Store) loadExpired() error {
 // checkUnexpired fails if the times that the view last asked of a table may have been deleted,
 // or purged after its stamp. A deletion is announced first, so an iterator that was opened before the check is whole.
 func (v *View) checkUnexpired(table catalog.TableID) error {
-	expired, table := *v.store.expired.Load(), layerOwner(table)
-	if len(expired) > 0 && (v.from < expired.of(table) || v.stamp < topology.Stamp(expired[layerTable(table)])) {
+	expired, table := *v.store.expired.Load(), keyspace.LayerOwner(table)
+	if len(expired) > 0 && (v.from < expired.of(table) || v.stamp < topology.Stamp(expired[keyspace.LayerTable(table)])) {
 		return ErrTooOld
 	}
 	return nil
@@ -147,9 +148,9 @@ func (v *View) checkUnexpired(table catalog.TableID) error {
 // expireBlocks drops the partitions before the cutoff's, and that one's blocks that end
 // before it.
 func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) error {
-	partition := binary.BigEndian.AppendUint32(slices.Clip(table), partitionOf(cutoff))
-	end := prefixEnd(partition)
-	if cutoff == partitionStart(cutoff) {
+	partition := binary.BigEndian.AppendUint32(slices.Clip(table), keyspace.PartitionOf(cutoff))
+	end := keyspace.PrefixEnd(partition)
+	if cutoff == keyspace.PartitionStart(cutoff) {
 		end = partition
 	}
 	found := false
@@ -163,7 +164,7 @@ func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) er
 	j, task := newJob(nil), s.options.CPU.Background(ctx)
 	err = j.batch.DeleteRange(table, partition, nil)
 	err = errors.Join(err, s.each(partition, end, func(key, _ []byte) error {
-		if blockTime(key) < cutoff {
+		if keyspace.BlockTime(key) < cutoff {
 			remove(j.batch, key)
 		}
 		if j.batch.Len() < chunkBytes {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -61,7 +62,7 @@ func (r *Range) giveUp(j *job, span keys.Span) {
 	for _, used := range r.shelves {
 		j.sweep(func() error { return s.deleteRows(used, span) })
 	}
-	j.sweep(func() error { return s.deleteRuns([]byte{kindBlock}, blockPrefixLength, span) })
+	j.sweep(func() error { return s.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span) })
 }
 
 // eachColumn visits the published columns, each with its phase.
@@ -79,16 +80,16 @@ func (r *Range) eachColumn(visit func(target, uint8, *series.Column)) {
 // deleteStrayBlocks deletes a span's blocks and rollups that end after what its groups have archived,
 // and with allRollups the other rollups too.
 func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups index, allRollups bool) error {
-	return s.eachRun([]byte{kindBlock}, blockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
+	return s.eachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
 		table := blockTable(from)
-		if allRollups && table == rollupTable(table) {
+		if allRollups && table == keyspace.RollupTable(table) {
 			return batch.DeleteRange(from, end, nil)
 		}
 		for at.Valid() && bytes.Compare(at.Key(), end) < 0 {
-			sensor := bytes.Clone(at.Key()[:len(at.Key())-timeLength])
-			stray, next := sensor, prefixEnd(sensor)
-			if archived, found := groups.archived(table&^rollupTable(0), sensor[blockPrefixLength:]); found {
-				stray = append(appendTime(slices.Clip(sensor), archived), 0)
+			sensor := bytes.Clone(at.Key()[:len(at.Key())-keyspace.TimeLength])
+			stray, next := sensor, keyspace.PrefixEnd(sensor)
+			if archived, found := groups.archived(table&^keyspace.RollupTable(0), sensor[keyspace.BlockPrefixLength:]); found {
+				stray = append(keyspace.AppendTime(slices.Clip(sensor), archived), 0)
 			}
 			for at.SeekGE(stray); at.Valid() && bytes.Compare(at.Key(), next) < 0; at.Next() {
 				remove(batch, at.Key())
@@ -102,7 +103,7 @@ func blockTable(key []byte) catalog.TableID { return catalog.TableID(binary.BigE
 
 // archived returns the end of the newest block that a sensor has archived. name is its device and sensor as in a block's key.
 func (x index) archived(table catalog.TableID, name []byte) (last int64, found bool) {
-	device := keys.Key(name[:deviceLength(string(name))])
+	device := keys.Key(name[:keyspace.DeviceLength(string(name))])
 	in := wire.NewReader(name[len(device):])
 	g := x.holding(device)
 	if g == nil {
@@ -177,10 +178,10 @@ func (r *Range) AddSalvaged(piece []byte) error {
 	j, expired := newJob(nil), readExpiredTimes(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
-		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
+		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
 			return wire.ErrMalformed
 		}
-		if from, end := bounds(key[:blockPrefixLength], r.span); bytes.Compare(key, from) >= 0 && bytes.Compare(key, end) < 0 {
+		if from, end := keyspace.Bounds(key[:keyspace.BlockPrefixLength], r.span); bytes.Compare(key, from) >= 0 && bytes.Compare(key, end) < 0 {
 			set(j.batch, key, value)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -100,7 +101,7 @@ func (f peakFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
 	disk := peakFS{vfs.NewMem(), new(atomic.Int64)}
 	s := newWhole(t, disk).store
-	from, end := bounds(rowPrefix(99, 1), keys.Span{Start: keys.Min, End: keys.Max})
+	from, end := keyspace.Bounds(keyspace.RowPrefix(99, 1), keys.Span{Start: keys.Min, End: keys.Max})
 	key := func(i int) []byte { return append(from[:len(from):len(from)], 1, byte(i>>8), byte(i)) }
 	const rows, rowBytes = 20_000, 10_000
 	for i := range rows {

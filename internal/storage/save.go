@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -110,7 +111,7 @@ func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp
 	chain.Prune(horizon)
 	writeChain(batch, key, &chain)
 	if !chain.Settled() {
-		set(batch, withKind(kindUnsettled, key), nil)
+		set(batch, keyspace.WithKind(keyspace.KindUnsettled, key), nil)
 	}
 	return &chain, nil
 }
@@ -124,13 +125,13 @@ func writeChain(batch *pebble.Batch, key []byte, chain *rows.Chain) {
 }
 
 // eachUnsettled visits the rows of a span that have a marker. A row's chain may be empty.
-func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, chain []byte) error) error {
+func (s *Store) eachUnsettled(shelves []keyspace.Shelf, span keys.Span, visit func(key, chain []byte) error) error {
 	for _, shelf := range shelves {
-		err := s.eachRun(shelfPrefix(kindUnsettled, shelf), rowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
+		err := s.eachRun(keyspace.ShelfPrefix(keyspace.KindUnsettled, shelf), keyspace.RowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
 			// The keys rise, so one iterator finds them several times sooner than a lookup for each.
 			return s.iterate(nil, nil, func(stored *pebble.Iterator) error {
 				return s.each(from, end, func(marker, _ []byte) error {
-					key := withKind(kindRow, marker)
+					key := keyspace.WithKind(keyspace.KindRow, marker)
 					chain, err := seek(stored, key)
 					if err != nil {
 						return err
@@ -147,7 +148,7 @@ func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, c
 }
 
 // pruneRows drops the versions on disk that no reader at or above horizon can see.
-func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stamp) error {
+func (s *Store) pruneRows(shelves []keyspace.Shelf, span keys.Span, horizon topology.Stamp) error {
 	var pacer cpu.Pacer
 	batch, freed := s.db.NewBatch(), freedRows{}
 	defer s.compactor.offerRows(freed, span)
@@ -161,7 +162,7 @@ func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stam
 			}
 		}
 		if err == nil && chain.Settled() {
-			remove(batch, withKind(kindUnsettled, key))
+			remove(batch, keyspace.WithKind(keyspace.KindUnsettled, key))
 		}
 		if err == nil && batch.Len() > chunkBytes {
 			err, batch = s.commit(batch, pebble.NoSync), s.db.NewBatch()
@@ -172,16 +173,16 @@ func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stam
 }
 
 // measure estimates the range's share of Pebble.
-func (r *Range) measure(shelves []shelf) error {
+func (r *Range) measure(shelves []keyspace.Shelf) error {
 	s, total := r.store, uint64(0)
 	add := func(_ *pebble.Iterator, from, end []byte) error {
 		size, err := s.diskUsage(from, end)
 		total += size
 		return err
 	}
-	err := s.eachRun([]byte{kindBlock}, blockPrefixLength, r.span, add)
+	err := s.eachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span, add)
 	for _, shelf := range shelves {
-		err = errors.Join(err, s.eachRun(shelfPrefix(kindRow, shelf), rowPrefixLength, r.span, add))
+		err = errors.Join(err, s.eachRun(keyspace.ShelfPrefix(keyspace.KindRow, shelf), keyspace.RowPrefixLength, r.span, add))
 	}
 	r.pebbleBytes.Store(int64(total))
 	return err
@@ -202,23 +203,23 @@ func (s *Store) deleteRuns(stem []byte, length int, span keys.Span) error {
 	return err
 }
 
-func (s *Store) deleteRows(from shelf, span keys.Span) error {
+func (s *Store) deleteRows(from keyspace.Shelf, span keys.Span) error {
 	return errors.Join(
-		s.deleteRuns(shelfPrefix(kindRow, from), rowPrefixLength, span),
-		s.deleteRuns(shelfPrefix(kindUnsettled, from), rowPrefixLength, span))
+		s.deleteRuns(keyspace.ShelfPrefix(keyspace.KindRow, from), keyspace.RowPrefixLength, span),
+		s.deleteRuns(keyspace.ShelfPrefix(keyspace.KindUnsettled, from), keyspace.RowPrefixLength, span))
 }
 
 // deleteTables deletes a range's data of its dropped tables.
 func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 	for _, table := range h.dropped {
 		err = errors.Join(err,
-			s.deleteRuns(appendTablePrefix(nil, table), blockPrefixLength, span),
-			s.deleteRuns(appendTablePrefix(nil, rollupTable(table)), blockPrefixLength, span))
+			s.deleteRuns(keyspace.AppendTablePrefix(nil, table), keyspace.BlockPrefixLength, span),
+			s.deleteRuns(keyspace.AppendTablePrefix(nil, keyspace.RollupTable(table)), keyspace.BlockPrefixLength, span))
 		for _, shelf := range h.shelves {
-			prefix := rowPrefix(shelf, table)
+			prefix := keyspace.RowPrefix(shelf, table)
 			err = errors.Join(err,
-				s.deleteRuns(prefix, rowPrefixLength, span),
-				s.deleteRuns(withKind(kindUnsettled, prefix), rowPrefixLength, span))
+				s.deleteRuns(prefix, keyspace.RowPrefixLength, span),
+				s.deleteRuns(keyspace.WithKind(keyspace.KindUnsettled, prefix), keyspace.RowPrefixLength, span))
 		}
 	}
 	return err
@@ -236,7 +237,7 @@ func (h *header) appendHeader(dst []byte) []byte {
 func readHeader(in *wire.Reader) header {
 	return header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
-		shelves: readList[shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
+		shelves: readList[keyspace.Shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
 		freed: readFreeings(in), fences: readFences(in),
 	}
 }

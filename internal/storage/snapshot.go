@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -41,7 +42,7 @@ func (r *Range) Export() statemachine.Export {
 	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
-			from, end := bounds(rowPrefix(shelf, table), r.span)
+			from, end := keyspace.Bounds(keyspace.RowPrefix(shelf, table), r.span)
 			e.runs = append(e.runs, keyRun{from, end})
 		}
 	}
@@ -94,7 +95,7 @@ func (e *export) nextChunk() ([]byte, error) {
 			if more {
 				run.from = slices.Clone(key)
 			} else {
-				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[shelfPrefixLength:]), chain)
+				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[keyspace.ShelfPrefixLength:]), chain)
 			}
 			return !more
 		})
@@ -126,7 +127,7 @@ type snapshotImport struct {
 	store *Store
 	id    topology.RangeID
 	span  keys.Span
-	shelf shelf
+	shelf keyspace.Shelf
 
 	mu      sync.Mutex
 	header  header
@@ -171,7 +172,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 			}
 			m.header = readHeader(&in)
 		case recordRow:
-			err = m.stageRow(j.batch, append(shelfPrefix(kindRow, m.shelf), in.Bytes()...), in.Bytes())
+			err = m.stageRow(j.batch, append(keyspace.ShelfPrefix(keyspace.KindRow, m.shelf), in.Bytes()...), in.Bytes())
 		case recordPart:
 			last := in.Bool()
 			if m.parts = append(m.parts, in.Bytes()...); last && in.Err() == nil {
@@ -197,7 +198,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
 	chain, err := storeChain(batch, key, encoded, m.header.oldest)
 	if err == nil && chain.Locked {
-		m.intents.add(chain.Request.ID, parseRowKey(key))
+		m.intents.add(chain.Request.ID, keyspace.ParseRowKey(key))
 	}
 	return err
 }
@@ -223,7 +224,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	for _, e := range groups {
 		e.shelf = m.shelf
 	}
-	m.header.shelves = []shelf{m.shelf}
+	m.header.shelves = []keyspace.Shelf{m.shelf}
 	r := s.newRange(m.id, m.span, m.header, groups)
 	r.intents, r.unswept = m.intents, len(r.dropped) > 0
 	r.publish()

@@ -6,16 +6,18 @@ import (
 	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/storage/keyspace"
 )
 
-// The keys before kindUnsettled are the store's records. They are few and share one of Pebble's blocks, yet nothing
+// The keys before keyspace.KindUnsettled are the store's records. They are few and share one of Pebble's blocks, yet nothing
 // else is of use without them. So every commit changes a spare of each too, at the other end of the keys.
 
 // records holds values by their records' keys.
 type records map[string][]byte
 
 // spareKey returns the key of a record's spare.
-func spareKey(key []byte) []byte { return append([]byte{kindSpare}, key...) }
+func spareKey(key []byte) []byte { return append([]byte{keyspace.KindSpare}, key...) }
 
 // addSpares has a batch do to the spares what it does to the records, which are only ever set or deleted one by one.
 func addSpares(batch *pebble.Batch) error {
@@ -25,7 +27,7 @@ func addSpares(batch *pebble.Batch) error {
 		switch {
 		case !more:
 			return err
-		case key[0] >= kindUnsettled:
+		case key[0] >= keyspace.KindUnsettled:
 		case kind == pebble.InternalKeyKindSet:
 			set(batch, spareKey(key), value)
 		case kind == pebble.InternalKeyKindDelete:
@@ -39,7 +41,7 @@ func addSpares(batch *pebble.Batch) error {
 // readAllRecords returns the records whose keys follow a prefix, which is empty or that of the spares.
 func (s *Store) readAllRecords(prefix ...byte) (records, error) {
 	found := records{}
-	err := s.each(append(bytes.Clone(prefix), kindStore), append(bytes.Clone(prefix), kindUnsettled), func(key, value []byte) error {
+	err := s.each(append(bytes.Clone(prefix), keyspace.KindStore), append(bytes.Clone(prefix), keyspace.KindUnsettled), func(key, value []byte) error {
 		found[string(key[len(prefix):])] = bytes.Clone(value)
 		return nil
 	})
@@ -52,7 +54,7 @@ func (s *Store) makeSpares() error {
 		return nil
 	}
 	own, err := s.readAllRecords()
-	spares, spareErr := s.readAllRecords(kindSpare)
+	spares, spareErr := s.readAllRecords(keyspace.KindSpare)
 	if err = errors.Join(err, spareErr); err != nil || maps.EqualFunc(own, spares, bytes.Equal) {
 		return err
 	}

@@ -6,22 +6,21 @@ import (
 	"slices"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
-// stagedTable is the row table that holds Stages until their Reveal, and then its outcome. They lie
-// with their device, so they follow splits, merges and snapshots, and they expire by themselves.
-const stagedTable = spillTable - 1
-
 // Staged reports whether the range has ever kept a Stage. Any goroutine may call it.
-func (r *Range) Staged() bool { return slices.Contains(r.published.Load().tables, stagedTable) }
+func (r *Range) Staged() bool {
+	return slices.Contains(r.published.Load().tables, keyspace.StagedTable)
+}
 
 // ExpireStages hands propose a command that does nothing, if the disk has a Stage that expired before a stamp. A range
 // forgets no stamp after its last write, so an idle one would keep that for ever. Any goroutine may call it.
 func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte) error) error {
-	expired, seen := false, map[shelf]bool{}
+	expired, seen := false, map[keyspace.Shelf]bool{}
 	p := diskPin(r.span)
 	if err := r.store.pins.add(p, r); err != nil {
 		return err
@@ -32,7 +31,7 @@ func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte
 			continue
 		}
 		seen[e.shelf] = true
-		from, end := bounds(rowPrefix(e.shelf, stagedTable), r.span)
+		from, end := keyspace.Bounds(keyspace.RowPrefix(e.shelf, keyspace.StagedTable), r.span)
 		err = r.store.each(from, end, func(_, encoded []byte) error {
 			var chain rows.Chain
 			err := chain.Decode(encoded)
@@ -47,7 +46,7 @@ func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte
 	if !expired {
 		return nil
 	}
-	return propose((&command.Reclamation{Table: stagedTable}).Encode(nil))
+	return propose((&command.Reclamation{Table: keyspace.StagedTable}).Encode(nil))
 }
 
 // stager applies one Stage or Reveal.
@@ -165,7 +164,7 @@ func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 }
 
 func (s *stager) key(g *group, number int) []byte {
-	return rowID{stagedTable, s.Device, string(binary.BigEndian.AppendUint32(s.ID[:], uint32(number)))}.diskKey(g.shelf)
+	return keyspace.RowID{Table: keyspace.StagedTable, Device: s.Device, Key: string(binary.BigEndian.AppendUint32(s.ID[:], uint32(number)))}.DiskKey(g.shelf)
 }
 
 // get returns one of the request's rows, or nil.
@@ -181,7 +180,7 @@ func (s *stager) get(number int) ([]byte, error) {
 func (s *stager) set(number int, row []byte) {
 	a := s.r.appender
 	defer a.end()
-	if a.seek([]byte(s.Device)) && s.r.noteTable(stagedTable) {
+	if a.seek([]byte(s.Device)) && s.r.noteTable(keyspace.StagedTable) {
 		s.r.setHiddenUntil(a.group, s.key(a.group, number), row, s.stamp+command.StageLifetime)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/topology"
 )
 
@@ -91,7 +92,7 @@ func TestAbandonedStagesExpire(t *testing.T) {
 	reveal(t, r, 2+command.StageLifetime, 1, 1, command.Expired)
 	r.Forget(2 + command.StageLifetime)
 	check(t, save(r))
-	if rows := keysOnDisk(r.store, kindRow); rows > 0 {
+	if rows := keysOnDisk(r.store, keyspace.KindRow); rows > 0 {
 		t.Errorf("%d rows are left", rows)
 	}
 }

@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -155,13 +156,13 @@ func (s *Store) Close() error {
 
 // Create implements statemachine.Store.
 func (s *Store) Create(part statemachine.Part, done func(error)) statemachine.Range {
-	r := s.newRange(part.ID, part.Span, header{shelves: []shelf{s.newShelf()}}, nil)
+	r := s.newRange(part.ID, part.Span, header{shelves: []keyspace.Shelf{s.newShelf()}}, nil)
 	r.history.complete.Store(true)
 	r.Save(part.State, done)
 	return r
 }
 
-func (s *Store) newShelf() shelf { return shelf(s.lastID.Add(1)) }
+func (s *Store) newShelf() keyspace.Shelf { return keyspace.Shelf(s.lastID.Add(1)) }
 
 func (s *Store) nextChange() uint64 { return s.change.Add(1) }
 

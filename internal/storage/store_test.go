@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -58,7 +59,7 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	source, fs := newWhole(t, vfs.NewMem()), vfs.NewCrashableMem()
 	appendReadings(source, 1, steady(deviceA, epoch, count))
 	old := newWhole(t, fs)
-	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
+	r := stage(t, source.Export(), old.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
 	check(t, r.History().Fill(must(source.History().Serve(r.History().Want()))))
 
 	r = reopen(t, fs, r)[0]
@@ -78,9 +79,9 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	expectCount(t, left, 1, math.MinInt64, count)
 
 	// A replica that fell behind fetches little more than what it missed.
-	r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	appendReadings(source, 2, steady(deviceA, epoch+count*5*second, 1000))
-	r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []statemachine.Range{r}, ignore).(*Range)
+	r = stage(t, source.Export(), r.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{r}, ignore).(*Range)
 	if bytes := pull(t, r, source); bytes > 5000 {
 		t.Fatalf("catching up on 1,000 readings took %d bytes", bytes)
 	}
@@ -92,7 +93,7 @@ func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
 	source, r := newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem())
 	catchUp := func() (wantBytes int) {
 		check(t, await(func(done func(error)) {
-			r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []statemachine.Range{r}, done).(*Range)
+			r = stage(t, source.Export(), r.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{r}, done).(*Range)
 		}))
 		return len(r.History().Want())
 	}
@@ -132,7 +133,7 @@ func TestExpiryFreesTheDiskAcrossASplit(t *testing.T) {
 	check(t, r.store.db.Flush())
 	s, before, cutoff := r.store, r.store.db.Metrics().Total().TablesSize, epoch+(count-kept)*5*second
 
-	running := must(r.Open(Read{Span: everything, Stamp: 1}))
+	running := must(r.Open(Read{Span: keyspace.Everything, Stamp: 1}))
 	left, right := splitAt(r, deviceB)
 	check(t, s.Expire(t.Context(), readingsTable+1, cutoff))
 	if got := must(countReadings(running)); got != 2*count {
@@ -217,7 +218,7 @@ func TestOldAndRetiredRangesRefuseViews(t *testing.T) {
 		t.Fatalf("reading a range that was split gave %v", err)
 	}
 	check(t, await(left.Drop))
-	if _, err := countReadings(view); !errors.Is(err, ErrRetired) || keysOnDisk(r.store, kindBlock) != 0 {
+	if _, err := countReadings(view); !errors.Is(err, ErrRetired) || keysOnDisk(r.store, keyspace.KindBlock) != 0 {
 		t.Fatalf("reading a dropped range gave %v", err)
 	}
 }
@@ -235,7 +236,7 @@ func TestReadersRaceTheApplier(t *testing.T) {
 		readers.Go(func() {
 			for stamp := uint64(0); stamp < stamps && !t.Failed(); {
 				stamp = closed.Load()
-				view, err := current.Load().Open(Read{Span: everything, Stamp: topology.Stamp(stamp)})
+				view, err := current.Load().Open(Read{Span: keyspace.Everything, Stamp: topology.Stamp(stamp)})
 				if err != nil {
 					continue
 				}
@@ -268,7 +269,7 @@ func TestReadersRaceTheApplier(t *testing.T) {
 		switch {
 		case stamp%23 == 0:
 			left, right := splitAt(r, keys.Device("p", "l", fmt.Sprint(stamp%devices)))
-			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 			current.Store(r)
 		case stamp%5 == 0:
 			r.Save(nil, ignore)
@@ -293,7 +294,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for _, files := range [][2]string{{"data/recent", ""}, {"data/pebble", ".sst"}} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
-		r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 		appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 		check(t, save(r))
 		check(t, errors.Join(s.db.Flush(), s.Close()))
@@ -327,7 +328,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	defer export.Close()
 	chunk := must(export.Next())
 	chunk[len(chunk)/2]++
-	if err := r.store.Import(2, everything).Add(chunk); !errors.Is(err, ErrDamaged) || r.store.Err() != nil {
+	if err := r.store.Import(2, keyspace.Everything).Add(chunk); !errors.Is(err, ErrDamaged) || r.store.Err() != nil {
 		t.Fatalf("a damaged chunk gave %v, and the store has error %v", err, r.store.Err())
 	}
 }
@@ -343,7 +344,7 @@ func TestFailingDiskSavesNothing(t *testing.T) {
 			return nil
 		}))
 		s := must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Failed: func(error) { reports.Add(1) }}))
-		r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 		check(t, save(r))
 		failing.Store(true)
 		appendReadings(r, 1, steady(deviceA, epoch, 10))
@@ -372,7 +373,7 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 		}))
 		saved := int64(0)
 		if s, err := openOn(full, "data"); err == nil {
-			r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 			for round := range 3 {
 				appendReadings(r, 1, steady(deviceA, epoch+int64(round)*count*5*second, count))
 				if save(r) != nil {
@@ -402,7 +403,7 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 	for version, name := range map[byte]string{1: "format 1", 5: "format 5"} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
-		check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{version}, pebble.Sync), s.Close()))
+		check(t, errors.Join(s.db.Set([]byte{keyspace.KindStore}, []byte{version}, pebble.Sync), s.Close()))
 		if _, err := openOn(fs, "data"); err == nil || !strings.Contains(err.Error(), name) || errors.Is(err, ErrDamaged) {
 			t.Fatalf("opening a folder of %s gave %v", name, err)
 		}
@@ -416,7 +417,7 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 	fs := vfs.NewMem()
 	s := must(openOn(fs, "data"))
-	r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 	check(t, errors.Join(save(r), s.db.Flush()))
 	if next, err := s.scrubStep(nil); next != nil || err != nil {
@@ -441,7 +442,7 @@ func TestPeerServesBlocksThatItHasNotArchivedYet(t *testing.T) {
 		appendReadings(r, 1, readings[:cut])
 		appendReadings(r, 1, readings[cut:])
 	}
-	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
+	r := stage(t, source.Export(), old.store, 1, keyspace.Everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
 	pull(t, r, peer)
 	expectCount(t, r, 1, math.MinInt64, 401)
 }
@@ -454,11 +455,11 @@ func TestLongRetentionDropsWholePartitionsAndRewritesNone(t *testing.T) {
 	}
 	check(t, save(r))
 	s := r.store
-	before := keysOnDisk(s, kindBlock)
+	before := keysOnDisk(s, keyspace.KindBlock)
 	expired := ExpiryPoint(epoch+2*day, 30*24*time.Hour)
 	check(t, s.Expire(t.Context(), readingsTable, expired))
-	if partitionOf(expired-1) == partitionOf(expired) || expired < epoch+day || keysOnDisk(s, kindBlock) > before*3/4 {
-		t.Fatalf("%d of %d blocks are left, from %d on", keysOnDisk(s, kindBlock), before, expired)
+	if keyspace.PartitionOf(expired-1) == keyspace.PartitionOf(expired) || expired < epoch+day || keysOnDisk(s, keyspace.KindBlock) > before*3/4 {
+		t.Fatalf("%d of %d blocks are left, from %d on", keysOnDisk(s, keyspace.KindBlock), before, expired)
 	}
 	expectCount(t, r, 1, epoch+2*day, count/2)
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -143,7 +144,7 @@ func (a *appender) newestDictionary(sensor sensorSlot) (d *dictionary, err error
 	d = &dictionary{lastUse: math.MaxInt64}
 	if sensor.column.Has(sensor.slot, math.MinInt64) {
 		prefix := a.runPrefix(a.runTable())
-		scanErr := a.r.scanHidden(prefix, prefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
+		scanErr := a.r.scanHidden(prefix, keyspace.PrefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
 			err = d.decode(key, chain.At(noStamp))
 			return false
 		})
@@ -189,7 +190,7 @@ func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []f
 func (v *View) loadDictionary(prefix []byte, code int64) error {
 	last := &v.texts
 	last.texts = last.texts[:0]
-	err := v.scanChains(dictionaryKey(prefix, code), prefixEnd(prefix), func(key, encoded []byte) (bool, error) {
+	err := v.scanChains(dictionaryKey(prefix, code), keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		// A forgotten sensor's dictionaries are empty chains until the next save, and may lie among its new ones.
 		if err := chain.Decode(encoded); err != nil || chain.Empty() {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -44,7 +45,7 @@ func TestAForgottenTextSensorThatComesBackShowsItsNewTexts(t *testing.T) {
 	}
 	writeTexts(r, 1, deviceA, 0, long)
 	check(t, save(r))
-	r.Apply(2, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: epoch + 1000*second}).Encode(nil))
+	r.Apply(2, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keyspace.Everything, Before: epoch + 1000*second}).Encode(nil))
 	states := numberedTexts(12, func(i int) int { return i })
 	writeTexts(r, 3, deviceA, 1000, states)
 	for code, want := range states {
@@ -141,7 +142,7 @@ func (h *textHistory) step() {
 		if h.random.IntN(2) == 0 {
 			check(h, h.r.store.Expire(h.Context(), readingsTable, h.cutoff))
 		}
-		h.r.Apply(h.stamp, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: everything, Before: h.cutoff}).Encode(nil))
+		h.r.Apply(h.stamp, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keyspace.Everything, Before: h.cutoff}).Encode(nil))
 		for id, held := range h.model {
 			h.model[id] = slices.DeleteFunc(held, func(p textPoint) bool { return p.time < h.cutoff })
 		}
@@ -153,7 +154,7 @@ func (h *textHistory) step() {
 		check(h, h.r.Purge(h.Context(), h.stamp-1))
 	case roll < 92:
 		left, right := splitAt(h.r, keys.Device("p", "l", "1"))
-		h.r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		h.r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	default:
 		h.r = reopen(h.T, h.r.store.options.FS.(*vfs.MemFS), h.r)[0]
 	}

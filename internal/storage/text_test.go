@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -75,7 +76,7 @@ func TestTextsOutlastSplitsAndRestartsAndExpire(t *testing.T) {
 		}
 		expectTexts(t, left, 4, deviceA, count-step.kept, unique[count-step.kept:])
 		expectTexts(t, right, 4, deviceB, count-step.kept, states[count-step.kept:])
-		if rows := keysOnDisk(left.store, kindRow); rows > step.mostRows {
+		if rows := keysOnDisk(left.store, keyspace.KindRow); rows > step.mostRows {
 			t.Fatalf("%d readings of each sensor keep %d dictionaries", step.kept, rows)
 		}
 	}

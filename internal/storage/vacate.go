@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -29,7 +30,7 @@ type expiry struct {
 }
 
 func (x expiry) covers(table catalog.TableID) bool {
-	return x.table == 0 || x.table == layerOwner(table)
+	return x.table == 0 || x.table == keyspace.LayerOwner(table)
 }
 
 // of returns the time from which a sensor of the device at a position needs a reading to stay.
@@ -56,7 +57,7 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 		err := r.sweepHidden(g, table, x.first, x.end, func(device int, sensor string, row []byte) bool {
 			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
 		})
-		err = errors.Join(err, r.sweepHidden(g, layerTable(table), x.first, x.end, func(_ int, _ string, row []byte) bool {
+		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.first, x.end, func(_ int, _ string, row []byte) bool {
 			return correctionsExpired(row, before)
 		}))
 		if err != nil {
@@ -124,8 +125,8 @@ func (r *Range) occupants(g *group, x expiry) (kept []string) {
 		for i, name := range l.names {
 			found := g.anyColumn(func(table catalog.TableID, c *series.Column) bool { return c.Has(l.slots[i], x.of(table, i)) })
 			for k := 0; !found && err == nil && k < len(r.tables); k++ {
-				prefix, device := slices.Clip(rowPrefix(g.shelf, r.tables[k])), g.line.device(name)
-				scanErr := overlay.Scan(disk, append(prefix, device...), appendBound(prefix, device.Next()), func(_, encoded []byte) bool {
+				prefix, device := slices.Clip(keyspace.RowPrefix(g.shelf, r.tables[k])), g.line.device(name)
+				scanErr := overlay.Scan(disk, append(prefix, device...), keyspace.AppendBound(prefix, device.Next()), func(_, encoded []byte) bool {
 					var chain rows.Chain
 					found, err = true, chain.Decode(encoded)
 					g.occupied = g.occupied && chain.Settled() && !chain.Empty()

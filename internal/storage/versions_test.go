@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -72,7 +73,7 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 			}
 			id := command.RequestID{byte(stamp), byte(stamp >> 8)}
 			expect(t, r, stamp, change(command.Commit, command.Request{ID: id, Anchor: deviceA, Deadline: last}, m), command.Done)
-			chain, _ := r.rows.Get(string(idOf(&m).diskKey(r.groups[0].shelf)))
+			chain, _ := r.rows.Get(string(idOf(&m).DiskKey(r.groups[0].shelf)))
 			old, longest = m.New, max(longest, len(chain))
 			if stamp == last/2 {
 				check(t, save(r))
@@ -94,7 +95,7 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 		}
 		r.Forget(last + 1)
 		check(t, save(r))
-		if left := keysOnDisk(r.store, kindRow) + keysOnDisk(r.store, kindUnsettled); left != 1 {
+		if left := keysOnDisk(r.store, keyspace.KindRow) + keysOnDisk(r.store, keyspace.KindUnsettled); left != 1 {
 			t.Errorf("%d keys remain on disk", left)
 		}
 	}

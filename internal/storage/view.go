@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -201,7 +202,7 @@ func (v *View) Decision(request command.Request) (command.Decision, error) {
 		return command.Decision{}, nil
 	}
 	var decision command.Decision
-	key := recordID(request).diskKey(v.contents.groups[i].shelf)
+	key := recordID(request).DiskKey(v.contents.groups[i].shelf)
 	err := v.scanChains(key, append(slices.Clip(key), 0), func(_, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
@@ -224,7 +225,7 @@ func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error
 
 // scanChains visits the rows' chains from key from up to end, while visit returns true.
 func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
-	if hasPacks(v.contents.tables, tableOfRow(from)) {
+	if hasPacks(v.contents.tables, keyspace.TableOfRow(from)) {
 		return v.scanPacked(from, end, visit)
 	}
 	return v.scanStored(from, end, visit)

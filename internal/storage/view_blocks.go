@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
@@ -66,7 +67,7 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 	// The column may have dropped blocks that an older iterator does not see.
 	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {
 		c.release()
-		iterator, err := c.view.newIterator(&pebble.IterOptions{LowerBound: []byte{kindBlock}})
+		iterator, err := c.view.newIterator(&pebble.IterOptions{LowerBound: []byte{keyspace.KindBlock}})
 		if err != nil {
 			return err
 		}
@@ -75,7 +76,7 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 	if err := c.view.checkUnexpired(c.table); err != nil {
 		return err
 	}
-	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, partitionOf(newest), startForward
+	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, keyspace.PartitionOf(newest), startForward
 	if backward {
 		c.state = startBackward
 	}
@@ -123,10 +124,10 @@ func (c *blockCursor) Rollups(slot series.Slot, window scan.Window, dst []scan.S
 	blocks := c.target
 	c.target = c.rollups()
 	defer func() { c.target = blocks }()
-	for c.step() && blockTime(c.iterator.Key()) <= window.To {
+	for c.step() && keyspace.BlockTime(c.iterator.Key()) <= window.To {
 		value, err := c.iterator.ValueAndErr()
 		in := wire.NewReader(value)
-		rollup := block.ReadRollup(&in, blockTime(c.iterator.Key()))
+		rollup := block.ReadRollup(&in, keyspace.BlockTime(c.iterator.Key()))
 		if err := cmp.Or(err, in.Err()); err != nil {
 			return nil, c.view.store.readFailed(err)
 		}
@@ -145,15 +146,15 @@ func (c *blockCursor) step() bool {
 	switch c.state {
 	case startForward:
 		c.state = forward
-		return c.settleForward(c.iterator.SeekGE(c.keyAt(partitionOf(c.window.From), c.window.From)))
+		return c.settleForward(c.iterator.SeekGE(c.keyAt(keyspace.PartitionOf(c.window.From), c.window.From)))
 	case forward:
 		return c.settleForward(c.iterator.Next())
 	case startBackward:
 		c.state = turnBackward
-		return c.settleForward(c.iterator.SeekGE(c.keyAt(partitionOf(c.window.To), c.window.To)))
+		return c.settleForward(c.iterator.SeekGE(c.keyAt(keyspace.PartitionOf(c.window.To), c.window.To)))
 	case turnBackward:
 		c.state = backward
-		return c.settleBackward(c.iterator.SeekLT(c.keyAt(partitionOf(c.window.To), c.window.To)))
+		return c.settleBackward(c.iterator.SeekLT(c.keyAt(keyspace.PartitionOf(c.window.To), c.window.To)))
 	default:
 		return c.settleBackward(c.iterator.Prev())
 	}
@@ -163,12 +164,12 @@ func (c *blockCursor) step() bool {
 func (c *blockCursor) keyAt(partition uint32, time int64) []byte {
 	c.key = c.appendSeriesKey(c.key[:0], partition, c.name)
 	c.shared = len(c.key)
-	c.key = appendTime(c.key, time)
+	c.key = keyspace.AppendTime(c.key, time)
 	return c.key
 }
 
 func (c *blockCursor) inTable(valid bool) bool {
-	return valid && bytes.HasPrefix(c.iterator.Key(), c.key[:tablePrefixLength])
+	return valid && bytes.HasPrefix(c.iterator.Key(), c.key[:keyspace.TablePrefixLength])
 }
 
 // settleForward moves on to later partitions until the iterator is on the sensor. It
@@ -178,7 +179,7 @@ func (c *blockCursor) settleForward(valid bool) bool {
 		if bytes.HasPrefix(c.iterator.Key(), c.key[:c.shared]) {
 			return true
 		}
-		next := max(blockPartition(c.key)+1, blockPartition(c.iterator.Key()))
+		next := max(keyspace.BlockPartition(c.key)+1, keyspace.BlockPartition(c.iterator.Key()))
 		if next > c.lastPartition {
 			break
 		}
@@ -193,10 +194,10 @@ func (c *blockCursor) settleBackward(valid bool) bool {
 		if bytes.HasPrefix(c.iterator.Key(), c.key[:c.shared]) {
 			return true
 		}
-		if blockPartition(c.key) <= partitionOf(c.window.From) {
+		if keyspace.BlockPartition(c.key) <= keyspace.PartitionOf(c.window.From) {
 			break
 		}
-		valid = c.iterator.SeekLT(c.keyAt(min(blockPartition(c.key)-1, blockPartition(c.iterator.Key())), c.window.To))
+		valid = c.iterator.SeekLT(c.keyAt(min(keyspace.BlockPartition(c.key)-1, keyspace.BlockPartition(c.iterator.Key())), c.window.To))
 	}
 	return false
 }
@@ -207,6 +208,6 @@ func (c *blockCursor) decode() (block.Block, error) {
 		return block.Block{}, err
 	}
 	in := wire.NewReader(value)
-	b := block.Read(&in, blockTime(c.iterator.Key()), &c.header)
+	b := block.Read(&in, keyspace.BlockTime(c.iterator.Key()), &c.header)
 	return b, in.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -14,7 +15,7 @@ var _ scan.ClassBatch = (*batch)(nil)
 
 func (b *batch) Extent(table catalog.TableID, sensor int) scan.Window {
 	extent := b.layout.table(table).columns[sensor].Snapshot().Extent()
-	if b.view.contents.corrected && b.layout.table(layerTable(table)) != nil {
+	if b.view.contents.corrected && b.layout.table(keyspace.LayerTable(table)) != nil {
 		extent.From = math.MinInt64
 	}
 	return extent

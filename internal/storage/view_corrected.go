@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -64,7 +65,7 @@ type heldCorrections struct {
 
 // correctionsOf returns the group's corrections in a table, or nil if the range has none.
 func (b *batch) correctionsOf(table catalog.TableID) (_ *groupCorrections, err error) {
-	if !b.view.contents.corrected || !slices.Contains(b.view.contents.tables, layerTable(table)) {
+	if !b.view.contents.corrected || !slices.Contains(b.view.contents.tables, keyspace.LayerTable(table)) {
 		return nil, nil
 	}
 	if b.held.group != nil && b.held.group.table == table {
@@ -83,10 +84,10 @@ func (b *batch) correctionsOf(table catalog.TableID) (_ *groupCorrections, err e
 
 // eachCorrected visits the rows of the whole group's corrections in a table. device is a position in the layout.
 func (b *batch) eachCorrected(table catalog.TableID, visit func(device int, sensor string, row []byte) error) error {
-	l, names, prefix := b.group.line, b.layout.names, slices.Clip(rowPrefix(b.group.shelf, layerTable(table)))
-	end := appendBound(prefix, l.device(names[len(names)-1]).Next())
+	l, names, prefix := b.group.line, b.layout.names, slices.Clip(keyspace.RowPrefix(b.group.shelf, keyspace.LayerTable(table)))
+	end := keyspace.AppendBound(prefix, l.device(names[len(names)-1]).Next())
 	return b.view.scanChains(l.appendDevice(prefix, names[0]), end, func(key, encoded []byte) (bool, error) {
-		name, rest, _ := bytes.Cut(key[rowPrefixLength+len(l.prefix):], []byte{0})
+		name, rest, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.prefix):], []byte{0})
 		device, known := search(names, name)
 		var chain rows.Chain
 		if err := chain.Decode(encoded); err != nil || chain.Empty() || !known {
@@ -123,7 +124,7 @@ func (b *batch) loadCorrections(table catalog.TableID) (*groupCorrections, error
 
 func (b *batch) LastCorrections(into map[catalog.TableID]topology.Stamp) error {
 	for _, layers := range b.view.contents.tables {
-		if table := layerOwner(layers); table != layers {
+		if table := keyspace.LayerOwner(layers); table != layers {
 			all, err := b.correctionsOf(table)
 			if err != nil {
 				return err
@@ -162,7 +163,7 @@ func (b *batch) correctionsIn(column *columnCorrections, table catalog.TableID, 
 	case column.bySlot != nil:
 		return column.bySlot[slot], nil
 	}
-	key := b.group.sensorPrefix(layerTable(table), b.layout.nameOf(slot), sensor)
+	key := b.group.sensorPrefix(keyspace.LayerTable(table), b.layout.nameOf(slot), sensor)
 	if bytes.Equal(key, b.held.key) {
 		return b.held.sensor, nil
 	}
@@ -197,7 +198,7 @@ func (b *batch) layersOf(column *columnCorrections, table catalog.TableID, senso
 	for number, dead := range s.allDead {
 		l, exists := layer{number, table, sensor, dead}, true
 		if number > 0 {
-			l.table = layerTable(table)
+			l.table = keyspace.LayerTable(table)
 			l.sensor, exists = slices.BinarySearch(b.Sensors(l.table), layerName(b.Sensors(table)[sensor], number))
 		}
 		if s.deleted > b.view.stamp {

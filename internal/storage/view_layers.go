@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -276,7 +277,7 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 // lastBefore returns the time of a layer's last live reading before a time, or math.MinInt64. It counts
 // those that a retention only hides, since a longer one shows them again.
 func (b *batch) lastBefore(one []layer, device int32, time int64) (int64, error) {
-	freed := func() int64 { return max(b.view.store.expired.Load().of(layerOwner(one[0].table)), earliest) }
+	freed := func() int64 { return max(b.view.store.expired.Load().of(keyspace.LayerOwner(one[0].table)), earliest) }
 	for {
 		from := freed()
 		if time <= from {

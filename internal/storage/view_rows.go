@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 )
@@ -86,7 +87,7 @@ func (b *batch) ScanRows(table catalog.TableID, visit func(scan.Rows) bool) erro
 	return nil
 }
 
-// runOf returns the end of the run of devices, from first, that a cached table all shows
+// keyspace.RunOf returns the end of the run of devices, from first, that a cached table all shows
 // rightly or all wrongly, and which of the two. valid is empty if there is no table.
 func (b *batch) runOf(valid []rows.Validity, first, limit int) (end int, cached bool) {
 	if len(valid) == 0 {
@@ -133,8 +134,8 @@ func (b *batch) visitStored(table catalog.TableID, first, end int, visit func(sc
 
 // devicesRun returns the keys of the batch's devices from first up to end.
 func (b *batch) devicesRun(table catalog.TableID, first, end int) keyRun {
-	l, names, prefix := b.group.line, b.Devices(), slices.Clip(rowPrefix(b.group.shelf, table))
-	return keyRun{l.appendDevice(prefix, names[first]), appendBound(prefix, l.device(names[end-1]).Next())}
+	l, names, prefix := b.group.line, b.Devices(), slices.Clip(keyspace.RowPrefix(b.group.shelf, table))
+	return keyRun{l.appendDevice(prefix, names[first]), keyspace.AppendBound(prefix, l.device(names[end-1]).Next())}
 }
 
 // visitRuns visits stored rows a piece at a time. It returns their size, and false to stop.
@@ -218,7 +219,7 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun
 			return false, nil
 		}
 		if !l.global() {
-			name, _, _ := bytes.Cut(key[rowPrefixLength+len(l.prefix):], []byte{0})
+			name, _, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.prefix):], []byte{0})
 			for names[device] < string(name) {
 				device++
 			}
@@ -229,7 +230,7 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun
 		}
 		spilled, err := builder.Add(int32(device), chain)
 		if spilled {
-			err = b.addSpilled(builder, int32(device), parseRowKey(key))
+			err = b.addSpilled(builder, int32(device), keyspace.ParseRowKey(key))
 		}
 		return true, err
 	})

@@ -10,13 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 )
 
 // copyOf returns a copy of a range in a new volatile store.
 func copyOf(t testing.TB, source *Range, fs vfs.FS, dir string) *Range {
 	s := must(Open(Options{FS: fs, Dir: dir, Logger: slog.New(slog.DiscardHandler), Volatile: true}))
 	t.Cleanup(func() { _ = s.Close() })
-	return stage(t, source.Export(), s, 1, everything).Install(nil, nil, ignore).(*Range)
+	return stage(t, source.Export(), s, 1, keyspace.Everything).Install(nil, nil, ignore).(*Range)
 }
 
 func TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing(t *testing.T) {
@@ -96,7 +97,7 @@ func BenchmarkCopyALine(b *testing.B) {
 	b.Run("import", func(b *testing.B) {
 		s := copyOf(b, p.Range, vfs.Default, b.TempDir()).store
 		for b.Loop() {
-			staged := s.Import(2, everything)
+			staged := s.Import(2, keyspace.Everything)
 			for _, chunk := range chunks {
 				check(b, staged.Add(chunk))
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/topology"
@@ -250,7 +251,7 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 	for _, id := range slices.Sorted(maps.Keys(final)) {
 		saved, old := final[id], w.checkpoints[id]
 		if saved == nil {
-			remove(batch, rangeKey(kindRange, id))
+			remove(batch, keyspace.RangeKey(keyspace.KindRange, id))
 			delete(w.checkpoints, id)
 		} else {
 			if saved.change != old.change {
@@ -259,7 +260,7 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 				}
 				created = created || w.checkpoints[id].file != 0
 			}
-			set(batch, rangeKey(kindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
+			set(batch, keyspace.RangeKey(keyspace.KindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
 		}
 		for _, file := range slices.Sorted(maps.Keys(old.files)) {
 			if _, needed := w.checkpoints[id].files[file]; !needed {

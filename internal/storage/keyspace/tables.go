@@ -1,0 +1,63 @@
+package keyspace
+
+import (
+	"math"
+
+	"shoal/internal/values/catalog"
+)
+
+// The store's own tables have one of the top three bits of their numbers set:
+//
+//	001  a LayerTable          100  a RollupTable
+//	010  a PackMarker          101  the RollupTable of a LayerTable
+//	011  a GuardMarker         111  the row tables below
+
+// RequestTable is the row table that holds the records of requests.
+const RequestTable catalog.TableID = math.MaxUint32
+
+// SpillTable is the row table that holds the older versions that rows have spilled.
+const SpillTable = RequestTable - 1
+
+// StagedTable is the row table that holds Stages until their Reveal, and then its outcome. They lie
+// with their device, so they follow splits, merges and snapshots, and they expire by themselves.
+const StagedTable = SpillTable - 1
+
+// RollupTable returns the number under which a series table's rollups are kept. To all
+// but their reader and writer, they are the blocks of another table.
+func RollupTable(table catalog.TableID) catalog.TableID { return table | 1<<31 }
+
+// BlockTables lists the numbers under which a series table keeps blocks.
+func BlockTables(table catalog.TableID) []catalog.TableID {
+	return []catalog.TableID{table, RollupTable(table), LayerTable(table), RollupTable(LayerTable(table))}
+}
+
+// LayerBit is set in a LayerTable. Users' tables are below it.
+const LayerBit = 1 << 29
+
+// LayerTable returns the number under which a series table keeps its further layers, and its
+// corrections as hidden rows.
+func LayerTable(table catalog.TableID) catalog.TableID { return table | LayerBit }
+
+// IsLayerTable tells a LayerTable from users' tables, and from the store's own above it.
+func IsLayerTable(table catalog.TableID) bool { return table/LayerBit == 1 }
+
+// LayerOwner undoes LayerTable, and returns any other table as it is.
+func LayerOwner(table catalog.TableID) catalog.TableID {
+	if IsLayerTable(table) {
+		return table - LayerBit
+	}
+	return table
+}
+
+// PackBit is set in a PackMarker.
+const PackBit = 1 << 30
+
+// PackMarker returns the number that a range lists among its tables once that table may have packs.
+func PackMarker(table catalog.TableID) catalog.TableID { return table | PackBit }
+
+// IsPackMarker reports whether a number is a PackMarker or a GuardMarker.
+func IsPackMarker(table catalog.TableID) bool { return table/PackBit == 1 }
+
+// GuardMarker returns the number that a range lists among its tables once it remembers that
+// table's deletions for command.RejectLifetime. Unlike PackMarker, all replicas list it alike.
+func GuardMarker(table catalog.TableID) catalog.TableID { return PackMarker(LayerTable(table)) }
