@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -13,7 +14,7 @@ import (
 
 // correctedSensor is a sensor of the appender's current device, with its corrections.
 type correctedSensor struct {
-	*corrections
+	*corrections.Row
 	table catalog.TableID
 	name  string
 	key   []byte
@@ -27,20 +28,20 @@ func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s corr
 			return s, err
 		}
 	}
-	s.corrections, err = decodeCorrections(row)
+	s.Row, err = corrections.Decode(row)
 	return s, err
 }
 
 func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
-	s.changed = stamp
+	s.Changed = stamp
 	a.r.noteTable(keyspace.LayerTable(s.table))
-	a.r.setHidden(a.group, s.key, s.encode())
+	a.r.setHidden(a.group, s.key, s.Encode())
 	a.group.correctedAt.Store(a.r.store.nextChange())
 }
 
 // findLayer returns the current group's column for a layer, or nil.
 func (a *appender) findLayer(s correctedSensor, layer int) *series.Column {
-	table, name := layerColumn(s.table, s.name, layer)
+	table, name := corrections.LayerColumn(s.table, s.name, layer)
 	column, _ := a.group.findColumn(table, []byte(name))
 	return column
 }
@@ -54,21 +55,7 @@ func (a *appender) newestIn(s correctedSensor, layer int) int64 {
 }
 
 func (a *appender) newestLeft(s correctedSensor) int64 {
-	return s.newestLeft(func(layer int) int64 { return a.newestIn(s, layer) })
-}
-
-// newestLeft returns a time at or after that of every reading that is not deleted. A tombstone
-// reaches back to the reading before it, so this is the newest one's.
-func (c *corrections) newestLeft(newestIn func(layer int) int64) int64 {
-	newest := int64(math.MinInt64)
-	for layer := range c.layers {
-		time := newestIn(layer)
-		if w, dead := c.dead(layer, noStamp).covering(time); dead {
-			time = w.From - 1
-		}
-		newest = max(newest, time)
-	}
-	return newest
+	return s.NewestLeft(func(layer int) int64 { return a.newestIn(s, layer) })
 }
 
 // applyDeletion carries out a Delete.
@@ -91,7 +78,7 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 			return command.Result{}, err
 		}
 		if a.addTombstones(s, named, stamp) {
-			s.noteDeletion(stamp, a.r.horizon)
+			s.NoteDeletion(stamp, a.r.horizon)
 			a.saveCorrections(s, stamp)
 		}
 	}
@@ -101,18 +88,18 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 // addTombstones reports whether any was new.
 func (a *appender) addTombstones(s correctedSensor, named command.SensorTombstones, stamp topology.Stamp) (added bool) {
 	layer, newest := -1, int64(0)
-	var dead deadTimes
+	var dead corrections.DeadTimes
 	for _, t := range named.Tombstones {
-		if t.Layer >= len(s.layers) {
+		if t.Layer >= len(s.Layers) {
 			continue
 		}
 		if t.Layer != layer {
-			layer, newest, dead = t.Layer, a.newestIn(s, t.Layer), s.dead(t.Layer, noStamp)
+			layer, newest, dead = t.Layer, a.newestIn(s, t.Layer), s.Dead(t.Layer, noStamp)
 		}
-		if w, covered := dead.covering(t.From); t.To > newest || covered && w.To >= t.To {
+		if w, covered := dead.Covering(t.From); t.To > newest || covered && w.To >= t.To {
 			continue
 		}
-		s.layers[layer], s.latest, added = append(s.layers[layer], tombstone{t.Window, stamp}), max(s.latest, t.To), true
+		s.Layers[layer], s.Latest, added = append(s.Layers[layer], corrections.Tombstone{Window: t.Window, Stamp: stamp}), max(s.Latest, t.To), true
 	}
 	return added
 }
@@ -127,7 +114,7 @@ func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int
 		return 0, err
 	}
 	left := int64(math.MaxInt64)
-	if s.deleted != 0 && (a.envelope.Whole || s.deleted <= a.envelope.Since) {
+	if s.Deleted != 0 && (a.envelope.Whole || s.Deleted <= a.envelope.Since) {
 		left = a.newestLeft(s)
 	}
 	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
@@ -168,8 +155,8 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 			return 0, err
 		}
 		after := int64(math.MinInt64)
-		s.backfilled = stamp
-		if !a.envelope.Whole && (s.changed > a.envelope.Checked || s.deleted > a.envelope.Since) {
+		s.Backfilled = stamp
+		if !a.envelope.Whole && (s.Changed > a.envelope.Checked || s.Deleted > a.envelope.Since) {
 			after = math.MaxInt64
 		}
 		if err := a.addToLayer(s, sensor, len(runs.Times), after, stamp, skip); err != nil {
@@ -188,7 +175,7 @@ func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, a
 		if time > after && layer == 0 {
 			layer = a.chooseLayer(s, time)
 		}
-		if time <= after || layer >= maxLayers {
+		if time <= after || layer >= corrections.MaxLayers {
 			skip(i)
 			continue
 		}
@@ -204,18 +191,18 @@ func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, a
 		}
 	}
 	a.appendToLayer(s, layer, times[:taken], values[:taken], stamp)
-	if layer == len(s.layers) {
-		s.layers = append(s.layers, nil)
+	if layer == len(s.Layers) {
+		s.Layers = append(s.Layers, nil)
 	}
-	s.latest = max(s.latest, after)
+	s.Latest = max(s.Latest, after)
 	a.saveCorrections(s, stamp)
 	return nil
 }
 
 // chooseLayer returns the further layer whose newest reading is nearest before a time, or a new one.
 func (a *appender) chooseLayer(s correctedSensor, time int64) int {
-	chosen, nearest := len(s.layers), int64(math.MinInt64)
-	for layer := len(s.layers) - 1; layer > 0; layer-- {
+	chosen, nearest := len(s.Layers), int64(math.MinInt64)
+	for layer := len(s.Layers) - 1; layer > 0; layer-- {
 		if newest := a.newestIn(s, layer); newest < time && newest >= nearest {
 			chosen, nearest = layer, newest
 		}
@@ -225,7 +212,7 @@ func (a *appender) chooseLayer(s correctedSensor, time int64) int {
 
 // appendToLayer adds readings to the current device. It splits no group, since the caller holds one of its columns.
 func (a *appender) appendToLayer(s correctedSensor, layer int, times []int64, values []float64, stamp topology.Stamp) {
-	g, open := a.group, openColumn{table: keyspace.LayerTable(s.table), sensor: layerName(s.name, layer)}
+	g, open := a.group, openColumn{table: keyspace.LayerTable(s.table), sensor: corrections.LayerName(s.name, layer)}
 	open.Column, _ = g.findColumn(open.table, []byte(open.sensor))
 	if open.Column == nil {
 		open.Column = g.newColumn(open.table, open.sensor)

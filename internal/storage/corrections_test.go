@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -91,7 +92,7 @@ func TestRandomHistoriesWithSensorsThatAreDeletedWhole(t *testing.T) {
 
 func (w *world) deleteWhole(r *Range, id sensorID) {
 	w.stamp++
-	w.correct(id, tombstonesOf(r, id, w.stamp, w.cutoff, scan.Window{From: earliest, To: math.MaxInt64 - 1}).Encode(nil))
+	w.correct(id, tombstonesOf(r, id, w.stamp, w.cutoff, scan.Window{From: corrections.Earliest, To: math.MaxInt64 - 1}).Encode(nil))
 	for i := range w.model.readings[id] {
 		reading := &w.model.readings[id][i]
 		reading.deleted = cmp.Or(reading.deleted, w.stamp+1)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -85,7 +86,7 @@ type group struct {
 	sensors, bytes atomic.Int64
 	// corrections is what readers have decoded of them, and correctedAt the number of the
 	// last change to them.
-	corrections cachedCorrections
+	corrections corrections.Cache
 	correctedAt atomic.Uint64
 
 	// The rest belongs to the applier.

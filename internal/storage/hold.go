@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 )
@@ -74,7 +75,7 @@ func (a *appender) isRunHeld() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if first := s.layers[0]; newest == math.MinInt64 && len(first) > 0 && first[0].stamp == 0 {
+	if first := s.Layers[0]; newest == math.MinInt64 && len(first) > 0 && first[0].Stamp == 0 {
 		// A Reclaim has taken the sensor, and recall is about to bring it back.
 		newest = first[0].To
 	}
@@ -88,9 +89,9 @@ func (a *appender) isRunHeld() (bool, error) {
 // isOvertaken reports whether a deletion after Since may have been of those of the current run's readings that
 // lie in a window, and takes note of it.
 func (a *appender) isOvertaken(s correctedSensor, within scan.Window) bool {
-	dead := s.deletedSince(a.envelope.Since)
+	dead := s.DeletedSince(a.envelope.Since)
 	overtaken := len(dead) > 0 && slices.ContainsFunc(a.runs.Times, func(time int64) bool {
-		_, deleted := dead.covering(time)
+		_, deleted := dead.Covering(time)
 		return deleted && time >= within.From && time <= within.To
 	})
 	a.overtaken = a.overtaken || overtaken
@@ -105,18 +106,18 @@ func (a *appender) isLateRunHeld() (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case e.Since < e.Checked && a.isOvertaken(s, everyTime), a.newestIn(s, 0) < times[len(times)-1], s.backfilled > e.Checked:
+	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], s.Backfilled > e.Checked:
 		return true, nil
-	case s.changed <= e.Checked:
+	case s.Changed <= e.Checked:
 		return false, nil
 	}
 	// An ordinary write fills only times that are dead in layer 0, and puts them in a further layer.
-	layered, dead := int64(math.MinInt64), s.dead(0, noStamp)
-	for layer := 1; layer < len(s.layers); layer++ {
+	layered, dead := int64(math.MinInt64), s.Dead(0, noStamp)
+	for layer := 1; layer < len(s.Layers); layer++ {
 		layered = max(layered, a.newestIn(s, layer))
 	}
 	return slices.ContainsFunc(times, func(time int64) bool {
-		_, freed := dead.covering(time)
+		_, freed := dead.Covering(time)
 		return freed && time <= layered
 	}), nil
 }

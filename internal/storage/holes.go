@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -257,7 +258,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 		lacking, err := a.checkSensor(column, slot, snapshot, nil)
 		if lacking != nothingMissed && err == nil {
 			// This also takes account of an expiry that came meanwhile.
-			var dead deadTimes
+			var dead corrections.DeadTimes
 			if dead, err = b.deadIn(column, slot); err == nil {
 				lacking, err = a.checkSensor(column, slot, snapshot, dead)
 			}
@@ -278,7 +279,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 }
 
 // checkSensor returns a time at or before the end of every block and rollup that a sensor lacks, or nothingMissed.
-func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Snapshot, dead deadTimes) (lacking int64, _ error) {
+func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Snapshot, dead corrections.DeadTimes) (lacking int64, _ error) {
 	c := &a.view.blocks
 	archived, _ := snapshot.Archived(slot)
 	times := a.view.store.expired.Load()
@@ -363,8 +364,8 @@ func countIn(rollups []countedRollup, b block.Block) (covered int) {
 }
 
 // thin marks the rollups that reach into the times between two blocks, if a purge may have taken a block there.
-func thin(rollups []countedRollup, between scan.Window, dead deadTimes) {
-	if !dead.touches(between) {
+func thin(rollups []countedRollup, between scan.Window, dead corrections.DeadTimes) {
+	if !dead.Touches(between) {
 		return
 	}
 	for i := 0; i < len(rollups) && rollups[i].From <= between.To; i++ {
@@ -374,34 +375,28 @@ func thin(rollups []countedRollup, between scan.Window, dead deadTimes) {
 
 // endedDead reports whether a purge may have taken the rollup of some of a block's readings. That one
 // was ended by this block or a later one, and at the latest by the one that started the next rollup.
-func endedDead(rollups []countedRollup, b block.Block, dead deadTimes) bool {
+func endedDead(rollups []countedRollup, b block.Block, dead corrections.DeadTimes) bool {
 	for _, next := range rollups {
 		if next.From > b.First {
-			return dead.touches(scan.Window{From: b.Last, To: next.keptAt})
+			return dead.Touches(scan.Window{From: b.Last, To: next.keptAt})
 		}
 	}
 	return true
 }
 
-// touches reports whether any time of a window is dead.
-func (d deadTimes) touches(w scan.Window) bool {
-	i := d.firstReaching(w.From)
-	return w.From <= w.To && i < len(d) && d[i].From <= w.To
-}
-
 // deadIn returns the times that are deleted from a device's column, which may be a further layer.
-func (b *batch) deadIn(column target, slot series.Slot) (deadTimes, error) {
+func (b *batch) deadIn(column target, slot series.Slot) (corrections.DeadTimes, error) {
 	sensor, layer := column.sensor, 0
 	if keyspace.IsLayerTable(column.table) {
-		sensor, layer = parseLayerName(sensor)
+		sensor, layer = corrections.ParseLayerName(sensor)
 	}
 	all, err := b.correctionsOf(keyspace.LayerOwner(column.table))
 	if all == nil || err != nil {
 		return nil, err
 	}
-	s, err := b.correctionsIn(all.column(sensor), all.table, sensor, slot)
-	if s == nil || layer >= len(s.allDead) {
+	s, err := b.correctionsIn(all.Column(sensor), all.Table, sensor, slot)
+	if s == nil || layer >= len(s.AllDead) {
 		return nil, err
 	}
-	return s.allDead[layer], nil
+	return s.AllDead[layer], nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -63,7 +64,7 @@ func (r *Range) Fits(o command.Offer) bool {
 	if newest == math.MinInt64 && corrected {
 		// recall would bring back all the layers that it had.
 		s, err := r.peekCorrections(c, d, o)
-		return err != nil || len(s.layers) == 1
+		return err != nil || len(s.Layers) == 1
 	}
 	if o.Times[0] > newest {
 		return true
@@ -79,7 +80,7 @@ func (r *Range) Fits(o command.Offer) bool {
 	if err != nil {
 		return true
 	}
-	left := s.newestLeft(func(layer int) int64 { return d.newestIn(o, layer) })
+	left := s.NewestLeft(func(layer int) int64 { return d.newestIn(o, layer) })
 	first := slices.IndexFunc(o.Times, func(time int64) bool { return time > left })
 	if first < 0 || o.Times[first] > newest {
 		return true
@@ -91,7 +92,7 @@ func (r *Range) Fits(o command.Offer) bool {
 
 // newestIn is appender.newestIn for any goroutine.
 func (d knownDevice) newestIn(o command.Offer, layer int) int64 {
-	if column := d.layout.find(layerColumn(o.Table, o.Sensor, layer)); column != nil {
+	if column := d.layout.find(corrections.LayerColumn(o.Table, o.Sensor, layer)); column != nil {
 		return column.Snapshot().Newest(d.slot)
 	}
 	return math.MinInt64
@@ -113,7 +114,7 @@ func (d knownDevice) hasLayerBefore(o command.Offer) (layered, before bool) {
 }
 
 // peekCorrections is appender.loadCorrections for any goroutine. A row that it cannot read is left to the applier to answer for.
-func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*corrections, error) {
+func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*corrections.Row, error) {
 	p := diskPin(keys.Point(keys.Key(o.Device)))
 	if err := r.store.pins.add(p, nil); err != nil {
 		return nil, err
@@ -131,5 +132,5 @@ func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*c
 	if err = errors.Join(err, chain.Decode(encoded)); err != nil {
 		return nil, err
 	}
-	return decodeCorrections(chain.At(noStamp))
+	return corrections.Decode(chain.At(noStamp))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -79,7 +80,7 @@ func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 		}
 		table := keyspace.LayerOwner(layers)
 		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
-			s, err := decodeCorrections(row)
+			s, err := corrections.Decode(row)
 			if err != nil {
 				return err
 			}
@@ -94,28 +95,28 @@ func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 }
 
 // purgeSensor acts if the sensor has a deletion that is due and is above done. The sensor may have left memory.
-func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, s *corrections, done topology.Stamp, mark *purgeMark) error {
+func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, s *corrections.Row, done topology.Stamp, mark *purgeMark) error {
 	var due topology.Stamp
-	for _, tombstones := range s.layers {
+	for _, tombstones := range s.Layers {
 		for _, t := range tombstones {
-			if t.stamp <= p.through {
-				due = max(due, t.stamp)
+			if t.Stamp <= p.through {
+				due = max(due, t.Stamp)
 			}
 		}
 	}
-	if s.deleted <= p.through {
-		due = max(due, s.deleted)
+	if s.Deleted <= p.through {
+		due = max(due, s.Deleted)
 	}
-	mark.through, mark.settled = max(mark.through, due), mark.settled && s.deleted <= p.through
+	mark.through, mark.settled = max(mark.through, due), mark.settled && s.Deleted <= p.through
 	if due <= done {
 		return cpu.Yield(ctx)
 	}
 	store := p.view.store
 	store.noteExpired(keyspace.LayerTable(own.table), int64(due))
-	for layer := range s.layers {
+	for layer := range s.Layers {
 		blocks := own
-		blocks.table, blocks.sensor = layerColumn(own.table, own.sensor, layer)
-		for _, dead := range s.dead(layer, p.through) {
+		blocks.table, blocks.sensor = corrections.LayerColumn(own.table, own.sensor, layer)
+		for _, dead := range s.Dead(layer, p.through) {
 			dead.From = max(dead.From, store.expired.Load().of(own.table))
 			if err := p.purgeWindow(ctx, blocks, slot, dead); err != nil {
 				return err

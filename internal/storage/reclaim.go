@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/topology"
@@ -54,17 +55,17 @@ func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (comma
 func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[sensorSlot]bool) error {
 	r, g := a.r, a.group
 	s, err := a.loadCorrections(c.Table, named.Sensor)
-	if err != nil || s.deleted == 0 || s.changed != named.Changed {
+	if err != nil || s.Deleted == 0 || s.Changed != named.Changed {
 		return err
 	}
-	newest := make([]int64, len(s.layers))
+	newest := make([]int64, len(s.Layers))
 	for layer := range newest {
 		newest[layer] = a.newestIn(s, layer)
 	}
-	whole := named.Whole && newest[0] != math.MinInt64 && s.allDeleted(newest)
+	whole := named.Whole && newest[0] != math.MinInt64 && s.AllDeleted(newest)
 	if whole || len(named.Dictionaries) > 0 {
-		r.noteFreed(freeing{c.Table, allTimes, s.deleted})
-		r.store.noteExpired(keyspace.LayerTable(c.Table), int64(s.deleted))
+		r.noteFreed(freeing{c.Table, allTimes, s.Deleted})
+		r.store.noteExpired(keyspace.LayerTable(c.Table), int64(s.Deleted))
 	}
 	prefix := g.sensorPrefix(c.Table, g.current().names[a.device], named.Sensor)
 	for _, code := range named.Dictionaries {
@@ -75,7 +76,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 		r.freeHidden(g, dictionaryKey(prefix, code), len(row))
 	}
 	if !whole {
-		if s.dropExpired(c.Before) {
+		if s.DropExpired(c.Before) {
 			r.noteFreed(freeing{c.Table, c.Before, stamp})
 			r.store.noteExpired(c.Table, c.Before)
 			a.saveCorrections(s, stamp)
@@ -85,7 +86,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 	for layer, last := range newest {
 		if last != math.MinInt64 {
 			gone[sensorSlot{a.findLayer(s, layer), g.current().slots[a.device]}] = true
-			s.layers[layer] = []tombstone{{Window: scan.Window{From: earliest, To: last}}}
+			s.Layers[layer] = []corrections.Tombstone{{Window: scan.Window{From: corrections.Earliest, To: last}}}
 		}
 	}
 	a.saveCorrections(s, stamp)
@@ -105,9 +106,9 @@ func (a *appender) recall(sensor sensorSlot, stamp topology.Stamp) error {
 	if err != nil {
 		return err
 	}
-	for layer, tombstones := range s.layers {
+	for layer, tombstones := range s.Layers {
 		switch {
-		case len(tombstones) == 0 || tombstones[0].stamp != 0:
+		case len(tombstones) == 0 || tombstones[0].Stamp != 0:
 		case layer == 0:
 			a.appendTo(sensor, []int64{tombstones[0].To}, []float64{0}, stamp, func(int) {})
 		default:

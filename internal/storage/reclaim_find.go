@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
@@ -72,12 +73,12 @@ func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology
 		}
 		table := keyspace.LayerOwner(layers)
 		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
-			c, err := decodeCorrections(row)
+			c, err := corrections.Decode(row)
 			if err != nil {
 				return err
 			}
-			f.waiting = f.waiting || c.deleted > f.through
-			if c.deleted > done && c.deleted <= f.through {
+			f.waiting = f.waiting || c.Deleted > f.through
+			if c.Deleted > done && c.Deleted <= f.through {
 				err = f.searchSensor(b, table, device, sensor, c, len(row))
 			}
 			if err != nil {
@@ -92,25 +93,25 @@ func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology
 	return nil
 }
 
-func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int, sensor string, c *corrections, rowBytes int) error {
-	newest := make([]int64, len(c.layers))
+func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int, sensor string, c *corrections.Row, rowBytes int) error {
+	newest := make([]int64, len(c.Layers))
 	for layer := range newest {
 		newest[layer] = math.MinInt64
-		if column := b.layout.find(layerColumn(table, sensor, layer)); column != nil {
+		if column := b.layout.find(corrections.LayerColumn(table, sensor, layer)); column != nil {
 			newest[layer] = column.Snapshot().Newest(b.layout.slots[device])
 		}
 	}
 	if newest[0] == math.MinInt64 {
 		return nil
 	}
-	named := command.Reclaimed{Device: b.group.line.device(b.layout.names[device]), Sensor: sensor, Changed: c.changed}
+	named := command.Reclaimed{Device: b.group.line.device(b.layout.names[device]), Sensor: sensor, Changed: c.Changed}
 	unused, err := b.unusedDictionaries(b.group.sensorPrefix(table, b.layout.names[device], sensor), c, newest)
 	for ; err == nil && len(unused) > reclaimItems; unused = unused[reclaimItems:] {
 		named.Dictionaries = unused[:reclaimItems]
 		err = f.add(b, table, named, rowBytes)
 	}
-	named.Dictionaries, named.Whole = unused, c.allDeleted(newest)
-	if err == nil && (named.Whole || len(unused) > 0 || c.dropExpired(b.view.store.expired.Load().of(table))) {
+	named.Dictionaries, named.Whole = unused, c.AllDeleted(newest)
+	if err == nil && (named.Whole || len(unused) > 0 || c.DropExpired(b.view.store.expired.Load().of(table))) {
 		err = f.add(b, table, named, rowBytes)
 	}
 	return err
@@ -118,7 +119,7 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 
 // unusedDictionaries returns the first codes of those that only deleted readings use, but never the
 // newest's. newest holds the time of each layer's newest reading.
-func (b *batch) unusedDictionaries(prefix []byte, c *corrections, newest []int64) (codes []int64, _ error) {
+func (b *batch) unusedDictionaries(prefix []byte, c *corrections.Row, newest []int64) (codes []int64, _ error) {
 	var found []dictionary
 	err := b.view.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
@@ -136,14 +137,14 @@ func (b *batch) unusedDictionaries(prefix []byte, c *corrections, newest []int64
 	// A further layer may have used any dictionary for any time up to its last use.
 	liveFrom := int64(math.MaxInt64)
 	for layer := 1; layer < len(newest); layer++ {
-		if until := c.dead(layer, noStamp).leading(); until < newest[layer] {
+		if until := c.Dead(layer, noStamp).Leading(); until < newest[layer] {
 			liveFrom = min(liveFrom, until+1)
 		}
 	}
 	// Layer 0 has used each only from the last use of the one before.
-	dead, from := c.dead(0, noStamp), int64(earliest)
+	dead, from := c.Dead(0, noStamp), int64(corrections.Earliest)
 	for _, d := range slices.Backward(found[1:]) {
-		if w, covered := dead.covering(from); covered && w.To >= min(d.lastUse, newest[0]) && d.lastUse < liveFrom {
+		if w, covered := dead.Covering(from); covered && w.To >= min(d.lastUse, newest[0]) && d.lastUse < liveFrom {
 			codes = append(codes, d.first)
 		}
 		from = d.lastUse

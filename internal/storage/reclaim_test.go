@@ -16,6 +16,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/keys"
@@ -66,7 +67,7 @@ func TestASensorWithNoReadingLeftLeavesMemoryAndCanComeBack(t *testing.T) {
 	for _, each := range []*Range{r, unpurged} {
 		appendReadings(each, 1, append(steady(deviceA, epoch, count), steady(deviceB, epoch, 10)...))
 		each.Apply(2, backfill)
-		deleteWindow(each, 3, sensorA, scan.Window{From: earliest, To: old[count-1].Time})
+		deleteWindow(each, 3, sensorA, scan.Window{From: corrections.Earliest, To: old[count-1].Time})
 		check(t, save(each))
 	}
 	if commands := reclaim(t, r, 2, 4); len(commands) > 0 {
@@ -110,7 +111,7 @@ func TestDecodedCorrectionsStayWithinTheirShareOfMemory(t *testing.T) {
 				readings = append(readings, backend.Reading{Table: readingsTable, Device: device, Sensor: sensor, Time: epoch + at})
 			}
 			doomed.Sensors = append(doomed.Sensors, command.SensorTombstones{
-				Device: device, Sensor: sensor, Tombstones: []scan.Tombstone{{Window: scan.Window{From: earliest, To: epoch}}},
+				Device: device, Sensor: sensor, Tombstones: []scan.Tombstone{{Window: scan.Window{From: corrections.Earliest, To: epoch}}},
 			})
 		}
 		appendReadings(r, 1, readings)
@@ -119,13 +120,13 @@ func TestDecodedCorrectionsStayWithinTheirShareOfMemory(t *testing.T) {
 		expectCount(t, r, 2, math.MinInt64, sensors)
 		decoded := 0
 		for _, e := range r.groups {
-			if all := e.corrections.get(readingsTable, 0); all != nil {
-				for _, column := range all.sensors {
-					decoded += len(column.bySlot)
+			if all := e.corrections.Get(readingsTable, 0); all != nil {
+				for _, column := range all.Sensors {
+					decoded += len(column.BySlot)
 				}
 			}
 		}
-		if decoded*decodedSensorBytes > limit*correctionsPercent/100 {
+		if decoded*corrections.DecodedSensorBytes > limit*correctionsPercent/100 {
 			t.Errorf("with %d devices, the corrections of %d sensors stay decoded", devices, decoded)
 		}
 	}
@@ -241,7 +242,7 @@ func TestASensorsDeletedRunsAreBounded(t *testing.T) {
 	if err := locate(one); !sqlstate.Is(err, sqlstate.PastLimit) {
 		t.Fatalf("one run more gave %v", err)
 	}
-	check(t, locate(scan.Window{From: earliest, To: epoch}))
+	check(t, locate(scan.Window{From: corrections.Earliest, To: epoch}))
 	check(t, r.store.Expire(t.Context(), readingsTable, epoch-100*second))
 	reclaim(t, r, 2, 3)
 	check(t, locate(one))
@@ -258,7 +259,7 @@ func TestAReclaimIsBoundedByItsNamesToo(t *testing.T) {
 	appendReadings(r, 1, readings)
 	for i, reading := range readings {
 		id.sensor = reading.Sensor
-		deleteWindow(r, topology.Stamp(2+i), id, scan.Window{From: earliest, To: epoch})
+		deleteWindow(r, topology.Stamp(2+i), id, scan.Window{From: corrections.Earliest, To: epoch})
 	}
 	for _, encoded := range reclaim(t, r, sensors+2, sensors+3) {
 		if len(encoded) > 2*reclaimRowBytes {

@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -74,6 +75,10 @@ type Options struct {
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
 const rowCacheBytes = 256 << 20
 
+// Decoded corrections may take correctionsPercent of the node's memory, up to maxCorrectionsBytes. Those of
+// one group's table that would take over one in correctionsShare of that are decoded a sensor at a time.
+const correctionsPercent, maxCorrectionsBytes, correctionsShare = 10, 256 << 20, 8
+
 // seriesCacheBytes bounds the archived blocks that a store keeps in memory, and also its indexes by time.
 func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10, 1<<30), 128<<20) }
 
@@ -89,7 +94,7 @@ type Store struct {
 	rowCache  rows.Budget
 	caches    series.Caches
 	// corrections counts what readers have decoded of them.
-	corrections correctionsBudget
+	corrections corrections.Budget
 	compactor   compactor
 	room        room
 	// spares is what the file of spare outlines holds, and newTables says that it may be behind.
@@ -123,7 +128,7 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
-	s.corrections.mostEach, s.compactor.wake = correctionsBytes/correctionsShare, make(chan struct{}, 1)
+	s.corrections.MostEach, s.compactor.wake = correctionsBytes/correctionsShare, make(chan struct{}, 1)
 	options.Memory.AddCache(&s.corrections, correctionsBytes)
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))

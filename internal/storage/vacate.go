@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -58,7 +59,7 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
 		})
 		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.first, x.end, func(_ int, _ string, row []byte) bool {
-			return correctionsExpired(row, before)
+			return corrections.Expired(row, before)
 		}))
 		if err != nil {
 			return err

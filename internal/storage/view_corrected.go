@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -15,68 +16,28 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// groupCorrections is a group's corrections in one table, decoded for readers. It is immutable.
-type groupCorrections struct {
-	table catalog.TableID
-	// builtAt is the number of the last change that it is sure to include.
-	builtAt uint64
-	// last is the stamp of the last deletion or backfill.
-	last topology.Stamp
-	// sensors is nil if they are too large to hold together.
-	sensors map[string]*columnCorrections
-	bytes   int64
-}
-
-type columnCorrections struct {
-	// latest is the newest time that any of them concerns.
-	latest int64
-	// bySlot is nil if each must be read from its row.
-	bySlot map[series.Slot]*sensorCorrections
-}
-
-type sensorCorrections struct {
-	*corrections
-	// allDead holds each layer's dead times, for readers at or above the last deletion.
-	allDead []deadTimes
-}
-
-// These are about what corrections take once they are decoded.
-const decodedGroupBytes, decodedSensorBytes, decodedLayerBytes, decodedTombstoneBytes = 256, 160, 48, 40
-
-func decodeForReaders(row []byte) (s *sensorCorrections, bytes int64, _ error) {
-	c, err := decodeCorrections(row)
-	if err != nil {
-		return nil, 0, err
-	}
-	s, bytes = &sensorCorrections{corrections: c, allDead: make([]deadTimes, len(c.layers))}, decodedSensorBytes
-	for layer, tombstones := range c.layers {
-		s.allDead[layer], bytes = c.dead(layer, noStamp), bytes+decodedLayerBytes+decodedTombstoneBytes*int64(len(tombstones))
-	}
-	return s, bytes, nil
-}
-
 // heldCorrections is what a batch has read last, whatever the cache lets go of meanwhile.
 type heldCorrections struct {
-	group *groupCorrections
+	group *corrections.Table
 	// sensor is of the row with that key.
 	key    []byte
-	sensor *sensorCorrections
+	sensor *corrections.Sensor
 }
 
 // correctionsOf returns the group's corrections in a table, or nil if the range has none.
-func (b *batch) correctionsOf(table catalog.TableID) (_ *groupCorrections, err error) {
+func (b *batch) correctionsOf(table catalog.TableID) (_ *corrections.Table, err error) {
 	if !b.view.contents.corrected || !slices.Contains(b.view.contents.tables, keyspace.LayerTable(table)) {
 		return nil, nil
 	}
-	if b.held.group != nil && b.held.group.table == table {
+	if b.held.group != nil && b.held.group.Table == table {
 		return b.held.group, nil
 	}
-	all := b.group.corrections.get(table, min(b.group.correctedAt.Load(), b.view.contents.change))
+	all := b.group.corrections.Get(table, min(b.group.correctedAt.Load(), b.view.contents.change))
 	if all == nil {
 		if all, err = b.loadCorrections(table); err != nil {
 			return nil, err
 		}
-		b.view.store.corrections.put(&b.group.corrections, all)
+		b.view.store.corrections.Put(&b.group.corrections, all)
 	}
 	b.held.group = all
 	return all, nil
@@ -99,25 +60,25 @@ func (b *batch) eachCorrected(table catalog.TableID, visit func(device int, sens
 	})
 }
 
-func (b *batch) loadCorrections(table catalog.TableID) (*groupCorrections, error) {
-	built := &groupCorrections{table: table, builtAt: b.view.contents.change, sensors: map[string]*columnCorrections{}, bytes: decodedGroupBytes}
+func (b *batch) loadCorrections(table catalog.TableID) (*corrections.Table, error) {
+	built := &corrections.Table{Table: table, BuiltAt: b.view.contents.change, Sensors: map[string]*corrections.Column{}, Bytes: corrections.DecodedGroupBytes}
 	return built, b.eachCorrected(table, func(device int, sensor string, row []byte) error {
 		in := wire.NewReader(row)
-		head := readCorrectionsHead(&in)
-		built.last = max(built.last, head.deleted, head.backfilled)
-		if built.bytes+int64(len(row)) > b.view.store.corrections.mostEach {
-			built.sensors, built.bytes = nil, decodedGroupBytes
+		head := corrections.ReadHead(&in)
+		built.Last = max(built.Last, head.Deleted, head.Backfilled)
+		if built.Bytes+int64(len(row)) > b.view.store.corrections.MostEach {
+			built.Sensors, built.Bytes = nil, corrections.DecodedGroupBytes
 		}
-		if built.sensors == nil {
+		if built.Sensors == nil {
 			return in.Err()
 		}
-		s, bytes, err := decodeForReaders(row)
-		column := built.sensors[sensor]
+		s, bytes, err := corrections.DecodeForReaders(row)
+		column := built.Sensors[sensor]
 		if column == nil {
-			column, bytes = &columnCorrections{math.MinInt64, map[series.Slot]*sensorCorrections{}}, bytes+decodedGroupBytes+int64(len(sensor))
-			built.sensors[sensor] = column
+			column, bytes = &corrections.Column{Latest: math.MinInt64, BySlot: map[series.Slot]*corrections.Sensor{}}, bytes+corrections.DecodedGroupBytes+int64(len(sensor))
+			built.Sensors[sensor] = column
 		}
-		column.latest, column.bySlot[b.layout.slots[device]], built.bytes = max(column.latest, head.latest), s, built.bytes+bytes
+		column.Latest, column.BySlot[b.layout.slots[device]], built.Bytes = max(column.Latest, head.Latest), s, built.Bytes+bytes
 		return err
 	})
 }
@@ -129,39 +90,31 @@ func (b *batch) LastCorrections(into map[catalog.TableID]topology.Stamp) error {
 			if err != nil {
 				return err
 			}
-			into[table] = max(into[table], all.last)
+			into[table] = max(into[table], all.Last)
 		}
 	}
 	return nil
 }
 
 // correctedColumn returns a column's corrections, or nil if none concerns a window.
-func (b *batch) correctedColumn(table catalog.TableID, sensor int, window scan.Window) (*columnCorrections, error) {
+func (b *batch) correctedColumn(table catalog.TableID, sensor int, window scan.Window) (*corrections.Column, error) {
 	all, err := b.correctionsOf(table)
 	if all == nil || err != nil {
 		return nil, err
 	}
-	if column := all.column(b.Sensors(table)[sensor]); column != nil && window.From <= column.latest {
+	if column := all.Column(b.Sensors(table)[sensor]); column != nil && window.From <= column.Latest {
 		return column, nil
 	}
 	return nil, nil
 }
 
-// column returns nil for a sensor name that has no corrections.
-func (c *groupCorrections) column(sensor string) *columnCorrections {
-	if c.sensors == nil {
-		return &columnCorrections{latest: math.MaxInt64}
-	}
-	return c.sensors[sensor]
-}
-
 // correctionsIn returns those of one of a column's slots, or nil.
-func (b *batch) correctionsIn(column *columnCorrections, table catalog.TableID, sensor string, slot series.Slot) (*sensorCorrections, error) {
+func (b *batch) correctionsIn(column *corrections.Column, table catalog.TableID, sensor string, slot series.Slot) (*corrections.Sensor, error) {
 	switch {
 	case column == nil:
 		return nil, nil
-	case column.bySlot != nil:
-		return column.bySlot[slot], nil
+	case column.BySlot != nil:
+		return column.BySlot[slot], nil
 	}
 	key := b.group.sensorPrefix(keyspace.LayerTable(table), b.layout.nameOf(slot), sensor)
 	if bytes.Equal(key, b.held.key) {
@@ -171,7 +124,7 @@ func (b *batch) correctionsIn(column *columnCorrections, table catalog.TableID, 
 	err := b.view.scanChains(key, append(key, 0), func(_, encoded []byte) (_ bool, err error) {
 		var chain rows.Chain
 		if err = chain.Decode(encoded); err == nil && !chain.Empty() {
-			b.held.sensor, _, err = decodeForReaders(chain.At(noStamp))
+			b.held.sensor, _, err = corrections.DecodeForReaders(chain.At(noStamp))
 		}
 		return false, err
 	})
@@ -186,23 +139,23 @@ type layer struct {
 	number int
 	table  catalog.TableID
 	sensor int
-	dead   deadTimes
+	dead   corrections.DeadTimes
 }
 
 // layersOf returns the layers of a device's sensor, or nil if no correction concerns a window.
-func (b *batch) layersOf(column *columnCorrections, table catalog.TableID, sensor int, device int32, window scan.Window) (layers []layer, _ error) {
+func (b *batch) layersOf(column *corrections.Column, table catalog.TableID, sensor int, device int32, window scan.Window) (layers []layer, _ error) {
 	s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
-	if s == nil || window.From > s.latest {
+	if s == nil || window.From > s.Latest {
 		return nil, err
 	}
-	for number, dead := range s.allDead {
+	for number, dead := range s.AllDead {
 		l, exists := layer{number, table, sensor, dead}, true
 		if number > 0 {
 			l.table = keyspace.LayerTable(table)
-			l.sensor, exists = slices.BinarySearch(b.Sensors(l.table), layerName(b.Sensors(table)[sensor], number))
+			l.sensor, exists = slices.BinarySearch(b.Sensors(l.table), corrections.LayerName(b.Sensors(table)[sensor], number))
 		}
-		if s.deleted > b.view.stamp {
-			l.dead = s.dead(number, b.view.stamp)
+		if s.Deleted > b.view.stamp {
+			l.dead = s.Dead(number, b.view.stamp)
 		}
 		if exists {
 			layers = append(layers, l)

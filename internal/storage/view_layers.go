@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -41,7 +42,7 @@ func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window
 		if need == scan.NeedLast && total.Count > 0 {
 			rest.From = total.LastTime
 		}
-		for live, ok := l.dead.nextLive(&rest, true); ok; live, ok = l.dead.nextLive(&rest, true) {
+		for live, ok := l.dead.NextLive(&rest, true); ok; live, ok = l.dead.NextLive(&rest, true) {
 			if err := b.summarizePlain(l.table, l.sensor, []int32{device}, live, need, part[:]); err != nil {
 				return total, err
 			}
@@ -55,7 +56,7 @@ func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window
 }
 
 // summarizeCorrected is Summarize for a column that has corrections.
-func (b *batch) summarizeCorrected(column *columnCorrections, table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
+func (b *batch) summarizeCorrected(column *corrections.Column, table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
 	var plain []int32
 	var positions []int
 	for i, device := range devices {
@@ -87,7 +88,7 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 	collect := func(start int64, s *scan.Summary) { parts = append(parts, bucket{start, *s}) }
 	for _, l := range layers {
 		rest := window
-		for live, ok := l.dead.nextLive(&rest, false); ok; live, ok = l.dead.nextLive(&rest, false) {
+		for live, ok := l.dead.NextLive(&rest, false); ok; live, ok = l.dead.NextLive(&rest, false) {
 			if err := b.bucketPlain(l.table, l.sensor, device, live, origin, width, need, collect); err != nil {
 				return err
 			}
@@ -105,14 +106,14 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 }
 
 // classifyCorrected is SummarizeClasses for a column that has corrections.
-func (b *batch) classifyCorrected(column *columnCorrections, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+func (b *batch) classifyCorrected(column *corrections.Column, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
 	plain := scan.Classes{Count: classes.Count}
 	for i, device := range classes.Devices {
 		s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
 		if err != nil {
 			return err
 		}
-		if s == nil || window.From > s.latest {
+		if s == nil || window.From > s.Latest {
 			plain.Devices, plain.Of = append(plain.Devices, device), append(plain.Of, classes.Of[i])
 		}
 	}
@@ -156,7 +157,7 @@ func (c *layerCursor) refill(b *batch, device int32, backward bool) error {
 		c.times, c.values = append(c.times, times...), append(c.values, values...)
 		return len(times) == 0
 	}
-	for more := true; more; c.live, more = c.dead.nextLive(&c.rest, backward) {
+	for more := true; more; c.live, more = c.dead.NextLive(&c.rest, backward) {
 		if c.live.From > c.live.To {
 			continue
 		}
@@ -200,7 +201,7 @@ func (c *layerCursor) take(limit int64, backward bool) (times []int64, values []
 func (b *batch) readLayers(layers []layer, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
 	cursors := make([]*layerCursor, len(layers))
 	for i, l := range layers {
-		cursors[i] = &layerCursor{layer: l, live: noTimes, rest: window}
+		cursors[i] = &layerCursor{layer: l, live: corrections.NoTimes, rest: window}
 	}
 	for {
 		for _, c := range cursors {
@@ -216,7 +217,7 @@ func (b *batch) readLayers(layers []layer, device int32, window scan.Window, bac
 			return nil
 		}
 		slices.SortFunc(cursors, func(a, b *layerCursor) int { return cmp.Compare(a.head(backward), b.head(backward)) })
-		limit := noTimes.From - 1
+		limit := corrections.NoTimes.From - 1
 		if len(cursors) > 1 {
 			limit = cursors[1].head(backward)
 		}
@@ -232,7 +233,7 @@ const maxSensorTombstones = 1_000_000
 
 func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, windows []scan.Window, cutoff int64) (tombstones []scan.Tombstone, _ error) {
 	hull := scan.Window{From: max(windows[0].From, cutoff), To: windows[len(windows)-1].To}
-	layers, err := b.correctedSensor(table, sensor, device, scan.Window{From: earliest, To: hull.To})
+	layers, err := b.correctedSensor(table, sensor, device, scan.Window{From: corrections.Earliest, To: hull.To})
 	if err != nil {
 		return nil, err
 	}
@@ -259,11 +260,11 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 		}
 		finder.spare(hull.To)
 		tombstones = append(tombstones, finder.found...)
-		dead := append(make(deadTimes, 0, len(l.dead)+len(finder.found)), l.dead...)
+		dead := append(make(corrections.DeadTimes, 0, len(l.dead)+len(finder.found)), l.dead...)
 		for _, t := range finder.found {
 			dead = append(dead, t.Window)
 		}
-		had, will = had+len(l.dead), will+len(dead.joined())
+		had, will = had+len(l.dead), will+len(dead.Joined())
 	}
 	if will > max(had, maxSensorTombstones) {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a sensor can have %d separate runs of deleted readings, and %s of %s would have more; nothing was deleted",
@@ -277,7 +278,9 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 // lastBefore returns the time of a layer's last live reading before a time, or math.MinInt64. It counts
 // those that a retention only hides, since a longer one shows them again.
 func (b *batch) lastBefore(one []layer, device int32, time int64) (int64, error) {
-	freed := func() int64 { return max(b.view.store.expired.Load().of(keyspace.LayerOwner(one[0].table)), earliest) }
+	freed := func() int64 {
+		return max(b.view.store.expired.Load().of(keyspace.LayerOwner(one[0].table)), corrections.Earliest)
+	}
 	for {
 		from := freed()
 		if time <= from {

@@ -1,0 +1,60 @@
+package corrections
+
+import (
+	"math"
+
+	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// Table is a group's corrections in one table, decoded for readers. It is immutable.
+type Table struct {
+	Table catalog.TableID
+	// BuiltAt is the number of the last change that it is sure to include.
+	BuiltAt uint64
+	// Last is the stamp of the last deletion or backfill.
+	Last topology.Stamp
+	// Sensors is nil if they are too large to hold together.
+	Sensors map[string]*Column
+	Bytes   int64
+}
+
+// Column returns nil for a sensor name that has no corrections.
+func (c *Table) Column(sensor string) *Column {
+	if c.Sensors == nil {
+		return &Column{Latest: math.MaxInt64}
+	}
+	return c.Sensors[sensor]
+}
+
+// Column is the corrections of one sensor name in a group.
+type Column struct {
+	// Latest is the newest time that any of them concerns.
+	Latest int64
+	// BySlot is nil if each must be read from its row.
+	BySlot map[series.Slot]*Sensor
+}
+
+// Sensor is a Row, decoded for readers.
+type Sensor struct {
+	*Row
+	// AllDead holds each layer's dead times, for readers at or above the last deletion.
+	AllDead []DeadTimes
+}
+
+// These are about what corrections take once they are decoded.
+const DecodedGroupBytes, DecodedSensorBytes, decodedLayerBytes, decodedTombstoneBytes = 256, 160, 48, 40
+
+// DecodeForReaders is Decode, and also returns about the memory that the result takes.
+func DecodeForReaders(row []byte) (s *Sensor, bytes int64, _ error) {
+	c, err := Decode(row)
+	if err != nil {
+		return nil, 0, err
+	}
+	s, bytes = &Sensor{Row: c, AllDead: make([]DeadTimes, len(c.Layers))}, DecodedSensorBytes
+	for layer, tombstones := range c.Layers {
+		s.AllDead[layer], bytes = c.Dead(layer, math.MaxUint64), bytes+decodedLayerBytes+decodedTombstoneBytes*int64(len(tombstones))
+	}
+	return s, bytes, nil
+}
