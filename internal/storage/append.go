@@ -10,10 +10,10 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -24,7 +24,7 @@ import (
 type appender struct {
 	envelope command.Envelope
 	runs     command.Runs
-	finder   finder
+	finder   group.Finder
 	writer   series.Writer
 	archiver archiver
 	// pacer counts only new sensors, which take many times as long as readings.
@@ -32,12 +32,12 @@ type appender struct {
 
 	r *Range
 	// The current device is at position device in r.groups[position], which is group.
-	group    *group
+	group    *group.Group
 	position int
 	device   int
 	// open holds the group's columns that the command has used, by its own numbers for
 	// sensors, and used lists those numbers.
-	open []openColumn
+	open []group.OpenColumn
 	used []int
 	// newSensors counts those that group.sensors lacks so far.
 	newSensors int64
@@ -45,14 +45,6 @@ type appender struct {
 	held map[keys.Key]bool
 	// overtaken says that a deletion after its Since may have been of their readings.
 	overtaken bool
-}
-
-type openColumn struct {
-	*series.Column
-	table  catalog.TableID
-	sensor string
-	// bytes is the column's size when it was opened.
-	bytes int
 }
 
 // apply carries out a Write or an Append.
@@ -108,7 +100,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
 	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
 		if runs.Current == 0 {
-			a.finder.find(a.r.groups, runs)
+			a.finder.Find(a.r.groups, runs)
 		}
 		if a.passOverHeld(position, &result.Held) {
 			continue
@@ -125,38 +117,38 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 			continue
 		}
 		if corrected && !column.Has(slot, math.MinInt64) {
-			if err := a.recall(sensorSlot{column, slot}, stamp); err != nil {
+			if err := a.recall(group.Sensor{Column: column, Slot: slot}, stamp); err != nil {
 				return err
 			}
 		}
 		if corrected && a.isBehindCorrected(column, slot) {
-			if resumed, err = a.resume(sensorSlot{column, slot}, stamp, skip); err != nil {
+			if resumed, err = a.resume(group.Sensor{Column: column, Slot: slot}, stamp, skip); err != nil {
 				return err
 			}
 		}
 		if len(a.envelope.TextTables) > 0 && a.envelope.HoldsText(a.runTable()) {
-			fresh := sensorSlot{column, slot}.countBehind(runs.Times[resumed:])
-			if err := a.encodeTexts(sensorSlot{column, slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
+			fresh := group.Sensor{Column: column, Slot: slot}.CountBehind(runs.Times[resumed:])
+			if err := a.encodeTexts(group.Sensor{Column: column, Slot: slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
 				return err
 			}
 		}
-		a.appendTo(sensorSlot{column, slot}, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
+		a.appendTo(group.Sensor{Column: column, Slot: slot}, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
 	}
 	return runs.Err()
 }
 
 // appendTo is series.Writer.Append for a sensor of the current group.
-func (a *appender) appendTo(sensor sensorSlot, times []int64, values []float64, stamp topology.Stamp, skip func(int)) {
-	before := sensor.column.Sensors()
-	a.writer.Append(sensor.column, sensor.slot, times, values, stamp, skip)
-	a.newSensors += int64(sensor.column.Sensors() - before)
+func (a *appender) appendTo(sensor group.Sensor, times []int64, values []float64, stamp topology.Stamp, skip func(int)) {
+	before := sensor.Column.Sensors()
+	a.writer.Append(sensor.Column, sensor.Slot, times, values, stamp, skip)
+	a.newSensors += int64(sensor.Column.Sensors() - before)
 }
 
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
 	a.held, a.overtaken = nil, false
-	a.finder.release()
+	a.finder.Release()
 	a.archiver.flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {
 		r.publish()
@@ -169,35 +161,35 @@ func (a *appender) end() {
 func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 	number := a.runs.Sensor
 	for number >= len(a.open) {
-		a.open = append(a.open, openColumn{})
+		a.open = append(a.open, group.OpenColumn{})
 	}
 	if open := &a.open[number]; open.Column == nil {
-		switch position := a.finder.runs[a.runs.Current]; {
+		switch position := a.finder.Runs[a.runs.Current]; {
 		case !a.r.noteTable(a.runs.Sensors[number].Table):
 			return nil, 0
-		case found && position != notFound:
-			*open = a.finder.columns[position].openColumn
+		case found && position != group.NotFound:
+			*open = a.finder.Columns[position].OpenColumn
 		default:
 			*open = a.findOrAddColumn(a.runs.Sensors[number])
 		}
-		open.bytes = open.Bytes()
+		open.BytesBefore = open.Bytes()
 		a.used = append(a.used, number)
 	}
-	return a.open[number].Column, a.group.current().slots[a.device]
+	return a.open[number].Column, a.group.Current().Slots[a.device]
 }
 
 // findOrAddColumn first splits a group that has too many columns for its sensors.
-func (a *appender) findOrAddColumn(sensor command.Sensor) openColumn {
+func (a *appender) findOrAddColumn(sensor command.Sensor) group.OpenColumn {
 	for {
 		g := a.group
-		column, name := g.findColumn(sensor.Table, sensor.Name)
+		column, name := g.FindColumn(sensor.Table, sensor.Name)
 		if column == nil && !a.sparse() {
 			a.pacer.Step()
 			name = string(sensor.Name)
-			column = g.newColumn(sensor.Table, name)
+			column = g.NewColumn(sensor.Table, name)
 		}
 		if column != nil {
-			return openColumn{Column: column, table: sensor.Table, sensor: name}
+			return group.OpenColumn{Column: column, Table: sensor.Table, Sensor: name}
 		}
 		a.splitGroup()
 		a.seek(a.runs.Device)
@@ -205,29 +197,29 @@ func (a *appender) findOrAddColumn(sensor command.Sensor) openColumn {
 }
 
 func (a *appender) sparse() bool {
-	a.group.sensors.Add(a.newSensors)
+	a.group.Sensors.Add(a.newSensors)
 	a.newSensors = 0
-	return a.group.sparse()
+	return a.group.Sparse()
 }
 
 // moveToFound makes the current run's device the current one, if the finder found it and its group is still as it was.
 func (a *appender) moveToFound() bool {
-	found := a.finder.devices[a.runs.Batch[a.runs.Current].Device]
-	if found.visit == notFound {
+	found := a.finder.Devices[a.runs.Batch[a.runs.Current].Device]
+	if found.Visit == group.NotFound {
 		return false
 	}
-	v := &a.finder.visits[found.visit]
-	if v.group.current() != v.layout {
+	v := &a.finder.Visits[found.Visit]
+	if v.Group.Current() != v.Layout {
 		return false
 	}
-	if a.group != v.group {
-		if a.r.groups[v.position].group != v.group {
+	if a.group != v.Group {
+		if a.r.groups[v.Position].Group != v.Group {
 			return false
 		}
 		a.leaveGroup()
-		a.group, a.position = v.group, v.position
+		a.group, a.position = v.Group, v.Position
 	}
-	a.device = int(found.position)
+	a.device = int(found.Position)
 	return true
 }
 
@@ -238,12 +230,12 @@ func (a *appender) seek(device []byte) bool {
 		return true
 	}
 	key := keys.Key(device)
-	l, name := lineOf(key)
+	l, name := group.LineOf(key)
 	if l == nil || !a.r.span.Contains(key) {
 		return false
 	}
 	a.makeRoom(device, l)
-	a.group.addDevice(a.device, name)
+	a.group.AddDevice(a.device, name)
 	a.r.memoryChange = a.r.store.nextChange()
 	return true
 }
@@ -252,38 +244,38 @@ func (a *appender) seek(device []byte) bool {
 // such group, the current one is nil, and a new one belongs after position.
 func (a *appender) enter(device []byte) (inGroup, found bool) {
 	groups, position := a.r.groups, a.position
-	if a.group == nil || string(device) < string(groups[position].start) ||
-		position+1 < len(groups) && string(device) >= string(groups[position+1].start) {
+	if a.group == nil || string(device) < string(groups[position].Start) ||
+		position+1 < len(groups) && string(device) >= string(groups[position+1].Start) {
 		a.leaveGroup()
-		position = locate(groups, device)
+		position = group.Locate(groups, device)
 	}
 	var name []byte
 	a.position = position
 	if position >= 0 {
-		name, inGroup = nameIn(groups[position].line, device)
+		name, inGroup = group.NameIn(groups[position].Line, device)
 	}
 	if !inGroup {
 		a.leaveGroup()
 		return false, false
 	}
-	a.group = groups[position].group
-	a.device, found = search(a.group.current().names, name)
+	a.group = groups[position].Group
+	a.device, found = group.Search(a.group.Current().Names, name)
 	return true, found
 }
 
 // makeRoom moves to the place of a new device of line l, in a group that can take it.
-func (a *appender) makeRoom(device []byte, l *line) {
+func (a *appender) makeRoom(device []byte, l *group.Line) {
 	a.pacer.Step()
 	for {
 		switch inGroup, _ := a.enter(device); {
 		case !inGroup:
-			a.insertGroup(max(keys.Key(l.prefix), a.r.span.Start), l)
+			a.insertGroup(max(keys.Key(l.Prefix), a.r.span.Start), l)
 			return
-		case !a.group.full() && !a.sparse():
+		case !a.group.Full() && !a.sparse():
 			return
-		case a.device == len(a.group.current().names):
+		case a.device == len(a.group.Current().Names):
 			// A fleet that registers in order leaves full groups behind it.
-			a.insertGroup(l.device(a.group.current().names[a.device-1]).Next(), l)
+			a.insertGroup(l.Device(a.group.Current().Names[a.device-1]).Next(), l)
 			return
 		default:
 			a.splitGroup()
@@ -292,20 +284,20 @@ func (a *appender) makeRoom(device []byte, l *line) {
 }
 
 // insertGroup adds an empty group after the current position, and moves to it.
-func (a *appender) insertGroup(start keys.Key, l *line) {
+func (a *appender) insertGroup(start keys.Key, l *group.Line) {
 	a.leaveGroup()
-	a.group, a.position, a.device = newGroup(l, a.r.shelves[0]), a.position+1, 0
-	a.r.groups = slices.Insert(a.r.editGroups(), a.position, indexEntry{start, a.group})
+	a.group, a.position, a.device = group.New(l, a.r.shelves[0]), a.position+1, 0
+	a.r.groups = slices.Insert(a.r.editGroups(), a.position, group.Entry{Start: start, Group: a.group})
 }
 
 // splitGroup replaces the current group with its halves.
 func (a *appender) splitGroup() {
 	g := a.group
 	a.leaveGroup()
-	names := g.current().names
+	names := g.Current().Names
 	half, groups := len(names)/2, a.r.editGroups()
-	groups[a.position].group = g.part(names[:half], expiry{}, &a.writer)
-	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(names[half:], expiry{}, &a.writer)})
+	groups[a.position].Group = g.Part(names[:half], group.Expiry{}, &a.writer)
+	a.r.groups = slices.Insert(groups, a.position+1, group.Entry{Start: g.Line.Device(names[half]), Group: g.Part(names[half:], group.Expiry{}, &a.writer)})
 }
 
 // leaveGroup publishes what was added to the current group.
@@ -314,30 +306,30 @@ func (a *appender) leaveGroup() {
 	if g == nil {
 		return
 	}
-	g.publish()
+	g.Publish()
 	growth := 0
 	for _, number := range a.used {
 		if a.newSensors != 0 {
 			a.pacer.Step()
 		}
 		growth += a.publishColumn(&a.open[number])
-		a.open[number] = openColumn{}
+		a.open[number] = group.OpenColumn{}
 	}
-	g.bytes.Add(int64(growth))
+	g.Bytes.Add(int64(growth))
 	if a.newSensors != 0 {
-		g.sensors.Add(a.newSensors)
+		g.Sensors.Add(a.newSensors)
 	}
 	a.group, a.used, a.newSensors = nil, a.used[:0], 0
 }
 
 // publishColumn returns by how many bytes a column of the current group has grown.
-func (a *appender) publishColumn(open *openColumn) int {
+func (a *appender) publishColumn(open *group.OpenColumn) int {
 	g := a.group
-	a.archiver.target = target{g.line, g.current(), open.table, open.sensor}
+	a.archiver.target = target{g.Line, g.Current(), open.Table, open.Sensor}
 	if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
-		a.r.swollen[open.Column] = columnOwner{g, open.table}
+		a.r.swollen[open.Column] = columnOwner{g, open.Table}
 	}
-	return open.Bytes() - open.bytes
+	return open.Bytes() - open.BytesBefore
 }
 
 // archiver is the series.Archive of one column at a time. It gathers blocks for the
@@ -372,7 +364,7 @@ func (a *archiver) set(t target, slot series.Slot, last int64) {
 		written := new(atomic.Bool)
 		a.job, a.written = &job{batch: new(pebble.Batch), onWritten: []func(){func() { written.Store(true) }}}, written
 	}
-	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.nameOf(slot)), last)
+	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.NameOf(slot)), last)
 	set(a.job.batch, a.key, a.value)
 }
 

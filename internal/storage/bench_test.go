@@ -214,8 +214,8 @@ func (p *plant) scanOrders(b *testing.B) {
 	visit := func(batch scan.Batch) error { return batch.ScanRows(ordersTable, func(scan.Rows) bool { return true }) }
 	b.ReportAllocs()
 	for b.Loop() {
-		g := pick(p.random, p.groups.overlapping(p.lineSpan(0)))
-		g.rows.Changed(ordersTable, 7, len(g.current().names), p.stamp, p.store.nextChange())
+		g := pick(p.random, p.groups.Overlapping(p.lineSpan(0)))
+		g.Rows.Changed(ordersTable, 7, len(g.Current().Names), p.stamp, p.store.nextChange())
 		p.publish()
 		p.read(b, p.lineSpan(0), visit)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
@@ -57,7 +58,7 @@ func (c *changer) close() {
 func status(s command.Status) command.Result { return command.Result{Status: s} }
 
 func (c *changer) apply() command.Result {
-	if slices.ContainsFunc(c.Mutations, func(m backend.Mutation) bool { return !isDevice(m.Device) }) {
+	if slices.ContainsFunc(c.Mutations, func(m backend.Mutation) bool { return !group.IsDevice(m.Device) }) {
 		return status(command.Failed)
 	}
 	switch c.Kind {
@@ -93,7 +94,7 @@ func (c *changer) apply() command.Result {
 	if !c.r.span.Contains(c.Request.Anchor) {
 		return status(command.OutOfSpan)
 	}
-	if !isDevice(c.Request.Anchor) {
+	if !group.IsDevice(c.Request.Anchor) {
 		return status(command.Failed)
 	}
 	switch recorded := c.recorded(); c.Kind {
@@ -383,11 +384,11 @@ func (c *changer) note(err error) {
 // get returns a row's newest chain.
 func (c *changer) get(id keyspace.RowID) (chain rows.Chain) {
 	c.pacer.Step()
-	g := c.r.groups.holding(id.Device)
+	g := c.r.groups.Holding(id.Device)
 	if g == nil || !slices.Contains(c.r.tables, id.Table) {
 		return chain
 	}
-	key := c.diskKey(id, g.shelf)
+	key := c.diskKey(id, g.Shelf)
 	if hasPacks(c.r.tables, id.Table) {
 		c.note(c.r.unpackAround(key))
 		c.r.limitRows()
@@ -432,12 +433,12 @@ func (c *changer) put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 	}
 	chain.Prune(c.r.horizon)
 	if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {
-		c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.shelf)), past.Append(nil))
+		c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.Shelf)), past.Append(nil))
 	}
-	a.group.occupied = false
-	a.group.rows.Changed(id.Table, a.device, len(a.group.current().names), changed, c.number)
+	a.group.Occupied = false
+	a.group.Rows.Changed(id.Table, a.device, len(a.group.Current().Names), changed, c.number)
 	c.chain = chain.Append(c.chain[:0])
-	key, encoded := c.arena.Keep(c.diskKey(id, a.group.shelf), c.chain)
+	key, encoded := c.arena.Keep(c.diskKey(id, a.group.Shelf), c.chain)
 	c.r.rows.Set(key, encoded)
 	c.r.limitRows()
 	c.note(c.r.store.Err())

@@ -296,7 +296,7 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 		t.Fatalf("%d rows came in %d pieces", next, pieces)
 	}
 	check(t, save(r))
-	if len(r.published.Load().rows.Overlay()) != 0 || r.groups[0].rows.Get(ordersTable, 1, 2) != nil {
+	if len(r.published.Load().rows.Overlay()) != 0 || r.groups[0].Rows.Get(ordersTable, 1, 2) != nil {
 		t.Fatal("the table is still in memory")
 	}
 }

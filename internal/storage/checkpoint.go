@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/group"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/wire"
 )
@@ -117,7 +118,7 @@ type checkpointReader struct {
 }
 
 // readCheckpoint returns a checkpoint's groups, and the files that they lie in.
-func (s *Store) readCheckpoint(file uint64) (index, map[uint64]fileUse, error) {
+func (s *Store) readCheckpoint(file uint64) (group.Index, map[uint64]fileUse, error) {
 	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: map[uint64]fileUse{}}
 	if err := r.finish(file, r.readAll(file)); err != nil {
 		return nil, nil, err

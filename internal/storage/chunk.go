@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -79,16 +80,16 @@ func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bo
 		switch g := &e.image.groups[e.group]; {
 		case !e.started:
 			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true
-		case e.table == len(g.layout.tables()):
+		case e.table == len(g.layout.Tables()):
 			e.group, e.table, e.started = e.group+1, 0, false
 			if e.byGroup {
 				limit = 0
 			}
-		case e.sensor == len(g.layout.tables()[e.table].sensors):
+		case e.sensor == len(g.layout.Tables()[e.table].Sensors):
 			e.table, e.sensor = e.table+1, 0
 		default:
-			t := &g.layout.tables()[e.table]
-			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.id), t.sensors[e.sensor])
+			t := &g.layout.Tables()[e.table]
+			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.ID), t.Sensors[e.sensor])
 			chunk = e.image.columns[e.column].Append(chunk, e.image.oldest)
 			e.sensor, e.column = e.sensor+1, e.column+1
 		}
@@ -97,9 +98,9 @@ func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bo
 }
 
 func appendGroup(dst []byte, g *groupImage) []byte {
-	dst = wire.AppendBytes(wire.AppendBytes(dst, g.start), g.line.device(g.layout.names[0]))
-	dst = wire.AppendBytes(wire.AppendUint(dst, g.shelf), g.layout.slots)
-	for _, name := range g.layout.names {
+	dst = wire.AppendBytes(wire.AppendBytes(dst, g.Start), g.Line.Device(g.layout.Names[0]))
+	dst = wire.AppendBytes(wire.AppendUint(dst, g.Shelf), g.layout.Slots)
+	for _, name := range g.layout.Names {
 		dst = wire.AppendBytes(dst, name)
 	}
 	return dst
@@ -107,7 +108,7 @@ func appendGroup(dst []byte, g *groupImage) []byte {
 
 // imageDecoder rebuilds groups from what imageEncoder wrote.
 type imageDecoder struct {
-	groups index
+	groups group.Index
 	writer series.Writer
 }
 
@@ -118,8 +119,8 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		d.readGroup(in)
 	case kind == recordColumn && len(d.groups) > 0:
 		g, table, sensor := d.groups[len(d.groups)-1], catalog.TableID(in.Uint()), in.Text()
-		if column := d.writer.Read(in, g.line.phase(sensor)); column != nil {
-			g.addColumn(table, sensor, column)
+		if column := d.writer.Read(in, g.Line.Phase(sensor)); column != nil {
+			g.AddColumn(table, sensor, column)
 		}
 	default:
 		in.Fail()
@@ -128,22 +129,22 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 
 func (d *imageDecoder) readGroup(in *wire.Reader) {
 	start := keys.Key(in.Text())
-	l, _ := lineOf(keys.Key(in.Text()))
-	g := newGroup(l, keyspace.Shelf(in.Uint()))
-	g.draft.slots = slices.Clone(in.Bytes())
-	for range g.draft.slots {
-		g.draft.names = append(g.draft.names, in.Text())
+	l, _ := group.LineOf(keys.Key(in.Text()))
+	g := group.New(l, keyspace.Shelf(in.Uint()))
+	g.Draft.Slots = slices.Clone(in.Bytes())
+	for range g.Draft.Slots {
+		g.Draft.Names = append(g.Draft.Names, in.Text())
 	}
-	if count := len(g.draft.slots); l == nil || count == 0 || count > scan.MaxBatchDevices {
+	if count := len(g.Draft.Slots); l == nil || count == 0 || count > scan.MaxBatchDevices {
 		in.Fail()
 		return
 	}
-	d.groups = append(d.groups, indexEntry{start, g})
+	d.groups = append(d.groups, group.Entry{Start: start, Group: g})
 }
 
-func (d *imageDecoder) finish() index {
+func (d *imageDecoder) finish() group.Index {
 	for _, e := range d.groups {
-		e.publish()
+		e.Publish()
 	}
 	return d.groups
 }

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -21,7 +22,7 @@ type correctedSensor struct {
 }
 
 func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s correctedSensor, err error) {
-	s = correctedSensor{table: table, name: sensor, key: a.group.sensorPrefix(keyspace.LayerTable(table), a.group.current().names[a.device], sensor)}
+	s = correctedSensor{table: table, name: sensor, key: a.group.SensorPrefix(keyspace.LayerTable(table), a.group.Current().Names[a.device], sensor)}
 	var row []byte
 	if slices.Contains(a.r.tables, keyspace.LayerTable(table)) {
 		if row, err = a.r.getHidden(s.key); err != nil {
@@ -36,20 +37,20 @@ func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
 	s.Changed = stamp
 	a.r.noteTable(keyspace.LayerTable(s.table))
 	a.r.setHidden(a.group, s.key, s.Encode())
-	a.group.correctedAt.Store(a.r.store.nextChange())
+	a.group.CorrectedAt.Store(a.r.store.nextChange())
 }
 
 // findLayer returns the current group's column for a layer, or nil.
 func (a *appender) findLayer(s correctedSensor, layer int) *series.Column {
 	table, name := corrections.LayerColumn(s.table, s.name, layer)
-	column, _ := a.group.findColumn(table, []byte(name))
+	column, _ := a.group.FindColumn(table, []byte(name))
 	return column
 }
 
 // newestIn returns the time of the newest reading that a layer ever took, or math.MinInt64.
 func (a *appender) newestIn(s correctedSensor, layer int) int64 {
 	if column := a.findLayer(s, layer); column != nil {
-		return column.Newest(a.group.current().slots[a.device])
+		return column.Newest(a.group.Current().Slots[a.device])
 	}
 	return math.MinInt64
 }
@@ -107,8 +108,8 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 // resume takes the current run's readings that are not newer than layer 0's newest, and yet are
 // newer than all that deletions have left. It skips the others, and returns how many there were
 // of both kinds. A whole Write that a deletion concerns does not get here.
-func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int)) (int, error) {
-	behind := sensor.countBehind(a.runs.Times)
+func (a *appender) resume(sensor group.Sensor, stamp topology.Stamp, skip func(int)) (int, error) {
+	behind := sensor.CountBehind(a.runs.Times)
 	s, err := a.loadCorrections(a.runTable(), string(a.runs.Sensors[a.runs.Sensor].Name))
 	if err != nil {
 		return 0, err
@@ -120,15 +121,6 @@ func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int
 	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
 }
 
-// countBehind returns how many of a run's first readings are not newer than the sensor's newest. A run need not be in order.
-func (s sensorSlot) countBehind(times []int64) int {
-	newest := s.column.Newest(s.slot)
-	if i := slices.IndexFunc(times, func(time int64) bool { return time > newest }); i >= 0 {
-		return i
-	}
-	return len(times)
-}
-
 // applyLate carries out the part of a backfill whose readings are older than their sensors' newest.
 // It passes over the sensors that have been corrected since those times were found vacant.
 func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (count int, _ error) {
@@ -138,13 +130,13 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 		if a.passOverHeld(count, &result.Held) {
 			continue
 		}
-		var sensor sensorSlot
+		var sensor group.Sensor
 		named := runs.Sensors[runs.Sensor]
 		if _, found := a.enter(runs.Device); found {
-			sensor.column, _ = a.group.findColumn(named.Table, named.Name)
-			sensor.slot = a.group.current().slots[a.device]
+			sensor.Column, _ = a.group.FindColumn(named.Table, named.Name)
+			sensor.Slot = a.group.Current().Slots[a.device]
 		}
-		if sensor.column == nil || sensor.column.Newest(sensor.slot) < runs.Times[len(runs.Times)-1] {
+		if sensor.Column == nil || sensor.Column.Newest(sensor.Slot) < runs.Times[len(runs.Times)-1] {
 			for i := range runs.Times {
 				skip(i)
 			}
@@ -168,7 +160,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 
 // addToLayer gives a further layer those of the current run's first count readings that
 // come after a time and after each other. It skips the rest.
-func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, after int64, stamp topology.Stamp, skip func(int)) error {
+func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int, after int64, stamp topology.Stamp, skip func(int)) error {
 	times, values := a.runs.Times[:count], a.runs.Values[:count]
 	layer, taken := 0, 0
 	for i, time := range times {
@@ -212,14 +204,14 @@ func (a *appender) chooseLayer(s correctedSensor, time int64) int {
 
 // appendToLayer adds readings to the current device. It splits no group, since the caller holds one of its columns.
 func (a *appender) appendToLayer(s correctedSensor, layer int, times []int64, values []float64, stamp topology.Stamp) {
-	g, open := a.group, openColumn{table: keyspace.LayerTable(s.table), sensor: corrections.LayerName(s.name, layer)}
-	open.Column, _ = g.findColumn(open.table, []byte(open.sensor))
+	g, open := a.group, group.OpenColumn{Table: keyspace.LayerTable(s.table), Sensor: corrections.LayerName(s.name, layer)}
+	open.Column, _ = g.FindColumn(open.Table, []byte(open.Sensor))
 	if open.Column == nil {
-		open.Column = g.newColumn(open.table, open.sensor)
+		open.Column = g.NewColumn(open.Table, open.Sensor)
 	}
-	open.bytes = open.Bytes()
-	a.appendTo(sensorSlot{open.Column, g.current().slots[a.device]}, times, values, stamp, func(int) {})
-	g.bytes.Add(int64(a.publishColumn(&open)))
+	open.BytesBefore = open.Bytes()
+	a.appendTo(group.Sensor{Column: open.Column, Slot: g.Current().Slots[a.device]}, times, values, stamp, func(int) {})
+	g.Bytes.Add(int64(a.publishColumn(&open)))
 }
 
 // isBehindCorrected reports whether the current run starts no later than its sensor's newest

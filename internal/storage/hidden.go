@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
@@ -15,11 +16,6 @@ import (
 
 // A series table keeps what it knows of a sensor, beside its readings, in hidden rows. Being rows,
 // they are saved, split and sent with their range. Their keys start with the sensor's name.
-
-// sensorPrefix returns what the keys of one sensor's hidden rows in a table share.
-func (g *group) sensorPrefix(table catalog.TableID, device, sensor string) []byte {
-	return slices.Clip(wire.AppendBytes(g.line.appendDevice(keyspace.RowPrefix(g.shelf, table), device), sensor))
-}
 
 // scanRaw shows the applier the chains from key from up to end, while visit returns true.
 func (r *Range) scanRaw(from, end []byte, visit func(key, chain []byte) bool) error {
@@ -38,21 +34,21 @@ func (r *Range) scanHidden(from, end []byte, visit func(key []byte, chain *rows.
 }
 
 // setHidden replaces a hidden row of a group for readers at every stamp. An empty row deletes it.
-func (r *Range) setHidden(g *group, key, row []byte) { r.setHiddenUntil(g, key, row, 0) }
+func (r *Range) setHidden(g *group.Group, key, row []byte) { r.setHiddenUntil(g, key, row, 0) }
 
 // setHiddenUntil is setHidden for a row that expires after a stamp, unless that is 0.
-func (r *Range) setHiddenUntil(g *group, key, row []byte, expires topology.Stamp) {
+func (r *Range) setHiddenUntil(g *group.Group, key, row []byte, expires topology.Stamp) {
 	var chain rows.Chain
 	if len(row) > 0 {
 		chain.Versions = []rows.Version{{Row: row, Expires: expires}}
 	}
-	g.occupied, r.hiddenChanged = false, true
+	g.Occupied, r.hiddenChanged = false, true
 	r.rows.Set(string(key), chain.Append(nil))
 	r.limitRows()
 }
 
 // freeHidden deletes a hidden row that had some bytes.
-func (r *Range) freeHidden(g *group, key []byte, bytes int) {
+func (r *Range) freeHidden(g *group.Group, key []byte, bytes int) {
 	if r.freedBytes == nil {
 		r.freedBytes = map[string]int64{}
 	}
@@ -68,15 +64,15 @@ func (r *Range) freeHidden(g *group, key []byte, bytes int) {
 
 // sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
 // longer needed. The devices are numbered by their position in the group.
-func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, needless func(device int, sensor string, row []byte) bool) error {
+func (r *Range) sweepHidden(g *group.Group, table catalog.TableID, first, end int, needless func(device int, sensor string, row []byte) bool) error {
 	if first >= end || !slices.Contains(r.tables, table) {
 		return nil
 	}
-	names := g.current().names
-	from, to := g.deviceRows(table, names[first], names[end-1])
+	names := g.Current().Names
+	from, to := g.DeviceRows(table, names[first], names[end-1])
 	return r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
 		id := keyspace.ParseRowKey(key)
-		name, _ := nameIn(g.line, id.Device)
+		name, _ := group.NameIn(g.Line, id.Device)
 		device, _ := slices.BinarySearch(names, string(name))
 		in := wire.NewReader([]byte(id.Key))
 		if needless(device, in.Text(), chain.At(noStamp)) {

@@ -345,12 +345,12 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 	var leaving []series.Snapshot
 	archive := archiver{store: r.store}
 	for _, e := range r.published.Load().groups {
-		for _, t := range e.layout.Load().tables() {
-			for i, column := range t.columns {
+		for _, t := range e.Layout.Load().Tables() {
+			for i, column := range t.Columns {
 				// The layout is loaded after the snapshot, so that it names all of its slots.
 				snapshot := column.Snapshot()
-				archive.target = target{e.line, e.layout.Load(), t.id, t.sensors[i]}
-				w.Flush(snapshot, e.line.phase(t.sensors[i]), &archive)
+				archive.target = target{e.Line, e.Layout.Load(), t.ID, t.Sensors[i]}
+				w.Flush(snapshot, e.Line.Phase(t.Sensors[i]), &archive)
 				if snapshot.Leaving() {
 					leaving = append(leaving, snapshot)
 				}

@@ -202,9 +202,9 @@ func (r *Range) audit(task *cpu.Task, within gap) (audit, error) {
 	a := audit{view: v, since: within.since, until: map[catalog.TableID]int64{}, newest: map[catalog.TableID]int64{}}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
-		for _, t := range b.layout.tables() {
-			for i, column := range t.columns {
-				if err := a.checkColumn(b, target{b.group.line, b.layout, t.id, t.sensors[i]}, column.Snapshot()); err != nil {
+		for _, t := range b.layout.Tables() {
+			for i, column := range t.Columns {
+				if err := a.checkColumn(b, target{b.group.Line, b.layout, t.ID, t.Sensors[i]}, column.Snapshot()); err != nil {
 					return err
 				}
 			}
@@ -267,7 +267,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 			return err
 		}
 		if lacking != nothingMissed {
-			hole := gap{span: keys.Point(column.line.device(name)), since: lacking, hole: true, doubted: true}
+			hole := gap{span: keys.Point(column.line.Device(name)), since: lacking, hole: true, doubted: true}
 			if a.hole != nil {
 				hole = hole.joined(*a.hole)
 			}

@@ -119,7 +119,7 @@ func (v *View) Records(visit func(command.Request, command.Decision)) (err error
 	}
 	var shelves []keyspace.Shelf
 	for _, e := range v.contents.groups {
-		shelves = union(shelves, e.shelf)
+		shelves = union(shelves, e.Shelf)
 	}
 	var chain rows.Chain
 	for _, s := range shelves {

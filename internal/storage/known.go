@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -19,25 +20,25 @@ import (
 
 // knownDevice is a device as it was published.
 type knownDevice struct {
-	group  *group
-	layout *layout
+	group  *group.Group
+	layout *group.Layout
 	name   string
 	slot   series.Slot
 }
 
 func (c *contents) findDevice(device []byte) (_ knownDevice, found bool) {
-	i := locate(c.groups, device)
+	i := group.Locate(c.groups, device)
 	if i < 0 {
 		return knownDevice{}, false
 	}
-	g := c.groups[i].group
-	name, inLine := nameIn(g.line, device)
-	l := g.layout.Load()
-	position, found := search(l.names, name)
+	g := c.groups[i].Group
+	name, inLine := group.NameIn(g.Line, device)
+	l := g.Layout.Load()
+	position, found := group.Search(l.Names, name)
 	if !inLine || !found {
 		return knownDevice{}, false
 	}
-	return knownDevice{g, l, l.names[position], l.slots[position]}, true
+	return knownDevice{g, l, l.Names[position], l.Slots[position]}, true
 }
 
 // Knows reports whether a device is in memory, with a column for a sensor of a series table. An empty
@@ -45,7 +46,7 @@ func (c *contents) findDevice(device []byte) (_ knownDevice, found bool) {
 // them has counts for all. Any goroutine may call it.
 func (r *Range) Knows(device []byte, table catalog.TableID, sensor string) bool {
 	d, found := r.published.Load().findDevice(device)
-	return found && (sensor == "" || d.layout.find(table, sensor) != nil)
+	return found && (sensor == "" || d.layout.Find(table, sensor) != nil)
 }
 
 // Fits reports whether readings are of a sensor that the range Knows, and give it no new layer. An ordinary write may
@@ -53,7 +54,7 @@ func (r *Range) Knows(device []byte, table catalog.TableID, sensor string) bool 
 func (r *Range) Fits(o command.Offer) bool {
 	c := r.published.Load()
 	d, found := c.findDevice(o.Device)
-	if !found || d.layout.find(o.Table, o.Sensor) == nil {
+	if !found || d.layout.Find(o.Table, o.Sensor) == nil {
 		return false
 	}
 	corrected := slices.Contains(c.tables, keyspace.LayerTable(o.Table))
@@ -92,7 +93,7 @@ func (r *Range) Fits(o command.Offer) bool {
 
 // newestIn is appender.newestIn for any goroutine.
 func (d knownDevice) newestIn(o command.Offer, layer int) int64 {
-	if column := d.layout.find(corrections.LayerColumn(o.Table, o.Sensor, layer)); column != nil {
+	if column := d.layout.Find(corrections.LayerColumn(o.Table, o.Sensor, layer)); column != nil {
 		return column.Snapshot().Newest(d.slot)
 	}
 	return math.MinInt64
@@ -100,13 +101,13 @@ func (d knownDevice) newestIn(o command.Offer, layer int) int64 {
 
 // hasLayerBefore reports whether the sensor has any further layer, and one that ends before the readings.
 func (d knownDevice) hasLayerBefore(o command.Offer) (layered, before bool) {
-	t := d.layout.table(keyspace.LayerTable(o.Table))
+	t := d.layout.Table(keyspace.LayerTable(o.Table))
 	if t == nil {
 		return false, false
 	}
 	prefix := o.Sensor + "\x00"
-	for i, _ := slices.BinarySearch(t.sensors, prefix); i < len(t.sensors) && !before && strings.HasPrefix(t.sensors[i], prefix); i++ {
-		if newest := t.columns[i].Snapshot().Newest(d.slot); newest != math.MinInt64 {
+	for i, _ := slices.BinarySearch(t.Sensors, prefix); i < len(t.Sensors) && !before && strings.HasPrefix(t.Sensors[i], prefix); i++ {
+		if newest := t.Columns[i].Snapshot().Newest(d.slot); newest != math.MinInt64 {
 			layered, before = true, newest < o.Times[0]
 		}
 	}
@@ -120,7 +121,7 @@ func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*c
 		return nil, err
 	}
 	defer r.store.pins.remove(p)
-	key, overlay := d.group.sensorPrefix(keyspace.LayerTable(o.Table), d.name, o.Sensor), c.rows.Overlay()
+	key, overlay := d.group.SensorPrefix(keyspace.LayerTable(o.Table), d.name, o.Sensor), c.rows.Overlay()
 	var encoded []byte
 	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
 		return overlay.Scan(disk, key, append(key, 0), func(_, chain []byte) bool {

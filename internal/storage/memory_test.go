@@ -20,7 +20,7 @@ func TestRangeThatLeftTheNodeLeavesItsMemory(t *testing.T) {
 	appendReadings(r, 1, steady(deviceA, epoch, 100))
 	expect(t, r, 1, change(command.Commit, request(1, deviceA), mutation(deviceA, 0, 1)), command.Done)
 	expectRows(t, r, 1, nil, 1)
-	old := weak.Make(r.groups[0].current().tables()[0].columns[0])
+	old := weak.Make(r.groups[0].Current().Tables()[0].Columns[0])
 
 	staged := stage(t, r.Export(), r.store, 1, keyspace.Everything)
 	check(t, await(func(done func(error)) { r = staged.Install(nil, []statemachine.Range{r}, done).(*Range) }))

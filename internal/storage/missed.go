@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/series"
 )
 
@@ -13,24 +14,24 @@ const nothingMissed = math.MaxInt64
 // missedSince returns a time before which no block ends that the arriving groups have
 // archived and the held ones have not. It reads only memory, so a replica that was away
 // for minutes need not compare a month of keys with its peer.
-func missedSince(arriving, held index) int64 {
+func missedSince(arriving, held group.Index) int64 {
 	since := int64(nothingMissed)
 	var known []heldDevice
 	for _, e := range arriving {
-		l := e.current()
+		l := e.Current()
 		known = known[:0]
-		for _, name := range l.names {
+		for _, name := range l.Names {
 			var device heldDevice
-			if g := held.holding(e.line.device(name)); g != nil {
-				device.layout = g.current()
-				position, _ := slices.BinarySearch(device.layout.names, name)
-				device.slot = device.layout.slots[position]
+			if g := held.Holding(e.Line.Device(name)); g != nil {
+				device.layout = g.Current()
+				position, _ := slices.BinarySearch(device.layout.Names, name)
+				device.slot = device.layout.Slots[position]
 			}
 			known = append(known, device)
 		}
-		for _, t := range l.tables() {
-			for sensor := range t.sensors {
-				since = min(since, t.missedSince(sensor, l.slots, known))
+		for _, t := range l.Tables() {
+			for sensor := range t.Sensors {
+				since = min(since, columnMissedSince(&t, sensor, l.Slots, known))
 			}
 		}
 	}
@@ -39,14 +40,14 @@ func missedSince(arriving, held index) int64 {
 
 // heldDevice is where a replica that is being replaced has a device. Its layout is nil if nowhere.
 type heldDevice struct {
-	layout *layout
+	layout *group.Layout
 	slot   series.Slot
 }
 
-// missedSince is the function of that name for one column. slots and known are by device.
-func (t *seriesTable) missedSince(sensor int, slots []series.Slot, known []heldDevice) int64 {
-	since, arriving := int64(nothingMissed), t.columns[sensor].Snapshot()
-	var in *layout
+// columnMissedSince is missedSince for one column. slots and known are by device.
+func columnMissedSince(t *group.Table, sensor int, slots []series.Slot, known []heldDevice) int64 {
+	since, arriving := int64(nothingMissed), t.Columns[sensor].Snapshot()
+	var in *group.Layout
 	var held *series.Column
 	for i, device := range known {
 		archived, found := arriving.Archived(slots[i])
@@ -54,7 +55,9 @@ func (t *seriesTable) missedSince(sensor int, slots []series.Slot, known []heldD
 			continue
 		}
 		if device.layout != in {
-			in, held = device.layout, device.layout.column(t, sensor)
+			if in, held = device.layout, nil; in != nil {
+				held = in.Find(t.ID, t.Sensors[sensor])
+			}
 		}
 		if held == nil {
 			return math.MinInt64
@@ -64,16 +67,4 @@ func (t *seriesTable) missedSince(sensor int, slots []series.Slot, known []heldD
 		}
 	}
 	return since
-}
-
-// column returns the column with the same table and name as one of another layout's, or nil.
-func (l *layout) column(like *seriesTable, sensor int) *series.Column {
-	if l == nil || l.table(like.id) == nil {
-		return nil
-	}
-	t := l.table(like.id)
-	if i, found := slices.BinarySearch(t.sensors, like.sensors[sensor]); found {
-		return t.columns[i]
-	}
-	return nil
 }

@@ -235,9 +235,3 @@ func (u *unpacker) split(packKey, key []byte, store func(key, chain []byte)) {
 		}
 	}
 }
-
-// deviceRows returns the keys of the rows that some of a group's devices have in a table.
-func (g *group) deviceRows(table catalog.TableID, first, last string) (from, end []byte) {
-	prefix := slices.Clip(keyspace.RowPrefix(g.shelf, table))
-	return g.line.appendDevice(prefix, first), keyspace.AppendBound(prefix, g.line.device(last).Next())
-}

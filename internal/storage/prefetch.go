@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -29,12 +30,12 @@ type derivedRead struct {
 
 // prefetchAfter starts to load the same data in the groups from a position on, and in the views
 // after this one.
-func (v *View) prefetchAfter(groups index, position int, r *reading) {
-	var room [lookAhead]*group
+func (v *View) prefetchAfter(groups group.Index, position int, r *reading) {
+	var room [lookAhead]*group.Group
 	ahead := room[:0]
 	for view := v; len(ahead) < lookAhead; position = 0 {
 		for ; position < len(groups) && len(ahead) < lookAhead; position++ {
-			ahead = append(ahead, groups[position].group)
+			ahead = append(ahead, groups[position].Group)
 		}
 		// A view that is wholly prefetched need not look further, unless it is the last such.
 		view.prefetched = position
@@ -50,28 +51,28 @@ func (v *View) prefetchAfter(groups index, position int, r *reading) {
 
 // prefetch goes down the way to the data a few links at a time. Each group's is a chain of a dozen
 // cache misses, and in these short loops the chains overlap.
-func (r *reading) prefetch(groups []*group) {
+func (r *reading) prefetch(groups []*group.Group) {
 	var room [lookAhead]*series.Column
 	columns := room[:0]
 	for _, g := range groups {
 		prefetch.Value(g)
 	}
 	for i := 0; r.columns > 0 && i < len(groups); i++ {
-		l := groups[i].layout.Load()
-		if t := l.table(r.table); t != nil && r.sensor < len(t.columns) {
-			columns = append(columns, t.columns[r.sensor])
-			prefetch.Value(t.columns[r.sensor])
-			prefetch.Slice(l.slots)
-			prefetch.Slice(t.sensors[:min(len(t.sensors), lookAhead)])
+		l := groups[i].Layout.Load()
+		if t := l.Table(r.table); t != nil && r.sensor < len(t.Columns) {
+			columns = append(columns, t.Columns[r.sensor])
+			prefetch.Value(t.Columns[r.sensor])
+			prefetch.Slice(l.Slots)
+			prefetch.Slice(t.Sensors[:min(len(t.Sensors), lookAhead)])
 		}
 	}
 	for i := 0; (r.rows || r.derivedCount > 0) && i < len(groups); i++ {
-		groups[i].rows.Prefetch(r.rows)
+		groups[i].Rows.Prefetch(r.rows)
 	}
 	series.PrefetchForRead(columns)
 	for _, read := range r.derived[:r.derivedCount] {
 		for _, g := range groups {
-			g.rows.PrefetchDerived(read.table, read.hash)
+			g.Rows.PrefetchDerived(read.table, read.hash)
 		}
 	}
 }

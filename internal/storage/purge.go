@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -30,7 +31,7 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 		return err
 	}
 	defer v.Close()
-	p := purger{view: v, through: through, done: r.purged, next: map[*group]purgeMark{}, job: newJob(nil)}
+	p := purger{view: v, through: through, done: r.purged, next: map[*group.Group]purgeMark{}, job: newJob(nil)}
 	if err := v.Batches(func(b scan.Batch) error { return p.purgeGroup(ctx, b.(*batch)) }); err != nil {
 		return err
 	}
@@ -61,14 +62,14 @@ type purgeMark struct {
 type purger struct {
 	view       *View
 	through    topology.Stamp
-	done, next map[*group]purgeMark
+	done, next map[*group.Group]purgeMark
 	job        *job
 	// prefixes holds those of the partitions that have lost blocks.
 	prefixes map[string]bool
 }
 
 func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
-	old, correctedAt := p.done[b.group], b.group.correctedAt.Load()
+	old, correctedAt := p.done[b.group], b.group.CorrectedAt.Load()
 	p.next[b.group] = old
 	if old.settled && old.correctedAt == correctedAt {
 		return nil
@@ -84,7 +85,7 @@ func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 			if err != nil {
 				return err
 			}
-			return p.purgeSensor(ctx, target{b.group.line, b.layout, table, sensor}, b.layout.slots[device], s, old.through, &mark)
+			return p.purgeSensor(ctx, target{b.group.Line, b.layout, table, sensor}, b.layout.Slots[device], s, old.through, &mark)
 		})
 		if err != nil {
 			return err

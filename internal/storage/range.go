@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -43,12 +44,12 @@ type Range struct {
 	pebbleBytes atomic.Int64
 
 	// purged belongs to the caller of Purge, and reclaimed to that of Reclaim.
-	purged, reclaimed map[*group]purgeMark
+	purged, reclaimed map[*group.Group]purgeMark
 
 	// The rest belongs to the applier.
 
 	header
-	groups index
+	groups group.Index
 	// groupsShared says that readers hold groups, so that it must be copied to change.
 	groupsShared bool
 	rows         rows.Changes
@@ -91,7 +92,7 @@ type header struct {
 
 // contents is what readers see of a range. It is immutable.
 type contents struct {
-	groups          index
+	groups          group.Index
 	rows            rows.Layers
 	tables, dropped []catalog.TableID
 	freed           freeings
@@ -103,7 +104,7 @@ type contents struct {
 	oldest topology.Stamp
 }
 
-func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups index) *Range {
+func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups group.Index) *Range {
 	r := &Range{
 		store: s, id: id, span: span, header: h, groups: groups, floor: h.oldest,
 		horizon: min(h.oldest, s.pins.lowestStamp(span)), memoryChange: s.nextChange(), swollen: map[*series.Column]columnOwner{},
@@ -125,9 +126,9 @@ func (r *Range) publish() {
 }
 
 // editGroups returns the range's index, which the caller may change until publish.
-func (r *Range) editGroups() index {
+func (r *Range) editGroups() group.Index {
 	if r.groupsShared {
-		r.groups, r.groupsShared = append(make(index, 0, len(r.groups)+4), r.groups...), false
+		r.groups, r.groupsShared = append(make(group.Index, 0, len(r.groups)+4), r.groups...), false
 	}
 	return r.groups
 }
@@ -230,7 +231,7 @@ func (r *Range) Forget(oldest topology.Stamp) {
 
 // columnOwner is the group and table of a column.
 type columnOwner struct {
-	*group
+	*group.Group
 	id catalog.TableID
 }
 
@@ -239,8 +240,8 @@ func (r *Range) shed() {
 	budget := 64
 	for column, owner := range r.swollen {
 		before := column.Bytes()
-		if owner.current().table(owner.id) == nil || r.appender.writer.Shed(column) {
-			owner.bytes.Add(int64(column.Bytes() - before))
+		if owner.Current().Table(owner.id) == nil || r.appender.writer.Shed(column) {
+			owner.Bytes.Add(int64(column.Bytes() - before))
 			delete(r.swollen, column)
 		}
 		budget--
@@ -266,8 +267,8 @@ func (r *Range) Split(parts []statemachine.Part, done func(error)) []statemachin
 	missing := r.retire(j)
 	ranges, rest := make([]statemachine.Range, len(parts)), r.groups
 	for i, part := range parts {
-		var groups index
-		groups, rest = rest.cut(part.Span.End, &r.appender.writer)
+		var groups group.Index
+		groups, rest = rest.Cut(part.Span.End, &r.appender.writer)
 		child := s.newRange(part.ID, part.Span, r.header, groups)
 		child.inherit(r)
 		child.pebbleBytes.Store(r.pebbleBytes.Load() * int64(len(groups)) / int64(max(1, len(r.groups))))
@@ -352,10 +353,10 @@ func (r *Range) inherit(from *Range) {
 	r.unswept = r.unswept || from.unswept
 	used := r.shelves[:1]
 	for _, e := range r.groups {
-		used = union(used, e.shelf)
+		used = union(used, e.Shelf)
 	}
 	for column, owner := range from.swollen {
-		if slices.ContainsFunc(r.groups, func(e indexEntry) bool { return e.group == owner.group }) {
+		if slices.ContainsFunc(r.groups, func(e group.Entry) bool { return e.Group == owner.Group }) {
 			r.swollen[column] = owner
 		}
 	}
@@ -381,7 +382,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 		r.store.pins.revokeTable(r.span, keyspace.LayerOwner(table))
 	}
 	for _, e := range r.groups {
-		e.dropTable(table)
+		e.DropTable(table)
 	}
 }
 
@@ -405,9 +406,9 @@ type Size struct {
 func (r *Range) Size() Size {
 	size := Size{Bytes: r.pebbleBytes.Load(), ApplyTime: time.Duration(r.applyNanos.Load())}
 	for _, e := range r.published.Load().groups {
-		size.Sensors += e.sensors.Load()
-		size.Devices += int64(len(e.layout.Load().names))
-		size.Bytes += e.bytes.Load()
+		size.Sensors += e.Sensors.Load()
+		size.Devices += int64(len(e.Layout.Load().Names))
+		size.Bytes += e.Bytes.Load()
 	}
 	return size
 }
@@ -415,7 +416,7 @@ func (r *Range) Size() Size {
 // RecentBytes is what the range's recent readings take in memory, which is more than a save of them takes on disk.
 func (r *Range) RecentBytes() (bytes int64) {
 	for _, e := range r.published.Load().groups {
-		bytes += e.bytes.Load()
+		bytes += e.Bytes.Load()
 	}
 	return bytes
 }
@@ -436,8 +437,8 @@ func (r *Range) Outline() []Run {
 	var pacer cpu.Pacer
 	for i, e := range groups {
 		pacer.Step()
-		names := e.layout.Load().names
-		runs[i] = Run{e.line.device(names[0]), len(names), max(e.sensors.Load(), int64(len(names)))}
+		names := e.Layout.Load().Names
+		runs[i] = Run{e.Line.Device(names[0]), len(names), max(e.Sensors.Load(), int64(len(names)))}
 	}
 	return runs
 }

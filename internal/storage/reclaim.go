@@ -7,6 +7,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/topology"
@@ -30,13 +31,13 @@ func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (comma
 		return status(command.Done), nil
 	}
 	defer a.end()
-	gone := map[*group]map[sensorSlot]bool{}
+	gone := map[*group.Group]map[group.Sensor]bool{}
 	for _, named := range c.Sensors {
 		if _, found := a.enter([]byte(named.Device)); !found {
 			continue
 		}
 		if gone[a.group] == nil {
-			gone[a.group] = map[sensorSlot]bool{}
+			gone[a.group] = map[group.Sensor]bool{}
 		}
 		if err = a.reclaimSensor(stamp, c, named, gone[a.group]); err != nil {
 			break
@@ -44,15 +45,15 @@ func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (comma
 	}
 	a.leaveGroup()
 	for i, e := range r.groups {
-		if sensors := gone[e.group]; len(sensors) > 0 {
-			r.replaceGroup(i, e.part(e.current().names, expiry{gone: sensors}, &a.writer))
+		if sensors := gone[e.Group]; len(sensors) > 0 {
+			r.replaceGroup(i, e.Part(e.Current().Names, group.Expiry{Gone: sensors}, &a.writer))
 		}
 	}
 	return status(command.Done), err
 }
 
 // reclaimSensor acts on a sensor of the current device. It adds the layers that are to leave memory to gone.
-func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[sensorSlot]bool) error {
+func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[group.Sensor]bool) error {
 	r, g := a.r, a.group
 	s, err := a.loadCorrections(c.Table, named.Sensor)
 	if err != nil || s.Deleted == 0 || s.Changed != named.Changed {
@@ -67,13 +68,13 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 		r.noteFreed(freeing{c.Table, allTimes, s.Deleted})
 		r.store.noteExpired(keyspace.LayerTable(c.Table), int64(s.Deleted))
 	}
-	prefix := g.sensorPrefix(c.Table, g.current().names[a.device], named.Sensor)
+	prefix := g.SensorPrefix(c.Table, g.Current().Names[a.device], named.Sensor)
 	for _, code := range named.Dictionaries {
-		row, err := r.getHidden(dictionaryKey(prefix, code))
+		row, err := r.getHidden(group.DictionaryKey(prefix, code))
 		if err != nil {
 			return err
 		}
-		r.freeHidden(g, dictionaryKey(prefix, code), len(row))
+		r.freeHidden(g, group.DictionaryKey(prefix, code), len(row))
 	}
 	if !whole {
 		if s.DropExpired(c.Before) {
@@ -85,7 +86,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 	}
 	for layer, last := range newest {
 		if last != math.MinInt64 {
-			gone[sensorSlot{a.findLayer(s, layer), g.current().slots[a.device]}] = true
+			gone[group.Sensor{Column: a.findLayer(s, layer), Slot: g.Current().Slots[a.device]}] = true
 			s.Layers[layer] = []corrections.Tombstone{{Window: scan.Window{From: corrections.Earliest, To: last}}}
 		}
 	}
@@ -97,7 +98,7 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 }
 
 // recall gives the current run's sensor, which has no reading in memory, the layers that a Reclaim took from it.
-func (a *appender) recall(sensor sensorSlot, stamp topology.Stamp) error {
+func (a *appender) recall(sensor group.Sensor, stamp topology.Stamp) error {
 	table := a.runTable()
 	if keyspace.IsLayerTable(table) || !slices.Contains(a.r.tables, keyspace.LayerTable(table)) {
 		return nil

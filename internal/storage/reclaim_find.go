@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
@@ -31,10 +32,10 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 		return err
 	}
 	defer v.Close()
-	f, next := reclaimFinder{through: through, propose: propose}, map[*group]purgeMark{}
+	f, next := reclaimFinder{through: through, propose: propose}, map[*group.Group]purgeMark{}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
-		mark, correctedAt := r.reclaimed[b.group], b.group.correctedAt.Load()
+		mark, correctedAt := r.reclaimed[b.group], b.group.CorrectedAt.Load()
 		if !mark.settled || mark.correctedAt != correctedAt {
 			if err := f.searchGroup(ctx, b, mark.through); err != nil {
 				return err
@@ -97,15 +98,15 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 	newest := make([]int64, len(c.Layers))
 	for layer := range newest {
 		newest[layer] = math.MinInt64
-		if column := b.layout.find(corrections.LayerColumn(table, sensor, layer)); column != nil {
-			newest[layer] = column.Snapshot().Newest(b.layout.slots[device])
+		if column := b.layout.Find(corrections.LayerColumn(table, sensor, layer)); column != nil {
+			newest[layer] = column.Snapshot().Newest(b.layout.Slots[device])
 		}
 	}
 	if newest[0] == math.MinInt64 {
 		return nil
 	}
-	named := command.Reclaimed{Device: b.group.line.device(b.layout.names[device]), Sensor: sensor, Changed: c.Changed}
-	unused, err := b.unusedDictionaries(b.group.sensorPrefix(table, b.layout.names[device], sensor), c, newest)
+	named := command.Reclaimed{Device: b.group.Line.Device(b.layout.Names[device]), Sensor: sensor, Changed: c.Changed}
+	unused, err := b.unusedDictionaries(b.group.SensorPrefix(table, b.layout.Names[device], sensor), c, newest)
 	for ; err == nil && len(unused) > reclaimItems; unused = unused[reclaimItems:] {
 		named.Dictionaries = unused[:reclaimItems]
 		err = f.add(b, table, named, rowBytes)
@@ -120,15 +121,15 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 // unusedDictionaries returns the first codes of those that only deleted readings use, but never the
 // newest's. newest holds the time of each layer's newest reading.
 func (b *batch) unusedDictionaries(prefix []byte, c *corrections.Row, newest []int64) (codes []int64, _ error) {
-	var found []dictionary
+	var found []group.Dictionary
 	err := b.view.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		if err := chain.Decode(encoded); err != nil || chain.Empty() {
 			return true, err
 		}
-		var d dictionary
-		err := d.decode(key, chain.At(noStamp))
-		found = append(found, dictionary{first: d.first, lastUse: d.lastUse})
+		var d group.Dictionary
+		err := d.Decode(key, chain.At(noStamp))
+		found = append(found, group.Dictionary{First: d.First, LastUse: d.LastUse})
 		return true, err
 	})
 	if err != nil || len(found) < 2 {
@@ -144,10 +145,10 @@ func (b *batch) unusedDictionaries(prefix []byte, c *corrections.Row, newest []i
 	// Layer 0 has used each only from the last use of the one before.
 	dead, from := c.Dead(0, noStamp), int64(corrections.Earliest)
 	for _, d := range slices.Backward(found[1:]) {
-		if w, covered := dead.Covering(from); covered && w.To >= min(d.lastUse, newest[0]) && d.lastUse < liveFrom {
-			codes = append(codes, d.first)
+		if w, covered := dead.Covering(from); covered && w.To >= min(d.LastUse, newest[0]) && d.LastUse < liveFrom {
+			codes = append(codes, d.First)
 		}
-		from = d.lastUse
+		from = d.LastUse
 	}
 	return codes, nil
 }

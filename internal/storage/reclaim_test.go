@@ -120,7 +120,7 @@ func TestDecodedCorrectionsStayWithinTheirShareOfMemory(t *testing.T) {
 		expectCount(t, r, 2, math.MinInt64, sensors)
 		decoded := 0
 		for _, e := range r.groups {
-			if all := e.corrections.Get(readingsTable, 0); all != nil {
+			if all := e.Corrections.Get(readingsTable, 0); all != nil {
 				for _, column := range all.Sensors {
 					decoded += len(column.BySlot)
 				}
@@ -221,7 +221,7 @@ func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	}
 	other = staged.Install(nil, []statemachine.Range{other}, ignore).(*Range)
 	row := func(r *Range) string {
-		return string(must(r.getHidden(r.groups[0].sensorPrefix(keyspace.LayerTable(readingsTable), r.groups[0].current().names[0], "s"))))
+		return string(must(r.getHidden(r.groups[0].SensorPrefix(keyspace.LayerTable(readingsTable), r.groups[0].Current().Names[0], "s"))))
 	}
 	if len(row(r)) < 4*chunkBytes || row(other) != row(r) {
 		t.Fatalf("a row of %d bytes arrived with %d", len(row(r)), len(row(other)))

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/keys"
@@ -24,7 +25,7 @@ type savedRange struct {
 	statemachine.Part
 	file uint64
 	header
-	groups index
+	groups group.Index
 	files  map[uint64]fileUse
 	// damage, if set, is why the range has no groups.
 	damage error

@@ -131,8 +131,8 @@ func (j *rejecter) addRun() {
 	rest := j.arriving
 	var singles []arrivingRow
 	single := func(row arrivingRow) { singles = append(singles, row) }
-	if g := j.r.groups.holding(j.run.Device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.Table) {
-		prefix, next := slices.Clip(j.run.DiskKey(g.shelf)), j.keyOf(rest[0], 1)
+	if g := j.r.groups.Holding(j.run.Device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.Table) {
+		prefix, next := slices.Clip(j.run.DiskKey(g.Shelf)), j.keyOf(rest[0], 1)
 		from := append(prefix, next...)
 		advance := func() {
 			if rest = rest[1:]; len(rest) > 0 {
@@ -244,13 +244,13 @@ func (c *changer) forgetRejected() {
 		return
 	}
 	noted := false
-	for _, e := range c.r.groups.overlapping(c.Span) {
-		l := e.current()
-		first, end := l.below(e.line, c.Span.Start), l.below(e.line, c.Span.End)
+	for _, e := range c.r.groups.Overlapping(c.Span) {
+		l := e.Current()
+		first, end := l.Below(e.Line, c.Span.Start), l.Below(e.Line, c.Span.End)
 		if first >= end {
 			continue
 		}
-		from, to := e.deviceRows(c.Table, l.names[first], l.names[end-1])
+		from, to := e.DeviceRows(c.Table, l.Names[first], l.Names[end-1])
 		c.note(c.r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
 			switch row := chain.At(c.stamp); {
 			case row == nil || chain.Locked || !c.receivedBefore(row, c.Before):
@@ -259,7 +259,7 @@ func (c *changer) forgetRejected() {
 					c.r.noteFreedRows(freeing{c.Table, c.Before, c.stamp})
 					noted = true
 				}
-				c.r.freeHidden(e.group, key, len(row))
+				c.r.freeHidden(e.Group, key, len(row))
 			default:
 				chain.Add(rows.Version{Stamp: c.stamp})
 				c.put(keyspace.ParseRowKey(key), chain, c.stamp)

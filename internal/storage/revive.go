@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -33,10 +34,10 @@ func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachi
 	for i, part := range parts {
 		if from < part.Span.Start {
 			r.giveUp(j, keys.Span{Start: from, End: part.Span.Start})
-			_, rest = rest.cut(part.Span.Start, &r.appender.writer)
+			_, rest = rest.Cut(part.Span.Start, &r.appender.writer)
 		}
-		var groups index
-		groups, rest = rest.cut(part.Span.End, &r.appender.writer)
+		var groups group.Index
+		groups, rest = rest.Cut(part.Span.End, &r.appender.writer)
 		revived := s.newRange(part.ID, part.Span, r.header, groups)
 		revived.inherit(r)
 		revived.history.begin(j, nil, false)
@@ -68,10 +69,10 @@ func (r *Range) giveUp(j *job, span keys.Span) {
 // eachColumn visits the published columns, each with its phase.
 func (r *Range) eachColumn(visit func(target, uint8, *series.Column)) {
 	for _, e := range r.published.Load().groups {
-		l := e.layout.Load()
-		for _, t := range l.tables() {
-			for i, column := range t.columns {
-				visit(target{e.line, l, t.id, t.sensors[i]}, e.line.phase(t.sensors[i]), column)
+		l := e.Layout.Load()
+		for _, t := range l.Tables() {
+			for i, column := range t.Columns {
+				visit(target{e.Line, l, t.ID, t.Sensors[i]}, e.Line.Phase(t.Sensors[i]), column)
 			}
 		}
 	}
@@ -79,7 +80,7 @@ func (r *Range) eachColumn(visit func(target, uint8, *series.Column)) {
 
 // deleteStrayBlocks deletes a span's blocks and rollups that end after what its groups have archived,
 // and with allRollups the other rollups too.
-func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups index, allRollups bool) error {
+func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups group.Index, allRollups bool) error {
 	return s.eachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
 		table := blockTable(from)
 		if allRollups && table == keyspace.RollupTable(table) {
@@ -88,7 +89,7 @@ func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups in
 		for at.Valid() && bytes.Compare(at.Key(), end) < 0 {
 			sensor := bytes.Clone(at.Key()[:len(at.Key())-keyspace.TimeLength])
 			stray, next := sensor, keyspace.PrefixEnd(sensor)
-			if archived, found := groups.archived(table&^keyspace.RollupTable(0), sensor[keyspace.BlockPrefixLength:]); found {
+			if archived, found := lastArchived(groups, table&^keyspace.RollupTable(0), sensor[keyspace.BlockPrefixLength:]); found {
 				stray = append(keyspace.AppendTime(slices.Clip(sensor), archived), 0)
 			}
 			for at.SeekGE(stray); at.Valid() && bytes.Compare(at.Key(), next) < 0; at.Next() {
@@ -101,25 +102,25 @@ func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups in
 
 func blockTable(key []byte) catalog.TableID { return catalog.TableID(binary.BigEndian.Uint32(key[1:])) }
 
-// archived returns the end of the newest block that a sensor has archived. name is its device and sensor as in a block's key.
-func (x index) archived(table catalog.TableID, name []byte) (last int64, found bool) {
+// lastArchived returns the end of the newest block that a sensor has archived. name is its device and sensor as in a block's key.
+func lastArchived(x group.Index, table catalog.TableID, name []byte) (last int64, found bool) {
 	device := keys.Key(name[:keyspace.DeviceLength(string(name))])
 	in := wire.NewReader(name[len(device):])
-	g := x.holding(device)
+	g := x.Holding(device)
 	if g == nil {
 		return 0, false
 	}
-	l := g.layout.Load()
-	t := l.table(table)
+	l := g.Layout.Load()
+	t := l.Table(table)
 	if t == nil {
 		return 0, false
 	}
-	sensor, found := slices.BinarySearch(t.sensors, string(in.Bytes()))
+	sensor, found := slices.BinarySearch(t.Sensors, string(in.Bytes()))
 	if !found {
 		return 0, false
 	}
-	position, _ := slices.BinarySearch(l.names, string(ownName(g.line, device)))
-	return t.columns[sensor].Snapshot().Archived(l.slots[position])
+	position, _ := slices.BinarySearch(l.Names, string(group.OwnName(g.Line, device)))
+	return t.Columns[sensor].Snapshot().Archived(l.Slots[position])
 }
 
 // LacksSince implements statemachine.Revivable.

@@ -80,14 +80,14 @@ func (r *Range) RowsWithin(table catalog.TableID, span keys.Span, most int64) (f
 	err = view.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
 		for names, step := b.Devices(), len(b.Devices()); len(names) > 0 && front == span; {
-			size, err := r.store.diskUsage(b.group.deviceRows(table, names[0], names[step-1]))
+			size, err := r.store.diskUsage(b.group.DeviceRows(table, names[0], names[step-1]))
 			switch over := bytes+int64(size) > most; {
 			case err != nil:
 				return err
 			case over && step > 1:
 				step = 1
 			case over && bytes > 0:
-				front.End = b.group.line.device(names[0])
+				front.End = b.group.Line.Device(names[0])
 			default:
 				names, bytes = names[step:], bytes+int64(size)
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -32,18 +33,18 @@ type image struct {
 }
 
 type groupImage struct {
-	indexEntry
-	layout *layout
+	group.Entry
+	layout *group.Layout
 }
 
 func (r *Range) image(state []byte) *image {
 	m := &image{id: r.id, span: r.span, state: bytes.Clone(state), header: r.header, change: r.memoryChange}
 	m.groups = make([]groupImage, len(r.groups))
 	for i, e := range r.groups {
-		l := e.current()
+		l := e.Current()
 		m.groups[i] = groupImage{e, l}
-		for _, t := range l.tables() {
-			for _, column := range t.columns {
+		for _, t := range l.Tables() {
+			for _, column := range t.Columns {
 				m.columns = append(m.columns, column.Snapshot())
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
@@ -212,7 +213,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 		_ = s.fail(errors.New("an unfinished snapshot was installed"))
 	}
 	groups, since := m.decoder.finish(), int64(nothingMissed)
-	var held index
+	var held group.Index
 	for _, replaced := range replaces {
 		old := replaced.(*Range)
 		held = append(held, old.groups...)
@@ -222,7 +223,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	}
 	since = min(since, missedSince(groups, held))
 	for _, e := range groups {
-		e.shelf = m.shelf
+		e.Shelf = m.shelf
 	}
 	m.header.shelves = []keyspace.Shelf{m.shelf}
 	r := s.newRange(m.id, m.span, m.header, groups)

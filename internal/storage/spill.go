@@ -7,7 +7,7 @@ import (
 
 // addSpilled adds a row whose version at the view's stamp is no longer in its own chain.
 func (b *batch) addSpilled(builder *rows.Builder, device int32, id keyspace.RowID) error {
-	from, end := id.SpilledAt(b.view.stamp+1).DiskKey(b.group.shelf), id.SpilledAt(noStamp).DiskKey(b.group.shelf)
+	from, end := id.SpilledAt(b.view.stamp+1).DiskKey(b.group.Shelf), id.SpilledAt(noStamp).DiskKey(b.group.Shelf)
 	return b.view.scanChains(from, end, func(_, chain []byte) (bool, error) {
 		_, err := builder.Add(device, chain)
 		return false, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/topology"
@@ -27,11 +28,11 @@ func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte
 	}
 	var err error
 	for _, e := range r.published.Load().groups {
-		if seen[e.shelf] || err != nil {
+		if seen[e.Shelf] || err != nil {
 			continue
 		}
-		seen[e.shelf] = true
-		from, end := keyspace.Bounds(keyspace.RowPrefix(e.shelf, keyspace.StagedTable), r.span)
+		seen[e.Shelf] = true
+		from, end := keyspace.Bounds(keyspace.RowPrefix(e.Shelf, keyspace.StagedTable), r.span)
 		err = r.store.each(from, end, func(_, encoded []byte) error {
 			var chain rows.Chain
 			err := chain.Decode(encoded)
@@ -64,7 +65,7 @@ func (r *Range) applyStaging(stamp topology.Stamp, encoded []byte) (command.Resu
 	switch {
 	case err != nil:
 		return command.Result{}, err
-	case !isDevice(s.Device):
+	case !group.IsDevice(s.Device):
 		return command.Result{}, wire.ErrMalformed
 	case !r.span.Contains(s.Device):
 		return status(command.OutOfSpan), nil
@@ -163,13 +164,13 @@ func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 	return len(staged.Refused)+len(removed) == 0 && len(result.Skipped) == 0, err
 }
 
-func (s *stager) key(g *group, number int) []byte {
-	return keyspace.RowID{Table: keyspace.StagedTable, Device: s.Device, Key: string(binary.BigEndian.AppendUint32(s.ID[:], uint32(number)))}.DiskKey(g.shelf)
+func (s *stager) key(g *group.Group, number int) []byte {
+	return keyspace.RowID{Table: keyspace.StagedTable, Device: s.Device, Key: string(binary.BigEndian.AppendUint32(s.ID[:], uint32(number)))}.DiskKey(g.Shelf)
 }
 
 // get returns one of the request's rows, or nil.
 func (s *stager) get(number int) ([]byte, error) {
-	g := s.r.groups.holding(s.Device)
+	g := s.r.groups.Holding(s.Device)
 	if g == nil {
 		return nil, nil
 	}

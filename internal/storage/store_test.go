@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -160,7 +161,7 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 	appendReadings(r, 1, steady(deviceA, epoch, 200_000))
 	check(t, save(r))
 	r.Forget(1)
-	if bytes := r.groups[0].layout.Load().tables()[0].columns[0].Bytes(); bytes > 1500 {
+	if bytes := r.groups[0].Layout.Load().Tables()[0].Columns[0].Bytes(); bytes > 1500 {
 		t.Fatalf("one sensor keeps %d bytes", bytes)
 	}
 	if size := r.Size(); size.Sensors != 1 || size.Bytes-r.pebbleBytes.Load() > 1500 {
@@ -465,30 +466,30 @@ func TestLongRetentionDropsWholePartitionsAndRewritesNone(t *testing.T) {
 }
 
 func TestSensorsThatJoinManyOthersAreFoundInOrder(t *testing.T) {
-	g, random := newGroup(&line{}, 1), rand.New(rand.NewPCG(1, 2))
+	g, random := group.New(&group.Line{}, 1), rand.New(rand.NewPCG(1, 2))
 	want := map[catalog.TableID][]string{}
 	for i := range 5000 {
 		table, name := catalog.TableID(1+i%3), fmt.Sprint(random.IntN(4000))
-		column, _ := g.findColumn(table, []byte(name))
+		column, _ := g.FindColumn(table, []byte(name))
 		if known := slices.Contains(want[table], name); known != (column != nil) {
 			t.Fatalf("sensor %q of table %d: known is %v, and its column is %v", name, table, known, column)
 		}
 		if column != nil {
 			continue
 		}
-		before := g.layout.Load()
+		before := g.Layout.Load()
 		column, want[table] = series.NewColumn(0), append(want[table], name)
-		g.addColumn(table, name, column)
-		g.publish()
+		g.AddColumn(table, name, column)
+		g.Publish()
 		if i%97 != 96 {
 			continue
 		}
-		after := g.layout.Load().table(table)
-		position, _ := slices.BinarySearch(after.sensors, name)
-		if !slices.Equal(after.sensors, slices.Sorted(slices.Values(want[table]))) || after.columns[position] != column {
+		after := g.Layout.Load().Table(table)
+		position, _ := slices.BinarySearch(after.Sensors, name)
+		if !slices.Equal(after.Sensors, slices.Sorted(slices.Values(want[table]))) || after.Columns[position] != column {
 			t.Fatalf("after %d sensors, table %d lists the wrong ones", i, table)
 		}
-		if slices.Contains(before.table(table).sensors, name) {
+		if slices.Contains(before.Table(table).Sensors, name) {
 			t.Fatalf("sensor %q shows in a layout from before it came", name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -14,8 +15,8 @@ import (
 
 // target is a column, as the keys of its archived blocks name it.
 type target struct {
-	line   *line
-	layout *layout
+	line   *group.Line
+	layout *group.Layout
 	table  catalog.TableID
 	sensor string
 }
@@ -23,7 +24,7 @@ type target struct {
 // appendSeriesKey appends what the keys of one device's blocks in a partition share.
 func (t target) appendSeriesKey(dst []byte, partition uint32, name string) []byte {
 	dst = binary.BigEndian.AppendUint32(keyspace.AppendTablePrefix(dst, t.table), partition)
-	return wire.AppendBytes(t.line.appendDevice(dst, name), t.sensor)
+	return wire.AppendBytes(t.line.AppendDevice(dst, name), t.sensor)
 }
 
 // rollups returns the target that names the column's rollups.

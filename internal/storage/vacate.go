@@ -2,12 +2,12 @@ package storage
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -19,29 +19,6 @@ import (
 // every device that has no sensor.
 const mostExamined = 2
 
-// expiry says that a group's devices from position first up to end lose a table's sensors whose
-// readings are all before a time. In the zero expiry, none does.
-type expiry struct {
-	first, end int
-	before     int64
-	// table is 0 for all tables.
-	table catalog.TableID
-	// gone holds further sensors that go, whatever their readings.
-	gone map[sensorSlot]bool
-}
-
-func (x expiry) covers(table catalog.TableID) bool {
-	return x.table == 0 || x.table == keyspace.LayerOwner(table)
-}
-
-// of returns the time from which a sensor of the device at a position needs a reading to stay.
-func (x expiry) of(table catalog.TableID, position int) int64 {
-	if !x.covers(table) || position < x.first || position >= x.end {
-		return math.MinInt64
-	}
-	return x.before
-}
-
 // forgetSensors drops a span's sensors whose readings are all older than a time, and the devices
 // that this leaves with nothing.
 //
@@ -52,41 +29,25 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 	if table != 0 {
 		r.store.noteExpired(table, before)
 	}
-	for i, first := locate(r.groups, span.End), max(0, locate(r.groups, span.Start)); i >= first; i-- {
-		g, l := r.groups[i].group, r.groups[i].current()
-		x := expiry{first: l.below(g.line, span.Start), end: l.below(g.line, span.End), before: before, table: table}
-		err := r.sweepHidden(g, table, x.first, x.end, func(device int, sensor string, row []byte) bool {
-			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
+	for i, first := group.Locate(r.groups, span.End), max(0, group.Locate(r.groups, span.Start)); i >= first; i-- {
+		g, l := r.groups[i].Group, r.groups[i].Current()
+		x := group.Expiry{First: l.Below(g.Line, span.Start), End: l.Below(g.Line, span.End), Before: before, Table: table}
+		err := r.sweepHidden(g, table, x.First, x.End, func(device int, sensor string, row []byte) bool {
+			return !l.Has(table, sensor, device, before) || dictionaryExpired(row, before)
 		})
-		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.first, x.end, func(_ int, _ string, row []byte) bool {
+		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.First, x.End, func(_ int, _ string, row []byte) bool {
 			return corrections.Expired(row, before)
 		}))
 		if err != nil {
 			return err
 		}
-		if g.anyColumn(func(id catalog.TableID, c *series.Column) bool {
-			return x.covers(id) && c.AnySilent(l.slots[x.first:x.end], before)
+		if g.AnyColumn(func(id catalog.TableID, c *series.Column) bool {
+			return x.Covers(id) && c.AnySilent(l.Slots[x.First:x.End], before)
 		}) {
-			r.replaceGroup(i, g.part(r.occupants(g, x), x, &r.appender.writer))
+			r.replaceGroup(i, g.Part(r.occupants(g, x), x, &r.appender.writer))
 		}
 	}
 	return nil
-}
-
-// find returns the column of a table's sensor, or nil.
-func (l *layout) find(table catalog.TableID, sensor string) *series.Column {
-	if t := l.table(table); t != nil {
-		if i, found := slices.BinarySearch(t.sensors, sensor); found {
-			return t.columns[i]
-		}
-	}
-	return nil
-}
-
-// has reports whether a sensor of the device at a position has a reading from a time on.
-func (l *layout) has(table catalog.TableID, sensor string, position int, since int64) bool {
-	column := l.find(table, sensor)
-	return column != nil && column.Has(l.slots[position], since)
 }
 
 // SmallSpans cuts the range's span into pieces of a few groups. Forgetting the sensors of one
@@ -95,7 +56,7 @@ func (r *Range) SmallSpans() (spans []keys.Span) {
 	const groupsEach = 8
 	start, groups := r.span.Start, r.published.Load().groups
 	for i := groupsEach; i < len(groups); i += groupsEach {
-		spans, start = append(spans, keys.Span{Start: start, End: groups[i].start}), groups[i].start
+		spans, start = append(spans, keys.Span{Start: start, End: groups[i].Start}), groups[i].Start
 	}
 	return append(spans, keys.Span{Start: start, End: r.span.End})
 }
@@ -105,13 +66,13 @@ func (r *Range) SmallSpans() (spans []keys.Span) {
 func (r *Range) vacate() {
 	for turns, examined := len(r.groups), 0; turns > 0 && examined < mostExamined; turns-- {
 		r.lastVacated = (r.lastVacated + 1) % len(r.groups)
-		g := r.groups[r.lastVacated].group
-		if g.occupied {
+		g := r.groups[r.lastVacated].Group
+		if g.Occupied {
 			continue
 		}
 		examined++
-		if kept := r.occupants(g, expiry{}); len(kept) < len(g.current().names) {
-			r.replaceGroup(r.lastVacated, g.part(kept, expiry{}, &r.appender.writer))
+		if kept := r.occupants(g, group.Expiry{}); len(kept) < len(g.Current().Names) {
+			r.replaceGroup(r.lastVacated, g.Part(kept, group.Expiry{}, &r.appender.writer))
 			r.publish()
 		}
 	}
@@ -119,18 +80,18 @@ func (r *Range) vacate() {
 
 // occupants returns the devices that have a sensor that stays, or any chain in memory or
 // on disk. It sets g.occupied if none of those can go without a further command.
-func (r *Range) occupants(g *group, x expiry) (kept []string) {
-	overlay, l := r.rows.Layers().Overlay(), g.current()
-	g.occupied = true
+func (r *Range) occupants(g *group.Group, x group.Expiry) (kept []string) {
+	overlay, l := r.rows.Layers().Overlay(), g.Current()
+	g.Occupied = true
 	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
-		for i, name := range l.names {
-			found := g.anyColumn(func(table catalog.TableID, c *series.Column) bool { return c.Has(l.slots[i], x.of(table, i)) })
+		for i, name := range l.Names {
+			found := g.AnyColumn(func(table catalog.TableID, c *series.Column) bool { return c.Has(l.Slots[i], x.Of(table, i)) })
 			for k := 0; !found && err == nil && k < len(r.tables); k++ {
-				prefix, device := slices.Clip(keyspace.RowPrefix(g.shelf, r.tables[k])), g.line.device(name)
+				prefix, device := slices.Clip(keyspace.RowPrefix(g.Shelf, r.tables[k])), g.Line.Device(name)
 				scanErr := overlay.Scan(disk, append(prefix, device...), keyspace.AppendBound(prefix, device.Next()), func(_, encoded []byte) bool {
 					var chain rows.Chain
 					found, err = true, chain.Decode(encoded)
-					g.occupied = g.occupied && chain.Settled() && !chain.Empty()
+					g.Occupied = g.Occupied && chain.Settled() && !chain.Empty()
 					return false
 				})
 				err = errors.Join(err, scanErr)
@@ -143,16 +104,16 @@ func (r *Range) occupants(g *group, x expiry) (kept []string) {
 	})
 	if err != nil {
 		// A failure that passes leaves the devices for later.
-		_, g.occupied = r.store.readFailed(err), false
-		return l.names
+		_, g.Occupied = r.store.readFailed(err), false
+		return l.Names
 	}
 	return kept
 }
 
 // replaceGroup puts a group, or none if it is nil, in the place of the one at a position.
 // Readers that hold the old one go on with it.
-func (r *Range) replaceGroup(position int, g *group) {
-	r.editGroups()[position].group = g
+func (r *Range) replaceGroup(position int, g *group.Group) {
+	r.editGroups()[position].Group = g
 	if g == nil {
 		r.groups = slices.Delete(r.groups, position, position+1)
 	}

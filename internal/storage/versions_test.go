@@ -73,7 +73,7 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 			}
 			id := command.RequestID{byte(stamp), byte(stamp >> 8)}
 			expect(t, r, stamp, change(command.Commit, command.Request{ID: id, Anchor: deviceA, Deadline: last}, m), command.Done)
-			chain, _ := r.rows.Get(string(idOf(&m).DiskKey(r.groups[0].shelf)))
+			chain, _ := r.rows.Get(string(idOf(&m).DiskKey(r.groups[0].Shelf)))
 			old, longest = m.New, max(longest, len(chain))
 			if stamp == last/2 {
 				check(t, save(r))
@@ -170,7 +170,7 @@ func TestATableThatKeepsBeingSoughtIsCached(t *testing.T) {
 	view := openAt(r, 1)
 	defer view.Close()
 	lookups := 0
-	for ; r.groups[0].rows.Get(ordersTable, 1, 1) == nil && lookups < 10_000; lookups++ {
+	for ; r.groups[0].Rows.Get(ordersTable, 1, 1) == nil && lookups < 10_000; lookups++ {
 		check(t, view.Batches(func(b scan.Batch) error {
 			return b.ScanKeys(ordersTable, []int32{0}, []scan.KeyRange{{From: "00007", End: "00008"}}, true, func(scan.Rows) bool { return true })
 		}))

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -121,11 +122,11 @@ func (v *View) Close() {
 func (v *View) Precede(next scan.View) { v.next, _ = next.(*View) }
 
 // groups returns those that may have devices in the view's span.
-func (v *View) groups() index {
+func (v *View) groups() group.Index {
 	if v.whole {
 		return v.contents.groups
 	}
-	return v.contents.groups.overlapping(v.span)
+	return v.contents.groups.Overlapping(v.span)
 }
 
 // Span implements scan.View.
@@ -159,13 +160,13 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 	}()
 	groups := v.groups()
 	for i, e := range groups {
-		l := e.layout.Load()
-		*b = batch{view: v, group: e.group, layout: l, end: len(l.names)}
+		l := e.Layout.Load()
+		*b = batch{view: v, group: e.Group, layout: l, end: len(l.Names)}
 		if i == 0 && !v.whole {
-			b.first = l.below(e.line, v.span.Start)
+			b.first = l.Below(e.Line, v.span.Start)
 		}
 		if i == len(groups)-1 && !v.whole {
-			b.end = l.below(e.line, v.span.End)
+			b.end = l.Below(e.Line, v.span.End)
 		}
 		if b.first >= b.end {
 			continue
@@ -197,12 +198,12 @@ func (v *View) Decision(request command.Request) (command.Decision, error) {
 	if !v.span.Contains(request.Anchor) {
 		return command.Decision{}, ErrRetired
 	}
-	i := locate(v.contents.groups, request.Anchor)
+	i := group.Locate(v.contents.groups, request.Anchor)
 	if i < 0 {
 		return command.Decision{}, nil
 	}
 	var decision command.Decision
-	key := recordID(request).DiskKey(v.contents.groups[i].shelf)
+	key := recordID(request).DiskKey(v.contents.groups[i].Shelf)
 	err := v.scanChains(key, append(slices.Clip(key), 0), func(_, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
@@ -267,36 +268,36 @@ func (v *View) checkTable(table catalog.TableID) error {
 // batch is the devices of one group, from position first up to end.
 type batch struct {
 	view       *View
-	group      *group
-	layout     *layout
+	group      *group.Group
+	layout     *group.Layout
 	first, end int
 	reading    reading
 	held       heldCorrections
 }
 
-func (b *batch) Line() (plant, line string) { return b.group.line.plant, b.group.line.name }
+func (b *batch) Line() (plant, line string) { return b.group.Line.Plant, b.group.Line.Name }
 
-func (b *batch) Devices() []string { return b.layout.names[b.first:b.end:b.end] }
+func (b *batch) Devices() []string { return b.layout.Names[b.first:b.end:b.end] }
 
 func (b *batch) Sensors(table catalog.TableID) []string {
-	if t := b.layout.table(table); t != nil {
-		return t.sensors
+	if t := b.layout.Table(table); t != nil {
+		return t.Sensors
 	}
 	return nil
 }
 
-func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b.end][device] }
+func (b *batch) slot(device int32) series.Slot { return b.layout.Slots[b.first:b.end][device] }
 
 // read points the view's reader at a column. It fails if some of the window has expired.
 func (b *batch) read(table catalog.TableID, sensor int, window scan.Window) (*series.Reader, error) {
-	v, t := b.view, b.layout.table(table)
+	v, t := b.view, b.layout.Table(table)
 	v.from = window.From
 	if b.end-b.first == 1 {
-		b.prefetchDevice(t.columns[sensor:], window.From)
+		b.prefetchDevice(t.Columns[sensor:], window.From)
 	}
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
-	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
-	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.caches)
+	v.blocks.target = target{b.group.Line, b.layout, table, t.Sensors[sensor]}
+	v.reader.Reset(t.Columns[sensor], v.stamp, &v.blocks, &v.store.caches)
 	return &v.reader, v.checkUnexpired(table)
 }
 

@@ -60,7 +60,7 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 		c.view.history.misses.add(window.From, c.view.store.reads.Load())
 		return scan.ErrHistoryMissing
 	}
-	if hole := c.view.hole; hole != nil && hole.hides(c.table, c.line.device(c.layout.nameOf(slot)), window.From) {
+	if hole := c.view.hole; hole != nil && hole.hides(c.table, c.line.Device(c.layout.NameOf(slot)), window.From) {
 		return sqlstate.Errorf(sqlstate.Unavailable, "range %d has lost some archived readings of %s, and no voter has them; "+
 			"ask for later times, or give them up with shoal recover", c.view.history.owner.id, hole.span)
 	}
@@ -76,7 +76,7 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 	if err := c.view.checkUnexpired(c.table); err != nil {
 		return err
 	}
-	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, keyspace.PartitionOf(newest), startForward
+	c.name, c.window, c.lastPartition, c.state = c.layout.NameOf(slot), window, keyspace.PartitionOf(newest), startForward
 	if backward {
 		c.state = startBackward
 	}

@@ -14,8 +14,8 @@ import (
 var _ scan.ClassBatch = (*batch)(nil)
 
 func (b *batch) Extent(table catalog.TableID, sensor int) scan.Window {
-	extent := b.layout.table(table).columns[sensor].Snapshot().Extent()
-	if b.view.contents.corrected && b.layout.table(keyspace.LayerTable(table)) != nil {
+	extent := b.layout.Table(table).Columns[sensor].Snapshot().Extent()
+	if b.view.contents.corrected && b.layout.Table(keyspace.LayerTable(table)) != nil {
 		extent.From = math.MinInt64
 	}
 	return extent
@@ -41,7 +41,7 @@ func (b *batch) classifyPlain(table catalog.TableID, sensor int, classes scan.Cl
 
 // slotsOf returns a list that is valid until the view's next read.
 func (b *batch) slotsOf(devices []int32) []series.Slot {
-	wanted, all := b.view.wanted[:0], b.layout.slots[b.first:b.end]
+	wanted, all := b.view.wanted[:0], b.layout.Slots[b.first:b.end]
 	for _, device := range devices {
 		wanted = append(wanted, all[device])
 	}
@@ -50,7 +50,7 @@ func (b *batch) slotsOf(devices []int32) []series.Slot {
 }
 
 // Slots implements series.History.
-func (c *blockCursor) Slots() int { return len(c.layout.slots) }
+func (c *blockCursor) Slots() int { return len(c.layout.Slots) }
 
 // HeldFrom implements series.History.
 func (c *blockCursor) HeldFrom() int64 { return c.view.historyFrom }

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -32,12 +33,12 @@ func (b *batch) correctionsOf(table catalog.TableID) (_ *corrections.Table, err 
 	if b.held.group != nil && b.held.group.Table == table {
 		return b.held.group, nil
 	}
-	all := b.group.corrections.Get(table, min(b.group.correctedAt.Load(), b.view.contents.change))
+	all := b.group.Corrections.Get(table, min(b.group.CorrectedAt.Load(), b.view.contents.change))
 	if all == nil {
 		if all, err = b.loadCorrections(table); err != nil {
 			return nil, err
 		}
-		b.view.store.corrections.Put(&b.group.corrections, all)
+		b.view.store.corrections.Put(&b.group.Corrections, all)
 	}
 	b.held.group = all
 	return all, nil
@@ -45,11 +46,11 @@ func (b *batch) correctionsOf(table catalog.TableID) (_ *corrections.Table, err 
 
 // eachCorrected visits the rows of the whole group's corrections in a table. device is a position in the layout.
 func (b *batch) eachCorrected(table catalog.TableID, visit func(device int, sensor string, row []byte) error) error {
-	l, names, prefix := b.group.line, b.layout.names, slices.Clip(keyspace.RowPrefix(b.group.shelf, keyspace.LayerTable(table)))
-	end := keyspace.AppendBound(prefix, l.device(names[len(names)-1]).Next())
-	return b.view.scanChains(l.appendDevice(prefix, names[0]), end, func(key, encoded []byte) (bool, error) {
-		name, rest, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.prefix):], []byte{0})
-		device, known := search(names, name)
+	l, names, prefix := b.group.Line, b.layout.Names, slices.Clip(keyspace.RowPrefix(b.group.Shelf, keyspace.LayerTable(table)))
+	end := keyspace.AppendBound(prefix, l.Device(names[len(names)-1]).Next())
+	return b.view.scanChains(l.AppendDevice(prefix, names[0]), end, func(key, encoded []byte) (bool, error) {
+		name, rest, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.Prefix):], []byte{0})
+		device, known := group.Search(names, name)
 		var chain rows.Chain
 		if err := chain.Decode(encoded); err != nil || chain.Empty() || !known {
 			return true, err
@@ -78,7 +79,7 @@ func (b *batch) loadCorrections(table catalog.TableID) (*corrections.Table, erro
 			column, bytes = &corrections.Column{Latest: math.MinInt64, BySlot: map[series.Slot]*corrections.Sensor{}}, bytes+corrections.DecodedGroupBytes+int64(len(sensor))
 			built.Sensors[sensor] = column
 		}
-		column.Latest, column.BySlot[b.layout.slots[device]], built.Bytes = max(column.Latest, head.Latest), s, built.Bytes+bytes
+		column.Latest, column.BySlot[b.layout.Slots[device]], built.Bytes = max(column.Latest, head.Latest), s, built.Bytes+bytes
 		return err
 	})
 }
@@ -116,7 +117,7 @@ func (b *batch) correctionsIn(column *corrections.Column, table catalog.TableID,
 	case column.BySlot != nil:
 		return column.BySlot[slot], nil
 	}
-	key := b.group.sensorPrefix(keyspace.LayerTable(table), b.layout.nameOf(slot), sensor)
+	key := b.group.SensorPrefix(keyspace.LayerTable(table), b.layout.NameOf(slot), sensor)
 	if bytes.Equal(key, b.held.key) {
 		return b.held.sensor, nil
 	}

@@ -14,7 +14,7 @@ import (
 // ScanKeys uses the cache if that is current, or if many devices are read. Otherwise it seeks,
 // since after any write a large table would have to be read whole to be cached again.
 func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) error {
-	cache, count := &b.group.rows, len(b.layout.names)
+	cache, count := &b.group.Rows, len(b.layout.Names)
 	if len(devices) > 1 && !cache.Large(table) {
 		return b.ScanRows(table, visit)
 	}

@@ -268,7 +268,7 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 	}
 	if will > max(had, maxSensorTombstones) {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a sensor can have %d separate runs of deleted readings, and %s of %s would have more; nothing was deleted",
-			maxSensorTombstones, b.Sensors(table)[sensor], b.group.line.device(b.Devices()[device]))
+			maxSensorTombstones, b.Sensors(table)[sensor], b.group.Line.Device(b.Devices()[device]))
 		err.Hint = "Delete whole stretches of its time, or let a retention expire them."
 		return nil, err
 	}

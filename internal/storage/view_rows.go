@@ -26,10 +26,10 @@ var _ scan.DerivingBatch = (*batch)(nil)
 
 // wholeTable returns the cached table if it has exactly the batch's rows, or nil.
 func (b *batch) wholeTable(table catalog.TableID) *rows.Table {
-	if b.first > 0 || b.end < len(b.layout.names) || b.view.checkTable(table) != nil {
+	if b.first > 0 || b.end < len(b.layout.Names) || b.view.checkTable(table) != nil {
 		return nil
 	}
-	if t := b.group.rows.Get(table, b.view.stamp, b.end); t != nil && len(t.Intents) == 0 {
+	if t := b.group.Rows.Get(table, b.view.stamp, b.end); t != nil && len(t.Intents) == 0 {
 		return t
 	}
 	return nil
@@ -48,7 +48,7 @@ func (b *batch) Derived(table catalog.TableID, key scan.DerivedKey) (value scan.
 
 func (b *batch) KeepDerived(table catalog.TableID, key scan.DerivedKey, value scan.DerivedValue, bytes int) {
 	if t := b.wholeTable(table); t != nil {
-		b.view.store.rowCache.KeepDerived(&b.group.rows, t, key, value, bytes)
+		b.view.store.rowCache.KeepDerived(&b.group.Rows, t, key, value, bytes)
 	}
 }
 
@@ -57,7 +57,7 @@ func (b *batch) ScanRows(table catalog.TableID, visit func(scan.Rows) bool) erro
 		return err
 	}
 	b.reading.rows = true
-	cache, devices := &b.group.rows, len(b.layout.names)
+	cache, devices := &b.group.Rows, len(b.layout.Names)
 	if t := cache.Get(table, b.view.stamp, devices); t != nil && len(t.Intents) == 0 {
 		b.visitCached(t, b.first, b.end, visit)
 		return nil
@@ -103,7 +103,7 @@ func (b *batch) runOf(valid []rows.Validity, first, limit int) (end int, cached 
 // shouldBuild reports whether the group's table should be brought up to date. If not, the
 // devices that base lacks are read from the disk, and forgotten.
 func (b *batch) shouldBuild(table catalog.TableID, base *rows.Table, valid []rows.Validity) bool {
-	cache, devices := &b.group.rows, len(b.layout.names)
+	cache, devices := &b.group.Rows, len(b.layout.Names)
 	if end, cached := b.runOf(valid, b.first, b.end); cached && end == b.end {
 		return false
 	}
@@ -126,16 +126,16 @@ func (b *batch) visitCached(t *rows.Table, first, end int, visit func(scan.Rows)
 // visitStored is visitCached for rows that are read from the disk.
 func (b *batch) visitStored(table catalog.TableID, first, end int, visit func(scan.Rows) bool) (more bool, err error) {
 	size, more, err := b.visitRuns(table, slices.Values([]keyRun{b.devicesRun(table, first-b.first, end-b.first)}), visit)
-	if more && end-first == len(b.layout.names) {
-		b.group.rows.SetLarge(table, size > cachedBytes)
+	if more && end-first == len(b.layout.Names) {
+		b.group.Rows.SetLarge(table, size > cachedBytes)
 	}
 	return more, err
 }
 
 // devicesRun returns the keys of the batch's devices from first up to end.
 func (b *batch) devicesRun(table catalog.TableID, first, end int) keyRun {
-	l, names, prefix := b.group.line, b.Devices(), slices.Clip(keyspace.RowPrefix(b.group.shelf, table))
-	return keyRun{l.appendDevice(prefix, names[first]), keyspace.AppendBound(prefix, l.device(names[end-1]).Next())}
+	l, names, prefix := b.group.Line, b.Devices(), slices.Clip(keyspace.RowPrefix(b.group.Shelf, table))
+	return keyRun{l.AppendDevice(prefix, names[first]), keyspace.AppendBound(prefix, l.Device(names[end-1]).Next())}
 }
 
 // visitRuns visits stored rows a piece at a time. It returns their size, and false to stop.
@@ -184,7 +184,7 @@ func unknownIntents(intents []rows.Intent) error {
 // only the devices that base, which may be nil, does not show rightly.
 func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows.Validity, limit int) (*rows.Table, error) {
 	v := b.view
-	whole := batch{view: v, group: b.group, layout: b.layout, end: len(b.layout.names)}
+	whole := batch{view: v, group: b.group, layout: b.layout, end: len(b.layout.Names)}
 	builder := rows.NewBuilder(table, whole.end, v.stamp, nil)
 	if base != nil {
 		builder.Rebase(base)
@@ -196,13 +196,13 @@ func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows
 		} else if resume, err := whole.addRows(builder, table, whole.devicesRun(table, first, end), limit); err != nil {
 			return nil, err
 		} else if resume != nil {
-			b.group.rows.SetLarge(table, limit == cachedBytes)
+			b.group.Rows.SetLarge(table, limit == cachedBytes)
 			return nil, nil
 		}
 		first = end
 	}
 	built := builder.Finish()
-	v.store.rowCache.Put(&b.group.rows, built, v.contents.change)
+	v.store.rowCache.Put(&b.group.Rows, built, v.contents.change)
 	return built, nil
 }
 
@@ -212,14 +212,14 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun
 	if !slices.Contains(b.view.contents.tables, table) {
 		return nil, nil
 	}
-	l, names, device := b.group.line, b.Devices(), 0
+	l, names, device := b.group.Line, b.Devices(), 0
 	err = b.view.scanChains(run.from, run.end, func(key, chain []byte) (bool, error) {
 		if builder.Bytes() > limit {
 			resume = bytes.Clone(key)
 			return false, nil
 		}
-		if !l.global() {
-			name, _, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.prefix):], []byte{0})
+		if !l.Global() {
+			name, _, _ := bytes.Cut(key[keyspace.RowPrefixLength+len(l.Prefix):], []byte{0})
 			for names[device] < string(name) {
 				device++
 			}

@@ -44,7 +44,12 @@ type Sensor struct {
 }
 
 // These are about what corrections take once they are decoded.
-const DecodedGroupBytes, DecodedSensorBytes, decodedLayerBytes, decodedTombstoneBytes = 256, 160, 48, 40
+const (
+	DecodedGroupBytes     = 256
+	DecodedSensorBytes    = 160
+	decodedLayerBytes     = 48
+	decodedTombstoneBytes = 40
+)
 
 // DecodeForReaders is Decode, and also returns about the memory that the result takes.
 func DecodeForReaders(row []byte) (s *Sensor, bytes int64, _ error) {
