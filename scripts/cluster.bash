@@ -5,8 +5,12 @@ cluster_dir=$dir/cluster
 # target says which nodes a benchmark uses.
 target=(--cluster "$cluster_dir")
 
+end_jobs() {
+	kill $(jobs -p) 2>/dev/null || true
+	wait
+}
 # Jobs are ended before their folder is deleted.
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
+trap 'end_jobs; rm -rf "$dir"' EXIT
 
 # start_cluster FLAGS... runs `shoal local` in $cluster_dir until the script ends.
 start_cluster() {
