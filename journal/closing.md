@@ -1,0 +1,89 @@
+# Closing without the disk
+
+## The problem
+
+A stamp was closed only by a synced entry, so every reader waited for two disks. With every node's disk frozen for 300 ms every 3 s, query p99 went from 6 to 346 ms.
+
+Closing needs a disk for one reason. A write in flight has a stamp, and nothing at or above that stamp can be closed until the write's fate is known. So any cure must let
+a write **give way**: readers pass it, and it takes effect later. That decision is made while no disk works, so it is only in memory, and a restart can lose it.
+The designs differ in what is then lost.
+
+## Designs
+
+| | Design | If memory is lost | Verdict |
+| --- | --- | --- | --- |
+| A | A lead longer than any stall | Nothing | Every write waits 1 s |
+| B | Readers see what a majority has in memory | A reader has seen a write that vanishes | Breaks promise 2 |
+| C | Close idle ranges outside the log, as CockroachDB does | Nothing | No range is idle under ingest |
+| D | The leader closes alone, under a logged ceiling | Every failover leaves up to a ceiling of stamps unknown | Queries fail in each failover, and writes wait 1 s or the clock jumps |
+| F | Writes are logged with no stamp, and marks in memory stamp them after the commit | Replicas have **applied** a write at different stamps | See below |
+| M | Stamps stay as they are, and a map in memory gives the stamp to read for each snapshot | The map | A commit across ranges has one stamp in all of them, so a read would need two stamps |
+| P | Writes are stamped in the log, as before. Marks in memory close, and may pass a late write, which a later entry then **postpones** | Only which snapshots missed that write | Chosen |
+
+In F the forgettable decision is the stamp itself, for every write. A stamp decides results (`Expired`, a ready record's stamp), so a write could be answered only after a second sync,
+a checkpoint could not be saved until its marks were logged, and a write that a reader has seen could expire when it is stamped again.
+
+P turns that around. The usual decision, that a write keeps its stamp, is the default and needs no record. The rare one, to give way, is logged before anything is applied.
+**Stamps, results and saved data stay a function of the committed log.** P also needs no logged ceiling, since the clock is one. So a range that is only read syncs nothing, and a stall may be of any length.
+
+## Rules
+
+A *mark* is `(term, index, closed)`: no entry after `index` is stamped at or below `closed`. A *postponement* is an entry that says the same of the entries between `index` and itself.
+A *boundary* is a change to the range, or a new leader's opening.
+
+| | Rule | Without it |
+| --- | --- | --- |
+| 1 | **Stamp.** A write gets `max(floor + 1, last, closed + 1)`, where `closed` is raised only by the log, postponements included. The leader raises each floor to the highest stamp that it has marked | A write lands under a mark |
+| 2 | **Release.** A committed entry is applied only once the leader has released it. It does so if none of its marks has passed the entry's stamp, or once a postponement above all those marks is committed. A mark's index is the last released entry | A write that readers have passed is applied under them |
+| 3 | **Whole steps.** The commit index that a leader sends or saves is at most what it has released, and never lies between a postponement and its index. Those entries are applied in one job. So every commit index, applied index, checkpoint and snapshot is a point that no later entry reaches back over | A lagging replica applies a write before it has the postponement |
+| 4 | **Majority.** A mark counts once a majority of voters hold it in memory. A voter takes marks only from the leader of its current term. A replica or follower answers at `T` once it has applied the index of a counting mark with `closed >= T` | A deposed leader goes on closing |
+| 5 | **Opening.** A new leader first asks a majority for their newest marks. They answer once its term is on their disks. Its first command, the *opening*, logs the newest as a postponement. Until that is committed it marks nothing, proposes nothing else, and releases only up to the last boundary | The new leader applies a write that readers have passed, or stamps under a mark |
+| 6 | **Old marks.** An opening ignores marks from before the last opening in its log | A mark that never counted moves a write that the leader in between has released |
+| 7 | **Bound.** A mark is at most 500 ticks above a value that its leader has read from the clock | Rule 8 has nothing to stand on |
+| 8 | **Restart.** A node that has restarted reads the clock, and answers rule 5 with that value plus 500: it may have forgotten marks up to there. The opening closes up to the lowest such bound that a majority are within | A write is stamped under a forgotten mark |
+| 9 | **Push.** Before that opening is proposed, the clock is pushed to its bound | A write that was passed is acknowledged while a cut-off replica can still answer without it |
+| 10 | **Uncertain stamps.** If unreleased writes lie under that bound, they keep their stamps, since they may have been applied. The opening then makes the stamps from the first of them to the bound unreadable in this range (`72000`). Pieces inherit those, and a merge takes both sides' | A snapshot changes its answer |
+| 11 | **No write under a reader.** A replica or follower that has shown a stamp as closed, and is then to apply a write at or below it, drops its data and takes a snapshot | Storage's caches and open views assume that a closed stamp never changes |
+| 12 | **Log before going on.** Once a mark has passed a write, the leader's next entry is the postponement | A command that was worked out from a read without that write outlives the mark |
+| 13 | **No command from an uncertain read.** A command that compares stamps with its snapshot (`Seen`, `Checked`) is refused if that is uncertain | It takes the write that it missed for one that it saw |
+| 14 | **Pinned commands.** Only kinds that are known to be safe give way: readings, and row commands other than a `Decide` that makes a record ready. No mark passes any other | A ready record's stamp leaves its range: the commit could lie under a read that found no record |
+| 15 | **Changes.** A change to the range is preceded by an entry that logs the leader's marks, and no mark is made until it is applied, nor while the range is frozen. So marks never cross a split, a merge or a change of voters | A piece, a merged range or a new majority does not know a mark |
+
+Three more rules only save time.
+
+| | Rule |
+| --- | --- |
+| 16 | A write is stamped far enough ahead for a usual commit, and is passed only when it is several milliseconds late and a reader needs that. Each further postponement doubles the allowance, so writes get through on any disk |
+| 17 | Pinned commands, changes and hand-overs do not start while a majority's disks are stalled. So only one that is in flight as a stall begins can hold up readers |
+| 18 | Keepers' ceilings are multiples of 500 ticks, and a read that hears more than a majority takes the lowest value that can still cover every earlier read. When all disks stall for over a second, the clock stands still, readers go on at that stamp, and writers wait |
+
+## The four promises
+
+1. **Durability** is untouched. A write is applied only when it is committed, and is answered only when it, and its postponement if it has one, is secure. Marks carry no data.
+2. **One snapshot.** Suppose a replica answered at `T` without the write `W`, by a counting mark `m`. Then `W` lies after `m`'s index. In `m`'s term, rules 1 and 2 stamp it above `T`. The next opening to be committed
+   heard from a majority, and so from a voter that took `m`, and took it before it answered (4, 5, 15). If that voter remembers, the opening postpones `W` above `T`. If not, `T` is within its bound (7, 8), and either `W` is stamped above the bound or `T` is unreadable wherever `W` is applied (10, 11).
+   Conversely, a released write never moves: its leader makes no mark that passes it, older marks are ignored (6), and later ones have a higher index. So all answers at `T` agree.
+3. **Freshness and order.** A write is acknowledged once it is released and the clock has reached its stamp, which no later leader changes. A later read has `T` at or above that, and by 2 sees it. If the write was passed and kept its stamp, the clock
+   is beyond every mark that passed it before anybody can learn of it (9). Postponing moves all later entries too, so a sensor's readings keep their order.
+4. **No majority, no answer.** A fresh stamp is closed only by a majority (4). Marks reach at most a lead ahead, as entries did.
+
+No timer or wall clock takes part in any of these.
+
+## The cases
+
+| Case | What happens |
+| --- | --- |
+| All disks stall | Writes in flight are passed, and marks go on. When the disks return, one more entry postpones them. Past the keepers' ceilings, rule 18 applies |
+| A failover | The survivors remember, so nothing is uncertain, and open snapshots keep their answers. Writes wait for the election, one round of messages and one sync. They wait for no ceiling |
+| One restart during a partition | A holds a mark with B and is cut off, B restarts, and B and C elect. If writes were in flight, rule 10 refuses the stamps from those until 500 ticks after B's start. When A returns, rule 11 rebuilds it if it had passed one of them |
+| A leader restarts at once | The opening waits briefly for the third voter, so two that remember make a majority |
+| A power cut of all nodes | As one restart during a partition. A statement that has shown nothing yet starts again at a newer stamp |
+| Open snapshots and backups | They keep their answers, unless their stamp is uncertain, and then fail with `72000`. Older ones are not affected |
+| Old disks | A replica on a disk that forgot neither votes nor takes marks. One that was rolled back unnoticed has restarted, and its bound comes from the clock, not from its disk |
+| Splits, merges, moves | Rule 15. A piece's first leader opens as any other |
+| Followers | They are sent counting marks in order with the entries, and obey rules 10 and 11 |
+| Row versions | A version's stamp is from the log. Rule 13 covers those who compare it with a snapshot |
+| Commits across ranges | Rule 14 keeps a ready record's stamp exact. An intent that is passed is harmless, since the commit lies above its `Decide` |
+| The anchor, and the second round of `secure.go` | Both stay as they are. They delay only the answer to a write, since readers wait for no sync |
+| Large clusters | Only writes are synced. With three voters, a follower knows that it and the leader are a majority, so a mark is one message each way, in frames that the nodes exchange anyway |
+| The meta range | It is not read by stamps and makes no marks, so it needs no opening and no clock |
