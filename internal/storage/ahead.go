@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
@@ -58,7 +59,7 @@ func (r *Range) writeAhead() {
 	// What was published holds on to the layer.
 	r.hiddenChanged = true
 	if err := r.recordUndo(layer); err != nil {
-		_ = r.store.fail(err)
+		_ = r.store.db.Fail(err)
 	}
 	_ = r.store.writer.submit(j)()
 	// The log is no measure of these rows, and a start would undo and redo them all.
@@ -78,16 +79,16 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 	prefix, count := binary.BigEndian.AppendUint32(keyspace.RangeKey(keyspace.KindUndo, r.id), r.ahead.writes), uint32(0)
 	flush := func() error {
 		j := unsyncedJob()
-		set(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id), []byte{1})
-		set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
+		disk.Set(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id), []byte{1})
+		disk.Set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
 		record, count = record[:0], count+1
 		return s.writer.submit(j)()
 	}
-	err := s.iterate(nil, nil, func(disk *pebble.Iterator) error {
+	err := s.db.Iterate(nil, nil, func(stored *pebble.Iterator) error {
 		var pacer cpu.Pacer
 		return layer.Each(func(key string, _ []byte) error {
 			pacer.Step()
-			old, err := seek(disk, []byte(key))
+			old, err := disk.Seek(stored, []byte(key))
 			record = wire.AppendBytes(wire.AppendBytes(record, key), old)
 			if err == nil && len(record) >= chunkBytes {
 				err = flush()
@@ -106,14 +107,14 @@ func (r *Range) keepAhead(j *job) {
 	if r.ahead.writes > 0 {
 		prefix := keyspace.RangeKey(keyspace.KindUndo, r.id)
 		_ = j.batch.DeleteRange(prefix, keyspace.PrefixEnd(prefix), nil) // As for set.
-		remove(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id))
+		disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id))
 		r.ahead.writes = 0
 	}
 }
 
 // undoAhead takes back the rows that went ahead of a save which never came, newest first.
 func (s *Store) undoAhead() error {
-	err := s.iterate([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(records *pebble.Iterator) error {
+	err := s.db.Iterate([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(records *pebble.Iterator) error {
 		for valid := records.Last(); valid; valid = records.Prev() {
 			record, err := records.ValueAndErr()
 			batch, in := s.db.NewBatch(), wire.NewReader(record)
@@ -123,8 +124,8 @@ func (s *Store) undoAhead() error {
 			if err = errors.Join(err, in.Err()); err != nil {
 				return errors.Join(err, batch.Close())
 			}
-			remove(batch, records.Key())
-			if err := s.commit(batch, pebble.NoSync); err != nil {
+			disk.Remove(batch, records.Key())
+			if err := s.db.Commit(batch, pebble.NoSync); err != nil {
 				return err
 			}
 		}
@@ -133,9 +134,9 @@ func (s *Store) undoAhead() error {
 	if err != nil {
 		return err
 	}
-	return s.each([]byte{keyspace.KindAhead}, []byte{keyspace.KindAhead + 1}, func(mark, _ []byte) error {
+	return s.db.Each([]byte{keyspace.KindAhead}, []byte{keyspace.KindAhead + 1}, func(mark, _ []byte) error {
 		batch := s.db.NewBatch()
-		remove(batch, mark)
-		return s.commit(batch, pebble.NoSync)
+		disk.Remove(batch, mark)
+		return s.db.Commit(batch, pebble.NoSync)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
@@ -365,7 +366,7 @@ func (a *archiver) set(t target, slot series.Slot, last int64) {
 		a.job, a.written = &job{batch: new(pebble.Batch), onWritten: []func(){func() { written.Store(true) }}}, written
 	}
 	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.NameOf(slot)), last)
-	set(a.job.batch, a.key, a.value)
+	disk.Set(a.job.batch, a.key, a.value)
 }
 
 // flush hands the gathered blocks to the writer. It waits if the disk is far behind.

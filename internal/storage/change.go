@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -418,7 +419,7 @@ func (c *changer) load(key []byte) []byte {
 	if encoded, ok := c.r.rows.GetOver(c.sealed, string(key)); ok {
 		return encoded
 	}
-	encoded, err := seek(c.stored, key)
+	encoded, err := disk.Seek(c.stored, key)
 	c.note(err)
 	return encoded
 }

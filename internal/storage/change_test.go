@@ -236,7 +236,7 @@ func TestAbortFencesADelayedCommit(t *testing.T) {
 }
 
 func keysOnDisk(s *Store, kind byte) (count int) {
-	_ = s.each([]byte{kind}, []byte{kind + 1}, func(_, _ []byte) error {
+	_ = s.db.Each([]byte{kind}, []byte{kind + 1}, func(_, _ []byte) error {
 		count++
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/wire"
@@ -199,7 +200,7 @@ func (r *checkpointReader) openFile(number uint64) (vfs.File, error) {
 	if file := r.open[number]; file != nil {
 		return file, nil
 	}
-	file, err := sectorFS{r.store.options.FS}.Open(r.store.checkpointPath(number))
+	file, err := disk.SectorFS{FS: r.store.options.FS}.Open(r.store.checkpointPath(number))
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
@@ -43,7 +44,7 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(
 
 // startChunk starts a chunk in the memory of buffer.
 func startChunk(buffer []byte) []byte {
-	return append(buffer[:0], 0, 0, 0, 0, 0, 0, 0, 0, formatVersion)
+	return append(buffer[:0], 0, 0, 0, 0, 0, 0, 0, 0, disk.FormatVersion)
 }
 
 func finishChunk(chunk []byte) []byte {
@@ -60,7 +61,7 @@ func openChunk(chunk []byte) (wire.Reader, error) {
 	if len(chunk) < chunkHeaderLength || binary.LittleEndian.Uint32(chunk) != checksum(chunk[4:]) {
 		return wire.Reader{}, fmt.Errorf("%w: a chunk fails its checksum", ErrDamaged)
 	}
-	return wire.NewReader(chunk[chunkHeaderLength:]), checkFormat("a chunk of range data", chunk[chunkHeaderLength-1])
+	return wire.NewReader(chunk[chunkHeaderLength:]), disk.CheckFormat("a chunk of range data", chunk[chunkHeaderLength-1])
 }
 
 // imageEncoder writes an image's groups, each followed by its columns.

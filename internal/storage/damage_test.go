@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -84,7 +85,7 @@ func inBlockOf(t *testing.T, disk vfs.FS, plant, nth int) func(string, []byte) i
 	s := must(openOn(disk, "data"))
 	defer s.Close()
 	var blocks []string
-	check(t, s.each([]byte{keyspace.KindBlock}, keyspace.AppendTablePrefix(nil, readingsTable+1), func(key, value []byte) error {
+	check(t, s.db.Each([]byte{keyspace.KindBlock}, keyspace.AppendTablePrefix(nil, readingsTable+1), func(key, value []byte) error {
 		if bytes.Contains(key, []byte(plantDevice(plant))) {
 			blocks = append(blocks, string(value))
 		}
@@ -187,7 +188,7 @@ func TestNoDamageToAStoresFilesIsServedOrStopsItForGood(t *testing.T) {
 			flipAt(t, disk, "data/pebble", func(other string, _ []byte) int { return map[bool]int{true: at, false: -1}[other == name] })
 			s, err := openOn(disk, "data")
 			if err == nil {
-				_, err = s.scrubStep(nil)
+				_, err = s.db.ScrubStep(nil)
 				_ = s.Close()
 			}
 			if errors.Is(err, ErrDamaged) {
@@ -269,11 +270,11 @@ func TestOnlyAReadThatTheDiskKeepsRefusingIsDamage(t *testing.T) {
 		appendReadings(r, 1, steady(deviceA, epoch, 50_000))
 		check(t, errors.Join(save(r), r.store.db.Flush()))
 		refusals.Store(test.refusals)
-		next, _ := r.store.scrubStep(nil)
+		next, _ := r.store.db.ScrubStep(nil)
 		// Each step that fails goes past one table.
 		for range slices.Concat(must(r.store.db.SSTables())...) {
 			if next != nil && !test.damage {
-				next, _ = r.store.scrubStep(next)
+				next, _ = r.store.db.ScrubStep(next)
 			}
 		}
 		if refusals.Load() == test.refusals || errors.Is(r.store.Err(), ErrDamaged) != test.damage || next != nil && !test.damage {
@@ -287,7 +288,7 @@ func TestTheScrubGoesOnPastWhatItCannotRead(t *testing.T) {
 	r := newWhole(t, failReads(vfs.NewMem(), &refusals, syscall.ENOMEM))
 	check(t, r.store.db.Flush())
 	refusals.Store(1000)
-	if next, err := r.store.scrubStep([]byte{keyspace.KindStore}); err == nil || bytes.Compare(next, []byte{keyspace.KindStore}) <= 0 {
+	if next, err := r.store.db.ScrubStep([]byte{keyspace.KindStore}); err == nil || bytes.Compare(next, []byte{keyspace.KindStore}) <= 0 {
 		t.Errorf("after the error %v the scrub goes on at %q", err, next)
 	}
 }
@@ -313,7 +314,7 @@ func TestARescueKeepsTheUndoOfRowsThatWentAhead(t *testing.T) {
 		s.maxUnsaved = 0
 		expect(t, r, 2, change(command.Commit, request(2, plantDevice(1)), mutation(keys.Device("plant1", "l", "new"), 0, 2)), command.Done)
 		var undo string
-		check(t, s.each([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(_, value []byte) error {
+		check(t, s.db.Each([]byte{keyspace.KindUndo}, []byte{keyspace.KindUndo + 1}, func(_, value []byte) error {
 			undo = string(value)
 			return nil
 		}))
@@ -367,9 +368,8 @@ func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
 }
 
 // tablesOf lists a closed store's tables. It only reads, since a store that is opened may compact them.
-func tablesOf(t *testing.T, disk vfs.FS, options ...pebble.SSTablesOption) []pebble.SSTableInfo {
-	s := &Store{options: Options{FS: disk, Dir: "data", Logger: slog.New(slog.DiscardHandler)}}
-	db := must(s.openDamaged())
+func tablesOf(t *testing.T, files vfs.FS, options ...pebble.SSTablesOption) []pebble.SSTableInfo {
+	db := must(disk.OpenReadOnly(disk.Options{FS: files, Dir: "data", Logger: slog.New(slog.DiscardHandler)}))
 	tables := slices.Concat(must(db.SSTables(options...))...)
 	check(t, db.Close())
 	return tables
@@ -442,17 +442,17 @@ func flipLastByteOfTableWith(t *testing.T, disk vfs.FS, text string) {
 }
 
 func TestALostTableThatDeletesARunOfRowsCostsOnlyTheirRange(t *testing.T) {
-	disk := threePlants(t)
-	s := must(openOn(disk, "data"))
+	files := threePlants(t)
+	s := must(openOn(files, "data"))
 	batch := s.db.NewBatch()
 	from, end := keyspace.Bounds(keyspace.RowPrefix(0, ordersTable), keys.Point(plantDevice(2)))
 	check(t, batch.DeleteRange(from, end, nil))
 	// All the ranges' shelves lie between the two.
-	set(batch, keyspace.RowID{Table: ordersTable, Device: plantDevice(0), Key: "newest"}.DiskKey(1000), nil)
-	check(t, errors.Join(s.commit(batch, pebble.Sync), s.Close()))
-	flipLastByteOfTableWith(t, disk, "newest")
-	check(t, rescue(t, disk))
-	found := recoverAll(t, disk)
+	disk.Set(batch, keyspace.RowID{Table: ordersTable, Device: plantDevice(0), Key: "newest"}.DiskKey(1000), nil)
+	check(t, errors.Join(s.db.Commit(batch, pebble.Sync), s.Close()))
+	flipLastByteOfTableWith(t, files, "newest")
+	check(t, rescue(t, files))
+	found := recoverAll(t, files)
 	if expectWhole(t, found[1]); found[2].Damage == nil {
 		t.Error("a deletion that the table held does not count")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/durable"
 )
@@ -36,19 +37,19 @@ func (r *Range) forgetArchive() {
 // keepUncompared links all of the store's files into a folder, once. That holds every range that is dropped later too.
 // It belongs to the writer's goroutine.
 func (s *Store) keepUncompared() error {
-	disk, kept := s.options.FS, s.options.FS.PathJoin(s.options.Dir, uncomparedName)
-	if _, err := disk.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
+	files, kept := s.options.FS, s.options.FS.PathJoin(s.options.Dir, uncomparedName)
+	if _, err := files.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	draft := kept + ".new"
-	if err := errors.Join(disk.RemoveAll(draft), linkFiles(disk, s.checkpointDir(), disk.PathJoin(draft, recentName))); err != nil {
+	if err := errors.Join(files.RemoveAll(draft), disk.LinkFiles(files, s.checkpointDir(), files.PathJoin(draft, recentName))); err != nil {
 		return err
 	}
-	err := s.db.Checkpoint(disk.PathJoin(draft, pebbleName), pebble.WithFlushedWAL())
-	if err := errors.Join(err, s.Err(), durable.SyncDir(disk, disk.PathJoin(draft, recentName)), durable.SyncDir(disk, draft)); err != nil {
+	err := s.db.Checkpoint(files.PathJoin(draft, disk.PebbleName), pebble.WithFlushedWAL())
+	if err := errors.Join(err, s.Err(), durable.SyncDir(files, files.PathJoin(draft, recentName)), durable.SyncDir(files, draft)); err != nil {
 		return err
 	}
-	if err := errors.Join(disk.Rename(draft, kept), durable.SyncDir(disk, s.options.Dir)); err != nil {
+	if err := errors.Join(files.Rename(draft, kept), durable.SyncDir(files, s.options.Dir)); err != nil {
 		return err
 	}
 	s.reportUncompared()

@@ -30,7 +30,7 @@ func TestWhatAStoreFindsAfterAFailedSyncSurvivesAPowerCut(t *testing.T) {
 						t.Fatal("no sync has failed")
 					}
 					appendReadings(r, 1, steady(deviceA, epoch+round*3000*second, 3000))
-					if save(r) == nil && r.store.settle() == nil && r.store.Err() == nil {
+					if save(r) == nil && r.store.db.Settle() == nil && r.store.Err() == nil {
 						_ = r.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)
 					}
 				}

@@ -63,7 +63,7 @@ func TestHistoryIsArchivedAsInTheFixture(t *testing.T) {
 	archive := func(from vfs.FS) map[string]string {
 		s, entries := openFixture(from), map[string]string{}
 		defer s.Close()
-		check(t, s.each([]byte{keyspace.KindBlock}, []byte{keyspace.KindBlock + 1}, func(key, value []byte) error {
+		check(t, s.db.Each([]byte{keyspace.KindBlock}, []byte{keyspace.KindBlock + 1}, func(key, value []byte) error {
 			entries[string(key)] = string(value)
 			return nil
 		}))

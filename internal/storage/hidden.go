@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -20,7 +21,7 @@ import (
 // scanRaw shows the applier the chains from key from up to end, while visit returns true.
 func (r *Range) scanRaw(from, end []byte, visit func(key, chain []byte) bool) error {
 	overlay := r.rows.Layers().Overlay()
-	return r.store.iterate(nil, nil, func(disk *pebble.Iterator) error { return overlay.Scan(disk, from, end, visit) })
+	return r.store.db.Iterate(nil, nil, func(disk *pebble.Iterator) error { return overlay.Scan(disk, from, end, visit) })
 }
 
 // scanHidden is scanRaw for the chains that are not empty, decoded.
@@ -56,7 +57,7 @@ func (r *Range) freeHidden(g *group.Group, key []byte, bytes int) {
 	before := r.freedBytes[prefix]
 	r.freedBytes[prefix] += int64(len(key) + bytes)
 	// Only a save frees the disk.
-	if needsSave := r.store.options.NeedsSave; needsSave != nil && before < leastFreedBytes && r.freedBytes[prefix] >= leastFreedBytes {
+	if needsSave := r.store.options.NeedsSave; needsSave != nil && before < disk.LeastFreedBytes && r.freedBytes[prefix] >= disk.LeastFreedBytes {
 		needsSave(r.id)
 	}
 	r.setHidden(g, key, nil)
@@ -88,7 +89,7 @@ func (r *Range) getHidden(key []byte) ([]byte, error) { return r.getHiddenAt(key
 func (r *Range) getHiddenAt(key []byte, stamp topology.Stamp) (row []byte, err error) {
 	encoded, changed := r.rows.Get(string(key))
 	if !changed {
-		encoded, err = r.store.get(key)
+		encoded, err = r.store.db.Lookup(key)
 	}
 	var chain rows.Chain
 	err = errors.Join(err, chain.Decode(encoded))

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -101,8 +102,8 @@ func (h *history) end(j *job) []gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ended = true
-	remove(j.batch, keyspace.RangeKey(keyspace.KindMissing, h.owner.id))
-	remove(j.batch, keyspace.RangeKey(keyspace.KindHole, h.owner.id))
+	disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindMissing, h.owner.id))
+	disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindHole, h.owner.id))
 	return h.gaps
 }
 
@@ -115,9 +116,9 @@ func (h *history) save(j *job) {
 			}
 		}
 		if key := keyspace.RangeKey(kind, h.owner.id); record == nil {
-			remove(j.batch, key)
+			disk.Remove(j.batch, key)
 		} else {
-			set(j.batch, key, record)
+			disk.Set(j.batch, key, record)
 		}
 	}
 	gaps := h.gaps
@@ -137,7 +138,7 @@ func (h *history) show(gaps []gap) {
 
 func (h *history) load() error {
 	for _, kind := range gapKinds {
-		gaps, err := h.owner.store.readGaps(kind, h.owner.id)
+		gaps, err := readGaps(h.owner.store.db, kind, h.owner.id)
 		if err != nil {
 			return err
 		}
@@ -147,8 +148,8 @@ func (h *history) load() error {
 	return nil
 }
 
-func (s *Store) readGaps(kind byte, id topology.RangeID) (gaps []gap, _ error) {
-	record, err := s.get(keyspace.RangeKey(kind, id))
+func readGaps(db *disk.DB, kind byte, id topology.RangeID) (gaps []gap, _ error) {
+	record, err := db.Lookup(keyspace.RangeKey(kind, id))
 	in := wire.NewReader(record)
 	for in.Len() > 0 {
 		g := readExtent(&in)
@@ -251,7 +252,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 	if len(from) == 0 {
 		from = []byte{keyspace.KindBlock}
 	}
-	err := s.iterate(from, []byte{keyspace.KindBlock + 1}, func(iterator *pebble.Iterator) error {
+	err := s.db.Iterate(from, []byte{keyspace.KindBlock + 1}, func(iterator *pebble.Iterator) error {
 		if p.lost(nil) {
 			return ErrRetired
 		}
@@ -281,7 +282,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 		return nil
 	})
 	if err != nil {
-		return s.readFailed(err)
+		return s.db.ReadFailed(err)
 	}
 	return nil
 }
@@ -404,7 +405,7 @@ func (h *history) Fill(piece []byte) error {
 		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
 			in.Fail()
 		}
-		set(j.batch, key, value)
+		disk.Set(j.batch, key, value)
 	}
 	if err := in.Err(); err != nil {
 		return err

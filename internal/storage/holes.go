@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -118,7 +119,7 @@ func (g gap) joined(other gap) gap {
 
 // checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
 func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
-	if checked, err := s.get([]byte{keyspace.KindChecked}); checked != nil || err != nil {
+	if checked, err := s.db.Lookup([]byte{keyspace.KindChecked}); checked != nil || err != nil {
 		return err
 	}
 	if len(recovered) > 0 {
@@ -136,8 +137,8 @@ func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
 		return err
 	}
 	batch := s.db.NewBatch()
-	set(batch, []byte{keyspace.KindChecked}, []byte{1})
-	return s.commit(batch, pebble.Sync)
+	disk.Set(batch, []byte{keyspace.KindChecked}, []byte{1})
+	return s.db.Commit(batch, pebble.Sync)
 }
 
 // checkAll is for a range that nothing else uses yet.

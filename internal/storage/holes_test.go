@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -30,7 +31,7 @@ func archivedRange(t *testing.T) (*Range, *vfs.MemFS) {
 
 func archiveKeys(t *testing.T, r *Range, table catalog.TableID) (found [][]byte) {
 	prefix := keyspace.AppendTablePrefix(nil, table)
-	check(t, r.store.each(prefix, keyspace.PrefixEnd(prefix), func(key, _ []byte) error {
+	check(t, r.store.db.Each(prefix, keyspace.PrefixEnd(prefix), func(key, _ []byte) error {
 		found = append(found, bytes.Clone(key))
 		return nil
 	}))
@@ -61,7 +62,7 @@ func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 		t.Helper()
 		restore := db.NewBatch()
 		for _, key := range lost {
-			set(restore, key, must(r.store.get(key)))
+			disk.Set(restore, key, must(r.store.db.Lookup(key)))
 			check(t, db.Delete(key, pebble.NoSync))
 		}
 		hole := must(r.findHole(nil, whole))

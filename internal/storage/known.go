@@ -123,7 +123,7 @@ func (r *Range) peekCorrections(c *contents, d knownDevice, o command.Offer) (*c
 	defer r.store.pins.remove(p)
 	key, overlay := d.group.SensorPrefix(keyspace.LayerTable(o.Table), d.name, o.Sensor), c.rows.Overlay()
 	var encoded []byte
-	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
+	err := r.store.db.Iterate(nil, nil, func(disk *pebble.Iterator) error {
 		return overlay.Scan(disk, key, append(key, 0), func(_, chain []byte) bool {
 			encoded = slices.Clone(chain)
 			return false

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
@@ -141,7 +142,7 @@ func (p *purger) purgeWindow(ctx context.Context, blocks target, slot series.Slo
 		for first := kept.table == blocks.table; c.step() && keyspace.BlockTime(c.iterator.Key()) <= dead.To; first = false {
 			if first {
 				if b, err := c.decode(); err != nil {
-					return p.view.store.readFailed(err)
+					return p.view.store.db.ReadFailed(err)
 				} else if b.First < dead.From {
 					continue
 				}
@@ -165,7 +166,7 @@ func (p *purger) remove(key []byte) {
 	if prefix := key[:keyspace.BlockPrefixLength]; !p.prefixes[string(prefix)] {
 		p.prefixes[string(prefix)] = true
 	}
-	remove(p.job.batch, key)
+	disk.Remove(p.job.batch, key)
 }
 
 func (p *purger) flushIfFull() error {

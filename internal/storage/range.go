@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -145,7 +146,7 @@ func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		result = command.Result{Status: command.Invalid}
 	default:
 		// This replica can no longer follow the others.
-		_ = r.store.fail(err)
+		_ = r.store.db.Fail(err)
 		result = command.Result{Status: command.Failed}
 	}
 	r.applyNanos.Add(int64(time.Since(start)))
@@ -316,7 +317,7 @@ func (r *Range) Drop(done func(error)) {
 		j.fills = append(j.fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
 	}
 	j.sweep(func() error {
-		return r.store.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
+		return r.store.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
 	})
 	r.store.writer.add(j)
 }
@@ -328,7 +329,7 @@ func (r *Range) retire(j *job) []gap {
 	r.sealRows(j)
 	j.removed = append(j.removed, r.id)
 	if r.damage != nil {
-		remove(j.batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
+		disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
 	}
 	return r.history.end(j)
 }

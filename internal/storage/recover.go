@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -35,13 +36,13 @@ type savedRange struct {
 func (s *Store) Recover() ([]statemachine.Recovered, error) {
 	recovered, err := s.recover()
 	if err != nil {
-		return nil, fmt.Errorf("recover storage in %s: %w", s.options.Dir, classify(err))
+		return nil, fmt.Errorf("recover storage in %s: %w", s.options.Dir, disk.Classify(err))
 	}
 	return recovered, nil
 }
 
 func (s *Store) recover() ([]statemachine.Recovered, error) {
-	saved, err := s.readRecords()
+	saved, err := readRecords(s.db)
 	if err == nil {
 		err = s.undoAhead()
 	}
@@ -51,6 +52,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 	var loading errgroup.Group
 	loading.SetLimit(runtime.GOMAXPROCS(0))
 	for _, record := range saved {
+		s.lastID.Store(max(s.lastID.Load(), record.file, uint64(slices.Max(record.shelves))))
 		loading.Go(func() error { return s.loadGroups(record) })
 	}
 	// Until a range is loaded, its files look like orphans.
@@ -75,7 +77,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 
 // loadGroups reads a range's checkpoint. What is wrong with one range keeps only that from being used.
 func (s *Store) loadGroups(record *savedRange) error {
-	marked, err := s.get(keyspace.RangeKey(keyspace.KindDamaged, record.ID))
+	marked, err := s.db.Lookup(keyspace.RangeKey(keyspace.KindDamaged, record.ID))
 	switch {
 	case marked != nil:
 		err = fmt.Errorf("%w: some of its rows could not be read", ErrDamaged)
@@ -92,8 +94,8 @@ func (s *Store) loadGroups(record *savedRange) error {
 }
 
 // readRecords returns the ranges' records, in the order of their spans.
-func (s *Store) readRecords() (saved []*savedRange, err error) {
-	err = s.each([]byte{keyspace.KindRange}, []byte{keyspace.KindRange + 1}, func(key, value []byte) error {
+func readRecords(db *disk.DB) (saved []*savedRange, err error) {
+	err = db.Each([]byte{keyspace.KindRange}, []byte{keyspace.KindRange + 1}, func(key, value []byte) error {
 		in := wire.NewReader(value)
 		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
 		record := &savedRange{Part: statemachine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
@@ -101,7 +103,6 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 		if len(record.shelves) == 0 {
 			return wire.ErrMalformed
 		}
-		s.lastID.Store(max(s.lastID.Load(), record.file, uint64(slices.Max(record.shelves))))
 		saved = append(saved, record)
 		return in.Err()
 	})
@@ -150,13 +151,13 @@ func (s *Store) deleteOrphans(saved []*savedRange) error {
 		}
 	}
 	for _, span := range uncovered(saved, func(*savedRange) bool { return true }) {
-		err = errors.Join(err, s.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span))
+		err = errors.Join(err, s.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span))
 	}
 	for _, kind := range []byte{keyspace.KindRow, keyspace.KindUnsettled} {
-		err = errors.Join(err, s.eachPrefix([]byte{kind}, keyspace.ShelfPrefixLength, func(_ *pebble.Iterator, prefix []byte) (err error) {
+		err = errors.Join(err, s.db.EachPrefix([]byte{kind}, keyspace.ShelfPrefixLength, func(_ *pebble.Iterator, prefix []byte) (err error) {
 			found := keyspace.Shelf(binary.BigEndian.Uint64(prefix[1:]))
 			for _, span := range uncovered(saved, func(r *savedRange) bool { return slices.Contains(r.shelves, found) }) {
-				err = errors.Join(err, s.deleteRuns(prefix, keyspace.RowPrefixLength, span))
+				err = errors.Join(err, s.db.DeleteRuns(prefix, keyspace.RowPrefixLength, span))
 			}
 			return err
 		}))

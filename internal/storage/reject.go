@@ -73,7 +73,7 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 	for _, text := range a.envelope.Texts {
 		j.texts = append(j.texts, types.NewText(string(text)))
 	}
-	err = r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
+	err = r.store.db.Iterate(nil, nil, func(disk *pebble.Iterator) error {
 		for j.disk = disk; j.err == nil && runs.Next(); {
 			if blocked, fenced := j.fencedOut(runs.Sensors[runs.Sensor].Table, command.RequestID{}); fenced {
 				j.result = blocked

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -113,20 +114,20 @@ func (s *Store) showExpired(times expiredTimes) {
 // saveExpired must be in every job that frees something. That a time is in memory does not mean that it was saved.
 func (s *Store) saveExpired(j *job) {
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
-		set(batch, []byte{keyspace.KindExpired}, s.expired.Load().append(nil))
+		disk.Set(batch, []byte{keyspace.KindExpired}, s.expired.Load().append(nil))
 		return nil
 	})
 }
 
 func (s *Store) loadExpired() error {
 	times := expiredTimes{}
-	record, err := s.get([]byte{keyspace.KindExpired})
+	record, err := s.db.Lookup([]byte{keyspace.KindExpired})
 	in := wire.NewReader(record)
 	if record != nil {
 		times = readExpiredTimes(&in)
 	}
 	s.expired.Store(&times)
-	own, ownErr := s.get([]byte{keyspace.KindStore})
+	own, ownErr := s.db.Lookup([]byte{keyspace.KindStore})
 	if len(own) > 1 {
 		rest := wire.NewReader(own[1:])
 		s.showExpired(expiredTimes{anyTable: rest.Int()})
@@ -154,7 +155,7 @@ func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) er
 		end = partition
 	}
 	found := false
-	err := s.iterate(table, end, func(iterator *pebble.Iterator) error {
+	err := s.db.Iterate(table, end, func(iterator *pebble.Iterator) error {
 		found = iterator.First()
 		return nil
 	})
@@ -163,9 +164,9 @@ func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) er
 	}
 	j, task := newJob(nil), s.options.CPU.Background(ctx)
 	err = j.batch.DeleteRange(table, partition, nil)
-	err = errors.Join(err, s.each(partition, end, func(key, _ []byte) error {
+	err = errors.Join(err, s.db.Each(partition, end, func(key, _ []byte) error {
 		if keyspace.BlockTime(key) < cutoff {
-			remove(j.batch, key)
+			disk.Remove(j.batch, key)
 		}
 		if j.batch.Len() < chunkBytes {
 			return task.Yield()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
@@ -63,7 +64,7 @@ func (r *Range) giveUp(j *job, span keys.Span) {
 	for _, used := range r.shelves {
 		j.sweep(func() error { return s.deleteRows(used, span) })
 	}
-	j.sweep(func() error { return s.deleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span) })
+	j.sweep(func() error { return s.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span) })
 }
 
 // eachColumn visits the published columns, each with its phase.
@@ -81,7 +82,7 @@ func (r *Range) eachColumn(visit func(target, uint8, *series.Column)) {
 // deleteStrayBlocks deletes a span's blocks and rollups that end after what its groups have archived,
 // and with allRollups the other rollups too.
 func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups group.Index, allRollups bool) error {
-	return s.eachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
+	return s.db.EachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
 		table := blockTable(from)
 		if allRollups && table == keyspace.RollupTable(table) {
 			return batch.DeleteRange(from, end, nil)
@@ -93,7 +94,7 @@ func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups gr
 				stray = append(keyspace.AppendTime(slices.Clip(sensor), archived), 0)
 			}
 			for at.SeekGE(stray); at.Valid() && bytes.Compare(at.Key(), next) < 0; at.Next() {
-				remove(batch, at.Key())
+				disk.Remove(batch, at.Key())
 			}
 		}
 		return at.Error()
@@ -183,7 +184,7 @@ func (r *Range) AddSalvaged(piece []byte) error {
 			return wire.ErrMalformed
 		}
 		if from, end := keyspace.Bounds(key[:keyspace.BlockPrefixLength], r.span); bytes.Compare(key, from) >= 0 && bytes.Compare(key, end) < 0 {
-			set(j.batch, key, value)
+			disk.Set(j.batch, key, value)
 		}
 	}
 	if err := in.Err(); err != nil {

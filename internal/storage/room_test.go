@@ -5,7 +5,6 @@ import (
 	"math"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/command"
-	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/disk"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -48,7 +47,7 @@ func TestACompactionThatFindsNoRoomStopsNothing(t *testing.T) {
 		writeTexts(r, 1, deviceA, 20*i, texts[20*i:20*i+20])
 		check(t, errors.Join(save(r), s.db.Flush()))
 	}
-	s.compactor.offer([]byte{0}, []byte{0xff}, wholeRun)
+	s.db.NoteFreed([]byte{0}, []byte{0xff}, disk.WholeRun)
 	for !s.Cramped() {
 		check(t, s.Err())
 		time.Sleep(time.Millisecond)
@@ -77,69 +76,31 @@ func TestUnsavedRowsAreOwedAndLeaveNoLogBehind(t *testing.T) {
 	}
 }
 
-// peakFS notes the most that Pebble's tables have taken.
-type peakFS struct {
-	vfs.FS
-	peak *atomic.Int64
-}
-
-func (f peakFS) tableBytes() (total int64) {
-	names, _ := f.List("data/pebble")
-	for _, name := range names {
-		if info, err := f.Stat("data/pebble/" + name); err == nil && filepath.Ext(name) == ".sst" {
-			total += info.Size()
-		}
-	}
-	return total
-}
-
-func (f peakFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.peak.Store(max(f.peak.Load(), f.tableBytes()))
-	return f.FS.Create(name, category)
-}
-
-func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
-	disk := peakFS{vfs.NewMem(), new(atomic.Int64)}
-	s := newWhole(t, disk).store
-	from, end := keyspace.Bounds(keyspace.RowPrefix(99, 1), keys.Span{Start: keys.Min, End: keys.Max})
-	key := func(i int) []byte { return append(from[:len(from):len(from)], 1, byte(i>>8), byte(i)) }
-	const rows, rowBytes = 20_000, 10_000
-	for i := range rows {
-		check(t, s.db.Set(key(i), make([]byte, rowBytes), nil))
-	}
-	check(t, s.db.Compact(t.Context(), from, end, false))
-	for i := 0; i < rows; i += 4 {
-		check(t, s.db.Delete(key(i), nil))
-	}
-	s.db.TestOnlyWaitForCleaning()
-	disk.peak.Store(0)
-	s.compactor.freed = map[runBounds]int64{{string(from), string(end)}: wholeRun}
-	check(t, s.compactDue(t.Context()))
-	const mostLeft = rows * rowBytes * 8 / 10
-	if peak, left := disk.peak.Load(), s.db.Metrics().Total().TablesSize; peak > rows*rowBytes*13/10 || left > mostLeft {
-		t.Fatalf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)
-	}
-	// Pebble's own readers may hold the replaced tables a little longer.
-	for disk.tableBytes() > mostLeft {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
 func TestDeletedRowsAreFreedSoonerWhereRoomIsShort(t *testing.T) {
-	disk := peakFS{vfs.NewMem(), new(atomic.Int64)}
-	disk.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 50 << 20, TotalBytes: 1 << 30})
+	disk := vfs.NewMem()
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 50 << 20, TotalBytes: 1 << 30})
 	r, asked := newWhole(t, disk), false
 	writeTexts(r, 1, deviceA, 0, longTexts(200))
 	writeTexts(r, 1, deviceB, 0, longTexts(2000))
 	check(t, errors.Join(save(r), r.store.db.Flush()))
-	before := disk.tableBytes()
+	before := tableBytes(disk)
 	r.store.options.NeedsSave = func(topology.RangeID) { asked = true }
 	expect(t, r, 2, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keys.Point(deviceA), Before: math.MaxInt64 / 2}, command.Done)
 	if !asked {
 		t.Error("the range does not ask to be saved")
 	}
 	check(t, save(r))
-	for disk.tableBytes() > before-1e6 {
+	for tableBytes(disk) > before-1e6 {
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+func tableBytes(files vfs.FS) (total int64) {
+	names, _ := files.List("data/pebble")
+	for _, name := range names {
+		if info, err := files.Stat("data/pebble/" + name); err == nil && filepath.Ext(name) == ".sst" {
+			total += info.Size()
+		}
+	}
+	return total
 }

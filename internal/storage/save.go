@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
@@ -65,7 +66,7 @@ func (r *Range) seal(j *job) *rows.Layer {
 	maps.Copy(freed, r.freedBytes)
 	r.freedBytes = nil
 	j.after = append(j.after, func() error {
-		r.store.compactor.offerRows(freed, r.span)
+		r.store.offerRows(freed, r.span)
 		return nil
 	})
 	r.store.unsavedBytes.Add(-r.ahead.counted)
@@ -112,28 +113,28 @@ func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp
 	chain.Prune(horizon)
 	writeChain(batch, key, &chain)
 	if !chain.Settled() {
-		set(batch, keyspace.WithKind(keyspace.KindUnsettled, key), nil)
+		disk.Set(batch, keyspace.WithKind(keyspace.KindUnsettled, key), nil)
 	}
 	return &chain, nil
 }
 
 func writeChain(batch *pebble.Batch, key []byte, chain *rows.Chain) {
 	if chain.Empty() {
-		remove(batch, key)
+		disk.Remove(batch, key)
 	} else {
-		set(batch, key, chain.Append(nil))
+		disk.Set(batch, key, chain.Append(nil))
 	}
 }
 
 // eachUnsettled visits the rows of a span that have a marker. A row's chain may be empty.
 func (s *Store) eachUnsettled(shelves []keyspace.Shelf, span keys.Span, visit func(key, chain []byte) error) error {
 	for _, shelf := range shelves {
-		err := s.eachRun(keyspace.ShelfPrefix(keyspace.KindUnsettled, shelf), keyspace.RowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
+		err := s.db.EachRun(keyspace.ShelfPrefix(keyspace.KindUnsettled, shelf), keyspace.RowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
 			// The keys rise, so one iterator finds them several times sooner than a lookup for each.
-			return s.iterate(nil, nil, func(stored *pebble.Iterator) error {
-				return s.each(from, end, func(marker, _ []byte) error {
+			return s.db.Iterate(nil, nil, func(stored *pebble.Iterator) error {
+				return s.db.Each(from, end, func(marker, _ []byte) error {
 					key := keyspace.WithKind(keyspace.KindRow, marker)
-					chain, err := seek(stored, key)
+					chain, err := disk.Seek(stored, key)
 					if err != nil {
 						return err
 					}
@@ -152,7 +153,7 @@ func (s *Store) eachUnsettled(shelves []keyspace.Shelf, span keys.Span, visit fu
 func (s *Store) pruneRows(shelves []keyspace.Shelf, span keys.Span, horizon topology.Stamp) error {
 	var pacer cpu.Pacer
 	batch, freed := s.db.NewBatch(), freedRows{}
-	defer s.compactor.offerRows(freed, span)
+	defer s.offerRows(freed, span)
 	err := s.eachUnsettled(shelves, span, func(key, encoded []byte) error {
 		pacer.Add(len(encoded))
 		var chain rows.Chain
@@ -163,64 +164,49 @@ func (s *Store) pruneRows(shelves []keyspace.Shelf, span keys.Span, horizon topo
 			}
 		}
 		if err == nil && chain.Settled() {
-			remove(batch, keyspace.WithKind(keyspace.KindUnsettled, key))
+			disk.Remove(batch, keyspace.WithKind(keyspace.KindUnsettled, key))
 		}
 		if err == nil && batch.Len() > chunkBytes {
-			err, batch = s.commit(batch, pebble.NoSync), s.db.NewBatch()
+			err, batch = s.db.Commit(batch, pebble.NoSync), s.db.NewBatch()
 		}
 		return err
 	})
-	return errors.Join(err, s.commit(batch, pebble.NoSync))
+	return errors.Join(err, s.db.Commit(batch, pebble.NoSync))
 }
 
 // measure estimates the range's share of Pebble.
 func (r *Range) measure(shelves []keyspace.Shelf) error {
 	s, total := r.store, uint64(0)
 	add := func(_ *pebble.Iterator, from, end []byte) error {
-		size, err := s.diskUsage(from, end)
+		size, err := s.db.Usage(from, end)
 		total += size
 		return err
 	}
-	err := s.eachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span, add)
+	err := s.db.EachRun([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span, add)
 	for _, shelf := range shelves {
-		err = errors.Join(err, s.eachRun(keyspace.ShelfPrefix(keyspace.KindRow, shelf), keyspace.RowPrefixLength, r.span, add))
+		err = errors.Join(err, s.db.EachRun(keyspace.ShelfPrefix(keyspace.KindRow, shelf), keyspace.RowPrefixLength, r.span, add))
 	}
 	r.pebbleBytes.Store(int64(total))
 	return err
 }
 
-// deleteRuns deletes a span's keys under the prefixes of one length that start with stem.
-func (s *Store) deleteRuns(stem []byte, length int, span keys.Span) error {
-	batch := s.db.NewBatch()
-	var deleted []keyRun
-	err := s.eachRun(stem, length, span, func(_ *pebble.Iterator, from, end []byte) error {
-		deleted = append(deleted, keyRun{from, end})
-		return batch.DeleteRange(from, end, nil)
-	})
-	err = errors.Join(err, s.commit(batch, pebble.NoSync))
-	for _, run := range deleted {
-		s.compactor.offer(run.from, run.end, wholeRun)
-	}
-	return err
-}
-
 func (s *Store) deleteRows(from keyspace.Shelf, span keys.Span) error {
 	return errors.Join(
-		s.deleteRuns(keyspace.ShelfPrefix(keyspace.KindRow, from), keyspace.RowPrefixLength, span),
-		s.deleteRuns(keyspace.ShelfPrefix(keyspace.KindUnsettled, from), keyspace.RowPrefixLength, span))
+		s.db.DeleteRuns(keyspace.ShelfPrefix(keyspace.KindRow, from), keyspace.RowPrefixLength, span),
+		s.db.DeleteRuns(keyspace.ShelfPrefix(keyspace.KindUnsettled, from), keyspace.RowPrefixLength, span))
 }
 
 // deleteTables deletes a range's data of its dropped tables.
 func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 	for _, table := range h.dropped {
 		err = errors.Join(err,
-			s.deleteRuns(keyspace.AppendTablePrefix(nil, table), keyspace.BlockPrefixLength, span),
-			s.deleteRuns(keyspace.AppendTablePrefix(nil, keyspace.RollupTable(table)), keyspace.BlockPrefixLength, span))
+			s.db.DeleteRuns(keyspace.AppendTablePrefix(nil, table), keyspace.BlockPrefixLength, span),
+			s.db.DeleteRuns(keyspace.AppendTablePrefix(nil, keyspace.RollupTable(table)), keyspace.BlockPrefixLength, span))
 		for _, shelf := range h.shelves {
 			prefix := keyspace.RowPrefix(shelf, table)
 			err = errors.Join(err,
-				s.deleteRuns(prefix, keyspace.RowPrefixLength, span),
-				s.deleteRuns(keyspace.WithKind(keyspace.KindUnsettled, prefix), keyspace.RowPrefixLength, span))
+				s.db.DeleteRuns(prefix, keyspace.RowPrefixLength, span),
+				s.db.DeleteRuns(keyspace.WithKind(keyspace.KindUnsettled, prefix), keyspace.RowPrefixLength, span))
 		}
 	}
 	return err
@@ -257,4 +243,22 @@ func readList[T ~uint32 | ~uint64](in *wire.Reader) []T {
 		list[i] = T(in.Uint())
 	}
 	return list
+}
+
+// freedRows holds the bytes of deleted rows, by the prefix of their keys.
+type freedRows map[string]int64
+
+// add leaves out the store's own tables, whose rows are small, and come and go all the time. Staged writes are large.
+func (f freedRows) add(key []byte, bytes int) {
+	if table := keyspace.TableOfRow(key); table < keyspace.LayerBit || table == keyspace.StagedTable {
+		f[string(key[:keyspace.RowPrefixLength])] += int64(len(key) + bytes)
+	}
+}
+
+// offerRows is for deletions that have been committed.
+func (s *Store) offerRows(freed freedRows, span keys.Span) {
+	for prefix, bytes := range freed {
+		from, end := keyspace.Bounds([]byte(prefix), span)
+		s.db.NoteFreed(from, end, bytes)
+	}
 }

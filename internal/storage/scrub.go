@@ -1,18 +1,14 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/values/topology"
 )
 
 // The scrub reads about 3 MiB a second.
 const (
-	scrubBytes    = 32 << 20
 	scrubInterval = 10 * time.Second
 	// scrubRest is the time between passes.
 	scrubRest = time.Hour
@@ -29,7 +25,7 @@ func (s *Store) scrub() {
 			return
 		case <-time.After(pause):
 		}
-		next, err := s.scrubStep(from)
+		next, err := s.db.ScrubStep(from)
 		if time.Now().After(checkpointsDue) {
 			err, checkpointsDue = errors.Join(err, s.scrubCheckpoints()), time.Now().Add(scrubRest)
 		}
@@ -41,49 +37,6 @@ func (s *Store) scrub() {
 			pause = scrubRest
 		}
 	}
-}
-
-// scrubStep reads from a key on, and returns where the next step starts, or nil at the end.
-// After an error that is no damage, that is past one of Pebble's tables.
-func (s *Store) scrubStep(from []byte) (next []byte, err error) {
-	task := s.upkeep()
-	defer task.Pause()
-	reached := bytes.Clone(from)
-	err = s.iterate(from, nil, func(iterator *pebble.Iterator) error {
-		// Stepping over a value loads its block, which checks the checksum.
-		for valid, read := iterator.First(), 0; valid; valid = iterator.Next() {
-			reached = append(reached[:0], iterator.Key()...)
-			if read >= scrubBytes {
-				next = reached
-				break
-			}
-			yield(task)
-			value, err := iterator.ValueAndErr()
-			if err != nil {
-				return err
-			}
-			read += len(iterator.Key()) + len(value)
-		}
-		return nil
-	})
-	if err != nil {
-		next, listErr := s.tableEndAfter(reached)
-		return next, errors.Join(s.readFailed(err), listErr)
-	}
-	return next, nil
-}
-
-// tableEndAfter returns the lowest key above another before which one of Pebble's tables ends, or nil.
-func (s *Store) tableEndAfter(key []byte) (end []byte, _ error) {
-	levels, err := s.db.SSTables()
-	for _, level := range levels {
-		for _, table := range level {
-			if last := table.Largest.UserKey; bytes.Compare(last, key) >= 0 && (end == nil || bytes.Compare(last, end) < 0) {
-				end = append(bytes.Clone(last), 0)
-			}
-		}
-	}
-	return end, err
 }
 
 // scrubCheckpoints reads the files that only a start would. Memory still has all that they hold, so a

@@ -101,7 +101,7 @@ func (e *export) nextChunk() ([]byte, error) {
 			return !more
 		})
 		if err != nil {
-			e.err = e.store.readFailed(err)
+			e.err = e.store.db.ReadFailed(err)
 			return nil, e.err
 		}
 		if !more {
@@ -210,7 +210,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	s, j := m.store, newJob(done)
 	m.ended = true
 	if !m.whole {
-		_ = s.fail(errors.New("an unfinished snapshot was installed"))
+		_ = s.db.Fail(errors.New("an unfinished snapshot was installed"))
 	}
 	groups, since := m.decoder.finish(), int64(nothingMissed)
 	var held group.Index

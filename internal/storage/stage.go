@@ -33,7 +33,7 @@ func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte
 		}
 		seen[e.Shelf] = true
 		from, end := keyspace.Bounds(keyspace.RowPrefix(e.Shelf, keyspace.StagedTable), r.span)
-		err = r.store.each(from, end, func(_, encoded []byte) error {
+		err = r.store.db.Each(from, end, func(_, encoded []byte) error {
 			var chain rows.Chain
 			err := chain.Decode(encoded)
 			expired = expired || chain.Prune(through)
@@ -42,7 +42,7 @@ func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte
 	}
 	r.store.pins.remove(p)
 	if err != nil {
-		return r.store.readFailed(err)
+		return r.store.db.ReadFailed(err)
 	}
 	if !expired {
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/topology"
 )
@@ -100,7 +101,7 @@ func TestAbandonedStagesExpire(t *testing.T) {
 func TestAbandonedStagesOfAnIdleRangeFreeTheirDisk(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	s, write := r.store, command.EncodeWrite(nil, command.Terms{}, steady(deviceB, epoch, 50_000))
-	for number := range 4*leastFreedBytes/len(write) + 1 {
+	for number := range 4*disk.LeastFreedBytes/len(write) + 1 {
 		r.Apply(1, (&command.Staging{Device: deviceB, Number: number, Write: write}).Encode(nil))
 	}
 	check(t, errors.Join(save(r), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
@@ -119,7 +120,7 @@ func TestAbandonedStagesOfAnIdleRangeFreeTheirDisk(t *testing.T) {
 		t.Fatal("the range was not written just once, when its Stages had expired")
 	}
 	// Without a compaction this would never end.
-	for s.db.Metrics().Total().TablesSize > leastFreedBytes {
+	for s.db.Metrics().Total().TablesSize > disk.LeastFreedBytes {
 		time.Sleep(10 * time.Millisecond)
 	}
 }

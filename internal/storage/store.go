@@ -28,11 +28,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -48,9 +48,8 @@ var (
 	ErrRetired = errors.New("the range has been split, merged or moved")
 	// ErrTooOld means that a range no longer keeps the stamps that a read needs.
 	ErrTooOld = errors.New("the snapshot is older than the replica keeps")
-	// ErrDamaged means that stored data failed its checksum, is missing, or cannot be read. Data that
-	// only makes no sense is not damaged: it does so on every replica, and fails just the request.
-	ErrDamaged = errors.New("stored data is damaged")
+	// ErrDamaged means that stored data failed its checksum, is missing, or cannot be read.
+	ErrDamaged = disk.ErrDamaged
 )
 
 // Options configure a Store.
@@ -85,22 +84,15 @@ func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10,
 // Store is a node's statemachine.Store.
 type Store struct {
 	options   Options
-	db        *pebble.DB
+	db        *disk.DB
 	closing   chan struct{}
 	scrubbing sync.WaitGroup
-	chain     commitChain
 	writer    writer
 	pins      pins
 	rowCache  rows.Budget
 	caches    series.Caches
 	// corrections counts what readers have decoded of them.
 	corrections corrections.Budget
-	compactor   compactor
-	room        room
-	// spares is what the file of spare outlines holds, and newTables says that it may be behind.
-	spares    spareOutlines
-	newTables chan struct{}
-	failure   atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
@@ -122,40 +114,51 @@ func Open(options Options) (*Store, error) {
 	if options.Volatile {
 		options.FS = unsyncedFS{options.FS}
 	}
-	s := &Store{options: options, closing: make(chan struct{}), newTables: make(chan struct{}, 1), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
+	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
-	s.corrections.MostEach, s.compactor.wake = correctionsBytes/correctionsShare, make(chan struct{}, 1)
+	s.corrections.MostEach = correctionsBytes / correctionsShare
 	options.Memory.AddCache(&s.corrections, correctionsBytes)
 	if err := s.openDisk(); err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
+		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, disk.Classify(err))
 	}
 	s.writer.start(s)
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
-		s.noteNewTables()
-		s.scrubbing.Go(s.tendSpareOutlines)
 	}
 	s.scrubbing.Go(s.sweepIndexes)
-	s.scrubbing.Go(s.compactFreed)
 	return s, nil
+}
+
+func (o Options) disk() disk.Options {
+	return disk.Options{FS: o.FS, Dir: o.Dir, Logger: o.Logger, CPU: o.CPU, Memory: o.Memory, Failed: o.Failed, Volatile: o.Volatile}
+}
+
+func (s *Store) openDisk() (err error) {
+	if err := s.options.FS.MkdirAll(s.checkpointDir(), 0o700); err != nil {
+		return err
+	}
+	if s.db, err = disk.Open(s.options.disk()); err != nil {
+		return err
+	}
+	if err := s.loadExpired(); err != nil {
+		s.db.StopUpkeep()
+		return errors.Join(err, s.db.DB.Close())
+	}
+	return nil
 }
 
 // Close finishes the writes that were asked for, and waits for open views and exports
 // to be closed. It saves nothing by itself.
 func (s *Store) Close() error {
 	close(s.closing)
+	s.db.StopUpkeep()
 	s.scrubbing.Wait()
 	s.pins.close()
 	s.writer.stop()
-	if !s.options.Volatile && s.Err() == nil {
-		// The log has it all, so a failure loses nothing.
-		_ = s.settle()
-		s.saveSpareOutlines()
-	}
 	return s.db.Close()
 }
 
@@ -175,41 +178,7 @@ func (s *Store) nextChange() uint64 { return s.change.Add(1) }
 func (s *Store) DiskBytes() int64 { return s.writer.diskBytes.Load() }
 
 // Err returns the failure that stopped the store, if any.
-func (s *Store) Err() error {
-	if err := s.failure.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
-
-// fail stops the store, and returns the error to report.
-func (s *Store) fail(cause error) error {
-	err := fmt.Errorf("storage in %s has failed: %w", s.options.Dir, classify(cause))
-	if s.failure.CompareAndSwap(nil, &err) {
-		s.options.Logger.Error("storage has failed", "error", err)
-		if s.options.Failed != nil {
-			s.options.Failed(err)
-		}
-	}
-	return err
-}
-
-// readFailed returns the error for a failed read of the disk. Only damage stops the
-// store: other causes, such as too many open files, may pass.
-func (s *Store) readFailed(cause error) error {
-	if errors.Is(classify(cause), ErrDamaged) {
-		return s.fail(cause)
-	}
-	return cause
-}
-
-// classify marks the errors that mean damage as ErrDamaged.
-func classify(err error) error {
-	if !errors.Is(err, ErrDamaged) && pebble.IsCorruptionError(err) {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return err
-}
+func (s *Store) Err() error { return s.db.Err() }
 
 // isMalformed reports whether all that an error says is that some bytes could not be decoded.
 func isMalformed(err error) bool {

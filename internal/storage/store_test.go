@@ -421,16 +421,16 @@ func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 	r := s.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 	check(t, errors.Join(save(r), s.db.Flush()))
-	if next, err := s.scrubStep(nil); next != nil || err != nil {
+	if next, err := s.db.ScrubStep(nil); next != nil || err != nil {
 		t.Fatalf("a sound store's scrub goes on at %q, with error %v", next, err)
 	}
 	blocks := archiveKeys(t, r, readingsTable)
-	middle := must(s.get(blocks[len(blocks)/2]))
+	middle := must(s.db.Lookup(blocks[len(blocks)/2]))
 	check(t, s.Close())
 	flipAt(t, fs, "data/pebble", holding(string(middle)))
 	s = must(openOn(fs, "data"))
 	defer s.Close()
-	if _, err := s.scrubStep(nil); !errors.Is(err, ErrDamaged) || !errors.Is(s.Err(), ErrDamaged) {
+	if _, err := s.db.ScrubStep(nil); !errors.Is(err, ErrDamaged) || !errors.Is(s.Err(), ErrDamaged) {
 		t.Fatalf("the scrub gave %v", err)
 	}
 }

@@ -21,7 +21,7 @@ func TestDiskUsageIsEstimatedBesideFlushes(t *testing.T) {
 				case <-done:
 					return
 				default:
-					must(s.diskUsage(from, end))
+					must(s.db.Usage(from, end))
 				}
 			}
 		})
@@ -33,7 +33,7 @@ func TestDiskUsageIsEstimatedBesideFlushes(t *testing.T) {
 	}
 	close(done)
 	estimating.Wait()
-	if all, none := must(s.diskUsage(from, end)), must(s.diskUsage([]byte{keyspace.KindRow}, from)); all < tables*valueBytes || all > 2*tables*valueBytes || none != 0 {
+	if all, none := must(s.db.Usage(from, end)), must(s.db.Usage([]byte{keyspace.KindRow}, from)); all < tables*valueBytes || all > 2*tables*valueBytes || none != 0 {
 		t.Errorf("the blocks take %d bytes, and the rows %d", all, none)
 	}
 }

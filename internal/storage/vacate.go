@@ -83,7 +83,7 @@ func (r *Range) vacate() {
 func (r *Range) occupants(g *group.Group, x group.Expiry) (kept []string) {
 	overlay, l := r.rows.Layers().Overlay(), g.Current()
 	g.Occupied = true
-	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
+	err := r.store.db.Iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
 		for i, name := range l.Names {
 			found := g.AnyColumn(func(table catalog.TableID, c *series.Column) bool { return c.Has(l.Slots[i], x.Of(table, i)) })
 			for k := 0; !found && err == nil && k < len(r.tables); k++ {
@@ -104,7 +104,7 @@ func (r *Range) occupants(g *group.Group, x group.Expiry) (kept []string) {
 	})
 	if err != nil {
 		// A failure that passes leaves the devices for later.
-		_, g.Occupied = r.store.readFailed(err), false
+		_, g.Occupied = r.store.db.ReadFailed(err), false
 		return l.Names
 	}
 	return kept

@@ -253,7 +253,7 @@ func (v *View) scanStored(from, end []byte, visit func(key, chain []byte) (bool,
 		return more && visitErr == nil
 	})
 	if err = errors.Join(err, visitErr, iterator.Close()); err != nil {
-		return v.store.readFailed(err)
+		return v.store.db.ReadFailed(err)
 	}
 	return nil
 }

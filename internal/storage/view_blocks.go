@@ -92,13 +92,13 @@ func (c *blockCursor) Next() (block.Block, error) {
 		state := c.state
 		found := c.step()
 		if err := c.iterator.Error(); err != nil {
-			return block.Block{}, c.view.store.readFailed(err)
+			return block.Block{}, c.view.store.db.ReadFailed(err)
 		}
 		var b block.Block
 		if found {
 			var err error
 			if b, err = c.decode(); err != nil {
-				return block.Block{}, c.view.store.readFailed(err)
+				return block.Block{}, c.view.store.db.ReadFailed(err)
 			}
 		}
 		found = found && b.First <= c.window.To && b.Last >= c.window.From
@@ -129,14 +129,14 @@ func (c *blockCursor) Rollups(slot series.Slot, window scan.Window, dst []scan.S
 		in := wire.NewReader(value)
 		rollup := block.ReadRollup(&in, keyspace.BlockTime(c.iterator.Key()))
 		if err := cmp.Or(err, in.Err()); err != nil {
-			return nil, c.view.store.readFailed(err)
+			return nil, c.view.store.db.ReadFailed(err)
 		}
 		if rollup.FirstTime >= window.From {
 			dst = append(dst, rollup)
 		}
 	}
 	if err := c.iterator.Error(); err != nil {
-		return nil, c.view.store.readFailed(err)
+		return nil, c.view.store.db.ReadFailed(err)
 	}
 	return dst, nil
 }

@@ -93,7 +93,7 @@ func (v *View) keyBefore(run keyRun, count int) ([]byte, error) {
 	}
 	start, err := overlay.Before(iterator, run.from, run.end, count)
 	if err = errors.Join(err, iterator.Close()); err != nil {
-		return nil, v.store.readFailed(err)
+		return nil, v.store.db.ReadFailed(err)
 	}
 	return start, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable"
@@ -138,7 +139,7 @@ func (w *writer) run() {
 		err := w.store.Err()
 		if err == nil {
 			if err = w.write(jobs); err != nil {
-				err = w.store.fail(err)
+				err = w.store.db.Fail(err)
 			}
 		}
 		w.mu.Lock()
@@ -208,7 +209,7 @@ func (w *writer) write(jobs []*job) error {
 	}
 	obsolete, err := w.writeRecords(batch, final)
 	if err == nil {
-		err = w.store.commit(batch, durability)
+		err = w.store.db.Commit(batch, durability)
 	}
 	if err != nil {
 		return err
@@ -251,7 +252,7 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 	for _, id := range slices.Sorted(maps.Keys(final)) {
 		saved, old := final[id], w.checkpoints[id]
 		if saved == nil {
-			remove(batch, keyspace.RangeKey(keyspace.KindRange, id))
+			disk.Remove(batch, keyspace.RangeKey(keyspace.KindRange, id))
 			delete(w.checkpoints, id)
 		} else {
 			if saved.change != old.change {
@@ -260,7 +261,7 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 				}
 				created = created || w.checkpoints[id].file != 0
 			}
-			set(batch, keyspace.RangeKey(keyspace.KindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
+			disk.Set(batch, keyspace.RangeKey(keyspace.KindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
 		}
 		for _, file := range slices.Sorted(maps.Keys(old.files)) {
 			if _, needed := w.checkpoints[id].files[file]; !needed {

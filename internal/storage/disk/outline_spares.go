@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -37,16 +37,16 @@ func identifyTable(table pebble.SSTableInfo) tableID {
 // spareOutlines holds the encoded outlines of tables of rows.
 type spareOutlines map[tableID]string
 
-func (s *Store) sparesFile(database string) durable.File {
-	disk := s.options.FS
-	return durable.File{FS: disk, Path: disk.PathJoin(s.options.Dir, database, sparesName), Version: sparesVersion}
+func (d *DB) sparesFile(database string) durable.File {
+	disk := d.options.FS
+	return durable.File{FS: disk, Path: disk.PathJoin(d.options.Dir, database, sparesName), Version: sparesVersion}
 }
 
 // readSpareOutlines finds none in a file that is missing or damaged.
-func (s *Store) readSpareOutlines() (spareOutlines, error) {
+func (d *DB) readSpareOutlines() (spareOutlines, error) {
 	spares := spareOutlines{}
-	encoded, err := s.sparesFile(pebbleName).Read()
-	if errors.Is(err, durable.ErrDamaged) || isDamage(err) {
+	encoded, err := d.sparesFile(PebbleName).Read()
+	if errors.Is(err, durable.ErrDamaged) || IsDamage(err) {
 		return spares, nil
 	}
 	in := wire.NewReader(encoded)
@@ -58,35 +58,35 @@ func (s *Store) readSpareOutlines() (spareOutlines, error) {
 }
 
 // noteNewTables never waits.
-func (s *Store) noteNewTables() {
+func (d *DB) noteNewTables() {
 	select {
-	case s.newTables <- struct{}{}:
+	case d.newTables <- struct{}{}:
 	default:
 	}
 }
 
 // tendSpareOutlines runs until the store closes.
-func (s *Store) tendSpareOutlines() {
+func (d *DB) tendSpareOutlines() {
 	for {
 		select {
-		case <-s.closing:
+		case <-d.closing:
 			return
-		case <-s.newTables:
+		case <-d.newTables:
 		}
 		select {
-		case <-s.closing:
+		case <-d.closing:
 			return
 		case <-time.After(sparesPause):
 		}
-		s.saveSpareOutlines()
+		d.saveSpareOutlines()
 	}
 }
 
 // saveSpareOutlines is for one goroutine at a time. The store does without them, and the next table brings another try.
-func (s *Store) saveSpareOutlines() {
-	spares, err := s.currentOutlines()
+func (d *DB) saveSpareOutlines() {
+	spares, err := d.currentOutlines()
 	// The tables of a store that has failed may not be those of its disk.
-	if s.Err() != nil || err == nil && maps.Equal(spares, s.spares) {
+	if d.Err() != nil || err == nil && maps.Equal(spares, d.spares) {
 		return
 	}
 	var encoded []byte
@@ -94,24 +94,24 @@ func (s *Store) saveSpareOutlines() {
 		encoded = wire.AppendBytes(wire.AppendUint(wire.AppendUint(wire.AppendUint(encoded, id.number), id.size), id.lastWrite), outline)
 	}
 	if err == nil {
-		err = s.sparesFile(pebbleName).Write(encoded)
+		err = d.sparesFile(PebbleName).Write(encoded)
 	}
 	if err != nil {
-		s.options.Logger.Debug("cannot save the outlines of the store's tables", "error", err)
+		d.options.Logger.Debug("cannot save the outlines of the store's tables", "error", err)
 		return
 	}
-	s.spares = spares
+	d.spares = spares
 }
 
 // currentOutlines reads only the tables that are new.
-func (s *Store) currentOutlines() (spareOutlines, error) {
-	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
+func (d *DB) currentOutlines() (spareOutlines, error) {
+	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
 	spares := spareOutlines{}
 	for _, table := range slices.Concat(levels...) {
 		id := identifyTable(table)
-		if known, found := s.spares[id]; found {
+		if known, found := d.spares[id]; found {
 			spares[id] = known
-		} else if encoded, err := s.readOutline(table); err == nil {
+		} else if encoded, err := d.readOutline(table); err == nil {
 			// One that cannot be read has been compacted away, or is left to the scrub.
 			spares[id] = string(encoded)
 		}
@@ -122,9 +122,9 @@ func (s *Store) currentOutlines() (spareOutlines, error) {
 func tableName(table pebble.SSTableInfo) string { return fmt.Sprint(table.FileNum, ".sst") }
 
 // readOutline returns a table's outline, followed by that of the runs of keys which it deletes.
-func (s *Store) readOutline(table pebble.SSTableInfo) ([]byte, error) {
-	disk := s.options.FS
-	file, err := disk.Open(disk.PathJoin(s.options.Dir, pebbleName, tableName(table)))
+func (d *DB) readOutline(table pebble.SSTableInfo) ([]byte, error) {
+	disk := d.options.FS
+	file, err := disk.Open(disk.PathJoin(d.options.Dir, PebbleName, tableName(table)))
 	if err != nil {
 		return nil, err
 	}
@@ -168,13 +168,13 @@ func devicesBetween(from, end []byte) keys.Span {
 
 // withoutOthersTables opens a damaged database a second time, with the tables that have no row of a span as if they were
 // empty. It is of use only for that span's rows, and is nil if there are no such tables.
-func (s *Store) withoutOthersTables(span keys.Span) (*Store, error) {
-	spares, err := s.readSpareOutlines()
-	levels, listErr := s.db.SSTables()
+func (d *DB) withoutOthersTables(span keys.Span) (*DB, error) {
+	spares, err := d.readSpareOutlines()
+	levels, listErr := d.SSTables()
 	if err := errors.Join(err, listErr); err != nil {
 		return nil, err
 	}
-	disk := emptyingFS{FS: s.options.FS, memory: vfs.NewMem(), emptied: map[string]bool{}}
+	disk := emptyingFS{FS: d.options.FS, memory: vfs.NewMem(), emptied: map[string]bool{}}
 	for _, table := range slices.Concat(levels...) {
 		if spare, found := spares[identifyTable(table)]; found && !outlineMeets([]byte(spare), span) {
 			disk.emptied[tableName(table)] = true
@@ -190,9 +190,9 @@ func (s *Store) withoutOthersTables(span keys.Span) (*Store, error) {
 	if err := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev4}).Close(); err != nil {
 		return nil, err
 	}
-	second := &Store{options: s.options}
+	second := &DB{options: d.options}
 	second.options.FS = disk
-	second.db, err = second.openDamaged()
+	second.DB, err = second.openDamaged()
 	return second, err
 }
 

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"cmp"
@@ -30,10 +30,10 @@ func commitKey(number uint64) []byte {
 }
 
 // loadChain must come before the first commit.
-func (s *Store) loadChain() error {
-	found, err := s.readAllRecords()
+func (d *DB) loadChain() error {
+	found, err := d.readAllRecords()
 	if err == nil {
-		s.chain.last, err = found.lastCommit()
+		d.chain.last, err = found.lastCommit()
 	}
 	return err
 }
@@ -55,41 +55,41 @@ func (r records) lastCommit() (uint64, error) {
 	return slices.Max(found), nil
 }
 
-// commit commits and releases a batch. Under freezingFS, only the store knows whether it
+// Commit commits and releases a batch. Under freezingFS, only the store knows whether it
 // reached the disk.
-func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
+func (d *DB) Commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
 	// A volatile store is never opened again. A commit's key would also make each of its tables overlap all the others.
-	if s.options.Volatile {
-		return cmp.Or(errors.Join(s.db.Apply(batch, pebble.NoSync), batch.Close()), s.Err())
+	if d.options.Volatile {
+		return cmp.Or(errors.Join(d.Apply(batch, pebble.NoSync), batch.Close()), d.Err())
 	}
-	err := s.applyInOrder(batch, durability)
+	err := d.applyInOrder(batch, durability)
 	if err == nil && durability.Sync {
 		err = batch.SyncWait()
 	}
-	return cmp.Or(errors.Join(err, batch.Close()), s.Err())
+	return cmp.Or(errors.Join(err, batch.Close()), d.Err())
 }
 
-func (s *Store) applyInOrder(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
+func (d *DB) applyInOrder(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
 	if err := addSpares(batch); err != nil {
 		return err
 	}
-	s.chain.mu.Lock()
-	defer s.chain.mu.Unlock()
+	d.chain.mu.Lock()
+	defer d.chain.mu.Unlock()
 	for _, prefix := range [][]byte{nil, {keyspace.KindSpare}} {
-		if s.chain.last == 0 {
-			set(batch, append(prefix, commitKey(0)...), nil)
+		if d.chain.last == 0 {
+			Set(batch, append(prefix, commitKey(0)...), nil)
 		} else {
-			remove(batch, append(prefix, commitKey(s.chain.last)...))
+			Remove(batch, append(prefix, commitKey(d.chain.last)...))
 		}
-		set(batch, append(prefix, commitKey(s.chain.last+1)...), nil)
+		Set(batch, append(prefix, commitKey(d.chain.last+1)...), nil)
 	}
 	if durability.Sync {
-		err = s.db.ApplyNoSyncWait(batch, durability)
+		err = d.ApplyNoSyncWait(batch, durability)
 	} else {
-		err = s.db.Apply(batch, durability)
+		err = d.Apply(batch, durability)
 	}
 	if err == nil {
-		s.chain.last++
+		d.chain.last++
 	}
 	return err
 }

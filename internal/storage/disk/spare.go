@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"bytes"
@@ -29,9 +29,9 @@ func addSpares(batch *pebble.Batch) error {
 			return err
 		case key[0] >= keyspace.KindUnsettled:
 		case kind == pebble.InternalKeyKindSet:
-			set(batch, spareKey(key), value)
+			Set(batch, spareKey(key), value)
 		case kind == pebble.InternalKeyKindDelete:
-			remove(batch, spareKey(key))
+			Remove(batch, spareKey(key))
 		default:
 			panic("BUG: a change to the store's records has no spare")
 		}
@@ -39,9 +39,9 @@ func addSpares(batch *pebble.Batch) error {
 }
 
 // readAllRecords returns the records whose keys follow a prefix, which is empty or that of the spares.
-func (s *Store) readAllRecords(prefix ...byte) (records, error) {
+func (d *DB) readAllRecords(prefix ...byte) (records, error) {
 	found := records{}
-	err := s.each(append(bytes.Clone(prefix), keyspace.KindStore), append(bytes.Clone(prefix), keyspace.KindUnsettled), func(key, value []byte) error {
+	err := d.Each(append(bytes.Clone(prefix), keyspace.KindStore), append(bytes.Clone(prefix), keyspace.KindUnsettled), func(key, value []byte) error {
 		found[string(key[len(prefix):])] = bytes.Clone(value)
 		return nil
 	})
@@ -49,21 +49,21 @@ func (s *Store) readAllRecords(prefix ...byte) (records, error) {
 }
 
 // makeSpares is for a folder of an earlier format, which has none.
-func (s *Store) makeSpares() error {
-	if s.options.Volatile {
+func (d *DB) makeSpares() error {
+	if d.options.Volatile {
 		return nil
 	}
-	own, err := s.readAllRecords()
-	spares, spareErr := s.readAllRecords(keyspace.KindSpare)
+	own, err := d.readAllRecords()
+	spares, spareErr := d.readAllRecords(keyspace.KindSpare)
 	if err = errors.Join(err, spareErr); err != nil || maps.EqualFunc(own, spares, bytes.Equal) {
 		return err
 	}
-	batch := s.db.NewBatch()
+	batch := d.NewBatch()
 	for key := range spares {
-		remove(batch, spareKey([]byte(key)))
+		Remove(batch, spareKey([]byte(key)))
 	}
 	for key, value := range own {
-		set(batch, spareKey([]byte(key)), value)
+		Set(batch, spareKey([]byte(key)), value)
 	}
-	return s.commit(batch, pebble.Sync)
+	return d.Commit(batch, pebble.Sync)
 }

@@ -1,4 +1,4 @@
-package storage
+package disk
 
 import (
 	"path/filepath"
@@ -21,7 +21,7 @@ const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 // them are dropped, and no file that they may name is removed.
 type freezingFS struct {
 	vfs.FS
-	store *Store
+	db *DB
 	// late holds the names of the tables that were made after the failure, each with the vfs.FS that it is on.
 	late *sync.Map
 	// started is set once Pebble has read its folder, and begun to make files of its own.
@@ -30,9 +30,9 @@ type freezingFS struct {
 
 // change runs a change to the files, unless the store has failed. It never fails itself.
 func (f freezingFS) change(run func() error) error {
-	if f.store.Err() == nil {
+	if f.db.Err() == nil {
 		if err := run(); err != nil {
-			_ = f.store.fail(err)
+			_ = f.db.Fail(err)
 		}
 	}
 	return nil
@@ -57,7 +57,7 @@ func (f freezingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return f.create(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	}
 	switch {
-	case f.store.Err() == nil:
+	case f.db.Err() == nil:
 	case category == flushCategory:
 		// Pebble does not finish opening until its flush has worked. No manifest will name the table.
 		memory := vfs.NewMem()
@@ -92,7 +92,7 @@ func (f freezingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategor
 func (f freezingFS) List(dir string) ([]string, error) {
 	names, err := f.FS.List(dir)
 	if err != nil && f.started.Load() {
-		_ = f.store.fail(err)
+		_ = f.db.Fail(err)
 		return nil, nil
 	}
 	return names, err
@@ -113,7 +113,7 @@ func (f freezingFS) Rename(from, to string) error {
 // Remove passes its errors on. Pebble expects some files to be missing.
 func (f freezingFS) Remove(name string) error {
 	holder := f.holder(name)
-	if _, late := f.late.LoadAndDelete(name); !late && f.store.Err() != nil {
+	if _, late := f.late.LoadAndDelete(name); !late && f.db.Err() != nil {
 		return nil
 	}
 	return holder.Remove(name)
@@ -147,7 +147,7 @@ func (f freezingFile) SyncTo(length int64) (full bool, _ error) {
 
 func (f freezingFile) Close() error {
 	if err := f.File.Close(); err != nil {
-		_ = f.fs.store.fail(err)
+		_ = f.fs.db.Fail(err)
 	}
 	return nil
 }
