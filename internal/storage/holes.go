@@ -3,17 +3,12 @@ package storage
 import (
 	"errors"
 	"math"
-	"runtime"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/corrections"
-	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -31,7 +26,7 @@ import (
 //
 // The counts prove nothing where a retention or a purge may have taken blocks. A range that may have a hole there
 // is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter. While some
-// are silent, the doubt is only excused: see doubt.go.
+// are silent, the doubt is only excused: see legacy.go.
 
 var _ statemachine.Mender = (*history)(nil)
 
@@ -115,49 +110,6 @@ func (g gap) joined(other gap) gap {
 		span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true,
 		lost: g.lost.Union(other.lost), doubted: g.doubted || other.doubted, excused: g.excused && other.excused,
 	}
-}
-
-// checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
-func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
-	if checked, err := s.db.Lookup([]byte{keyspace.KindChecked}); checked != nil || err != nil {
-		return err
-	}
-	if len(recovered) > 0 {
-		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade")
-	}
-	var checking errgroup.Group
-	checking.SetLimit(runtime.GOMAXPROCS(0))
-	for _, each := range recovered {
-		if r, ok := each.Data.(*Range); ok && r.damage == nil {
-			checking.Go(r.history.checkAll)
-		}
-	}
-	// A damaged range may yet be loaded at a later start.
-	if err := checking.Wait(); err != nil || slices.ContainsFunc(recovered, func(r statemachine.Recovered) bool { return r.Damage != nil }) {
-		return err
-	}
-	batch := s.db.NewBatch()
-	disk.Set(batch, []byte{keyspace.KindChecked}, []byte{1})
-	return s.db.Commit(batch, pebble.Sync)
-}
-
-// checkAll is for a range that nothing else uses yet.
-func (h *history) checkAll() error {
-	r := h.owner
-	a, err := r.audit(nil, gap{span: r.span, since: math.MinInt64})
-	hole := a.hole
-	if len(a.newest) > 0 && r.mayHideHoles() {
-		hole = &gap{span: r.span, appends: r.publishedAppends.Load(), hole: true, doubted: true}
-	}
-	if hole == nil || err != nil {
-		return err
-	}
-	h.warnOf(hole)
-	j := newJob(nil)
-	h.gaps = withHole(h.gaps, *hole)
-	h.complete.Store(false)
-	h.save(j)
-	return h.owner.store.writer.submit(j)()
 }
 
 func (h *history) warnOf(hole *gap) {

@@ -35,10 +35,6 @@ func ExpiryPoint(cutoff int64, retention time.Duration) int64 {
 // purged. It is immutable once published.
 type expiredTimes map[catalog.TableID]int64
 
-// anyTable is the key, which no series table has, of the one time below which format 2 deleted from all tables.
-// Views do not go by it, since no catalog says what it hides. It travels with the others, for the audit.
-const anyTable = catalog.SequenceTable
-
 func (x expiredTimes) of(table catalog.TableID) int64 {
 	if time, ok := x[table]; ok {
 		return time
@@ -127,13 +123,7 @@ func (s *Store) loadExpired() error {
 		times = readExpiredTimes(&in)
 	}
 	s.expired.Store(&times)
-	own, ownErr := s.db.Lookup([]byte{keyspace.KindStore})
-	if len(own) > 1 {
-		rest := wire.NewReader(own[1:])
-		s.showExpired(expiredTimes{anyTable: rest.Int()})
-		ownErr = rest.Err()
-	}
-	return errors.Join(err, in.Err(), ownErr)
+	return errors.Join(err, in.Err(), s.loadAnyTable())
 }
 
 // checkUnexpired fails if the times that the view last asked of a table may have been deleted,

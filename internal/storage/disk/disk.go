@@ -25,21 +25,6 @@ import (
 	"shoal/internal/system/memory"
 )
 
-// FormatVersion covers the keys and values in Pebble, checkpoint files, and what
-// replicas send each other.
-const FormatVersion = 4
-
-// oldestFormat is the first that is still read.
-const oldestFormat = 2
-
-// CheckFormat fails for a version that this program cannot read.
-func CheckFormat(what string, version byte) error {
-	if version < oldestFormat || version > FormatVersion {
-		return fmt.Errorf("%s has format %d, and this program knows only %d to %d; move the data with shoal backup and shoal restore", what, version, oldestFormat, FormatVersion)
-	}
-	return nil
-}
-
 // Options configure a database. They mean what those of a store do.
 type Options struct {
 	FS       vfs.FS
@@ -225,26 +210,6 @@ func keepKindsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 		}
 	}
 	return pebble.SpanPolicy{}, nil, nil
-}
-
-// loadSettings reads the store's own record, and writes it if the store is new.
-func (d *DB) loadSettings() error {
-	record, err := d.Lookup([]byte{keyspace.KindStore})
-	if err != nil {
-		return err
-	}
-	if len(record) > 0 {
-		if err := CheckFormat("the data folder", record[0]); err != nil || record[0] == FormatVersion {
-			return err
-		}
-	}
-	// From here on an older program would misread the folder, so it must refuse it.
-	batch := d.NewBatch()
-	Set(batch, []byte{keyspace.KindStore}, append([]byte{FormatVersion}, record[min(1, len(record)):]...))
-	if len(record) == 0 {
-		Set(batch, []byte{keyspace.KindChecked}, []byte{1})
-	}
-	return d.Commit(batch, pebble.Sync)
 }
 
 type pebbleLogger struct{ *slog.Logger }

@@ -2,8 +2,6 @@ package disk
 
 import (
 	"bytes"
-	"errors"
-	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -46,24 +44,4 @@ func (d *DB) readAllRecords(prefix ...byte) (records, error) {
 		return nil
 	})
 	return found, err
-}
-
-// makeSpares is for a folder of an earlier format, which has none.
-func (d *DB) makeSpares() error {
-	if d.options.Volatile {
-		return nil
-	}
-	own, err := d.readAllRecords()
-	spares, spareErr := d.readAllRecords(keyspace.KindSpare)
-	if err = errors.Join(err, spareErr); err != nil || maps.EqualFunc(own, spares, bytes.Equal) {
-		return err
-	}
-	batch := d.NewBatch()
-	for key := range spares {
-		Remove(batch, spareKey([]byte(key)))
-	}
-	for key, value := range own {
-		Set(batch, spareKey([]byte(key)), value)
-	}
-	return d.Commit(batch, pebble.Sync)
 }

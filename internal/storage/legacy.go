@@ -3,13 +3,81 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"math"
+	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/disk"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/durable"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/wire"
 )
+
+// This file has all that serves only folders which earlier releases wrote, but for the spares in package disk.
+
+// anyTable is the key, which no series table has, of the one time below which format 2 deleted from all tables.
+// Views do not go by it, since no catalog says what it hides. It travels with the others, for the audit.
+const anyTable = catalog.SequenceTable
+
+// loadAnyTable reads the time that format 2 kept in the store's own record.
+func (s *Store) loadAnyTable() error {
+	own, err := s.db.Lookup([]byte{keyspace.KindStore})
+	if len(own) <= 1 {
+		return err
+	}
+	rest := wire.NewReader(own[1:])
+	s.showExpired(expiredTimes{anyTable: rest.Int()})
+	return rest.Err()
+}
+
+// checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
+func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
+	if checked, err := s.db.Lookup([]byte{keyspace.KindChecked}); checked != nil || err != nil {
+		return err
+	}
+	if len(recovered) > 0 {
+		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade")
+	}
+	var checking errgroup.Group
+	checking.SetLimit(runtime.GOMAXPROCS(0))
+	for _, each := range recovered {
+		if r, ok := each.Data.(*Range); ok && r.damage == nil {
+			checking.Go(r.history.checkAll)
+		}
+	}
+	// A damaged range may yet be loaded at a later start.
+	if err := checking.Wait(); err != nil || slices.ContainsFunc(recovered, func(r statemachine.Recovered) bool { return r.Damage != nil }) {
+		return err
+	}
+	batch := s.db.NewBatch()
+	disk.Set(batch, []byte{keyspace.KindChecked}, []byte{1})
+	return s.db.Commit(batch, pebble.Sync)
+}
+
+// checkAll is for a range that nothing else uses yet.
+func (h *history) checkAll() error {
+	r := h.owner
+	a, err := r.audit(nil, gap{span: r.span, since: math.MinInt64})
+	hole := a.hole
+	if len(a.newest) > 0 && r.mayHideHoles() {
+		hole = &gap{span: r.span, appends: r.publishedAppends.Load(), hole: true, doubted: true}
+	}
+	if hole == nil || err != nil {
+		return err
+	}
+	h.warnOf(hole)
+	j := newJob(nil)
+	h.gaps = withHole(h.gaps, *hole)
+	h.complete.Store(false)
+	h.save(j)
+	return h.owner.store.writer.submit(j)()
+}
 
 // A voter that is silent may have the only copy of a block in a doubted hole. Its range cannot wait for it, so the
 // others excuse their doubts: they answer, and take its blocks when it returns. If it has been replaced by then,
