@@ -15,11 +15,11 @@ import (
 // sighting is a range as one of its replicas has it. Only a leader fills in the rest
 // of the status.
 type sighting struct {
-	Status backend.RangeStatus
-	Term   uint64
-	Whole  bool
-	// Holed says that it lacks some archived readings, even if it is Whole.
-	Holed bool
+	Status          backend.RangeStatus
+	Term, LastIndex uint64
+	Whole           bool
+	// Holed says that it lacks some archived readings, even if it is Whole, and Doubted that it may.
+	Holed, Doubted bool
 }
 
 // holdings is one node's answer to a survey.
@@ -31,7 +31,10 @@ type holdings struct {
 func holdingsOf(node topology.NodeID, status replica.Status) holdings {
 	held := holdings{Node: node}
 	for _, local := range status.Ranges {
-		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged, Applied: local.Applied}, Term: local.Term, Whole: local.Complete && !local.Lost, Holed: local.Holed})
+		held.Sightings = append(held.Sightings, sighting{
+			Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged, Applied: local.Applied},
+			Term:   local.Term, LastIndex: local.LastIndex, Whole: local.Complete && !local.Lost, Holed: local.Holed, Doubted: local.Doubted,
+		})
 	}
 	return held
 }
@@ -74,6 +77,12 @@ func (b *Balancer) serveSurvey(ctx context.Context, _ bool) (holdings, error) {
 // Ranges implements backend.Admin. It asks the nodes themselves, so it works while the
 // meta range is down, and lists the meta range first.
 func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
+	ranges, _, err := b.survey(ctx)
+	return ranges, err
+}
+
+// survey also returns each node's answer.
+func (b *Balancer) survey(ctx context.Context) ([]backend.RangeStatus, map[topology.NodeID]holdings, error) {
 	everything := keys.Span{Start: keys.Min, End: keys.Max}
 	newest := directory.New(nil)
 	metaRange := b.Meta.View().Meta
@@ -148,9 +157,9 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 		list(*entry.Range, entry.Span)
 	}
 	if !tiles(newest, everything) {
-		return nil, sqlstate.Errorf(sqlstate.Unavailable, "some ranges have no replica that answers, and the meta range has none either")
+		return nil, nil, sqlstate.Errorf(sqlstate.Unavailable, "some ranges have no replica that answers, and the meta range has none either")
 	}
-	return ranges, context.Cause(ctx)
+	return ranges, answers, context.Cause(ctx)
 }
 
 // tiles reports whether known has a current range for every key of span.

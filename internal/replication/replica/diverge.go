@@ -3,8 +3,10 @@ package replica
 import (
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"shoal/internal/storage/wal"
 	"shoal/internal/values/topology"
 )
 
@@ -96,4 +98,18 @@ func (r *replica) hasDiverged(m *member) bool {
 // keptFrom reports whether the replica has diverged, and a later description does not come from an operator's recovery.
 func (r *replica) keptFrom(later *topology.Range) bool {
 	return r.diverged && !MayBeRecoveredSince(r.state.desc, later)
+}
+
+// LogHasDiverged reports whether a stopped node's log has a replica that diverged. It needs no room on the disk.
+func LogHasDiverged(files vfs.FS, dir string) (diverged bool, _ error) {
+	h := &Host{}
+	h.disk, h.liveness.now = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}, &h.now
+	log, _, err := wal.Open(wal.Options{FS: files, Dir: dir, Inspect: true}, h.disk.replayBatch)
+	if err != nil {
+		return false, err
+	}
+	for _, l := range h.disk.logs {
+		diverged = diverged || l.diverged
+	}
+	return diverged, log.Close()
 }

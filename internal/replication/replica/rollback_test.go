@@ -346,6 +346,11 @@ func TestAReplicaWhoseCommittedEntriesWereLostStopsAndKeepsThem(t *testing.T) {
 						}
 					}
 					c.crashAll()
+					for _, node := range []topology.NodeID{1, 3} {
+						if diverged, err := LogHasDiverged(c.node(node).fs, "/log"); err != nil || diverged != (node == 1) {
+							t.Fatalf("the log of node %d says diverged: %v, %v", node, diverged, err)
+						}
+					}
 					c.startAll()
 				}
 				c.run(5 * time.Second)

@@ -33,6 +33,10 @@ const (
 	// damagedName holds the entries that have been set aside.
 	damagedName = "damaged"
 	probeName   = "probe"
+	// uncomparedName is within dataName, and belongs to the operator.
+	uncomparedName = "uncompared"
+	// discardedSuffix marks an entry that is being deleted.
+	discardedSuffix = ".discarded"
 )
 
 const identityVersion = 1
@@ -75,6 +79,9 @@ func openFolder(disk vfs.FS, dir string) (*folder, error) {
 	var err error
 	if f.lock, err = disk.Lock(f.path(lockName)); err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder %s (%w); if another node is using it, stop that node or choose another folder", dir, err)
+	}
+	if err := f.removeDiscarded(); err != nil {
+		return nil, errors.Join(err, f.lock.Close())
 	}
 	return f, nil
 }

@@ -96,12 +96,17 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, log: config.Logger, metaLeadership: make(chan struct{}, 1)}
-	n.healthy, n.fail = context.WithCancelCause(context.Background())
+	n := newNode(config)
 	if err := n.start(ctx); err != nil {
 		return nil, errors.Join(err, n.Abort())
 	}
 	return n, nil
+}
+
+func newNode(config Config) *Node {
+	n := &Node{config: config, log: config.Logger, metaLeadership: make(chan struct{}, 1)}
+	n.healthy, n.fail = context.WithCancelCause(context.Background())
+	return n
 }
 
 // ID returns the node's id.

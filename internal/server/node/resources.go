@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/storage"
@@ -70,9 +72,13 @@ func (n *Node) fill() (float64, backend.Room) {
 		data := float64(n.store.DiskBytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
-		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
+		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage)) / 5 * 4
 	}
 	return fill, room
+}
+
+func diskMargin(usage vfs.DiskUsage) int64 {
+	return min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)
 }
 
 const (

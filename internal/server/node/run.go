@@ -1,17 +1,23 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"shoal/internal/network/transport"
+	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 )
 
-// probeInterval is how often a node whose disk has failed tries it again.
-const probeInterval = 2 * time.Second
+const (
+	// probeInterval is how often a node whose disk has failed tries it again.
+	probeInterval = 2 * time.Second
+	// probesPerDiscard is how many find it full before the node looks at discarding its replicas.
+	probesPerDiscard = 3
+)
 
 // Run is a node's whole process. It tunes the garbage collector, starts the node,
 // and stops the node gracefully when ctx ends.
@@ -75,21 +81,51 @@ func runOnce(ctx context.Context, config Config) error {
 	}
 	n.log.Error("this node's replicas have stopped; they restart once the disk takes writes again", "error", failure)
 	defer n.Close() // It can only repeat the failure.
-	for wait.Sleep(ctx, probeInterval) {
-		if n.folder.probe(probeBytes) == nil {
-			return errDiskRecovered
+	n.host.Fail(failure)
+	return awaitRoom(ctx, config, failure, func() error { return n.folder.probe(probeBytes) }, func() error {
+		if err := n.checkDiscard(ctx); err != nil {
+			return err
 		}
-	}
-	return failure
+		_ = n.Close()
+		if err := discardReplicas(config); err != nil {
+			n.log.Error("this node keeps its replicas", "reason", err)
+		}
+		return nil
+	})
 }
 
 // awaitDisk follows a start that the disk refused.
 func awaitDisk(ctx context.Context, config Config, cause error) error {
 	config.Logger.Error("this node cannot start; it does so once the disk takes writes again", "error", cause)
-	for wait.Sleep(ctx, probeInterval) {
-		if f, err := openFolder(config.disk(), config.Dir); err == nil && errors.Join(f.probe(probeBytes), f.lock.Close()) == nil {
+	probe := func() error {
+		f, err := openFolder(config.disk(), config.Dir)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.probe(probeBytes), f.lock.Close())
+	}
+	return cmp.Or(awaitRoom(ctx, config, nil, probe, func() error {
+		if err := checkDiscardUnstarted(ctx, config); err != nil {
+			return err
+		}
+		return discardReplicas(config)
+	}), ctx.Err())
+}
+
+// awaitRoom returns errDiskRecovered once a probe passes, or room has been made on a full disk. It returns stopped if ctx ends first.
+func awaitRoom(ctx context.Context, config Config, stopped error, probe, makeRoom func() error) error {
+	var logged string
+	for probes := 1; wait.Sleep(ctx, probeInterval); probes++ {
+		err := probe()
+		if reserve.IsFull(err) && probes%probesPerDiscard == 0 {
+			if err = makeRoom(); err != nil && err.Error() != logged {
+				config.Logger.Error("this node's disk is full, and it cannot make room by discarding its replicas", "reason", err)
+				logged = err.Error()
+			}
+		}
+		if err == nil {
 			return errDiskRecovered
 		}
 	}
-	return ctx.Err()
+	return stopped
 }

@@ -41,6 +41,9 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.claimResources(); err != nil {
 		return err
 	}
+	if err := n.folder.probe(startProbeBytes); err != nil {
+		return err
+	}
 	isNew, err := n.establish(ctx)
 	if err != nil {
 		return err
@@ -49,6 +52,8 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.startMembership(isNew); err != nil {
 		return err
 	}
+	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
+	n.directory = directory.New(n.meta)
 	if err := n.checkFormerAddress(ctx); err != nil {
 		return err
 	}
@@ -87,9 +92,6 @@ func (n *Node) claimResources() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.folder.lock.Close)
-	if err := n.folder.probe(startProbeBytes); err != nil {
-		return err
-	}
 	files, err := lobby.FileLimit()
 	if err != nil {
 		return err
@@ -137,12 +139,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	}
 	n.onClose(n.clock.Close)
 	n.meta, err = meta.NewClient(meta.Config{Transport: n.transport, Clock: n.clock.Clock, FS: n.folder.fs, Path: n.folder.path(viewName), Logger: n.log})
-	if err != nil {
-		return err
-	}
-	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
-	n.directory = directory.New(n.meta)
-	return nil
+	return err
 }
 
 func (n *Node) startReplicas() (err error) {

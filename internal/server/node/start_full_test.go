@@ -25,6 +25,24 @@ func (l logLines) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// await skips to a line that has the text.
+func (l logLines) await(t *testing.T, ended chan error, text string) {
+	t.Helper()
+	for timeout := time.After(time.Minute); ; {
+		select {
+		case line := <-l:
+			if t.Log(strings.TrimSpace(line)); strings.Contains(line, text) {
+				return
+			}
+		case err := <-ended:
+			ended <- err
+			t.Fatalf("the node ended with %v", err)
+		case <-timeout:
+			t.Fatalf("the node never logged %q", text)
+		}
+	}
+}
+
 func TestANodeThatIsStartedOnAFullDiskWaitsForRoom(t *testing.T) {
 	keys, faults := t.TempDir(), new(fault.Injector)
 	if _, err := pki.Init(keys, nil); err != nil {
@@ -35,28 +53,14 @@ func TestANodeThatIsStartedOnAFullDiskWaitsForRoom(t *testing.T) {
 	// The first run founds the cluster, the second restarts it, and the third is stopped while it waits.
 	for _, freed := range []bool{true, true, false} {
 		lines, ended := make(logLines, 1000), make(chan error, 1)
-		await := func(text string) {
-			for timeout := time.After(time.Minute); ; {
-				select {
-				case line := <-lines:
-					if strings.Contains(line, text) {
-						return
-					}
-				case err := <-ended:
-					t.Fatalf("the node ended with %v", err)
-				case <-timeout:
-					t.Fatalf("the node never logged %q", text)
-				}
-			}
-		}
 		config.Logger = slog.New(slog.NewTextHandler(lines, nil))
 		faults.Set(fault.Plan{DiskFull: true})
 		ctx, stop := context.WithCancel(t.Context())
 		go func() { ended <- node.Run(ctx, config) }()
-		await("once the disk takes writes")
+		lines.await(t, ended, "once the disk takes writes")
 		if freed {
 			faults.Set(fault.Plan{})
-			await("msg=started")
+			lines.await(t, ended, "msg=started")
 		}
 		stop()
 		if err := <-ended; err != nil {

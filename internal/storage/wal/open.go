@@ -32,7 +32,7 @@ func Open(options Options, replay func(payload []byte) error) (*Log, Findings, e
 	l := &Log{options: options, next: 1}
 	copied, err := l.load(replay)
 	findings := Findings{Copied: copied}
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, errDamaged) && !options.Inspect {
 		findings = Findings{Damage: err}
 		l = &Log{options: options, next: 1}
 		err = l.setAside()
@@ -151,6 +151,9 @@ func (l *Log) replaySegment(first Position, replay func([]byte) error) (segmentH
 	}
 	if l.next == first || holdsBatchAfter(data[end:], header.salt, l.next) {
 		return header, fmt.Errorf("batch %d is %w", l.next, errDamaged)
+	}
+	if l.options.Inspect {
+		return header, nil
 	}
 	// The caller will rely on what is replayed, and the log's last batch may be only in the page cache. A sync
 	// alone would not do: after one has failed, the kernel takes the pages for written. A segment's first batch is synced before it has its name.

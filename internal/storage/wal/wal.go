@@ -32,6 +32,8 @@ type Options struct {
 	Salt uint32
 	// Identify may be nil if the files have no identity.
 	Identify IdentifyFunc
+	// Inspect is for a caller that only looks. Open then needs no room, and damage is its error.
+	Inspect bool
 }
 
 // Log appends batches to a folder of segment files.
