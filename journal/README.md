@@ -12,6 +12,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [What broke first at each size](scale.md)
 - [What an hour shows that three minutes do not](soak.md)
 - [Format versions](format-versions.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Time and replication
 

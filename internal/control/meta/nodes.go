@@ -20,7 +20,7 @@ func (c *Client) Found(ctx context.Context, self Node, first catalog.Catalog) er
 	return err
 }
 
-// Register records a node's new addresses or failure domains.
+// Register records a node's new addresses, failure domains or program.
 func (c *Client) Register(ctx context.Context, self Node) error {
 	_, err := c.run(ctx, command{Register: []Node{self}})
 	return err

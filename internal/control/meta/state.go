@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -11,6 +13,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/verdicts"
 	rangecommand "shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -267,11 +270,17 @@ func (s *state) storeCatalog(c command) (stale bool, refusal *sqlstate.Error) {
 	} else {
 		err = next.patchCatalog([]patch{{next.Revision, c.Patch}})
 	}
+	if errors.Is(err, catalog.ErrUnknown) {
+		panic(fmt.Sprintf("FATAL: cannot apply an entry of the meta range: %v", err))
+	}
 	if err != nil {
 		return false, sqlstate.From(err)
 	}
 	if next.Catalog.Version != s.view.Catalog.Version+1 {
 		return true, nil
+	}
+	if refusal := s.view.checkVersion(next.Catalog.ClusterVersion); refusal != nil {
+		return false, refusal
 	}
 	s.view = &next
 	return false, nil

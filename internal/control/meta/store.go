@@ -13,14 +13,13 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
 // formatVersion covers the saved range, the saved View, and commands in the log.
-// It reads those of oldestFormat too, which lack only patches.
-const formatVersion, oldestFormat = 3, 2
+// Commands from oldestFormat to lastGobFormat are gob.
+const formatVersion, lastGobFormat, oldestFormat = 4, 3, 2
 
 const exportChunkBytes = 1 << 20
 
@@ -132,15 +131,6 @@ func (r *metaRange) Apply(_ topology.Stamp, entry []byte) []byte {
 	result := r.state.apply(c)
 	r.store.changed(r.state.currentView())
 	return wire.Encode(result)
-}
-
-func encodeCommand(c command) []byte { return append([]byte{formatVersion}, wire.Encode(c)...) }
-
-func decodeCommand(entry []byte) (command, error) {
-	if len(entry) == 0 || entry[0] < oldestFormat || entry[0] > formatVersion {
-		return command{}, sqlstate.NotSupported("a meta command of any format but versions %d to %d", oldestFormat, formatVersion)
-	}
-	return wire.Decode[command](entry[1:])
 }
 
 func (r *metaRange) Save(replicaState []byte, done func(error)) {

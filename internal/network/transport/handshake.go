@@ -9,14 +9,12 @@ import (
 	"net"
 
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
-// protocolVersion covers frames and every message inside them.
-const protocolVersion = 4
-
 var (
-	// ErrRefused means that the other end has another id than was wanted, or speaks
-	// another version.
+	// ErrRefused means that the other end has another id than was wanted, or runs
+	// a release that cannot work with this one.
 	ErrRefused = errors.New("handshake refused")
 	// ErrWrongCluster means that it has the same keys, but was founded apart.
 	ErrWrongCluster = errors.New("wrong cluster")
@@ -24,7 +22,7 @@ var (
 
 // greeting is the first frame from the dialler.
 type greeting struct {
-	Version int
+	Program version.Program
 	Identity
 	Standing
 	// Wanted is the node being dialled, or 0 for any.
@@ -36,6 +34,7 @@ type greeting struct {
 
 // verdict is the first frame from the listener.
 type verdict struct {
+	Program version.Program
 	Identity
 	Standing
 	Refusal string
@@ -47,7 +46,7 @@ type verdict struct {
 }
 
 func (t *Transport) connect(ctx context.Context, address string, hello greeting) (*connection, error) {
-	hello.Version, hello.Identity, hello.Standing = protocolVersion, t.config.Identity, t.standing()
+	hello.Program, hello.Identity, hello.Standing = version.Own(), t.config.Identity, t.standing()
 	if address == "" {
 		return nil, errors.New("its address is not known yet")
 	}
@@ -76,6 +75,9 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		if err := t.checkMember(answer.Node, answer.Standing); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
+		if err := t.checkProgram(answer.Node, answer.Program, answer.Standing); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
 		}
@@ -102,7 +104,7 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 		c.peer, c.standing = hello.Node, hello.Standing
 		outsider := t.checkMember(hello.Node, hello.Standing)
 		refusal := t.refusal(hello, outsider)
-		answer := verdict{Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Removed: outsider != nil}
+		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Removed: outsider != nil}
 		if hello.Cluster == t.Cluster() && hello.Era > answer.Era {
 			t.askStanding(hello.Address)
 		}
@@ -125,9 +127,9 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 
 func (t *Transport) refusal(hello greeting, outsider error) string {
 	joining := hello.Node == 0 && hello.Cluster == ""
-	switch {
-	case hello.Version != protocolVersion:
-		return fmt.Sprintf("node %d speaks peer protocol version %d, not %d", t.Self(), protocolVersion, hello.Version)
+	switch mismatch := t.checkProgram(hello.Node, hello.Program, hello.Standing); {
+	case mismatch != nil:
+		return mismatch.Error()
 	case !joining && hello.Cluster != t.config.Cluster:
 		return "the dialler belongs to cluster " + hello.Cluster
 	case hello.Wanted != 0 && hello.Wanted != t.Self():

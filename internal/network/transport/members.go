@@ -2,8 +2,10 @@ package transport
 
 import (
 	"fmt"
+	"time"
 
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // Standing says of which history a node is. A recovery of the meta range gives up one history, whose nodes may
@@ -13,6 +15,8 @@ type Standing struct {
 	Folder string
 	// Joined is the era in which the node joined, and Era the newest that it knows of.
 	Joined, Era uint64
+	// ClusterVersion is the newest that it knows of.
+	ClusterVersion version.Cluster
 }
 
 // Members is what a node knows of who belongs to its cluster. Its methods must be quick.
@@ -42,6 +46,18 @@ func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
 		return fmt.Errorf("node %d joined in a history that a recovery has given up", node)
 	}
 	return nil
+}
+
+// mismatchWarningPause spaces the warnings of checkProgram, since peers dial again and again.
+const mismatchWarningPause = 10 * time.Second
+
+// checkProgram fails, and warns, if a node's release cannot work with this one. A joining node knows no version of the cluster.
+func (t *Transport) checkProgram(node topology.NodeID, program version.Program, said Standing) error {
+	err := version.Own().CheckPeer(program, max(said.ClusterVersion, t.standing().ClusterVersion))
+	if now, last := time.Now().UnixNano(), t.warnedOfMismatch.Load(); err != nil && now-last > int64(mismatchWarningPause) && t.warnedOfMismatch.CompareAndSwap(last, now) {
+		t.config.Logger.Warn("a peer runs the wrong release", "peer", node, "error", err)
+	}
+	return err
 }
 
 // askStanding greets a node that knows of a newer recovery, since only a dialler is told that it is no member.

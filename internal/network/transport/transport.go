@@ -113,6 +113,9 @@ type Faults interface {
 
 // Transport is one node's end of the network.
 type Transport struct {
+	// warnedOfMismatch is in Unix nanoseconds.
+	warnedOfMismatch atomic.Int64
+
 	config       Config
 	handlers     [Bulk]func(Message)
 	onDisconnect []func(topology.NodeID)

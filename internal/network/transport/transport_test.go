@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/network/pki"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -227,8 +229,8 @@ func TestDiallerMustProveItselfToo(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if refusal := server.refusal(greeting{Version: protocolVersion + 1}, nil); refusal == "" {
-		t.Error("a newer protocol was accepted")
+	if refusal := server.refusal(greeting{Program: version.Program{Release: "9.9", Oldest: 98, Newest: 99}}, nil); !strings.Contains(refusal, "shoal "+version.Own().Release+" and shoal 9.9") {
+		t.Errorf("a far newer release got %q", refusal)
 	}
 }
 

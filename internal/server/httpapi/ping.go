@@ -11,6 +11,6 @@ const influxVersion = "1.8.0"
 
 func servePing(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("X-Influxdb-Version", influxVersion)
-	w.Header().Set("X-Influxdb-Build", "Shoal "+version.Release)
+	w.Header().Set("X-Influxdb-Build", "Shoal "+version.Own().Release)
 	w.WriteHeader(http.StatusNoContent)
 }

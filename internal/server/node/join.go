@@ -16,6 +16,7 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -104,7 +105,7 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 
 func (n *Node) description() meta.Node {
 	return meta.Node{Folder: n.identity.Folder, Node: topology.Node{
-		ID: n.identity.Node, Machine: n.config.Machine, Zone: n.config.Zone,
+		ID: n.identity.Node, Machine: n.config.Machine, Zone: n.config.Zone, Program: version.Own(),
 		PeerAddress: n.peerPort.advertised, SQLAddress: n.sqlPort.advertised, HTTPAddress: n.httpPort.advertised,
 	}}
 }

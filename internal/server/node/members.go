@@ -14,7 +14,8 @@ type members struct {
 }
 
 func (m members) Standing() transport.Standing {
-	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, m.node.meta.View().Era)}
+	view := m.node.meta.View()
+	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, view.Era), ClusterVersion: view.Catalog.ClusterVersion}
 }
 
 func (m members) Removed(id topology.NodeID) bool {

@@ -35,6 +35,7 @@ import (
 	"shoal/internal/system/lobby"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 func (n *Node) start(ctx context.Context) error {
@@ -139,7 +140,10 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	}
 	n.onClose(n.clock.Close)
 	n.meta, err = meta.NewClient(meta.Config{Transport: n.transport, Clock: n.clock.Clock, FS: n.folder.fs, Path: n.folder.path(viewName), Logger: n.log})
-	return err
+	if err != nil {
+		return err
+	}
+	return version.Own().CheckCluster(n.meta.Catalog().ClusterVersion)
 }
 
 func (n *Node) startReplicas() (err error) {

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -86,15 +87,17 @@ func (n *Node) followView(ctx context.Context) {
 
 func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	recorded, known := view.Node(n.ID())
-	switch actual := n.description(); {
+	switch actual, outdated := n.description(), version.Own().CheckCluster(view.Catalog.ClusterVersion); {
 	case recorded.State == meta.Removed || view.Disowns(n.ID(), n.identity.Folder, n.identity.Era):
 		n.fail(ErrRemoved)
+	case outdated != nil:
+		n.fail(outdated)
 	case !known:
 	case recorded.Node != actual.Node || recorded.Displaced:
 		if err := n.checkFormerAddress(ctx); err != nil {
 			n.fail(err)
 		} else if err := n.meta.Register(ctx, actual); err != nil {
-			n.log.Warn("cannot record this node's new addresses yet", "error", err)
+			n.log.Warn("cannot record this node's new addresses or release yet", "error", err)
 		}
 	}
 }

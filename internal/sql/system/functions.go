@@ -40,6 +40,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "drain":
 		run = drain
 		overload(types.Bool, id)
+	case "finalize_upgrade":
+		run = finalizeUpgrade
+		overload(types.Int8)
 	case "backfill":
 		run = backfill
 		overload(types.Int8, text, text)

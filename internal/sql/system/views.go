@@ -75,7 +75,7 @@ func Columns() map[string][]catalog.Column {
 
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
-		ActivityView: sessions(), "sequences": sequences(),
+		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
@@ -223,6 +223,8 @@ func nodes() *View {
 		text("peer_address", func(n status) string { return n.PeerAddress }),
 		field[status]{"hub", types.Bool, func(n status) types.Value { return types.NewBool(n.Hub) }},
 		optional("problem", func(n status) string { return n.Problem() }),
+		optional("version", func(n status) string { return n.Program.Release }),
+		count("newest_cluster_version", func(n status) int64 { return int64(n.Program.Newest) }),
 	)
 }
 

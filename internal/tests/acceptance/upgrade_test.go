@@ -14,12 +14,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/values/version"
 )
 
 // release names a released program by its commit. testdata/releases/make records what it wrote.
 type release string
 
 const firstRelease, secondRelease release = "da6b425", "8c18952"
+
+var releases = []release{firstRelease, secondRelease, "aa28e93"}
 
 var releasesDir = filepath.Join("testdata", "releases")
 
@@ -140,7 +143,7 @@ func expectAccess(t *testing.T, c *cluster, dir string) {
 
 func TestReleasedClusterOpensWhole(t *testing.T) {
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
-	for _, r := range []release{firstRelease, secondRelease} {
+	for _, r := range releases {
 		for _, ending := range []string{"stopped", "killed"} {
 			t.Run(string(r)+"/"+ending, func(t *testing.T) {
 				dir := r.unpack(t, ending)
@@ -150,6 +153,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 				}
 				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
 				expectAccess(t, c, dir)
+				c.connect(t, 0).await("4|5", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
 
 				// What this release has now saved opens too, and no replica can hide behind another.
 				check(t, stop(c.process))
@@ -162,7 +166,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 				}
 				check(t, os.Remove(faults))
 				r.expectWritesWork(t, c)
-				if r == secondRelease {
+				if r != firstRelease {
 					// Readings that were given up stay away.
 					s := c.connect(t, 3)
 					s.must("ALTER TABLE freed RESET (retention)")
@@ -174,7 +178,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 }
 
 func TestReleasedBackupRestoresWhole(t *testing.T) {
-	for _, r := range []release{firstRelease, secondRelease} {
+	for _, r := range releases {
 		t.Run(string(r), func(t *testing.T) {
 			dir := t.TempDir()
 			c := startCluster(t, dir, 3)

@@ -46,6 +46,7 @@ func newTortureCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Scenarios, "scenario", nil, "run only these `names`: "+strings.Join(torture.Scenarios(), ", "))
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long each of minority, repair and random runs, or a running cluster is recorded")
 	flags.IntVar(&config.Nodes, "nodes", 5, "the size of their clusters")
+	flags.StringVar(&config.NextProgram, "upgrade-to", "", "the `program` of the next release, for the scenario upgrade (default: this one)")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the faults (default: a new one)")
 	// --keep-going shows every broken promise of a long run; that gain was not measured. It is off so that the cluster is left as
 	// it was at the first. Turn it on for an unattended run. See journal/independent-check.md.

@@ -10,7 +10,7 @@ import (
 )
 
 func describeVersion() string {
-	return fmt.Sprintf("%s (%s, %s/%s)", version.Release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return fmt.Sprintf("%v (%s, %s/%s)", version.Own(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
 
 func newVersionCommand() *cobra.Command {

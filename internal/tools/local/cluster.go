@@ -181,6 +181,14 @@ func (c *Cluster) Restart(index int) error {
 	}
 }
 
+// SetProgram has a node run another program from its next start.
+func (c *Cluster) SetProgram(index int, program string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	node := &c.manifest.Nodes[index]
+	node.Argv = append([]string{program}, node.Argv[1:]...)
+}
+
 // Stop ends every node, and waits for them.
 func (c *Cluster) Stop() {
 	c.mu.Lock()

@@ -40,6 +40,7 @@ func scenarios() []scenario {
 		{name: "overload", nodes: 3, args: []string{"--cores", "1"}, prepare: (*arena).cutPlants, script: (*lap).flood},
 		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
 		{name: "backup", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).backUpAndRestore},
+		{name: "upgrade", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).upgrade},
 		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
 		// Only a cluster of more than 16 nodes has hubs.
 		{name: "hubs", nodes: 19, script: (*lap).troubleHubs, endless: true},

@@ -29,6 +29,8 @@ import (
 type Config struct {
 	// Program is the path of the shoal program.
 	Program string
+	// NextProgram is that to which the scenario "upgrade" goes. If it is empty, the nodes only restart.
+	NextProgram string
 	// Dir receives a folder for each scenario, which is kept if it fails.
 	Dir string
 	// Scenarios names those to run; none means all.

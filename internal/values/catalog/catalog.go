@@ -12,17 +12,20 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // Catalog is one version of everything that statements are planned against.
 type Catalog struct {
-	Version     uint64
-	NextTableID TableID
-	Tables      map[string]*Table
-	Views       map[string]*View
-	Users       map[string]*User
-	Tokens      map[string]*Token
-	Settings    Settings
+	Version uint64
+	// ClusterVersion says what nodes may send and store. It never falls.
+	ClusterVersion version.Cluster
+	NextTableID    TableID
+	Tables         map[string]*Table
+	Views          map[string]*View
+	Users          map[string]*User
+	Tokens         map[string]*Token
+	Settings       Settings
 	// Retentions has those of the tables in which anything expires, or has expired.
 	Retentions map[TableID]Retention
 	// Holds has the oldest snapshot of each node that has had one in use for long.
@@ -203,12 +206,13 @@ type Settings struct {
 // New returns a catalog with no tables or users, and the default settings.
 func New() *Catalog {
 	return &Catalog{
-		NextTableID: 1,
-		Tables:      map[string]*Table{},
-		Views:       map[string]*View{},
-		Users:       map[string]*User{},
-		Tokens:      map[string]*Token{},
-		Settings:    DefaultSettings(),
+		ClusterVersion: version.Own().Newest,
+		NextTableID:    1,
+		Tables:         map[string]*Table{},
+		Views:          map[string]*View{},
+		Users:          map[string]*User{},
+		Tokens:         map[string]*Token{},
+		Settings:       DefaultSettings(),
 	}
 }
 

@@ -37,8 +37,7 @@ func (c *Catalog) Patched(patches ...[]byte) (*Catalog, error) {
 	tables, views, users, tokens := maps.Clone(c.Tables), maps.Clone(c.Views), maps.Clone(c.Users), maps.Clone(c.Tokens)
 	next := *c
 	for _, encoded := range patches {
-		next = Catalog{}
-		if err := json.Unmarshal(encoded, &next); err != nil {
+		if _, err := next.decode(encoded); err != nil {
 			return nil, err
 		}
 		tables, views, users, tokens = merge(tables, next.Tables), merge(views, next.Views), merge(users, next.Users), merge(tokens, next.Tokens)

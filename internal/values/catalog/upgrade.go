@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"maps"
@@ -16,16 +15,11 @@ const upgradedID TableID = 1 << 27
 // Issued reports whether the catalog or an earlier version gave out an id.
 func (c *Catalog) Issued(id TableID) bool { return id&^upgradedID < c.NextTableID }
 
-// Decode reads a catalog's JSON. It upgrades that of meta format 2, in which one retention
-// held for all series tables, and none had a companion for text.
-func Decode(encoded []byte) (*Catalog, error) {
-	c := new(Catalog)
-	if err := json.Unmarshal(encoded, c); err != nil {
-		return nil, err
-	}
-	if !bytes.Contains(encoded, []byte(`"Expired":`)) {
-		return c, nil
-	}
+// firstClusterVersion is that of the catalogs of meta formats 2 and 3, which name none.
+const firstClusterVersion = 5
+
+// upgrade mends a catalog of meta format 2, in which one retention held for all series tables, and none had a companion for text.
+func (c *Catalog) upgrade(encoded []byte) error {
 	var old struct {
 		Settings struct {
 			Retention time.Duration
@@ -33,7 +27,7 @@ func Decode(encoded []byte) (*Catalog, error) {
 		}
 	}
 	if err := json.Unmarshal(encoded, &old); err != nil || old.Settings.Expired == nil {
-		return c, err
+		return err
 	}
 	period := old.Settings.Retention
 	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) }) {
@@ -45,7 +39,7 @@ func Decode(encoded []byte) (*Catalog, error) {
 			c.AddText(table, table.ID|upgradedID, table.Rejected|upgradedID)
 		}
 	}
-	return c, nil
+	return nil
 }
 
 // Adopt records what an inherited retention has deleted, if a table or one of its owners has one.

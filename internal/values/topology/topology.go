@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/values/keys"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -50,6 +51,8 @@ type Node struct {
 	HTTPAddress string
 	Machine     string
 	Zone        string
+	// Program is what the node ran when it last registered.
+	Program version.Program
 }
 
 // Role is what a replica does for its range.

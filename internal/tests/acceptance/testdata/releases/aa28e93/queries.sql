@@ -1,0 +1,1 @@
+../8c18952/queries.sql

@@ -1,0 +1,40 @@
+package version
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestOnlyNeighboursRunTogether(t *testing.T) {
+	unnamed, a, patched, b, c := Program{}, Program{"a", 5, 5}, Program{"a.1", 5, 5}, Program{"b", 5, 6}, Program{"c", 6, 7}
+	for _, each := range []struct {
+		one, other Program
+		active     Cluster
+		remedy     string
+	}{
+		{a, patched, 5, ""},
+		{a, b, 5, ""},
+		{b, c, 6, ""},
+		{c, c, 5, ""}, // All nodes stopped, and skipped a release.
+		{a, b, 6, "upgrade the older"},
+		{a, a, 6, "upgrade the older"},
+		{b, c, 5, "finalize"},
+		{a, c, 5, "stop all nodes"},
+		{unnamed, a, 5, "stop all nodes"},
+	} {
+		for _, pair := range [][2]Program{{each.one, each.other}, {each.other, each.one}} {
+			err := pair[0].CheckPeer(pair[1], each.active)
+			if (err == nil) != (each.remedy == "") || err != nil && !strings.Contains(err.Error(), each.remedy) {
+				t.Errorf("%v at %d gave %v, want %q", pair, each.active, err, each.remedy)
+			}
+		}
+	}
+}
+
+func TestTheChangelogStartsWithThisRelease(t *testing.T) {
+	text, err := os.ReadFile("../../../CHANGELOG.md")
+	if want := "# Changelog\n\n## " + Own().Release; err != nil || !strings.HasPrefix(string(text), want) {
+		t.Errorf("it does not start with %q: %v", want, err)
+	}
+}
