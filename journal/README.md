@@ -59,6 +59,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Recent readings: one compressed tile for 128 devices](storage-memory.md)
 - [History: the same blocks on every replica](storage-history.md)
 - [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
+- [Sealed segments: history in immutable files](segments.md)
 - [Cached rows, valid by device](row-cache.md)
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
