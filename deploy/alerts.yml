@@ -26,6 +26,9 @@ groups:
         expr: sum(rate(shoal_rejected_readings_total[5m])) > 0
         for: 15m
         annotations: {summary: "Readings keep going to rejected_readings, which has the reasons"}
+      - alert: ShoalLinesRefused
+        expr: sum(increase(shoal_refused_lines_total[15m])) > 0 or sum(increase(shoal_write_requests_total{status=~"413|415"}[15m])) > 0
+        annotations: {summary: "Line protocol is being refused, and its sender may drop it; see shoal.refused_lines"}
       - alert: ShoalDiskFilling
         expr: predict_linear(shoal_disk_free_bytes[6h], 3 * 86400) < 0 or shoal_disk_free_bytes < 2^30
         for: 30m

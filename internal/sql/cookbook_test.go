@@ -9,7 +9,8 @@ import (
 	"shoal/internal/sql/sqltest"
 )
 
-// The device d01 has run for ten days but for one minute, and d02 has sent nothing for as long.
+// The device d01 has run for ten days but for one minute, and 49 before it in which its quality was bad.
+// d02 has sent nothing for as long.
 func TestCookbookIsRightForSignalsThatReportOnChange(t *testing.T) {
 	page, err := os.ReadFile("../../docs/use/cookbook.md")
 	if err != nil {
@@ -21,6 +22,7 @@ func TestCookbookIsRightForSignalsThatReportOnChange(t *testing.T) {
 		('d01', 'temperature', '2025-01-01Z', 20), ('d01', 'temperature', '2025-01-10 18:00Z', 90), ('d01', 'temperature', '2025-01-10 18:30Z', 46),
 		('d01', 'parts', '2025-01-01Z', 100), ('d01', 'parts', '2025-01-10 12:10Z', 107),
 		('d02', 'running', '2025-01-01Z', 1), ('d02', 'temperature', '2025-01-01Z', 95)) r (device, sensor, ts, value);
+		INSERT INTO rejected_readings VALUES ('p01', 'l1', 'd01', 'running', '2025-01-10 05:11Z', 0, 'bad', now()), ('p01', 'l1', 'd01', 'running', '2025-01-10 03:00Z', 0, 'late', now());
 		CREATE TABLE batches (plant text, line text, device text, batch text, started_at timestamptz, ended_at timestamptz, PRIMARY KEY (plant, line, device, batch));
 		INSERT INTO batches VALUES ('p01', 'l1', 'd01', 'a', '2025-01-10 17:00Z', '2025-01-10 19:00Z'), ('p01', 'l1', 'd02', 'b', '2025-01-10Z', NULL)`)
 	for _, c := range []struct{ heading, projection, want string }{
@@ -28,7 +30,7 @@ func TestCookbookIsRightForSignalsThatReportOnChange(t *testing.T) {
 		{"Gap filling", "held, count(*) FROM q GROUP BY 1 ORDER BY 1", "20|18\n46|6"},
 		{"Time-weighted mean", "device, round(mean::numeric, 2), degree_hours FROM q", "d01|27.42|658\nd02|95.00|2280"},
 		{"Counter increase", "* FROM q", "2025-01-10 12:00:00+00|7"},
-		{"Time in state", "* FROM q", "d01|23:59:00|1\nd02|1 day|0"},
+		{"Time in state", "* FROM q", "d01|23:10:00|00:49:00|0\nd02|1 day|00:00:00|0"},
 		{"Per work order", "* FROM q", "a|44|90\nb|95|95"},
 		{"Per shift", "round((1 - availability) * 2 * 8 * 60), count(*) FROM q GROUP BY 1 ORDER BY 1", "0|9\n1|1"},
 	} {

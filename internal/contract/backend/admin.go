@@ -12,7 +12,7 @@ import (
 type Admin interface {
 	Ranges(ctx context.Context) ([]RangeStatus, error)
 	Nodes(ctx context.Context) ([]NodeStatus, error)
-	Events(ctx context.Context) ([]Event, error)
+	Events(ctx context.Context, log Log) ([]Event, error)
 	// Split makes at the start of a range, and returns that range.
 	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)
 	// Merge joins a range and its right neighbour.
@@ -115,8 +115,23 @@ func (r Room) Holds(bytes, sensors int64) bool {
 	return !r.Measured || bytes+min(bytes, sensors*BytesPerSensor) <= r.Bytes && sensors <= r.Sensors
 }
 
-// Event is a row of shoal.events.
+// Log is one of the cluster's logs. Each keeps its own newest events, so that none can push out another's.
+type Log uint8
+
+// The logs.
+const (
+	// ClusterEvents is shoal.events.
+	ClusterEvents Log = iota
+	// RefusedLines is shoal.refused_lines.
+	RefusedLines
+)
+
+// Event is an entry of a Log.
 type Event struct {
+	Log Log
+	// User and Client say who sent the Text, and from which address.
+	User, Client, Text string
+
 	At     time.Time
 	Kind   string
 	Range  topology.RangeID

@@ -150,6 +150,8 @@ type Detail struct {
 	// Text takes the place of Value if IsText is set, as it must be in a table of text.
 	Text   string
 	IsText bool
+	// Status marks a text that keeps the quality of another reading. Its sender did not count it.
+	Status bool
 	// Reject, if set, sends the reading straight to its table's rejected readings.
 	// Why tells its sender more than the reason does.
 	Reject RejectReason
@@ -167,6 +169,9 @@ func (r *Reading) Text() (text string, isText bool) {
 	return r.Detail.Text, r.Detail.IsText
 }
 
+// IsStatus reports whether the reading keeps the quality of another.
+func (r *Reading) IsStatus() bool { return r.Detail != nil && r.Detail.Status }
+
 // Datum returns the reading's value as its table's column holds it.
 func (r *Reading) Datum() types.Value {
 	if text, isText := r.Text(); isText {
@@ -179,8 +184,11 @@ func (r *Reading) Datum() types.Value {
 type Rejection struct {
 	Line   int32
 	Reason RejectReason
-	// Why is that of the reading's Detail.
-	Why string
+	// KeptIn is the table of rejected readings that has it, or 0.
+	KeptIn catalog.TableID
+	// Why and Status are those of the reading's Detail.
+	Why    string
+	Status bool
 }
 
 // CountRefused returns how many of the rejections were not kept.

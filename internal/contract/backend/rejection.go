@@ -5,6 +5,10 @@ const MaxListedLines = 10
 
 // Explain says to a sender why its reading was kept apart.
 func (rejection Rejection) Explain() string {
+	if rejection.Status {
+		rejection.Status = false
+		return rejection.Explain() + " (this is of the quality tag, which is kept as a text sensor of its own)"
+	}
 	switch rejection.Reason {
 	case RejectedLate:
 		return "late: the sensor already has a newer reading"

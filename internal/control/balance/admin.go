@@ -33,7 +33,9 @@ func (b *Balancer) Nodes(context.Context) ([]backend.NodeStatus, error) {
 }
 
 // Events implements backend.Admin.
-func (b *Balancer) Events(ctx context.Context) ([]backend.Event, error) { return b.Meta.Events(ctx) }
+func (b *Balancer) Events(ctx context.Context, log backend.Log) ([]backend.Event, error) {
+	return b.Meta.Events(ctx, log)
+}
 
 func untilCurrent(attempt func() error) error {
 	err := attempt()

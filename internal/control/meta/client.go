@@ -245,8 +245,8 @@ func (c *Client) Ranges(ctx context.Context, span keys.Span, limit int) ([]*topo
 }
 
 // Events returns the newest events, oldest first.
-func (c *Client) Events(ctx context.Context) ([]backend.Event, error) {
-	answer, err := c.ask(ctx, request{Events: true})
+func (c *Client) Events(ctx context.Context, log backend.Log) ([]backend.Event, error) {
+	answer, err := c.ask(ctx, request{Events: true, Log: log})
 	return answer.Events, err
 }
 

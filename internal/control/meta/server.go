@@ -40,6 +40,7 @@ type request struct {
 	Span     keys.Span
 	Limit    int
 	Events   bool
+	Log      backend.Log
 	// CatalogVersion, unless it is 0, asks for that version of the catalog, if the node has kept it.
 	CatalogVersion uint64
 }
@@ -92,7 +93,7 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 		}
 		return reply{Outcome: result}, err
 	case r.Events:
-		return reply{Events: local.currentEvents()}, nil
+		return reply{Events: local.currentEvents(r.Log)}, nil
 	}
 	return reply{Ranges: local.ranges(r.Span, r.Limit)}, nil
 }

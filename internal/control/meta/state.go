@@ -3,6 +3,7 @@ package meta
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -20,7 +21,7 @@ import (
 )
 
 const (
-	// MaxEvents is how many of the newest events are kept.
+	// MaxEvents is how many of the newest events are kept in each log.
 	MaxEvents = 10_000
 	// rememberedCommands is how long a retry of a command is recognised. Retries end
 	// within seconds, and the meta range is written only when something changes.
@@ -89,9 +90,9 @@ type state struct {
 	view      *View
 	nextRange topology.RangeID
 	ledger    verdicts.Ledger
-	// events and outcomes only grow at the end and shrink at the start, so a copy of
-	// either slice stays valid.
-	events   []backend.Event
+	// The logs and outcomes only grow at the end and shrink at the start, so a copy of
+	// such a slice stays valid.
+	logs     map[backend.Log][]backend.Event
 	outcomes []outcome
 }
 
@@ -106,7 +107,7 @@ type image struct {
 }
 
 func newState() *state {
-	return &state{directory: directory.New(nil), view: emptyView(), nextRange: topology.FirstDeviceRange + 1}
+	return &state{directory: directory.New(nil), view: emptyView(), logs: map[backend.Log][]backend.Event{}, nextRange: topology.FirstDeviceRange + 1}
 }
 
 func restore(saved image) (*state, error) {
@@ -115,7 +116,8 @@ func restore(saved image) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.view, s.nextRange, s.events, s.outcomes, s.ledger = view, saved.NextRange, saved.Events, saved.Outcomes, saved.Ledger
+	s.view, s.nextRange, s.outcomes, s.ledger = view, saved.NextRange, saved.Outcomes, saved.Ledger
+	s.record(saved.Events)
 	for _, described := range saved.Ranges {
 		s.directory.Learn(described, 0)
 	}
@@ -125,7 +127,11 @@ func restore(saved image) (*state, error) {
 func (s *state) capture() image {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return image{s.view.since(0), s.nextRange, s.ranges(keys.Span{Start: keys.Min, End: keys.Max}, -1), s.events, s.outcomes, s.ledger.Clone()}
+	var events []backend.Event
+	for _, log := range slices.Sorted(maps.Keys(s.logs)) {
+		events = append(events, s.logs[log]...)
+	}
+	return image{s.view.since(0), s.nextRange, s.ranges(keys.Span{Start: keys.Min, End: keys.Max}, -1), events, s.outcomes, s.ledger.Clone()}
 }
 
 // ranges returns the ranges that overlap span. A negative limit is none.
@@ -146,10 +152,16 @@ func (s *state) currentView() *View {
 	return s.view
 }
 
-func (s *state) currentEvents() []backend.Event {
+func (s *state) currentEvents(log backend.Log) []backend.Event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.events
+	return s.logs[log]
+}
+
+func (s *state) record(events []backend.Event) {
+	for _, event := range events {
+		s.logs[event.Log] = keepLast(append(s.logs[event.Log], event), MaxEvents)
+	}
 }
 
 func (s *state) apply(c command) outcome {
@@ -192,7 +204,7 @@ func (s *state) apply(c command) outcome {
 		s.publish(described)
 	}
 	if !result.Stale && result.Refusal == nil {
-		s.events = keepLast(append(s.events, c.Events...), MaxEvents)
+		s.record(c.Events)
 	}
 	s.outcomes = keepLast(append(s.outcomes, result), rememberedCommands)
 	return result

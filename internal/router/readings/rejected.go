@@ -119,13 +119,14 @@ func (r *rejects) Applied(covered keys.Span, result *command.Result, _ topology.
 func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 	first := len(dst)
 	for i := range r.readings {
-		dst = append(dst, backend.Rejection{Line: r.readings[i].Line, Reason: r.terms.Reason})
-		if detail := r.readings[i].Detail; detail != nil {
-			dst[first+i].Why = detail.Why
+		reading := &r.readings[i]
+		dst = append(dst, backend.Rejection{Line: reading.Line, Reason: r.terms.Reason, KeptIn: reading.Table, Status: reading.IsStatus()})
+		if reading.Detail != nil {
+			dst[first+i].Why = reading.Detail.Why
 		}
 	}
 	for _, position := range r.noRoom {
-		dst[first+position].Reason = backend.RejectedNoRoom
+		dst[first+position].Reason, dst[first+position].KeptIn = backend.RejectedNoRoom, 0
 	}
 	return dst
 }

@@ -277,7 +277,7 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 		a.skipped = append(a.skipped, sent[position])
 	}
 	for _, position := range result.Refused {
-		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom})
+		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom, Status: sent[position].IsStatus()})
 	}
 	return nil
 }

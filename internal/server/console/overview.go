@@ -127,7 +127,7 @@ func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Ti
 
 	ctx, cancel := context.WithTimeout(ctx, eventsWait)
 	defer cancel()
-	events, eventsErr := c.Admin.Events(ctx)
+	events, eventsErr := c.Admin.Events(ctx, backend.ClusterEvents)
 	for _, e := range events {
 		if !e.At.Before(since) {
 			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, o.position(e.Span), e.Reason})

@@ -20,6 +20,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/console"
+	"shoal/internal/server/ingest"
 	"shoal/internal/sql/auth"
 	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
@@ -42,7 +43,7 @@ const (
 type Config struct {
 	Node    topology.NodeID
 	Reader  backend.Reader
-	Writer  backend.Writer
+	Saver   *ingest.Saver
 	Schema  backend.Schema
 	Monitor *monitor.Monitor
 	Console *console.Console
@@ -138,9 +139,9 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
-			refuseCredentials(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
+			refuseForNow(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
 		case identity.Role < role:
-			refuseCredentials(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
+			refuseForNow(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
 			serve(w, r, caller{identity, judge, current, time.Now(), time.Since(arrived)})
 		}

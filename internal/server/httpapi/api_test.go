@@ -15,7 +15,6 @@ import (
 	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
 	"github.com/jackc/pgx/v5"
 
-	"shoal/internal/server/httpapi"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
 )
@@ -179,7 +178,6 @@ func TestBadBodiesSaveNothing(t *testing.T) {
 		"not gzip":       {"", "gzip", good, 400, "gzip"},
 		"other encoding": {"", "br", good, 415, "br"},
 		"precision":      {"?precision=days", "", good, 400, "precision"},
-		"gzip bomb":      {"", "gzip", zipped(good + strings.Repeat("\n", httpapi.MaxBodyBytes)), 413, "limit"},
 	} {
 		got := send(t, "POST", cluster.HTTPURL(0)+"/write"+c.query, c.body, "Authorization", "Token "+cluster.Keys.Admin.Token, "Content-Encoding", c.encoding)
 		if got.status != c.status || !strings.Contains(got.body, c.cause) || !json.Valid([]byte(got.body)) {

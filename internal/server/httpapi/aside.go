@@ -21,7 +21,7 @@ const maxAsideBytes = 512 << 20
 // file, since any of its lines may be for a range without a majority, and it must then be refused in time.
 func (a *api) awaitTurn(ctx context.Context, p *post, readings int) (context.Context, func(), *statusError) {
 	now := a.Schema.Now()
-	sample, newest := p.head.decoder.FirstLines(p.head.text, p.precision, p.from.snapshot.Catalog, now)
+	sample, newest := p.head.decoder.FirstLines(p.head.text, p.Precision, p.from.snapshot.Catalog, now)
 	age := time.UnixMicro(now).Sub(time.UnixMicro(newest))
 	turn, leave, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (context.Context, func(), error) {
 		return a.AwaitTurn(ctx, readings, age, sample...)
@@ -35,7 +35,7 @@ func (a *api) awaitTurn(ctx context.Context, p *post, readings int) (context.Con
 		turn, leave, err = a.AwaitTurn(ctx, readings, age, sample...)
 	}
 	if err != nil {
-		return nil, nil, refusedUnsaved(err)
+		return nil, nil, unavailable(err)
 	}
 	return turn, leave, nil
 }
@@ -59,7 +59,7 @@ func (a *api) setAside(p *post, now int64) ([]backend.Reading, *statusError) {
 			whole = len(window)
 		}
 		_ = p.task.Enter() // If the sender has gone, the next read fails.
-		devices.Add(p.head.decoder.Decode(window[:whole], p.precision, p.from.snapshot.Catalog, now).Readings)
+		devices.Add(p.head.decoder.Decode(window[:whole], p.Precision, p.from.snapshot.Catalog, now).Readings)
 		p.task.Pause()
 		window = window[:copy(window, window[cmp.Or(whole, len(window)):])]
 	}
@@ -77,8 +77,8 @@ func (a *api) setAside(p *post, now int64) ([]backend.Reading, *statusError) {
 		if window, ended = window[:start+count], errors.Is(err, io.EOF); err != nil && !ended {
 			return nil, b.explain(err)
 		}
-		if b.length+b.aside.written+int64(count) > MaxBodyBytes {
-			return nil, b.explain(errBodyTooLarge)
+		if b.length+b.aside.written+int64(count) > b.limit {
+			return nil, b.explain(b.tooLarge())
 		}
 		// A file may change what it is given.
 		if _, err := file.Write(bytes.Clone(window[start:])); err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/httpapi"
+	"shoal/internal/server/ingest"
 	"shoal/internal/sql/spool"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/monitor"
@@ -42,7 +43,7 @@ func queueingPosts(t *testing.T, disk spool.Disk) (post func(body string, header
 		}
 		return ctx, func() {}, err
 	}
-	config := httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log, AwaitTurn: await, Spools: disk}
+	config := httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node, Record: func(context.Context, ...backend.Event) {}}, Schema: node, Monitor: monitor.New(log), Log: log, AwaitTurn: await, Spools: disk}
 	server := httptest.NewServer(httpapi.NewServer(config).Handler)
 	t.Cleanup(server.Close)
 	return func(body string, headers ...string) reply {

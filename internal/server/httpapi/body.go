@@ -14,22 +14,24 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// MaxBodyBytes bounds a line protocol body, both as sent and after gzip.
-const MaxBodyBytes = 64 << 20
+const (
+	// MaxBodyBytes bounds the line protocol that is sorted and saved together, both as sent and after gzip.
+	MaxBodyBytes = 64 << 20
+	// maxInflux1Bytes bounds a body for InfluxDB 1's API, whose clients do not halve a batch that is too large.
+	maxInflux1Bytes = 1 << 30
+)
 
 // bytesPerBodyByte is the memory that a byte of text takes, with its readings and a buffer's slack.
 const bytesPerBodyByte = 3
 
-var errBodyTooLarge = fmt.Errorf("the body is over the limit of %d MiB; nothing was saved; send it in smaller parts", MaxBodyBytes>>20)
-
 // bodyReader yields a request's text, and charges it to a task and to the node's memory.
 type bodyReader struct {
-	sent   sentBody
-	gzip   gzip.Reader
-	text   io.Reader
-	aside  aside
-	length int64
-	memory memory.Reservation
+	sent          sentBody
+	gzip          gzip.Reader
+	text          io.Reader
+	aside         aside
+	length, limit int64
+	memory        memory.Reservation
 }
 
 // sentBody is a body as it comes from the network.
@@ -56,8 +58,11 @@ type statusError struct {
 // open starts on a request. The caller releases b.memory.
 func (b *bodyReader) open(r *http.Request, task *cpu.Task, reservation memory.Reservation) *statusError {
 	b.sent, b.text, b.length, b.memory = sentBody{Reader: r.Body, task: task}, &b.sent, 0, reservation
-	if r.ContentLength > MaxBodyBytes {
-		return b.explain(errBodyTooLarge)
+	if b.limit = MaxBodyBytes; isInflux1(r) {
+		b.limit = maxInflux1Bytes
+	}
+	if r.ContentLength > b.limit {
+		return b.explain(b.tooLarge())
 	}
 	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
@@ -91,10 +96,10 @@ func (b *bodyReader) fill(buffer *[]byte, limit int) (ended bool, _ *statusError
 func (b *bodyReader) Read(into []byte) (int, error) {
 	n, err := b.readText(into)
 	b.length += int64(n)
-	if b.length > MaxBodyBytes {
-		return 0, errBodyTooLarge
+	if b.length > b.limit {
+		return 0, b.tooLarge()
 	}
-	if refusal := b.memory.Resize(bytesPerBodyByte * b.length); refusal != nil {
+	if refusal := b.memory.Resize(bytesPerBodyByte * min(b.length, MaxBodyBytes)); refusal != nil {
 		return 0, refusal
 	}
 	if err == nil && b.text == &b.gzip {
@@ -117,23 +122,23 @@ func (b *bodyReader) readText(into []byte) (int, error) {
 	return b.text.Read(into)
 }
 
-func refusedUnsaved(cause error) *statusError {
-	return &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", cause)}
+func (b *bodyReader) tooLarge() error {
+	return sqlstate.Errorf(sqlstate.PastLimit, "the body is over the limit of %d MiB", b.limit>>20)
 }
+
+func unavailable(cause error) *statusError { return &statusError{http.StatusServiceUnavailable, cause} }
 
 func (b *bodyReader) explain(err error) *statusError {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, errBodyTooLarge):
-		return &statusError{http.StatusRequestEntityTooLarge, err}
 	case sqlstate.Is(err, sqlstate.PastLimit):
-		return &statusError{http.StatusRequestEntityTooLarge, fmt.Errorf("%w; nothing was saved; send it in smaller parts", err)}
+		return &statusError{http.StatusRequestEntityTooLarge, fmt.Errorf("%w; send it in smaller parts", err)}
 	case sqlstate.Is(err, sqlstate.Overloaded):
-		return refusedUnsaved(err)
+		return unavailable(err)
 	case b.sent.failed:
-		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("the body did not arrive whole (%w); send it again", err)}
+		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("the body did not arrive whole (%w)", err)}
 	default:
-		return &statusError{http.StatusBadRequest, fmt.Errorf("the gzip stream is broken (%w); nothing was saved", err)}
+		return &statusError{http.StatusBadRequest, fmt.Errorf("the gzip stream is broken (%w)", err)}
 	}
 }

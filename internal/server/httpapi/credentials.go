@@ -65,9 +65,9 @@ func (c caller) stillWrites(now *catalog.Catalog) bool {
 	return user != nil && user.ID == checked.Users[c.Name].ID && user.Role >= catalog.WriteRole
 }
 
-// refuseCredentials answers a request whose sender may not make it. Telegraf's InfluxDB 1 output
+// refuseForNow answers a request that would succeed with other credentials or in smaller parts. Telegraf's InfluxDB 1 output
 // drops its batch on any 4xx whose body is JSON, and keeps it otherwise.
-func refuseCredentials(w http.ResponseWriter, r *http.Request, status int, message string) {
+func refuseForNow(w http.ResponseWriter, r *http.Request, status int, message string) {
 	if r.ContentLength != 0 {
 		// The reply would otherwise wait for the body.
 		w.Header().Set("Connection", "close")

@@ -30,7 +30,14 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"mixed", `@ state="RUN" T0`, 400, "conflict", "rpm 0; state FAULT; state RUN conflict"},
 		{"strings", "@ state=\"RUN\" T2\n@ state=\"STOP\" T1", 204, "", "state STOP; state RUN"},
 		{"strings", `@ state="IDLE" T0`, 400, "late", "state STOP; state RUN; state IDLE late"},
-		{"tag", "@,quality=Bad temp=-9999 T0\n@,quality=Good temp=60 T1", 204, "", "temp 60; temp -9999 bad"},
+		{"tag", "@,quality=Bad temp=-9999 T0\n@,quality=Good temp=60 T1", 204, "", "temp 60; temp.quality Bad; temp.quality Good; temp -9999 bad"},
+		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1\n@,quality=0 t=21 T2", 204, "", "t 20; t 21; t.quality 192; t.quality 24; t.quality 0; t -9999 bad"},
+		{"grades", "@,quality=A n=7 T0\n@,quality=B n=7 T0", 400, "2 readings saved, 1 kept in rejected_text_readings", "n 7; n.quality A; n.quality B conflict"},
+		{"grades", "@,quality=C n=7 T0", 400, "of the quality tag", "n 7; n.quality A; n.quality B conflict; n.quality C conflict"},
+		{"both", "@,quality=Good n=2 T1", 204, "", "n 2; n.quality Good"},
+		{"both", "@,quality=Good n=1 T0", 400, "0 readings saved, 1 kept in rejected_readings,", "n 2; n.quality Good; n 1 late; n.quality Good late"},
+		{"latin", "@ unit=\"\xb0C\",power=5 T0", 400, "1 readings saved, 1 kept", `power 5; unit \xB0C inexact`},
+		{"padded", "@,serial=AB12\x00\x00 power=6 T0", 204, "", `power,serial=AB12\x00\x00 6`},
 		{"field", `@ temp=-9999,Quality="StatusBadSensorFailure" T0`, 204, "", "Quality StatusBadSensorFailure; temp -9999 bad"},
 		{"serial", `@ serial=9007199254740993i,rpm=1 T0`, 400, "cannot be stored exactly, because the integer", "rpm 1; serial 9007199254740993 inexact"},
 		{"ns", fmt.Sprintf("@ parts=1 %d\n@ parts=2 %d\n@ parts=3 %d", now+1, now+2, now+3), 400, "1 readings saved, 2 kept", "parts 1; parts 2 conflict; parts 3 conflict"},
@@ -45,13 +52,60 @@ func TestSuccessMeansKept(t *testing.T) {
 		kept := queryText(t, reader, `SELECT concat_ws(' ', sensor, value, reason) FROM (
 			SELECT 1, device, sensor, ts, value::text, NULL FROM readings UNION ALL SELECT 2, device, sensor, ts, value, NULL FROM text_readings UNION ALL
 			SELECT 3, device, sensor, ts, value::text, reason FROM rejected_readings UNION ALL SELECT 4, device, sensor, ts, value, reason FROM rejected_text_readings
-			) everything (n, device, sensor, ts, value, reason) WHERE device = '`+step.device+`' ORDER BY n, ts`)
+			) everything (n, device, sensor, ts, value, reason) WHERE device = '`+step.device+`' ORDER BY n, ts, value`)
 		if kept != step.want {
 			t.Errorf("%s: kept %s", step.body, kept)
 		}
 	}
-	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 9\n") {
+	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 15\n") {
 		t.Error("the rejected readings are not counted")
+	}
+}
+
+func TestZeroIsBadOnlyWhereTheTableSaysDA(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	for i, step := range [][2]string{{"SET (quality_codes = 'DA')", "field; tag"}, {"SET (quality_codes = ua)", ""}, {"RESET (quality_codes)", ""}} {
+		queryText(t, admin, "ALTER TABLE readings "+step[0]+"; DELETE FROM rejected_readings")
+		body := fmt.Sprintf("%[1]s,quality=0 tag=1 %[2]d\n%[1]s field=1,quality=0i %[2]d", tags, i)
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != 204 {
+			t.Fatal(got.body)
+		}
+		if got := queryText(t, admin, "SELECT sensor FROM rejected_readings ORDER BY 1"); got != step[1] {
+			t.Errorf("after %s, these are bad: %q", step[0], got)
+		}
+	}
+	if _, err := admin.Exec(t.Context(), "ALTER TABLE readings SET (quality_codes = 'hda')"); err == nil || !strings.Contains(err.Error(), "neither da nor ua") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARefusedLineIsKeptAndCounted(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	reader, token := cluster.Connect(1), "Token "+cluster.Keys.Admin.Token
+	const noLine, twoLines = "readings,plant=p01,device=chiller1 value=21.5", "cpu note=\"a\nb\""
+	queryText(t, reader, "SELECT shoal.split('p', 'l', 'd')")
+	got := send(t, "POST", cluster.HTTPURL(0)+"/write", tags+" s=1\n"+twoLines+"\n"+noLine+"\r\n\xff", "Authorization", token)
+	if got.status != 400 || !strings.Contains(got.body, "shoal.refused_lines") {
+		t.Errorf("got %d %s", got.status, got.body)
+	}
+	await := func(query, want string) {
+		t.Helper()
+		for until := time.Now().Add(time.Minute); queryText(t, reader, query) != want; time.Sleep(10 * time.Millisecond) {
+			if time.Now().After(until) {
+				t.Fatalf("%s gives %q", query, queryText(t, reader, query))
+			}
+		}
+	}
+	await("SELECT line FROM shoal.refused_lines WHERE node_id = 1 AND client LIKE '127.%'", twoLines+"; "+noLine+`; \xFF`)
+	await("SELECT reason FROM shoal.refused_lines WHERE line LIKE '%chiller%'", `tag "line" is missing`)
+	for range 12 {
+		send(t, "POST", cluster.HTTPURL(0)+"/write", strings.Repeat(strings.Repeat("x", 3000)+"\n", 1000), "Authorization", token)
+	}
+	await("SELECT count(*) BETWEEN 2000 AND 6000, max(length(line)) FROM shoal.refused_lines", "t 2048")
+	await("SELECT count(*) FROM shoal.events WHERE kind = 'split'", "1")
+	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", token); !strings.Contains(metrics.body, "\nshoal_refused_lines_total 12003\n") {
+		t.Error("the refused lines are not counted")
 	}
 }
 

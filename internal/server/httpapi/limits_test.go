@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -8,22 +10,49 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/server/httpapi"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 )
 
-func TestHugeTokenIsRefusedBeforeAnErrorQuotesIt(t *testing.T) {
+func TestHugeTokenIsNeverQuotedWhole(t *testing.T) {
 	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	const size = 16 << 20
 	for body, want := range map[string]int{
-		strings.Repeat("\xff", size) + " value=1":                          http.StatusRequestEntityTooLarge,
-		strings.Repeat("\u0080\\,", size/4) + " value=1":                   http.StatusRequestEntityTooLarge,
-		tags + ` note="` + strings.Repeat("\xff\xff,\n\\\"", size/6) + `"`: http.StatusRequestEntityTooLarge,
+		strings.Repeat("\xff", size) + " value=1":                          http.StatusBadRequest,
+		strings.Repeat("\u0080\\,", size/4) + " value=1":                   http.StatusBadRequest,
+		tags + ` note="` + strings.Repeat("\xff\xff,\n\\\"", size/6) + `"`: http.StatusBadRequest,
 		tags + strings.Repeat(",a=b", size/4) + " value=1":                 http.StatusBadRequest,
 	} {
-		if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != want {
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != want || len(got.body) > 4096 {
 			t.Errorf("%.50q got %d, want %d", body, got.status, want)
 		}
+	}
+}
+
+func TestABatchOverTheLimitIsSavedInPartsOrHalvedByItsClient(t *testing.T) {
+	const lines = 1000
+	cluster := nodetest.Start(t, 1)
+	var batch strings.Builder
+	wave := strings.Repeat("0.25 0.5\n", 4000)
+	for i := range lines {
+		fmt.Fprintf(&batch, "%s n=1,x=\"%s\",y=\"%[2]s\" %d\n", tags, wave, i)
+	}
+	body := zipped(batch.String() + "malformed")
+	post := func(path, body string) reply {
+		return send(t, "POST", cluster.HTTPURL(0)+path+"?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token, "Content-Encoding", "gzip")
+	}
+	if got := post("/api/v2/write", body); got.status != 413 || !strings.Contains(got.body, "limit of 64 MiB") || queryText(t, cluster.Connect(0), "SELECT count(*) FROM readings") != "0" {
+		t.Errorf("version 2 got %d %s", got.status, got.body)
+	}
+	if got := post("/write", body); got.status != 400 || !strings.Contains(got.body, fmt.Sprintf("3000 readings saved, 0 kept in rejected_readings, 1 lines malformed; line %d:", lines*8001+1)) {
+		t.Errorf("version 1 got %d %s", got.status, got.body)
+	}
+	if got := queryText(t, cluster.Connect(0), "SELECT (SELECT sum(value) FROM readings), count(*) FROM text_readings"); got != "1000 2000" {
+		t.Errorf("%s are saved", got)
+	}
+	if got := post("/write", zipped(strings.Repeat("x", httpapi.MaxBodyBytes+1))); got.status != 413 || json.Valid([]byte(got.body)) {
+		t.Errorf("Telegraf would drop its batch on %d %s", got.status, got.body)
 	}
 }
 

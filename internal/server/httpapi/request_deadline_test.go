@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/httpapi"
+	"shoal/internal/server/ingest"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/monitor"
 )
@@ -38,7 +39,7 @@ func (c slowCatalog) WriteReadings(ctx context.Context, _ []backend.Reading) ([]
 func TestAWritesWaitForTheCatalogCountsTowardItsDeadline(t *testing.T) {
 	node, log := slowCatalog{sqltest.New(t), make(chan time.Duration, 1)}, slog.New(slog.DiscardHandler)
 	token := node.Session(t).Must("SELECT shoal.create_token('gateway', 'write')").String()
-	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
+	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node}, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
 	defer server.Close()
 	if got := send(t, "POST", server.URL+"/write", tags+" s=1", "Authorization", "Token "+token); got.status != http.StatusNoContent {
 		t.Fatalf("got %d %s", got.status, got.body)
@@ -62,7 +63,7 @@ func (c timedCatalog) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 func TestTheStepsOfAWritesFirstSnapshotShareOneDeadline(t *testing.T) {
 	node, log := timedCatalog{sqltest.New(t), make(chan bool, 10)}, slog.New(slog.DiscardHandler)
 	token := node.Session(t).Must("SELECT shoal.create_token('gateway', 'write')").String()
-	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
+	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node}, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
 	defer server.Close()
 	if got := send(t, "POST", server.URL+"/write", tags+" s=1", "Authorization", "Token "+token); got.status != http.StatusNoContent || !<-node.timed {
 		t.Errorf("got %d, or the snapshot had no deadline", got.status)

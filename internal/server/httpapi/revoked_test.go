@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"shoal/internal/server/httpapi"
+	"shoal/internal/server/ingest"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
@@ -40,7 +41,7 @@ func TestAPostThatIsKeptBackEndsWithItsToken(t *testing.T) {
 		node, log := sqltest.New(t), slog.New(slog.DiscardHandler)
 		admin := node.Session(t)
 		token := admin.Must("SELECT shoal.create_token('gateway', 'write')").String()
-		server := httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: laggingSchema{node, node.Catalog()}, Monitor: monitor.New(log), Log: log})
+		server := httpapi.NewServer(httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node}, Schema: laggingSchema{node, node.Catalog()}, Monitor: monitor.New(log), Log: log})
 		body := bodyAfter{sync.OnceFunc(func() {
 			time.Sleep(110 * time.Millisecond)
 			admin.Must(meanwhile)

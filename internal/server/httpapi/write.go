@@ -7,16 +7,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
-	"shoal/internal/values/catalog"
 )
 
 const (
@@ -45,108 +43,122 @@ type post struct {
 	head decoding
 	task cpu.Task
 
-	from      caller
-	precision lineproto.Precision
-}
-
-// writeOutcome is what became of a body's readings.
-type writeOutcome struct {
-	// refused counts the readings that were not kept anywhere.
-	saved, rejected, refused, malformed int
-	// unforeseen says that a reading was rejected which its sender had not marked as bad.
-	unforeseen bool
-	// keptIn names the tables that hold the rejected readings.
-	keptIn []string
-	// lines holds the first few bad ones, in order.
-	lines []lineproto.BadLine
+	from caller
+	ingest.Post
+	// begun says that some of it may have been saved.
+	begun bool
 }
 
 // partialWrite is the body of a 400 for a request whose good lines were saved.
 type partialWrite struct {
 	failure
-	Saved     int                 `json:"saved"`
-	Rejected  int                 `json:"rejected"`
-	Refused   int                 `json:"refused,omitempty"`
-	Malformed int                 `json:"malformed"`
-	Lines     []lineproto.BadLine `json:"lines"`
+	ingest.Outcome
 }
 
 func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	started := time.Now()
 	_ = http.NewResponseController(w).SetReadDeadline(started.Add(bodyTimeout))
-	outcome, failed := a.write(r, from)
+	p := a.posts.Get().(*post)
+	defer a.posts.Put(p)
+	p.from, p.begun = from, false
+	p.Post = ingest.Post{Task: &p.task, Catalog: from.snapshot.Catalog, Sender: from.Name, Client: r.RemoteAddr}
 	status := http.StatusNoContent
-	switch {
+	switch failed := a.write(r, p); {
 	case failed != nil:
 		status = failed.status
-		if status == http.StatusServiceUnavailable {
-			// A client that is still sending would see a broken connection in place of the reason.
-			_, _ = io.CopyN(io.Discard, r.Body, MaxBodyBytes)
-		}
-		if status == http.StatusUnauthorized {
-			refuseCredentials(w, r, status, failed.Error())
-		} else {
-			writeError(w, status, failed.Error())
-		}
-	case outcome.malformed > 0 || outcome.unforeseen:
+		refusePost(w, r, status, failed.Error()+"; "+p.fate(status))
+	case !p.AsSent():
 		status = http.StatusBadRequest
-		writeJSON(w, status, outcome.describe())
+		writeJSON(w, status, partialWrite{newFailure(status, p.Describe()), p.Outcome})
 	default:
 		// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
-		if outcome.rejected > 0 {
-			w.Header().Set(rejectedHeader, strconv.Itoa(outcome.rejected))
+		if p.Rejected > 0 {
+			w.Header().Set(rejectedHeader, strconv.Itoa(p.Rejected))
 		}
 		beginReply(w, status)
 	}
-	a.Monitor.ObserveWrite(status, outcome.saved, time.Since(started))
+	a.Monitor.ObserveWrite(status, p.Saved, p.RefusedLines, time.Since(started))
 }
 
-func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
-	precision, err := lineproto.ParsePrecision(r.URL.Query().Get("precision"))
-	if err != nil {
-		return writeOutcome{}, &statusError{http.StatusBadRequest, err}
+// fate says what a post that has failed leaves behind, and what would come of sending it again.
+func (p *post) fate(status int) string {
+	switch {
+	case !p.begun:
+		return "nothing was saved"
+	case p.Untimed > 0:
+		return fmt.Sprintf("some of it may be saved, and %d lines have no timestamp, so sending it again can store those twice; give each line a timestamp", p.Untimed)
+	case status != http.StatusServiceUnavailable:
+		return "the lines before that were saved"
 	}
-	p := a.posts.Get().(*post)
-	defer a.posts.Put(p)
+	return "sending the whole request again is safe"
+}
+
+func refusePost(w http.ResponseWriter, r *http.Request, status int, message string) {
+	if status == http.StatusServiceUnavailable || status == http.StatusRequestEntityTooLarge && r.ContentLength <= MaxBodyBytes {
+		// A client that is still sending would see a broken connection in place of the reason.
+		_, _ = io.CopyN(io.Discard, r.Body, MaxBodyBytes)
+	}
+	if status == http.StatusUnauthorized || status == http.StatusRequestEntityTooLarge {
+		refuseForNow(w, r, status, message)
+	} else {
+		writeError(w, status, message)
+	}
+}
+
+func (a *api) write(r *http.Request, p *post) *statusError {
+	var err error
+	if p.Precision, err = lineproto.ParsePrecision(r.URL.Query().Get("precision")); err != nil {
+		return &statusError{http.StatusBadRequest, err}
+	}
 	defer p.body.memory.Release()
-	p.from, p.precision = from, precision
 	// Posts have a share of the cores apart from the same user's queries.
-	p.task.Reset(r.Context(), a.CPU, from.Name+"\x00posts", 0)
-	if failed := p.body.open(r, &p.task, a.Memory.Reserve(memory.Posts, from.Name)); failed != nil {
-		return writeOutcome{}, failed
+	p.task.Reset(r.Context(), a.CPU, p.from.Name+"\x00posts", 0)
+	if failed := p.body.open(r, &p.task, a.Memory.Reserve(memory.Posts, p.from.Name)); failed != nil {
+		return failed
 	}
 	p.head.text = p.head.text[:0]
 	switch ended, failed := p.body.fill(&p.head.text, headBytes); {
 	case failed != nil:
-		return writeOutcome{}, failed
+		return failed
 	case ended:
-		return a.save(r.Context(), p, &p.head)
+		return a.save(r.Context(), p, &p.head.decoder, p.head.text)
 	}
 	return a.writeLarge(r, p)
 }
 
-// writeLarge keeps the rest of a body out of memory until the node has room for it.
-func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) {
+// writeLarge keeps the rest of a body out of memory until the node has room for it. One that is over
+// MaxBodyBytes is saved in parts of that size.
+func (a *api) writeLarge(r *http.Request, p *post) *statusError {
 	defer a.dropAside(&p.body)
 	ctx, leave, failed := a.awaitTurn(r.Context(), p, guessReadings(r))
 	if failed != nil {
-		return writeOutcome{}, failed
+		return failed
 	}
 	defer leave()
-	whole := a.decodings.Get().(*decoding)
+	d := a.decodings.Get().(*decoding)
 	defer func() {
-		if len(whole.text) <= maxPooledBytes {
-			a.decodings.Put(whole)
+		if cap(d.text) <= 2*maxPooledBytes {
+			a.decodings.Put(d)
 		}
 	}()
-	whole.text = append(whole.text[:0], p.head.text...)
-	if _, failed := p.body.fill(&whole.text, MaxBodyBytes+1); failed != nil {
-		return writeOutcome{}, failed
+	for d.text = append(d.text[:0], p.head.text...); ; {
+		ended, failed := p.body.fill(&d.text, MaxBodyBytes+1)
+		if failed != nil {
+			return failed
+		} else if ended {
+			return a.save(ctx, p, &d.decoder, d.text)
+		}
+		_ = p.task.Enter() // If the sender has gone, saving fails.
+		whole := d.text[:lineproto.WholeEntries(d.text)]
+		if p.task.Pause(); len(whole) == 0 {
+			return &statusError{http.StatusRequestEntityTooLarge, fmt.Errorf("a line is over the limit of %d MiB", MaxBodyBytes>>20)}
+		}
+		if failed := a.save(ctx, p, &d.decoder, whole); failed != nil {
+			return failed
+		}
+		p.Continue(whole)
+		d.text = d.text[:copy(d.text, d.text[len(whole):])]
 	}
-	if err := p.body.memory.Resize(p.body.memory.Bytes() + lineproto.TokenBytes(whole.text)); err != nil {
-		return writeOutcome{}, p.body.explain(err)
-	}
-	return a.save(ctx, p, whole)
 }
 
 // guessReadings estimates the readings of a large body that has not been read, or of its first piece.
@@ -161,16 +173,17 @@ func guessReadings(r *http.Request) int {
 	return min(int(r.ContentLength)/lineBytes, most)
 }
 
-// save decodes a body and writes its readings.
-func (a *api) save(ctx context.Context, p *post, d *decoding) (writeOutcome, *statusError) {
+// save writes the readings of some whole entries.
+func (a *api) save(ctx context.Context, p *post, decoder *lineproto.Decoder, text []byte) *statusError {
 	if failed := a.reauthorize(ctx, p); failed != nil {
-		return writeOutcome{}, failed
+		return failed
 	}
-	outcome, err := a.savePieces(ctx, p, d)
-	if err != nil {
-		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err)}
+	// The snapshot that authorised the request has told the node the cluster's time.
+	p.Now, p.begun = cmp.Or(p.Now, a.Schema.Now()), true
+	if err := a.Saver.Save(ctx, &p.Post, decoder, text, p.from.writing); err != nil {
+		return unavailable(err)
 	}
-	return outcome, nil
+	return nil
 }
 
 // reauthorize checks a sender again, who may have kept the body back for minutes. The node's own copy of the catalog
@@ -185,41 +198,11 @@ func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
 	p.from.waited += time.Since(asked)
 	switch {
 	case err != nil:
-		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
+		return unavailable(err)
 	case !p.from.stillWrites(current.Catalog):
-		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked; nothing was saved")}
+		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked")}
 	}
 	return nil
-}
-
-func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome writeOutcome, err error) {
-	// Gateways that flush together then queue behind each other, and not ahead of queries.
-	_ = p.task.Enter() // If the sender has gone, the pieces end early.
-	var stream backend.ReadingStream
-	// The snapshot that authorised the request has told the node the cluster's time.
-	for piece := range d.decoder.Pieces(&p.task, d.text, p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
-		var rejections []backend.Rejection
-		if stream == nil && (!piece.Last || piece.Parts != nil) {
-			stream = a.Writer.StreamReadings()
-		}
-		switch {
-		case piece.Parts != nil:
-			rejections, err = stream.WriteTogether(ctx, piece.Parts)
-		case stream != nil:
-			rejections, err = stream.Write(ctx, piece.Readings)
-		case len(piece.Readings) > 0:
-			rejections, err = a.Writer.WriteReadings(p.from.writing(ctx), piece.Readings)
-		}
-		outcome.add(piece, rejections)
-		outcome.noteTables(p.from.snapshot.Catalog, piece.Readings, rejections)
-		if err == nil && piece.Last && stream != nil {
-			err = stream.Finish(ctx)
-		}
-		if err != nil || piece.Last {
-			return outcome, err
-		}
-	}
-	return outcome, p.task.Err()
 }
 
 // writing returns the context of the caller's write. The wait for the catalog counts toward its deadline,
@@ -235,60 +218,3 @@ func (c caller) writing(ctx context.Context) context.Context {
 type arrival time.Time
 
 func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
-
-func (o *writeOutcome) add(piece *lineproto.Batch, rejections []backend.Rejection) {
-	refused := backend.CountRefused(rejections)
-	o.saved, o.rejected, o.refused = o.saved+len(piece.Readings)+piece.InParts-len(rejections), o.rejected+len(rejections)-refused, o.refused+refused
-	o.unforeseen = o.unforeseen || slices.ContainsFunc(rejections, func(r backend.Rejection) bool { return r.Reason != backend.RejectedBad })
-	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	for _, rejection := range rejections[:min(len(rejections), backend.MaxListedLines)] {
-		o.lines = append(o.lines, lineproto.BadLine{Line: int(rejection.Line), Reason: rejection.Explain()})
-	}
-	if piece.Last {
-		o.malformed, o.lines = piece.Malformed, slices.Concat(piece.FirstMalformed, o.lines)
-	}
-	slices.SortStableFunc(o.lines, func(a, b lineproto.BadLine) int { return cmp.Compare(a.Line, b.Line) })
-	o.lines = o.lines[:min(len(o.lines), backend.MaxListedLines)]
-}
-
-// noteTables adds where rejected readings were kept. A rejection names only its line, which may have
-// numbers and texts. If the decoder has not marked all that a line lost, it may have lost either.
-func (o *writeOutcome) noteTables(tables *catalog.Catalog, readings []backend.Reading, rejections []backend.Rejection) {
-	if len(rejections) == 0 {
-		return
-	}
-	isMarked := func(r backend.Reading) bool { return r.Detail != nil && r.Detail.Reject != "" }
-	unmarked := map[int32]int{}
-	for _, rejection := range rejections {
-		if rejection.Reason != backend.RejectedNoRoom {
-			unmarked[rejection.Line]++
-		}
-	}
-	for _, r := range readings {
-		if isMarked(r) {
-			unmarked[r.Line]--
-		}
-	}
-	var last catalog.TableID
-	for _, r := range readings {
-		if r.Table == last || !isMarked(r) && unmarked[r.Line] <= 0 {
-			continue
-		}
-		last = r.Table
-		if name := catalog.RejectedPrefix + tables.TableByID(r.Table).Name; !slices.Contains(o.keptIn, name) {
-			o.keptIn = append(o.keptIn, name)
-		}
-	}
-}
-
-func (o *writeOutcome) describe() partialWrite {
-	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
-		o.saved, o.rejected, cmp.Or(strings.Join(o.keptIn, " or "), "rejected_readings"), o.malformed, o.lines[0].Line, o.lines[0].Reason)
-	if o.refused > 0 {
-		message += fmt.Sprintf("; %d readings of new sensors or layers were refused for want of memory", o.refused)
-	}
-	return partialWrite{
-		failure: newFailure(http.StatusBadRequest, message),
-		Saved:   o.saved, Rejected: o.rejected, Refused: o.refused, Malformed: o.malformed, Lines: o.lines,
-	}
-}

@@ -2,13 +2,14 @@ package lineproto
 
 import (
 	"fmt"
-	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"shoal/internal/contract/backend"
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -34,13 +35,16 @@ func decode(body string) *Batch {
 
 func TestLinesBecomeReadings(t *testing.T) {
 	for body, want := range map[string][]string{
-		tags + ",sensor=vibration value=0.42 1767607200000001999": {"1 /p/l/d vibration +2 0.42"},
-		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":           {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
-		tags + ",host=gw1,sensor=s value=1,raw=2":                 {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
-		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                     {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},
-		"\ufeff# note\r\n\r\n" + tags + " v=1\r\n":                {"3 /p/l/d v +0 1"},
-		tags + " note=\"two\nlines\",v=1\n" + tags + " w=2":       {"1 /p/l/d note +0 0", "1 /p/l/d v +0 1", "3 /p/l/d w +0 2"},
-		`readings,device=Pump\ 1,line=l,plant=Köln v=-1e3`:        {"1 /Köln/l/Pump 1 v +0 -1000"},
+		tags + ",sensor=vibration value=0.42 1767607200000001999":    {"1 /p/l/d vibration +2 0.42"},
+		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":              {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
+		tags + ",host=gw1,sensor=s value=1,raw=2":                    {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
+		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                        {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},
+		"\ufeff# note\r\n\r\n" + tags + " v=1\r\n":                   {"3 /p/l/d v +0 1"},
+		tags + " note=\"two\nlines\",v=1\n" + tags + " w=2":          {"1 /p/l/d note +0 0", "1 /p/l/d v +0 1", "3 /p/l/d w +0 2"},
+		tags + ",serial=AB\x00\x00,u=\xb0C,t=a\tb,host=\xff v\xb5=6": {"1 /p/l/d v\\xB5,serial=AB\\x00\\x00,t=a\tb,u=\\xB0C +0 6"},
+		"readings,plant=K\xf6ln,line=l,device=d\x00 u=\"\xb0C\",v=5": {`1 /K\xF6ln/l/d\x00 u +0 0`, `1 /K\xF6ln/l/d\x00 v +0 5`},
+		"\x00\t" + good + "\x00\x00\n#\xff\x01\n\x00\x00":            {"1 /p/l/d ok +0 1"},
+		`readings,device=Pump\ 1,line=l,plant=Köln v=-1e3`:           {"1 /Köln/l/Pump 1 v +0 -1000"},
 	} {
 		batch := decode(body)
 		var got []string
@@ -70,8 +74,6 @@ func TestBadLineCostsOnlyItself(t *testing.T) {
 		"cpu,plant=p,line=l,device=d v=1":                   `no table is named "cpu"`,
 		"equipment,plant=p,line=l,device=d v=1":             "does not hold readings",
 		tags:                                                "column",
-		"readings,plant=p,line=l,device=d\x00 v=1":          "column",
-		"readings,plant=p,line=l,device=\xff v=1":           "utf-8",
 		tags + " v=1 1767607200000000000 and a second time": "after timestamp",
 	} {
 		batch := decode(good + "\n" + line + "\n" + good + "\n")
@@ -108,6 +110,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(good + "\n" + tags + `,a\ b=c s="x\"",v=1i`)
 	f.Fuzz(func(t *testing.T, body string) {
 		lines := strings.Count(body, "\n") + 1
+		_ = WholeEntries([]byte(body))
 		for _, r := range decode(body).Readings {
 			if strings.Count(string(r.Device)+r.Sensor, "\x00") != 3 || r.Line < 1 || int(r.Line) > lines {
 				t.Errorf("impossible reading %+v", r)
@@ -116,33 +119,88 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-// FuzzPlainLines checks that the quick tokenizer changes nothing.
-func FuzzPlainLines(f *testing.F) {
-	f.Add(good + "\r\n\n # note\n" + tags + ",sensor=s,x=é value=-1.5e3,b=t,c=2i,d=3u\n" + tags + " v=1 +5\n" + tags + " v=1, 5\n" + tags + "  v=1  5 ")
-	f.Add(strings.Join([]string{
-		tags + ",sensor=s value=-0.0", tags + ",sensor=s value=1.", tags + ",sensor=st value=123456.78901234", tags + "2,sensor=s v=.5,w=1.2.3",
-		tags + ",line=m v=1", tags + ",line=m v=2", tags, tags + " v=-", tags + " v=007", "equipment" + tags[8:] + " v=1", good, good,
-	}, "\n"))
-	f.Fuzz(func(t *testing.T, body string) {
-		if !isPlain([]byte(body)) {
+// FuzzScanner checks that the scanner cuts a line as InfluxDB's library does, if that takes it.
+func FuzzScanner(f *testing.F) {
+	for _, line := range []string{
+		good + "\r", tags + ",sensor=s,x=é value=-1.5e3,b=t,c=2i,d=3u", tags + "  v=1  5 ", tags + " v=-0.0,w=1.,x=123456.78901234,y=.5,z=007",
+		`a\ b\,c=d,k\=\\,=v\ "\x f\ ="a\"b, \\",g=F -5`, "m v=1",
+	} {
+		f.Add(line)
+	}
+	f.Fuzz(func(t *testing.T, line string) {
+		library, s := lineprotocol.NewDecoderWithBytes([]byte(line)), scanner{text: []byte(line)}
+		if strings.ContainsAny(strings.TrimSuffix(line, "\r"), "\r\n") || len(line) > maxTokenBytes || !library.Next() || line[0] <= ' ' {
 			return
 		}
-		var quick, library Decoder
-		quick.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
-		library.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
-		quick.decodePlain([]byte(body), goOn)
-		for number, line := range slices.Collect(strings.Lines(body)) {
-			first := len(library.batch.Readings)
-			library.decodeAny([]byte(line), goOn)
-			for i := first; i < len(library.batch.Readings); i++ {
-				library.batch.Readings[i].Line = int32(number + 1)
+		var want, got []string
+		name, err := library.Measurement()
+		want = append(want, string(name))
+		for key, value := name, name; key != nil && err == nil; want = append(want, string(key), string(value)) {
+			key, value, err = library.NextTag()
+		}
+		for key := name; key != nil && err == nil; {
+			var value lineprotocol.Value
+			key, value, err = library.NextField()
+			if want = append(want, string(key)); key != nil && value.Kind() == lineprotocol.Float {
+				want = append(want, fmt.Sprint(value.FloatV()))
 			}
 		}
-		same := func(a, b backend.Reading) bool { return a == b && math.Signbit(a.Value) == math.Signbit(b.Value) }
-		if !slices.EqualFunc(quick.batch.Readings, library.batch.Readings, same) || (quick.batch.Malformed == 0) != (library.batch.Malformed == 0) {
-			t.Errorf("got %+v, and from the library %+v", quick.batch, library.batch)
+		digits, timeErr := library.TimeBytes()
+		if want = append(want, string(digits)); err != nil || timeErr != nil {
+			return
+		}
+		name, err = s.measurement()
+		got = append(got, string(name))
+		for key, value := name, name; key != nil && err == nil; got = append(got, string(key), string(value)) {
+			key, value, err = s.tag()
+		}
+		for key, value := name, name; key != nil && err == nil; {
+			key, value, err = s.field()
+			if got = append(got, string(key)); key != nil && strings.ContainsRune("-.0123456789", rune(value[0])) && len(trimIntegerMark(value)) == len(value) {
+				number, _, _ := parseNumber(value)
+				got = append(got, fmt.Sprint(number))
+			}
+		}
+		digits, timeErr = s.timestamp()
+		if got = append(got, string(digits)); !slices.Equal(got, want) || err != nil || timeErr != nil {
+			t.Errorf("got %q, %v, %v, and from the library %q", got, err, timeErr, want)
 		}
 	})
+}
+
+// FuzzLinesStandAlone checks that skipping what a line shares with the one before changes nothing.
+func FuzzLinesStandAlone(f *testing.F) {
+	f.Add(strings.Join([]string{
+		tags + ",sensor=s value=-0.0", tags + ",sensor=s value=1.", tags + `,sensor=s\ t value=1`, tags + `,sensor=s\ t,quality=Bad value=2`, tags + "2,sensor=s v=.5,w=1.2.3",
+		tags + ",line=m v=1", tags + ",line=m v=2", tags, tags + " v=-", tags + " v=007", "equipment" + tags[8:] + " v=1", good, good, " # note",
+	}, "\n"))
+	f.Fuzz(func(t *testing.T, body string) {
+		if strings.ContainsAny(body, "\"\ufeff") {
+			return
+		}
+		var want Batch
+		for number, line := range slices.Collect(strings.Lines(body)) {
+			alone := decode(line)
+			for _, r := range alone.Readings {
+				r.Line = int32(number + 1)
+				want.Readings = append(want.Readings, r)
+			}
+			want.Malformed += alone.Malformed
+		}
+		if got := decode(body); !reflect.DeepEqual(got.Readings, want.Readings) && len(got.Readings)+len(want.Readings) > 0 || got.Malformed != want.Malformed {
+			t.Errorf("got %+v, and line by line %+v", got, want)
+		}
+	})
+}
+
+func TestWholeEntriesNeverEndInAString(t *testing.T) {
+	const entry = tags + " note=\"a\nb\" 1\n"
+	text := good + "\n" + entry + entry
+	for length := len(good) + 1; length <= len(text); length++ {
+		if got, want := WholeEntries([]byte(text[:length])), length-(length-len(good)-1)%len(entry); got != want {
+			t.Errorf("%d of %d bytes are whole, want %d", got, length, want)
+		}
+	}
 }
 
 func BenchmarkDecode(b *testing.B) {

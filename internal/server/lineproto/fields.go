@@ -1,26 +1,26 @@
 package lineproto
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/storage/block"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/quality"
 )
 
-// decodeFields appends a reading for each field of the line.
-func (d *Decoder) decodeFields(entry tokens, line int) error {
-	first, status, nameBytes := len(d.batch.Readings), -1, d.names.Len()
+// decodeFields appends a reading for each field of the line, and then their statuses.
+func (d *Decoder) decodeFields(line int) error {
+	first, own, nameBytes := len(d.batch.Readings), -1, d.names.Len()
 	for {
-		field, value, err := entry.NextField()
+		field, value, err := d.entry.field()
 		if err != nil {
-			return explainFieldError(err)
+			return err
 		}
 		if field == nil {
 			break
@@ -33,86 +33,141 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 			return err
 		}
 		reading := backend.Reading{Device: d.device, Sensor: d.keep(d.scratch), Table: d.table.ID, Line: int32(line)}
-		if value.Kind() == lineprotocol.Float {
-			reading.Value = value.FloatV()
-		} else {
-			d.setValue(&reading, value)
+		isString := value[0] == '"'
+		if isString {
+			value = value[1 : len(value)-1]
+			reading.Detail = d.text(value)
+		} else if reading.Value, reading.Detail, err = parseNumber(value); err != nil {
+			return d.entry.errorf("the field %.80q is %.80q: %v", field, value, err)
 		}
-		if reading.Detail != nil && isQuality(field) {
-			status, d.markedBad = len(d.batch.Readings), d.markedBad || quality.Unstated.IsBad(reading.Detail.Text)
+		// A number may be a measured quality, unless the table has said that it takes codes.
+		if isQuality(field) && (isString || d.table.QualityCodes != quality.Unstated) {
+			if !isString {
+				value = trimIntegerMark(value)
+			}
+			own, d.markedBad = len(d.batch.Readings), d.judge(value).bad || d.markedBad
 		}
 		if _, isText := reading.Text(); isText != d.intoText {
 			if d.intoText {
-				return fmt.Errorf("field %q is not a string, and table %q holds text", field, d.table.Name)
+				return fmt.Errorf("field %.80q is not a string, and table %q holds text", field, d.table.Name)
 			}
 			reading.Table = d.table.Text
 			if reading.Table == 0 {
-				d.unkept = fmt.Errorf("field %q is not kept, because table %q has no companion for text", field, d.table.Name)
+				d.unkept = fmt.Errorf("field %.80q is not kept, because table %q has no companion for text", field, d.table.Name)
+				if own == len(d.batch.Readings) {
+					own = -1
+				}
 				continue
 			}
 		}
 		d.batch.Readings = append(d.batch.Readings, reading)
 	}
-	for i := first; d.markedBad && i < len(d.batch.Readings); i++ {
-		// The quality itself stays, to say what was wrong.
-		if i != status {
-			backend.Reject(&d.batch.Readings[i], backend.RejectedBad, "")
-		}
+	if d.markedBad || len(d.statuses) > 0 {
+		d.applyQuality(first, own)
 	}
 	return nil
 }
 
-// setValue gives a reading a value that is not a float. One that storing would change is
+// text returns the Detail of a string, which equal ones share. One that storing would change is
 // rejected, as text that is as near to it as text can be.
-func (d *Decoder) setValue(reading *backend.Reading, value lineprotocol.Value) {
-	inexact := func(text, why string) {
-		reading.Detail = &backend.Detail{Text: text, IsText: true, Reject: backend.RejectedInexact, Why: why}
+func (d *Decoder) text(written []byte) *backend.Detail {
+	sent, exact := unescape(written, `"\`, backend.MaxTextBytes)
+	switch {
+	case len(sent) > backend.MaxTextBytes:
+		return inexact(Storable(sent, backend.MaxTextBytes), backend.TextTooLong)
+	case !exact:
+		return inexact(string(sent), backend.TextUnstorable)
 	}
-	switch value.Kind() {
-	case lineprotocol.Bool:
-		if value.BoolV() {
-			reading.Value = 1
-		}
-	case lineprotocol.Int:
-		reading.Value = float64(value.IntV())
-		if reading.Value >= math.MaxInt64 || int64(reading.Value) != value.IntV() {
-			inexact(strconv.FormatInt(value.IntV(), 10), backend.IntegerTooLong)
-		}
-	case lineprotocol.Uint:
-		reading.Value = float64(value.UintV())
-		if reading.Value >= math.MaxUint64 || uint64(reading.Value) != value.UintV() {
-			inexact(strconv.FormatUint(value.UintV(), 10), backend.IntegerTooLong)
-		}
-	default:
-		sent := value.BytesV()
-		reading.Detail = d.texts[string(sent)]
-		if reading.Detail != nil {
-			return
-		}
-		text := storable(string(sent))
-		if len(sent) > backend.MaxTextBytes {
-			inexact(text, backend.TextTooLong)
-			return
-		} else if text != string(sent) {
-			inexact(text, backend.TextUnstorable)
-			return
-		}
+	detail := d.texts[string(sent)]
+	if detail == nil {
 		if d.texts == nil {
 			d.texts = map[string]*backend.Detail{}
 		}
-		reading.Detail = &backend.Detail{Text: text, IsText: true}
-		d.texts[text] = reading.Detail
+		detail = &backend.Detail{Text: string(sent), IsText: true}
+		d.texts[detail.Text] = detail
 	}
+	return detail
 }
 
-// storable returns text without what SQL's type cannot hold, and within the limit of its length.
-func storable(text string) string {
-	const replacement = "\uFFFD"
-	text = strings.ReplaceAll(strings.ToValidUTF8(text, replacement), "\x00", replacement)
-	if len(text) > backend.MaxTextBytes {
-		return strings.ToValidUTF8(text[:backend.MaxTextBytes], "")
-	}
-	return text
+func inexact(text, why string) *backend.Detail {
+	return &backend.Detail{Text: text, IsText: true, Reject: backend.RejectedInexact, Why: why}
 }
 
-func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality")) }
+var errNoValue = errors.New("a field must be a finite number, a boolean or a quoted string; NaN and Inf are not allowed")
+
+// parseNumber reads a value that is no string. An integer that a double cannot hold is rejected, as its digits.
+func parseNumber(text []byte) (number float64, rejected *backend.Detail, _ error) {
+	if number, ok := shortDecimal(text); ok {
+		return number, nil, nil
+	}
+	kind, digits := lineprotocol.Float, trimIntegerMark(text)
+	switch {
+	case len(text) > maxTokenBytes:
+		return 0, nil, errNoValue
+	case !strings.ContainsRune("-.0123456789", rune(text[0])):
+		kind, digits = lineprotocol.Bool, text
+	case text[len(text)-1] == 'i':
+		kind = lineprotocol.Int
+	case text[len(text)-1] == 'u':
+		kind = lineprotocol.Uint
+	}
+	value, err := lineprotocol.NewValueFromBytes(kind, digits)
+	exact := true
+	switch {
+	case errors.Is(err, lineprotocol.ErrValueOutOfRange):
+		return 0, nil, err
+	case err != nil:
+		return 0, nil, errNoValue
+	case kind == lineprotocol.Float:
+		number = value.FloatV()
+	case kind == lineprotocol.Int:
+		number = float64(value.IntV())
+		exact = number < math.MaxInt64 && int64(number) == value.IntV()
+	case kind == lineprotocol.Uint:
+		number = float64(value.UintV())
+		exact = number < math.MaxUint64 && uint64(number) == value.UintV()
+	case value.BoolV():
+		number = 1
+	}
+	if !exact {
+		rejected = inexact(string(digits), backend.IntegerTooLong)
+	}
+	return number, rejected, nil
+}
+
+func trimIntegerMark(number []byte) []byte {
+	if last := len(number) - 1; number[last] == 'i' || number[last] == 'u' {
+		return number[:last]
+	}
+	return number
+}
+
+// shortDecimal reads a number such as -12.345. Its digits and their power of ten are both
+// exact as floats, so their quotient is rounded as strconv would round it.
+func shortDecimal(text []byte) (value float64, ok bool) {
+	const mostDigits = 15
+	negative := text[0] == '-'
+	if negative {
+		text = text[1:]
+	}
+	var digits int64
+	point := len(text) - 1
+	for i, c := range text {
+		switch {
+		case c-'0' <= 9:
+			digits = digits*10 + int64(c-'0')
+		case c == '.' && i > 0 && i < point && point == len(text)-1:
+			point = i
+		default:
+			return 0, false
+		}
+	}
+	if len(text) == 0 || len(text) > mostDigits {
+		return 0, false
+	}
+	value = block.Unscale(digits, uint8(len(text)-1-point))
+	if negative {
+		value = -value
+	}
+	return value, true
+}

@@ -32,7 +32,7 @@ type lineEntry struct {
 }
 
 // deviceTotals is what a body has of one device. nameBytes is at least what its names take in a piece.
-type deviceTotals struct{ lines, readings, nameBytes int }
+type deviceTotals struct{ lines, readings, statuses, nameBytes int }
 
 // needsParts reports whether the readings must be saved together, and do not fit one piece.
 func (t deviceTotals) needsParts() bool {
@@ -56,10 +56,10 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, table
 		}
 		d.begin(0, precision, tables, now)
 		entries, devices, whole := d.survey(task, body)
-		totals, plain := d.batch, isPlain(body)
+		totals := d.batch
 		decode := func(entries []lineEntry) (rest []lineEntry) {
 			d.begin(usualReadings*64, precision, tables, now)
-			rest = d.decodePiece(task, body, plain, entries, devices)
+			rest = d.decodePiece(task, body, entries, devices)
 			d.finish(task, len(rest) == 0)
 			return rest
 		}
@@ -67,14 +67,14 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, table
 			var piece Batch
 			if len(entries) > 0 && devices[entries[0].device].needsParts() {
 				device := devices[entries[0].device]
-				piece = Batch{Parts: parts(task, entries[:device.lines], decode, &d.batch), InParts: device.readings}
+				piece = Batch{Parts: parts(task, entries[:device.lines], decode, &d.batch), InParts: device.readings, Statuses: device.statuses}
 				entries = entries[device.lines:]
 				task.Pause()
 			} else {
 				entries = decode(entries)
 				piece = d.batch
 			}
-			piece.Malformed, piece.FirstMalformed, piece.Last = totals.Malformed, totals.FirstMalformed, len(entries) == 0
+			piece.Malformed, piece.FirstMalformed, piece.Untimed, piece.Last = totals.Malformed, totals.FirstMalformed, totals.Untimed, len(entries) == 0
 			if !yield(&piece) || piece.Last {
 				return
 			}
@@ -117,9 +117,10 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 			}
 			t := &totals[device]
 			t.lines, t.readings, t.nameBytes = t.lines+1, t.readings+len(d.batch.Readings), t.nameBytes+len(d.device)+d.names.Len()-namesBefore
+			t.statuses += d.batch.Statuses
 			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
-		d.batch.Readings, d.texts = d.batch.Readings[:0], nil
+		d.batch.Readings, d.batch.Statuses, d.texts = d.batch.Readings[:0], 0, nil
 		if d.names.Len() > 64<<10 {
 			d.names.Reset()
 		}
@@ -138,7 +139,7 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 }
 
 // decodePiece decodes the first few entries again, and returns the rest.
-func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries []lineEntry, devices []deviceTotals) []lineEntry {
+func (d *Decoder) decodePiece(task *cpu.Task, body []byte, entries []lineEntry, devices []deviceTotals) []lineEntry {
 	deviceStart := 0
 	for i, entry := range entries {
 		count := len(d.batch.Readings)
@@ -151,12 +152,7 @@ func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries [
 		if count-deviceStart >= mostReadings || d.names.Len() > mostNameBytes {
 			return entries[i:]
 		}
-		if rest := body[entry.offset:]; plain {
-			line, _, _ := bytes.Cut(rest, []byte("\n"))
-			d.decodePlainLine(line, int(entry.number))
-		} else {
-			d.decodeFirstEntry(rest, int(entry.number))
-		}
+		d.decodeFirstEntry(body[entry.offset:], int(entry.number))
 		_ = task.Yield() // The caller's next yield fails too.
 	}
 	return nil

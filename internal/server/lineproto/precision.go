@@ -62,9 +62,9 @@ func (t *timestamps) parse(text []byte) (micros int64, _ error) {
 	if count := digitsOf(text); count > 0 && t.isRecent(count) {
 		return toMicros(count * int64(t.precision)), nil
 	}
-	count, err := strconv.ParseInt(string(text), 10, 64)
-	if err != nil {
-		return 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
+	count, err := strconv.ParseInt(string(text[:min(len(text), maxTokenBytes)]), 10, 64)
+	if err != nil || len(text) > maxTokenBytes {
+		return 0, fmt.Errorf("timestamp %.80q is not a 64-bit whole number", text)
 	}
 	if !t.isRecent(count) {
 		for _, name := range [...]string{"s", "ms", "us", "ns"} {

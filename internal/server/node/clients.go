@@ -59,3 +59,12 @@ func (s countingStream) Write(ctx context.Context, readings []backend.Reading) (
 	}
 	return rejections, err
 }
+
+// recordNow adds this node's events to the cluster's logs, and waits for that while ctx lasts.
+func (n *Node) recordNow(ctx context.Context, events ...backend.Event) {
+	for i := range events {
+		events[i].Node = n.ID()
+	}
+	n.meta.Record(events...)
+	_ = n.meta.Flush(ctx) // It is tried again in the background.
+}

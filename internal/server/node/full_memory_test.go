@@ -54,7 +54,7 @@ func TestANodeWithNoRoomAnswersEveryPostForGood(t *testing.T) {
 		return known + " s=2\n" + known + ",quality=Bad s=3\n" +
 			"readings,plant=p,line=l,device=bad,quality=Bad s=1\nreadings,plant=p,line=l,device=future s=1 9000000000\n" +
 			"readings,plant=p,line=l,device=inexact s=9007199254740993i\n"
-	}, postReply{http.StatusBadRequest, 1, 1, 3})
+	}, postReply{http.StatusBadRequest, 1, 1, 4})
 
 	// These are more than one command, and appear together.
 	var texts strings.Builder

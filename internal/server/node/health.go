@@ -156,7 +156,7 @@ type deathWatch map[topology.NodeID]bool
 // reportDeaths records each node that has died or returned. The meta range's leader calls it.
 func (n *Node) reportDeaths(ctx context.Context, dead *deathWatch) {
 	if *dead == nil {
-		events, err := n.meta.Events(ctx)
+		events, err := n.meta.Events(ctx, backend.ClusterEvents)
 		if err != nil {
 			return // The next round tries again.
 		}

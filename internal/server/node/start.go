@@ -24,6 +24,7 @@ import (
 	"shoal/internal/router/serve"
 	"shoal/internal/server/console"
 	"shoal/internal/server/httpapi"
+	"shoal/internal/server/ingest"
 	"shoal/internal/server/pgwire"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
@@ -286,7 +287,7 @@ func (n *Node) startServers() error {
 	go n.sqlServer.Serve(n.sqlPort.open())
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
+		Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow}, Schema: n.meta, Monitor: n.monitor, Log: n.log,
 		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})

@@ -2,6 +2,7 @@ package define
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -10,6 +11,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/quality"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -18,6 +20,7 @@ const (
 	appendOnlyOption = "append_only"
 	retentionOption  = "retention"
 	backfillOption   = "backfill"
+	qualityOption    = "quality_codes"
 )
 
 // createCompanions creates the tables for the readings that a series table turns away, and
@@ -85,9 +88,9 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case option.Defname != retentionOption && option.Defname != backfillOption || option.Defnamespace != "":
+	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption}, option.Defname) || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
-	case !e.holdsReadings(table) || option.Defname == backfillOption && table.Kind != catalog.SeriesTable:
+	case !e.holdsReadings(table) || option.Defname != retentionOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
 	case option.Defname == backfillOption:
 		allowed, err := parse.Flag(option)
@@ -95,6 +98,19 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 			member.Backfill = allowed && !reset && member.Kind == catalog.SeriesTable
 		}
 		return err
+	case option.Defname == qualityOption:
+		codes := quality.Unstated
+		if !reset {
+			if codes, err = quality.ParseCodes(parse.Word(option.Arg)); err != nil {
+				return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%v", err)
+			}
+		}
+		for _, member := range e.catalog.Family(table) {
+			if member.Kind == catalog.SeriesTable {
+				member.QualityCodes = codes
+			}
+		}
+		return nil
 	}
 	var period time.Duration
 	if !reset {

@@ -310,7 +310,7 @@ func (*Cluster) Nodes(context.Context) ([]backend.NodeStatus, error) {
 }
 
 // Events implements backend.Admin.
-func (*Cluster) Events(context.Context) ([]backend.Event, error) { return nil, nil }
+func (*Cluster) Events(context.Context, backend.Log) ([]backend.Event, error) { return nil, nil }
 
 // Split implements backend.Admin.
 func (c *Cluster) Split(_ context.Context, at keys.Key) (topology.RangeID, error) {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/quality"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -105,6 +106,12 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		}
 		if table.Backfill != inheritsBackfill {
 			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
+		}
+		// A companion is listed too, for clients to read.
+		if name := pgcatalog.QuoteIdentifier(table.Name); table.QualityCodes != quality.Unstated {
+			add("setting", table.Name+".quality_codes", fmt.Sprintf("ALTER TABLE %s SET (quality_codes = '%s')", name, table.QualityCodes))
+		} else if owner := c.Owner(table); table.HoldsText() && owner != nil && owner.QualityCodes != quality.Unstated {
+			add("setting", table.Name+".quality_codes", fmt.Sprintf("ALTER TABLE %s RESET (quality_codes)", name))
 		}
 		if period := c.Retention(table.ID).Period; period != inherited {
 			add("retention", table.Name, fmt.Sprintf("ALTER TABLE %s SET (retention = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(period)))

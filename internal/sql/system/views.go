@@ -15,7 +15,6 @@ import (
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -76,7 +75,7 @@ func Columns() map[string][]catalog.Column {
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
-		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
+		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
 	}
@@ -226,26 +225,6 @@ func nodes() *View {
 		optional("version", func(n status) string { return n.Program.Release }),
 		count("newest_cluster_version", func(n status) int64 { return int64(n.Program.Newest) }),
 	)
-}
-
-func events() *View {
-	type event = backend.Event
-	return newView(catalog.ReadRole, func(s Session) ([]event, error) { return s.Admin().Events(s.Context()) },
-		field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }},
-		text("kind", func(e event) string { return e.Kind }),
-		id("range_id", func(e event) topology.RangeID { return e.Range }),
-		text("reason", func(e event) string { return e.Reason }),
-		id("node_id", func(e event) topology.NodeID { return e.Node }),
-		optional("start_key", func(e event) string { return edge(e.Span, e.Span.Start) }),
-		optional("end_key", func(e event) string { return edge(e.Span, e.Span.End) }),
-	)
-}
-
-func edge(span keys.Span, key keys.Key) string {
-	if span.Empty() {
-		return ""
-	}
-	return key.String()
 }
 
 // accounts lists users or tokens, without their secrets.

@@ -44,6 +44,7 @@ type Monitor struct {
 	writes           prometheus.Histogram
 	writeReplies     *prometheus.CounterVec
 	readings         prometheus.Counter
+	refusedLines     prometheus.Counter
 
 	mu      sync.Mutex
 	current tally
@@ -98,6 +99,8 @@ func New(log *slog.Logger) *Monitor {
 			Name: "shoal_write_requests_total", Help: "Line protocol requests answered."}, []string{"status"}),
 		readings: factory.NewCounter(prometheus.CounterOpts{
 			Name: "shoal_readings_saved_total", Help: "Readings acknowledged over line protocol."}),
+		refusedLines: factory.NewCounter(prometheus.CounterOpts{
+			Name: "shoal_refused_lines_total", Help: "Lines of line protocol that were refused for good."}),
 	}
 }
 
@@ -169,10 +172,11 @@ func (m *Monitor) countStatement(s Statement) (logAsSlow bool) {
 }
 
 // ObserveWrite counts one line protocol request.
-func (m *Monitor) ObserveWrite(status, saved int, elapsed time.Duration) {
+func (m *Monitor) ObserveWrite(status, saved, refusedLines int, elapsed time.Duration) {
 	m.writes.Observe(elapsed.Seconds())
 	m.writeReplies.WithLabelValues(strconv.Itoa(status)).Inc()
 	m.readings.Add(float64(saved))
+	m.refusedLines.Add(float64(refusedLines))
 	m.CountReadings(saved)
 }
 

@@ -139,11 +139,12 @@ func (m *schemaMaker) changeReadings() {
 	case 0:
 		m.try("DELETE FROM %s WHERE device = 'd1'", member)
 	case 1:
-		m.try("ALTER TABLE %s %s", member, pick(m, "SET (retention = '50 years')", "SET (retention = '1 day')", "RESET (retention)", "SET (backfill = on)", "RESET (backfill)"))
+		m.try("ALTER TABLE %s %s", member, pick(m, "SET (retention = '50 years')", "SET (retention = '1 day')", "RESET (retention)", "SET (backfill = on)", "RESET (backfill)",
+			"SET (quality_codes = da)", "SET (quality_codes = ua)", "RESET (quality_codes)"))
 	default:
 		var lines strings.Builder
 		for range 5 {
-			fmt.Fprintf(&lines, "%s,plant=%s,line=l,device=d%d%s %s %d\n", table, pick(m, "p", "north"), m.IntN(3), pick(m, "", "", ",quality=Bad"),
+			fmt.Fprintf(&lines, "%s,plant=%s,line=l,device=d%d%s %s %d\n", table, pick(m, "p", "north"), m.IntN(3), pick(m, "", "", ",quality=Bad", ",quality=0", ",quality=A"),
 				pick(m, "flow=1.5", "pressure=-0", `state="on",n=3i`, `state=""`), 1_700_000_000_000_000_000+int64(len(m.done)*3+m.IntN(9))*100_000_000)
 		}
 		m.done = append(m.done, fmt.Sprintf("-- status %d for\n%s", post(m.t, m.cluster, lines.String()), &lines))

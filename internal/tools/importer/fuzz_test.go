@@ -8,7 +8,6 @@ import (
 func FuzzSheet(f *testing.F) {
 	f.Add([]byte("title\ntime;\"a;b\"\n1.2.24 10:00:00,5;1.234,5\n1710324000;true"))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		_ = wholeEntries(file)
 		s, _ := findSheet(file, []headings{usualHeadings(timeColumn)}, usualHeadings(timeColumn), &Options{})
 		if s != nil {
 			_ = s.readRows(file[:s.wholeRows(file)], 0, &findings{}, func(line int, cells []string, written *writtenRow) error {

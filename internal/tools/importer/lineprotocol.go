@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"strings"
@@ -16,7 +15,7 @@ import (
 func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
 	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{}}
 	for i, definition := range im.definitions {
-		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
+		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name, QualityCodes: client.QualityCodes(im.definitions, definition.Name)}
 		switch definition.Kind {
 		case client.SeriesTable:
 			table.Kind = catalog.SeriesTable
@@ -29,59 +28,13 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 		tables.Tables[table.Name] = table
 	}
 	now := time.Now().UnixMicro()
-	return im.loadBlocks(ctx, text, format{cut: wholeEntries, newDecoder: func() func(*block) {
+	return im.loadBlocks(ctx, text, format{cut: lineproto.WholeEntries, newDecoder: func() func(*block) {
 		var decoder lineproto.Decoder
 		return func(b *block) {
 			batch := decoder.Decode(b.text, im.options.Precision, tables, now)
 			im.takeBatch(b, batch)
 		}
 	}})
-}
-
-// wholeEntries returns the length of the whole entries at the start of text. Only a string can hold a line break.
-func wholeEntries(text []byte) int {
-	text = text[:wholeLines(text)]
-	if bytes.IndexByte(text, '"') < 0 {
-		return len(text)
-	}
-	for start := 0; start < len(text); {
-		length, whole := entryLength(text[start:])
-		if !whole && start > 0 {
-			return start
-		}
-		start += length
-	}
-	return len(text)
-}
-
-// entryLength measures the first entry of some lines. One whose string is not closed as it should be is
-// only its first line, as it is to the decoder, and is not whole if more lines could close it.
-func entryLength(text []byte) (length int, whole bool) {
-	firstLine := bytes.IndexByte(text, '\n') + 1
-	start := firstLine - len(bytes.TrimLeft(text[:firstLine], " \t"))
-	if text[start] == '#' {
-		return firstLine, true
-	}
-	inFields, inString := false, false
-	for i := start; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '\\' && (inString || text[i+1] != '\n' && text[i+1] != '\\'):
-			i++
-		case inString && c == '"':
-			if bytes.IndexByte([]byte(", \r\n"), text[i+1]) < 0 {
-				return firstLine, true
-			}
-			inString = false
-		case inString:
-		case c == '\n':
-			return i + 1, true
-		case c == ' ':
-			inFields = true
-		case c == '=' && inFields && text[i+1] == '"':
-			inString, i = true, i+1
-		}
-	}
-	return firstLine, false
 }
 
 func (im *Importer) takeBatch(b *block, batch *lineproto.Batch) {

@@ -132,6 +132,23 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.run(ctx, "DROP TABLE @", noRows)
 }
 
+// ofQuality keeps each status beside its reading, by the codes that the table has at the time.
+func (s *story) ofQuality(ctx context.Context) {
+	now := time.Now()
+	line := func(status string, secondsAgo time.Duration) string {
+		return fmt.Sprintf("%s,plant=t2,line=l1,device=d1,quality=%s s=%d %d\n", s.name, status, int(secondsAgo), now.Add(-secondsAgo*time.Second).UnixNano())
+	}
+	defer s.tidy(ctx, "DROP TABLE IF EXISTS @")
+	s.run(ctx, "CREATE TABLE @ "+likeReadings, noRows)
+	s.post(ctx, s.clients, line("0", 4)+line("24", 3), noRows)
+	s.run(ctx, "ALTER TABLE @ SET (quality_codes = 'da')", noRows)
+	s.post(ctx, s.clients, line("0", 2)+line("192", 1), noRows)
+	s.post(ctx, s.clients, line("216", 1), badRequest)
+	s.run(ctx, "SELECT q.value, r.value IS NOT NULL FROM text_@ q LEFT JOIN @ r USING (plant, line, device, ts) ORDER BY ts", "[[0 t] [24 f] [0 f] [192 t]]")
+	s.run(ctx, "SELECT value FROM rejected_@ ORDER BY ts", "[[3] [2]]")
+	s.run(ctx, "DROP TABLE @", noRows)
+}
+
 // ofRetention hides readings by a shorter retention, brings them back, frees them and empties their tables.
 func (s *story) ofRetention(ctx context.Context) {
 	now := time.Now()

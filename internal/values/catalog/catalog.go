@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/values/keys"
+	"shoal/internal/values/quality"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
@@ -79,6 +80,8 @@ type Table struct {
 	// It is off by default, since it waives the promise that readings appear in timestamp order. Turn it on to load
 	// history or rejected readings: 1.6 million a second beside the full load. See journal/corrections.md.
 	Backfill bool `json:",omitempty"`
+	// QualityCodes says how the numeric statuses that are sent to a series table are read.
+	QualityCodes quality.Codes `json:",omitempty"`
 }
 
 // The positions of a series table's columns.

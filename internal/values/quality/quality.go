@@ -41,6 +41,12 @@ func Code(status string) (code int64, ok bool) {
 	return ParseCode(number)
 }
 
+// Known reports whether a text is a status by itself: a code, or words that say good, uncertain or bad.
+func Known(text string) bool {
+	_, isCode := Code(text)
+	return isCode || goodStart.MatchString(strings.TrimSpace(text)) || Unstated.IsBad(text)
+}
+
 // IsBad reports whether a status says that its reading must not be used. "Uncertain" does not.
 // A label that says Good or Bad outweighs its code. Any status that the rule does not know is good.
 func (c Codes) IsBad(status string) bool {

@@ -8,6 +8,8 @@ CREATE TABLE readings (plant text, line text, device text, sensor text, ts times
   PRIMARY KEY (plant, line, device, sensor, ts));
 CREATE TABLE text_readings (plant text, line text, device text, sensor text, ts timestamptz, value text NOT NULL,
   PRIMARY KEY (plant, line, device, sensor, ts));
+CREATE TABLE rejected_readings (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
+  reason text, received_at timestamptz, PRIMARY KEY (plant, line, device, sensor, ts, value));
 
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamp, origin timestamp) RETURNS timestamp IMMUTABLE
 RETURN CASE WHEN date_trunc('month', bucket_width) = interval '0' THEN date_bin(bucket_width, ts, origin)

@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"context"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/ingest"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
+	"shoal/internal/values/sqlstate"
+)
+
+// halfSaving stands for a cluster in which one of a post's ranges has no majority.
+type halfSaving struct{ backend.Writer }
+
+func (halfSaving) WriteReadings(context.Context, []backend.Reading) ([]backend.Rejection, error) {
+	return nil, sqlstate.Errorf(sqlstate.OutcomeUnknown, "only some of the readings are known to be saved")
+}
+
+func TestAResendIsCalledSafeOnlyIfEveryLineHasATimestamp(t *testing.T) {
+	const line = "readings,plant=a,line=l,device=meter parts=1"
+	cluster := sqltest.New(t)
+	a := &api{Config: Config{Saver: &ingest.Saver{Writer: halfSaving{}}, Reader: cluster, Schema: cluster, Memory: memory.New(1 << 30), Monitor: monitor.New(nil)}}
+	a.posts.New = func() any { return new(post) }
+	for body, want := range map[string]string{line + " 1\n" + line + " 2": "again is safe", line + " 1\n" + line: "1 lines have no timestamp"} {
+		got := httptest.NewRecorder()
+		a.serveWrite(got, httptest.NewRequest("POST", "/write", strings.NewReader(body)), caller{snapshot: backend.Snapshot{Catalog: cluster.Catalog()}, confirmed: time.Now()})
+		if text := got.Body.String(); got.Code != 503 || !strings.Contains(text, want) || strings.Contains(text, "safe") != strings.Contains(want, "safe") {
+			t.Errorf("%q got %d %s", body, got.Code, text)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+// Package ingest saves line protocol as readings, and accounts for every line: each of its readings is saved,
+// or kept as rejected, or else the line is recorded as refused. It knows nothing of HTTP.
+//
+// Any goroutine may use a Saver. A Post belongs to one.
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/lineproto"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+)
+
+// Saver saves one node's posts.
+type Saver struct {
+	Writer backend.Writer
+	// Record adds events to the cluster's logs. It goes on trying after its context has ended.
+	Record func(ctx context.Context, events ...backend.Event)
+
+	mu sync.Mutex
+	// recorded counts the refused lines that were recorded in the minute from since.
+	since    time.Time
+	recorded int
+}
+
+// Post is one request. Its text may come in several parts, which are saved in turn.
+type Post struct {
+	Task      *cpu.Task
+	Precision lineproto.Precision
+	Catalog   *catalog.Catalog
+	// Now is the time of lines that have none, in Unix microseconds.
+	Now int64
+	// Sender is the user or token, and Client its address.
+	Sender, Client string
+	Outcome
+	// linesBefore counts the lines of earlier parts.
+	linesBefore int
+}
+
+// Save decodes whole entries, and writes their readings. alone gives the context of a text that is one write.
+// After an error, some of the readings may be saved.
+func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte, alone func(context.Context) context.Context) (err error) {
+	// Gateways that flush together then queue behind each other, and not ahead of queries.
+	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
+	var stream backend.ReadingStream
+	var refused []lineproto.BadLine
+	untimedBefore := p.Untimed
+	for piece := range decoder.Pieces(p.Task, text, p.Precision, p.Catalog, p.Now) {
+		var rejections []backend.Rejection
+		if stream == nil && (!piece.Last || piece.Parts != nil) {
+			stream = s.Writer.StreamReadings()
+		}
+		p.Untimed = untimedBefore + piece.Untimed
+		switch {
+		case piece.Parts != nil:
+			rejections, err = stream.WriteTogether(ctx, piece.Parts)
+		case stream != nil:
+			rejections, err = stream.Write(ctx, piece.Readings)
+		case len(piece.Readings) > 0:
+			rejections, err = s.Writer.WriteReadings(alone(ctx), piece.Readings)
+		}
+		if err == nil && piece.Last && stream != nil {
+			err = stream.Finish(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		if refused = p.count(piece, rejections, refused); piece.Last {
+			s.recordRefused(ctx, p, text, refused)
+			return nil
+		}
+	}
+	return p.Task.Err()
+}
+
+// Continue prepares for the part that follows one which was saved.
+func (p *Post) Continue(saved []byte) { p.linesBefore += bytes.Count(saved, []byte("\n")) }

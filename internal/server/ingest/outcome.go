@@ -1,0 +1,103 @@
+package ingest
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/lineproto"
+)
+
+// Outcome is what became of a post's readings. A status counts only if it was turned away and its reading was not.
+type Outcome struct {
+	Saved    int `json:"saved"`
+	Rejected int `json:"rejected"`
+	// Refused counts the readings that no node had the memory for, and Malformed counts lines.
+	Refused   int `json:"refused,omitempty"`
+	Malformed int `json:"malformed"`
+	// Lines holds the first few bad ones, in order.
+	Lines []lineproto.BadLine `json:"lines"`
+	// Untimed counts the lines with no timestamp. They would get another time if they were sent again.
+	Untimed int `json:"-"`
+	// RefusedLines counts the lines of which something is kept in no table.
+	RefusedLines int `json:"-"`
+	// unforeseen says that a reading was rejected which its sender had not marked as bad.
+	unforeseen bool
+	// keptIn names the tables that hold the rejected readings.
+	keptIn []string
+}
+
+// AsSent reports whether all was saved, but for readings that their sender marked as bad.
+func (o *Outcome) AsSent() bool { return o.Malformed == 0 && !o.unforeseen }
+
+// Describe explains an outcome that is not AsSent.
+func (o *Outcome) Describe() string {
+	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
+		o.Saved, o.Rejected, cmp.Or(strings.Join(o.keptIn, " or "), "rejected_readings"), o.Malformed, o.Lines[0].Line, o.Lines[0].Reason)
+	if o.Refused > 0 {
+		message += fmt.Sprintf("; %d readings of new sensors or layers were refused for want of memory", o.Refused)
+	}
+	if o.RefusedLines > 0 {
+		message += "; see shoal.refused_lines"
+	}
+	return message
+}
+
+// count adds a piece that has been written, and appends its lines that are refused for good, up to a limit.
+func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, refused []lineproto.BadLine) []lineproto.BadLine {
+	p.Saved += len(piece.Readings) + piece.InParts - piece.Statuses
+	slices.SortFunc(rejections, func(a, b backend.Rejection) int {
+		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(rank(a), rank(b)))
+	})
+	// reported is the last line with an unforeseen rejection, and lost the last with a reading that is kept nowhere.
+	var reported, lost int32
+	for _, r := range rejections {
+		if !r.Status {
+			p.Saved--
+		} else if r.Line == reported {
+			continue
+		}
+		if r.Reason != backend.RejectedBad {
+			p.unforeseen, reported = true, r.Line
+		}
+		p.list(int(r.Line), r.Explain)
+		if r.Reason != backend.RejectedNoRoom {
+			p.Rejected++
+			if name := p.Catalog.TableByID(r.KeptIn).Name; !slices.Contains(p.keptIn, name) {
+				p.keptIn = append(p.keptIn, name)
+			}
+		} else if p.Refused++; r.Line != lost {
+			p.RefusedLines, lost = p.RefusedLines+1, r.Line
+			if len(refused) < lineproto.MaxBadLines {
+				refused = append(refused, lineproto.BadLine{Line: int(r.Line), Reason: r.Explain()})
+			}
+		}
+	}
+	if !piece.Last {
+		return refused
+	}
+	p.Malformed, p.RefusedLines = p.Malformed+piece.Malformed, p.RefusedLines+piece.Malformed
+	for _, bad := range piece.FirstMalformed {
+		p.list(bad.Line, func() string { return bad.Reason })
+	}
+	return append(refused, piece.FirstMalformed...)
+}
+
+// rank puts a line's statuses after its readings.
+func rank(r backend.Rejection) int {
+	if r.Status {
+		return 1
+	}
+	return 0
+}
+
+// list keeps a line's reason if the line is among the first bad ones.
+func (p *Post) list(line int, reason func() string) {
+	line += p.linesBefore
+	if at, _ := slices.BinarySearchFunc(p.Lines, line+1, func(bad lineproto.BadLine, line int) int { return bad.Line - line }); at < backend.MaxListedLines {
+		p.Lines = slices.Insert(p.Lines, at, lineproto.BadLine{Line: line, Reason: reason()})
+		p.Lines = p.Lines[:min(len(p.Lines), backend.MaxListedLines)]
+	}
+}

@@ -1,0 +1,53 @@
+package lineproto
+
+import "bytes"
+
+// EntryLength measures the first entry of a text. One that breaks the syntax is only its first line, so that an
+// unclosed quote does not swallow others. whole is false if more text could continue the entry.
+func EntryLength(text []byte) (length int, whole bool) {
+	start, isEntry := entryStart(text)
+	s := scanner{text: text, at: start}
+	if isEntry && s.skip() == nil {
+		return s.at, text[s.at-1] == '\n'
+	}
+	if end := bytes.IndexByte(text, '\n'); end >= 0 {
+		return end + 1, !s.unclosed
+	}
+	return len(text), false
+}
+
+// entryStart skips a line's leading blanks, and reports whether it is neither empty nor a comment.
+func entryStart(text []byte) (start int, isEntry bool) {
+	start = blanks(text)
+	return start, start < len(text) && text[start] != '\n' && text[start] != '#'
+}
+
+func (s *scanner) skip() error {
+	_, err := s.measurement()
+	for _, next := range [...]func() ([]byte, []byte, error){s.tag, s.field} {
+		for key := s.text; key != nil && err == nil; {
+			key, _, err = next()
+		}
+	}
+	if err == nil {
+		_, err = s.timestamp()
+	}
+	return err
+}
+
+// WholeEntries returns the length of the entries at the start of a text that more text cannot continue.
+// A first line whose string is still open counts as one, so the length is 0 only if the text has no line break.
+func WholeEntries(text []byte) int {
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	if bytes.IndexByte(text, '"') < 0 {
+		return len(text)
+	}
+	for start := 0; start < len(text); {
+		length, whole := EntryLength(text[start:])
+		if !whole && start > 0 {
+			return start
+		}
+		start += length
+	}
+	return len(text)
+}

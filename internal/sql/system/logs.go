@@ -1,0 +1,45 @@
+package system
+
+import (
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+type event = backend.Event
+
+// logView shows one of the cluster's logs. Its first column is the time.
+func logView(role catalog.Role, log backend.Log, fields ...field[event]) *View {
+	at := field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }}
+	return newView(role, func(s Session) ([]event, error) { return s.Admin().Events(s.Context(), log) }, append([]field[event]{at}, fields...)...)
+}
+
+func events() *View {
+	return logView(catalog.ReadRole, backend.ClusterEvents,
+		text("kind", func(e event) string { return e.Kind }),
+		id("range_id", func(e event) topology.RangeID { return e.Range }),
+		text("reason", func(e event) string { return e.Reason }),
+		id("node_id", func(e event) topology.NodeID { return e.Node }),
+		optional("start_key", func(e event) string { return edge(e.Span, e.Span.Start) }),
+		optional("end_key", func(e event) string { return edge(e.Span, e.Span.End) }),
+	)
+}
+
+func edge(span keys.Span, key keys.Key) string {
+	if span.Empty() {
+		return ""
+	}
+	return key.String()
+}
+
+func refusedLines() *View {
+	return logView(catalog.AdminRole, backend.RefusedLines,
+		id("node_id", func(e event) topology.NodeID { return e.Node }),
+		text("sender", func(e event) string { return e.User }),
+		text("client", func(e event) string { return e.Client }),
+		text("reason", func(e event) string { return e.Reason }),
+		text("line", func(e event) string { return e.Text }),
+	)
+}
