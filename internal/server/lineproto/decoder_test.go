@@ -133,9 +133,10 @@ func FuzzScanner(f *testing.F) {
 			return
 		}
 		var want, got []string
+		var key, value []byte
 		name, err := library.Measurement()
 		want = append(want, string(name))
-		for key, value := name, name; key != nil && err == nil; want = append(want, string(key), string(value)) {
+		for key = name; key != nil && err == nil; want = append(want, string(key), string(value)) {
 			key, value, err = library.NextTag()
 		}
 		for key := name; key != nil && err == nil; {
@@ -151,10 +152,10 @@ func FuzzScanner(f *testing.F) {
 		}
 		name, err = s.measurement()
 		got = append(got, string(name))
-		for key, value := name, name; key != nil && err == nil; got = append(got, string(key), string(value)) {
+		for key = name; key != nil && err == nil; got = append(got, string(key), string(value)) {
 			key, value, err = s.tag()
 		}
-		for key, value := name, name; key != nil && err == nil; {
+		for key = name; key != nil && err == nil; {
 			key, value, err = s.field()
 			if got = append(got, string(key)); key != nil && strings.ContainsRune("-.0123456789", rune(value[0])) && len(trimIntegerMark(value)) == len(value) {
 				number, _, _ := parseNumber(value)
