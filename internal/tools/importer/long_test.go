@@ -141,7 +141,7 @@ func TestLongTextsFillABatchBeforeTheirNumberDoes(t *testing.T) {
 		if held := loader.Held(); held > longRows/4 {
 			t.Errorf("%s: %d readings are held", name, held)
 		}
-		if report, err := loader.Finish(t.Context()); err != nil || report.Saved+report.Rejected != longRows*(1+strings.Count(tags, "quality")) {
+		if report, err := loader.Finish(t.Context()); err != nil || report.Saved+report.Rejected != longRows*int64(1+strings.Count(tags, "quality")) {
 			t.Errorf("%s: got %+v, %v", name, report, err)
 		}
 	}
