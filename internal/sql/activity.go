@@ -25,6 +25,7 @@ func (s *Session) enlist() {
 	} else if user := s.confirmed.Users[s.user]; !s.isToken && user != nil {
 		caller.UserID = user.ID
 	}
+	s.owner = caller.Owner()
 	s.entry = s.engine.sessions.Add(caller, func(c *catalog.Catalog) bool { return s.role(c) != 0 })
 	s.changes, s.prepared = s.Reserve(memory.Transactions), s.Reserve(memory.Statements)
 	s.entry.Update(s.state())
@@ -80,8 +81,10 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 		s.timeouts, s.timeoutsVersion = current.TimeoutsOf(s.user, s.isToken), current.Version
 	}
 	s.textBytes, s.transaction.text = len(text), text
-	s.entry.Begin(text, time.Now())
-	s.task = s.engine.config.CPU.Start(ctx, s.user)
+	now := time.Now()
+	s.entry.Begin(text, now)
+	s.task, s.resumed = s.engine.config.CPU.Start(ctx, s.user), cmp.Or(s.resumed, now)
+	s.task.Trace = &s.trace
 	return s.task
 }
 

@@ -28,6 +28,7 @@ import (
 	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -57,20 +58,9 @@ type Config struct {
 	// DiskFull, if set, reports whether this node has stopped for want of space.
 	DiskFull func() bool
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
-	Observe func(Observation)
-}
-
-// Observation describes a finished statement.
-type Observation struct {
-	// Shape is the start of the statement's text, without its literals or any password.
-	Shape    string
-	User     string
-	Duration time.Duration
-	// Rows counts the rows returned or changed.
-	Rows int64
-	// Writes is set if the statement changes something, or ends a transaction that has.
-	Writes bool
-	Err    error
+	Observe func(monitor.Statement)
+	// Monitor, if set, has this node's rows of the views of statements.
+	Monitor *monitor.Monitor
 }
 
 // Engine is what a node's sessions share.
@@ -94,7 +84,7 @@ func NewEngine(config Config) *Engine {
 		config.Record = func(...backend.Event) {}
 	}
 	config.Schema, config.Writer = recordingSchema{config.Schema, config.Record}, pausingWriter{config.Writer}
-	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers})
+	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers, Monitor: config.Monitor})
 	return &Engine{sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}}}
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql/activity"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
@@ -363,26 +362,6 @@ func (s *Session) authorize(c *catalog.Catalog, needed catalog.Role) error {
 		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, s.user, role)
 	}
 	return nil
-}
-
-func (x *execution) observe(p *Prepared, err error) {
-	observe := x.config().Observe
-	if observe == nil {
-		return
-	}
-	o := Observation{User: x.session.user, Duration: time.Since(x.started), Rows: x.rows, Writes: x.writes}
-	if p.statement != nil {
-		o.Shape = p.statement.shape
-	} else {
-		o.Shape = observedShape(p.source)
-	}
-	if err != nil && !errors.Is(err, ErrAbandoned) {
-		o.Err = err
-		if strings.HasSuffix(o.Shape, activity.PasswordWord) {
-			o.Err = sqlstate.Errorf(sqlstate.From(err).Code, "the message is withheld, as it may quote a password")
-		}
-	}
-	observe(o)
 }
 
 // emit sends rows of the result.

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/sql/settings"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -38,6 +39,11 @@ type Session struct {
 	isToken bool
 	role    roleFunc
 	entry   *activity.Entry
+	// owner marks the session's statements, and trace gathers the waits of the next to end. See observe.go for the rest.
+	owner               string
+	trace               waits.Trace
+	input               input
+	resumed, clientWait time.Time
 	// task and running are those of the statement which is running.
 	task    *cpu.Task
 	running *execution

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -298,7 +299,7 @@ func TestCancellationGivesItsCause(t *testing.T) {
 func TestObservationsHoldNoSecrets(t *testing.T) {
 	c := sqltest.New(t)
 	var seen []string
-	c.Observe = func(o sql.Observation) {
+	c.Observe = func(o monitor.Statement) {
 		seen = append(seen, fmt.Sprint(o.Shape, " ", o.Rows, " ", o.Err != nil, o.Err))
 	}
 	s := c.Session(t)
@@ -313,7 +314,7 @@ func TestObservationsHoldNoSecrets(t *testing.T) {
 func TestObservationsTellWritesFromQueries(t *testing.T) {
 	c := sqltest.New(t)
 	var seen []bool
-	c.Observe = func(o sql.Observation) { seen = append(seen, o.Writes) }
+	c.Observe = func(o monitor.Statement) { seen = append(seen, o.Writes) }
 	_, err := c.Session(t).Run("BEGIN; INSERT INTO equipment VALUES ('p', 'l', 'd'); SELECT 1; COMMIT; BEGIN; TABLE equipment; COMMIT")
 	if want := "[false true false true false false false]"; err != nil || fmt.Sprint(seen) != want {
 		t.Errorf("got %v and %v, want %s", seen, err, want)

@@ -144,6 +144,8 @@ type Event struct {
 const (
 	EventNodeDead     = "node_dead"
 	EventNodeReturned = "node_returned"
+	EventPause        = "pause"
+	EventSlowSync     = "slow_sync"
 )
 
 // Observer shows where load has been.

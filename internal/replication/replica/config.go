@@ -58,6 +58,8 @@ type Config struct {
 	// OnFailure reports the disk error that stopped the Host. From then on the Host
 	// refuses all work, and is silent toward its peers.
 	OnFailure func(error)
+	// OnSync is told how long each write of the log took.
+	OnSync func(time.Duration)
 }
 
 // Anchors are notes, kept apart from the log, of how far it went. They are witnesses as peers are, but never away.

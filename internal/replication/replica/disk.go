@@ -206,6 +206,9 @@ func (d *disk) finishWrite(err error) {
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
 	h.frames.held = false
 	h.liveness.lag.noteSync(h.now - d.started)
+	if h.config.OnSync != nil {
+		h.config.OnSync(h.now - d.started)
+	}
 	for _, step := range written.then {
 		step()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
+	"shoal/internal/system/waits"
 )
 
 const (
@@ -143,6 +144,7 @@ func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, watch
 		d.unlocked(func() { p.signal.Wait(ctx, wake-now) })
 	}
 	p.queued = c.now() - p.arrived
+	waits.Of(ctx).Add(waits.Queue, p.queued)
 	return p, nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"shoal/internal/system/waits"
 )
 
 const (
@@ -40,6 +42,7 @@ type pace struct {
 func (c *Controller) awaitPace(ctx context.Context, readings int) error {
 	if delay := c.livePace.reserve(c.now(), readings, c.cores, c.reads.Load()); delay > 0 && readings > fewReadings {
 		c.scheduler.NewSignal().Wait(ctx, delay)
+		waits.Of(ctx).Add(waits.Queue, delay)
 		return ctx.Err()
 	}
 	return nil

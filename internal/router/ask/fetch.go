@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/tiling"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -53,8 +54,11 @@ type fetch struct {
 	quietSince time.Duration
 	// waited is what it has charged the request.
 	waited time.Duration
-	tiling tiling.Tiling
-	calls  []*call
+	// trace is the request's, and unexplained the time that the fetch has waited since it was last told why.
+	trace       *waits.Trace
+	unexplained time.Duration
+	tiling      tiling.Tiling
+	calls       []*call
 	// box is nil until the first call.
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
@@ -103,11 +107,21 @@ func (e *fetch) reset(asker *Asker, spans []keys.Span, ordered bool) {
 	}
 }
 
-// run returns nil once the tiling is complete.
-func (e *fetch) run(ctx context.Context, work job) error {
+// run returns nil once the tiling is complete. Waits that no reply explains are of the given kind.
+func (e *fetch) run(ctx context.Context, work job, kind waits.Kind) error {
 	defer e.abandonCalls()
-	e.deadline = deadline.Of(ctx)
+	e.deadline, e.trace = deadline.Of(ctx), waits.Of(ctx)
+	if missing := e.tiling.Missing; len(missing) > 0 {
+		extent := keys.Span{Start: missing[0].Start, End: missing[len(missing)-1].End}
+		if kind == waits.Commit {
+			// A write's keys are its caller's only until it returns.
+			extent = extent.Clone()
+		}
+		e.trace.Touch(extent)
+	}
 	defer func() {
+		e.trace.Add(kind, e.unexplained)
+		e.trace, e.unexplained = nil, 0
 		if e.tiling.Complete() {
 			e.deadline.NoteStep(e.waited)
 		}
@@ -160,7 +174,7 @@ func (e *fetch) wait(ctx context.Context, until time.Duration) {
 	e.inbox().signal.Wait(ctx, until-began)
 	ended := e.asker.now()
 	charged := max(min(ended, until)-max(began, e.quietSince+deadline.PromptAnswer), 0)
-	e.waited += charged
+	e.waited, e.unexplained = e.waited+charged, e.unexplained+ended-began
 	e.deadline.NoteWait(charged)
 	if due := max(began, until); ended-due > stallAfter {
 		e.asker.peers.stalled(due, ended)

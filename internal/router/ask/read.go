@@ -12,6 +12,7 @@ import (
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -80,7 +81,7 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 	j.reset(a, spans, asked.Ordered)
 	j.hubs, j.forOther, j.ownReplicas = hubs, asked.Depth > 0, ownReplicas && asked.Depth == 0
 	j.query, j.snapshot, j.consume = *asked, snapshot, consume
-	err := j.run(ctx, j)
+	err := j.run(ctx, j, waits.Network)
 	stats := backend.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
 	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0]}
 	a.readJobs.Put(j)
@@ -195,6 +196,7 @@ func (j *readJob) answer(answered *call, body []byte) error {
 		return err
 	}
 	j.deadline.NoteWork(reply.Work)
+	j.explain(answered, &reply)
 	j.unpass(answered.node, answered.spans...)
 	if stamp := reply.Reading.Stamp; stamp != 0 && (len(reply.Parts) > 0 || reply.Failure != nil) {
 		// Only the first reading judges the guess. Results may have been consumed since.
@@ -223,6 +225,17 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	}
 	j.noteServed(answered)
 	return nil
+}
+
+// explain puts the wait since the last reply down to what this one says of its own time.
+func (j *readJob) explain(answered *call, reply *protocol.ReadReply) {
+	took := answered.heard - answered.sent
+	share, times := min(j.unexplained, took), reply.Waits
+	times[waits.Network] += max(took-times.Sum()-reply.Work, 0)
+	if whole := times.Sum() + reply.Work; whole > 0 {
+		j.trace.AddAll(times.Within(time.Duration(float64(share) * float64(times.Sum()) / float64(whole))))
+	}
+	j.unexplained -= share
 }
 
 // measure learns how quick a node is from its reply to a light read.

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -121,8 +122,13 @@ func within[T any](ctx context.Context, a *Asker, limit time.Duration, step func
 
 // Within runs a change of the catalog, whose steps each have a deadline of their own, within the request's.
 func (a *Asker) Within(ctx context.Context, change func(context.Context) error) error {
+	defer a.charge(ctx, waits.Commit, a.now())
 	_, err := within(ctx, a, majorityLimit, func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
 	return err
+}
+
+func (a *Asker) charge(ctx context.Context, kind waits.Kind, since time.Duration) {
+	waits.Of(ctx).Add(kind, a.now()-since)
 }
 
 // ReadClock reads the clock within the request's deadline.
@@ -136,6 +142,7 @@ const outageWait = 10 * time.Millisecond
 // readClock refuses quickly once the clock is known to have no majority. Otherwise clients with few
 // connections would queue seconds of requests, and be slow long after it had returned.
 func (a *Asker) readClock(ctx context.Context, read ClockRead) (clock.Reading, error) {
+	defer a.charge(ctx, waits.Clock, a.now())
 	if a.config.Clock.Silence() >= missingAfter {
 		reading, err := within(ctx, a, outageWait, read)
 		if !sqlstate.Is(err, sqlstate.Overloaded) {
@@ -171,6 +178,7 @@ func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
 
 func (a *Asker) awaitStamp(ctx context.Context, stamp topology.Stamp) error {
 	p, began := deadline.Of(ctx), a.now()
+	defer a.charge(ctx, waits.Clock, began)
 	for {
 		limit := max(min(p.Left(), deadline.ElectionTime), minPause)
 		bounded, cancel := a.config.Scheduler.WithTimeout(ctx, limit)

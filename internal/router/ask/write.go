@@ -15,6 +15,7 @@ import (
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -88,7 +89,7 @@ func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	}
 	// A command that is sent to a dead node leaves its outcome unknown.
 	j.wary = j.hubs == nil
-	err := j.run(ctx, j)
+	err := j.run(ctx, j, waits.Commit)
 	j.Doubtful = j.Doubtful || len(j.calls) > 0
 	return err
 }

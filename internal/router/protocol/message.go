@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/clock"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -189,6 +190,8 @@ type ReadReply struct {
 	// Waited is how long the node held the read for others: for a range to close the stamp,
 	// or as a relay.
 	Waited time.Duration
+	// Waits says where the time went that was not Work.
+	Waits waits.Times
 	// Relayed is the number of other nodes that a relay asked, for so many Ranges.
 	Relayed, Ranges int
 	// Reading is what a relay read from the clock, without its SafeWall, if the query had no stamp.
@@ -202,6 +205,9 @@ func (m *ReadReply) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(dst, int64(m.Backlog)), int64(m.Waited))
 	dst = wire.AppendUint(wire.AppendUint(dst, m.Ranges), m.Reading.Stamp)
 	dst = wire.AppendInt(wire.AppendUint(dst, m.Reading.Version), m.Reading.Wall)
+	for _, waited := range m.Waits {
+		dst = wire.AppendUint(dst, uint64(waited.Microseconds()))
+	}
 	dst = wire.AppendUint(dst, len(m.Refusals))
 	for _, refused := range m.Refusals {
 		dst = append(appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting), byte(refused.Absence))
@@ -224,6 +230,9 @@ func (m *ReadReply) Decode(body []byte) error {
 	m.Work, m.Busy, m.Relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
 	m.Backlog, m.Waited, m.Ranges = time.Duration(in.Int()), time.Duration(in.Int()), int(in.Uint())
 	m.Reading = clock.Reading{Stamp: topology.Stamp(in.Uint()), Version: in.Uint(), Wall: in.Int()}
+	for kind := range m.Waits {
+		m.Waits[kind] = time.Duration(in.Uint()) * time.Microsecond
+	}
 	m.Refusals = make([]Refusal, in.Count())
 	for i := range m.Refusals {
 		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in), Absence: Absence(in.Byte())}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 )
 
@@ -41,12 +42,14 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 		srv.returnServing(s)
 		return
 	}
-	asker := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
+	asker := deadline.WithAge(waits.With(context.Background(), &s.trace), srv.config.Scheduler, request.Age, request.Long)
 	ctx, cancel := context.WithCancel(asker)
 	srv.serving.add(id, servedCall{cancel, asker, asker.Worked.Load()})
 	srv.config.Scheduler.Go(func() {
 		defer cancel()
 		defer srv.returnServing(s)
+		s.trace.Take()
+		s.trace.Add(waits.Queue, asker.Age()-request.Age)
 		switch {
 		case ctx.Err() != nil || asker.Age()-request.Age > deadline.EndAfter:
 			// Nobody waits for it any more.
@@ -65,6 +68,7 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 			srv.serving.remove(id)
 			return
 		}
+		s.reply.Waits = s.trace.Take().Times.Within(asker.Age() - request.Age)
 		srv.answerRead(id, request.Pieces, &s.reply)
 	})
 }
@@ -87,6 +91,8 @@ type serving struct {
 	query  *protocol.Query
 	ticket admission.Ticket
 	reply  protocol.ReadReply
+	// trace is for a read that came by message.
+	trace  waits.Trace
 	found  []held
 	locals []*replica.Local
 	// scans has one scan for each task that works on the read.
@@ -142,6 +148,7 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 		}
 	}
 	s.reply.Waited = srv.now() - began
+	s.trace.Add(waits.Closing, s.reply.Waited)
 	// The leader closes a stamp soonest, and a range without one has no majority.
 	for _, local := range waitedFor {
 		s.reply.Hints = append(s.reply.Hints, protocol.Hint{Described: local.Range, Leader: local.Leader()})

@@ -15,6 +15,8 @@ import (
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
+	"shoal/internal/system/waits"
 )
 
 const (
@@ -63,7 +65,10 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p.from, p.begun = from, false
 	p.Post = ingest.Post{Task: &p.task, Catalog: from.snapshot.Catalog, Sender: from.Name, Client: r.RemoteAddr}
 	status := http.StatusNoContent
-	switch failed := a.write(r, p); {
+	var trace waits.Trace
+	trace.Add(waits.Clock, from.waited)
+	failed := a.write(r.WithContext(waits.With(r.Context(), &trace)), p)
+	switch {
 	case failed != nil:
 		status = failed.status
 		refusePost(w, r, status, failed.Error()+"; "+p.fate(status))
@@ -77,7 +82,11 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		}
 		beginReply(w, status)
 	}
-	a.Monitor.ObserveWrite(status, p.Saved, p.RefusedLines, time.Since(started))
+	seen := monitor.Statement{Source: monitor.Source{Shape: "POST /write", User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
+	if seen.Elapsed = seen.Duration + from.waited; status == http.StatusServiceUnavailable {
+		seen.Err = failed.error
+	}
+	a.Monitor.ObserveWrite(status, p.RefusedLines, seen)
 }
 
 // fate says what a post that has failed leaves behind, and what would come of sending it again.

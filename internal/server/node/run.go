@@ -69,6 +69,7 @@ func runOnce(ctx context.Context, config Config) error {
 	defer stop()
 	go n.config.memory.Run(measuring, config.memoryLimit)
 	go n.tuneThreads(measuring)
+	go n.watchStalls(measuring)
 	select {
 	case <-ctx.Done():
 		return n.Close()

@@ -190,6 +190,7 @@ func (n *Node) startReplicas() (err error) {
 		OnStamps:  func(highest topology.Stamp) { n.clock.Raise(highest, 0) },
 		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
 		OnFailure: n.fail,
+		OnSync:    n.syncs.note,
 	}
 	if n.host, err = replica.Open(config); err != nil {
 		return err
@@ -268,9 +269,7 @@ func (n *Node) startEngine() {
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Spools:   n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
-		Observe: func(o sql.Observation) {
-			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
-		},
+		Observe:  n.monitor.Observe, Monitor: n.monitor,
 	})
 }
 

@@ -267,6 +267,7 @@ func (c *connection) Read(into []byte) (int, error) {
 	n, err := c.socket.Read(into)
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
 		c.session.Received(prefetched)
+		c.session.NoteInput(c.raw.InputTimes())
 	}
 	return n, err
 }

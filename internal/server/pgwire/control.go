@@ -42,7 +42,7 @@ func (c *connection) Gone() bool { return c.raw.HungUp() }
 
 // BeginWait frees the statement's core for as long as the client takes.
 func (c *connection) BeginWait(forInput bool) {
-	c.session.Pause()
+	c.session.BeginClientWait()
 	wait := activity.ForRoom
 	if forInput {
 		wait = c.reading
@@ -51,4 +51,7 @@ func (c *connection) BeginWait(forInput bool) {
 }
 
 // EndWait counts the wait.
-func (c *connection) EndWait() { c.waits.Store((c.waits.Load()>>waitBits + 1) << waitBits) }
+func (c *connection) EndWait() {
+	c.session.EndClientWait()
+	c.waits.Store((c.waits.Load()>>waitBits + 1) << waitBits)
+}

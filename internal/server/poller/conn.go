@@ -39,6 +39,9 @@ type Conn struct {
 	count    int
 	err      error
 	snapshot backend.SnapshotFunc
+	// batch, unless it is nil, did the last read, of input that had waited for unread.
+	batch  *batch
+	unread time.Duration
 
 	// talkedIn belongs to the Intake's tempo.
 	talkedIn uint64
@@ -56,7 +59,7 @@ func (c *Conn) Read(into []byte) (int, error) {
 	if len(into) == 0 {
 		return 0, nil
 	}
-	c.snapshot, c.err = nil, syscall.EAGAIN
+	c.snapshot, c.batch, c.err = nil, nil, syscall.EAGAIN
 	if c.brimming {
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), into)
 	}
@@ -78,6 +81,15 @@ func (c *Conn) TakeSnapshot() backend.SnapshotFunc {
 	snapshot := c.snapshot
 	c.snapshot = nil
 	return snapshot
+}
+
+// InputTimes returns when the last Read's input reached the machine, was read, and was let go on.
+// They are zero if it continued a large message.
+func (c *Conn) InputTimes() (arrived, read, released time.Time) {
+	if c.batch == nil {
+		return
+	}
+	return c.batch.read.Add(-c.unread), c.batch.read, c.batch.answered
 }
 
 func (c *Conn) Write(data []byte) (int, error) {
@@ -117,12 +129,21 @@ func (c *Conn) await(into []byte) error {
 }
 
 // fill is the Intake's part of await.
-func (c *Conn) fill() {
+func (c *Conn) fill(b *batch, late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.intake.engaged.Add(1)
-	if c.into != nil {
-		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
+	if c.into == nil {
+		return
+	}
+	c.batch, c.unread = b, 0
+	c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
+	if !late {
+		return
+	}
+	// The kernel counts in its own ticks, so a shorter time may be none at all.
+	if info, err := unix.GetsockoptTCPInfo(int(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && time.Duration(info.Last_data_recv)*time.Millisecond > longGap {
+		c.unread = time.Duration(info.Last_data_recv) * time.Millisecond
 	}
 }
 

@@ -90,11 +90,14 @@ func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
 type batch struct {
 	conns    []*Conn
 	released atomic.Bool
+	// read is when they were read, and answered when they were released.
+	read, answered time.Time
 }
 
 // release wakes the connections, once.
 func (b *batch) release() {
 	if !b.released.Swap(true) {
+		b.answered = time.Now()
 		for _, c := range b.conns {
 			c.woken <- struct{}{}
 		}
@@ -105,13 +108,15 @@ func (in *Intake) run() {
 	defer close(in.ended)
 	var tempo tempo
 	beat := time.NewTimer(0)
-	for {
+	for last := time.Now(); ; {
 		ready, open := in.watcher.next()
 		if !open {
 			return
 		}
-		next := in.take(ready)
-		hurry := tempo.note(time.Now(), next.conns, int(in.engaged.Load()))
+		now := time.Now()
+		next := in.take(ready, now, now.Sub(last) >= longGap)
+		last = now
+		hurry := tempo.note(now, next.conns, int(in.engaged.Load()))
 		beat.Reset(in.config.Beat())
 		answered := in.start(next, hurry)
 		select {
@@ -123,16 +128,19 @@ func (in *Intake) run() {
 	}
 }
 
+// longGap is the time between batches from which the kernel is asked how long their input has waited.
+const longGap = 10 * time.Millisecond
+
 // take does the reads that the given descriptors' connections are waiting for.
-func (in *Intake) take(ready []int32) *batch {
-	taken := &batch{conns: make([]*Conn, len(ready))}
+func (in *Intake) take(ready []int32, now time.Time, late bool) *batch {
+	taken := &batch{conns: make([]*Conn, len(ready)), read: now}
 	in.mu.Lock()
 	for i, fd := range ready {
 		taken.conns[i] = in.conns[fd]
 	}
 	in.mu.Unlock()
 	for _, c := range taken.conns {
-		c.fill()
+		c.fill(taken, late || len(ready) == maxBatch)
 	}
 	return taken
 }

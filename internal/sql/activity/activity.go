@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -109,6 +110,8 @@ type Config struct {
 	Memory  *memory.Budget
 	// Peers reaches the other nodes' registries.
 	Peers *Peers
+	// Monitor has the statements that have ended.
+	Monitor *monitor.Monitor
 }
 
 // NewRegistry returns a Registry with no sessions.

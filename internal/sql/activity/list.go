@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/system/monitor"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -29,23 +30,69 @@ type Session struct {
 	MemoryBytes                              int64
 }
 
-// listing is the sessions of some nodes.
+// question asks each node for its part of a listing.
+type question struct {
+	Topic topic
+	// Limit bounds the statements of each node.
+	Limit int
+	// Others are the nodes that the one which is asked asks in turn.
+	Others []topology.NodeID
+}
+
+type topic uint8
+
+const (
+	topicSessions topic = iota
+	topicSlow
+	topicTotals
+	topicReset
+)
+
+// listing is the answer of some nodes.
 type listing struct {
 	Sessions []Session
+	Slow     []Slow
+	Totals   []monitor.Total
 	// Silent lists the nodes that did not answer.
 	Silent []topology.NodeID
+}
+
+func (l *listing) add(part listing) {
+	l.Sessions, l.Slow, l.Totals = append(l.Sessions, part.Sessions...), append(l.Slow, part.Slow...), append(l.Totals, part.Totals...)
+}
+
+func (r *Registry) answer(q question) (own listing) {
+	switch statements := r.config.Monitor; {
+	case q.Topic == topicSessions:
+		own.Sessions = r.listOwn()
+	case statements == nil:
+	case q.Topic == topicSlow:
+		for _, slow := range statements.Slow(q.Limit) {
+			own.Slow = append(own.Slow, Slow{slow, r.config.Node})
+		}
+	case q.Topic == topicTotals:
+		own.Totals = statements.Totals(q.Limit)
+	case q.Topic == topicReset:
+		statements.ResetTotals()
+	}
+	return own
+}
+
+func (r *Registry) gather(ctx context.Context, q question) listing {
+	all := r.answer(q)
+	if r.config.Peers != nil {
+		others := r.config.Peers.list(ctx, r.config.Node, q)
+		all.add(others)
+		all.Silent = slices.Sorted(slices.Values(others.Silent))
+	}
+	return all
 }
 
 // List returns the sessions of the cluster in the order of their ids, and the nodes that may
 // have more but did not answer.
 func (r *Registry) List(ctx context.Context) (sessions []Session, silent []topology.NodeID) {
-	all := listing{Sessions: r.listOwn()}
-	if r.config.Peers != nil {
-		others := r.config.Peers.list(ctx, r.config.Node)
-		all = listing{append(all.Sessions, others.Sessions...), others.Silent}
-	}
+	all := r.gather(ctx, question{Topic: topicSessions})
 	slices.SortFunc(all.Sessions, func(a, b Session) int { return cmp.Compare(a.PID, b.PID) })
-	slices.Sort(all.Silent)
 	return all.Sessions, all.Silent
 }
 

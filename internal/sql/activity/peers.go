@@ -34,34 +34,34 @@ type Peers struct {
 
 func (p *Peers) serve(r *Registry) {
 	transport.ServeValues(p.Transport, kindSignal, r.deliver)
-	transport.ServeValues(p.Transport, kindList, func(ctx context.Context, others []topology.NodeID) (listing, error) {
-		all := p.ask(ctx, transport.Apart(others))
-		all.Sessions = append(all.Sessions, r.listOwn()...)
+	transport.ServeValues(p.Transport, kindList, func(ctx context.Context, q question) (listing, error) {
+		all := p.ask(ctx, q, transport.Apart(q.Others))
+		all.add(r.answer(q))
 		return all, nil
 	})
 }
 
-func (p *Peers) list(ctx context.Context, self topology.NodeID) listing {
+func (p *Peers) list(ctx context.Context, self topology.NodeID, q question) listing {
 	others := slices.DeleteFunc(p.Nodes(), func(id topology.NodeID) bool { return id == self })
 	if len(others) <= groupSize {
-		return p.ask(ctx, transport.Apart(others))
+		return p.ask(ctx, q, transport.Apart(others))
 	}
 	// Groups go by id, so that each keeps using the same connections.
 	groups := map[topology.NodeID][]topology.NodeID{}
 	for _, id := range others {
 		groups[id/groupSize] = append(groups[id/groupSize], id)
 	}
-	return p.ask(ctx, slices.Collect(maps.Values(groups)))
+	return p.ask(ctx, q, slices.Collect(maps.Values(groups)))
 }
 
-func (p *Peers) ask(ctx context.Context, groups [][]topology.NodeID) listing {
+func (p *Peers) ask(ctx context.Context, q question, groups [][]topology.NodeID) listing {
 	parts, silent := transport.AskGroups(ctx, groups, callTimeout, func(ctx context.Context, first topology.NodeID, others []topology.NodeID) (listing, []topology.NodeID, error) {
-		part, err := transport.CallValue[listing](ctx, p.Transport, first, kindList, others)
+		part, err := transport.CallValue[listing](ctx, p.Transport, first, kindList, question{q.Topic, q.Limit, others})
 		return part, part.Silent, err
 	})
 	all := listing{Silent: silent}
 	for _, part := range parts {
-		all.Sessions = append(all.Sessions, part.Sessions...)
+		all.add(part)
 	}
 	return all
 }

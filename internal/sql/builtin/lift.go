@@ -68,9 +68,16 @@ func rowwise(declaration string, row rowFunc) *definition {
 }
 
 func env0[R native](declaration string, f func(*Env) R) *definition {
+	return tryEnv0(declaration, func(env *Env) (R, error) { return f(env), nil })
+}
+
+func tryEnv0[R native](declaration string, f func(*Env) (R, error)) *definition {
 	d := declare(declaration)
 	result := carrierOf[R](d.Result)
-	d.row = func(env *Env, _ []types.Value) (types.Value, error) { return result.put(f(env)), nil }
+	d.row = func(env *Env, _ []types.Value) (types.Value, error) {
+		value, err := f(env)
+		return result.put(value), err
+	}
 	return d
 }
 

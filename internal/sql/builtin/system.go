@@ -19,6 +19,11 @@ type Signaler interface {
 	Signal(pid uint32, terminate bool) (found bool, err error)
 }
 
+// Statistics is the Session of a statement that can reset pg_stat_statements.
+type Statistics interface {
+	ResetStatistics() error
+}
+
 // needingSession marks d as using Env.Session.
 func (d *definition) needingSession(volatility Volatility) *definition {
 	d.NeedsSession, d.Volatility = true, volatility
@@ -64,6 +69,9 @@ func sessionFunctions() []*definition {
 		}).needingSession(Volatile),
 		env1("pg_terminate_backend(int4, int8=0) bool", func(env *Env, pid int64) (bool, error) {
 			return env.Session.(Signaler).Signal(uint32(pid), true)
+		}).needingSession(Volatile),
+		tryEnv0("pg_stat_statements_reset() void", func(env *Env) (string, error) {
+			return "", env.Session.(Statistics).ResetStatistics()
 		}).needingSession(Volatile),
 		env0("clock_timestamp() timestamptz", func(env *Env) int64 { return env.Session.Clock() }).needingSession(Volatile),
 		env1("pg_sleep(float8) void", func(env *Env, seconds float64) (string, error) {

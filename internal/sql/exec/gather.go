@@ -2,11 +2,14 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -261,10 +264,15 @@ func (g *gather) aim(read *backend.Read) error {
 		// A name is NULL. The fragment must still run, where it finds no device.
 		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}
 	}
+	g.values, err = g.since.values(g.values[:0])
+	for _, since := range g.values {
+		if err == nil && !since.IsNull() && since.Int() > read.Snapshot.Now-math.MaxInt64/1000 && since.Int() < read.Snapshot.Now {
+			waits.Of(g.x.ctx).ReachBack(time.Duration(read.Snapshot.Now-since.Int()) * time.Microsecond)
+		}
+	}
 	if fixed == plan.KeyParts {
 		return nil
 	}
-	g.values, err = g.since.values(g.values[:0])
 	read.Heavy = fixed == 0 || slices.ContainsFunc(g.values, func(since types.Value) bool {
 		return !since.IsNull() && since.Int() < read.Snapshot.Now-longWindow
 	})

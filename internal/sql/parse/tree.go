@@ -53,7 +53,7 @@ func RefuseStatement(tree *pg.Node) *sqlstate.Error {
 	case *pg.Node_IndexStmt:
 		refusal.Hint = "Conditions on plant, line, device, sensor and time narrow a read without one."
 	case *pg.Node_CreateExtensionStmt:
-		refusal.Hint = "time_bucket, time_bucket_gapfill, first and last are built in."
+		refusal.Hint = "time_bucket, time_bucket_gapfill, first, last and pg_stat_statements are built in."
 	}
 	return refusal
 }

@@ -21,7 +21,9 @@ const (
 	Owner    = "admin"
 	ownerOID = 10
 
-	databaseOID         = 5
+	// DatabaseOID is that of the one database.
+	DatabaseOID = 5
+
 	heapOID             = 2
 	btreeOID            = 403
 	defaultCollationOID = 100
@@ -136,7 +138,8 @@ func (r *relation) columnList() string {
 // hashedOID numbers the things that are known only by name. It is above other OIDs.
 func hashedOID(name string) int64 { return int64(crc32.ChecksumIEEE([]byte(name)) | 1<<31) }
 
-func roleOID(name string) int64 {
+// RoleOID returns the OID of a user.
+func RoleOID(name string) int64 {
 	if name == Owner {
 		return ownerOID
 	}
@@ -209,7 +212,7 @@ func (o *Objects) UserName(oid int64) types.Value {
 		return types.NewText(Owner)
 	}
 	for name := range o.catalog.Users {
-		if roleOID(name) == oid {
+		if RoleOID(name) == oid {
 			return types.NewText(name)
 		}
 	}

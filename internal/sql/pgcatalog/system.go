@@ -169,17 +169,17 @@ func clusterTables() []*Table {
 			fixed(row{"oid": defaultCollationOID, "collnamespace": schemaOIDs[SystemSchema]})),
 		define(SystemSchema, "pg_database", `oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, datistemplate bool=f,
 			datallowconn bool=t, datconnlimit int4=-1, dattablespace oid=0, datcollate text=C, datctype text=C, daticulocale text,
-			datlocale text, daticurules text, datacl _text`, fixed(row{"oid": databaseOID, "datname": Database, "datdba": ownerOID})),
+			datlocale text, daticurules text, datacl _text`, fixed(row{"oid": DatabaseOID, "datname": Database, "datdba": ownerOID})),
 		define(SystemSchema, "pg_roles", `rolname name, rolsuper bool, rolinherit bool=t, rolcreaterole bool, rolcreatedb bool=f,
 			rolcanlogin bool=t, rolreplication bool=f, rolconnlimit int4=-1, rolpassword text=********, rolvaliduntil timestamptz,
 			rolbypassrls bool=f, rolconfig _text, oid oid`,
 			eachUser(func(name string, admin bool) row {
-				return row{"rolname": name, "rolsuper": admin, "rolcreaterole": admin, "oid": roleOID(name)}
+				return row{"rolname": name, "rolsuper": admin, "rolcreaterole": admin, "oid": RoleOID(name)}
 			})),
 		define(SystemSchema, "pg_user", `usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f, usebypassrls bool=f,
 			passwd text=********, valuntil timestamptz, useconfig _text`,
 			eachUser(func(name string, admin bool) row {
-				return row{"usename": name, "usesysid": roleOID(name), "usesuper": admin}
+				return row{"usename": name, "usesysid": RoleOID(name), "usesuper": admin}
 			})),
 		define(SystemSchema, "pg_settings", "name text, setting text, unit text, short_desc text, context text=user, vartype text=string, source text=session, boot_val text", func(_ *Objects, session Session, add func(row)) {
 			for name, value := range session.Settings() {

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
 	"shoal/internal/storage/storagetest"
+	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -37,7 +38,7 @@ type Cluster struct {
 	// These may be set while no statement runs. BeforeWrite is called at the start of
 	// each commit, write of readings or change to the catalog, and can fail it.
 	BeforeWrite func() error
-	Observe     func(sql.Observation)
+	Observe     func(monitor.Statement)
 
 	executor *exec.Executor
 	catalog  atomic.Pointer[catalog.Catalog]
@@ -60,7 +61,7 @@ func New(t testing.TB) *Cluster {
 	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
 	c.written = map[catalog.TableID]topology.Stamp{}
 	c.catalog.Store(first)
-	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o sql.Observation) {
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
 		if c.Observe != nil {
 			c.Observe(o)
 		}

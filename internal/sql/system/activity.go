@@ -119,5 +119,5 @@ func sessions() *View {
 
 // Holds reports whether the view with a name is found in a schema. An empty one means the search path.
 func Holds(schema, name string) bool {
-	return schema == Schema || name == ActivityView && (schema == "" || schema == pgcatalog.SystemSchema)
+	return schema == Schema || (name == ActivityView || name == StatementsView) && (schema == "" || schema == pgcatalog.SystemSchema)
 }

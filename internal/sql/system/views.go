@@ -74,6 +74,7 @@ func Columns() map[string][]catalog.Column {
 
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
+		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"shoal/internal/system/waits"
 )
 
 // Task is one goroutine's work, and the context that it runs under. Its clock runs from a Yield
@@ -15,6 +17,8 @@ type Task struct {
 	Watcher Watcher
 	// Reads marks a query's scan. The scheduler learns from those whether several users share the node.
 	Reads bool
+	// Trace, if set, is that of the contexts which derive from the task.
+	Trace *waits.Trace
 
 	scheduler *Scheduler
 	user      string
@@ -67,7 +71,7 @@ func (t *Task) Fork(ctx context.Context) *Task {
 	forked := &Task{Context: ctx}
 	if t != nil {
 		forked.Reset(ctx, t.scheduler, t.user, t.worked)
-		forked.tier = t.tier
+		forked.tier, forked.Trace = t.tier, t.Trace
 	}
 	return forked
 }
@@ -78,6 +82,9 @@ type taskKey struct{}
 func (t *Task) Value(key any) any {
 	if key == (taskKey{}) {
 		return t
+	}
+	if key == (waits.Key{}) && t.Trace != nil {
+		return t.Trace
 	}
 	return t.Context.Value(key)
 }
@@ -203,6 +210,9 @@ func (t *Task) takeTurn(indivisible bool) {
 	now, length := t.scheduler.now(), turnLength
 	if next == background {
 		length = t.scheduler.backgroundTurn(now, t.since)
+	}
+	if waited := now - t.since; waited >= turnLength/4 {
+		waits.Of(t).Add(waits.Queue, waited)
 	}
 	t.since, t.turnStart, t.turnEnd = now, t.worked, t.worked+length
 	if ended && t.Watcher != nil && t.failure == nil {

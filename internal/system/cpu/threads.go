@@ -4,6 +4,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
@@ -30,4 +33,11 @@ func UseOneThread(one bool) {
 	if threads != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(threads)
 	}
+}
+
+// ProcessTime returns the CPU that the process has used.
+func ProcessTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It cannot fail with these arguments.
+	return time.Duration(used.Nano())
 }

@@ -1,11 +1,10 @@
 // Package monitor counts what a node's clients ask of it: Prometheus metrics,
-// recent rates and latency, the costliest statements, and the slow-query log.
+// recent rates and latency, totals by shape, and the slow statements.
 // Any goroutine may use a Monitor. It keeps statements only by shape, so it never
 // holds a literal or a secret.
 package monitor
 
 import (
-	"cmp"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"shoal/internal/system/waits"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -29,8 +29,6 @@ const (
 	maxSlowLogs = 20
 	// Window is the period that recent figures cover.
 	Window = 2 * time.Second
-	// maxShapes bounds the statement shapes counted in one window.
-	maxShapes = 500
 	// maxLatencies bounds the latencies kept in one window. Newer ones replace older.
 	maxLatencies = 4096
 )
@@ -38,6 +36,7 @@ const (
 // Monitor gathers one node's figures.
 type Monitor struct {
 	log              *slog.Logger
+	started          time.Time
 	registry         *prometheus.Registry
 	queries, changes prometheus.Histogram
 	statementErrors  *prometheus.CounterVec
@@ -49,6 +48,8 @@ type Monitor struct {
 	mu      sync.Mutex
 	current tally
 	recent  Recent
+	totals  map[Source]*total
+	slow    slowLog
 }
 
 // tally is the window in progress.
@@ -58,7 +59,6 @@ type tally struct {
 	readings   int
 	slowLogs   int
 	latencies  []time.Duration
-	shapes     map[string]*Shape
 }
 
 // Recent describes the last whole window.
@@ -86,7 +86,9 @@ func New(log *slog.Logger) *Monitor {
 	return &Monitor{
 		log:      log,
 		registry: registry,
-		current:  tally{started: time.Now(), shapes: map[string]*Shape{}},
+		started:  time.Now(),
+		current:  tally{started: time.Now()},
+		totals:   map[Source]*total{},
 		queries: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "shoal_query_duration_seconds", Help: "Time to run an SQL query.", Buckets: buckets}),
 		changes: factory.NewHistogram(prometheus.HistogramOpts{
@@ -121,8 +123,12 @@ func (m *Monitor) Metrics() http.Handler {
 
 // Statement is one run of an SQL statement.
 type Statement struct {
-	Shape, User string
-	Duration    time.Duration
+	Source
+	// Duration is from its start on the node, and Elapsed from when it reached the machine.
+	Duration, Elapsed time.Duration
+	waits.Record
+	// Rows counts those returned or changed.
+	Rows int64
 	// Writes keeps the statement, which waits out the lead, out of the latency of queries.
 	Writes bool
 	Err    error
@@ -138,46 +144,54 @@ func (m *Monitor) Observe(s Statement) {
 	if s.Err != nil {
 		m.statementErrors.WithLabelValues(sqlstate.From(s.Err).Code).Inc()
 	}
-	if m.countStatement(s) {
-		m.log.Warn("slow statement", "statement", s.Shape, "user", s.User, "duration", s.Duration, "failed", s.Err != nil)
-	}
+	m.count(&s, true)
 }
 
-func (m *Monitor) countStatement(s Statement) (logAsSlow bool) {
+func (m *Monitor) count(s *Statement, isSQL bool) {
+	s.Elapsed = max(s.Elapsed, s.Duration)
+	s.Times = s.Times.Within(s.Elapsed)
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	t, text, elapsed := &m.current, s.Shape, s.Duration
+	t := &m.current
 	switch {
 	case s.Writes:
 	case len(t.latencies) < maxLatencies:
-		t.latencies = append(t.latencies, elapsed)
+		t.latencies = append(t.latencies, s.Duration)
 	default:
-		t.latencies[t.statements%maxLatencies] = elapsed
+		t.latencies[t.statements%maxLatencies] = s.Duration
 	}
-	t.statements++
-	shape := t.shapes[text]
-	if shape == nil && len(t.shapes) < maxShapes {
-		shape = &Shape{Text: text}
-		t.shapes[text] = shape
+	if isSQL {
+		t.statements++
+		m.addToTotalLocked(s)
 	}
-	if shape != nil {
-		shape.Runs++
-		shape.Total += elapsed
+	if s.Elapsed >= slowWrite || s.Elapsed >= slowQuery && !s.Writes {
+		m.slow.add(time.Since(m.started), s)
 	}
-	if elapsed < SlowStatement {
-		return false
+	logged := false
+	if isSQL && s.Elapsed >= SlowStatement {
+		t.slowLogs++
+		logged = t.slowLogs <= maxSlowLogs
 	}
-	t.slowLogs++
-	return t.slowLogs <= maxSlowLogs
+	m.mu.Unlock()
+	if logged {
+		details := []any{"statement", s.Shape, "user", s.User, "duration", s.Elapsed, "failed", s.Err != nil}
+		for kind, waited := range s.Times {
+			if waited >= time.Millisecond {
+				details = append(details, waits.Names[kind], waited.Round(time.Millisecond))
+			}
+		}
+		m.log.Warn("slow statement", details...)
+	}
 }
 
-// ObserveWrite counts one line protocol request.
-func (m *Monitor) ObserveWrite(status, saved, refusedLines int, elapsed time.Duration) {
-	m.writes.Observe(elapsed.Seconds())
+// ObserveWrite counts one line protocol request, whose Rows are the readings that it saved.
+func (m *Monitor) ObserveWrite(status, refusedLines int, s Statement) {
+	m.writes.Observe(s.Duration.Seconds())
 	m.writeReplies.WithLabelValues(strconv.Itoa(status)).Inc()
-	m.readings.Add(float64(saved))
+	m.readings.Add(float64(s.Rows))
 	m.refusedLines.Add(float64(refusedLines))
-	m.CountReadings(saved)
+	m.CountReadings(int(s.Rows))
+	s.Writes = true
+	m.count(&s, false)
 }
 
 // CountReadings adds readings that were saved, by any protocol, to the recent rate.
@@ -193,8 +207,9 @@ func (m *Monitor) Recent() Recent {
 	m.mu.Lock()
 	ended, recent := m.current, m.recent
 	elapsed := time.Since(ended.started)
+	var shapes []Shape
 	if elapsed >= Window {
-		m.current = tally{started: time.Now(), shapes: map[string]*Shape{}}
+		m.current, shapes = tally{started: time.Now()}, m.endShapesLocked()
 	}
 	m.mu.Unlock()
 	if elapsed < Window {
@@ -202,6 +217,7 @@ func (m *Monitor) Recent() Recent {
 	}
 
 	recent = ended.summarize(elapsed)
+	recent.Shapes = shapes
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.recent = recent
@@ -217,9 +233,5 @@ func (t *tally) summarize(elapsed time.Duration) Recent {
 		slices.Sort(t.latencies)
 		recent.P50, recent.P99 = t.latencies[n/2], t.latencies[n*99/100]
 	}
-	for _, shape := range t.shapes {
-		recent.Shapes = append(recent.Shapes, *shape)
-	}
-	slices.SortFunc(recent.Shapes, func(a, b Shape) int { return cmp.Compare(b.Total, a.Total) })
 	return recent
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -17,13 +18,13 @@ func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
 		var log bytes.Buffer
 		m := New(slog.New(slog.NewTextHandler(&log, nil)))
 		for range 970 {
-			m.Observe(Statement{Shape: "SELECT ?", Duration: time.Millisecond})
+			m.Observe(Statement{Source: Source{Shape: "SELECT ?"}, Duration: time.Millisecond})
 		}
 		for range 30 {
-			m.Observe(Statement{Shape: "SELECT slow(?)", Duration: time.Second, Err: sqlstate.Errorf(sqlstate.Unavailable, "down")})
+			m.Observe(Statement{Source: Source{Shape: "SELECT slow(?)"}, Duration: time.Second, Err: sqlstate.Errorf(sqlstate.Unavailable, "down")})
 		}
 		for range 1000 {
-			m.Observe(Statement{Shape: "DELETE", Duration: 10 * time.Millisecond, Writes: true})
+			m.Observe(Statement{Source: Source{Shape: "DELETE"}, Duration: 10 * time.Millisecond, Writes: true})
 		}
 		time.Sleep(Window)
 
@@ -43,4 +44,41 @@ func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
 			t.Errorf("the metrics lack %s", want)
 		}
 	})
+}
+
+func TestAFloodOfSlowStatementsIsBoundedAndHidesNoOtherShape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := New(slog.New(slog.DiscardHandler))
+		for range 2000 {
+			for i := range 50 {
+				m.Observe(Statement{Source: Source{Shape: "report"}, Duration: time.Duration(100+i) * time.Millisecond})
+			}
+			m.Observe(Statement{Source: Source{Shape: "panel"}, Duration: slowQuery})
+			m.Observe(Statement{Source: Source{Shape: "quick"}, Duration: slowQuery - 1})
+			time.Sleep(time.Second)
+		}
+		if kept := len(m.Slow(1 << 20)); kept > maxSlow+perSecond {
+			t.Errorf("%d are kept", kept)
+		}
+		var sum time.Duration
+		for _, slow := range m.Slow(perShape + 1) {
+			if sum += slow.Elapsed; slow.Peers != 51 || slow.Age != time.Second {
+				t.Errorf("got %+v", slow)
+			}
+		}
+		if want := (149+148+147)*time.Millisecond + slowQuery; sum != want {
+			t.Errorf("those of the last second took %v, and not %v", sum, want)
+		}
+	})
+}
+
+func TestShapesThatNeverRepeatLeaveTheCostlyOnesCounted(t *testing.T) {
+	m := New(slog.New(slog.DiscardHandler))
+	for i := range 3 * maxTotals {
+		m.Observe(Statement{Source: Source{Shape: "usual"}, Duration: time.Millisecond})
+		m.Observe(Statement{Source: Source{Shape: strconv.Itoa(i)}, Duration: time.Millisecond})
+	}
+	if totals := m.Totals(1 << 20); len(totals) > maxTotals || totals[0].Calls != 3*maxTotals {
+		t.Errorf("%d shapes are counted, first %+v", len(totals), totals[0])
+	}
 }

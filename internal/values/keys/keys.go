@@ -101,6 +101,11 @@ type Span struct {
 // Point returns the span that holds only k.
 func Point(k Key) Span { return Span{k, k.Next()} }
 
+// Clone returns s in memory of its own.
+func (s Span) Clone() Span {
+	return Span{Key(strings.Clone(string(s.Start))), Key(strings.Clone(string(s.End)))}
+}
+
 // Empty reports whether s holds no key.
 func (s Span) Empty() bool { return s.Start >= s.End }
 
