@@ -13,6 +13,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/fault"
+	"shoal/internal/system/monitor"
 )
 
 type nodeOptions struct {
@@ -94,10 +95,11 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 		}
 	}
 	cpu.AddThreads(o.spareThreads)
+	log := monitor.NewLogQueue(command.ErrOrStderr())
 	logging := &slog.HandlerOptions{Level: o.logLevel}
-	o.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), logging))
+	o.config.Logger = slog.New(slog.NewTextHandler(log, logging))
 	if o.logJSON {
-		o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), logging))
+		o.config.Logger = slog.New(slog.NewJSONHandler(log, logging))
 	}
 	// The stack of a statement that panics goes to the default logger.
 	slog.SetDefault(o.config.Logger)
@@ -108,6 +110,7 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 		}
 	}
 	err := node.Run(command.Context(), o.config)
+	log.Flush()
 	if errors.Is(err, node.ErrRemoved) {
 		fmt.Fprintln(command.ErrOrStderr(), err)
 		return nil
