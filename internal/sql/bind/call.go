@@ -51,6 +51,9 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 	if !s.level.clause.sets {
 		b.fail(at, pgerrcode.FeatureNotSupported, "set-returning functions are not allowed in %s", s.level.clause.name)
 	}
+	if f.Fields != nil && node != s.level.fromCall {
+		b.refuse(at, "%s with several columns outside FROM", name)
+	}
 	scan := b.functionScan(at, f, args)
 	for _, earlier := range s.level.sets {
 		if earlier.Func == scan.Func && same(earlier.Args, scan.Args) {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
@@ -206,10 +207,13 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 		b.checkCount(at, len(call.Args), "arrays in unnest")
 		scans = plan.Map(call.Args, func(array *pg.Node) *plan.FunctionScan {
 			f, args := b.resolveCall(&pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{array}, Location: at}, s)
+			if f.Fields != nil {
+				b.refuse(at, "unnest of a timevector beside other arguments")
+			}
 			return b.functionScan(at, f, args)
 		})
 	} else {
-		s.level.clause.sets = true
+		s.level.clause.sets, s.level.fromCall = true, call
 		scalar = b.known(b.expr(expr, s))
 		scans, s.level.sets = s.level.sets, nil
 		if len(scans) > 1 || len(scans) == 1 && scalar != plan.Expr(scans[0].Columns[0]) {
@@ -235,10 +239,21 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	if len(scans) == 1 {
 		r.columns[0].name = cmp.Or(scans[0].Func.ResultName, r.columns[0].name)
 	}
+	if len(scans) == 1 && scans[0].Func.Fields != nil {
+		r.columns = b.recordColumns(at, scans[0])
+	}
 	if node.Ordinality {
 		r.columns = append(r.columns, column{name: "ordinality", expr: number})
 	}
 	return b.finish(r), name
+}
+
+func (b *binder) recordColumns(at int32, scan *plan.FunctionScan) (columns []column) {
+	for i, field := range scan.Func.Fields {
+		position := plan.Const{Value: types.NewInt(int64(i + 1)), Type: types.Int4}
+		columns = append(columns, column{name: field.Name, expr: b.call(at, builtin.FieldName(field.Type), scan.Columns[0], position)})
+	}
+	return columns
 }
 
 func (b *binder) joinExpr(node *pg.JoinExpr, s *scope) source {

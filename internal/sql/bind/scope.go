@@ -51,7 +51,9 @@ type scope struct {
 
 // level is what one SELECT collects while its expressions are bound.
 type level struct {
-	clause clause
+	// fromCall is the function that an item of FROM consists of.
+	fromCall *pg.FuncCall
+	clause   clause
 	// items counts those of FROM.
 	items         int
 	aggregates    []plan.AggregateCall

@@ -29,6 +29,7 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
 		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), regexpFunctions(), arrayFunctions(), seriesFunctions(),
 		frameFunctions(), vectorFunctions(), jsonFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
+		recordFunctions(), areaFunctions(), counterFunctions(), stateFunctions(), []*definition{unnestPoints()},
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}

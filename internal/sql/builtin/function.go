@@ -55,6 +55,8 @@ type Function struct {
 	Result types.Type
 	// ResultName, if it is not empty, names the function's column in FROM.
 	ResultName string
+	// Fields is set if it returns records.
+	Fields []Field
 	// Strict functions return NULL, or no rows, if any argument is NULL.
 	Strict     bool
 	Volatility Volatility

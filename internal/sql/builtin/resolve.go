@@ -33,8 +33,8 @@ var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hyp
 	`^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx|numeric|interval|interpolated|time_bucket|bool(and|or)?)_|^(float[48]|int[248]|bool|text)[a-z_]|` +
 	`^(sha\d+|[gs]et_(bit|byte)|corr|setseed|random_normal|erfc?|l?gamma|cotd|factorial|min_scale|trim_array|timeofday|` +
 	`current_(time|query)|to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|casefold|crc32c?|convert|point|(not)?like|` +
-	`getdatabaseencoding|row_security_active|histogram|time_weight|(gp_)?lttb|asap_smooth|timevector|uddsketch|tdigest|hyperloglog|` +
-	`(i|interpolated_)?(delta|rate)|average|integral|duration_in|num_(changes|resets)|rollup|\w+_agg)$`)
+	`getdatabaseencoding|row_security_active|histogram|gp_lttb|asap_smooth|timevector|uddsketch|tdigest|hyperloglog|` +
+	`(i|extrapolated_)(delta|rate)\w*|slope|intercept|counter_zero_time|with_bounds|state_(at_int|int_timeline)|into_int_values|rollup|\w+_agg)$`)
 
 // lackingForms holds the functions and operators that PostgreSQL has for more kinds of argument than Shoal.
 var lackingForms = []struct {
@@ -72,7 +72,6 @@ var advice = map[string]string{
 	"round":                "To round a float to some decimals, cast it first, as in round(avg(value)::numeric, 2).",
 	"median":               "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value).",
 	"percentile_agg":       "Use percentile_cont(0.95) WITHIN GROUP (ORDER BY value), which is exact.",
-	"lttb":                 "Keep min(value) and max(value) for each time_bucket, so that spikes survive.",
 	"histogram":            "Group by width_bucket(value, low, high, count).",
 	"create_hypertable":    "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
 	"add_retention_policy": "Use ALTER TABLE ... SET (retention = '30 days'). For the table readings, that is also the setting shoal.retention.",

@@ -9,7 +9,7 @@ import (
 
 // canSplit reports whether a call can be computed from results for parts of its group.
 func canSplit(c plan.AggregateCall) bool {
-	return c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && c.Func != plan.ArrayAgg && c.Func != plan.StringAgg && !c.Func.Regression()
+	return c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && c.Func != plan.ArrayAgg && c.Func != plan.StringAgg && !c.Func.Regression() && !c.Func.OverTime()
 }
 
 // partials collects the calls of the lower half of a split aggregate.

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/values/types"
 )
 
@@ -43,6 +44,10 @@ const (
 	PercentileCont
 	PercentileDisc
 	Mode
+	TimeWeight
+	CounterAgg
+	StateAgg
+	LTTB
 
 	// SumCounts adds bigints into a bigint, and is 0 for no rows. Like Spread, it
 	// is only for the optimizer.
@@ -59,6 +64,7 @@ var aggregateNames = [...]string{
 	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
 	CovarPop: "covar_pop", CovarSamp: "covar_samp", Corr: "corr", RegrSlope: "regr_slope", RegrIntercept: "regr_intercept", RegrR2: "regr_r2",
 	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
+	TimeWeight: "time_weight", CounterAgg: "counter_agg", StateAgg: "state_agg", LTTB: "lttb",
 	SumCounts: "sum_counts", Spread: "spread",
 }
 
@@ -100,6 +106,9 @@ func (f AggregateFunc) OrderedSet() bool { return f >= PercentileCont && f <= Mo
 // Regression reports whether f relates two numbers, y and x.
 func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 }
 
+// OverTime reports whether f summarises one signal in the order of time.
+func (f AggregateFunc) OverTime() bool { return f >= TimeWeight && f <= LTTB }
+
 // Signature is the types to which a call's arguments must be cast, and its result's.
 type Signature struct {
 	Args   []types.Type
@@ -113,6 +122,8 @@ func (f AggregateFunc) Resolve(args []types.Type) (Signature, bool) {
 	switch {
 	case f == Count:
 		return Signature{known, types.Int8}, len(args) <= 1
+	case f.OverTime():
+		return f.resolveOverTime(args)
 	case len(args) == 1:
 		return f.resolveUnary(args[0])
 	case len(args) != 2:
@@ -171,6 +182,20 @@ func (f AggregateFunc) resolveUnary(arg types.Type) (Signature, bool) {
 	default:
 		return Signature{}, false
 	}
+}
+
+func (f AggregateFunc) resolveOverTime(args []types.Type) (Signature, bool) {
+	takes := func(result types.Type, args ...types.Type) builtin.Signature {
+		return builtin.Signature{Args: args, Result: result}
+	}
+	const time, float = types.Timestamptz, types.Float8
+	_, chosen, err := builtin.Choose(f.String(), map[AggregateFunc][]builtin.Signature{
+		TimeWeight: {takes(types.TimeWeightSummary, types.Text, time, float)},
+		CounterAgg: {takes(types.CounterSummary, time, float)},
+		StateAgg:   {takes(types.StateAgg, time, types.Text), takes(types.StateAgg, time, types.Int8), takes(types.StateAgg, time, float)},
+		LTTB:       {takes(types.TimeVector, time, float, types.Int8)},
+	}[f], args)
+	return Signature(chosen), err == nil
 }
 
 func resolvePercentile(fraction, item types.Type) (Signature, bool) {

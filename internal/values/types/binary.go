@@ -172,7 +172,7 @@ func readBinary(r *wire.Reader, t Type) (Value, error) {
 			return NewUUID(data), nil
 		}
 		text := string(r.Take(r.Len()))
-		if t == Bytea {
+		if t.holdsBytes() {
 			return NewText(text), nil
 		}
 		if t == Char {

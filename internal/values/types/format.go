@@ -31,7 +31,7 @@ func AppendText(dst []byte, t Type, v Value, zone *Zone) []byte {
 		}
 		return appendArray(dst, t.Elem(), v, zone)
 	default:
-		if t == Bytea {
+		if t.holdsBytes() {
 			return hex.AppendEncode(append(dst, `\x`...), []byte(v.text))
 		}
 		return append(dst, v.text...)
@@ -40,7 +40,7 @@ func AppendText(dst []byte, t Type, v Value, zone *Zone) []byte {
 
 // Format returns what AppendText appends.
 func Format(t Type, v Value, zone *Zone) string {
-	if v.Kind() == KindText && t != Bytea {
+	if v.Kind() == KindText && !t.holdsBytes() {
 		return v.text
 	}
 	var buffer [40]byte

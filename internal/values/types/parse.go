@@ -36,7 +36,7 @@ func ParseText(t Type, input string, zone *Zone) (Value, error) {
 		d, err := ParseInterval(input, Years, Seconds)
 		return NewInterval(d), err
 	case KindText:
-		if t == Bytea {
+		if t.holdsBytes() {
 			return parseBytea(input)
 		}
 		if t == UUID {

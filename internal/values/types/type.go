@@ -83,6 +83,19 @@ const (
 	AnyNonArray Type = 2776
 )
 
+// The types of what aggregates over time return. PostgreSQL leaves their OIDs unused. Clients see bytes, and no table can hold them.
+const (
+	TimeWeightSummary Type = 4081
+	CounterSummary    Type = 4082
+	StateAgg          Type = 4083
+	TimeVector        Type = 4084
+	// Record is a row of a function in FROM.
+	Record Type = 2249
+)
+
+// holdsBytes reports whether t's values are strings that need not be text.
+func (t Type) holdsBytes() bool { return t == Bytea || t >= TimeWeightSummary && t <= TimeVector }
+
 // Category groups the types among which overload resolution may convert. The
 // letters are those of pg_type.typcategory.
 type Category byte
@@ -146,6 +159,11 @@ var scalars = [...]description{
 	{Trigger, "trigger", "trigger", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyElement, "anyelement", "anyelement", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyNonArray, "anynonarray", "anynonarray", KindNull, 4, PseudoCategory, 0, 0},
+	{Record, "record", "record", KindArray, variableSize, PseudoCategory, 0, 0},
+	{TimeWeightSummary, "timeweightsummary", "timeweightsummary", KindText, variableSize, PseudoCategory, 0, 0},
+	{CounterSummary, "countersummary", "countersummary", KindText, variableSize, PseudoCategory, 0, 0},
+	{StateAgg, "stateagg", "stateagg", KindText, variableSize, PseudoCategory, 0, 0},
+	{TimeVector, "timevector_tstz_f64", "timevector_tstz_f64", KindText, variableSize, PseudoCategory, 0, 0},
 	{UUID, "uuid", "uuid", KindText, UUIDBytes, UserCategory, UUIDArray, 0},
 	{Regnamespace, "regnamespace", "regnamespace", KindText, 4, NumberCategory, RegnamespaceArray, 0},
 }

@@ -44,6 +44,8 @@ func New(spec Spec) Accumulator {
 		return &counter{}
 	case spec.Func == plan.ArrayAgg:
 		return &collector{spec: spec}
+	case spec.Func.OverTime():
+		return newSignals(spec)
 	case spec.Func.Regression():
 		return &nullSkipper{Accumulator: &nullSkipper{Accumulator: &regression{function: spec.Func}, tested: 1}}
 	case spec.Func == plan.First || spec.Func == plan.Last:

@@ -1,0 +1,65 @@
+package timeline
+
+import "shoal/internal/values/wire"
+
+// Area is the area under a signal, in its unit times microseconds.
+type Area struct {
+	Ends
+	// Linear joins the points by straight lines. Otherwise each value holds until the next.
+	Linear bool
+	Sum    float64
+}
+
+// NewArea needs at least one point, and no two at one time.
+func NewArea(points []Point, linear bool) Area {
+	a := Area{Ends: Ends{points[0], points[len(points)-1]}, Linear: linear}
+	for i := 1; i < len(points); i++ {
+		a.Sum += a.between(points[i-1], points[i])
+	}
+	return a
+}
+
+func (a Area) between(from, to Point) float64 {
+	height := from.Value
+	if a.Linear {
+		height = (from.Value + to.Value) / 2
+	}
+	return height * float64(to.Time-from.Time)
+}
+
+// at returns the signal at a time between two points.
+func (a Area) at(from, to Point, time int64) Point {
+	if !a.Linear {
+		return Point{time, from.Value}
+	}
+	return Point{time, from.Value + (to.Value-from.Value)*share(from, to, time)}
+}
+
+// Widen extends the area to each edge of its bucket at which the signal is known. A held value needs no next point for that.
+func (a Area) Widen(b Bucket, previous, next *Ends) (Area, error) {
+	if err := b.check(a.Ends, previous, next); err != nil {
+		return a, err
+	}
+	if previous != nil && b.Start < a.First.Time {
+		edge := a.at(previous.Last, a.First, b.Start)
+		a.Sum, a.First = a.Sum+a.between(edge, a.First), edge
+	}
+	edge := Point{b.End, a.Last.Value}
+	if next != nil {
+		edge = a.at(a.Last, next.First, b.End)
+	} else if a.Linear {
+		return a, nil
+	}
+	a.Sum, a.Last = a.Sum+a.between(a.Last, edge), edge
+	return a, nil
+}
+
+// Encode returns what DecodeArea reads.
+func (a Area) Encode() string {
+	return string(wire.AppendFloat(wire.AppendBool(appendPoints(nil, a.First, a.Last), a.Linear), a.Sum))
+}
+
+// DecodeArea reads an Area.
+func DecodeArea(encoded string) (Area, error) {
+	return decode(encoded, func(in *wire.Reader) Area { return Area{Ends{readPoint(in), readPoint(in)}, in.Bool(), in.Float()} })
+}
