@@ -78,6 +78,8 @@ type NodeLoad struct {
 	QueriesPerSecond float64
 	WritesPerSecond  float64
 	QueryP99Millis   float64
+	// FarthestPeerMillis is the network's round trip to the most distant node that this one talks to.
+	FarthestPeerMillis float64
 	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
 	WorkMillisPerSecond float64
 	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a hub does.

@@ -39,7 +39,7 @@ func appendLoad(dst []byte, load backend.NodeLoad) []byte {
 	for _, count := range [...]int64{int64(load.Cores), int64(load.MachineCores), int64(load.Replicas), int64(load.Leaders), load.MemoryBytes, load.DiskBytes, load.Sensors, load.Weight} {
 		dst = wire.AppendInt(dst, count)
 	}
-	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis, load.MachineBusy, load.Fill} {
+	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis, load.MachineBusy, load.Fill, load.FarthestPeerMillis} {
 		dst = wire.AppendFloat(dst, figure)
 	}
 	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
@@ -52,7 +52,7 @@ func readLoad(in *wire.Reader) backend.NodeLoad {
 		Cores: int(in.Int()), MachineCores: int(in.Int()), Replicas: int(in.Int()), Leaders: int(in.Int()),
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
-		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(),
+		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(), FarthestPeerMillis: in.Float(),
 		MemoryFull: in.Bool(), DiskFull: in.Bool(), Room: backend.Room{Measured: in.Bool(), Bytes: in.Int(), Sensors: in.Int()},
 		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), HubsWanted: int(in.Uint()),
 	}

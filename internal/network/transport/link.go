@@ -24,6 +24,8 @@ type link struct {
 	used atomic.Bool
 
 	saidIdle, heardIdle atomic.Bool
+	// socket is that of the connection, for those who only look at it.
+	socket atomic.Pointer[socket]
 
 	mu    sync.Mutex
 	queue queue
@@ -159,6 +161,7 @@ func (l *link) writeAll() {
 
 // run sends what has been queued, and reads until the connection ends.
 func (l *link) run(c *connection) {
+	l.socket.Store(c.socket)
 	t := l.peer.transport
 	defer context.AfterFunc(t.lifetime, c.close)()
 	l.connection = c

@@ -36,7 +36,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 
 func (n *Node) load() backend.NodeLoad {
 	load := n.balancer.Load()
-	load.Cores = cpu.Cores()
+	load.Cores, load.FarthestPeerMillis = cpu.Cores(), n.transport.Farthest().Seconds()*1000
 	lacks := n.ownShortage()
 	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
 	return load

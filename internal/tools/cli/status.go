@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/jackc/pgx/v5"
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	nodesQuery = `SELECT node_id AS node, machine, zone, state, keeper, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
+	nodesQuery = `SELECT node_id AS node, machine, zone, version, state, keeper, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
 		round(queries_per_s)::bigint AS "queries/s", round(writes_per_s)::bigint AS "readings/s", replicas, leaders, sensors,
 		memory_bytes / 1048576 AS "memory MiB", disk_bytes / 1048576 AS "disk MiB", problem
 		FROM shoal.nodes WHERE state <> 'removed' ORDER BY node_id`
@@ -28,7 +30,22 @@ const (
 		SELECT node_id AS node, machine, state,
 			CASE WHEN 2 * live <= total THEN 'no majority: ' ELSE '' END || live || ' of ' || total || ' keepers are live' AS problem
 		FROM keepers, (SELECT count(*) FILTER (WHERE up) AS live, count(*) AS total FROM keepers) counts WHERE NOT up ORDER BY node_id`
+	// Zones of one region are under 5 ms apart.
+	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
+				round(max(farthest_peer_ms))) AS warning
+			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
+		UNION ALL SELECT format('the zone %s holds %s of the clock''s %s keepers, so its loss stops the whole cluster; use three zones', zone, count(*), total)
+			FROM shoal.nodes, (SELECT count(*) FILTER (WHERE keeper) AS total, count(DISTINCT zone) AS zones FROM shoal.nodes WHERE state <> 'removed') counts
+			WHERE keeper AND zones > 1 GROUP BY zone, total HAVING 2 * count(*) > total`
 )
+
+// section is a table of the status, with its key in JSON.
+type section struct{ key, title, query string }
+
+var statusSections = []section{
+	{"nodes", "Nodes", nodesQuery}, {"hottest_ranges", "Hottest ranges", hottestQuery}, {"missing_keepers", "Keepers that the clock lacks", clockQuery},
+	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"warnings", "Warnings", warningsQuery},
+}
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -38,12 +55,14 @@ func newStatusCommand() *cobra.Command {
 		Example: `  shoal status --cluster ./cluster`,
 		Args:    cobra.NoArgs,
 	}
+	asJSON := command.Flags().Bool("json", false, "print one JSON object, with a list of rows for each section")
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
 		return target.With(command.Context(), 0, func(connection *pgx.Conn) error {
-			for _, section := range [][2]string{
-				{"Nodes", nodesQuery}, {"Hottest ranges", hottestQuery}, {"Keepers that the clock lacks", clockQuery}, {"Ranges that lack replicas", weakQuery},
-			} {
-				if err := printSection(command.Context(), command.OutOrStdout(), connection, section[0], section[1]); err != nil {
+			if *asJSON {
+				return printJSON(command.Context(), command.OutOrStdout(), connection)
+			}
+			for _, s := range statusSections {
+				if err := printSection(command.Context(), command.OutOrStdout(), connection, s.title, s.query); err != nil {
 					return err
 				}
 			}
@@ -51,6 +70,27 @@ func newStatusCommand() *cobra.Command {
 		})
 	})
 	return command
+}
+
+// printJSON spells a heading such as "cpu ms/s" as cpu_ms_per_s.
+func printJSON(ctx context.Context, out io.Writer, connection *pgx.Conn) error {
+	spelling, status := strings.NewReplacer(" ", "_", "/", "_per_", "MiB", "mib"), map[string][]map[string]any{}
+	for _, s := range statusSections {
+		rows, _ := connection.Query(ctx, s.query) // CollectRows returns its error.
+		var err error
+		status[s.key], err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (map[string]any, error) {
+			values, err := row.Values()
+			named := map[string]any{}
+			for i, value := range values {
+				named[spelling.Replace(row.FieldDescriptions()[i].Name)] = value
+			}
+			return named, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(out).Encode(status)
 }
 
 func printSection(ctx context.Context, out io.Writer, connection *pgx.Conn, title, query string) error {

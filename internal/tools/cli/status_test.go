@@ -2,12 +2,16 @@ package cli_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 
 	"shoal/internal/control/meta"
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/cli/clitest"
 )
@@ -37,4 +41,29 @@ func TestStatusShowsAClockThatLacksKeepers(t *testing.T) {
 	await(`(?s)draining[^\n]*does not answer.* 2 of 3 keepers are live`)
 	cluster.Crash(1)
 	await("no majority: 1 of 3 keepers are live")
+}
+
+func TestStatusWarnsOfAZoneWithMostKeepers(t *testing.T) {
+	zones := []string{"north", "north", "south"}
+	cluster := nodetest.Start(t, 3, func(config *node.Config) { config.Zone, zones = zones[0], zones[1:] })
+	cluster.Eventually(func(ctx context.Context) error {
+		output, err := exec.CommandContext(ctx, clitest.Program(t), "status", "--json", "--url", cluster.SQLURL(0)).Output()
+		var status struct {
+			Nodes []struct {
+				Node      int
+				MemoryMiB int `json:"memory_mib"`
+			}
+			Warnings   []struct{ Warning string }
+			WeakRanges []any `json:"weak_ranges"`
+		}
+		if err = errors.Join(err, json.Unmarshal(output, &status)); err != nil || len(status.Nodes) != 3 || status.Nodes[2].MemoryMiB == 0 || status.WeakRanges == nil ||
+			len(status.Warnings) != 1 || !strings.Contains(status.Warnings[0].Warning, "north holds 2 of the clock's 3 keepers") {
+			return fmt.Errorf("status gave %s, %w", output, err)
+		}
+		var measured bool
+		if err := cluster.Connect(0).QueryRow(ctx, "SELECT min(farthest_peer_ms) > 0 FROM shoal.nodes").Scan(&measured); !measured {
+			return fmt.Errorf("some node has measured no round trip: %w", err)
+		}
+		return nil
+	})
 }
