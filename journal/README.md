@@ -82,6 +82,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Changing rows without locks](sql-writes.md)
 - [Transactions that meet](contention.md)
 - [What a commit checks](commit-races.md)
+- [DROP and TRUNCATE: a lock and a barrier](locks-and-barriers.md)
 - [Work in proportion to the rows](row-keys.md)
 - [Default ids](sequences.md)
 - [Sharing a join's right side](shared-joins.md)

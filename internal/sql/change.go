@@ -95,7 +95,7 @@ func (r *rowChange) moves() bool { return r.new != nil && r.newID != r.oldID }
 type storedRows map[rowID][]types.Value
 
 func (c *change) run(x *execution) (tag string, err error) {
-	if err := x.checkWritable(string(c.Kind)); err != nil {
+	if err := cmp.Or(x.checkWritable(string(c.Kind)), x.admitWrite(c.Table)); err != nil {
 		return "", err
 	}
 	x.change = c
@@ -112,6 +112,9 @@ func (c *change) run(x *execution) (tag string, err error) {
 		err = c.deleteReadings(x)
 	default:
 		err = c.insertReadings(x)
+	}
+	if x.alone() {
+		err = x.mayWait(err)
 	}
 	if c.Kind == bind.Insert {
 		return countTag("INSERT 0", x.rows), err

@@ -116,7 +116,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 		return "", sqlstate.Errorf(pgerrcode.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name)
 	}
 	// This may take another snapshot, which the arguments must read too.
-	if err := x.planOpen(p); err != nil {
+	if err := x.plan(p); err != nil {
 		return "", withoutPosition(err)
 	}
 	arguments, err := bind.Arguments(x.catalog, x.source, node.Params, p.Parameters)

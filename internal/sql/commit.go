@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -37,23 +36,12 @@ func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
 
 // saveRowsAfter is saveRows after a prelude, whose step runs at most once for all the attempts.
 func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work workFunc) error {
-	var tables []catalog.TableID
-	stamp, saved, err := e.attemptRows(ctx, after, func(newest storedRows, moved bool) ([]backend.Mutation, error) {
-		mutations, err := work(newest, moved)
-		if len(mutations) > 0 {
-			tables = backend.TablesChangedBy(mutations)
-		}
-		return mutations, err
-	})
+	stamp, saved, err := e.attemptRows(ctx, after, work)
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return blameContention(ctx, err)
 	}
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
-	if late == nil {
-		// So may a result with no change, and those rows may go with their table.
-		late = backend.ConfirmWrite(e.config.Schema.Catalog(), tables...)
-	}
 	if saved && late != nil {
 		return partly("the rows were saved", late)
 	}
@@ -126,7 +114,7 @@ func (e *Engine) attemptRows(ctx context.Context, after backend.Prelude, work wo
 }
 
 func (e *Engine) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
-	if after.Stamp == 0 && after.Step == nil && len(after.Fence.Tables) == 0 {
+	if after.Stamp == 0 && after.Step == nil && after.Holder == 0 {
 		return e.config.Writer.Save(ctx, mutations)
 	}
 	cpu.From(ctx).Pause()

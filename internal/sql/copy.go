@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -122,7 +123,7 @@ type copyIn struct {
 }
 
 func (c *copyIn) run(x *execution) (tag string, err error) {
-	if err := x.checkWritable("COPY FROM"); err != nil {
+	if err := cmp.Or(x.checkWritable("COPY FROM"), x.admitWrite(c.Table)); err != nil {
 		return "", err
 	}
 	if c.backfills && !x.aloneWithReadings() {

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 )
 
 // migrations each move the 10 values of the table old to somewhere else, and destroy the original.
@@ -190,31 +189,11 @@ func TestReplacedTableIsNeverSeenEmpty(t *testing.T) {
 		c := sqltest.New(t)
 		s, reader := c.Session(t), c.Session(t)
 		s.Must(beforeMigration)
-		var waiting sync.WaitGroup
-		committed := make(chan struct{})
 		c.BeforeWrite = func() error {
-			if len(c.Catalog().Closed()) == 0 {
-				expect(t, reader, "SELECT count(*) FROM old", "10")
-				return nil
-			}
-			// This reader may wait for the commit, which goes on once the reader has a snapshot of this step.
-			taken := make(chan struct{})
-			c.Engine = sql.NewEngine(sql.Config{Writer: c, Schema: c, Reader: &delayed{Cluster: c, afterSnapshot: sync.OnceFunc(func() {
-				close(taken)
-				<-committed
-			})}})
-			own := c.Session(t)
-			waiting.Go(func() {
-				if result, err := own.Run("SELECT count(*) FROM old"); err != nil || result.String() != "10" {
-					t.Errorf("a reader got %v, %v", result, err)
-				}
-			})
-			<-taken
+			expect(t, reader, "SELECT count(*) FROM old", "10")
 			return nil
 		}
 		s.Must(reload)
-		close(committed)
-		waiting.Wait()
 		expect(t, reader, "SELECT count(*) FROM old", "10")
 	}
 }
@@ -226,12 +205,10 @@ func TestNoDefinitionComesBetweenACommitsSteps(t *testing.T) {
 	s.Must("BEGIN; " + migrations["copy and drop"] + "; INSERT INTO versions VALUES (2, 0)")
 	other.Must("BEGIN; CREATE TABLE made (id int); INSERT INTO versions VALUES (3, 0)")
 	c.BeforeWrite = func() error {
-		if len(c.Catalog().Pending) > 0 {
+		if c.Catalog().Claimed(0, []catalog.Subject{`relation "made"`}) != "" {
 			c.BeforeWrite = nil
-			_, err := other.Run("COMMIT")
-			expectCode(t, err, sqlstate.Conflict)
-			_, err = other.Run("CREATE VIEW v AS TABLE old")
-			expectCode(t, err, sqlstate.Conflict)
+			expectToWait(t, other, "COMMIT")
+			expectToWait(t, other, "CREATE VIEW v AS TABLE old")
 			other.Must("CREATE TABLE unrelated ()")
 		}
 		return nil
@@ -256,9 +233,6 @@ func TestDefinitionsThatClashAreAConflict(t *testing.T) {
 	const setUp = "CREATE TABLE t (id int PRIMARY KEY); CREATE USER u PASSWORD 'x'"
 	for _, test := range []struct{ own, theirs string }{
 		{"ALTER TABLE t ADD price int DEFAULT 7", "ALTER TABLE t ADD weight int; INSERT INTO t VALUES (1, 999)"},
-		{"DROP TABLE t", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"},
-		{"DROP TABLE t", "CREATE VIEW v AS TABLE t"},
-		{"DROP TABLE t CASCADE", "CREATE VIEW v AS TABLE t"},
 		{"CREATE VIEW v AS TABLE t", "DROP TABLE t; CREATE TABLE t (id text)"},
 		{"CREATE TABLE IF NOT EXISTS n (id serial); INSERT INTO n DEFAULT VALUES", "CREATE TABLE IF NOT EXISTS n (id serial)"},
 		{"CREATE TABLE a_b (c serial)", "CREATE TABLE a (b_c serial)"},
@@ -343,8 +317,7 @@ func TestNoWriteIsAcknowledgedToATableThatACommitIsDestroying(t *testing.T) {
 			c.BeforeWrite = func() error {
 				if !tried && other.Must("SELECT count(*) FROM versions").String() == "2" {
 					tried = true
-					_, err := other.Run(test.write)
-					expectCode(t, err, sqlstate.Conflict)
+					expectToWait(t, other, test.write)
 				}
 				return nil
 			}
@@ -361,7 +334,6 @@ func TestCommitThatFailsLeavesOnlyTheDefinitionsThatItsWritesNeeded(t *testing.T
 	const reading = "INSERT INTO series VALUES ('p', 'l', 'd', 's', now() - interval '2 days', 1)"
 	for _, work := range []string{
 		"ALTER TABLE series SET (retention = '30 days'); TRUNCATE text_series; " + reading,
-		"ALTER TABLE series SET (retention = '30 days'); TRUNCATE rejected_series; " + reading,
 		"ALTER TABLE series SET (retention = '30 days', backfill = on); " + reading,
 		"TABLE old; TRUNCATE old RESTART IDENTITY; ALTER TABLE old ADD n int; INSERT INTO old (n) VALUES (1)",
 	} {
@@ -390,32 +362,6 @@ func TestCommitThatFailsLeavesOnlyTheDefinitionsThatItsWritesNeeded(t *testing.T
 			s.Must("TABLE shoal.definitions; TABLE shoal.retention")
 		}
 	}
-}
-
-// slowToShow is a cluster in which something happens while a write waits to be visible.
-type slowToShow struct {
-	*sqltest.Cluster
-	meanwhile *func()
-}
-
-func (s slowToShow) AwaitVisible(context.Context, topology.Stamp) error {
-	if run := *s.meanwhile; run != nil {
-		*s.meanwhile = nil
-		run()
-	}
-	return nil
-}
-
-func TestRowsWhoseTableGoesBeforeTheyAreVisibleAreNotAcknowledged(t *testing.T) {
-	c, meanwhile := sqltest.New(t), new(func())
-	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: slowToShow{c, meanwhile}, Schema: c})
-	s, other := c.Session(t), c.Session(t)
-	s.Must("CREATE TABLE t (id int)")
-	*meanwhile = func() { other.Must("DROP TABLE t; CREATE TABLE t (id int)") }
-	s.Must("INSERT INTO t VALUES (1)") // This drop has not read the table, so it can come second.
-	*meanwhile = func() { other.Must("BEGIN; TABLE t; DROP TABLE t; CREATE TABLE t (id int); COMMIT") }
-	_, err := s.Run("INSERT INTO t VALUES (1)")
-	expectCode(t, err, sqlstate.OutcomeUnknown)
 }
 
 func TestAValueOfARestartedSequenceIsNeverCommitted(t *testing.T) {

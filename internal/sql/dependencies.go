@@ -41,15 +41,6 @@ func (d *dependencies) add(c *catalog.Catalog, name string) {
 	}
 }
 
-func (d *dependencies) tables() (ids []catalog.TableID) {
-	for _, r := range d.relations {
-		if r.table != nil {
-			ids = append(ids, r.table.ID)
-		}
-	}
-	return ids
-}
-
 // fits reports whether planning the statement against c would give the same plan.
 func (s *statement) fits(c *catalog.Catalog) bool {
 	return c.Version != privateVersion && c.Version == s.version || s.dependencies != nil && s.dependencies.holdIn(c)

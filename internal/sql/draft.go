@@ -2,17 +2,16 @@ package sql
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -21,8 +20,6 @@ const (
 	maxEdits = 1000
 	// privateVersion is that of a transaction's own catalog. No plan is cached under it.
 	privateVersion = math.MaxUint64
-	// A definition waits up to claimWait for a commit that has claimed its subject, and looks again every claimPoll.
-	claimWait, claimPoll = time.Second, 10 * time.Millisecond
 )
 
 // definitions is what a transaction has done to the catalog. What it points to never changes,
@@ -31,10 +28,8 @@ type definitions struct {
 	// catalog is base with the transaction's edits. base is as new as its last snapshot.
 	base, catalog *catalog.Catalog
 	edits         int
-	// emptied has the tables of rows that TRUNCATE gave a private id, under that id.
-	emptied map[catalog.TableID]emptiedTable
-	// replaced has the digests of the tables that it read, and then dropped or truncated.
-	replaced map[catalog.TableID]replacedTable
+	// emptied has the stored id of each table of rows that TRUNCATE gave a private one, under that.
+	emptied map[catalog.TableID]catalog.TableID
 }
 
 func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }
@@ -68,26 +63,34 @@ func (x *execution) CheckFreeable(table string) error {
 	return x.checkWritable("shoal.free_expired")
 }
 
+// errNeedsBarrier refuses to remove a table of rows at once.
+var errNeedsBarrier = errors.New("the edit needs a barrier")
+
 // editCatalog changes the catalog, at once or when the transaction commits.
 func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
-	if !x.alone() {
-		return x.editPrivately(edit)
+	if x.alone() {
+		if err := x.editAtOnce(edit); !errors.Is(err, errNeedsBarrier) {
+			return err
+		}
 	}
-	return x.editAtOnce(edit)
+	return x.editPrivately(edit)
 }
 
-// editAtOnce commits a definition by itself.
+// editAtOnce commits a definition by itself. It needs no lock, since no write can come between it and its commit.
 func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
-	return awaitClaims(x.ctx, func() error {
+	return awaitLocks(x.ctx, func(again bool) error {
+		if again {
+			x.restartDeadline()
+		}
 		return x.ChangeCatalog(func(c *catalog.Catalog) error {
-			if len(c.Pending) == 0 {
-				return edit(c)
-			}
-			before := c.Clone()
+			draft := catalog.Draft{Base: c.Clone(), Edited: c}
 			if err := edit(c); err != nil {
 				return err
 			}
-			return checkUnclaimed(c, catalog.Draft{Base: before, Edited: c})
+			if len(slices.DeleteFunc(draft.Removed(), hasReadings)) > 0 {
+				return errNeedsBarrier
+			}
+			return checkUnclaimed(c, 0, draft)
 		})
 	})
 }
@@ -101,13 +104,18 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	if err := edit(private); err != nil {
 		return err
 	}
+	if draft := (catalog.Draft{Base: x.catalog, Edited: private}); len(slices.DeleteFunc(draft.Removed(), t.pending.holds)) > 0 {
+		if err := x.lock(draft); err != nil {
+			return err
+		}
+		return x.editPrivately(edit)
+	}
 	if t.base == nil {
 		t.base = x.catalog
 	}
-	before := x.catalog
 	t.catalog, x.catalog = private, private
 	t.edits++
-	return x.noteReplaced(before)
+	return nil
 }
 
 // snapshotCatalog returns the catalog of the statement's snapshot, with the transaction's own changes.
@@ -127,12 +135,17 @@ func (x *execution) snapshotCatalog() (*catalog.Catalog, error) {
 	return t.catalog, nil
 }
 
-// renewSnapshot gives a running statement a new snapshot, if its plan fits that too.
-func (x *execution) renewSnapshot(uses *dependencies) (err error) {
-	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
-		return err
+// renewCatalog gives a running statement a new snapshot.
+func (x *execution) renewCatalog() (err error) {
+	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err == nil {
+		x.catalog, err = x.snapshotCatalog()
 	}
-	if x.catalog, err = x.snapshotCatalog(); err != nil {
+	return err
+}
+
+// renewSnapshot is renewCatalog for a statement whose plan must fit that too.
+func (x *execution) renewSnapshot(uses *dependencies) error {
+	if err := x.renewCatalog(); err != nil {
 		return err
 	}
 	if !uses.holdIn(x.catalog) {
@@ -140,7 +153,7 @@ func (x *execution) renewSnapshot(uses *dependencies) (err error) {
 		err.Hint = retryHint
 		return err
 	}
-	return cmp.Or(x.authorize(x.session.transaction.role), checkOpen(x.snapshot.Catalog, uses.tables()))
+	return x.authorize(x.session.transaction.role)
 }
 
 func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
@@ -150,39 +163,4 @@ func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
 		return err
 	}
 	return define.CheckSize(c)
-}
-
-// claimedError refuses a definition whose subject a pending commit has.
-type claimedError struct{ subject catalog.Subject }
-
-func (e claimedError) Error() string {
-	return "another transaction is committing a change of " + string(e.subject)
-}
-
-func checkUnclaimed(c *catalog.Catalog, d catalog.Draft) error {
-	if subject := c.Claimed(d.Subjects()); subject != "" {
-		return claimedError{subject}
-	}
-	return nil
-}
-
-// awaitClaims repeats a change of the catalog while it meets a pending commit.
-func awaitClaims(ctx context.Context, change func() error) error {
-	for began := time.Now(); ; {
-		err := change()
-		if _, claimed := errors.AsType[claimedError](err); !claimed {
-			return err
-		}
-		if time.Since(began) > claimWait {
-			refusal := sqlstate.Errorf(sqlstate.Conflict, "%v", err)
-			refusal.Hint = retryHint
-			return refusal
-		}
-		cpu.From(ctx).Pause()
-		select {
-		case <-time.After(claimPoll):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
 }

@@ -71,9 +71,7 @@ type Engine struct {
 	// counters holds a *counter for the id of each sequence that has been used.
 	counters sync.Map
 	// holds has the *hold of each session as a key.
-	holds sync.Map
-	// closing has the key of each commit that is running here and may have closed tables.
-	closing  sync.Map
+	holds    sync.Map
 	turns    turns
 	sessions *activity.Registry
 }

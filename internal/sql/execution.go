@@ -167,6 +167,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		x.allotments = nil
 	}
 	x.returnUnused()
+	t.sink = x.sink
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
@@ -207,7 +208,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 			return tag, err
 		}
 	}
-	if err := x.planOpen(p); err != nil {
+	if err := x.plan(p); err != nil {
 		return "", err
 	}
 	if columns := x.columns(p.statement); p.described && p.statement.borrowedColumns != nil && columns != nil && !slices.Equal(columns, p.Columns) {
@@ -217,7 +218,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 			return "", err
 		}
 	}
-	return x.run(p, args)
+	return x.runUnlocked(p, args)
 }
 
 // plan brings p's plan up to date, and takes a snapshot if it needs one.
@@ -318,10 +319,10 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	x.first = x.first || !x.session.transaction.queried
 	x.session.join(x.snapshot, s.readsTime)
-	if err := cmp.Or(x.authorize(s.role), checkOpen(x.snapshot.Catalog, s.tables)); err != nil {
+	if err := x.authorize(s.role); err != nil {
 		return "", err
 	}
-	if len(s.tables) > 0 && x.snapshot.Catalog != nil {
+	if s.usesTables && x.snapshot.Catalog != nil {
 		// The table that has taken such a one's name lacks the transaction's own writes.
 		if err := backend.CheckTables(x.snapshot.Catalog, x.session.transaction.writes.tables...); err != nil {
 			return "", err

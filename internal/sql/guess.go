@@ -36,7 +36,7 @@ func (x *execution) guess(p *Prepared) bool {
 		return false
 	}
 	x.catalog = snapshot.Catalog
-	if x.replan(p) != nil || !p.statement.onlyReads || checkOpen(snapshot.Catalog, p.statement.tables) != nil {
+	if x.replan(p) != nil || !p.statement.onlyReads {
 		return false
 	}
 	x.snapshot = snapshot

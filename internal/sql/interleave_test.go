@@ -165,6 +165,8 @@ type modelSession struct {
 	began      int
 	repeatable bool
 	ran        []ranOperation
+	// lockedAtFirst has the tables that were locked when it began.
+	lockedAtFirst map[string]bool
 }
 
 // clashes reports whether another session has since replaced a table that the transaction replaces.
@@ -179,12 +181,24 @@ func (s *modelSession) lostWrites(m *serialModel) bool {
 
 // interleaving runs sessions against a cluster and a model, a statement at a time.
 type interleaving struct {
-	t       *testing.T
-	random  *rand.Rand
-	cluster *sqltest.Cluster
-	spare   *sqltest.Session
-	model   *serialModel
-	history []string
+	t        *testing.T
+	random   *rand.Rand
+	cluster  *sqltest.Cluster
+	spare    *sqltest.Session
+	model    *serialModel
+	history  []string
+	sessions []*modelSession
+}
+
+// locked returns the tables that sessions other than own have dropped, and not yet committed.
+func (x *interleaving) locked(own *modelSession) map[string]bool {
+	tables := map[string]bool{}
+	for _, s := range x.sessions {
+		for _, r := range s.ran {
+			tables[r.table] = tables[r.table] || r.recreates && s != own
+		}
+	}
+	return tables
 }
 
 func (x *interleaving) run(s *sqltest.Session, text string) string {
@@ -209,9 +223,13 @@ func (x *interleaving) contents() (all string) {
 }
 
 // race runs a statement by itself, and another between its read and its write. They must
-// look as if they had run in some order, except that a dropped table fails the first.
+// look as if they had run in some order.
 func (x *interleaving) race(s *sqltest.Session) {
 	own, rival, rivalTold := drawOperation(x.random, 2*x.model.step), drawOperation(x.random, 2*x.model.step+1), ""
+	if x.locked(nil)[own.table] {
+		expectToWait(x.t, s, own.text)
+		return
+	}
 	for rival.table != own.table {
 		rival = drawOperation(x.random, 2*x.model.step+1)
 	}
@@ -225,14 +243,9 @@ func (x *interleaving) race(s *sqltest.Session) {
 	x.cluster.BeforeWrite = nil
 	contents, first, second := x.contents(), x.model.clone(), x.model.clone()
 	switch {
-	case raced && rival.recreates:
-		x.model.apply(rival, nil)
-		if told != sqlstate.Conflict {
-			x.fail("a write to a dropped table was told %q", told)
-		}
 	case (!raced || first.apply(rival, nil) == rivalTold) && first.apply(own, nil) == told && first.contents() == contents:
 		x.model = first
-	case raced && !own.recreates && second.apply(own, nil) == told && second.apply(rival, nil) == rivalTold && second.contents() == contents:
+	case raced && !own.recreates && !rival.recreates && second.apply(own, nil) == told && second.apply(rival, nil) == rivalTold && second.contents() == contents:
 		x.model = second
 	default:
 		x.fail("no order gives\n%s", contents)
@@ -244,7 +257,10 @@ func (x *interleaving) commit(s *modelSession) {
 	told, before := x.run(s.Session, "COMMIT"), x.model.clone()
 	disturbed := false
 	for _, r := range s.ran {
-		disturbed = disturbed || before.made[r.table] > s.began
+		disturbed = disturbed || before.made[r.table] > s.began || x.locked(s)[r.table]
+		if told == "" && r.told != "" && x.locked(s)[r.table] {
+			x.fail("a write to %s was acknowledged while that was locked", r.table)
+		}
 		for k := range modelKeys {
 			disturbed = disturbed || before.written[fmt.Sprint(r.table, k)] > s.began
 		}
@@ -288,13 +304,19 @@ func (x *interleaving) advance(s *modelSession) {
 	case s.began == 0 && choice < 3:
 		x.race(s.Session)
 	case s.began == 0:
-		s.began, s.repeatable = x.model.step, choice == 3
+		s.began, s.repeatable, s.lockedAtFirst = x.model.step, choice == 3, x.locked(s)
 		x.run(s.Session, "BEGIN"+map[bool]string{true: " ISOLATION LEVEL REPEATABLE READ"}[s.repeatable]+"; SELECT FROM equipment")
 	case choice < 2:
 		x.commit(s)
 	default:
 		o := drawOperation(x.random, 2*x.model.step)
-		if told := x.run(s.Session, o.text); told == duplicateKey || told == sqlstate.Conflict && (s.clashes(x.model) || s.lostWrites(x.model)) {
+		if x.locked(s)[o.table] && (!s.repeatable || o.recreates) {
+			// It would wait, unless it has a reason to fail at once.
+			break
+		}
+		outdated := s.repeatable && (s.lockedAtFirst[o.table] || o.recreates && x.model.made[o.table] > s.began)
+		hasRead := s.repeatable && o.recreates && slices.ContainsFunc(s.ran, func(r ranOperation) bool { return r.table == o.table })
+		if told := x.run(s.Session, o.text); told == duplicateKey || told == "25001" && hasRead || told == sqlstate.Conflict && (outdated || s.lostWrites(x.model)) {
 			x.run(s.Session, "ROLLBACK")
 			s.began, s.ran = 0, nil
 		} else {
@@ -314,9 +336,9 @@ func interleave(t *testing.T, seed, steps int, c *sqltest.Cluster, connect func(
 		x.spare.Must(modelTables[name].create)
 		x.model.tables[name] = map[int]modelRow{}
 	}
-	sessions := []*modelSession{{Session: connect()}, {Session: connect()}, {Session: connect()}}
+	x.sessions = []*modelSession{{Session: connect()}, {Session: connect()}, {Session: connect()}}
 	for range steps {
-		x.advance(sessions[x.random.IntN(len(sessions))])
+		x.advance(x.sessions[x.random.IntN(len(x.sessions))])
 	}
 }
 

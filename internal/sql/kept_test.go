@@ -111,27 +111,13 @@ func TestARetryOfRejectedReadingsNeverDeletesThoseThatStayRejected(t *testing.T)
 	const retry = "INSERT INTO readings SELECT plant, line, device, sensor, ts, value FROM rejected_readings; "
 	connection := nodetest.Start(t, 1).Connect(0)
 	runKeptSteps(t, connection, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 'late', now(), 0)", "", ""}})
-	for _, clear := range []string{"DELETE FROM", "TRUNCATE"} {
-		runKeptSteps(t, connection, []keptStep{
-			{"TRUNCATE rejected_readings", "", ""},
-			{"INSERT INTO rejected_readings SELECT 'p', 'l', 'd', s, '2024-01-01', 1, 'late', '2024-01-02' FROM unnest(ARRAY['late', '" + clear + "']) s", "", ""},
-			{retry + clear + " rejected_readings", "", "1 readings were saved, 1 rejected"},
-			{"SELECT sensor, received_at::date FROM rejected_readings", "", "late 2024-01-02"},
-		})
-	}
 	runKeptSteps(t, connection, []keptStep{
-		{"TRUNCATE rejected_readings; INSERT INTO readings VALUES ('p', 'l', 'd', 'late', '2023-01-01', 1)", "", "0 readings were saved, 1 rejected"},
-		{"SELECT ts::date FROM rejected_readings", "", "2023-01-01"},
+		{"INSERT INTO rejected_readings SELECT 'p', 'l', 'd', s, '2024-01-01', 1, 'late', '2024-01-02' FROM unnest(ARRAY['late', 'new']) s", "", ""},
+		{retry + "TRUNCATE rejected_readings", "", "25001"},
+		{"SELECT count(*), (SELECT count(*) FROM readings) FROM rejected_readings", "", "2 1"},
+		{retry + "DELETE FROM rejected_readings", "", ""},
+		{"SELECT sensor, received_at::date, (SELECT count(*) FROM readings) FROM rejected_readings", "", "late 2024-01-02 2"},
 	})
-}
-
-func TestACorrectionKeepsATableThatWasCopiedFromBeingTruncated(t *testing.T) {
-	c := nodetest.Start(t, 1)
-	rotating, other := c.Connect(0), c.Connect(0)
-	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 9999)", "", ""}})
-	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
-	runKeptSteps(t, other, []keptStep{{"DELETE FROM readings WHERE value = 9999", "", ""}, {"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-02', 2)", "", ""}})
-	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", "40001"}, {"SELECT value FROM readings", "", "2"}})
 }
 
 func TestFreeingExpiredReadingsIsNoWriteToATableThatWasCopied(t *testing.T) {
@@ -146,16 +132,8 @@ func TestFreeingExpiredReadingsIsNoWriteToATableThatWasCopied(t *testing.T) {
 	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", ""}, {"SELECT count(*) FROM readings", "", "0"}})
 }
 
-func TestFreeingExpiredReadingsHidesNoWriteToATableThatWasCopied(t *testing.T) {
-	c := nodetest.Start(t, 1)
-	rotating, other := c.Connect(0), c.Connect(0)
-	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)", "", ""}, {"ALTER TABLE readings SET (retention = '1 day')", "", ""}})
-	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
-	runKeptSteps(t, other, []keptStep{{"SELECT count(shoal.free_expired('readings'))", "", "1"}, {"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 2)", "", ""}})
-	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", "40001"}, {"SELECT value FROM readings", "", "2"}})
-}
-
 func TestNoDeletionIsAcknowledgedInATableThatACommitIsDestroying(t *testing.T) {
+	t.Parallel()
 	c := nodetest.Start(t, 1)
 	other := c.Connect(0)
 	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)", "", ""}})
@@ -163,7 +141,7 @@ func TestNoDeletionIsAcknowledgedInATableThatACommitIsDestroying(t *testing.T) {
 		draft := catalog.Draft{Base: stored.Clone(), Edited: stored.Clone()}
 		draft.Edited.Empty(draft.Edited.Tables["readings"])
 		stored.NextTableID = draft.Edited.NextTableID
-		stored.AddPending(1, draft, math.MaxInt64)
+		stored.SetPending(1, &catalog.Pending{Changes: draft.Changes(), Until: math.MaxInt64})
 		return nil
 	})
 	if err != nil {

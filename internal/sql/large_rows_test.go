@@ -28,7 +28,7 @@ func (c *weighing) SaveAfter(ctx context.Context, mutations []backend.Mutation, 
 }
 
 func TestACommitSaysHowLargeTheRowsAreThatItReplaces(t *testing.T) {
-	for _, text := range []string{"DELETE FROM docs", "UPDATE docs SET body = ''", "BEGIN; DELETE FROM docs; INSERT INTO docs VALUES (1); COMMIT", "BEGIN; TRUNCATE docs; COMMIT"} {
+	for _, text := range []string{"DELETE FROM docs", "UPDATE docs SET body = ''", "BEGIN; DELETE FROM docs; INSERT INTO docs VALUES (1); COMMIT", "TRUNCATE docs; INSERT INTO equipment VALUES ('p', 'l', 'd')"} {
 		c := sqltest.New(t)
 		c.Session(t).Must("CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs SELECT g, repeat('x', 100000) FROM generate_series(1, 10) g")
 		node := &weighing{Cluster: c}

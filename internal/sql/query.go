@@ -26,7 +26,6 @@ type program struct {
 	compiled atomic.Pointer[exec.Query]
 	// tables are the stored tables that it reads.
 	tables []*catalog.Table
-	ids    []catalog.TableID
 	// virtual is set if it reads tables whose rows the session supplies.
 	virtual bool
 	// changesSession is set if a row that nobody reads must not be computed.
@@ -39,7 +38,7 @@ func newProgram(logical plan.Node) *program {
 		switch n := n.(type) {
 		case *plan.Scan:
 			if !slices.Contains(p.tables, n.Table) {
-				p.tables, p.ids = append(p.tables, n.Table), append(p.ids, n.Table.ID)
+				p.tables = append(p.tables, n.Table)
 			}
 		case *plan.Virtual:
 			p.virtual = true
@@ -75,10 +74,6 @@ func (x *execution) compile(p *program) (*exec.Query, error) {
 func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 	compiled, err := x.compile(p)
 	if err != nil {
-		return err
-	}
-	// It may be no part of the statement's plan, such as a later row of a long INSERT.
-	if err := checkOpen(x.snapshot.Catalog, p.ids); err != nil {
 		return err
 	}
 	defer x.holdForCalls(p)()

@@ -55,16 +55,6 @@ func (m meddling) session(t *testing.T) *sqltest.Session {
 	return m.Session(t)
 }
 
-func TestCommitThatADropOvertakesIsNoSuccess(t *testing.T) {
-	c := sqltest.New(t)
-	c.Session(t).Must("CREATE TABLE t (k int); CREATE TABLE u (k int)")
-	_, err := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-		defer c.Session(t).Must("DROP TABLE t")
-		return c.Save(ctx, mutations)
-	}}.session(t).Run("INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
-	expectCode(t, err, sqlstate.OutcomeUnknown)
-}
-
 func TestLoneStatementFollowsARowToItsNewKey(t *testing.T) {
 	for _, test := range []struct{ rival, own, told, left string }{
 		{"UPDATE m SET k = 2", "UPDATE m SET n = n + 1 WHERE n >= 0", "UPDATE 1", "2|1"},

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -18,18 +17,11 @@ import (
 	"shoal/internal/values/types"
 )
 
-const (
-	// A commit is taken to have died after pendingLease, and leasePerByte more for each byte of its changes.
-	pendingLease, leasePerByte = 10 * time.Second, 500 * time.Nanosecond
-	// settleWait is how long a commit that a fault has ended waits to be tidied away. Its refusal must not be late.
-	settleWait = 100 * time.Millisecond
-)
-
 // saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
 // they go in an order in which nothing is destroyed until all that may replace it is stored:
 //
 //  1. The commit becomes pending in the catalog. Its new tables get ids but no names, and no other
-//     definition can come in the way of its own. The tables that it will destroy take no more writes.
+//     definition can come in the way of its own. The tables that it will destroy are locked already.
 //  2. Its rows are checked and held.
 //  3. Whatever its writes need of the definitions is stored, and then its readings.
 //  4. Its rows are committed, all at once.
@@ -41,36 +33,30 @@ type saver struct {
 	*transaction
 	session *Session
 	config  *Config
-	// draft is the definitions, and pending the commit's key in the catalog, or 0.
-	draft   catalog.Draft
-	pending uint64
+	// draft is the definitions.
+	draft catalog.Draft
+	// defined says that there are any to store.
+	defined bool
 	// fresh lists the pending tables. Nobody else can see what is written to them.
 	fresh []catalog.TableID
 	// truncated lists the tables whose rows it deletes.
 	truncated []catalog.TableID
-	// discarded has its first change to each row of the stored tables that it then dropped or truncated.
-	discarded map[catalog.TableID][]backend.Mutation
 	// saved names the parts that others can see already, and inDoubt says that they may see one more.
-	saved   []string
-	inDoubt bool
-	// decided is set once the verdict may have been saved.
-	decided    bool
+	saved      []string
+	inDoubt    bool
 	rejections []backend.Rejection
 }
 
-// save stores the transaction's work, and uses it up. It succeeds only if the tables outlast it.
+// save stores the transaction's work, and uses it up.
 func (s *Session) save(ctx context.Context) error {
 	v := &saver{transaction: &s.transaction, session: s, config: &s.engine.config}
-	if v.catalog != nil {
-		defer func() { s.engine.closing.Delete(v.pending) }()
-		if err := v.begin(ctx); err != nil {
-			return v.fail(ctx, err)
-		}
+	if err := v.begin(ctx); err != nil {
+		return v.fail(err)
 	}
 	if err := v.saveWrites(ctx); err != nil {
-		return v.fail(ctx, err)
+		return v.fail(err)
 	}
-	if v.pending != 0 {
+	if v.pending != nil {
 		// Nothing but a fault may stop a commit that has come this far.
 		ctx = context.WithoutCancel(ctx)
 		if backend.TimesheetOf(ctx).Age() >= refusalLimit {
@@ -78,20 +64,18 @@ func (s *Session) save(ctx context.Context) error {
 			ctx = backend.WithArrival(ctx, arrival(time.Now()))
 		}
 		if err := v.saveDefinitions(ctx); err != nil {
-			return v.fail(ctx, err)
+			return v.fail(err)
 		}
-	}
-	if err := v.finish(ctx); err != nil {
-		return partly("the transaction was saved", err)
+		v.forgetPending()
 	}
 	return v.reportRejections()
 }
 
 // changeCatalog stores an edit, if the session may still do all that its transaction did.
 func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return awaitClaims(ctx, func() error {
+	return awaitLocks(ctx, func(bool) error {
 		return v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-			if err := cmp.Or(v.session.authorize(c, v.role), backend.CheckTables(c, v.writes.tables...), checkUnclaimed(c, v.draft)); err != nil {
+			if err := cmp.Or(v.session.authorize(c, v.role), backend.CheckTables(c, v.writes.tables...), checkUnclaimed(c, v.pending.holder(), v.draft)); err != nil {
 				return err
 			}
 			return edit(c)
@@ -100,45 +84,72 @@ func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 }
 
 // begin takes the first step. If the transaction has nothing but definitions, that stores them.
-func (v *saver) begin(ctx context.Context) (err error) {
-	v.draft = v.definitions.draft()
-	v.discardWrites()
-	if err := v.deleteEmptied(ctx); err != nil {
+func (v *saver) begin(ctx context.Context) error {
+	if v.draft = v.definitions.draft(); v.catalog == nil || len(v.draft.Removed()) == 0 {
+		// Its locks were taken under savepoints that it has rolled back to.
+		v.session.abandonPending(true)
+	}
+	if v.catalog == nil {
+		return nil
+	}
+	if err := cmp.Or(v.discardWrites(), v.deleteEmptied(ctx)); err != nil {
 		return err
 	}
-	if v.writes.empty() && len(v.replaced)+len(v.discarded) == 0 {
-		return v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+	if v.writes.empty() {
+		err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+			if v.pending != nil && !c.EndPending(v.pending.key, false, 0) {
+				return errLapsed
+			}
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
+		if err == nil {
+			v.forgetPending()
+		}
+		v.defined = true
+		return err
 	}
-	if len(v.draft.Subjects()) == 0 {
+	if v.pending == nil && len(v.draft.Subjects()) == 0 {
 		return nil
 	}
 	var ids map[catalog.TableID]catalog.TableID
-	key, lease := rand.Uint64()|1, pendingLease+time.Duration(v.heldBytes)*leasePerByte
-	err = v.changeCatalog(ctx, func(c *catalog.Catalog) error {
-		now := v.config.Schema.Now()
+	err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 		ids = v.draft.IssueIDs(c)
 		numbered := v.draft.Renumbered(ids)
-		if err := applyDraft(c.Clone(), numbered, now); err != nil {
+		if err := applyDraft(c.Clone(), numbered, v.config.Schema.Now()); err != nil {
 			return err
 		}
-		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
-		for _, id := range v.copied() {
-			c.LastCopied = max(c.LastCopied, id)
-		}
-		c.AddPending(key, numbered, now+lease.Microseconds())
-		return nil
+		return v.session.record(c, func(p *catalog.Pending) {
+			p.Changes, p.Subjects, p.Locked = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects()), v.truncated
+		})
 	})
 	if err != nil {
 		return unseen(err)
 	}
-	v.draft = v.draft.Renumbered(ids)
+	v.draft, v.fresh, v.defined, v.pending.recorded = v.draft.Renumbered(ids), slices.Collect(maps.Values(ids)), true, true
 	v.writes.renumber(ids)
-	if err := v.sealDoomed(ctx); err != nil {
-		return err
+	return nil
+}
+
+// discardWrites drops the writes to the tables that the transaction has removed. But the client was told that it had changed their
+// stored rows, and its other writes may rest on that. So those rows are written as they were, which fails if another has changed them.
+func (v *saver) discardWrites() error {
+	removed := func(id catalog.TableID) bool {
+		return v.catalog.TableByID(id) == nil && (id >= catalog.FirstPrivateID || v.base.TableByID(id) != nil)
 	}
-	return v.checkDiscarded(ctx)
+	checked := slices.DeleteFunc(slices.Clone(v.writes.mutations()), func(m backend.Mutation) bool { return m.Table >= catalog.FirstPrivateID || !removed(m.Table) })
+	v.writes.discard(removed)
+	for _, id := range v.writes.tables {
+		if old := v.base.TableByID(id); old != nil && old.Rejected != 0 && removed(old.Rejected) {
+			err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot both write to table %q and truncate its rejected readings", old.Name)
+			err.Hint = "Use DELETE, or two transactions."
+			return err
+		}
+	}
+	for _, m := range checked {
+		m.New, m.Moves = m.Old[:min(len(m.Old), len(v.base.TableByID(m.Table).Columns))], false
+		v.writes.setRow(mutationID(&m), m)
+	}
+	return nil
 }
 
 // deletesRows reports whether the transaction deletes a stored row.
@@ -164,32 +175,19 @@ func (v *saver) visible(tables []catalog.TableID) bool {
 // saveWrites takes the steps from the second to the fourth.
 func (v *saver) saveWrites(ctx context.Context) error {
 	var needed catalog.Changes
-	if v.pending != 0 {
+	if v.pending != nil {
 		needed = v.draft.Needed(v.widened(), len(v.writes.readings) > 0)
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
-		if err := v.checkReplaced(ctx, len(v.writes.readings) == 0); err != nil {
-			return err
-		}
-		if defines || len(v.writes.readings) > 0 {
-			// The fence comes after these are saved, and a conflict is better found before.
-			if err := v.checkNoneArrived(ctx); err != nil {
-				return err
-			}
-		}
 		if defines {
 			if err := v.saveNeeded(ctx, needed); err != nil {
 				return err
 			}
 		}
 		err := v.saveReadings(ctx)
-		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || len(v.writes.log) > 0) {
+		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != nil || len(v.writes.log) > 0) {
 			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors or layers that a node has no memory for, so the commit went no further", refused)
-		}
-		if err == nil && len(v.writes.readings) > 0 {
-			// Saving them may have taken long.
-			return v.checkReplaced(ctx, true)
 		}
 		return err
 	}
@@ -197,20 +195,20 @@ func (v *saver) saveWrites(ctx context.Context) error {
 		return third()
 	}
 	switch {
-	case len(v.truncated)+len(v.replaced) > 0:
 	case !defines && len(v.writes.readings) == 0:
 		third = nil
-	case v.pending == 0 && !v.copiesReadings && !v.deletesRows():
+	case v.pending == nil && !v.copiesReadings && !v.deletesRows():
 		return v.saveRowsFirst(ctx)
 	}
-	decides := v.pending != 0 && v.visible(backend.TablesChangedBy(v.writes.log))
+	decides := v.pending != nil && v.visible(backend.TablesChangedBy(v.writes.log))
 	if decides {
-		m := verdict(v.pending, verdictCommitted)
+		m := verdict(v.pending.key, verdictCommitted)
 		v.writes.setRow(mutationID(&m), m)
 	}
 	err := v.saveRows(ctx, third)
-	v.decided = decides && (err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown))
-	if v.pending != 0 && !decides && !v.inDoubt {
+	if decides {
+		v.pending.decided = err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	} else if v.pending != nil && !v.inDoubt {
 		return unseen(err)
 	}
 	return err
@@ -230,11 +228,11 @@ func (v *saver) saveRows(ctx context.Context, step func() error) error {
 		}
 		return mutations, err
 	}
-	fenced := backend.Prelude{Fence: v.truncationFence(ctx)}
+	plain := backend.Prelude{Holder: v.pending.holder()}
 	if step == nil {
-		return v.session.engine.saveRowsAfter(ctx, fenced, work)
+		return v.session.engine.saveRowsAfter(ctx, plain, work)
 	}
-	err := v.session.engine.saveRowsAfter(ctx, backend.Prelude{Fence: fenced.Fence, Step: func() error {
+	err := v.session.engine.saveRowsAfter(ctx, backend.Prelude{Holder: plain.Holder, Step: func() error {
 		if err := step(); err != nil {
 			return err
 		}
@@ -244,7 +242,7 @@ func (v *saver) saveRows(ctx context.Context, step func() error) error {
 		return nil
 	}}, work)
 	if errors.Is(err, errSpared) {
-		return v.session.engine.saveRowsAfter(ctx, fenced, work)
+		return v.session.engine.saveRowsAfter(ctx, plain, work)
 	}
 	return err
 }
@@ -268,7 +266,7 @@ func (v *saver) rejectedRows() map[rowID]bool {
 // saveRowsFirst lets whoever sees a reading find the rows that came with it.
 func (v *saver) saveRowsFirst(ctx context.Context) error {
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
-	if err := backend.AdmitWrite(v.session.newestCatalog(), v.writes.tables...); err != nil {
+	if err := backend.AdmitWrite(v.session.newestCatalog(), 0, v.writes.tables...); err != nil {
 		return err
 	}
 	if err := v.note("rows", v.saveRows(ctx, nil)); err != nil {
@@ -288,11 +286,9 @@ func (v *saver) widened() (tables []catalog.TableID) {
 	return tables
 }
 
-var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the commit took so long that it was taken to have died")
-
 func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 	err := v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if c.Pending[v.pending] == nil {
+		if c.Pending[v.pending.key] == nil {
 			return errLapsed
 		}
 		needed.Apply(c, v.config.Schema.Now())
@@ -315,7 +311,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 		return nil
 	}
 	v.rejections, err = v.config.Writer.WriteReadings(ctx, v.writes.readings)
-	if v.pending == 0 || v.visible(backend.TablesOf(nil, v.writes.readings)) {
+	if v.pending == nil || v.visible(backend.TablesOf(nil, v.writes.readings)) {
 		err = v.note("readings", err)
 	} else {
 		err = unseen(err)
@@ -324,15 +320,15 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 }
 
 func (v *saver) saveDefinitions(ctx context.Context) error {
-	if v.decided {
-		if err := v.session.engine.endPending(ctx, v.pending, true); err != nil {
+	if v.pending.decided {
+		if err := v.session.engine.endPending(ctx, v.pending.key, true); err != nil {
 			v.saved = nil
 			return partly("the transaction has committed, and its definitions will take effect once the cluster can store them", err)
 		}
 		return nil
 	}
 	return v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if !c.EndPending(v.pending, true, v.config.Schema.Now()) {
+		if !c.EndPending(v.pending.key, true, v.config.Schema.Now()) {
 			return errLapsed
 		}
 		return nil
@@ -340,65 +336,29 @@ func (v *saver) saveDefinitions(ctx context.Context) error {
 }
 
 // fail ends a commit that could not take a step, and returns an error that says what it leaves.
-func (v *saver) fail(ctx context.Context, err error) error {
+func (v *saver) fail(err error) error {
 	if len(v.saved) > 0 {
 		err = partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
 	}
-	if v.pending == 0 {
-		return err
-	}
-	done, e, key, decided := make(chan struct{}), v.session.engine, v.pending, v.decided
-	go func() {
-		defer close(done)
-		// If this fails, the commit lapses.
-		if own := backend.WithArrival(context.Background(), arrival(time.Now())); decided {
-			_ = e.Settle(own, key)
-		} else {
-			_ = e.endPending(own, key, false)
-		}
-	}()
-	v.session.Pause()
-	var limit <-chan time.Time
-	if !sqlstate.Is(err, sqlstate.Conflict) {
-		limit = time.After(settleWait)
-	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-	case <-limit:
-	}
+	v.session.abandonPending(sqlstate.Is(err, sqlstate.Conflict))
 	return err
 }
 
-// finish follows the last step.
-func (v *saver) finish(ctx context.Context) error {
-	tables := slices.DeleteFunc(slices.Clone(v.writes.tables), func(id catalog.TableID) bool { return id == catalog.SequenceTable })
-	if len(tables) < 2 {
-		return nil
-	}
-	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
-	snapshot, err := v.config.Reader.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	return backend.CheckTables(snapshot.Catalog, tables...)
-}
-
+// reportRejections fails a commit only if it has saved nothing, since clients take an ordinary error for a rollback.
 func (v *saver) reportRejections() error {
 	var outcome readingsOutcome
 	outcome.add(len(v.writes.readings), v.rejections)
 	err := outcome.err("reading")
-	if err == nil || v.pending == 0 && len(v.writes.log) == 0 {
+	switch {
+	case err == nil || outcome.saved == 0 && !v.defined && len(v.writes.log) == 0:
 		return err
+	case outcome.refused > 0:
+		return partly("part of the transaction was saved", err)
 	}
-	// The client must not take this for a rollback, and run the transaction again.
-	told := sqlstate.From(err)
-	if len(v.writes.log) > 0 {
-		told.Message = "the transaction's rows were saved; " + told.Message
-	} else {
-		told.Message = "the transaction's definitions were saved; " + told.Message
+	if !v.session.settings.current.HidesWarnings {
+		v.sink.Notice("WARNING", sqlstate.From(err))
 	}
-	return told
+	return nil
 }
 
 // partly returns the error of work that failed after some of it was saved, if any was.

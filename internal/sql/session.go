@@ -332,7 +332,9 @@ func (s *Session) Close() {
 // Fail fails the transaction, after an error that the caller raised itself.
 func (s *Session) Fail() {
 	if s.transaction.explicit {
-		s.transaction.failed = true
+		if s.transaction.failed = true; len(s.transaction.savepoints) == 0 {
+			s.abandonPending(false)
+		}
 	} else {
 		s.rollback()
 	}

@@ -28,8 +28,8 @@ type statement struct {
 	dependencies *dependencies
 
 	parameters []types.Type
-	// tables are the stored ones that it reads or changes.
-	tables []catalog.TableID
+	// usesTables is set if it reads or changes a stored one.
+	usesTables bool
 	// columns is nil if there is no result.
 	columns []Column
 	role    catalog.Role
@@ -185,7 +185,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		p.change = newChange(p.catalog, bound, query)
 		p.run = p.change.run
 	}
-	p.noteTables(query, bound.Change)
+	p.usesTables = p.usesTables || len(query.tables) > 0 || bound.Change != nil
 	_, err = query.compile(p.effort)
 	return query, err
 }

@@ -48,6 +48,10 @@ type transaction struct {
 	read []catalog.TableID
 	// copiesReadings is set once it has made readings of what it read from a table.
 	copiesReadings bool
+	// pending outlasts savepoints, and so do its locks.
+	pending *pending
+	// sink is that of its last statement.
+	sink Sink
 	work
 }
 
@@ -196,9 +200,11 @@ func (x *execution) end(node *pg.TransactionStmt) (tag string, err error) {
 		x.warn(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress")
 	}
 	if s.transaction.failed || node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
+		s.abandonPending(true)
 		s.rollback()
 		return "ROLLBACK", nil
 	}
+	s.transaction.sink = x.sink
 	return "COMMIT", s.commit(x.ctx)
 }
 

@@ -12,37 +12,19 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
-// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings keeps that id, and so does one whose
-// sequences restart, or one of rejected readings that the commit adds none to. Any other has it only until the commit,
-// which deletes the old rows instead, so that this is atomic with the transaction's other rows.
+// TRUNCATE gives a table a new id, under which nothing is stored. That is a definition, which others see after the transaction's rows.
+// So if it changes rows of tables that stay, the commit gives the id back and deletes the old rows together with those.
 
 // truncation is the plan of a TRUNCATE.
 type truncation struct {
-	// The tables of readings, those of rejected readings, those that restart, and the rest.
-	readings, rejected, restarted, rows []string
+	// The tables of readings or rejected readings, those that restart, and the rest.
+	readings, restarted, rows []string
 }
-
-// emptiedTable is a table whose rows the commit is to delete.
-type emptiedTable struct {
-	id catalog.TableID
-	// seen is the stamp of the TRUNCATE. A row that is written later makes the commit fail.
-	seen topology.Stamp
-	// replaceable says that the table may keep its new id instead.
-	replaceable bool
-	// alone says that the TRUNCATE is a transaction by itself, and so can replace the table if the commit is too large.
-	alone bool
-}
-
-// maxLoneExcessBytes bounds the large rows that a TRUNCATE by itself deletes. Replicas write each again to delete it.
-const maxLoneExcessBytes = 4 << 20
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 	var u truncation
@@ -59,7 +41,7 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 		case table.Kind == catalog.SeriesTable:
 			role, u.readings = catalog.AdminRole, append(u.readings, table.Name)
 		case p.catalog.Owner(table) != nil:
-			u.rejected = append(u.rejected, table.Name)
+			u.readings = append(u.readings, table.Name)
 		case node.RestartSeqs && define.HasSequence(table):
 			u.restarted = append(u.restarted, table.Name)
 		default:
@@ -75,27 +57,21 @@ func (u *truncation) run(x *execution) error {
 	if err := x.checkWritable("TRUNCATE"); err != nil {
 		return err
 	}
-	if !x.alone() {
-		return u.runPrivately(x)
-	}
-	if len(u.readings)+len(u.rejected)+len(u.restarted) > 0 {
-		return x.editAtOnce(u.edit)
-	}
-	if err := u.runPrivately(x); err != nil {
-		return err
-	}
-	x.session.recent = sharedSnapshot{}
-	err := x.session.save(x.ctx)
-	x.session.transaction.work = work{}
-	if sqlstate.Is(err, sqlstate.Conflict) || sqlstate.Is(err, sqlstate.PastLimit) {
-		// New ids empty the tables however busy or large they are.
-		return x.editAtOnce(u.edit)
+	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}
+	err := x.editCatalog(func(c *catalog.Catalog) error {
+		clear(stored)
+		maps.Copy(stored, t.emptied)
+		return u.edit(c, stored)
+	})
+	if err == nil && t.catalog != nil {
+		t.emptied = stored
 	}
 	return err
 }
 
-func (u *truncation) edit(c *catalog.Catalog) error {
-	for _, name := range slices.Concat(u.readings, u.rejected) {
+// edit empties the tables, and adds the plain ones to emptied.
+func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalog.TableID) error {
+	for _, name := range u.readings {
 		if err := define.Truncate(c, name); err != nil {
 			return err
 		}
@@ -110,171 +86,50 @@ func (u *truncation) edit(c *catalog.Catalog) error {
 		if table == nil {
 			return errConflict()
 		}
-		c.Empty(table)
-	}
-	return nil
-}
-
-func (u *truncation) runPrivately(x *execution) error {
-	t, before, alone := &x.session.transaction, x.catalog, x.alone()
-	if err := x.editPrivately(u.edit); err != nil {
-		return err
-	}
-	emptied := map[catalog.TableID]emptiedTable{}
-	maps.Copy(emptied, t.emptied)
-	for _, name := range slices.Concat(u.rows, u.rejected) {
-		old, id := before.Tables[name].ID, t.catalog.Tables[name].ID
-		if earlier, again := emptied[old]; again {
-			// The transaction has seen none of the others' rows since the first time.
-			emptied[id] = earlier
-		} else if old < catalog.FirstPrivateID {
-			emptied[id] = emptiedTable{old, x.snapshot.Stamp, slices.Contains(u.rejected, name), alone}
+		stored := cmp.Or(emptied[table.ID], table.ID)
+		if c.Empty(table); stored < catalog.FirstPrivateID {
+			emptied[table.ID] = stored
 		}
 	}
-	t.emptied = emptied
 	return nil
 }
 
-// deleteEmptied gives the truncated tables their ids back, and adds the deletion of their rows to the writes.
+// deleteEmptied gives the truncated tables their ids back, and adds the deletion of their rows to the writes. Their locks keep those rows as they are.
 func (v *saver) deleteEmptied(ctx context.Context) error {
-	ids := map[catalog.TableID]catalog.TableID{}
-	for private, table := range v.emptied {
-		if emptied := v.catalog.TableByID(private); emptied != nil && (!table.replaceable || v.rejectsInto(emptied)) {
-			ids[private] = table.id
-		}
+	ids := maps.Clone(v.emptied)
+	maps.DeleteFunc(ids, func(private, _ catalog.TableID) bool { return v.catalog.TableByID(private) == nil })
+	stays := func(m backend.Mutation) bool {
+		return m.Table < catalog.FirstPrivateID && v.catalog.TableByID(m.Table) != nil
 	}
-	if len(ids) == 0 {
+	if len(ids) == 0 || !slices.ContainsFunc(v.writes.log, stays) {
 		return nil
 	}
 	backend.TimesheetOf(ctx).ExpectManySteps()
-	v.draft = v.draft.Renumbered(ids)
-	v.writes.renumber(ids)
-	v.truncated = slices.Sorted(maps.Values(ids))
-	if err := v.addTruncationMarks(ctx, v.truncated); err != nil {
-		return err
-	}
 	snapshot, err := v.config.Reader.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	for private, id := range ids {
-		// A row that another has deleted is not listed, so no conflict would show that.
-		if err := v.checkDigest(ctx, snapshot, id); err != nil {
-			return err
-		}
-		err := v.eachKey(ctx, snapshot, id, func(row rowID) error {
-			v.writes.replaceStored(row, v.emptied[private].seen)
-			return v.session.charge(rowBytes + len(row.key))
+	v.draft, v.truncated = v.draft.Renumbered(ids), slices.Sorted(maps.Values(ids))
+	added := slices.DeleteFunc(slices.Clone(v.writes.mutations()), func(m backend.Mutation) bool { return ids[m.Table] == 0 })
+	v.writes.discard(func(id catalog.TableID) bool { return ids[id] != 0 })
+	for _, id := range v.truncated {
+		stored := v.base.TableByID(id)
+		err := v.session.queryUnhidden(ctx, snapshot, id, bind.Rows(stored), func(row []types.Value) error {
+			key, excess := identify(stored, row), excessOf(row)
+			v.writes.setRow(key, backend.Mutation{Old: []types.Value{}, Seen: snapshot.Stamp, StoredExcess: excess})
+			return v.session.charge(rowBytes + len(key.key) + excess)
 		})
-		if err == nil {
-			err = v.expectDiscarded(id)
-		}
-		mark := truncationMark(id)
-		if err == nil {
-			mark.StoredExcess, err = v.chargeLargeRows(ctx, snapshot, id, v.emptied[private].alone)
-		}
-		if err != nil {
+		if sqlstate.Is(err, sqlstate.PastLimit) {
+			tooLarge := sqlstate.Errorf(sqlstate.PastLimit, "table %q is too large to truncate in a transaction that changes rows of other tables", stored.Name)
+			tooLarge.Hint = "Change those in a transaction of their own."
+			return tooLarge
+		} else if err != nil {
 			return err
 		}
-		mark.Old, mark.Seen = []types.Value{}, snapshot.Stamp
-		v.writes.setRow(mutationID(&mark), mark)
-		v.writes.touch(id)
+	}
+	for _, m := range added {
+		m.Table = ids[m.Table]
+		v.writes.setRow(mutationID(&m), m)
 	}
 	return nil
-}
-
-// chargeLargeRows counts what the keys of a truncated table do not show of the cost of deleting its rows, and returns that.
-func (v *saver) chargeLargeRows(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, alone bool) (excess int, _ error) {
-	// The transaction may have changed the columns since it emptied the table.
-	stored := snapshot.Catalog.TableByID(id)
-	if stored == nil {
-		return 0, nil
-	}
-	tooLarge := sqlstate.Errorf(sqlstate.PastLimit, "the rows of table %q are too large to delete in one commit", stored.Name)
-	tooLarge.Hint = "Run the TRUNCATE by itself, outside a transaction block."
-	err := v.session.queryUnhidden(ctx, snapshot, id, bind.Rows(stored), func(row []types.Value) error {
-		if excess += excessOf(row); alone && excess > maxLoneExcessBytes {
-			return tooLarge
-		}
-		return v.session.chargeFound(row)
-	})
-	// Replacing the table needs no memory for its rows.
-	if sqlstate.Is(err, sqlstate.PastLimit) || alone && sqlstate.Is(err, sqlstate.Overloaded) {
-		return 0, tooLarge
-	}
-	return excess, err
-}
-
-// rejectsInto reports whether the commit has readings that would be rejected into a table under its old id.
-func (v *saver) rejectsInto(table *catalog.Table) bool {
-	owner := v.catalog.Owner(table)
-	return owner != nil && owner.ID < catalog.FirstPrivateID && slices.Contains(v.writes.tables, owner.ID)
-}
-
-// truncationMark is a row that each truncation of a table writes. Of two that commit at once, neither
-// finds the other's new rows, so they must meet here.
-func truncationMark(table catalog.TableID) backend.Mutation {
-	return ownRow("truncate", uint64(table), 0)
-}
-
-// addTruncationMarks makes sure that the tables' marks exist, and are visible.
-func (v *saver) addTruncationMarks(ctx context.Context, tables []catalog.TableID) error {
-	return unseen(v.session.engine.saveRows(ctx, func(found storedRows, _ bool) ([]backend.Mutation, error) {
-		return slices.DeleteFunc(plan.Map(tables, truncationMark), func(m backend.Mutation) bool { return found[mutationID(&m)] != nil }), nil
-	}))
-}
-
-// truncationFence keeps new keys out of the truncated tables, which holding their rows does not.
-func (v *saver) truncationFence(ctx context.Context) backend.Fence {
-	fence := backend.Fence{Check: func() error {
-		defer v.session.Pause()
-		return v.checkNoneArrived(ctx)
-	}}
-	for _, id := range v.truncated {
-		fence.Tables = append(fence.Tables, fencedTable(v.draft.Edited.TableByID(id)))
-	}
-	return fence
-}
-
-func fencedTable(table *catalog.Table) backend.FencedTable {
-	if table.Kind == catalog.GlobalTable {
-		return backend.FencedTable{ID: table.ID, Span: keys.Point(keys.Global)}
-	}
-	return backend.FencedTable{ID: table.ID, Span: keys.Prefix()}
-}
-
-// checkNoneArrived fails if a truncated table has gained a row since deleteEmptied, other than the commit's own rejected readings.
-func (v *saver) checkNoneArrived(ctx context.Context) error {
-	if len(v.truncated) == 0 {
-		return nil
-	}
-	own := v.rejectedRows()
-	snapshot, err := v.config.Reader.Snapshot(ctx)
-	for _, id := range v.truncated {
-		if err != nil {
-			break
-		}
-		err = v.eachKey(ctx, snapshot, id, func(row rowID) error {
-			if _, written := v.writes.newest[row]; !written && !own[row] {
-				return errConflict()
-			}
-			return nil
-		})
-	}
-	return err
-}
-
-// eachKey visits every row that a table has in a snapshot, even those that its retention hides.
-func (v *saver) eachKey(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, visit func(rowID) error) error {
-	if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
-		return err
-	}
-	table := v.draft.Edited.TableByID(id)
-	row := make([]types.Value, len(table.Columns))
-	return v.session.queryUnhidden(ctx, snapshot, id, bind.Keys(table), func(key []types.Value) error {
-		for i, position := range table.PrimaryKey {
-			row[position] = key[i]
-		}
-		return visit(identify(table, row))
-	})
 }

@@ -9,7 +9,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -102,16 +101,6 @@ func (w *writeSet) mutations() []backend.Mutation {
 		}
 	}
 	return net
-}
-
-// replaceStored says that a row is stored under a key, and has no version above seen. Unless the
-// changes put another there, they delete it.
-func (w *writeSet) replaceStored(id rowID, seen topology.Stamp) {
-	if i, ok := w.newest[id]; ok {
-		w.log[i].Old, w.log[i].Seen, w.log[i].Moves = []types.Value{}, seen, false
-	} else {
-		w.setRow(id, backend.Mutation{Old: []types.Value{}, Seen: seen})
-	}
 }
 
 // discard drops the changes to some tables. No savepoint holds afterwards.

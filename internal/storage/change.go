@@ -74,6 +74,8 @@ func (c *changer) apply() command.Result {
 		c.settleRecord()
 		c.liftFences()
 		return c.resolveSome()
+	case command.Barrier:
+		return c.barrier()
 	case command.Fence:
 		return c.fence()
 	case command.DropTable:
@@ -196,6 +198,18 @@ func (c *changer) decide(recorded command.Decision) (result command.Result) {
 	return result
 }
 
+// barrier is raised even if it is Blocked, so that the intents in its way can only become fewer.
+func (c *changer) barrier() command.Result {
+	if !c.r.span.Covers(c.Span) {
+		return status(command.OutOfSpan)
+	}
+	c.r.barrier = max(c.r.barrier, c.Catalog)
+	if row, found := c.r.intents.firstOf(c.Tables); found {
+		return command.Result{Status: command.Blocked, Blocker: c.get(row).Request}
+	}
+	return status(command.Done)
+}
+
 // settleRecord replaces a pending record with the decision of a Resolve.
 func (c *changer) settleRecord() {
 	if c.r.span.Contains(c.Request.Anchor) && c.recorded().Outcome.Pending() {
@@ -242,6 +256,9 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 	if !c.inSpan() {
 		return nil, status(command.OutOfSpan)
 	}
+	if c.Catalog < c.r.barrier {
+		return nil, status(command.Outdated)
+	}
 	var result command.Result
 	chains, heldBytes, reportedBytes := make([]rows.Chain, 0, len(c.Mutations)), 0, 0
 	for i := 0; i < len(c.Mutations) && reportedBytes < maxCheckedBytes; i++ {
@@ -251,7 +268,6 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 			chains, heldBytes = append(chains, chain), heldBytes+chainBytes(&chain)
 		}
 		if slices.Contains(c.r.dropped, m.Table) {
-			// A seal still refuses the request, or its other rows would be saved without this one.
 			if blocked, fenced := c.fencedOut(m.Table, c.Request.ID); fenced {
 				return nil, blocked
 			}

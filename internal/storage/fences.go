@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"bytes"
-	"maps"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"shoal/internal/storage/command"
@@ -10,6 +10,9 @@ import (
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
+
+// Only release 0.3.0 laid fences. A replica that applies its log must still answer as the others did. What is left
+// after that belongs to commits that have died, and any writer that meets it ends them.
 
 // fence is a request's intent on every key of a table, also those that have no row. It covers the whole range, and
 // both parts of a split. It lasts until the request is resolved, or can no longer commit.
@@ -30,9 +33,11 @@ func (all fences) without(ended func(fence) bool) fences {
 
 func (f fence) lapsedAt(stamp topology.Stamp) bool { return stamp > f.request.Deadline }
 
-// givesWayTo reports whether a later seal does all that f does. Those of failed commits would otherwise pile up before the next writer.
+// isSeal reports whether a fence is one that the next of its kind replaces.
+func isSeal(id command.RequestID) bool { return binary.BigEndian.Uint32(id[12:]) == math.MaxInt32 }
+
 func (f fence) givesWayTo(table catalog.TableID, later command.Request) bool {
-	return f.table == table && f.request.ID.IsSeal() && later.ID.IsSeal() && f.request.Deadline < later.Deadline
+	return f.table == table && isSeal(f.request.ID) && isSeal(later.ID) && f.request.Deadline < later.Deadline
 }
 
 func (all fences) append(dst []byte) []byte {
@@ -64,7 +69,7 @@ func (c *changer) fencedOut(table catalog.TableID, own command.RequestID) (_ com
 	return command.Result{}, false
 }
 
-// fence leaves its fence even if it is Blocked, so that the intents in its way can only become fewer.
+// fence always answers Done, as nobody awaits its result any more.
 func (c *changer) fence() command.Result {
 	if !c.r.span.Covers(c.Span) {
 		return status(command.OutOfSpan)
@@ -73,15 +78,6 @@ func (c *changer) fence() command.Result {
 		return status(command.Expired)
 	}
 	c.r.fences = union(c.r.fences.without(func(f fence) bool { return f.lapsedAt(c.stamp) || f.givesWayTo(c.Table, c.Request) }), fence{c.Table, c.Request})
-	byID := func(a, b command.RequestID) int { return bytes.Compare(a[:], b[:]) }
-	for _, id := range slices.SortedFunc(maps.Keys(c.r.intents.requests), byID) {
-		if id.Commit() == c.Request.ID.Commit() {
-			continue
-		}
-		if row, found := c.r.intents.firstOf(id, c.Table); found {
-			return command.Result{Status: command.Blocked, Blocker: c.get(row).Request}
-		}
-	}
 	return status(command.Done)
 }
 

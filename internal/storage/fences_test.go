@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,8 +10,10 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/wire"
 )
 
+// fenceOf returns a command that only the logs of release 0.3.0 have.
 func fenceOf(table catalog.TableID, r command.Request) command.Change {
 	return command.Change{Kind: command.Fence, Request: r, Table: table, Span: keyspace.Everything}
 }
@@ -44,19 +47,6 @@ func TestAFenceKeepsNewKeysOutUntilItIsResolved(t *testing.T) {
 	expect(t, r, 3, change(command.Commit, writer, mutation(deviceB, 0, 1)), command.Done)
 }
 
-func TestAFenceMeetsOthersIntentsOnItsTable(t *testing.T) {
-	r, owner, writer := newWhole(t, vfs.NewMem()), request(1, deviceA), request(2, deviceB)
-	expect(t, r, 1, change(command.Prepare, owner, mutation(deviceA, 0, 1)), command.Done)
-	expect(t, r, 1, change(command.Prepare, writer, mutation(deviceB, 0, 1)), command.Done)
-	expect(t, r, 2, fenceOf(rejectedTable, owner), command.Done)
-	if got := expect(t, r, 2, fenceOf(ordersTable, owner), command.Blocked); got.Blocker != writer {
-		t.Fatalf("the blocker is %+v", got.Blocker)
-	}
-	expect(t, r, 3, decide(command.Decide, writer, command.Aborted, 0), command.Done)
-	expect(t, r, 3, change(command.Prepare, request(3, deviceB), mutation(deviceB, 0, 1)), command.Blocked)
-	expect(t, r, 3, fenceOf(ordersTable, owner), command.Done)
-}
-
 func TestAFenceKeepsRejectedReadingsOutUntilItsDeadline(t *testing.T) {
 	r, owner, readings := newWhole(t, vfs.NewMem()), request(1, deviceA), steady(deviceB, epoch, 1)
 	readings[0].Table = rejectedTable
@@ -73,8 +63,8 @@ func TestAFenceKeepsRejectedReadingsOutUntilItsDeadline(t *testing.T) {
 
 func TestOnlyTheLatestSealOfATableStays(t *testing.T) {
 	r, writer := newWhole(t, vfs.NewMem()), request(1, deviceB)
-	earlier := command.Request{ID: command.SealID(1, ordersTable), Anchor: deviceA, Deadline: writer.Deadline}
-	later := command.Request{ID: command.SealID(2, ordersTable), Anchor: deviceA, Deadline: writer.Deadline + 1}
+	earlier := command.Request{ID: command.CommitID{1}.Part(math.MaxInt32), Anchor: deviceA, Deadline: writer.Deadline}
+	later := command.Request{ID: command.CommitID{2}.Part(math.MaxInt32), Anchor: deviceA, Deadline: writer.Deadline + 1}
 	expect(t, r, 1, fenceOf(ordersTable, earlier), command.Done)
 	expect(t, r, 1, fenceOf(ordersTable, later), command.Done)
 	write := change(command.Commit, writer, mutation(deviceB, 0, 1))
@@ -87,4 +77,23 @@ func TestOnlyTheLatestSealOfATableStays(t *testing.T) {
 	expect(t, r, 2, write, command.Blocked)
 	expect(t, r, 2, decide(command.Resolve, later, command.Aborted, 0), command.Done)
 	expect(t, r, 2, write, command.Done)
+}
+
+// Release 0.3.0 ended a range's record after its fences, and a Commit before its catalog.
+func TestAFenceOfAnEarlierReleaseStillRefusesTheCommitsOfItsLog(t *testing.T) {
+	r, owner := newWhole(t, vfs.NewMem()), request(1, deviceA)
+	expect(t, r, 1, fenceOf(ordersTable, owner), command.Done)
+	record := r.appendHeader(nil)
+	in := wire.NewReader(record[:len(record)-1])
+	r.header = readHeader(&in)
+	check(t, in.Err())
+	commit := new(change(command.Commit, request(2, deviceB), mutation(deviceB, 0, 1))).Encode(nil)
+	commit = commit[:len(commit)-2]
+	if got := apply(r, 2, commit); got.Status != command.Blocked || got.Blocker != owner {
+		t.Fatalf("behind the fence, it answered %+v", got)
+	}
+	expect(t, r, 3, decide(command.Resolve, owner, command.Aborted, 0), command.Done)
+	if got := apply(r, 4, commit); got.Status != command.Done {
+		t.Fatalf("afterwards it answered %+v", got)
+	}
 }

@@ -60,12 +60,17 @@ func (x *intents) first(id command.RequestID, limit int) (ids []keyspace.RowID) 
 	return ids
 }
 
-// firstOf returns a request's first row of a table.
-func (x *intents) firstOf(id command.RequestID, table catalog.TableID) (first keyspace.RowID, found bool) {
-	x.requests[id].Ascend(func(row keyspace.RowID) bool {
-		first, found = row, row.Table == table
-		return !found
-	})
+// firstOf returns the first locked row of any of some tables.
+func (x *intents) firstOf(tables []catalog.TableID) (first keyspace.RowID, found bool) {
+	for _, locked := range x.requests {
+		locked.Ascend(func(row keyspace.RowID) bool {
+			wanted := slices.Contains(tables, row.Table)
+			if wanted && (!found || row.Less(first)) {
+				first, found = row, true
+			}
+			return !wanted
+		})
+	}
 	return first, found
 }
 

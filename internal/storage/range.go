@@ -89,6 +89,8 @@ type header struct {
 	tables, dropped []catalog.TableID
 	freed           freeings
 	fences          fences
+	// barrier is the lowest version of the catalog that may have admitted a change to rows.
+	barrier uint64
 }
 
 // contents is what readers see of a range. It is immutable.
@@ -292,6 +294,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 		tables:  union(r.tables, right.tables...),
 		freed:   union(r.freed, right.freed...),
 		fences:  union(r.fences, right.fences...),
+		barrier: max(r.barrier, right.barrier),
 	}, slices.Concat(r.groups, right.groups))
 	merged.inherit(r)
 	merged.inherit(right)

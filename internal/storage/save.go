@@ -218,15 +218,20 @@ func (m *image) appendRecord(dst []byte, file uint64) []byte {
 
 func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
-	return h.fences.append(h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped)))
+	dst = h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped))
+	return wire.AppendUint(h.fences.append(dst), h.barrier)
 }
 
 func readHeader(in *wire.Reader) header {
-	return header{
+	h := header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
 		shelves: readList[keyspace.Shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
 		freed: readFreeings(in), fences: readFences(in),
 	}
+	if in.Len() > 0 {
+		h.barrier = in.Uint()
+	}
+	return h
 }
 
 func appendList[T ~uint32 | ~uint64](dst []byte, list []T) []byte {

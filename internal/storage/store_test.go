@@ -401,7 +401,7 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 }
 
 func TestOtherFormatsAreRefused(t *testing.T) {
-	for version, name := range map[byte]string{1: "format 1", 5: "format 5"} {
+	for version, name := range map[byte]string{1: "format 1", 6: "format 6"} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
 		check(t, errors.Join(s.db.Set([]byte{keyspace.KindStore}, []byte{version}, pebble.Sync), s.Close()))

@@ -86,24 +86,6 @@ func (t *Timesheet) ExpectManySteps() {
 	}
 }
 
-// Branch returns a copy of t for one of several lines of work that run at once, whose waits must not add up.
-func (t *Timesheet) Branch(ctx context.Context) *Timesheet {
-	branch := &Timesheet{Context: ctx, Arrival: t.Arrival}
-	branch.Join(t)
-	branch.ManySteps.Store(t.ManySteps.Load())
-	branch.OnStep.Store(t.OnStep.Load())
-	return branch
-}
-
-// Join charges t with a branch that has ended, unless it has been charged more.
-func (t *Timesheet) Join(branch *Timesheet) {
-	charged := max(t.Waited.Load()-t.Excused.Load(), branch.Waited.Load()-branch.Excused.Load())
-	t.Waited.Store(max(t.Waited.Load(), branch.Waited.Load()))
-	t.Excused.Store(t.Waited.Load() - charged)
-	t.Worked.Store(max(t.Worked.Load(), branch.Worked.Load()))
-	t.Contended.Store(t.Contended.Load() || branch.Contended.Load())
-}
-
 // TimesheetOf returns nil if ctx belongs to no request.
 func TimesheetOf(ctx context.Context) *Timesheet {
 	t, _ := ctx.Value(timesheetKey{}).(*Timesheet)

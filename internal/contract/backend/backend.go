@@ -84,9 +84,9 @@ type Writer interface {
 	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
 	// SaveAfter is Save for mutations that must follow something else.
 	SaveAfter(ctx context.Context, mutations []Mutation, after Prelude) (topology.Stamp, error)
-	// Seal takes tables of rows that a pending commit dooms. When it returns, each Save that changes
-	// one of them is visible, or is applied to no table unless that commit fails.
-	Seal(ctx context.Context, tables []FencedTable) error
+	// Barrier takes tables of rows that the catalog has locked. When it returns, each Save that changes one
+	// of them is visible, or is applied to no table while the lock lasts, except those of its holder.
+	Barrier(ctx context.Context, tables []*catalog.Table) error
 	// AwaitVisible returns once every later snapshot is at or above stamp.
 	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
 }
@@ -99,22 +99,8 @@ type Prelude struct {
 	// They are stamped above all that it made visible, and are not applied if it fails. Another
 	// writer can still break a hold, so they may conflict afterwards.
 	Step func() error
-	// Fence follows Step.
-	Fence Fence
-}
-
-// Fence makes a Save depend on all the rows of some tables, and on there being no others.
-type Fence struct {
-	Tables []FencedTable
-	// Check runs when all that others have written to the tables is visible. The mutations are applied only if
-	// it succeeds, and before any later write to those tables. It runs again if such a write comes first.
-	Check func() error
-}
-
-// FencedTable is a table, and a span that has all the keys which its rows can have.
-type FencedTable struct {
-	ID   catalog.TableID
-	Span keys.Span
+	// Holder is the key of the pending commit whose locks the mutations may pass.
+	Holder uint64
 }
 
 // AtomicReadings is how many readings a device may have in one write, for all to become visible together.

@@ -7,42 +7,36 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// CheckTables fails with sqlstate.Conflict if c has dropped one of the tables. Ranges know nothing
-// of the catalog, so every write is checked against one that was read after the write arrived.
-func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
-	if !slices.ContainsFunc(tables, func(id catalog.TableID) bool { return c.Issued(id) && c.TableByID(id) == nil }) {
-		return nil
-	}
-	err := sqlstate.Errorf(sqlstate.Conflict, "a table was dropped or truncated while it was being written")
+// LockedError refuses a write, of which nothing was saved, because one of its tables is locked or gone.
+type LockedError struct{ cause *sqlstate.Error }
+
+func (e LockedError) Error() string { return e.cause.Error() }
+
+func (e LockedError) Unwrap() error { return e.cause }
+
+func errLocked(format string, args ...any) error {
+	err := sqlstate.Errorf(sqlstate.Conflict, format, args...)
 	err.Hint = "The write might succeed if retried."
-	return err
+	return LockedError{err}
 }
 
-// AdmitWrite is CheckTables for a write that has not begun. It also fails if a commit that is under way will
-// drop or replace one of the tables, or that of its rejected readings, since the write would be acknowledged and then destroyed.
-func AdmitWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
-	if err := CheckTables(c, tables...); err != nil || len(c.Pending) == 0 {
-		return err
-	}
-	for _, id := range tables {
-		if table := c.TableByID(id); table != nil && (c.Doomed(id) || c.Doomed(table.Rejected)) {
-			err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is committing a drop or truncation of table %q, or of its rejected readings", table.Name)
-			err.Hint = "The write might succeed if retried."
-			return err
-		}
+// CheckTables fails with a LockedError if c has dropped one of the tables.
+func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
+	if slices.ContainsFunc(tables, func(id catalog.TableID) bool { return c.Issued(id) && c.TableByID(id) == nil }) {
+		return errLocked("a table was dropped or truncated while it was being written")
 	}
 	return nil
 }
 
-// ConfirmWrite checks a write that is visible against a catalog that is at least as new. A commit that copied one of
-// the tables and destroys it may have looked for its last rows too early to see these. Any other drop just comes after them.
-func ConfirmWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
+// AdmitWrite is CheckTables that also fails if a transaction other than holder, which may be 0, has locked one
+// of the tables. Every write is checked against a catalog that was read after the write arrived.
+func AdmitWrite(c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
 	for _, id := range tables {
-		if id <= c.LastCopied && (c.TableByID(id) == nil || c.Doomed(id)) {
-			return sqlstate.Errorf(sqlstate.Conflict, "another transaction dropped or truncated a table while it was being written, and may not have copied this write")
+		if key := c.LockHolder(id); key != 0 && key != holder {
+			return errLocked("table %q is locked by a transaction that drops or truncates it", c.TableByID(id).Name)
 		}
 	}
-	return nil
+	return CheckTables(c, tables...)
 }
 
 // TablesOf adds to tables those of some readings.

@@ -58,7 +58,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := work.checkSize(); err != nil {
 		return err
 	}
-	if err := backend.AdmitWrite(w.asker.NewestCatalog(), table); err != nil {
+	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, table); err != nil {
 		return err
 	}
 	s := readingStream{writer: w, large: large, bulk: large}
@@ -71,9 +71,6 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	}
 	if err := w.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
-	}
-	if err := backend.ConfirmWrite(w.asker.NewestCatalog(), table); err != nil {
-		return ask.Unknown("the readings are deleted, but a copy may have them", err)
 	}
 	return nil
 }

@@ -91,9 +91,9 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
-	// A write may have queued for long since it was checked.
+	// No barrier stops readings, so those that a lock has overtaken are not acknowledged.
 	newest := s.writer.asker.NewestCatalog()
-	if err := cmp.Or(backend.CheckTables(newest, s.tables...), backend.ConfirmWrite(newest, s.tables...), backend.ConfirmWrite(newest, s.rejectedInto...)); err != nil {
+	if err := cmp.Or(backend.AdmitWrite(newest, 0, s.tables...), backend.AdmitWrite(newest, 0, s.rejectedInto...)); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
@@ -112,7 +112,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	}
 	s.since = cmp.Or(s.since, snapshot.Stamp)
 	s.tables = backend.TablesOf(s.tables, readings)
-	if err := backend.AdmitWrite(w.asker.NewestCatalog(), s.tables...); err != nil {
+	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, s.tables...); err != nil {
 		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)

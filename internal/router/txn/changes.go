@@ -65,9 +65,13 @@ type Changes struct {
 	conflicts []backend.Conflict
 	Blocked   []Blockage
 	// ended means that the request was found decided or expired.
-	ended    bool
+	ended bool
+	// outdated means that a barrier has refused some of the rows.
+	outdated bool
 	decision command.Decision
 }
+
+func (c *Changes) heldUp() bool { return c.outdated || len(c.Blocked) > 0 }
 
 // Blockage is another request's intent that stands in the way of some of the rows in span.
 type Blockage struct {
@@ -131,6 +135,8 @@ func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.
 		c.Blocked = append(c.Blocked, Blockage{span: covered, ahead: result.Ahead})
 	case command.Decided, command.Expired:
 		c.ended = true
+	case command.Outdated:
+		c.outdated = true
 	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished, command.Invalid:
 	}
 	c.decision = result.Decision

@@ -63,8 +63,8 @@ type commit struct {
 	patient bool
 	// step is the prelude's, until it has run.
 	step func() error
-	// fence is the prelude's. Every attempt lays and checks it anew.
-	fence backend.Fence
+	// holder is the prelude's, and admitted the version of the catalog in which the tables were last checked.
+	holder, admitted uint64
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
@@ -87,10 +87,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	}
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
-	if len(after.Fence.Tables) > 0 {
-		backend.TimesheetOf(ctx).ExpectManySteps()
-	}
-	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
+	c.floor, c.step, c.holder = after.Stamp, after.Step, after.Holder
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
@@ -105,14 +102,25 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	return stamp, err
 }
 
-// checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped by then, or about to be.
+// checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped or locked by then.
 func (c *commit) checkTables(ctx context.Context) error {
 	snapshot, err := c.coordinator.asker.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	c.floor = max(c.floor, snapshot.Stamp)
-	return backend.AdmitWrite(snapshot.Catalog, c.tables...)
+	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
+	return backend.AdmitWrite(snapshot.Catalog, c.holder, c.tables...)
+}
+
+// getPast returns when it is worth sending commands again that met intents or a barrier.
+func (c *commit) getPast(ctx context.Context, work *Changes) error {
+	if !work.outdated {
+		return c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked)
+	}
+	if err := c.checkTables(ctx); err != nil || c.admitted > work.Catalog {
+		return err
+	}
+	return sqlstate.Errorf(sqlstate.Internal, "a range asks for a later catalog than version %d, which is the newest", c.admitted)
 }
 
 // Commit is Save, followed by the wait until the change is visible.
@@ -190,7 +198,7 @@ func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err err
 }
 
 func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
-	work := Changes{Change: command.Change{Kind: command.Commit, Request: c.request}, Rows: c.rows, whole: true}
+	work := Changes{Change: command.Change{Kind: command.Commit, Request: c.request, Catalog: c.admitted}, Rows: c.rows, whole: true}
 	doubtful, err := c.log(ctx, &work)
 	if work.decision.Outcome == command.Committed {
 		return work.decision.Stamp, nil
@@ -214,8 +222,8 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 		return 0, err
 	case len(work.conflicts) > 0:
 		return 0, c.conflictError(work.conflicts)
-	case len(work.Blocked) > 0:
-		if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked); err != nil {
+	case work.heldUp():
+		if err := c.getPast(ctx, &work); err != nil {
 			return 0, err
 		}
 		return c.inOneRange(ctx)
@@ -233,16 +241,13 @@ func (c *commit) conflictError(conflicts []backend.Conflict) error {
 }
 
 // slow reports whether the next attempt has more to do than one command can.
-func (c *commit) slow() bool { return c.large || c.step != nil || len(c.fence.Tables) > 0 }
+func (c *commit) slow() bool { return c.large || c.step != nil }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 	c.parts = parts{{c.request, keys.Point(c.request.Anchor)}}
 	err := c.prepare(ctx)
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
-	}
-	if err == nil && len(c.fence.Tables) > 0 {
-		err = c.checkFenced(ctx)
 	}
 	if err != nil {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
@@ -298,7 +303,7 @@ func (c *commit) prepare(ctx context.Context) error {
 	offset, learnedBytes, mostBytes := 0, 0, min(leastLearnedBytes+len(c.rows)*learnedRowBytes, maxCommitBytes)
 	for wave := range waves(c.rows) {
 		for {
-			work := Changes{Change: command.Change{Kind: command.Prepare}, Rows: wave, requestFor: c.requestFor}
+			work := Changes{Change: command.Change{Kind: command.Prepare, Catalog: c.admitted}, Rows: wave, requestFor: c.requestFor}
 			if _, err := c.log(ctx, &work); err != nil {
 				return err
 			}
@@ -307,15 +312,15 @@ func (c *commit) prepare(ctx context.Context) error {
 				conflicts, learnedBytes = append(conflicts, conflict), learnedBytes+mutationBytes(&backend.Mutation{Old: conflict.Newest})
 			}
 			switch {
-			case conflicts != nil && (work.ended || len(work.Blocked) > 0 || learnedBytes > mostBytes):
+			case conflicts != nil && (work.ended || work.heldUp() || learnedBytes > mostBytes):
 				return c.conflictError(conflicts)
 			case work.ended:
 				return errRestart
 			}
-			if len(work.Blocked) == 0 {
+			if !work.heldUp() {
 				break
 			}
-			if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked); err != nil {
+			if err := c.getPast(ctx, &work); err != nil {
 				return err
 			}
 		}
@@ -323,9 +328,6 @@ func (c *commit) prepare(ctx context.Context) error {
 	}
 	if conflicts != nil {
 		return c.conflictError(conflicts)
-	}
-	if c.large {
-		return c.checkTables(ctx)
 	}
 	return nil
 }
@@ -336,12 +338,6 @@ func (c *commit) cleanUp(decision command.Decision) {
 	co, floor := c.coordinator, max(c.floor, decision.Stamp)
 	for _, each := range c.parts {
 		work := resolution{Change: command.Change{Request: each.request, Decision: decision}, rows: c.rows}
-		if len(c.fence.Tables) > 0 {
-			// A part may have no rows, and a split may have left a fence in a range that has no part.
-			if work.rows = nil; each.request.ID == c.request.ID {
-				each.span = c.extent()
-			}
-		}
 		co.inBackground(tidying{each.request.ID, true}, func(ctx context.Context) error {
 			highest, err := work.persist(ctx, co, each.span, floor)
 			if err != nil || decision.Outcome != command.Committed {

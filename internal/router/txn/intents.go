@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,13 +35,6 @@ type Blockers struct {
 
 // Wait returns when it is worth trying again. own is nil for a write that has no request.
 func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Request, blocked []Blockage) error {
-	seals := slices.DeleteFunc(slices.Clone(blocked), func(met Blockage) bool { return !met.request.ID.IsSeal() })
-	if len(seals) > 0 {
-		// A seal that can be lifted is no rival.
-		if err := co.passSeals(ctx, seals); err != nil || len(seals) == len(blocked) {
-			return err
-		}
-	}
 	now := co.scheduler.Now()
 	if err := deadline.Of(ctx).Contend(); err != nil {
 		return err
@@ -53,13 +45,10 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 	if now-b.began > blockedLimit {
 		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change rows in %s", blocked[0].span)
 	}
-	finished, pause := len(seals) > 0, minPoll
+	finished, pause := false, minPoll
 	for _, met := range blocked {
 		if met.ahead > 0 {
 			pause = max(pause, min(time.Duration(met.ahead)*minPoll, maxPoll))
-			continue
-		}
-		if met.request.ID.IsSeal() {
 			continue
 		}
 		_, known := b.since[met.request.ID]

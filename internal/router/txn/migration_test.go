@@ -58,11 +58,11 @@ func TestMigrationsOnRealNodes(t *testing.T) {
 	// Readings that are rejected again are kept, though the same commit clears the place where.
 	const late = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', to_timestamp(0), 0)"
 	commit(late, "23000")
-	for _, clear := range []string{"DELETE FROM rejected_readings", "TRUNCATE rejected_readings"} {
-		commit(clear+"; "+late, "23000")
+	for clear, want := range map[string]string{"DELETE FROM rejected_readings": "<nil>", "TRUNCATE rejected_readings": "25001"} {
+		commit(clear+"; "+late, want)
 		expect("rejected_readings", 1)
 	}
-	commit("TRUNCATE power; INSERT INTO power VALUES ('p', 'l', 'd', 's', now(), 1), ('p', 'l', 'd', 's', now() + interval '1 year', 2)", "23000")
+	commit("TRUNCATE power; INSERT INTO power VALUES ('p', 'l', 'd', 's', now(), 1), ('p', 'l', 'd', 's', now() + interval '1 year', 2)", "<nil>")
 	expect("power", 1)
 	expect("rejected_power", 1)
 }

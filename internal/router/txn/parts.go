@@ -20,7 +20,7 @@ type part struct {
 }
 
 // parts are the requests of one attempt, in the order of their anchors. There is one for each range
-// that has rows or a fence, so that whoever meets those finds their record in the same range.
+// that has rows, so that whoever meets those finds their record in the same range.
 type parts []part
 
 func (all parts) position(key keys.Key) int {
@@ -36,17 +36,6 @@ func (c *commit) requestFor(rows keys.Span) command.Request {
 		return nearest.request
 	}
 	return c.addPart(rows)
-}
-
-// requestIn returns the request for a Fence of a span, which starts at a device and lies in one range.
-func (c *commit) requestIn(span keys.Span) command.Request {
-	switch i := c.parts.position(span.Start); {
-	case i < len(c.parts) && span.Contains(c.parts[i].request.Anchor):
-		return c.parts[i].request
-	case i > 0 && c.shareRange(c.parts[i-1].request.Anchor, span.Start):
-		return c.parts[i-1].request
-	}
-	return c.addPart(keys.Point(span.Start))
 }
 
 func (c *commit) shareRange(lower, higher keys.Key) bool {

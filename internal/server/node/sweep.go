@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/control/gossip"
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
 	"shoal/internal/system/wait"
@@ -19,7 +18,6 @@ import (
 const (
 	sweepInterval     = 5 * time.Second
 	abandonedInterval = time.Minute
-	reopenInterval    = 500 * time.Millisecond
 )
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
@@ -69,7 +67,7 @@ func (n *Node) forgetVerdicts(ctx context.Context) error {
 	return n.meta.ForgetVerdicts(ctx, floor)
 }
 
-// settleLapsed has the meta range's leader end the commits that died before they stored their definitions.
+// settleLapsed has the meta range's leader end the transactions that died with locks, or before they stored their definitions.
 func (n *Node) settleLapsed(ctx context.Context) (err error) {
 	if n.leads(topology.MetaRange) {
 		for _, key := range n.meta.Catalog().Lapsed(n.meta.Now()) {
@@ -77,18 +75,6 @@ func (n *Node) settleLapsed(ctx context.Context) (err error) {
 		}
 	}
 	return err
-}
-
-// reopenTables does not wait for a dead commit to lapse if that keeps queries from a table. The meta range's leader acts for nodes that are down.
-func (n *Node) reopenTables(ctx context.Context) {
-	isDown := func(id topology.NodeID) bool {
-		return n.leads(topology.MetaRange) && !slices.ContainsFunc(n.gossip.Members(), func(m gossip.Member) bool { return m.ID == id && m.IsUp() })
-	}
-	for wait.Tick(ctx, reopenInterval) {
-		if err := n.engine.Reopen(ctx, isDown); err != nil && ctx.Err() == nil {
-			n.log.Info("a table stays closed by a commit that has died", "error", err)
-		}
-	}
 }
 
 // checkLeaderless shows the host what the directory says of its replicas that have no leader.

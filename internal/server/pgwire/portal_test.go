@@ -254,7 +254,7 @@ func TestALargeCopyByExecuteNamesTheReadingThatWasRejected(t *testing.T) {
 		switch reply, err := frontend.Receive(); reply := reply.(type) {
 		case nil, *pgproto3.ReadyForQuery:
 			t.Fatalf("no reading was rejected: %v", err)
-		case *pgproto3.ErrorResponse:
+		case *pgproto3.NoticeResponse:
 			if !strings.Contains(reply.Message, "reading 2: conflict") {
 				t.Error(reply.Message)
 			}

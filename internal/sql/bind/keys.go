@@ -9,12 +9,6 @@ import (
 	"shoal/internal/values/types"
 )
 
-// Keys returns a query for the primary keys of all a table's rows.
-func Keys(table *catalog.Table) plan.Node {
-	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
-	return &plan.Project{Input: scan, Columns: passThrough(plan.Map(table.PrimaryKey, func(position int) plan.Column { return scan.Columns[position] }))}
-}
-
 // Shapes returns a query for the catalog.Column.Shape of each of a table's rows.
 func Shapes(table *catalog.Table) plan.Node {
 	shaped := *table

@@ -47,8 +47,6 @@ type Cluster struct {
 	store *storagetest.Store
 	// starts holds the first key of each range, in order.
 	starts []keys.Key
-	// written holds the stamp of each table's last commit.
-	written map[catalog.TableID]topology.Stamp
 }
 
 // New returns a cluster with empty tables, and one range for all the devices.
@@ -59,7 +57,6 @@ func New(t testing.TB) *Cluster {
 	}
 	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
 	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
-	c.written = map[catalog.TableID]topology.Stamp{}
 	c.catalog.Store(first)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
 		if c.Observe != nil {
@@ -167,69 +164,30 @@ func (c *Cluster) beforeWrite() error {
 
 // Save implements backend.Writer.
 func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	return c.save(mutations, 0)
+}
+
+func (c *Cluster) save(mutations []backend.Mutation, holder uint64) (topology.Stamp, error) {
 	if err := c.beforeWrite(); err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.commitLocked(mutations)
-}
-
-func (c *Cluster) commitLocked(mutations []backend.Mutation) (topology.Stamp, error) {
-	if err := backend.AdmitWrite(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
+	if err := backend.AdmitWrite(c.Catalog(), holder, backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
-	return c.applyLocked(mutations)
-}
-
-// SaveAdmitted is Save for a write that was checked against an earlier catalog.
-func (c *Cluster) SaveAdmitted(mutations []backend.Mutation) (topology.Stamp, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.applyLocked(mutations)
-}
-
-func (c *Cluster) applyLocked(mutations []backend.Mutation) (topology.Stamp, error) {
-	if err := c.store.Commit(mutations); err != nil {
-		return c.store.Stamp(), err
-	}
-	for _, id := range backend.TablesChangedBy(mutations) {
-		c.written[id] = c.store.Stamp()
-	}
-	return c.store.Stamp(), nil
-}
-
-// saveFenced is Save in a cluster where every other writer breaks a fence at once.
-func (c *Cluster) saveFenced(ctx context.Context, mutations []backend.Mutation, fence backend.Fence) (topology.Stamp, error) {
-	if len(fence.Tables) == 0 {
-		return c.Save(ctx, mutations)
-	}
-	c.mu.Lock()
-	laid := c.store.Stamp()
-	c.mu.Unlock()
-	if err := fence.Check(); err != nil {
-		return 0, err
-	}
-	if err := c.beforeWrite(); err != nil {
-		return 0, err
-	}
-	c.mu.Lock()
-	if slices.ContainsFunc(fence.Tables, func(table backend.FencedTable) bool { return c.written[table.ID] > laid }) {
-		c.mu.Unlock()
-		return c.saveFenced(ctx, mutations, fence)
-	}
-	defer c.mu.Unlock()
-	return c.commitLocked(mutations)
+	err := c.store.Commit(mutations)
+	return c.store.Stamp(), err
 }
 
 // SaveAfter implements backend.Writer. Nothing holds the rows during the step.
-func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (c *Cluster) SaveAfter(_ context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
 	if after.Step == nil {
-		return c.saveFenced(ctx, mutations, after.Fence)
+		return c.save(mutations, after.Holder)
 	}
 	// A mutation that expects a row which never exists makes a commit that only checks.
 	doomed := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, Old: []types.Value{types.Null()}}
-	_, err := c.Save(ctx, append(slices.Clip(mutations), doomed))
+	_, err := c.save(append(slices.Clip(mutations), doomed), after.Holder)
 	found, checked := errors.AsType[*backend.ConflictError](err)
 	if !checked {
 		return 0, err
@@ -240,11 +198,15 @@ func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, a
 	if err := after.Step(); err != nil {
 		return 0, err
 	}
-	return c.saveFenced(ctx, mutations, after.Fence)
+	return c.save(mutations, after.Holder)
 }
 
-// Seal implements backend.Writer. A Save is admitted and applied in one step, so none is under way.
-func (*Cluster) Seal(context.Context, []backend.FencedTable) error { return nil }
+// Barrier implements backend.Writer. A Save is admitted and applied under one lock.
+func (c *Cluster) Barrier(context.Context, []*catalog.Table) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return nil
+}
 
 // AwaitVisible implements backend.Writer. Every write is visible at once.
 func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil }
@@ -257,7 +219,7 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading) (
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
+	if err := backend.AdmitWrite(c.Catalog(), 0, backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {

@@ -11,7 +11,7 @@ import (
 // Change is any command but an Append. Sending one twice is harmless.
 type Change struct {
 	Kind Kind
-	// Request is for every kind but Insert, DropTable and ForgetSensors. Commit, Decide
+	// Request is for every kind but Insert, Barrier, DropTable and ForgetSensors. Commit, Decide
 	// and Release go to the range that holds its anchor.
 	Request Request
 	// Mutations is for Commit, Insert and Prepare. A Resolve that has some ends only the
@@ -21,12 +21,16 @@ type Change struct {
 	Decision Decision
 	// Limit, unless it is 0, is the most intents that a Decide or Resolve ends.
 	Limit int
-	// Span is for Resolve, Fence and ForgetSensors, which are OutOfSpan unless the range covers it.
+	// Span is for Resolve, Barrier, Fence and ForgetSensors, which are OutOfSpan unless the range covers it.
 	Span keys.Span
 	// Table is for DropTable, Fence and the kinds that forget.
 	Table catalog.TableID
 	// Before is for the kinds that forget.
 	Before int64
+	// Catalog is the version that admitted a Commit or Prepare, or that a Barrier asks for.
+	Catalog uint64
+	// Tables is for Barrier.
+	Tables []catalog.TableID
 }
 
 // Encode appends the encoding of c to dst.
@@ -45,6 +49,12 @@ func (c *Change) Encode(dst []byte) []byte {
 	}
 	if c.Kind.forgets() {
 		dst = wire.AppendInt(dst, c.Before)
+	}
+	if c.Kind.hasCatalog() {
+		dst = wire.AppendUint(wire.AppendUint(dst, c.Catalog), len(c.Tables))
+		for _, table := range c.Tables {
+			dst = wire.AppendUint(dst, table)
+		}
 	}
 	return dst
 }
@@ -79,10 +89,21 @@ func DecodeChange(command []byte) (*Change, error) {
 	if kind.forgets() {
 		c.Before = in.Int()
 	}
+	if kind.hasCatalog() && in.Len() > 0 {
+		c.Catalog = in.Uint()
+		for range in.Count() {
+			c.Tables = append(c.Tables, catalog.TableID(in.Uint()))
+		}
+	}
+	if in.Len() > 0 {
+		in.Fail()
+	}
 	return c, in.Err()
 }
 
 func (k Kind) forgets() bool { return k == ForgetSensors || k == ForgetRejected }
+
+func (k Kind) hasCatalog() bool { return k == Commit || k == Prepare || k == Barrier }
 
 func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Decide || k == Resolve }
 

@@ -27,7 +27,7 @@ const (
 	Append Kind = iota + 1
 	// Commit applies Mutations, all or none, and records the request as committed.
 	Commit
-	// Insert adds the rows of Mutations that do not exist, and skips the others.
+	// Insert is only in the logs of release 0.1.0. It adds the rows of Mutations that do not exist, and skips the others.
 	Insert
 	// Prepare checks Mutations as Commit does, and leaves them as intents.
 	Prepare
@@ -59,10 +59,14 @@ const (
 	Reveal
 	// Reclaim frees what deletions have left of the sensors of a Reclamation.
 	Reclaim
-	// Fence blocks other requests' writes to Table in the ranges of Span, until the request is resolved
-	// or past its deadline. It also does so if it is Blocked, by another's intent on a row of that table.
+	// Fence is only in the logs of release 0.3.0. It blocks other requests' writes to Table in the ranges of Span,
+	// until the request is resolved or past its deadline.
 	Fence
 )
+
+// Barrier makes the ranges of Span refuse each Commit and Prepare whose Catalog is below its own. It does
+// so even if it is Blocked, by an intent on a row of one of its Tables.
+const Barrier Kind = 20
 
 // wholeWrite is the kind byte of a Write whose Terms say Whole.
 const wholeWrite = 0x80 | byte(Write)
@@ -79,7 +83,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Write, nil
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > Fence {
+	if (kind < Append || kind > Fence) && kind != Barrier {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil
@@ -96,7 +100,7 @@ const (
 	OutOfSpan
 	// Conflicted means that rows were not as their mutations expected.
 	Conflicted
-	// Blocked means that another request has an intent on one of the rows, or a fence around their table.
+	// Blocked means that another request has an intent on one of the rows.
 	Blocked
 	// Decided answers a Commit or Prepare whose request has a record in this range
 	// already. A repeated Commit that succeeded is Done instead.
@@ -120,6 +124,8 @@ const (
 	Overtaken
 	// Queued is a leader's answer to a Commit or Prepare that it has not logged, because senior commits wait for one of the rows.
 	Queued
+	// Outdated answers a Commit or Prepare whose Catalog is below that of a Barrier.
+	Outdated
 )
 
 // Result is what applying a command answers.
@@ -193,7 +199,7 @@ func DecodeResult(data []byte) (Result, error) {
 		r.Blocker = ReadRequest(&in)
 	case Queued:
 		r.Ahead = int(in.Uint())
-	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held, Overtaken:
+	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held, Overtaken, Outdated:
 	default:
 		in.Fail()
 	}

@@ -87,7 +87,7 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 	}
 	for _, result := range []Result{
 		{}, {Skipped: []int{0, 300}}, {Status: Decided, Decision: Decision{Outcome: Aborted}}, {Status: Blocked, Blocker: request},
-		{Status: Conflicted, Conflicts: []backend.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row, Stamp: 4, Moved: true}}}, {Status: OutOfSpan},
+		{Status: Conflicted, Conflicts: []backend.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row, Stamp: 4, Moved: true}}}, {Status: OutOfSpan}, {Status: Outdated},
 	} {
 		if got, err := DecodeResult(result.Encode()); err != nil || !reflect.DeepEqual(got, result) {
 			t.Errorf("%+v came back as %+v with error %v", result, got, err)
@@ -98,7 +98,7 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 func TestAChangeMayEndBeforeItsTrailer(t *testing.T) {
 	change := &Change{Kind: Commit, Mutations: []backend.Mutation{{Table: 4, Device: keys.Global, Old: []types.Value{types.NewInt(1)}}}}
 	encoded := change.Encode(nil)
-	if got, err := DecodeChange(encoded[:len(encoded)-len(change.appendTrailer(nil))]); err != nil || !reflect.DeepEqual(got, change) {
+	if got, err := DecodeChange(encoded[:len(encoded)-len(change.appendTrailer(nil))-2]); err != nil || !reflect.DeepEqual(got, change) {
 		t.Fatalf("got %+v with error %v", got, err)
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -28,27 +26,6 @@ func (id CommitID) Part(n int) RequestID {
 
 // Commit returns the commit that a request is part of.
 func (id RequestID) Commit() CommitID { return CommitID(id[:]) }
-
-// sealPart is a number that no part of a commit has.
-const sealPart = math.MaxInt32
-
-// SealID returns the id of a fence around a table that is about to be destroyed. It has no record and no intents.
-func SealID(random uint64, table catalog.TableID) RequestID {
-	return CommitID(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, random), uint32(table))).Part(sealPart)
-}
-
-// IsSeal reports whether SealID made the id.
-func (id RequestID) IsSeal() bool { return id == id.Commit().Part(sealPart) }
-
-// SealedTable returns the table of a seal's id.
-func (id RequestID) SealedTable() catalog.TableID {
-	return catalog.TableID(binary.BigEndian.Uint32(id[8:]))
-}
-
-// SealOf returns the id that a seal's commit has given to its seal of a table, if it has one.
-func (id RequestID) SealOf(table catalog.TableID) RequestID {
-	return SealID(binary.BigEndian.Uint64(id[:]), table)
-}
 
 // Contender is what the attempts of one client's request have in common. Two requests may share it by chance, so only the order of commits may depend on it.
 type Contender [4]byte

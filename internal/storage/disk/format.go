@@ -13,7 +13,7 @@ import (
 
 // FormatVersion covers the keys and values in Pebble, checkpoint files, and what
 // replicas send each other.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // oldestFormat is the first that is still read.
 const oldestFormat = 2

@@ -79,6 +79,8 @@ type owner struct {
 	// cutoff is the time before which the owner neither reads nor writes.
 	cutoff atomic.Int64
 	silent map[string]int64
+	// barred has the last barrier that was acknowledged for each device.
+	barred map[keys.Key]uint64
 }
 
 var errGaveUp = errors.New("the run is over")
@@ -127,6 +129,8 @@ func (o *owner) step() {
 		o.backfill(device, s)
 	case roll < 82:
 		o.reject(device)
+	case roll < 86:
+		o.bar(device)
 	default:
 		o.commit()
 	}
@@ -273,7 +277,7 @@ func (o *owner) backfill(device keys.Key, i int) {
 func (o *owner) holds(device keys.Key, s sensor, at int64) bool {
 	for ; !o.w.over(); time.Sleep(5 * time.Millisecond) {
 		// An empty command raises the stamp past every purge.
-		o.send(device, (&command.Change{Kind: command.Insert}).Encode(nil))
+		o.send(device, (&command.Change{Kind: command.Barrier, Span: keys.Point(device)}).Encode(nil))
 		for _, p := range o.w.running() {
 			var summary [1]scan.Summary
 			err := o.read(p, device, o.now, func(b scan.Batch) error {
@@ -304,6 +308,21 @@ func (o *owner) reject(device keys.Key) {
 	o.now.devices[device] = held
 }
 
+// bar checks that a device's last barrier still refuses an older commit, and raises a new one.
+func (o *owner) bar(device keys.Key) {
+	if barred := o.barred[device]; barred > 0 {
+		late := command.Change{Kind: command.Commit, Request: command.Request{Anchor: device, Deadline: math.MaxInt64}, Catalog: barred - 1}
+		if _, result, ok := o.w.try(device, o.now.stamp, late.Encode(nil)); ok && result.Status != command.Outdated {
+			o.w.fail("a commit from before a barrier of %s was answered with %+v", device, result)
+		}
+	} else if o.barred == nil {
+		o.barred = map[keys.Key]uint64{}
+	}
+	o.barred[device] = uint64(o.w.clock())
+	o.send(device, (&command.Change{Kind: command.Barrier, Span: keys.Point(device), Catalog: o.barred[device]}).Encode(nil))
+	o.w.count("barriers")
+}
+
 // commit changes a row of one device at once, or rows of all in two phases.
 func (o *owner) commit() {
 	devices := o.devices
@@ -320,7 +339,7 @@ func (o *owner) commit() {
 			m.New = []types.Value{types.NewText(key), types.NewInt(rand.Int64()), types.NewText(strings.Repeat("x", rand.IntN(700)))}
 			held.rows[key] = m.New
 		}
-		change := command.Change{Kind: command.Prepare, Request: request, Mutations: []backend.Mutation{m}}
+		change := command.Change{Kind: command.Prepare, Request: request, Catalog: math.MaxUint64, Mutations: []backend.Mutation{m}}
 		if len(devices) == 1 {
 			change.Kind = command.Commit
 		}

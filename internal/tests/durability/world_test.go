@@ -178,7 +178,7 @@ func (w *world) compareAll() {
 					return errCannotAnswer
 				}
 				// An empty command raises the stamp past every purge.
-				stamp, _, _ := w.try(device, o.now.stamp, (&command.Change{Kind: command.Insert}).Encode(nil))
+				stamp, _, _ := w.try(device, o.now.stamp, (&command.Change{Kind: command.Barrier, Span: keys.Point(device)}).Encode(nil))
 				o.now.stamp = max(o.now.stamp, stamp)
 				for _, m := range described.Replicas {
 					p := w.nodes[m.Node-1].process.Load()

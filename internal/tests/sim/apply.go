@@ -93,7 +93,7 @@ func (r *storedRange) change(c *command.Change) command.Result {
 	switch c.Kind {
 	case command.Insert, command.Prepare:
 		needed = nil
-	case command.Resolve, command.Fence:
+	case command.Resolve, command.Barrier:
 		needed[0] = c.Span
 	}
 	for _, m := range c.Mutations {
@@ -114,10 +114,9 @@ func (r *storedRange) change(c *command.Change) command.Result {
 		return r.mutate(c)
 	case command.Decide:
 		return r.decide(c)
-	case command.Fence:
-		return r.fence(c)
+	case command.Barrier:
+		return r.barrier(c)
 	case command.Resolve:
-		r.liftFences(c.Request)
 		if r.span.Contains(c.Request.Anchor) && r.contents.decision(c.Request, r.last).Outcome.Pending() {
 			r.record(c.Request, c.Decision, c.Decision.Expiry(c.Request))
 		}
@@ -166,12 +165,12 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 		return command.Result{Status: command.Expired}
 	}
 	for i, m := range c.Mutations {
+		if c.Catalog < r.contents[deviceNumber(m.Device)].barrier {
+			return command.Result{Status: command.Outdated}
+		}
 		chain := r.contents.chain(m.Device, m.Table, m.RowKey)
 		if chain.Locked && chain.Request.ID.Commit() != c.Request.ID.Commit() {
 			return command.Result{Status: command.Blocked, Blocker: chain.Request}
-		}
-		if blocker, fenced := r.fencedBy(m, c.Request); fenced && !chain.Locked {
-			return command.Result{Status: command.Blocked, Blocker: blocker}
 		}
 		if newest := decodeRow(chain.At(r.last)); !chain.Locked && !slices.Equal(newest, m.Old) {
 			result.Status = command.Conflicted
@@ -188,7 +187,6 @@ func (r *storedRange) decide(c *command.Change) (result command.Result) {
 		r.record(c.Request, result.Decision, result.Decision.Expiry(c.Request))
 	}
 	if !result.Decision.Outcome.Pending() {
-		r.liftFences(c.Request)
 		r.resolve(c.Request, result.Decision, c.Limit)
 	}
 	return result

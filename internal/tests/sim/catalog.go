@@ -37,16 +37,23 @@ func (o *ownCatalog) FetchCatalog(_ context.Context, version uint64) *catalog.Ca
 	if c.metaOutages > 0 {
 		return nil
 	}
-	past := c.catalog.Clone()
-	past.Version = version
-	return past
+	if version < uint64(len(c.pastCatalogs)) {
+		return c.pastCatalogs[version]
+	}
+	return c.catalog
 }
 
 // changeCatalog makes the next version of the catalog, and tries to have it acknowledged.
 func (c *simulation) changeCatalog() { _ = c.changeCatalogThrough(c.anyServer()) }
 
 func (c *simulation) changeCatalogThrough(s *server) error {
+	return c.editCatalog(s, func(*catalog.Catalog) {})
+}
+
+func (c *simulation) editCatalog(s *server, edit func(*catalog.Catalog)) error {
 	next := c.catalog.Clone()
+	edit(next)
+	c.pastCatalogs = append(c.pastCatalogs, c.catalog)
 	next.Version = c.catalog.Version + 1
 	c.catalog, c.record.changeBegan[next.Version] = next, c.record.moment()
 	return c.call(s, func(ctx context.Context, r *router.Router) error {

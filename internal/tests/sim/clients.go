@@ -194,13 +194,12 @@ func (g *gateway) sendStale() {
 // transact appends a new id to the rows of some devices, on the belief that they
 // are as last seen. It returns Commit's error.
 func (c *simulation) transact(s *server, devices ...int) error {
-	_, err := c.transactBy(s, devices, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
+	return c.transactBy(s, devices, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
 		return r.Commit(ctx, mutations)
 	})
-	return err
 }
 
-func (c *simulation) transactBy(s *server, devices []int, commit func(context.Context, *router.Router, []backend.Mutation) error) (*operation, error) {
+func (c *simulation) transactBy(s *server, devices []int, commit func(context.Context, *router.Router, []backend.Mutation) error) error {
 	var objects []object
 	for _, device := range devices {
 		objects = append(objects, object{device, true})
@@ -221,7 +220,7 @@ func (c *simulation) transactBy(s *server, devices []int, commit func(context.Co
 	c.logf("%v to %v through node %d: %v", op, objects, s.node.id, err)
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
 		c.learnFromConflict(op, conflict)
-		return op, err
+		return err
 	}
 	c.conclude(op, c.judge(err))
 	for i, device := range devices {
@@ -229,7 +228,7 @@ func (c *simulation) transactBy(s *server, devices []int, commit func(context.Co
 			c.believe(device, listOf(mutations[i].New))
 		}
 	}
-	return op, err
+	return err
 }
 
 func (c *simulation) believe(device int, row []int) {

@@ -40,10 +40,6 @@ func deviceNumber(key keys.Key) int {
 	if key == keys.Global {
 		return 0
 	}
-	if key < deviceKey(1) {
-		// A fence's record may lie below the fleet, where no range is cut.
-		return 1
-	}
 	return int(key[len(key)-2] - '0')
 }
 
@@ -74,7 +70,7 @@ type device struct {
 	sensors   [sensorCount]series
 	corrected correctedSensor
 	rows      []row
-	fences    []fence
+	barrier   uint64
 	// appends counts those of the ranges that have held the device.
 	appends int
 	// origin is the snapshot that the device last came in.

@@ -166,10 +166,8 @@ func (r *record) checkStamps(final *operation) error {
 		for _, seen := range op.found {
 			length, _ := seen.lengthIn(orders[seen.object])
 			for position, id := range orders[seen.object] {
-				// A write that follows a fenced commit in its range's log may share its stamp.
 				write := r.operations[id]
-				follows := op.writes != nil && position >= length && write.stamp == op.stamp
-				if op.stamp != 0 && !follows && (position < length) != (write.stamp <= op.stamp) {
+				if op.stamp != 0 && (position < length) != (write.stamp <= op.stamp) {
 					return fmt.Errorf("%v found %v in %v, which is wrong for %v", op, seen.ids, seen.object, write)
 				}
 			}

@@ -49,8 +49,8 @@ type Report struct {
 	HubReads, WrongGuesses int
 	// Corrections counts the acknowledged changes of correctedTable.
 	Corrections int
-	// Fenced counts the acknowledged commits that had fences.
-	Fenced int
+	// Locked counts the barriers behind which rows were compared.
+	Locked int
 	// Verdicts counts those that were asked for.
 	Verdicts int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
@@ -91,8 +91,8 @@ type setup struct {
 	hubs bool
 	// corrections adds a client that deletes and backfills. No seed draws it.
 	corrections bool
-	// fences adds a client whose commits fence the table. No seed draws it.
-	fences bool
+	// locks adds a client that locks the table of rows. No seed draws it.
+	locks bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
@@ -163,7 +163,9 @@ type simulation struct {
 	parcels []*storedRange
 
 	// These stand for the meta range.
-	catalog        *catalog.Catalog
+	catalog *catalog.Catalog
+	// pastCatalogs holds every earlier version.
+	pastCatalogs   []*catalog.Catalog
 	published      *directory.Directory
 	publishedTerms map[topology.RangeID]uint64
 	keepers        clock.Set
@@ -303,8 +305,8 @@ func (c *simulation) torment() {
 	if s.corrections {
 		c.startCorrecting()
 	}
-	if s.fences {
-		c.keepDoing(s.length/40, c.fenceAtRandom)
+	if s.locks {
+		c.keepDoing(s.length/40, c.lockAtRandom)
 	}
 	if s.hotSpots {
 		c.keepDoing(s.length/20, c.heat)

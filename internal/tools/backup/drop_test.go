@@ -14,7 +14,7 @@ import (
 type beforeDrop func()
 
 func (run beforeDrop) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
-	if strings.HasPrefix(query.SQL, "DROP") {
+	if strings.Contains(query.SQL, "DROP") {
 		run()
 	}
 	return ctx
@@ -27,24 +27,28 @@ func TestARestoreDestroysNoWriteThatFollowsItsCheck(t *testing.T) {
 		"readings":  "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)",
 		"equipment": "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')",
 	} {
-		cluster := nodetest.Start(t, 1)
-		writer, written := cluster.Connect(0), false
-		config := writer.Config()
-		config.Tracer = beforeDrop(func() {
-			if !written {
-				_, err := writer.Exec(t.Context(), insert)
-				written = err == nil
+		// A write after the first check stops the restore. One after the last waits for it.
+		for before := range 2 {
+			cluster := nodetest.Start(t, 1)
+			writer, drops, written := cluster.Connect(0), 0, false
+			config := writer.Config()
+			config.Tracer = beforeDrop(func() {
+				if drops++; drops == before+1 {
+					_, err := writer.Exec(t.Context(), []string{"", "SET statement_timeout = 200; "}[before]+insert)
+					written = err == nil
+				}
+			})
+			restorer, err := pgx.ConnectConfig(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
 			}
-		})
-		restorer, err := pgx.ConnectConfig(t.Context(), config)
-		if err != nil {
-			t.Fatal(err)
+			dropped := dropAll(t.Context(), restorer)
+			var count int
+			err = writer.QueryRow(t.Context(), "SELECT count(*) FROM "+table).Scan(&count)
+			if written != (before == 0) || written != (dropped != nil) || written && count != 1 {
+				t.Errorf("written is %v, the drops gave %v, and %s then %d rows and %v", written, dropped, table, count, err)
+			}
+			_ = restorer.Close(t.Context())
 		}
-		dropped := dropAll(t.Context(), restorer)
-		var count int
-		if err := writer.QueryRow(t.Context(), "SELECT count(*) FROM "+table).Scan(&count); err != nil || count != 1 || dropped == nil {
-			t.Errorf("the drops gave %v, and %s then %d rows and %v", dropped, table, count, err)
-		}
-		_ = restorer.Close(t.Context())
 	}
 }

@@ -42,33 +42,41 @@ func dropAll(ctx context.Context, connection *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	// The commit fails if a table has been written since it was found empty.
-	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(pgx.Tx) error { return dropIfEmpty(ctx, connection, existing) })
-}
-
-func dropIfEmpty(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
-	var drops []string
+	var tables, drops []string
 	for _, definition := range slices.Backward(existing) {
-		name := client.Table(definition.Name)
 		switch definition.Kind {
 		case client.Setting, client.Retention, client.Sequence:
 			continue
 		case client.View:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))
 		case client.SeriesTable, client.RowTable:
-			drops = append(drops, "DROP TABLE "+name)
+			drops = append(drops, "DROP TABLE "+client.Table(definition.Name))
 		}
+		tables = append(tables, definition.Name)
+	}
+	drop := strings.Join(drops, "; ")
+	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
+		// The first look spares a cluster in use its locks. Those outlast the savepoint, so nothing is written after the second.
+		for _, step := range []string{"SAVEPOINT kept; " + drop + "; ROLLBACK TO kept", drop} {
+			if err := checkEmpty(ctx, connection, tables); err != nil {
+				return err
+			}
+			if _, err := connection.Exec(ctx, step); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string) error {
+	for _, name := range tables {
 		var holdsData bool
-		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+name+")").Scan(&holdsData); err != nil {
+		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+client.Table(name)+")").Scan(&holdsData); err != nil {
 			return err
 		}
 		if holdsData {
-			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", client.Quote(definition.Name))
-		}
-	}
-	for _, drop := range drops {
-		if _, err := connection.Exec(ctx, drop); err != nil {
-			return err
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", client.Quote(name))
 		}
 	}
 	return nil

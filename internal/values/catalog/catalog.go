@@ -31,10 +31,8 @@ type Catalog struct {
 	Retentions map[TableID]Retention
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
-	// Pending has the commits that are under way with definitions, each under a random number.
+	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
-	// LastCopied is at least the id of every table that a commit has read and then set out to destroy.
-	LastCopied TableID `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
 	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.

@@ -70,6 +70,16 @@ const settingsSubject, usersSubject Subject = "the cluster's settings", "the use
 
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
+// Removed lists the stored tables that the draft drops or replaces, by name.
+func (d Draft) Removed() (tables []*Table) {
+	for _, name := range slices.Sorted(maps.Keys(d.Base.Tables)) {
+		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID) {
+			tables = append(tables, old)
+		}
+	}
+	return tables
+}
+
 // Subjects lists what the draft changes, and what its views and sequences rely on. Two drafts that share
 // none cannot clash. It is empty if the draft changes nothing.
 func (d Draft) Subjects() (subjects []Subject) {

@@ -1,10 +1,6 @@
 package catalog
 
-import (
-	"slices"
-
-	"shoal/internal/values/topology"
-)
+import "slices"
 
 // Changes is what some definitions do, in a form that can be stored. It never changes.
 type Changes struct {
@@ -59,22 +55,20 @@ func setEntry[T any](entries map[string]*T, name string, entry *T) {
 	}
 }
 
-// Pending is a commit that is storing its rows and readings, and will then store its
-// definitions. Its new tables take writes, but no statement can name them yet. It never changes.
+// Pending is a transaction that has locked tables, or is storing its rows and readings and will then store
+// its definitions. Its new tables take writes, but no statement can name them yet. It never changes.
 type Pending struct {
 	Changes Changes
 	// Subjects are what no other definition may touch meanwhile, so the changes cannot come to clash.
 	Subjects []Subject
-	// Until is when the commit is taken to have died, in Unix microseconds.
+	// Locked are the tables that no other transaction may write.
+	Locked []TableID `json:",omitempty"`
+	// Until is when the transaction is taken to have died, in Unix microseconds.
 	Until int64
-	// Closed are tables that it has read and will destroy, once it is about to compare them for the last time. Closer is its node.
-	Closed []TableID       `json:",omitempty"`
-	Closer topology.NodeID `json:",omitempty"`
 }
 
-// AddPending records a commit under a key.
-func (c *Catalog) AddPending(key uint64, d Draft, until int64) {
-	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until}
+// SetPending records a transaction under a key, which is not 0.
+func (c *Catalog) SetPending(key uint64, p *Pending) {
 	for _, next := range c.newTables(p) {
 		c.SetRetention(next.Table.ID, next.Retention)
 	}
@@ -121,43 +115,24 @@ func (c *Catalog) pendingTable(id TableID) *Table {
 	return nil
 }
 
-// Doomed reports whether a pending commit will drop or replace a table. That commit may have been decided already.
-func (c *Catalog) Doomed(id TableID) bool {
-	table := c.TableByID(id)
-	if table == nil {
-		return false
-	}
-	for _, p := range c.Pending {
-		if next, changes := p.Changes.Relations[table.Name]; changes {
-			return next.Table == nil || next.Table.ID != id
+// LockHolder returns the key of the pending transaction that has locked a table, or will drop or replace it, or else 0.
+func (c *Catalog) LockHolder(id TableID) uint64 {
+	for key, p := range c.Pending {
+		table := c.TableByID(id)
+		if table == nil {
+			break
+		}
+		if next, changes := p.Changes.Relations[table.Name]; slices.Contains(p.Locked, id) || changes && (next.Table == nil || next.Table.ID != id) {
+			return key
 		}
 	}
-	return false
+	return 0
 }
 
-// Close has a pending commit close some tables until it ends, and reports whether there is such a commit.
-func (c *Catalog) Close(key uint64, closer topology.NodeID, tables []TableID) bool {
-	if c.Pending[key] == nil {
-		return false
-	}
-	p := *c.Pending[key]
-	p.Closed, p.Closer = tables, closer
-	c.Pending[key] = &p
-	return true
-}
-
-// Closed lists the tables that no statement may use.
-func (c *Catalog) Closed() (tables []TableID) {
-	for _, p := range c.Pending {
-		tables = append(tables, p.Closed...)
-	}
-	return slices.DeleteFunc(tables, func(id TableID) bool { return c.TableByID(id) == nil })
-}
-
-// Claimed returns one of the subjects that a pending commit has, or "".
-func (c *Catalog) Claimed(subjects []Subject) Subject {
-	for _, p := range c.Pending {
-		if i := slices.IndexFunc(subjects, func(s Subject) bool { return slices.Contains(p.Subjects, s) }); i >= 0 {
+// Claimed returns one of the subjects that a pending transaction other than own has, or "".
+func (c *Catalog) Claimed(own uint64, subjects []Subject) Subject {
+	for key, p := range c.Pending {
+		if i := slices.IndexFunc(subjects, func(s Subject) bool { return slices.Contains(p.Subjects, s) }); i >= 0 && key != own {
 			return subjects[i]
 		}
 	}

@@ -60,21 +60,6 @@ func (k Key) Names() (plant, line, device string) {
 	return plant, line, device
 }
 
-// LowestDevice returns the lowest key at or above k that a device or Global can have, or Max.
-func (k Key) LowestDevice() Key {
-	switch {
-	case k <= Global:
-		return Global
-	case k >= Max:
-		return Max
-	}
-	plant, line, device := k.Names()
-	if padded := Device(plant, line, device); padded >= k {
-		return padded
-	}
-	return Device(plant, line, device+"\x01")
-}
-
 // Next returns the lowest key above k.
 func (k Key) Next() Key { return k + terminator }
 

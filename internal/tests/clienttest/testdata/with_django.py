@@ -46,3 +46,29 @@ with connection.cursor() as cursor:
     for statement in connection.ops.sequence_reset_sql(no_style(), [Note]):
         cursor.execute(statement)
 assert Note.objects.create(text="next").id == 51
+
+# One transaction makes a table, copies another into it, drops that one, and records itself.
+from django.db import migrations
+from django.db.migrations.state import ModelState, ProjectState
+
+
+def copy_notes(apps, _):
+    memo = apps.get_model("plant", "Memo")
+    memo.objects.bulk_create(memo(text=note.text) for note in apps.get_model("plant", "Note").objects.all())
+
+
+state, migration = ProjectState(), migrations.Migration("0002_memos", "plant")
+state.add_model(ModelState.from_model(Note))
+migration.operations = [
+    migrations.CreateModel("Memo", [("id", models.BigAutoField(primary_key=True)), ("text", models.TextField())]),
+    migrations.RunPython(copy_notes),
+    migrations.DeleteModel("Note"),
+]
+with connection.schema_editor(atomic=True) as editor:
+    Memo = migration.apply(state, editor).apps.get_model("plant", "Memo")
+    recorder.record_applied("plant", migration.name)
+assert Memo.objects.count() == 5 and "plant_note" not in connection.introspection.table_names()
+assert len(recorder.applied_migrations()) == 2
+
+connection.ops.execute_sql_flush(connection.ops.sql_flush(no_style(), ["plant_memo"], reset_sequences=True))
+assert Memo.objects.create(text="after the flush").id == 1 and Memo.objects.count() == 1

@@ -1,5 +1,7 @@
 """Reflects tables with SQLAlchemy, and reads and writes them with pandas."""
+import concurrent.futures
 import sys
+import threading
 import warnings
 
 import pandas
@@ -32,3 +34,25 @@ assert len(frame) == 20 and frame["value"].sum() == 45
 assert frame["ts"].min() == pandas.Timestamp("2024-03-30 10:00Z")
 frame.groupby("device", as_index=False)["value"].max().to_sql("peaks", engine, index=False)
 assert pandas.read_sql_table("peaks", engine)["value"].tolist() == [4.5, 4.5]
+
+# A table is read and replaced in one transaction, again and again, beside a writer.
+done = threading.Event()
+
+
+def write():
+    with engine.connect().execution_options(isolation_level="AUTOCOMMIT") as writer:
+        while not done.is_set():
+            writer.execute(sqlalchemy.text("INSERT INTO peaks VALUES ('extra', 0)"))
+
+
+with concurrent.futures.ThreadPoolExecutor() as pool:
+    writing = pool.submit(write)
+    try:
+        for _ in range(5):
+            with engine.begin() as connection:
+                peaks = pandas.read_sql(sqlalchemy.text("SELECT * FROM peaks WHERE device <> 'extra'"), connection)
+                peaks.assign(value=peaks["value"] + 1).to_sql("peaks", connection, index=False, if_exists="replace")
+    finally:
+        done.set()
+    writing.result()
+assert pandas.read_sql_table("peaks", engine)["value"].sum() == 19

@@ -27,7 +27,7 @@ func openAccounts(t *testing.T, plantOfB string) *nodetest.Cluster {
 }
 
 func rebuild(empty string) string {
-	return "BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE x" + accountColumns + "; INSERT INTO x TABLE a; " + empty + "; INSERT INTO a TABLE x; DROP TABLE x"
+	return "BEGIN; CREATE TABLE x" + accountColumns + "; INSERT INTO x TABLE a; " + empty + "; INSERT INTO a TABLE x; DROP TABLE x"
 }
 
 // savedBy is a Writer whose plain commits go through another Coordinator, with no statement's deadline.
@@ -84,19 +84,26 @@ func TestATransactionThatARebuildOvertakesLeavesNothing(t *testing.T) {
 	}
 }
 
-func TestATableTakesWritesOnceItsRebuildHasFailed(t *testing.T) {
+func TestATableTakesWritesOnceItsRebuildIsRolledBack(t *testing.T) {
 	c := openAccounts(t, "q")
-	conn, other := c.Connect(0), c.Connect(0)
+	conn := c.Connect(0)
 	for range 3 {
-		run(t, conn, rebuild("TRUNCATE a RESTART IDENTITY"))
-		run(t, other, transfer)
-		if _, err := conn.Exec(t.Context(), "COMMIT"); codeOf(err) != sqlstate.Conflict {
-			t.Fatalf("the rebuild gave %v", err)
+		if err := overtaken(t, c, transfer, func() { run(t, conn, rebuild("TRUNCATE a"), "ROLLBACK") }); err != nil {
+			t.Fatal(err)
 		}
 	}
-	run(t, other, transfer, "INSERT INTO a VALUES ('q', 'l', 'd', 0)")
-	if count(t, conn, "a, b WHERE a.n = 6 AND b.n = 4") != 1 {
-		t.Error("a transfer is missing")
+	if count(t, conn, "a, b WHERE a.n = 7 AND b.n = 3") != 1 {
+		t.Error("a transfer is missing, or was made twice")
+	}
+}
+
+func TestAStatementThatATruncationOvertakesWritesToTheNewTable(t *testing.T) {
+	for _, rows := range []string{"VALUES ('p', 'l', 'new')", "VALUES ('p', 'l', 'new'), ('q', 'l', 'new')"} {
+		c := openAccounts(t, "q")
+		conn := c.Connect(0)
+		if err := overtaken(t, c, "INSERT INTO a "+rows, func() { run(t, conn, "TRUNCATE a") }); err != nil || count(t, conn, "a WHERE plant = 'p'") != 1 {
+			t.Errorf("%s gave %v", rows, err)
+		}
 	}
 }
 
@@ -111,13 +118,11 @@ func TestATransactionThatEmptiesTwoTablesInTwoWaysLeavesNoHalfOfAnother(t *testi
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Such a drop asks no range, so that it also works when one is lost.
 func TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables(t *testing.T) {
 	c := openAccounts(t, "p")
 	conn := c.Connect(0)
 	err := overtaken(t, c, insertBoth, func() { run(t, conn, "DROP TABLE a") })
-	if count(t, conn, "b") == 2 && sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		t.Skip("expected to fail: its row of the other table appeared after the drop")
+	if b := count(t, conn, "b"); b != 1 || !sqlstate.Is(err, sqlstate.Conflict) {
+		t.Errorf("the other table has %d rows, and the write gave %v", b, err)
 	}
-	t.Errorf("the write now gives %v: make this a plain test, and remove the known issue", err)
 }

@@ -1,0 +1,113 @@
+package sql
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// A pending transaction is taken to have died pendingLease after its last renewal.
+	pendingLease, renewEvery = 10 * time.Second, 2500 * time.Millisecond
+	// settleWait is how long a transaction that a fault has ended waits to be tidied away. Its refusal must not be late.
+	settleWait = 100 * time.Millisecond
+)
+
+var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the transaction could not renew its locks in time, and was taken to have died")
+
+// pending is a transaction's entry in the catalog, which it renews until it ends. nil is none.
+type pending struct {
+	key uint64
+	// recorded is set once the entry is known to have been stored, and decided once its verdict may have been.
+	recorded, decided bool
+	// locked lists the tables whose barriers have been raised.
+	locked       []catalog.TableID
+	stopRenewing context.CancelFunc
+}
+
+// holder returns the entry's key, or 0.
+func (p *pending) holder() uint64 {
+	if p == nil {
+		return 0
+	}
+	return p.key
+}
+
+func (p *pending) holds(table *catalog.Table) bool {
+	return p != nil && slices.Contains(p.locked, table.ID)
+}
+
+// record is part of an edit of the catalog. It makes or changes the transaction's entry.
+func (s *Session) record(c *catalog.Catalog, change func(*catalog.Pending)) error {
+	t, schema := &s.transaction, s.engine.config.Schema
+	if t.pending == nil {
+		ctx, stop := context.WithCancel(context.Background())
+		t.pending = &pending{key: rand.Uint64() | 1, stopRenewing: stop}
+		go renew(ctx, schema, t.pending.key)
+	}
+	return updatePending(c, t.pending.key, t.pending.recorded, schema.Now(), change)
+}
+
+func updatePending(c *catalog.Catalog, key uint64, mustExist bool, now int64, change func(*catalog.Pending)) error {
+	var entry catalog.Pending
+	if stored := c.Pending[key]; stored != nil {
+		entry = *stored
+	} else if mustExist {
+		return errLapsed
+	}
+	change(&entry)
+	entry.Until = now + pendingLease.Microseconds()
+	c.SetPending(key, &entry)
+	return nil
+}
+
+func renew(ctx context.Context, schema backend.Schema, key uint64) {
+	for wait.Sleep(ctx, renewEvery) {
+		// If this keeps failing, the entry lapses, and the transaction finds that out.
+		_ = schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			return updatePending(c, key, true, schema.Now(), func(*catalog.Pending) {})
+		})
+	}
+}
+
+// forgetPending follows the removal of the transaction's entry, or its handing over.
+func (t *transaction) forgetPending() {
+	if t.pending != nil {
+		t.pending.stopRenewing()
+		t.pending = nil
+	}
+}
+
+// abandonPending removes the entry of a transaction that goes no further with it. If patient, it waits for the first attempt at that.
+func (s *Session) abandonPending(patient bool) {
+	p, e := s.transaction.pending, s.engine
+	if p == nil {
+		return
+	}
+	s.transaction.forgetPending()
+	s.recent = sharedSnapshot{}
+	tried, noteTried := context.WithCancel(context.Background())
+	go func() {
+		defer noteTried()
+		own := func() context.Context { return backend.WithArrival(context.Background(), arrival(time.Now())) }
+		// If all this fails, the entry lapses.
+		if p.decided {
+			_ = e.Settle(own(), p.key)
+			return
+		}
+		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < pendingLease; time.Sleep(time.Second) {
+			noteTried()
+		}
+	}()
+	if s.Pause(); patient {
+		<-tried.Done()
+	} else {
+		wait.Sleep(tried, settleWait)
+	}
+}

@@ -1,0 +1,33 @@
+package sql
+
+import (
+	"context"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+// queryUnhidden runs a query of one stored table, and includes what the table's retention hides.
+func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error) error {
+	query, err := exec.Compile(nil, logical)
+	if err != nil {
+		return err
+	}
+	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
+		snapshot.Catalog = new(*snapshot.Catalog)
+		snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}
+	}
+	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: snapshot, Memory: &s.entry.Memory}
+	return query.Run(ctx, &env, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,62 @@
+# DROP and TRUNCATE: a lock and a barrier
+
+## The problem
+
+Ranges know nothing of the catalog, so a write that one catalog admitted can land after a later one has dropped its table. Release 0.3.0 met each
+way in which that loses a write with a mechanism of its own: fences, seals, digests of tables that had been read, closed tables, a second look at
+discarded changes, and a check after every write. That was about 1,200 lines, and six known issues. One was that beside a single inserter, 0 of 10
+transactions with a `TRUNCATE` committed.
+
+Two things were wanted at once. A row that is acknowledged between another's `TRUNCATE` and its `COMMIT` must survive, or one side must fail. And a
+reload must get through beside a busy writer.
+
+## Options
+
+Only the last was built. The others fell to a counterexample.
+
+| Option | Why not |
+| --- | --- |
+| A new id at `COMMIT`, behind a barrier | It destroys the rows that were acknowledged in between |
+| The same, and fail if the table was written since the statement | The reload starves, as before |
+| `TRUNCATE` as a `DELETE` at the statement's snapshot | Passes an inserter, but starves beside a writer that updates. Two reloads of a table with no key add up. It needs memory for every row, and cannot serve readings |
+| Carry the later rows over to the new id | They collide with the reloaded keys, and an `UPDATE` of a row that is gone has no meaning |
+| **Lock at the statement, as PostgreSQL does** | Chosen. If the reload must win and no acknowledged row may be lost, the writer has to wait |
+
+The lock is the entry that a pending commit already had in the catalog, made earlier and renewed every 2.5 s. That also replaced a lease that grew with
+the commit's size. The barrier is one number in each range. Nobody lifts it, so it needs no owner, deadline or record. A writer that it refuses reads the catalog
+again, which costs a writer of any other table one round trip.
+
+What it costs: an open transaction can now hold writers up, a node that dies leaves its lock for up to 15 s, and a `DROP` needs the table's ranges.
+A lone `TRUNCATE` of readings takes no lock and asks no range, so it still frees a full disk.
+
+## What was kept, and what is refused
+
+- The first plan refused to drop any table that the transaction had read or written. That breaks `read_sql` followed by `to_sql(if_exists='replace')`
+  on one connection, and a Django migration that copies a model and deletes it. Under `READ COMMITTED` a read needs nothing: 0.3.0 and PostgreSQL
+  both lose a write between the copy and the `DROP`. Only `REPEATABLE READ` promised more, and that is refused with `25001`.
+  `shoal restore` relied on it, to drop only empty tables. It now takes the locks under a savepoint, and looks again.
+- Changes to a table before its drop are committed as rewrites of the old values. The ordinary check of versions then does what 124 lines did, and also
+  catches `SET n = n`.
+- A new id appears after the commit's rows. So "archive, then truncate" would show each row twice for a moment. Where other tables' rows change, the old
+  rows are therefore deleted with them. Under the lock that needs one read, and no fence.
+- Readings pass the barrier, since they are atomic with nothing, and it would cost every post a field. They are checked once they are visible. So a commit cannot tell its own
+  readings from others', and one that locks only their rejected readings is refused.
+- Wrong guess: that an old `Fence` could be applied as nothing. One replica may have refused a `Commit` behind it before the upgrade, and another would
+  then accept that entry. So storage keeps the old rule for old logs, and likewise `Insert`, which 0.1.0 sent.
+
+## A COMMIT that failed and had saved
+
+`COMMIT` answered `23000` for a late reading after it had committed the rows, so a retry counted twice. Refusing before the rows is impossible: lateness
+shows only as readings are saved. `40003` would have programs send the same late reading for ever. So a commit that saved anything succeeds with a
+warning, and the error stays where nothing was saved. A statement by itself keeps its error, which says what was saved, and is safe to send again.
+
+## Tests that went
+
+| Test | Now |
+| --- | --- |
+| `closed_test.go`, but for `TestATransactionNeverLosesSightOfItsOwnWrites`; `TestATableThatWasCopiedIsNotDestroyedWithLaterWrites`, `TestTruncationDestroysNoRowThatItsTransactionCouldNotCopy`, `TestTruncationOfATableThatWasCopiedUndoesNoDeletion`, `TestACorrectionKeepsATableThatWasCopiedFromBeingTruncated`, `TestFreeingExpiredReadingsHidesNoWriteToATableThatWasCopied`, `TestATableThatWasNotReadIsEmptiedBesideItsWriters`, the two `TestRowThatArrives...` | They wrote to a table between its removal and the commit. `TestNoWriteIsAcknowledgedBetweenARemovalAndItsCommit`, `TestAWriteThatWaitedForATruncationOutlivesIt`, `TestReadingsWaitForATruncation`, `TestARepeatableReadDestroysNoTableThatItHasRead`, `TestATransactionWhoseLockHasLapsedDestroysNothing` |
+| `TestCommitThatADropOvertakesIsNoSuccess`, `TestRowsWhoseTableGoesBeforeTheyAreVisibleAreNotAcknowledged` | No drop overtakes a commit. `TestNoRowsOfAWriteAppearAfterALoneDropOfOneOfItsTables` was a known issue, and passes |
+| `TestATruncationInATransactionGetsPastABusyWriter`, a known issue | `TestReloadsGetPastBusyWritersAndLoseNoLaterRow`, on real nodes |
+| The two tests of how discarded changes were read; those of fences and seals in `router/txn` and the simulation; `TestAFenceMeetsOthersIntentsOnItsTable` | Their mechanisms are gone. `TestBarriers` takes the place of `TestFences`, with the same seeds and faults. The tests of time limits stay, with the same limits |
+| `TestARestoreDestroysNoWriteThatFollowsItsCheck` | It now writes after each of the two checks |
+| Three clashes in `TestDefinitionsThatClashAreAConflict`, and the model of interleaved sessions | The other session now waits. The model also demands that no write to a locked table commits |
