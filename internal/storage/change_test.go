@@ -165,7 +165,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	left = recovered[0]
 	peer := newWhole(t, vfs.NewMem())
 	right = stage(t, recovered[1].Export(), peer.store, right.id, right.span).Install(nil, []statemachine.Range{peer}, ignore).(*Range)
-	if got := right.intents.first(txn.ID, 0); len(right.intents.requests) != 1 || len(got) != 1 || got[0].Device != deviceB {
+	if got := right.intents.First(txn.ID, 0); right.intents.Requests() != 1 || len(got) != 1 || got[0].Device != deviceB {
 		t.Fatalf("intents are %+v", got)
 	}
 	if got := expect(t, right, 7, change(command.Commit, request(2, deviceB), mutation(deviceB, 2, 4)), command.Blocked); got.Blocker != txn {
@@ -193,7 +193,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	expect(t, right, 21, decide(command.Resolve, txn, command.Committed, 10), command.Done)
 	expectRows(t, right, 20, nil, 3)
 	expectRows(t, right, 9, nil, 2)
-	if len(left.intents.requests)+len(right.intents.requests) != 0 {
+	if left.intents.Requests()+right.intents.Requests() != 0 {
 		t.Fatal("intents remain")
 	}
 
@@ -258,7 +258,7 @@ func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	appendReadings(r, 3, steady(deviceA, 2*epoch, 2000))
 	expect(t, r, 3, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
-	if size, keys := r.Size(), keysOnDisk(r.store, keyspace.KindRow)+keysOnDisk(r.store, keyspace.KindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.intents.requests) != 0 {
+	if size, keys := r.Size(), keysOnDisk(r.store, keyspace.KindRow)+keysOnDisk(r.store, keyspace.KindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+r.intents.Requests() != 0 {
 		t.Fatalf("%+v, %d keys and tables %v remain", size, keys, r.Tables())
 	}
 	if _, err := numbers(r, 1, nil); !sqlstate.Is(err, pgerrcode.UndefinedTable) {

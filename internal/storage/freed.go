@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -96,7 +97,7 @@ func (v *View) checkFreed(all freeings) error {
 
 // checkUnscoped is checkFreed for a view that has no scope, and so may have read any readings.
 func (v *View) checkUnscoped() error {
-	if slices.ContainsFunc(v.contents.freed, func(f freeing) bool { return v.stamp < f.stamp && !hasPacks(v.contents.tables, f.table) }) {
+	if slices.ContainsFunc(v.contents.freed, func(f freeing) bool { return v.stamp < f.stamp && !rowtxn.HasPacks(v.contents.tables, f.table) }) {
 		return ErrTooOld
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -121,11 +122,11 @@ func TestOneTextForManySensorsFitsInMemory(t *testing.T) {
 func TestDeletingARowOfEachPackUnpacksNoOther(t *testing.T) {
 	const packs = 40
 	r, text := newSmall(t), strings.Repeat("x", 15_000)
-	r.Apply(1, command.Rejection{Reason: "future"}.Encode(nil, oneText(rejectedTable, text, packs, packRows)))
+	r.Apply(1, command.Rejection{Reason: "future"}.Encode(nil, oneText(rejectedTable, text, packs, rowtxn.PackRows)))
 	deletion := command.Change{Kind: command.Commit, Request: request(1, deviceA)}
 	for pack := range int64(packs) {
 		// The first and the last row of a pack are among them.
-		key := command.AppendRejectedKey(nil, fmt.Sprintf("s%05d", pack), epoch+pack*(packRows-1)/(packs-1)*second, types.NewText(text))
+		key := command.AppendRejectedKey(nil, fmt.Sprintf("s%05d", pack), epoch+pack*(rowtxn.PackRows-1)/(packs-1)*second, types.NewText(text))
 		deletion.Mutations = append(deletion.Mutations, backend.Mutation{Table: rejectedTable, Device: deviceA, RowKey: string(key), Old: []types.Value{}, Seen: 1})
 	}
 	applyWithinBudget(t, r, 2, deletion.Encode(nil))
@@ -134,7 +135,7 @@ func TestDeletingARowOfEachPackUnpacksNoOther(t *testing.T) {
 	if chains := keysOnDisk(r.store, keyspace.KindRow); chains > 4*packs+1 {
 		t.Errorf("%d packs have become %d chains", packs, chains)
 	}
-	if before, after := countRejected(t, r, 1, text), countRejected(t, r, 2, text); before != packs*packRows || after != before-packs {
+	if before, after := countRejected(t, r, 1, text), countRejected(t, r, 2, text); before != packs*rowtxn.PackRows || after != before-packs {
 		t.Errorf("%d rows have become %d", before, after)
 	}
 }

@@ -132,3 +132,7 @@ func allDevices(b scan.Batch) []int32 {
 	}
 	return devices
 }
+
+func idOf(m *backend.Mutation) keyspace.RowID {
+	return keyspace.RowID{Table: m.Table, Device: m.Device, Key: m.RowKey}
+}

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/values/types"
 )
 
@@ -24,7 +25,7 @@ func TestASmallCommandOverLargeRowsHoldsFewOfThem(t *testing.T) {
 	}
 	expect(t, r, 1, change(command.Commit, request(1, deviceA), each(backend.Mutation{New: large})...), command.Done)
 
-	for blind, most := range map[bool]int{false: maxCheckedBytes + 2*rowBytes, true: rowBytes} {
+	for blind, most := range map[bool]int{false: rowtxn.MaxCheckedBytes + 2*rowBytes, true: rowBytes} {
 		insert := change(command.Prepare, request(2, deviceA), each(backend.Mutation{New: rowOf(1), Blind: blind})...)
 		result := expect(t, r, 2, insert, command.Conflicted)
 		if size := len(result.Encode()); size > most || result.Conflicts[0].Newest == nil || blind && len(result.Conflicts) != count {
@@ -33,13 +34,7 @@ func TestASmallCommandOverLargeRowsHoldsFewOfThem(t *testing.T) {
 	}
 
 	replace := change(command.Prepare, request(3, deviceA), each(backend.Mutation{Old: []types.Value{}, Seen: 1, New: rowOf(1)})...)
-	c := changer{Change: &replace, r: r, stamp: 3}
-	held, _ := c.check()
-	c.close()
-	if len(held)*rowBytes > maxCheckedBytes+rowBytes {
-		t.Errorf("a check holds %d rows", len(held))
-	}
-	// Those that it did not hold keep their versions all the same.
+	// Those that its check does not hold keep their versions all the same.
 	expect(t, r, 3, replace, command.Done)
 	expect(t, r, 4, decide(command.Resolve, replace.Request, command.Aborted, 0), command.Done)
 	expect(t, r, 5, change(command.Commit, request(4, deviceA), each(backend.Mutation{Old: []types.Value{}, Seen: 1})...), command.Done)

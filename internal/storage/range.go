@@ -16,6 +16,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -55,7 +56,7 @@ type Range struct {
 	groupsShared bool
 	rows         rows.Changes
 	ahead        rowsAhead
-	intents      intents
+	intents      rowtxn.Intents
 	// horizon is at or below oldest, and the stamps of all open views.
 	horizon topology.Stamp
 	// memoryChange is the number of the last change to what a checkpoint holds.
@@ -88,9 +89,7 @@ type header struct {
 	// tables lists those that were written, and dropped those that were dropped since.
 	tables, dropped []catalog.TableID
 	freed           freeings
-	fences          fences
-	// barrier is the lowest version of the catalog that may have admitted a change to rows.
-	barrier uint64
+	gate            rowtxn.Gate
 }
 
 // contents is what readers see of a range. It is immutable.
@@ -293,8 +292,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 		shelves: union(r.shelves, right.shelves...),
 		tables:  union(r.tables, right.tables...),
 		freed:   union(r.freed, right.freed...),
-		fences:  union(r.fences, right.fences...),
-		barrier: max(r.barrier, right.barrier),
+		gate:    r.gate.Merged(right.gate),
 	}, slices.Concat(r.groups, right.groups))
 	merged.inherit(r)
 	merged.inherit(right)
@@ -352,7 +350,7 @@ func (r *Range) discard(j *job) []gap {
 func (r *Range) inherit(from *Range) {
 	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
-	r.intents.inherit(&from.intents, r.span)
+	r.intents.Inherit(&from.intents, r.span)
 	r.history.partFrom.Store(from.history.partFrom.Load())
 	r.unswept = r.unswept || from.unswept
 	used := r.shelves[:1]
@@ -378,7 +376,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
 		return other == table || keyspace.IsPackMarker(other) && (other == keyspace.PackMarker(table) || other == keyspace.GuardMarker(table))
 	})
-	r.intents.dropTable(table)
+	r.intents.DropTable(table)
 	r.unswept, r.memoryChange = true, r.store.nextChange()
 	r.publish()
 	// Every range is told of every drop.

@@ -122,7 +122,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
 		if chain.Locked {
-			r.intents.add(chain.Request.ID, keyspace.ParseRowKey(key))
+			r.intents.Add(chain.Request.ID, keyspace.ParseRowKey(key))
 		}
 		return err
 	})

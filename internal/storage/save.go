@@ -11,6 +11,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -219,19 +220,15 @@ func (m *image) appendRecord(dst []byte, file uint64) []byte {
 func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
 	dst = h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped))
-	return wire.AppendUint(h.fences.append(dst), h.barrier)
+	return h.gate.Append(dst)
 }
 
 func readHeader(in *wire.Reader) header {
-	h := header{
+	return header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
 		shelves: readList[keyspace.Shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
-		freed: readFreeings(in), fences: readFences(in),
+		freed: readFreeings(in), gate: rowtxn.ReadGate(in),
 	}
-	if in.Len() > 0 {
-		h.barrier = in.Uint()
-	}
-	return h
 }
 
 func appendList[T ~uint32 | ~uint64](dst []byte, list []T) []byte {

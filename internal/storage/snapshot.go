@@ -12,6 +12,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -133,7 +134,7 @@ type snapshotImport struct {
 	mu      sync.Mutex
 	header  header
 	decoder imageDecoder
-	intents intents
+	intents rowtxn.Intents
 	// parts holds the start of a chunk that comes in several.
 	parts []byte
 	// whole says that the last record has come, and ended that no more may.
@@ -199,7 +200,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
 	chain, err := storeChain(batch, key, encoded, m.header.oldest)
 	if err == nil && chain.Locked {
-		m.intents.add(chain.Request.ID, keyspace.ParseRowKey(key))
+		m.intents.Add(chain.Request.ID, keyspace.ParseRowKey(key))
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -203,12 +204,12 @@ func (v *View) Decision(request command.Request) (command.Decision, error) {
 		return command.Decision{}, nil
 	}
 	var decision command.Decision
-	key := recordID(request).DiskKey(v.contents.groups[i].Shelf)
+	key := rowtxn.RecordID(request).DiskKey(v.contents.groups[i].Shelf)
 	err := v.scanChains(key, append(slices.Clip(key), 0), func(_, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
-		if decision = decodeRecord(chain.At(v.stamp)); decision.Outcome.Pending() {
-			decision = decodeRecord(chain.Versions[len(chain.Versions)-1].Row)
+		if decision = rowtxn.DecodeRecord(chain.At(v.stamp)); decision.Outcome.Pending() {
+			decision = rowtxn.DecodeRecord(chain.Versions[len(chain.Versions)-1].Row)
 		}
 		return false, err
 	})
@@ -226,8 +227,8 @@ func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error
 
 // scanChains visits the rows' chains from key from up to end, while visit returns true.
 func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
-	if hasPacks(v.contents.tables, keyspace.TableOfRow(from)) {
-		return v.scanPacked(from, end, visit)
+	if rowtxn.HasPacks(v.contents.tables, keyspace.TableOfRow(from)) {
+		return rowtxn.ScanPacked(v.scanStored, from, end, visit)
 	}
 	return v.scanStored(from, end, visit)
 }

@@ -1,12 +1,9 @@
-package storage
+package rowtxn
 
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
@@ -14,18 +11,16 @@ import (
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
 
 // rejecter applies one Reject.
 type rejecter struct {
-	changer
+	Range
 	command.Rejection
-	result  command.Result
-	overlay rows.Overlay
-	disk    *pebble.Iterator
+	result command.Result
+	stored Scan
 
 	// texts holds each of the command's once, for all the readings that have it.
 	texts []types.Value
@@ -50,57 +45,50 @@ type arrivingRow struct {
 }
 
 // guard keeps a deletion from being pruned while a Reject from before it can still be applied.
-func (c *changer) guard(table catalog.TableID, v *rows.Version) {
-	if len(v.Row) == 0 && table < keyspace.LayerBit && slices.Contains(c.r.tables, keyspace.GuardMarker(table)) {
+func (r Range) guard(table catalog.TableID, v *rows.Version) {
+	if len(v.Row) == 0 && table < keyspace.LayerBit && r.Holds(keyspace.GuardMarker(table)) {
 		v.Expires = v.Stamp + command.RejectLifetime
 	}
 }
 
-func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.Result, err error) {
-	a := r.appender
-	j := rejecter{changer: changer{r: r, stamp: stamp, number: r.store.nextChange()}, overlay: r.rows.Layers().Overlay()}
-	if j.Rejection, err = command.DecodeRejection(encoded, &a.envelope); err != nil {
-		return command.Result{}, err
-	}
+// Reject adds the rows of some rejected readings. stored shows the chains as they were before the command.
+func (r Range) Reject(terms command.Rejection, envelope *command.Envelope, stored Scan) command.Result {
+	j := rejecter{Range: r, Rejection: terms, stored: stored}
 	var runs command.Runs
-	runs.Reset(a.envelope.Append)
-	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
-		return status(command.OutOfSpan), runs.Err()
+	runs.Reset(envelope.Append)
+	if !r.Span.Contains(keys.Key(runs.FirstDevice)) || !r.Span.Contains(keys.Key(runs.LastDevice)) {
+		r.Note(runs.Err())
+		return status(command.OutOfSpan)
 	}
-	if j.Since != 0 && stamp > j.Since+command.RejectLifetime {
-		return status(command.Expired), nil
+	if j.Since != 0 && r.Stamp > j.Since+command.RejectLifetime {
+		return status(command.Expired)
 	}
-	for _, text := range a.envelope.Texts {
+	for _, text := range envelope.Texts {
 		j.texts = append(j.texts, types.NewText(string(text)))
 	}
-	err = r.store.db.Iterate(nil, nil, func(disk *pebble.Iterator) error {
-		for j.disk = disk; j.err == nil && runs.Next(); {
-			if blocked, fenced := j.fencedOut(runs.Sensors[runs.Sensor].Table, command.RequestID{}); fenced {
-				j.result = blocked
-			} else if j.startRun(&runs, &a.envelope); j.err == nil {
-				j.addRun()
-			}
+	for r.Err() == nil && runs.Next() {
+		if blocked, fenced := r.fencedOut(runs.Sensors[runs.Sensor].Table, command.RequestID{}); fenced {
+			j.result = blocked
+		} else if j.startRun(&runs, envelope); r.Err() == nil {
+			j.addRun()
 		}
-		j.close()
-		return errors.Join(j.err, runs.Err())
-	})
-	a.end()
-	r.publish()
-	return j.result, err
+	}
+	r.Note(runs.Err())
+	return j.result
 }
 
 func (j *rejecter) startRun(runs *command.Runs, envelope *command.Envelope) {
 	named := runs.Sensors[runs.Sensor]
 	j.run, j.sensor, j.arriving = keyspace.RowID{Table: named.Table, Device: keys.Key(runs.Device)}, string(named.Name), j.arriving[:0]
-	if j.Since != 0 && !slices.Contains(j.r.dropped, named.Table) {
-		j.r.noteTable(keyspace.GuardMarker(named.Table))
+	if j.Since != 0 && !j.Dropped(named.Table) {
+		j.Add(keyspace.GuardMarker(named.Table))
 	}
 	holdsText := envelope.HoldsText(named.Table)
 	for i, time := range runs.Times {
 		value := types.NewFloat(runs.Values[i])
 		if holdsText {
 			if _, ok := envelope.Text(runs.Values[i]); !ok {
-				j.note(wire.ErrMalformed)
+				j.Note(wire.ErrMalformed)
 				return
 			}
 			value = j.texts[int(runs.Values[i])]
@@ -131,15 +119,15 @@ func (j *rejecter) addRun() {
 	rest := j.arriving
 	var singles []arrivingRow
 	single := func(row arrivingRow) { singles = append(singles, row) }
-	if g := j.r.groups.Holding(j.run.Device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.Table) {
-		prefix, next := slices.Clip(j.run.DiskKey(g.Shelf)), j.keyOf(rest[0], 1)
+	if shelf, found := j.Shelf(j.run.Device); found && len(rest) > 0 && j.Holds(j.run.Table) {
+		prefix, next := slices.Clip(j.run.DiskKey(shelf)), j.keyOf(rest[0], 1)
 		from := append(prefix, next...)
 		advance := func() {
 			if rest = rest[1:]; len(rest) > 0 {
 				next = j.keyOf(rest[0], 1)
 			}
 		}
-		j.note(j.overlay.Scan(j.disk, from, sensorEnd(from), func(key, chain []byte) bool {
+		j.Note(j.stored(from, sensorEnd(from), func(key, chain []byte) bool {
 			between := j.addToPack
 			meet := func(key []byte, shown bool) bool {
 				for ; len(rest) > 0 && bytes.Compare(next, key[len(prefix):]) < 0; advance() {
@@ -156,7 +144,7 @@ func (j *rejecter) addRun() {
 				return len(rest) > 0
 			}
 			packed, err := j.unpacker.load(chain)
-			j.note(err)
+			j.Note(err)
 			if u := &j.unpacker; packed && err == nil {
 				u.start(key)
 				for i, more := 0, true; more && i < len(u.times); i++ {
@@ -165,7 +153,7 @@ func (j *rejecter) addRun() {
 			} else {
 				meet(key, false)
 			}
-			return len(rest) > 0 && j.err == nil
+			return len(rest) > 0 && j.Err() == nil
 		}))
 	}
 	for _, row := range rest {
@@ -192,7 +180,7 @@ func (j *rejecter) endPack() {
 	}
 	p.Rejection, p.sensor = j.Rejection, j.sensor
 	if j.putRow(j.last, &rows.Chain{}, p.encode(&j.encoder)) {
-		j.r.noteTable(keyspace.PackMarker(j.run.Table))
+		j.Add(keyspace.PackMarker(j.run.Table))
 	}
 	p.times, p.values, p.texts = p.times[:0], p.values[:0], p.texts[:0]
 }
@@ -202,17 +190,17 @@ func (j *rejecter) idOf(row arrivingRow) keyspace.RowID {
 }
 
 func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bool {
-	chain.Add(rows.Version{Stamp: j.stamp, Row: encoded})
-	_, ok := j.put(j.idOf(row), chain, j.stamp)
+	chain.Add(rows.Version{Stamp: j.Stamp, Row: encoded})
+	_, ok := j.Put(j.idOf(row), chain, j.Stamp)
 	return ok
 }
 
 func (j *rejecter) addSingle(row arrivingRow) {
-	switch chain := j.get(j.idOf(row)); {
+	switch chain := j.Get(j.idOf(row)); {
 	case chain.Locked:
 		j.result = command.Result{Status: command.Blocked, Blocker: chain.Request}
 	case j.deletedSince(&chain):
-	case chain.At(j.stamp) == nil || j.receivedBefore(chain.At(j.stamp), j.Cutoff):
+	case chain.At(j.Stamp) == nil || ReceivedBefore(j.Rows, chain.At(j.Stamp), j.Cutoff):
 		j.putRow(row, &chain, types.AppendRow(nil, j.Row(j.run.Device, j.sensor, row.time, row.value)))
 	}
 }
@@ -227,44 +215,12 @@ func (j *rejecter) deletedSince(chain *rows.Chain) bool {
 	return len(newest.Row) == 0 && newest.Expires != 0
 }
 
-// receivedBefore reports whether a rejected reading's row, or a pack of them, arrived before a time.
-func (c *changer) receivedBefore(row []byte, time int64) bool {
-	if isPack(row) {
+// ReceivedBefore reports whether a rejected reading's row, or a pack of them, arrived before a time.
+func ReceivedBefore(from Rows, row []byte, time int64) bool {
+	if IsPack(row) {
 		in := wire.NewReader(row[1:])
 		return in.Int() < time
 	}
-	values := c.decodeRow(row)
+	values := decodeRow(from, row)
 	return len(values) > catalog.ReceivedColumn && !values[catalog.ReceivedColumn].IsNull() && values[catalog.ReceivedColumn].Int() < time
-}
-
-// forgetRejected deletes the span's rejected readings that arrived before the command's time. No
-// snapshot shows them, so a pack goes without being unpacked.
-func (c *changer) forgetRejected() {
-	if !slices.Contains(c.r.tables, c.Table) {
-		return
-	}
-	noted := false
-	for _, e := range c.r.groups.Overlapping(c.Span) {
-		l := e.Current()
-		first, end := l.Below(e.Line, c.Span.Start), l.Below(e.Line, c.Span.End)
-		if first >= end {
-			continue
-		}
-		from, to := e.DeviceRows(c.Table, l.Names[first], l.Names[end-1])
-		c.note(c.r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
-			switch row := chain.At(c.stamp); {
-			case row == nil || chain.Locked || !c.receivedBefore(row, c.Before):
-			case isPack(row):
-				if !noted {
-					c.r.noteFreedRows(freeing{c.Table, c.Before, c.stamp})
-					noted = true
-				}
-				c.r.freeHidden(e.Group, key, len(row))
-			default:
-				chain.Add(rows.Version{Stamp: c.stamp})
-				c.put(keyspace.ParseRowKey(key), chain, c.stamp)
-			}
-			return c.err == nil
-		}))
-	}
 }

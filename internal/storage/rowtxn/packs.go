@@ -1,8 +1,9 @@
-package storage
+package rowtxn
 
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 
@@ -21,13 +22,14 @@ import (
 // block of them all. No other key lies among a pack's. Readers are shown its rows one by one, and
 // the applier takes a row out of it before it touches that. No answer depends on how rows are packed.
 
-// A pack ends at packRows, or before a new text once its texts have packTextBytes.
+// A pack ends at PackRows, or before a new text once its texts have packTextBytes.
 const (
-	packRows      = 256
+	PackRows      = 256
 	packTextBytes = 16 << 10
 )
 
-func hasPacks(tables []catalog.TableID, table catalog.TableID) bool {
+// HasPacks reports whether a range that lists some tables may have packs of one.
+func HasPacks(tables []catalog.TableID, table catalog.TableID) bool {
 	return table < keyspace.PackBit && slices.Contains(tables, keyspace.PackMarker(table))
 }
 
@@ -55,7 +57,7 @@ func (p *pack) add(time int64, datum types.Value) {
 
 // takes reports whether a reading may be added.
 func (p *pack) takes(time int64, datum types.Value) bool {
-	if count := len(p.times); count == packRows || count > 0 && p.times[count-1] == time {
+	if count := len(p.times); count == PackRows || count > 0 && p.times[count-1] == time {
 		return false
 	}
 	size := 0
@@ -65,8 +67,8 @@ func (p *pack) takes(time int64, datum types.Value) bool {
 	return size < packTextBytes || slices.Contains(p.texts, datum.Text())
 }
 
-// isPack tells a pack by its first byte, which in a row counts its columns.
-func isPack(row []byte) bool { return len(row) > 0 && row[0] == 0 }
+// IsPack tells a pack by its first byte, which in a row counts its columns.
+func IsPack(row []byte) bool { return len(row) > 0 && row[0] == 0 }
 
 func (p *pack) encode(encoder *block.Encoder) []byte {
 	row := wire.AppendBytes(wire.AppendBytes(wire.AppendInt([]byte{0}, p.Received), p.Reason), p.sensor)
@@ -112,7 +114,7 @@ type unpacker struct {
 
 // load reports whether a chain is a pack, and if so decodes it.
 func (u *unpacker) load(encoded []byte) (bool, error) {
-	if err := u.chain.Decode(encoded); err != nil || !isPack(u.chain.At(noStamp)) {
+	if err := u.chain.Decode(encoded); err != nil || !IsPack(u.chain.At(math.MaxUint64)) {
 		return false, err
 	}
 	return true, u.decode(u.chain.Versions[0].Row)
@@ -161,13 +163,27 @@ func (u *unpacker) each(packKey, from []byte, visit func(key, chain []byte) bool
 	}
 }
 
-// scanPacked is scanChains for a table that has packs. The first key from end on may be that of a
+// sensorEnd returns a key above those of all the packs that could hold a row. A scan that went further
+// would step over every key that the device's later sensors have had deleted.
+func sensorEnd(key []byte) []byte {
+	length := keyspace.RowPrefixLength + len(keyspace.ParseRowKey(key).Device)
+	// A row key starts with the sensor's name, and two zeros end that.
+	if end := bytes.Index(key[length:], []byte{0, 0}); end >= 0 {
+		length += end + 2
+	}
+	return keyspace.PrefixEnd(key[:length])
+}
+
+// Visit takes a key and its encoded chain, and returns false to stop.
+type Visit = func(key, chain []byte) (bool, error)
+
+// ScanPacked shows the rows from key from up to end of a table that has packs, one by one. The first key from end on may be that of a
 // pack with earlier rows.
-func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
+func ScanPacked(stored func(from, end []byte, visit Visit) error, from, end []byte, visit Visit) error {
 	var u unpacker
 	// An older overlay may hold a pack whose rows the disk has already. They are shown once.
 	next := bytes.Clone(from)
-	return v.scanStored(from, keyspace.PrefixEnd(from[:keyspace.RowPrefixLength]), func(key, chain []byte) (more bool, err error) {
+	return stored(from, keyspace.PrefixEnd(from[:keyspace.RowPrefixLength]), func(key, chain []byte) (more bool, err error) {
 		show := func(key, chain []byte) bool {
 			more = bytes.Compare(key, end) < 0
 			if more {
@@ -187,25 +203,14 @@ func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool,
 	})
 }
 
-// sensorEnd returns a key above those of all the packs that could hold a row. A scan that went further
-// would step over every key that the device's later sensors have had deleted.
-func sensorEnd(key []byte) []byte {
-	length := keyspace.RowPrefixLength + len(keyspace.ParseRowKey(key).Device)
-	// A row key starts with the sensor's name, and two zeros end that.
-	if end := bytes.Index(key[length:], []byte{0, 0}); end >= 0 {
-		length += end + 2
-	}
-	return keyspace.PrefixEnd(key[:length])
-}
-
-// unpackAround splits the pack that has a key among its own, if one does. The key's row gets a chain
+// UnpackAround splits the pack that has a key among its own, if one does. The key's row gets a chain
 // to itself, and those on either side stay packed, so touching a row costs two more chains at most.
-func (r *Range) unpackAround(key []byte) (err error) {
+func UnpackAround(key []byte, stored Scan, set func(key string, chain []byte)) (err error) {
 	var u unpacker
-	scanErr := r.scanRaw(key, sensorEnd(key), func(packKey, chain []byte) bool {
+	scanErr := stored(key, sensorEnd(key), func(packKey, chain []byte) bool {
 		var packed bool
 		if packed, err = u.load(chain); packed && err == nil {
-			u.split(packKey, key, func(key, chain []byte) { r.rows.Set(string(key), bytes.Clone(chain)) })
+			u.split(packKey, key, func(key, chain []byte) { set(string(key), bytes.Clone(chain)) })
 		}
 		return false
 	})

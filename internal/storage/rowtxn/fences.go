@@ -1,4 +1,4 @@
-package storage
+package rowtxn
 
 import (
 	"encoding/binary"
@@ -31,6 +31,10 @@ func (all fences) without(ended func(fence) bool) fences {
 	return slices.DeleteFunc(slices.Clone(all), ended)
 }
 
+func (all fences) with(more ...fence) fences {
+	return slices.Concat(all, slices.DeleteFunc(slices.Clone(more), func(f fence) bool { return slices.Contains(all, f) }))
+}
+
 func (f fence) lapsedAt(stamp topology.Stamp) bool { return stamp > f.request.Deadline }
 
 // isSeal reports whether a fence is one that the next of its kind replaces.
@@ -60,9 +64,9 @@ func readFences(in *wire.Reader) (all fences) {
 }
 
 // fencedOut returns the answer to a command that would write a table which another request has fenced.
-func (c *changer) fencedOut(table catalog.TableID, own command.RequestID) (_ command.Result, fenced bool) {
-	for _, f := range c.r.fences {
-		if f.table == table && f.request.ID.Commit() != own.Commit() && !f.lapsedAt(c.stamp) {
+func (r Range) fencedOut(table catalog.TableID, own command.RequestID) (_ command.Result, fenced bool) {
+	for _, f := range r.Gate.fences {
+		if f.table == table && f.request.ID.Commit() != own.Commit() && !f.lapsedAt(r.Stamp) {
 			return command.Result{Status: command.Blocked, Blocker: f.request}, true
 		}
 	}
@@ -71,17 +75,17 @@ func (c *changer) fencedOut(table catalog.TableID, own command.RequestID) (_ com
 
 // fence always answers Done, as nobody awaits its result any more.
 func (c *changer) fence() command.Result {
-	if !c.r.span.Covers(c.Span) {
+	if !c.Range.Span.Covers(c.Change.Span) {
 		return status(command.OutOfSpan)
 	}
-	if c.stamp > c.Request.Deadline {
+	if c.Stamp > c.Request.Deadline {
 		return status(command.Expired)
 	}
-	c.r.fences = union(c.r.fences.without(func(f fence) bool { return f.lapsedAt(c.stamp) || f.givesWayTo(c.Table, c.Request) }), fence{c.Table, c.Request})
+	c.Gate.fences = c.Gate.fences.without(func(f fence) bool { return f.lapsedAt(c.Stamp) || f.givesWayTo(c.Table, c.Request) }).with(fence{c.Table, c.Request})
 	return status(command.Done)
 }
 
 // liftFences ends those of the command's commit, which is decided once any of its requests is.
 func (c *changer) liftFences() {
-	c.r.fences = c.r.fences.without(func(f fence) bool { return f.request.ID.Commit() == c.Request.ID.Commit() || f.lapsedAt(c.stamp) })
+	c.Gate.fences = c.Gate.fences.without(func(f fence) bool { return f.request.ID.Commit() == c.Request.ID.Commit() || f.lapsedAt(c.Stamp) })
 }
