@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -232,7 +231,7 @@ func (m *mover) flush() error {
 	ctx, stream := m.x.ctx, m.x.config().Writer.BackfillReadings(m.x.snapshot.Stamp)
 	if m.moved+m.left > 0 {
 		// Each further batch has a deadline of its own.
-		ctx = backend.WithArrival(ctx, arrival(time.Now()))
+		ctx = backend.Afresh(ctx)
 	}
 	rejections, err := stream.Write(ctx, m.readings)
 	if err == nil {
@@ -245,7 +244,7 @@ func (m *mover) flush() error {
 		m.rows[r.Line] = nil
 	}
 	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
-	for rest := m.rows; len(rest) > 0; ctx = backend.WithArrival(ctx, arrival(time.Now())) {
+	for rest := m.rows; len(rest) > 0; ctx = backend.Afresh(ctx) {
 		count := 0
 		for bytes := 0; count < len(rest) && !isFullMove(count, bytes); count++ {
 			bytes += footprint(rest[count])

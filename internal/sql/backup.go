@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
@@ -30,7 +31,7 @@ func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter,
 	values := make([]system.Counter, 0, len(sequences))
 	for batch := range slices.Chunk(sequences, countersPerSave) {
 		_, err := x.config().Writer.Save(x.ctx, plan.Map(batch, func(s *catalog.Sequence) backend.Mutation {
-			m := counterMutation(s)
+			m := sequence.Row(s)
 			m.Old = []types.Value{types.NewInt(-1)}
 			return m
 		}))
@@ -46,7 +47,7 @@ func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter,
 			return nil, fmt.Errorf("only %d of %d sequences could be read", len(conflict.Conflicts), len(batch))
 		}
 		for _, found := range conflict.Conflicts {
-			values = append(values, counterIn(found.Newest, batch[found.Mutation]))
+			values = append(values, sequence.StateIn(found.Newest, batch[found.Mutation]))
 		}
 	}
 	return values, nil

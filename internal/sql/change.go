@@ -196,7 +196,7 @@ func (c *change) changeRows(x *execution) error {
 	changes, err := c.proposeAndWrite(x)
 	for starts := 1; errors.Is(err, errStartAgain); starts++ {
 		if starts == maxStarts {
-			return errConflict()
+			return sqlstate.LostConflict()
 		}
 		again := *c
 		c, again.query = &again, c.keeping

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
@@ -47,11 +46,6 @@ func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work 
 	}
 	return blameContention(ctx, cmp.Or(late, err))
 }
-
-// arrival is a backend.Arrival for work that has no statement's deadline.
-type arrival time.Time
-
-func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
 // lostTimeToOthers reports whether err ends a request that other transactions have held up.
 func lostTimeToOthers(ctx context.Context, err error) bool {
@@ -110,7 +104,7 @@ func (e *Engine) attemptRows(ctx context.Context, after backend.Prelude, work wo
 			return highest, false, err
 		}
 	}
-	return highest, false, errConflict()
+	return highest, false, sqlstate.LostConflict()
 }
 
 func (e *Engine) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
@@ -137,14 +131,6 @@ func expectVersions(mutations []backend.Mutation, conflicts map[rowID]topology.S
 	return rewritten
 }
 
-const retryHint = "Nothing was written. The transaction might succeed if retried."
-
-func errConflict() error {
-	err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to concurrent update")
-	err.Hint = retryHint
-	return err
-}
-
 // step is a statement of a transaction that can be worked out again at the commit.
 type step struct {
 	change    *change
@@ -164,12 +150,12 @@ func (t *transaction) mutations(ctx context.Context, newest storedRows) ([]backe
 		return t.writes.mutations(), nil
 	}
 	if t.rigid || t.catalog != nil || t.snapshot.Catalog != nil {
-		return nil, errConflict()
+		return nil, sqlstate.LostConflict()
 	}
 	var writes writeSet
 	for _, s := range t.steps {
 		if !s.repeat(ctx, &writes, newest) {
-			return nil, errConflict()
+			return nil, sqlstate.LostConflict()
 		}
 	}
 	return writes.mutations(), nil

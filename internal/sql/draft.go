@@ -150,7 +150,7 @@ func (x *execution) renewSnapshot(uses *dependencies) error {
 	}
 	if !uses.holdIn(x.catalog) {
 		err := sqlstate.Errorf(sqlstate.Conflict, "a table or view was changed, dropped or truncated while the statement ran")
-		err.Hint = retryHint
+		err.Hint = sqlstate.RetryHint
 		return err
 	}
 	return x.authorize(x.session.transaction.role)
@@ -159,7 +159,7 @@ func (x *execution) renewSnapshot(uses *dependencies) error {
 func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
 	if clash := d.ApplyTo(c, now); clash != "" {
 		err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to a concurrent change of %s", clash)
-		err.Hint = retryHint
+		err.Hint = sqlstate.RetryHint
 		return err
 	}
 	return define.CheckSize(c)

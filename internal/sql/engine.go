@@ -24,6 +24,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
@@ -65,11 +66,10 @@ type Config struct {
 
 // Engine is what a node's sessions share.
 type Engine struct {
-	config Config
-	cache  planCache
-	plans  keptPlans
-	// counters holds a *counter for the id of each sequence that has been used.
-	counters sync.Map
+	config   Config
+	cache    planCache
+	plans    keptPlans
+	counters sequence.Counters
 	// holds has the *hold of each session as a key.
 	holds    sync.Map
 	turns    turns

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
 	"shoal/internal/system/cpu"
@@ -74,11 +75,11 @@ type execution struct {
 	saved bool
 
 	// allotments holds the sequences that the statement has used, by name.
-	allotments map[string]*allotment
+	allotments map[string]*sequence.Allotment
 	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
 	lastFetched map[string]int64
 	// changedCounters has those that the statement has begun to change.
-	changedCounters map[*counter]bool
+	changedCounters map[uint64]bool
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column

@@ -62,7 +62,7 @@ func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, er
 				return err
 			}
 			if !slices.Equal(columns, x.columns(p.statement)) {
-				return errConflict()
+				return sqlstate.LostConflict()
 			}
 		}
 		tag, err = x.run(p, args)
@@ -109,7 +109,7 @@ func (x *execution) lock(edit catalog.Draft) error {
 			for _, old := range removed {
 				switch table := c.Tables[old.Name]; {
 				case fixed && c.TableByID(old.ID) == nil:
-					return errConflict()
+					return sqlstate.LostConflict()
 				case table != nil:
 					locked = append(locked, table)
 				}
@@ -149,7 +149,7 @@ func checkUnclaimed(c *catalog.Catalog, own uint64, d catalog.Draft) error {
 	}
 	if subject := c.Claimed(own, d.Subjects()); subject != "" {
 		err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is changing %s", subject)
-		err.Hint = retryHint
+		err.Hint = sqlstate.RetryHint
 		return waitError{err}
 	}
 	return nil

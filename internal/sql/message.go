@@ -11,13 +11,6 @@ import (
 const (
 	// shortMessage is the most statements of a message that is held to one deadline, as one statement is.
 	shortMessage = 10
-	// heldUpFrom is the wait from which the cluster has held a statement up. A long script may have any
-	// number of shorter ones.
-	heldUpFrom = 400 * time.Millisecond
-	// nearlySpent is the wait after which a further one of heldUpFrom would make a refusal late.
-	nearlySpent = 1450 * time.Millisecond
-	// longWork is the work that makes a request a long one, as it does in the router.
-	longWork = 200 * time.Millisecond
 	// refusalLimit is the age by which a message is to be refused. An older one has nothing left to keep.
 	refusalLimit = 2 * time.Second
 )
@@ -41,9 +34,9 @@ func (m *message) owed(now time.Time) (age, waited time.Duration) {
 	switch {
 	case now.Sub(m.began) >= refusalLimit:
 		return 0, 0
-	case m.short && m.worked < longWork:
+	case m.short && m.worked < backend.LongWork:
 		return m.age, m.waited
-	case m.heldUp > nearlySpent:
+	case m.heldUp > backend.Young:
 		return m.heldUp, m.heldUp
 	}
 	// Age and an earlier wait together would end a script that has long since recovered.
@@ -79,12 +72,12 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 		// The statement ended its message, or was suspended past its end.
 	case err != nil:
 		*m = message{}
-	case worked >= longWork:
+	case worked >= backend.LongWork:
 		// What it waited for was its own scans.
 		m.worked += worked
 	default:
 		m.age, m.waited, m.worked = m.age+time.Since(x.started), m.waited+waited-before, m.worked+worked
-		if held := waited - max(before, time.Duration(sheet.Excused.Load())); held >= heldUpFrom {
+		if held := waited - max(before, time.Duration(sheet.Excused.Load())); held >= backend.HeldUpFrom {
 			m.heldUp += held
 		}
 	}
@@ -99,7 +92,7 @@ func (s *Session) endMessage(ctx context.Context) context.Context {
 	if age == 0 && waited == 0 || backend.TimesheetOf(ctx) != nil {
 		return ctx
 	}
-	sheet := backend.WithArrival(ctx, arrival(now.Add(-max(age, waited))))
+	sheet := backend.WithArrival(ctx, backend.ArrivedAt(now.Add(-max(age, waited))))
 	sheet.Waited.Store(int64(waited))
 	return sheet
 }

@@ -95,7 +95,7 @@ func (s *Session) abandonPending(patient bool) {
 	tried, noteTried := context.WithCancel(context.Background())
 	go func() {
 		defer noteTried()
-		own := func() context.Context { return backend.WithArrival(context.Background(), arrival(time.Now())) }
+		own := func() context.Context { return backend.Afresh(context.Background()) }
 		// If all this fails, the entry lapses.
 		if p.decided {
 			_ = e.Settle(own(), p.key)

@@ -102,7 +102,7 @@ func (x *execution) settleSequences(task *cpu.Task) {
 		if x.lastFetched == nil {
 			x.lastFetched = map[string]int64{}
 		}
-		x.lastFetched[name] = a.used
+		x.lastFetched[name] = a.Used
 	}
 	x.returnUnused()
 	task.Pause()

@@ -39,7 +39,7 @@ func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) 
 	for id, row := range stored {
 		if len(row) > len(c.Table.Columns) {
 			// A column has been added since the statement was planned.
-			return nil, errConflict()
+			return nil, sqlstate.LostConflict()
 		} else if row != nil {
 			stored[id] = c.Table.Widen(row)
 		}

@@ -39,7 +39,7 @@ func (s *Session) refreshRights(ctx context.Context) {
 	s.rightsAreFresh = true
 	ctx, cancel := context.WithTimeout(ctx, auth.CurrentCatalogWait)
 	defer cancel()
-	_ = s.confirmCatalog(backend.WithArrival(ctx, arrival(time.Now())))
+	_ = s.confirmCatalog(backend.Afresh(ctx))
 }
 
 // newestCatalog returns the newest at hand, without the transaction's own changes.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -61,7 +60,7 @@ func (s *Session) save(ctx context.Context) error {
 		ctx = context.WithoutCancel(ctx)
 		if backend.TimesheetOf(ctx).Age() >= refusalLimit {
 			// Its own writes have taken that long.
-			ctx = backend.WithArrival(ctx, arrival(time.Now()))
+			ctx = backend.Afresh(ctx)
 		}
 		if err := v.saveDefinitions(ctx); err != nil {
 			return v.fail(err)
@@ -163,7 +162,7 @@ func unseen(err error) error {
 		return err
 	}
 	failure := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a step that prepares for it was cut short")
-	failure.Detail, failure.Hint = sqlstate.From(err).Message, retryHint
+	failure.Detail, failure.Hint = sqlstate.From(err).Message, sqlstate.RetryHint
 	return failure
 }
 

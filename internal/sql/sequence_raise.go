@@ -34,15 +34,7 @@ func (e *Engine) RaiseSequence(ctx context.Context, table string, column catalog
 	if err := s.Run(ctx, query, &highest); err != nil || highest.value < 1 {
 		return err
 	}
-	c := e.counter(column.Sequence)
-	c.saving.Lock()
-	defer c.saving.Unlock()
-	return c.change(ctx, e.config.Writer, false, func(next int64) int64 {
-		if next > highest.value {
-			return next
-		}
-		return c.after(next, (highest.value-next)/c.sequence.Increment+1)
-	})
+	return e.counters.Raise(ctx, e.config.Writer, column.Sequence, highest.value)
 }
 
 // sessionAround returns an admin's session that reads as if some spans were empty.

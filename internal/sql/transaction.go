@@ -93,7 +93,7 @@ func (s *Session) join(snapshot backend.Snapshot, readsTime bool) {
 func (s *Session) Now(ctx context.Context) (int64, error) {
 	if s.transaction.started == 0 {
 		began := time.Now()
-		snapshot, err := s.freshSnapshot(backend.WithArrival(ctx, arrival(began)), began)
+		snapshot, err := s.freshSnapshot(backend.WithArrival(ctx, backend.ArrivedAt(began)), began)
 		if err != nil {
 			return 0, err
 		}
@@ -145,7 +145,7 @@ func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
 	if t.hasWork() {
 		if backend.TimesheetOf(ctx) == nil {
-			ctx = backend.WithArrival(ctx, arrival(time.Now()))
+			ctx = backend.Afresh(ctx)
 		}
 		err := s.confirmRole(ctx, t.role)
 		if err == nil {

@@ -84,7 +84,7 @@ func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalo
 	for _, name := range u.rows {
 		table := c.Tables[name]
 		if table == nil {
-			return errConflict()
+			return sqlstate.LostConflict()
 		}
 		stored := cmp.Or(emptied[table.ID], table.ID)
 		if c.Empty(table); stored < catalog.FirstPrivateID {

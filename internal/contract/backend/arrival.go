@@ -62,6 +62,8 @@ const (
 	Young = 1450 * time.Millisecond
 	// EndAfter is the age at which a request that has been held up ends.
 	EndAfter = 1850 * time.Millisecond
+	// HeldUpFrom is the wait from which the cluster has held a request up. A long script may have any number of shorter ones.
+	HeldUpFrom = EndAfter - Young
 	// Forever is far enough from overflow to be added to.
 	Forever = time.Duration(math.MaxInt64 / 4)
 )
@@ -91,3 +93,12 @@ func TimesheetOf(ctx context.Context) *Timesheet {
 	t, _ := ctx.Value(timesheetKey{}).(*Timesheet)
 	return t
 }
+
+// ArrivedAt is an Arrival by this node's timer.
+type ArrivedAt time.Time
+
+// Age implements Arrival.
+func (a ArrivedAt) Age() time.Duration { return time.Since(time.Time(a)) }
+
+// Afresh gives work under ctx a deadline of its own, from now.
+func Afresh(ctx context.Context) *Timesheet { return WithArrival(ctx, ArrivedAt(time.Now())) }

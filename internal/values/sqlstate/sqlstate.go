@@ -114,3 +114,11 @@ func cut(text string) string {
 
 // Is reports whether err has the given code.
 func Is(err error, code Code) bool { return err != nil && From(err).Code == code }
+
+// RetryHint goes with a Conflict that ends a transaction.
+const RetryHint = "Nothing was written. The transaction might succeed if retried."
+
+// LostConflict returns the error of a transaction whose rows another has changed.
+func LostConflict() error {
+	return &Error{Code: Conflict, Message: "could not serialize access due to concurrent update", Hint: RetryHint}
+}

@@ -1,4 +1,4 @@
-package sql
+package sequence
 
 import (
 	"context"
@@ -28,7 +28,7 @@ func TestWaitingForAnothersChangeOfASequenceCountsTowardTheDeadline(t *testing.T
 	c, node := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), new(waitNoter)
 	// A crowded machine may start the wait late, but not every time.
 	for held := 100 * time.Millisecond; held < 10*time.Second; held *= 4 {
-		request := backend.WithArrival(t.Context(), arrival(time.Now()))
+		request := backend.Afresh(t.Context())
 		c.saving.Lock()
 		time.AfterFunc(held, c.saving.Unlock)
 		if _, err := c.take(request, node, 1); err != nil {
@@ -53,18 +53,18 @@ func TestARequestDoesNotWaitForASequenceByAYoungerOnesDeadline(t *testing.T) {
 	for _, younger := range []int{1, 2} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCounter(&catalog.Sequence{Start: 1, Increment: 1})
-			old := backend.WithArrival(t.Context(), arrival(time.Now()))
+			old := backend.Afresh(t.Context())
 			time.Sleep(time.Second)
 			// The first is saving. The old request waits for its turn, or shares that of the second.
 			for range younger {
-				go func() { _, _ = c.take(backend.WithArrival(t.Context(), arrival(time.Now())), stalled{}, 1) }()
+				go func() { _, _ = c.take(backend.Afresh(t.Context()), stalled{}, 1) }()
 				time.Sleep(time.Millisecond)
 			}
 			if _, err := c.take(old, stalled{}, 1); !sqlstate.Is(err, sqlstate.Overloaded) || old.Age() > 2*time.Second {
 				t.Errorf("behind %d, it ended after %v with %v", younger, old.Age(), err)
 			}
 			time.Sleep(time.Minute)
-			if _, err := c.take(backend.WithArrival(t.Context(), arrival(time.Now())), new(waitNoter), 1); err != nil {
+			if _, err := c.take(backend.Afresh(t.Context()), new(waitNoter), 1); err != nil {
 				t.Errorf("the counter stayed locked: %v", err)
 			}
 		})
@@ -90,12 +90,12 @@ func TestARequestIsNotRefusedASequenceByAnOlderOnesDeadline(t *testing.T) {
 	for _, held := range []time.Duration{100 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Minute) })
-			c, old := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), backend.WithArrival(t.Context(), arrival(time.Now().Add(-1500*time.Millisecond)))
+			c, old := newCounter(&catalog.Sequence{Start: 1, Increment: 1}), backend.WithArrival(t.Context(), backend.ArrivedAt(time.Now().Add(-1500*time.Millisecond)))
 			c.saving.Lock()
 			time.AfterFunc(held, c.saving.Unlock)
 			go func() { _, _ = c.take(old, stalled{}, 1) }()
 			time.Sleep(time.Millisecond)
-			if _, err := c.take(backend.WithArrival(t.Context(), arrival(time.Now())), new(scripted), 1); err != nil {
+			if _, err := c.take(backend.Afresh(t.Context()), new(scripted), 1); err != nil {
 				t.Errorf("with the counter held for %v: %v", held, err)
 			}
 		})
@@ -130,9 +130,9 @@ func TestALongRequestWaitsForASequenceOnceInAnOutage(t *testing.T) {
 			return backend.OutOfTime()
 		}
 		node := &scripted{outcomes: []func(context.Context) error{outage, outage}}
-		go func() { _, _ = c.take(backend.WithArrival(t.Context(), arrival(time.Now())), node, 1) }()
+		go func() { _, _ = c.take(backend.Afresh(t.Context()), node, 1) }()
 		time.Sleep(time.Millisecond)
-		long := backend.WithArrival(t.Context(), arrival(time.Now()))
+		long := backend.Afresh(t.Context())
 		long.Worked.Store(int64(backend.LongWork))
 		if _, err := c.take(long, node, 1); err == nil || long.Age() > 2*time.Second {
 			t.Errorf("it ended after %v with %v", long.Age(), err)

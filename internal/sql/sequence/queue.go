@@ -1,4 +1,4 @@
-package sql
+package sequence
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/sqlstate"
 )
 
 // A node's sessions change a counter one at a time, and those that wait share the next change. It is the cluster
@@ -108,7 +109,7 @@ func (c *counter) claim(d *draw, patient bool) bool {
 // need not sit out a contest with other nodes before their own.
 func (c *counter) carryOut(ctx context.Context, w backend.Writer, own *draw) {
 	// If the change panics, the others get this error.
-	draws, err := []*draw{own}, errConflict()
+	draws, err := []*draw{own}, sqlstate.LostConflict()
 	defer func() {
 		for _, d := range draws {
 			d.err, d.spent = err, backend.TimesheetOf(ctx).Left() <= lastGrace
@@ -162,7 +163,7 @@ func (p *progress) step() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	if now.Sub(p.until) >= promptAnswer+heldUpFrom {
+	if now.Sub(p.until) >= promptAnswer+backend.HeldUpFrom {
 		p.from = now
 	}
 	p.until = now
@@ -236,10 +237,10 @@ func (w *counterWait) left() time.Duration {
 
 // rest returns the context for the change that follows the wait. A long request would otherwise wait twice for one outage.
 func (w *counterWait) rest(ctx context.Context) context.Context {
-	if w.request == nil || !w.long || w.stuck < heldUpFrom {
+	if w.request == nil || !w.long || w.stuck < backend.HeldUpFrom {
 		return ctx
 	}
-	return backend.WithArrival(ctx, arrival(time.Now().Add(-w.stuck)))
+	return backend.WithArrival(ctx, backend.ArrivedAt(time.Now().Add(-w.stuck)))
 }
 
 // latch is a lock that is taken by receiving, so that a wait for it can end.
