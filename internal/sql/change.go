@@ -245,11 +245,12 @@ type changeBatch struct {
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
 	keyPrefix []byte
 	keyLimit  int
+	plants    catalog.Plants
 	anySize   bool
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, keyLimit: maxKeyBytes, anySize: c.AnySize}
+	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes, anySize: c.AnySize}
 	if c.Joins {
 		b.seen = map[rowID]bool{}
 	}
@@ -292,7 +293,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if b.kind == bind.Insert && b.keyPrefix != nil {
 				r.new[b.table.PrimaryKey[0]] = types.NewText(string(binary.BigEndian.AppendUint32(b.keyPrefix, uint32(len(b.changes)))))
 			}
-			if err := checkRow(b.table, r.new); err != nil {
+			if err := checkRow(b.table, r.new, b.plants); err != nil {
 				return err
 			}
 			r.newID = identify(b.table, r.new)
@@ -318,14 +319,14 @@ func hasPaddedKey(table *catalog.Table, row []types.Value) bool {
 	})
 }
 
-func checkRow(table *catalog.Table, row []types.Value) error {
+func checkRow(table *catalog.Table, row []types.Value, plants catalog.Plants) error {
 	for i := range table.Columns {
 		if c := &table.Columns[i]; c.NotNull && row[i].IsNull() {
 			return sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, table.Name)
 		}
 	}
 	if key := table.PrimaryKey; table.Kind != catalog.GlobalTable {
-		return keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text())
+		return cmp.Or(plants.Check(row[key[0]].Text()), keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text()))
 	}
 	return nil
 }

@@ -36,8 +36,9 @@ type cursor struct {
 	savepoints int
 	held       bool
 	snapshot   *hold
-	// role is what the query needs. kept is the memory of its statement, and batch that of the rows that it gave last.
+	// role is what the query needs, and plants what it may see. kept is the memory of its statement, and batch that of the rows that it gave last.
 	role        catalog.Role
+	plants      catalog.Plants
 	kept, batch memory.Reservation
 
 	next   func() ([][]types.Value, bool)
@@ -128,7 +129,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	if err != nil {
 		return err
 	}
-	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, batch: x.session.Reserve(memory.Results)}, *x
+	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, plants: x.plants, batch: x.session.Reserve(memory.Results)}, *x
 	c.kept = x.session.Reserve(memory.Statements)
 	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + footprint(x.args))); err != nil {
 		return err
@@ -176,6 +177,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 	if c == nil {
 		return errNoCursor(node.Portalname)
 	}
+	x.plants = c.plants
 	if err := x.reauthorize(c.role); err != nil {
 		return err
 	}

@@ -52,8 +52,9 @@ type execution struct {
 	timeout time.Duration
 	// awaitFetch is set for a query that is opened, until its first fetch.
 	awaitFetch func(struct{}) bool
-	// role is the strongest that the statement has needed.
-	role catalog.Role
+	// role has all the rights that the statement has needed, and plants the limits with which it began.
+	role   catalog.Role
+	plants catalog.Plants
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -176,7 +177,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	err = x.withCause(err)
 	x.observe(p, err)
 	if err != nil {
-		return err
+		return x.plants.Redact(err)
 	}
 	return x.sink.Complete(tag)
 }
@@ -342,30 +343,6 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	return s.run(x)
 }
 
-// authorize checks the session's role in the newest catalog at hand.
-func (x *execution) authorize(needed catalog.Role) error {
-	newest := x.session.newestCatalog()
-	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
-		newest = c
-	}
-	t := &x.session.transaction
-	if err := x.session.authorize(newest, needed); err != nil {
-		return err
-	}
-	t.role, x.role, x.writes = max(t.role, needed), max(x.role, needed), x.writes || needed > catalog.ReadRole
-	return nil
-}
-
-func (s *Session) authorize(c *catalog.Catalog, needed catalog.Role) error {
-	switch role := s.role(c); {
-	case role == 0:
-		return errRevoked(s.user)
-	case role < needed:
-		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, s.user, role)
-	}
-	return nil
-}
-
 // emit sends rows of the result.
 func (x *execution) emit(rows [][]types.Value) error {
 	if err := x.confirm(); err != nil {
@@ -429,7 +406,7 @@ func (x *execution) Sleep(d time.Duration) error {
 	cpu.From(x.ctx).Pause()
 	select {
 	case <-time.After(d):
-		if x.role > catalog.ReadRole {
+		if x.role.Writes() {
 			return x.reauthorize(x.role)
 		}
 		return nil

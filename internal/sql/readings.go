@@ -167,7 +167,7 @@ func newLoader(x *execution, table *catalog.Table) *loader {
 
 // reading checks a row and converts it.
 func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
-	if err := cmp.Or(checkRow(l.table, row), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
+	if err := cmp.Or(checkRow(l.table, row, l.x.plants), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
 		return backend.Reading{}, err
 	}
 	if !types.IsFinite(row[catalog.TimeColumn].Int()) {

@@ -4,16 +4,86 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 // A role is checked wherever something takes effect, in a catalog that holds every revocation
 // acknowledged before then. A statement's own snapshot has one. The checks here are for what goes
 // on under an older snapshot: cursors, portals, COPY, REPEATABLE READ and commits.
+
+// authorize checks the session's rights in the newest catalog at hand.
+func (x *execution) authorize(needed catalog.Role) error {
+	s, newest := x.session, x.session.newestCatalog()
+	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
+		newest = c
+	}
+	if err := s.authorize(newest, needed); err != nil {
+		return err
+	}
+	if plants := newest.PlantsOf(s.user, s.isToken); x.role == 0 {
+		x.plants = plants
+	} else if !plants.Covers(x.plants) {
+		return errNarrowed(s.user)
+	}
+	s.transaction.role, x.role, x.writes = s.transaction.role|needed, x.role|needed|catalog.AnyRole, x.writes || needed.Writes()
+	return nil
+}
+
+func (s *Session) authorize(c *catalog.Catalog, needed catalog.Role) error {
+	switch role := s.role(c); {
+	case role == 0:
+		return errRevoked(s.user)
+	case !role.Has(needed &^ catalog.EveryPlant):
+		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, s.user, role)
+	case needed.Has(catalog.EveryPlant) && c.PlantsOf(s.user, s.isToken) != nil:
+		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", s.user)
+		err.Hint = "Such a user cannot truncate, change a small table, read one that has a column plant, or read the views of shoal that name plants."
+		return err
+	}
+	return nil
+}
+
+func errNarrowed(user string) error {
+	return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: %q has been limited to fewer plants since this began", user)
+}
+
+// confirmCommit fails if the session has lost a right that its transaction has used, or if the node cannot find out.
+func (s *Session) confirmCommit(ctx context.Context) error {
+	t := &s.transaction
+	if err := s.confirmRole(ctx, t.role); err != nil {
+		return err
+	}
+	plants := s.newestCatalog().PlantsOf(s.user, s.isToken)
+	if plants == nil {
+		return nil
+	}
+	forbids := func(device keys.Key) bool {
+		plant, _, _ := device.Names()
+		return !plants.Allows(plant)
+	}
+	if slices.ContainsFunc(t.writes.log, func(m backend.Mutation) bool { return forbids(m.Device) }) ||
+		slices.ContainsFunc(t.writes.readings, func(r backend.Reading) bool { return forbids(r.Device) }) {
+		return errNarrowed(s.user)
+	}
+	return nil
+}
+
+// ChangeAccount implements system.Session.
+func (x *execution) ChangeAccount(name string, edit func(*catalog.Catalog) error) error {
+	if x.catalog.Version == privateVersion && x.catalog.Users[name] != nil && x.catalog.Tokens[name] == nil {
+		return x.editCatalog(edit)
+	}
+	return x.ChangeCatalog(edit)
+}
 
 // confirmRole fails if the session lacks a role, or if the node cannot find out.
 func (s *Session) confirmRole(ctx context.Context, needed catalog.Role) error {

@@ -162,7 +162,7 @@ func (x *execution) hasSequence(lastingID uint64) bool {
 // SetValue implements builtin.Session.
 func (x *execution) SetValue(name string, value int64, used bool) error {
 	a, err := x.allotment("setval()", name)
-	if err != nil {
+	if err := cmp.Or(err, x.authorize(catalog.EveryPlant)); err != nil {
 		return err
 	}
 	if err := a.CheckBounds(value); err != nil {

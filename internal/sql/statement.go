@@ -68,7 +68,7 @@ func (e *Engine) statement(effort *plan.Effort, c *catalog.Catalog, source *pars
 	}
 	p := &planner{effort: effort, catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
 		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
-		version: c.Version, role: catalog.ReadRole, shape: observedShape(source),
+		version: c.Version, role: catalog.AnyRole, shape: observedShape(source),
 	}}
 	if err := p.plan(tree); err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (p *planner) plan(tree *pg.Node) error {
 			query, err := p.planQuery(tree)
 			p.dependencies = newDependencies(p.catalog, p.relations)
 			p.isQuery = p.change == nil
-			p.onlyReads = err == nil && p.change == nil && p.role == catalog.ReadRole && len(query.tables) > 0 && !query.virtual && !p.hasEffects
+			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
 		p.needs, p.mayHoldSecret = bind.NeedsData, true

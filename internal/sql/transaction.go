@@ -32,7 +32,7 @@ type transaction struct {
 	settingsBefore *settings.Values
 	savepoints     []savepoint
 	cursors        []*cursor
-	// role is the strongest that a statement has needed.
+	// role has all the rights that its statements have needed.
 	role      catalog.Role
 	heldBytes int
 	// text is the client's text that is running, and keepsText says that changes came from it.
@@ -147,13 +147,13 @@ func (s *Session) commit(ctx context.Context) error {
 		if backend.TimesheetOf(ctx) == nil {
 			ctx = backend.Afresh(ctx)
 		}
-		err := s.confirmRole(ctx, t.role)
+		err := s.confirmCommit(ctx)
 		if err == nil {
 			err = s.save(ctx)
 		}
 		if err != nil {
 			s.rollback()
-			return err
+			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)
 		}
 	}
 	s.settings.current = s.settings.lasting

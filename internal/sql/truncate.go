@@ -28,7 +28,7 @@ type truncation struct {
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 	var u truncation
-	role := catalog.WriteRole
+	role := catalog.WriteRole | catalog.EveryPlant
 	for _, item := range node.Relations {
 		name := item.GetRangeVar()
 		table := p.catalog.Tables[name.Relname]

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/auth"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -90,10 +91,10 @@ type ranked struct {
 func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
 
 // Overview returns the cluster's state, and its heat and events from since on.
-func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Time) *Overview {
+func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time.Time) *Overview {
 	// A node that has not heard from the clock's keepers has only its own time.
 	now := time.UnixMicro(cmp.Or(c.Schema.Now(), time.Now().UnixMicro()))
-	o := &Overview{Now: seconds(now), IsAdmin: role == catalog.AdminRole, HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
+	o := &Overview{Now: seconds(now), IsAdmin: caller.Role == catalog.AdminRole, HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
 	nodes, nodesErr := c.Admin.Nodes(ctx)
 	for _, n := range nodes {
 		// Gossip takes a node for live until it has had time to answer.
@@ -101,6 +102,16 @@ func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Ti
 			n.State = nodeUnheard
 		}
 		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad, n.Problem()})
+	}
+	activity := c.Observer.Activity(ctx, since)
+	for _, device := range activity.Devices {
+		if plant, _, _ := device.Device.Names(); caller.Plants.Allows(plant) {
+			o.Devices = append(o.Devices, ranked{device.Device.String(), device.CPUMillisPerSecond})
+		}
+	}
+	if caller.Plants != nil {
+		o.Problem, o.HeatCompleteFrom = "Ranges, their load and events concern every plant, and you are limited to some.", o.Now
+		return o
 	}
 	ranges, rangesErr := c.Admin.Ranges(ctx)
 	for _, r := range ranges {
@@ -110,12 +121,8 @@ func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Ti
 		o.Weak = append(o.Weak, weakRange{weak.Range.ID, o.position(weak.Range.Span), weak.Problem, weak.Refusing})
 	}
 
-	activity := c.Observer.Activity(ctx, since)
 	for _, cell := range activity.Heat {
 		o.Heat = append(o.Heat, [3]float64{seconds(cell.At), float64(o.position(cell.Span)), math.Round(10*cell.CPUMillisPerSecond) / 10})
-	}
-	for _, device := range activity.Devices {
-		o.Devices = append(o.Devices, ranked{device.Device.String(), device.CPUMillisPerSecond})
 	}
 	var shapes []monitor.Shape
 	if o.IsAdmin {

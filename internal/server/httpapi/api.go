@@ -91,9 +91,9 @@ func NewServer(config Config) *http.Server {
 		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
 	})
 	mux.HandleFunc("GET /ready", a.serveReady)
-	mux.Handle("POST /api/v2/write", a.require(catalog.WriteRole, a.serveWrite))
-	mux.Handle("POST /write", a.require(catalog.WriteRole, a.serveWrite))
-	mux.Handle("/query", a.require(catalog.ReadRole, serveInfluxQuery))
+	mux.Handle("POST /api/v2/write", a.require(catalog.IngestRole, a.serveWrite))
+	mux.Handle("POST /write", a.require(catalog.IngestRole, a.serveWrite))
+	mux.Handle("/query", a.require(catalog.AnyRole, serveInfluxQuery))
 	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
@@ -135,12 +135,12 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		switch {
 		case err != nil:
 			writeError(w, http.StatusServiceUnavailable, "too many passwords are waiting to be checked; try again, or use a token")
-		case !current && offered && (!known || identity.Role < role):
+		case !current && offered && (!known || !identity.Role.Has(role)):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
 			refuseForNow(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
-		case identity.Role < role:
+		case !identity.Role.Has(role):
 			refuseForNow(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
 			serve(w, r, caller{identity, judge, current, time.Now(), time.Since(arrived)})
@@ -151,7 +151,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old
 // one could lack its token or table, and the sender would drop the data on that refusal.
 func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge backend.Snapshot, current bool, err error) {
-	if role != catalog.WriteRole {
+	if role != catalog.IngestRole {
 		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
 		return judge, current, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/spool"
 )
 
@@ -20,22 +21,23 @@ const maxAsideBytes = 512 << 20
 // awaitTurn waits until the node has room for a long post. One that has to queue is read into a temporary
 // file, since any of its lines may be for a range without a majority, and it must then be refused in time.
 func (a *api) awaitTurn(ctx context.Context, p *post, readings int) (context.Context, func(), *statusError) {
-	now := a.Schema.Now()
-	sample, newest := p.head.decoder.FirstLines(p.head.text, p.Precision, p.from.snapshot.Catalog, now)
-	age := time.UnixMicro(now).Sub(time.UnixMicro(newest))
+	rules := p.Rules
+	rules.Now = a.Schema.Now()
+	sample, newest := p.head.decoder.FirstLines(p.head.text, rules)
+	age := time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
 	turn, leave, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (context.Context, func(), error) {
 		return a.AwaitTurn(ctx, readings, age, sample...)
 	})
 	if errors.Is(err, spool.ErrStillQueueing) {
 		var failed *statusError
-		if sample, failed = a.setAside(p, now); failed != nil {
+		if sample, failed = a.setAside(p, rules); failed != nil {
 			return nil, nil, failed
 		}
 		p.from.waited += spool.AsideAfter
 		turn, leave, err = a.AwaitTurn(ctx, readings, age, sample...)
 	}
 	if err != nil {
-		return nil, nil, unavailable(err)
+		return nil, nil, unavailable(p.Plants.Redact(err))
 	}
 	return turn, leave, nil
 }
@@ -48,7 +50,7 @@ type aside struct {
 }
 
 // setAside reads ahead as much of a body as the disk has room for, and returns a sample of its devices.
-func (a *api) setAside(p *post, now int64) ([]backend.Reading, *statusError) {
+func (a *api) setAside(p *post, rules lineproto.Rules) ([]backend.Reading, *statusError) {
 	b, devices := &p.body, spool.NewSample()
 	defer p.task.Pause()
 	window := bytes.Clone(p.head.text)
@@ -59,7 +61,7 @@ func (a *api) setAside(p *post, now int64) ([]backend.Reading, *statusError) {
 			whole = len(window)
 		}
 		_ = p.task.Enter() // If the sender has gone, the next read fails.
-		devices.Add(p.head.decoder.Decode(window[:whole], p.Precision, p.from.snapshot.Catalog, now).Readings)
+		devices.Add(p.head.decoder.Decode(window[:whole], rules).Readings)
 		p.task.Pause()
 		window = window[:copy(window, window[cmp.Or(whole, len(window)):])]
 	}

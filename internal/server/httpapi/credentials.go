@@ -59,10 +59,10 @@ func (c caller) stillWrites(now *catalog.Catalog) bool {
 	}
 	if c.Token {
 		token := now.Tokens[c.Name]
-		return token != nil && token.Hash == checked.Tokens[c.Name].Hash
+		return token != nil && token.Hash == checked.Tokens[c.Name].Hash && token.Plants.Covers(c.Plants)
 	}
 	user := now.Users[c.Name]
-	return user != nil && user.ID == checked.Users[c.Name].ID && user.Role >= catalog.WriteRole
+	return user != nil && user.ID == checked.Users[c.Name].ID && user.Role.Has(catalog.IngestRole) && user.Plants.Covers(c.Plants)
 }
 
 // refuseForNow answers a request that would succeed with other credentials or in smaller parts. Telegraf's InfluxDB 1 output

@@ -34,6 +34,7 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1\n@,quality=0 t=21 T2", 204, "", "t 20; t 21; t.quality 192; t.quality 24; t.quality 0; t -9999 bad"},
 		{"grades", "@,quality=A n=7 T0\n@,quality=B n=7 T0", 400, "2 readings saved, 1 kept in rejected_text_readings", "n 7; n.quality A; n.quality B conflict"},
 		{"grades", "@,quality=C n=7 T0", 400, "of the quality tag", "n 7; n.quality A; n.quality B conflict; n.quality C conflict"},
+		{"grades", "@,quality=Bad n=7 T0", 400, "line 1: conflict", "n 7; n.quality A; n 7 bad; n.quality B conflict; n.quality Bad conflict; n.quality C conflict"},
 		{"both", "@,quality=Good n=2 T1", 204, "", "n 2; n.quality Good"},
 		{"both", "@,quality=Good n=1 T0", 400, "0 readings saved, 1 kept in rejected_readings,", "n 2; n.quality Good; n 1 late; n.quality Good late"},
 		{"latin", "@ unit=\"\xb0C\",power=5 T0", 400, "1 readings saved, 1 kept", `power 5; unit \xB0C inexact`},
@@ -57,7 +58,7 @@ func TestSuccessMeansKept(t *testing.T) {
 			t.Errorf("%s: kept %s", step.body, kept)
 		}
 	}
-	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 15\n") {
+	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", "Token "+cluster.Keys.Admin.Token); !strings.Contains(metrics.body, "\nshoal_rejected_readings_total 17\n") {
 		t.Error("the rejected readings are not counted")
 	}
 }

@@ -63,7 +63,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p := a.posts.Get().(*post)
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
-	p.Post = ingest.Post{Task: &p.task, Catalog: from.snapshot.Catalog, Sender: from.Name, Client: r.RemoteAddr}
+	p.Post = ingest.Post{Task: &p.task, Rules: lineproto.Rules{Tables: from.snapshot.Catalog, Plants: from.Plants}, Sender: from.Name, Client: r.RemoteAddr}
 	status := http.StatusNoContent
 	var trace waits.Trace
 	trace.Add(waits.Clock, from.waited)
@@ -73,7 +73,9 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		status = failed.status
 		refusePost(w, r, status, failed.Error()+"; "+p.fate(status))
 	case !p.AsSent():
-		status = http.StatusBadRequest
+		if status = http.StatusBadRequest; p.Forbidden {
+			status = http.StatusForbidden
+		}
 		writeJSON(w, status, partialWrite{newFailure(status, p.Describe()), p.Outcome})
 	default:
 		// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
@@ -190,7 +192,7 @@ func (a *api) save(ctx context.Context, p *post, decoder *lineproto.Decoder, tex
 	// The snapshot that authorised the request has told the node the cluster's time.
 	p.Now, p.begun = cmp.Or(p.Now, a.Schema.Now()), true
 	if err := a.Saver.Save(ctx, &p.Post, decoder, text, p.from.writing); err != nil {
-		return unavailable(err)
+		return unavailable(p.from.Plants.Redact(err))
 	}
 	return nil
 }
@@ -209,7 +211,7 @@ func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
 	case err != nil:
 		return unavailable(err)
 	case !p.from.stillWrites(current.Catalog):
-		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked")}
+		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked or limited")}
 	}
 	return nil
 }

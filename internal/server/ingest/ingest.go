@@ -13,7 +13,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 )
 
 // Saver saves one node's posts.
@@ -30,11 +29,8 @@ type Saver struct {
 
 // Post is one request. Its text may come in several parts, which are saved in turn.
 type Post struct {
-	Task      *cpu.Task
-	Precision lineproto.Precision
-	Catalog   *catalog.Catalog
-	// Now is the time of lines that have none, in Unix microseconds.
-	Now int64
+	Task *cpu.Task
+	lineproto.Rules
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
 	Outcome
@@ -50,7 +46,7 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 	var stream backend.ReadingStream
 	var refused []lineproto.BadLine
 	untimedBefore := p.Untimed
-	for piece := range decoder.Pieces(p.Task, text, p.Precision, p.Catalog, p.Now) {
+	for piece := range decoder.Pieces(p.Task, text, p.Rules) {
 		var rejections []backend.Rejection
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = s.Writer.StreamReadings()

@@ -17,12 +17,14 @@ type Outcome struct {
 	// Refused counts the readings that no node had the memory for, and Malformed counts lines.
 	Refused   int `json:"refused,omitempty"`
 	Malformed int `json:"malformed"`
-	// Lines holds the first few bad ones, in order.
+	// Lines holds the first few that went wrong, in order. One that its sender marked as bad has not.
 	Lines []lineproto.BadLine `json:"lines"`
 	// Untimed counts the lines with no timestamp. They would get another time if they were sent again.
 	Untimed int `json:"-"`
 	// RefusedLines counts the lines of which something is kept in no table.
 	RefusedLines int `json:"-"`
+	// Forbidden says that a line was of a plant which its sender may not write.
+	Forbidden bool `json:"-"`
 	// unforeseen says that a reading was rejected which its sender had not marked as bad.
 	unforeseen bool
 	// keptIn names the tables that hold the rejected readings.
@@ -61,11 +63,11 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 		}
 		if r.Reason != backend.RejectedBad {
 			p.unforeseen, reported = true, r.Line
+			p.list(int(r.Line), r.Explain)
 		}
-		p.list(int(r.Line), r.Explain)
 		if r.Reason != backend.RejectedNoRoom {
 			p.Rejected++
-			if name := p.Catalog.TableByID(r.KeptIn).Name; !slices.Contains(p.keptIn, name) {
+			if name := p.Tables.TableByID(r.KeptIn).Name; !slices.Contains(p.keptIn, name) {
 				p.keptIn = append(p.keptIn, name)
 			}
 		} else if p.Refused++; r.Line != lost {
@@ -79,6 +81,7 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 		return refused
 	}
 	p.Malformed, p.RefusedLines = p.Malformed+piece.Malformed, p.RefusedLines+piece.Malformed
+	p.Forbidden = p.Forbidden || piece.Forbidden
 	for _, bad := range piece.FirstMalformed {
 		p.list(bad.Line, func() string { return bad.Reason })
 	}

@@ -43,8 +43,20 @@ type Batch struct {
 	// Malformed counts the bad lines, and FirstMalformed lists the first ones.
 	Malformed      int
 	FirstMalformed []BadLine
+	// Forbidden says that a line was of a plant which the Rules do not allow.
+	Forbidden bool
 	// Last says that no piece of the body follows.
 	Last bool
+}
+
+// Rules is what a body is decoded by.
+type Rules struct {
+	Tables    *catalog.Catalog
+	Precision Precision
+	// Now is the time of a line that has none, in Unix microseconds.
+	Now int64
+	// Plants are those that the sender may write. A line of any other is malformed.
+	Plants catalog.Plants
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -58,8 +70,8 @@ type Decoder struct {
 	judged map[statusKey]status
 
 	// What the body is decoded with.
-	tables *catalog.Catalog
-	clock  timestamps
+	rules Rules
+	clock timestamps
 
 	// The line being decoded. Its table and first tags may be left from the line before.
 	entry scanner
@@ -95,18 +107,17 @@ const (
 
 var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 
-// Decode decodes body. A line with no timestamp gets now, in Unix microseconds.
-// The batch is valid until the next call.
-func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catalog, now int64) *Batch {
-	d.begin(len(body), precision, tables, now)
+// Decode decodes body. The batch is valid until the next call.
+func (d *Decoder) Decode(body []byte, rules Rules) *Batch {
+	d.begin(len(body), rules)
 	d.decodeLines(trimByteOrderMark(body), goOn)
 	d.batch.Last = true
 	return &d.batch
 }
 
-func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Catalog, now int64) {
+func (d *Decoder) begin(bodyBytes int, rules Rules) {
 	d.batch = Batch{Readings: d.batch.Readings[:0]}
-	d.tables, d.clock, d.table, d.device = tables, newTimestamps(precision, now), nil, ""
+	d.rules, d.clock, d.table, d.device = rules, newTimestamps(rules.Precision, rules.Now), nil, ""
 	d.texts = nil
 	d.entry.forget()
 	d.names.Reset()
@@ -204,7 +215,7 @@ func (d *Decoder) decodeTable() error {
 	if err != nil || d.table != nil && d.table.Name == string(name) {
 		return err
 	}
-	table := d.tables.Tables[string(name)]
+	table := d.rules.Tables.Tables[string(name)]
 	switch {
 	case table == nil:
 		return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)
@@ -261,6 +272,10 @@ func (d *Decoder) readTags() error {
 	if string(d.device) != string(d.scratch) {
 		if err := keys.CheckNames(named[:sensorTag]...); err != nil {
 			return err
+		}
+		if plants := d.rules.Plants; plants != nil && !plants.Allows(string(named[plantTag])) {
+			d.batch.Forbidden = true
+			return plants.Check(string(named[plantTag]))
 		}
 		d.device = keys.Key(d.keep(d.scratch))
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
@@ -30,7 +29,7 @@ func testCatalog() *catalog.Catalog {
 }
 
 func decode(body string) *Batch {
-	return new(Decoder).Decode([]byte(body), Precision(time.Nanosecond), testCatalog(), testNow)
+	return new(Decoder).Decode([]byte(body), Rules{Tables: testCatalog(), Precision: 1, Now: testNow})
 }
 
 func TestLinesBecomeReadings(t *testing.T) {
@@ -212,7 +211,7 @@ func BenchmarkDecode(b *testing.B) {
 	decoder, tables := new(Decoder), testCatalog()
 	b.ReportAllocs()
 	for b.Loop() {
-		decoder.Decode(body, Precision(time.Nanosecond), tables, testNow)
+		decoder.Decode(body, Rules{Tables: tables, Precision: 1, Now: testNow})
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/260, "ns/line")
 }

@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 )
 
 const (
@@ -43,22 +42,22 @@ func (t deviceTotals) needsParts() bool {
 // each device's readings come in the order of their times, and together if they are few enough. So saving
 // the pieces in turn equals saving the whole. Each has all the malformed lines, and is valid until
 // the next. The task is paused meanwhile. If its context ends, so do the pieces, with none being Last.
-func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, tables *catalog.Catalog, now int64) iter.Seq[*Batch] {
+func (d *Decoder) Pieces(task *cpu.Task, body []byte, rules Rules) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		defer task.Pause()
 		body = trimByteOrderMark(body)
-		d.begin(min(len(body), wholeBytes), precision, tables, now)
+		d.begin(min(len(body), wholeBytes), rules)
 		fits := func(_, number int) bool { return !d.full() && (number%yieldLines != 0 || task.Yield() == nil) }
 		if len(body) <= wholeBytes && d.decodeLines(body, fits) {
 			d.finish(task, true)
 			yield(&d.batch)
 			return
 		}
-		d.begin(0, precision, tables, now)
+		d.begin(0, rules)
 		entries, devices, whole := d.survey(task, body)
 		totals := d.batch
 		decode := func(entries []lineEntry) (rest []lineEntry) {
-			d.begin(usualReadings*64, precision, tables, now)
+			d.begin(usualReadings*64, rules)
 			rest = d.decodePiece(task, body, entries, devices)
 			d.finish(task, len(rest) == 0)
 			return rest
@@ -75,6 +74,7 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, table
 				piece = d.batch
 			}
 			piece.Malformed, piece.FirstMalformed, piece.Untimed, piece.Last = totals.Malformed, totals.FirstMalformed, totals.Untimed, len(entries) == 0
+			piece.Forbidden = totals.Forbidden
 			if !yield(&piece) || piece.Last {
 				return
 			}
@@ -159,13 +159,13 @@ func (d *Decoder) decodePiece(task *cpu.Task, body []byte, entries []lineEntry, 
 }
 
 // FirstLines returns the readings of the first lines of a body that may be cut short, and the newest
-// of their times, or now if there are none. They are valid until the Decoder is next used.
-func (d *Decoder) FirstLines(head []byte, precision Precision, tables *catalog.Catalog, now int64) (readings []backend.Reading, newest int64) {
+// of their times, or the present if there are none. They are valid until the Decoder is next used.
+func (d *Decoder) FirstLines(head []byte, rules Rules) (readings []backend.Reading, newest int64) {
 	const sampleBytes = 4 << 10
 	head = head[:min(len(head), sampleBytes)]
-	readings = d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], precision, tables, now).Readings
+	readings = d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], rules).Readings
 	if len(readings) == 0 {
-		return nil, now
+		return nil, rules.Now
 	}
 	newest = readings[0].Time
 	for i := range readings {

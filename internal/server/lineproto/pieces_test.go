@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
@@ -26,11 +25,11 @@ func TestPiecesOfAHugeBodyAddUpToItInOrder(t *testing.T) {
 					body.WriteString(odd + "\nreadings nothing\n\n# comment\n")
 				}
 			}
-			precision, tables := Precision(time.Nanosecond), testCatalog()
-			want := new(Decoder).Decode([]byte(body.String()), precision, tables, 0)
+			rules := Rules{Tables: testCatalog(), Precision: 1}
+			want := new(Decoder).Decode([]byte(body.String()), rules)
 			var got []backend.Reading
 			newest, pieces, ended := map[keys.Key]int64{}, map[keys.Key]int{}, false
-			for piece := range new(Decoder).Pieces(nil, []byte(body.String()), precision, tables, 0) {
+			for piece := range new(Decoder).Pieces(nil, []byte(body.String()), rules) {
 				if ended || len(piece.Readings) > usualReadings+mostReadings+2 || piece.Malformed != want.Malformed ||
 					!reflect.DeepEqual(piece.FirstMalformed, want.FirstMalformed) {
 					t.Fatalf("a piece has %d readings and the malformed lines %v", len(piece.Readings), piece.FirstMalformed)

@@ -13,7 +13,7 @@ import (
 func decodeTexts(t *testing.T, body []byte) (texts []string, numbers, malformed int) {
 	var task cpu.Task
 	task.Reset(t.Context(), nil, "", 0)
-	for piece := range new(Decoder).Pieces(&task, body, 1, testCatalog(), testNow) {
+	for piece := range new(Decoder).Pieces(&task, body, Rules{Tables: testCatalog(), Precision: 1, Now: testNow}) {
 		for _, reading := range piece.Readings {
 			if text, isText := reading.Text(); isText {
 				texts = append(texts, text)

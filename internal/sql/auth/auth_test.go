@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -41,7 +42,7 @@ func TestChangedPasswordStopsWorking(t *testing.T) {
 func TestTokenIsCheckedByItsHash(t *testing.T) {
 	secret, hash := NewToken()
 	c := &catalog.Catalog{Tokens: map[string]*catalog.Token{"gw": {Name: "gw", Role: catalog.WriteRole, Hash: hash}}}
-	if who, ok := CheckToken(c, secret); !ok || who != (Identity{"gw", catalog.WriteRole, true}) {
+	if who, ok := CheckToken(c, secret); !ok || !reflect.DeepEqual(who, Identity{Name: "gw", Role: catalog.WriteRole, Token: true}) {
 		t.Errorf("the secret gave %v, %v", who, ok)
 	}
 	if _, ok := CheckToken(c, hash); ok {

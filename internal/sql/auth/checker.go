@@ -10,8 +10,9 @@ import (
 
 // Identity is who made a request.
 type Identity struct {
-	Name string
-	Role catalog.Role
+	Name   string
+	Role   catalog.Role
+	Plants catalog.Plants
 	// Token says that Name is a token's, not a user's.
 	Token bool
 }
@@ -21,7 +22,7 @@ func CheckToken(c *catalog.Catalog, secret string) (Identity, bool) {
 	hash := []byte(HashToken(secret))
 	for _, token := range c.Tokens {
 		if subtle.ConstantTimeCompare(hash, []byte(token.Hash)) == 1 {
-			return Identity{Name: token.Name, Role: token.Role, Token: true}, true
+			return Identity{Name: token.Name, Role: token.Role, Plants: token.Plants, Token: true}, true
 		}
 	}
 	return Identity{}, false
@@ -55,7 +56,7 @@ func (p *PasswordChecker) CheckInTurn(ctx context.Context, c *catalog.Catalog, n
 	if user == nil {
 		return Identity{}, false, nil
 	}
-	identity, proof := Identity{Name: user.Name, Role: user.Role}, HashToken(user.Verifier+"\x00"+password)
+	identity, proof := Identity{Name: user.Name, Role: user.Role, Plants: user.Plants}, HashToken(user.Verifier+"\x00"+password)
 	isKnown := func() bool {
 		known, _ := p.accepted.Load(name)
 		return known == proof

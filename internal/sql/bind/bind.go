@@ -160,7 +160,7 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 	return &binder{
 		catalog:   c,
 		source:    source,
-		statement: &Statement{Role: catalog.ReadRole},
+		statement: &Statement{Role: catalog.AnyRole},
 		literals:  newLiteralTracker(source.Literals),
 		uses:      map[string]int{},
 		columns:   make([]columnInfo, 1),
@@ -171,7 +171,7 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 }
 
 func (b *binder) require(role catalog.Role, needs Needs) {
-	b.statement.Role, b.statement.Needs = max(b.statement.Role, role), max(b.statement.Needs, needs)
+	b.statement.Role, b.statement.Needs = b.statement.Role|role, max(b.statement.Needs, needs)
 }
 
 // step counts one unit of the plan's size.

@@ -138,7 +138,7 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 	}
 	b.functions[f.ID] = f
 	if f.NeedsSession {
-		b.require(catalog.ReadRole, NeedsCatalog)
+		b.require(catalog.AnyRole, NeedsCatalog)
 	}
 	if f.Volatility != builtin.Immutable && (f.Result.Category() == types.DateTimeCategory || f.Result == types.Interval) {
 		b.statement.ReadsTime = true

@@ -71,9 +71,8 @@ type Change struct {
 
 const defaultClause = "DEFAULT expressions"
 
-// target returns the table that a statement changes.
-func (b *binder) target(node *pg.RangeVar) *catalog.Table {
-	b.require(catalog.WriteRole, NeedsData)
+// target returns the table that a statement changes, or only adds to.
+func (b *binder) target(node *pg.RangeVar, onlyAdds bool) *catalog.Table {
 	public := node.Schemaname == "" || node.Schemaname == pgcatalog.PublicSchema
 	switch {
 	case pgcatalog.Lookup(node.Schemaname, node.Relname) != nil, node.Schemaname == system.Schema && system.LookupView(node.Relname) != nil:
@@ -83,7 +82,16 @@ func (b *binder) target(node *pg.RangeVar) *catalog.Table {
 	case !public || b.catalog.Tables[node.Relname] == nil:
 		b.failUndefinedTable(node)
 	}
-	return b.catalog.Tables[node.Relname]
+	table := b.catalog.Tables[node.Relname]
+	switch {
+	case table.Kind == catalog.GlobalTable:
+		b.require(catalog.WriteRole|catalog.EveryPlant, NeedsData)
+	case onlyAdds && (table.Kind == catalog.SeriesTable || b.catalog.Owner(table) != nil):
+		b.require(catalog.IngestRole, NeedsData)
+	default:
+		b.require(catalog.WriteRole, NeedsData)
+	}
+	return table
 }
 
 func (b *binder) columnPosition(at int32, table *catalog.Table, name string) int {
@@ -141,7 +149,7 @@ func (b *binder) storedValue(node *pg.Node, c catalog.Column, s *scope) plan.Exp
 }
 
 func (b *binder) insert(node *pg.InsertStmt) {
-	table := b.target(node.Relation)
+	table := b.target(node.Relation, node.OnConflictClause.GetAction() != pg.OnConflictAction_ONCONFLICT_UPDATE)
 	change := &Change{Kind: Insert, Table: table}
 	outer := b.with(node.WithClause, &scope{})
 	positions := b.targetPositions(table, node.Cols)
@@ -364,7 +372,7 @@ type matches struct {
 }
 
 func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause, from []*pg.Node, where *pg.Node) matches {
-	table := b.target(target)
+	table := b.target(target, false)
 	if table.Kind == catalog.SeriesTable && kind == Update {
 		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Delete the readings, and backfill the right ones.",
 			"%s on the table of readings %q is not supported", kind, table.Name)
@@ -453,7 +461,7 @@ type Load struct {
 func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_ *Load, err error) {
 	defer catch(&err)
 	b := newBinder(c, source)
-	table := b.target(node.Relation)
+	table := b.target(node.Relation, true)
 	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
 	change, input, columns := &Change{Kind: Insert, Table: table}, &plan.Virtual{Name: InputTable}, table.Columns
 	switch {

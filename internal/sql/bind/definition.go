@@ -35,7 +35,7 @@ func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, 
 		return c, nil
 	}
 	b.storedValue(value.RawExpr, c, newScope(nil, namespace{}, clause{name: defaultClause}))
-	if b.statement.Role > catalog.ReadRole {
+	if b.statement.Role.Writes() {
 		b.refuse(parse.Location(value.RawExpr), "an administrative function in a default")
 	}
 	excerpt, err := source.Default(node, value)

@@ -108,12 +108,15 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 	}
 	if view := system.LookupView(name); view != nil && system.Holds(schema, name) {
 		b.require(view.Role, NeedsNothing)
+		if !view.NamesNoPlant {
+			b.require(catalog.EveryPlant, NeedsNothing)
+		}
 		if view.ShowsCatalog {
 			b.require(view.Role, NeedsCatalog)
 		}
 		return b.virtual(system.Schema, name, view.Columns)
 	}
-	b.require(catalog.ReadRole, NeedsCatalog)
+	b.require(catalog.AnyRole, NeedsCatalog)
 	if table := pgcatalog.Lookup(schema, name); table != nil {
 		return b.virtual(table.Schema, table.Name, table.Columns)
 	}
@@ -170,6 +173,10 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 
 func (b *binder) scan(table *catalog.Table) relation {
 	b.require(catalog.ReadRole, NeedsData)
+	if table.Kind == catalog.GlobalTable && slices.ContainsFunc(table.Columns, func(c catalog.Column) bool { return c.Name == "plant" }) {
+		// Its rows are of plants, and its keys cannot keep them apart.
+		b.require(catalog.EveryPlant, NeedsData)
+	}
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
 	for _, c := range node.Columns {
@@ -198,7 +205,7 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	name, _ = columnName(expr)
 	if table := pgcatalog.Lookup("", name); table != nil && call != nil && len(call.Args) == 0 && !node.Ordinality {
 		// PostgreSQL has a function of the same name behind some system views.
-		b.require(catalog.ReadRole, NeedsCatalog)
+		b.require(catalog.AnyRole, NeedsCatalog)
 		return b.virtual(table.Schema, table.Name, table.Columns), name
 	}
 	var scans []*plan.FunctionScan

@@ -206,7 +206,7 @@ func hasPrivilege(env *Env, _ types.Value, privileges string) (bool, error) {
 		case "INSERT", "UPDATE", "DELETE":
 			needed = catalog.WriteRole
 		}
-		if user != nil && user.Role >= needed {
+		if user != nil && user.Role.Has(needed) {
 			return true, nil
 		}
 	}

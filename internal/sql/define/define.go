@@ -71,7 +71,7 @@ func Tag(tree *pg.Node) string {
 // own passwords.
 func (s *Statement) Role() catalog.Role {
 	if alter := s.Tree.GetAlterRoleStmt(); alter != nil && s.userName(alter.Role) == s.User {
-		return catalog.ReadRole
+		return catalog.AnyRole
 	}
 	return catalog.AdminRole
 }

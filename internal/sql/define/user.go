@@ -1,6 +1,7 @@
 package define
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -36,7 +37,7 @@ func parseRole(name string) (catalog.Role, error) {
 	role, ok := catalog.ParseRole(name)
 	if !ok {
 		err := sqlstate.Errorf(pgerrcode.UndefinedObject, "role %q does not exist", name)
-		err.Hint = "The roles are read, write and admin."
+		err.Hint = "The roles are ingest, read, write and admin."
 		return 0, err
 	}
 	return role, nil
@@ -46,7 +47,7 @@ func (e *editor) createUser(node *pg.CreateRoleStmt) error {
 	if e.catalog.Users[node.Role] != nil {
 		return sqlstate.Errorf(pgerrcode.DuplicateObject, "role %q already exists", node.Role)
 	}
-	user := &catalog.User{ID: e.catalog.NewID(), Name: node.Role, Role: catalog.ReadRole}
+	user := &catalog.User{ID: e.catalog.NewID(), Name: node.Role}
 	canLogIn := node.StmtType == pg.RoleStmtType_ROLESTMT_USER
 	for _, item := range node.Options {
 		var err error
@@ -59,7 +60,7 @@ func (e *editor) createUser(node *pg.CreateRoleStmt) error {
 				if err != nil {
 					return err
 				}
-				user.Role = max(user.Role, role)
+				user.Role |= role
 			}
 		default:
 			err = setPassword(user, option)
@@ -71,6 +72,7 @@ func (e *editor) createUser(node *pg.CreateRoleStmt) error {
 	if !canLogIn || user.Verifier == "" {
 		return sqlstate.NotSupported("a role without LOGIN and PASSWORD")
 	}
+	user.Role = cmp.Or(user.Role, catalog.ReadRole)
 	e.catalog.Users[user.Name] = user
 	return nil
 }
@@ -79,7 +81,7 @@ func (e *editor) createUser(node *pg.CreateRoleStmt) error {
 func setPassword(user *catalog.User, option *pg.DefElem) error {
 	if option.Defname != "password" {
 		err := sqlstate.NotSupported("the role option %s", strings.ToUpper(option.Defname))
-		err.Hint = "Give a user the role read, write or admin, with IN ROLE or GRANT."
+		err.Hint = "Give a user the role ingest, read, write or admin, with IN ROLE or GRANT."
 		return err
 	}
 	password := parse.Word(option.Arg)
@@ -145,18 +147,19 @@ func (e *editor) grant(node *pg.GrantRoleStmt) error {
 		if err != nil {
 			return err
 		}
-		if !node.IsGrant && role == catalog.ReadRole {
-			return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "every user can read; drop the user instead")
-		}
 		for _, grantee := range node.GranteeRoles {
 			user, missing := e.user(grantee.GetRoleSpec())
 			switch {
 			case missing != nil:
 				return missing
+			case node.IsGrant && role == catalog.AdminRole && user.Plants != nil:
+				return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "%q is limited to some plants, which an admin cannot be; lift that first", user.Name)
 			case node.IsGrant:
-				user.Role = max(user.Role, role)
+				user.Role |= role
+			case user.Role.Without(role) == 0 || role == catalog.ReadRole && user.Role.Has(catalog.WriteRole):
+				return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "%q cannot lose the role %s unless only ingest or read is left; drop the user instead", user.Name, role)
 			default:
-				user.Role = min(user.Role, role-1)
+				user.Role = user.Role.Without(role)
 			}
 		}
 	}

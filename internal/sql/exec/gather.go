@@ -252,6 +252,9 @@ func (g *gather) aim(read *backend.Read) error {
 		return nil
 	}
 	boxes, err := g.boxes.find()
+	if plants := g.x.env.Plants; plants != nil && err == nil {
+		boxes, err = g.withinPlants(boxes, plants)
+	}
 	if err != nil {
 		return err
 	}
@@ -261,7 +264,7 @@ func (g *gather) aim(read *backend.Read) error {
 	var fixed int
 	read.Spans, fixed = spansOf(boxes)
 	if len(read.Spans) == 0 && g.node.Fragment.Single {
-		// A name is NULL. The fragment must still run, where it finds no device.
+		// A name is NULL, or not allowed. The fragment must still run, where it finds no device.
 		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}
 	}
 	g.values, err = g.since.values(g.values[:0])

@@ -44,7 +44,9 @@ type Env struct {
 	// Reader and Snapshot are needed only if the query reads tables.
 	Reader   backend.Reader
 	Snapshot backend.Snapshot
-	Params   []types.Value
+	// Plants are those whose devices the query may see.
+	Plants catalog.Plants
+	Params []types.Value
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)
 	// Growing, if it is set and claims a plan.Virtual, takes the place of Virtual. It returns the rows so far, which

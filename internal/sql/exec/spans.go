@@ -51,6 +51,8 @@ func (r nameRange) intersect(other nameRange) (nameRange, bool) {
 	return r, r.contains(r.low)
 }
 
+const boxBytes = 40 * plan.KeyParts
+
 // box is the keys whose parts each lie in a range.
 type box [plan.KeyParts]nameRange
 
@@ -204,7 +206,6 @@ func (f *boxFinder) find() (_ []box, err error) {
 }
 
 func (f *boxFinder) charge() error {
-	const boxBytes = 40 * plan.KeyParts
 	if len(f.boxes) <= maxPoints {
 		return nil
 	}

@@ -38,7 +38,7 @@ type definition struct {
 }
 
 func definitions() *View {
-	view := newView(catalog.ReadRole, func(s Session) ([]definition, error) {
+	view := newView(catalog.AnyRole, func(s Session) ([]definition, error) {
 		if s.IsFirstReleaseBackup() {
 			return nil, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
 				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")

@@ -3,11 +3,7 @@ package system
 import (
 	"math"
 
-	"github.com/jackc/pgerrcode"
-
-	"shoal/internal/sql/auth"
 	"shoal/internal/sql/builtin"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -22,6 +18,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	const text, id = types.Text, types.Int8
 	var overloads []builtin.Signature
 	var run func(Session, []types.Value) (types.Value, error)
+	takesNull := false
 	overload := func(result types.Type, args ...types.Type) {
 		overloads = append(overloads, builtin.Signature{Args: args, Result: result})
 	}
@@ -52,6 +49,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "create_token":
 		run = createToken
 		overload(text, text, text)
+	case "limit_to_plants":
+		run, takesNull = limitToPlants, true
+		overload(types.Bool, text, types.TextArray)
 	case "drop_token":
 		run = dropToken
 		overload(types.Bool, text)
@@ -61,13 +61,15 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	if err != nil {
 		return nil, err
 	}
-	return builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
+	f := builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
 		session := env.Session.(Session)
 		if err := session.ConfirmAdmin(); err != nil {
 			return types.Null(), err
 		}
 		return run(session, args)
-	}), nil
+	})
+	f.Strict = !takesNull
+	return f, nil
 }
 
 func split(s Session, args []types.Value) (types.Value, error) {
@@ -105,36 +107,4 @@ func nodeID(v types.Value) topology.NodeID {
 		return 0
 	}
 	return topology.NodeID(v.Int())
-}
-
-const maxTokenName = 63
-
-func createToken(s Session, args []types.Value) (types.Value, error) {
-	name := args[0].Text()
-	role, ok := catalog.ParseRole(args[1].Text())
-	if !ok {
-		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a token's role must be read, write or admin")
-	}
-	if name == "" || len(name) > maxTokenName {
-		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a token's name must have 1 to %d bytes", maxTokenName)
-	}
-	secret, hash := auth.NewToken()
-	return types.NewText(secret), s.ChangeCatalog(func(c *catalog.Catalog) error {
-		if existing := c.Tokens[name]; existing != nil && existing.Hash != hash {
-			return sqlstate.Errorf(pgerrcode.DuplicateObject, "token %q already exists", name)
-		}
-		c.Tokens[name] = &catalog.Token{Name: name, Role: role, Hash: hash}
-		return nil
-	})
-}
-
-func dropToken(s Session, args []types.Value) (types.Value, error) {
-	name := args[0].Text()
-	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
-		if c.Tokens[name] == nil {
-			return sqlstate.Errorf(pgerrcode.UndefinedObject, "token %q does not exist", name)
-		}
-		delete(c.Tokens, name)
-		return nil
-	})
 }

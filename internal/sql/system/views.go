@@ -7,7 +7,6 @@ package system
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
@@ -42,6 +41,8 @@ type Session interface {
 	ConfirmAdmin() error
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
+	// ChangeAccount is ChangeCatalog, except that a change to a user is part of a transaction that has definitions.
+	ChangeAccount(name string, edit func(*catalog.Catalog) error) error
 	// Sessions is the way to the cluster's sessions, and Caller who asks for them.
 	Sessions() *activity.Registry
 	Caller() (caller activity.Caller, isAdmin bool)
@@ -55,6 +56,8 @@ type View struct {
 	Columns []catalog.Column
 	// Role is the weakest that may read the view.
 	Role catalog.Role
+	// NamesNoPlant is set if one who is limited to some plants may read it too.
+	NamesNoPlant bool
 	// ShowsCatalog is set if the rows come from the catalog.
 	ShowsCatalog bool
 	Rows         func(Session) ([][]types.Value, error)
@@ -73,13 +76,16 @@ func Columns() map[string][]catalog.Column {
 }
 
 var views = sync.OnceValue(func() map[string]*View {
-	return map[string]*View{
+	all := map[string]*View{
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
-		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
-		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
+		"users": users(), "tokens": tokens(),
 	}
+	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", StatementsView, "slow_statements"} {
+		all[name].NamesNoPlant = true
+	}
+	return all
 })
 
 // field is a column, and how to get its value from one of a view's records.
@@ -227,20 +233,4 @@ func nodes() *View {
 		optional("version", func(n status) string { return n.Program.Release }),
 		count("newest_cluster_version", func(n status) int64 { return int64(n.Program.Newest) }),
 	)
-}
-
-// accounts lists users or tokens, without their secrets.
-func accounts[Account any](all func(*catalog.Catalog) map[string]Account, role func(Account) catalog.Role) *View {
-	return &View{
-		Columns:      []catalog.Column{{Name: "name", Type: types.Text}, {Name: "role", Type: types.Text}},
-		Role:         catalog.AdminRole,
-		ShowsCatalog: true,
-		Rows: func(s Session) (rows [][]types.Value, _ error) {
-			byName := all(s.Catalog())
-			for _, name := range slices.Sorted(maps.Keys(byName)) {
-				rows = append(rows, []types.Value{types.NewText(name), types.NewText(role(byName[name]).String())})
-			}
-			return rows, nil
-		},
-	}
 }

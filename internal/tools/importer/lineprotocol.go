@@ -31,7 +31,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 	return im.loadBlocks(ctx, text, format{cut: lineproto.WholeEntries, newDecoder: func() func(*block) {
 		var decoder lineproto.Decoder
 		return func(b *block) {
-			batch := decoder.Decode(b.text, im.options.Precision, tables, now)
+			batch := decoder.Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.options.Precision, Now: now})
 			im.takeBatch(b, batch)
 		}
 	}})

@@ -157,45 +157,6 @@ type View struct {
 	Uses map[string]int
 }
 
-// Role is what a user or token may do. Each role includes those before it.
-type Role uint8
-
-// The roles, weakest first.
-const (
-	ReadRole Role = iota + 1
-	WriteRole
-	AdminRole
-)
-
-var roleNames = [...]string{ReadRole: "read", WriteRole: "write", AdminRole: "admin"}
-
-func (r Role) String() string { return roleNames[r] }
-
-// ParseRole returns the role with the given name.
-func ParseRole(name string) (Role, bool) {
-	position := slices.Index(roleNames[:], name)
-	return Role(max(position, 0)), position > 0
-}
-
-// User can log in over SQL, and over HTTP with Basic.
-type User struct {
-	// ID tells the user from an earlier one of the same name.
-	ID   TableID
-	Name string
-	Role Role
-	// Verifier is a SCRAM-SHA-256 verifier in PostgreSQL's text form.
-	Verifier string
-	Timeouts TimeoutSettings `json:",omitzero"`
-}
-
-// Token authorises HTTP requests.
-type Token struct {
-	Name string
-	Role Role
-	// Hash is the SHA-256 of the secret, in hexadecimal.
-	Hash string
-}
-
 // Settings are the cluster's settings.
 type Settings struct {
 	Balancing bool
