@@ -35,7 +35,10 @@ func (s *Session) enlist() {
 func (s *Session) ProcessID() uint32 { return s.entry.PID() }
 
 // Attach lets the session be canceled and ended from outside.
-func (s *Session) Attach(client activity.Client, address string) { s.entry.Attach(client, address) }
+func (s *Session) Attach(client activity.Client, address string) {
+	s.address = address
+	s.entry.Attach(client, address)
+}
 
 // Reserve returns an empty reservation that counts as the session's.
 func (s *Session) Reserve(use memory.Use) memory.Reservation { return s.entry.Memory.Reserve(use) }

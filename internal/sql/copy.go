@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/copyformat"
 	"shoal/internal/sql/plan"
@@ -38,7 +39,7 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	in := &copyIn{change: newChange(p.catalog, load.Statement, newProgram(load.Query)), load: load, layout: layout, backfills: backfills}
 	p.role, p.needs, p.run = load.Role, load.Needs, in.run
 	if backfills && err == nil {
-		p.role, err = catalog.AdminRole, checkBackfill(table)
+		p.role, p.audited, err = catalog.AdminRole, audit.Correction, checkBackfill(table)
 	}
 	return err
 }

@@ -23,6 +23,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -46,6 +47,8 @@ type Config struct {
 	// AwaitTurn, if set, returns once the node has room for about that many readings of that age, like the sample. They are
 	// written under the context that it returns, and then leave is called.
 	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
+	// Audit may be nil.
+	Audit *audit.Log
 	// Record, if set, adds events to the cluster's log.
 	Record func(...backend.Event)
 	// These may be zero. CPU and Memory are what statements share with the rest of the node, and

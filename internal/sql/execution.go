@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
@@ -53,8 +54,9 @@ type execution struct {
 	// awaitFetch is set for a query that is opened, until its first fetch.
 	awaitFetch func(struct{}) bool
 	// role has all the rights that the statement has needed, and plants the limits with which it began.
-	role   catalog.Role
-	plants catalog.Plants
+	role    catalog.Role
+	plants  catalog.Plants
+	audited audit.Action
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -176,6 +178,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.writes = x.writes || unsaved && !t.hasWork()
 	err = x.withCause(err)
 	x.observe(p, err)
+	x.audit(err)
 	if err != nil {
 		return x.plants.Redact(err)
 	}
@@ -319,6 +322,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if x.snapshot.Catalog != nil && x.session.transaction.snapshot.Catalog != nil {
 		x.session.refreshRights(x.ctx)
 	}
+	x.audited = cmp.Or(s.audited, x.audited)
 	x.first = x.first || !x.session.transaction.queried
 	x.session.join(x.snapshot, s.readsTime)
 	if err := x.authorize(s.role); err != nil {

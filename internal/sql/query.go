@@ -179,6 +179,9 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 	if err != nil {
 		return err
 	}
+	if !analyze {
+		p.audited = ""
+	}
 	change, run := p.change, p.run
 	p.columns = []Column{{"QUERY PLAN", types.Text}}
 	p.run = func(x *execution) (tag string, err error) {

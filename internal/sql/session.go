@@ -33,6 +33,8 @@ const (
 type Session struct {
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded RoundedIntegers
+	// address is the client's.
+	address string
 
 	engine  *Engine
 	user    string

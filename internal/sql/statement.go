@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
@@ -33,6 +35,8 @@ type statement struct {
 	// columns is nil if there is no result.
 	columns []Column
 	role    catalog.Role
+	// audited is empty unless each run goes into the audit log.
+	audited audit.Action
 	needs   bind.Needs
 	// readsTime makes the statement read the clock, since the node's own idea of the time may lag.
 	readsTime bool
@@ -145,6 +149,7 @@ func (p *planner) plan(tree *pg.Node) error {
 	case *pg.Node_CopyStmt:
 		return p.planCopy(node.CopyStmt)
 	case *pg.Node_TruncateStmt:
+		p.audited = audit.Truncate
 		return p.planTruncate(node.TruncateStmt)
 	default:
 		if define.Tag(tree) == "" {
@@ -154,7 +159,7 @@ func (p *planner) plan(tree *pg.Node) error {
 			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
-		p.needs, p.mayHoldSecret = bind.NeedsData, true
+		p.needs, p.mayHoldSecret, p.audited = bind.NeedsData, true, auditOfDefinition(define.Tag(tree))
 		p.run = func(x *execution) (string, error) { return x.define(tree) }
 	}
 	return nil
@@ -171,7 +176,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.relations, p.holdsQuery = bound.Relations, true
+	p.relations, p.holdsQuery, p.audited = bound.Relations, true, cmp.Or(p.audited, auditOfQuery(bound))
 	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -35,6 +36,8 @@ type transaction struct {
 	// role has all the rights that its statements have needed.
 	role      catalog.Role
 	heldBytes int
+	// audited is set while a statement in the audit log has yet to be committed.
+	audited bool
 	// text is the client's text that is running, and keepsText says that changes came from it.
 	// keptTexts holds the earlier such texts, by their memory.
 	text      string
@@ -133,6 +136,7 @@ func (x *execution) checkWritable(command string) error {
 }
 
 func (s *Session) rollback() {
+	s.auditEnd(context.Background(), audit.Rollback, nil)
 	if s.transaction.open {
 		before := s.transaction.settingsBefore
 		s.settings = sessionSettings{before, before}
@@ -151,6 +155,7 @@ func (s *Session) commit(ctx context.Context) error {
 		if err == nil {
 			err = s.save(ctx)
 		}
+		s.auditEnd(ctx, audit.Commit, err)
 		if err != nil {
 			s.rollback()
 			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)

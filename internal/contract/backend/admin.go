@@ -126,7 +126,13 @@ const (
 	ClusterEvents Log = iota
 	// RefusedLines is shoal.refused_lines.
 	RefusedLines
+	// AuditedChanges and AuditedAttempts are shoal.audit_log.
+	AuditedChanges
+	AuditedAttempts
 )
+
+// IsAudit reports whether the log has the retention of the audit log.
+func (l Log) IsAudit() bool { return l == AuditedChanges || l == AuditedAttempts }
 
 // Event is an entry of a Log.
 type Event struct {

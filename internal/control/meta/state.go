@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// MaxEvents is how many of the newest events are kept in each log.
-	MaxEvents = 10_000
 	// rememberedCommands is how long a retry of a command is recognised. Retries end
 	// within seconds, and the meta range is written only when something changes.
 	rememberedCommands = 8192
@@ -92,7 +90,7 @@ type state struct {
 	ledger    verdicts.Ledger
 	// The logs and outcomes only grow at the end and shrink at the start, so a copy of
 	// such a slice stays valid.
-	logs     map[backend.Log][]backend.Event
+	logs     map[backend.Log]eventLog
 	outcomes []outcome
 }
 
@@ -107,7 +105,7 @@ type image struct {
 }
 
 func newState() *state {
-	return &state{directory: directory.New(nil), view: emptyView(), logs: map[backend.Log][]backend.Event{}, nextRange: topology.FirstDeviceRange + 1}
+	return &state{directory: directory.New(nil), view: emptyView(), logs: map[backend.Log]eventLog{}, nextRange: topology.FirstDeviceRange + 1}
 }
 
 func restore(saved image) (*state, error) {
@@ -129,7 +127,7 @@ func (s *state) capture() image {
 	defer s.mu.Unlock()
 	var events []backend.Event
 	for _, log := range slices.Sorted(maps.Keys(s.logs)) {
-		events = append(events, s.logs[log]...)
+		events = append(events, s.logs[log].events...)
 	}
 	return image{s.view.since(0), s.nextRange, s.ranges(keys.Span{Start: keys.Min, End: keys.Max}, -1), events, s.outcomes, s.ledger.Clone()}
 }
@@ -155,13 +153,7 @@ func (s *state) currentView() *View {
 func (s *state) currentEvents(log backend.Log) []backend.Event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.logs[log]
-}
-
-func (s *state) record(events []backend.Event) {
-	for _, event := range events {
-		s.logs[event.Log] = keepLast(append(s.logs[event.Log], event), MaxEvents)
-	}
+	return s.logs[log].events
 }
 
 func (s *state) apply(c command) outcome {
@@ -205,6 +197,9 @@ func (s *state) apply(c command) outcome {
 	}
 	if !result.Stale && result.Refusal == nil {
 		s.record(c.Events)
+		if len(c.Events) > 0 {
+			s.expire(c.Events[0].At)
+		}
 	}
 	s.outcomes = keepLast(append(s.outcomes, result), rememberedCommands)
 	return result

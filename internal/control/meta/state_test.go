@@ -77,8 +77,8 @@ func TestRetryTakesEffectOnce(t *testing.T) {
 	if !s.run(catalogOfVersion(t, 1)).Stale || s.run(catalogOfVersion(t, 2)).Stale {
 		t.Error("the catalog's versions do not follow each other")
 	}
-	if again := s.apply(retried); again != first || first.Stale || len(s.logs[backend.ClusterEvents]) != 1 {
-		t.Errorf("got %+v and then %+v, with %d events", first, again, len(s.logs[backend.ClusterEvents]))
+	if again := s.apply(retried); again != first || first.Stale || len(s.logs[backend.ClusterEvents].events) != 1 {
+		t.Errorf("got %+v and then %+v, with %d events", first, again, len(s.logs[backend.ClusterEvents].events))
 	}
 	if next := s.run(command{AllocateRanges: 1}).FirstRange; next != first.FirstRange+3 {
 		t.Errorf("range id %d follows 3 from %d", next, first.FirstRange)

@@ -71,17 +71,17 @@ func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, current b
 		sink.session, err = c.Engine.NewUnconfirmedSession(checked, caller.Name, nil)
 	}
 	if err == nil {
-		err = sink.run(ctx, text)
+		err = sink.run(ctx, caller.Client, text)
 	}
 	send(sink.finish(err))
 }
 
-func (s *resultSink) run(ctx context.Context, text string) error {
+func (s *resultSink) run(ctx context.Context, client, text string) error {
 	defer s.session.Close()
 	s.held = s.session.Reserve(memory.Results)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.session.Attach(pageClient(cancel), "")
+	s.session.Attach(pageClient(cancel), client)
 	err := s.session.Run(ctx, text, s)
 	if errors.Is(err, sql.ErrAbandoned) {
 		err = s.Complete("") // The statement's changes stand.

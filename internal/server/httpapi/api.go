@@ -21,6 +21,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/console"
 	"shoal/internal/server/ingest"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/auth"
 	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
@@ -45,6 +46,7 @@ type Config struct {
 	Reader  backend.Reader
 	Saver   *ingest.Saver
 	Schema  backend.Schema
+	Audit   *audit.Log
 	Monitor *monitor.Monitor
 	Console *console.Console
 	CPU     *cpu.Scheduler
@@ -138,14 +140,24 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		case !current && offered && (!known || !identity.Role.Has(role)):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
+			if offered {
+				a.audit(r, audit.LoginFailed, sent.user)
+			}
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
 			refuseForNow(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
 		case !identity.Role.Has(role):
+			a.audit(r, audit.Denied, identity.Name)
 			refuseForNow(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
+			a.audit(r, audit.Login, identity.Name)
+			identity.Client = r.RemoteAddr
 			serve(w, r, caller{identity, judge, current, time.Now(), time.Since(arrived)})
 		}
 	})
+}
+
+func (a *api) audit(r *http.Request, action audit.Action, name string) {
+	a.Audit.Attempt(r.Context(), audit.Entry{Action: action, Name: name, Client: r.RemoteAddr, Text: r.Pattern})
 }
 
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old

@@ -90,21 +90,13 @@ func TestARefusedLineIsKeptAndCounted(t *testing.T) {
 	if got.status != 400 || !strings.Contains(got.body, "shoal.refused_lines") {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
-	await := func(query, want string) {
-		t.Helper()
-		for until := time.Now().Add(time.Minute); queryText(t, reader, query) != want; time.Sleep(10 * time.Millisecond) {
-			if time.Now().After(until) {
-				t.Fatalf("%s gives %q", query, queryText(t, reader, query))
-			}
-		}
-	}
-	await("SELECT line FROM shoal.refused_lines WHERE node_id = 1 AND client LIKE '127.%'", twoLines+"; "+noLine+`; \xFF`)
-	await("SELECT reason FROM shoal.refused_lines WHERE line LIKE '%chiller%'", `tag "line" is missing`)
+	awaitText(t, reader, "SELECT line FROM shoal.refused_lines WHERE node_id = 1 AND client LIKE '127.%'", twoLines+"; "+noLine+`; \xFF`)
+	awaitText(t, reader, "SELECT reason FROM shoal.refused_lines WHERE line LIKE '%chiller%'", `tag "line" is missing`)
 	for range 12 {
 		send(t, "POST", cluster.HTTPURL(0)+"/write", strings.Repeat(strings.Repeat("x", 3000)+"\n", 1000), "Authorization", token)
 	}
-	await("SELECT count(*) BETWEEN 2000 AND 6000, max(length(line)) FROM shoal.refused_lines", "t 2048")
-	await("SELECT count(*) FROM shoal.events WHERE kind = 'split'", "1")
+	awaitText(t, reader, "SELECT count(*) BETWEEN 2000 AND 6000, max(length(line)) FROM shoal.refused_lines", "t 2048")
+	awaitText(t, reader, "SELECT count(*) FROM shoal.events WHERE kind = 'split'", "1")
 	if metrics := send(t, "GET", cluster.HTTPURL(0)+"/metrics", "", "Authorization", token); !strings.Contains(metrics.body, "\nshoal_refused_lines_total 12003\n") {
 		t.Error("the refused lines are not counted")
 	}

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
+	"shoal/internal/sql/audit"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
@@ -75,6 +76,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	case !p.AsSent():
 		if status = http.StatusBadRequest; p.Forbidden {
 			status = http.StatusForbidden
+			a.audit(r, audit.Denied, from.Name)
 		}
 		writeJSON(w, status, partialWrite{newFailure(status, p.Describe()), p.Outcome})
 	default:

@@ -65,7 +65,13 @@ func (s countingStream) Write(ctx context.Context, readings []backend.Reading) (
 func (n *Node) recordNow(ctx context.Context, events ...backend.Event) {
 	for i := range events {
 		events[i].Node = n.ID()
+		if e := &events[i]; e.Log == backend.AuditedChanges {
+			// Nobody can push it out of this log.
+			n.log.Info("audit", "action", e.Kind, "user", e.User, "client", e.Client, "error", e.Reason)
+		}
 	}
 	n.meta.Record(events...)
-	_ = n.meta.Flush(ctx) // It is tried again in the background.
+	if ctx.Err() == nil {
+		_ = n.meta.Flush(ctx) // It is tried again in the background.
+	}
 }

@@ -30,6 +30,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/server/pgwire"
 	"shoal/internal/sql"
+	"shoal/internal/sql/audit"
 	"shoal/internal/storage"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
@@ -71,6 +72,7 @@ type Node struct {
 	router     *router.Router
 	monitor    *monitor.Monitor
 	balancer   *balance.Balancer
+	audit      audit.Log
 	engine     *sql.Engine
 	sqlServer  *pgwire.Server
 	httpServer *http.Server

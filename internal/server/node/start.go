@@ -264,8 +264,9 @@ func (n *Node) spools() spool.Disk {
 }
 
 func (n *Node) startEngine() {
+	n.audit.Record = n.recordNow
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Record: n.meta.Record,
+		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Record: n.meta.Record, Audit: &n.audit,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Spools:   n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
@@ -279,14 +280,14 @@ func (n *Node) startServers() error {
 		return err
 	}
 	n.onClose(clients.Close)
-	n.sqlServer = pgwire.NewServer(pgwire.Config{
+	n.sqlServer = pgwire.NewServer(pgwire.Config{Audit: &n.audit,
 		Intake: clients, Lobby: n.sqlPort.lobby, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
 	n.addMetrics()
 	go n.sqlServer.Serve(n.sqlPort.open())
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow}, Schema: n.meta, Monitor: n.monitor, Log: n.log,
+		Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow}, Schema: n.meta, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
 		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
+	"shoal/internal/sql/audit"
 	"shoal/internal/system/lobby"
 	"shoal/internal/values/sqlstate"
 )
@@ -35,6 +36,8 @@ const (
 
 // Config is what a Server needs.
 type Config struct {
+	// Audit may be nil.
+	Audit *audit.Log
 	// Intake must be open until Shutdown has returned.
 	Intake *poller.Intake
 	Engine *sql.Engine

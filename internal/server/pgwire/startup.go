@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/auth"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -56,6 +57,7 @@ func (c *connection) startUp() error {
 	}
 	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
+	c.audit(audit.Login, user)
 	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()
@@ -130,8 +132,13 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, bool, error) {
 	}
 	if c.broken == nil {
 		c.server.config.Log.Warn("a login failed", "user", name[:min(len(name), maxLoggedName)], "client", c.raw.RemoteAddr())
+		c.audit(audit.LoginFailed, name)
 	}
 	return nil, false, refusal
+}
+
+func (c *connection) audit(action audit.Action, user string) {
+	c.server.config.Audit.Attempt(c.statement, audit.Entry{Action: action, Name: user, Client: c.raw.RemoteAddr().String(), Text: "SQL"})
 }
 
 // converse runs SCRAM up to its last message, which it returns if the client has proved its password.

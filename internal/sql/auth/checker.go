@@ -13,6 +13,8 @@ type Identity struct {
 	Name   string
 	Role   catalog.Role
 	Plants catalog.Plants
+	// Client is the address that the request came from, if the caller has set it.
+	Client string
 	// Token says that Name is a token's, not a user's.
 	Token bool
 }

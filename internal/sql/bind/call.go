@@ -80,6 +80,7 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	case schema == system.Schema:
 		f, err = system.ResolveFunction(name, typesOf(args), argNames)
 		b.require(catalog.AdminRole, NeedsData)
+		b.statement.AdminCall = name
 	case isSchema(schema):
 		f, err = builtin.Resolve(name, typesOf(args), argNames...)
 	default:

@@ -22,7 +22,7 @@ const (
 func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
 	s := c.Settings
 	return func(yield func(name, value string) bool) {
-		_ = yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
+		_ = yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
 			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield(RetentionSetting, formatDuration(readingsRetention(c)))
 	}
 }
@@ -50,6 +50,12 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		value, _ = GetCluster(catalog.New(), name)
 	}
 	switch name {
+	case "shoal.audit_retention":
+		if s.AuditRetention, err = ParseRetention(name, value); err != nil {
+			return err
+		} else if s.AuditRetention == 0 {
+			s.AuditRetention = century
+		}
 	case "shoal.balancing":
 		s.Balancing, err = parseFlag(value)
 	case "shoal.lead":

@@ -24,23 +24,23 @@ type account struct {
 	plants catalog.Plants
 }
 
-func accounts[Stored any](all func(*catalog.Catalog) map[string]Stored, describe func(Stored) account, more ...field[account]) *View {
+func accounts[Stored any](all func(*catalog.Catalog) map[string]Stored, describe func(Stored) account) *View {
 	view := newView(catalog.AdminRole, func(s Session) (list []account, _ error) {
 		byName := all(s.Catalog())
 		for _, name := range slices.Sorted(maps.Keys(byName)) {
 			list = append(list, describe(byName[name]))
 		}
 		return list, nil
-	}, append([]field[account]{
+	},
 		text("name", func(a account) string { return a.name }),
 		text("role", func(a account) string { return a.role.String() }),
-		{"plants", types.TextArray, func(a account) types.Value {
+		field[account]{"plants", types.TextArray, func(a account) types.Value {
 			if a.plants == nil {
 				return types.Null()
 			}
 			return types.NewArray(plan.Map(a.plants, types.NewText))
 		}},
-	}, more...)...)
+	)
 	view.ShowsCatalog = true
 	return view
 }

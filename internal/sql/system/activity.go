@@ -77,7 +77,7 @@ func sessions() *View {
 		return field[row]{name, dataType, func(row) types.Value { return types.Null() }}
 	}
 	address := func(r row) netip.AddrPort {
-		parsed, _ := netip.ParseAddrPort(r.Address) // The console's sessions have none.
+		parsed, _ := netip.ParseAddrPort(r.Address) // A session that a node runs for itself has none.
 		return parsed
 	}
 	return newView(catalog.ReadRole, listSessions,

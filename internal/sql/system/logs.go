@@ -1,6 +1,9 @@
 package system
 
 import (
+	"slices"
+	"time"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -12,8 +15,7 @@ type event = backend.Event
 
 // logView shows one of the cluster's logs. Its first column is the time.
 func logView(role catalog.Role, log backend.Log, fields ...field[event]) *View {
-	at := field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }}
-	return newView(role, func(s Session) ([]event, error) { return s.Admin().Events(s.Context(), log) }, append([]field[event]{at}, fields...)...)
+	return newView(role, func(s Session) ([]event, error) { return s.Admin().Events(s.Context(), log) }, append([]field[event]{eventTime()}, fields...)...)
 }
 
 func events() *View {
@@ -42,4 +44,34 @@ func refusedLines() *View {
 		text("reason", func(e event) string { return e.Reason }),
 		text("line", func(e event) string { return e.Text }),
 	)
+}
+
+func eventTime() field[event] {
+	return field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }}
+}
+
+func listAudited(s Session) (all []event, _ error) {
+	for _, log := range [...]backend.Log{backend.AuditedChanges, backend.AuditedAttempts} {
+		events, err := s.Admin().Events(s.Context(), log)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, events...)
+	}
+	cutoff := time.UnixMicro(s.Clock()).Add(-s.Catalog().Settings.AuditPeriod())
+	slices.SortStableFunc(all, func(a, b event) int { return a.At.Compare(b.At) })
+	return slices.DeleteFunc(all, func(e event) bool { return e.At.Before(cutoff) }), nil
+}
+
+func auditLog() *View {
+	view := newView(catalog.AdminRole, listAudited, eventTime(),
+		id("node_id", func(e event) topology.NodeID { return e.Node }),
+		optional("user_name", func(e event) string { return e.User }),
+		optional("client", func(e event) string { return e.Client }),
+		text("action", func(e event) string { return e.Kind }),
+		optional("statement", func(e event) string { return e.Text }),
+		optional("error", func(e event) string { return e.Reason }),
+	)
+	view.ShowsCatalog = true
+	return view
 }

@@ -5,6 +5,7 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -162,8 +163,13 @@ type Settings struct {
 	Balancing bool
 	Lead      time.Duration
 	MaxFuture time.Duration
-	Timeouts  TimeoutSettings `json:",omitzero"`
+	// AuditRetention is 0 until it is set.
+	AuditRetention time.Duration   `json:",omitzero"`
+	Timeouts       TimeoutSettings `json:",omitzero"`
 }
+
+// AuditPeriod returns how long the audit log keeps an entry.
+func (s Settings) AuditPeriod() time.Duration { return cmp.Or(s.AuditRetention, 400*24*time.Hour) }
 
 // New returns a catalog with no tables or users, and the default settings.
 func New() *Catalog {

@@ -1,0 +1,120 @@
+// Package audit keeps who logged in and who changed the cluster, for shoal.audit_log.
+//
+// Changes and attempts are in separate logs, so that no flood of logins can push out a change.
+// Any goroutine may use a Log. A nil one keeps nothing.
+package audit
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/sqlstate"
+)
+
+// Action is the text of shoal.audit_log.action.
+type Action string
+
+// The actions.
+const (
+	Login       Action = "login"
+	LoginFailed Action = "login_failed"
+	// Denied is a request that its sender lacked the rights for.
+	Denied     Action = "denied"
+	User       Action = "user"
+	Setting    Action = "setting"
+	Definition Action = "definition"
+	Truncate   Action = "truncate"
+	// Correction deletes, backfills or frees readings.
+	Correction Action = "correction"
+	// Cluster moves ranges or nodes by hand.
+	Cluster Action = "cluster"
+	// Commit and Rollback end a transaction block that has one of the others.
+	Commit   Action = "commit"
+	Rollback Action = "rollback"
+)
+
+const (
+	maxTextBytes, maxNameBytes = 2 << 10, 64
+	// recordWait bounds how long a change's reply waits for its entry.
+	recordWait = 250 * time.Millisecond
+	// In each period, a node keeps maxRepeats attempts of one kind from one name and host, and maxAttempts in all of each action.
+	period                  = time.Hour
+	maxRepeats, maxAttempts = 10, 5000
+)
+
+// Log is one node's way to the audit log.
+type Log struct {
+	// Record adds events to the cluster's logs. It goes on trying after its context has ended.
+	Record func(ctx context.Context, events ...backend.Event)
+
+	mu      sync.Mutex
+	since   time.Time
+	repeats map[attempt]int
+	totals  map[Action]int
+}
+
+type attempt struct {
+	action     Action
+	name, host string
+}
+
+// Entry is what someone did. Its text has no password.
+type Entry struct {
+	Action             Action
+	Name, Client, Text string
+	Err                error
+}
+
+// Change keeps an entry. Unless the change failed, it waits a little for that, so that what is acknowledged is in the log.
+func (l *Log) Change(ctx context.Context, e Entry) {
+	wait := recordWait
+	if e.Err != nil || e.Action == Rollback {
+		wait = 0
+	}
+	if l != nil {
+		l.record(context.WithoutCancel(ctx), wait, backend.AuditedChanges, e)
+	}
+}
+
+// Attempt keeps a login or a denial in the background, unless the node has lately had many like it.
+func (l *Log) Attempt(ctx context.Context, e Entry) {
+	if l != nil && l.admit(e) {
+		l.record(ctx, 0, backend.AuditedAttempts, e)
+	}
+}
+
+func (l *Log) admit(e Entry) bool {
+	host, _, _ := net.SplitHostPort(e.Client)
+	key := attempt{e.Action, e.Name[:min(len(e.Name), maxNameBytes)], host}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now := time.Now(); now.Sub(l.since) >= period {
+		l.since, l.repeats, l.totals = now, map[attempt]int{}, map[Action]int{}
+	}
+	if l.repeats[key] == maxRepeats || l.totals[e.Action] == maxAttempts {
+		return false
+	}
+	key.name = strings.Clone(key.name)
+	l.repeats[key]++
+	l.totals[e.Action]++
+	return true
+}
+
+func (l *Log) record(ctx context.Context, wait time.Duration, log backend.Log, e Entry) {
+	event := backend.Event{Log: log, Kind: string(e.Action), User: clip(e.Name, maxNameBytes), Client: e.Client, Text: clip(e.Text, maxTextBytes)}
+	if e.Err != nil {
+		event.Reason = sqlstate.From(e.Err).Code
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	l.Record(ctx, event)
+}
+
+// clip returns a copy of a client's text that is short, and that SQL can hold.
+func clip(text string, limit int) string {
+	return strings.Clone(strings.ReplaceAll(strings.ToValidUTF8(text[:min(len(text), limit)], "\uFFFD"), "\x00", "\uFFFD"))
+}
