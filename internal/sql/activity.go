@@ -140,9 +140,9 @@ func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
 // pausingWriter frees a statement's core while its writes wait for other nodes.
 type pausingWriter struct{ backend.Writer }
 
-func (w pausingWriter) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+func (w pausingWriter) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
 	cpu.From(ctx).Pause()
-	return w.Writer.WriteReadings(ctx, readings)
+	return w.Writer.WriteReadings(ctx, readings, options)
 }
 
 func (w pausingWriter) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {

@@ -37,7 +37,7 @@ func newestTime(newest int64, readings []backend.Reading) int64 {
 	return newest
 }
 
-func (l *loader) queue(ctx context.Context, readings int, newest int64, sample []backend.Reading) (_ context.Context, leave func(), _ error) {
+func (l *loader) queue(ctx context.Context, readings int, newest int64, sample []backend.Reading) (backend.Turn, error) {
 	l.x.session.Pause()
 	return l.x.config().AwaitTurn(ctx, readings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)), sample...)
 }
@@ -49,16 +49,16 @@ func (l *loader) awaitTurn(newest int64) (err error) {
 		return nil
 	}
 	newest = newestTime(newest, l.batch)
-	await := func(ctx context.Context) (context.Context, func(), error) {
+	await := func(ctx context.Context) (backend.Turn, error) {
 		return l.queue(ctx, guessedReadings, newest, l.batch)
 	}
-	if l.turn, l.leave, err = spool.AwaitBriefly(l.x.ctx, await); !errors.Is(err, spool.ErrStillQueueing) {
+	if l.turn, err = spool.AwaitBriefly(l.x.ctx, await); !errors.Is(err, spool.ErrStillQueueing) {
 		return err
 	}
 	file, err := l.x.config().Spools.Open()
 	if err != nil {
 		// The rest stays with its sender.
-		l.turn, l.leave, err = await(l.x.ctx)
+		l.turn, err = await(l.x.ctx)
 		return err
 	}
 	l.aside = &aside{spool: file, devices: spool.NewSample(), newest: newest}
@@ -92,7 +92,7 @@ func (l *loader) takeBack(failure error) (err error) {
 	}
 	a.devices.Add(l.batch)
 	count := a.readings + len(l.batch)
-	if l.turn, l.leave, err = l.queue(l.x.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
+	if l.turn, err = l.queue(l.x.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
 		return err
 	}
 	return l.readBack(a)

@@ -21,11 +21,11 @@ func (hollow) Read(context.Context, *backend.Read, func([]byte) error) (backend.
 	return backend.ReadStats{}, nil
 }
 
-func (hollow) WriteReadings(context.Context, []backend.Reading) ([]backend.Rejection, error) {
+func (hollow) WriteReadings(context.Context, []backend.Reading, backend.WriteOptions) ([]backend.Rejection, error) {
 	return nil, nil
 }
 
-func (h hollow) StreamReadings() backend.ReadingStream { return h }
+func (h hollow) StreamReadings(backend.Turn) backend.ReadingStream { return h }
 
 func (hollow) Write(context.Context, []backend.Reading) ([]backend.Rejection, error) { return nil, nil }
 

@@ -162,7 +162,7 @@ func TestReadingsFollowTheRowsUnlessTheyMayReplaceThem(t *testing.T) {
 // starved is a node that has no memory for any sensor.
 type starved struct{ *sqltest.Cluster }
 
-func (starved) WriteReadings(_ context.Context, readings []backend.Reading) (refused []backend.Rejection, _ error) {
+func (starved) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
 	for _, r := range readings {
 		refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom})
 	}

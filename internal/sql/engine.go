@@ -11,13 +11,11 @@
 package sql
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -44,9 +42,8 @@ type Config struct {
 	Admin  backend.Admin
 	// Guesser, if set, lets queries start before they have a snapshot.
 	Guesser backend.Guesser
-	// AwaitTurn, if set, returns once the node has room for about that many readings of that age, like the sample. They are
-	// written under the context that it returns, and then leave is called.
-	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
+	// AwaitTurn may be nil.
+	AwaitTurn backend.AwaitTurn
 	// Audit may be nil.
 	Audit *audit.Log
 	// Record, if set, adds events to the cluster's log.

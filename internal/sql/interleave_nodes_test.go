@@ -37,9 +37,9 @@ func (h hooked) Save(ctx context.Context, mutations []backend.Mutation) (topolog
 	return h.Writer.Save(ctx, mutations)
 }
 
-func (h hooked) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+func (h hooked) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
 	h.beforeWrite()
-	return h.Writer.WriteReadings(ctx, readings)
+	return h.Writer.WriteReadings(ctx, readings, options)
 }
 
 func (h hooked) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {

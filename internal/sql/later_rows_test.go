@@ -18,18 +18,18 @@ import (
 // busyDoor keeps a statement's first wait going for ever, and refuses one that is known to write to the device "lost".
 type busyDoor struct{ waits int }
 
-func (d *busyDoor) await(ctx context.Context, _ int, _ time.Duration, sample ...backend.Reading) (context.Context, func(), error) {
+func (d *busyDoor) await(ctx context.Context, _ int, _ time.Duration, sample ...backend.Reading) (backend.Turn, error) {
 	if slices.ContainsFunc(sample, func(r backend.Reading) bool { return strings.Contains(string(r.Device), "lost") }) {
-		return ctx, func() {}, sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+		return backend.Turn{}, sqlstate.Errorf(sqlstate.Unavailable, "no majority")
 	}
 	if d.waits++; d.waits > 1 || ctx.Done() == nil {
-		return ctx, func() {}, nil
+		return backend.Turn{}, nil
 	}
 	select {
 	case <-ctx.Done():
 	case <-time.After(20 * time.Second):
 	}
-	return ctx, func() {}, ctx.Err()
+	return backend.Turn{}, ctx.Err()
 }
 
 func behindBusyDoor(t *testing.T, disk spool.Disk) (*sqltest.Session, *busyDoor) {

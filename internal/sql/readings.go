@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -130,9 +129,7 @@ type loader struct {
 	// batchText is the length of the batch's texts.
 	batchText int
 
-	// turn is the context to write in, and leave gives up the statement's place at the node's door.
-	turn  context.Context
-	leave func()
+	turn backend.Turn
 	// aside is set while the statement's readings are read ahead of their turn.
 	aside *aside
 
@@ -162,7 +159,7 @@ type batchResult struct {
 }
 
 func newLoader(x *execution, table *catalog.Table) *loader {
-	return &loader{x: x, table: table, alone: x.aloneWithReadings(), batchLength: readingsBatch, turn: x.ctx, leave: func() {}}
+	return &loader{x: x, table: table, alone: x.aloneWithReadings(), batchLength: readingsBatch}
 }
 
 // reading checks a row and converts it.
@@ -304,10 +301,10 @@ func (l *loader) finish(failure error, noun string) error {
 		failure = cmp.Or(failure, l.stream.Finish(l.x.ctx))
 	case len(l.batch) > 0:
 		var result batchResult
-		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.turn, l.batch)
+		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.x.ctx, l.batch, backend.WriteOptions{Turn: l.turn})
 		failure = l.count(len(l.batch), result)
 	}
-	l.leave()
+	l.turn.Leave()
 	if l.first != nil {
 		clear(l.first[:min(l.x.rows, int64(len(l.first)))])
 		firstBatches.Put(l.first)

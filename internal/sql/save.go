@@ -309,7 +309,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.writes.readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.config.Writer.WriteReadings(ctx, v.writes.readings)
+	v.rejections, err = v.config.Writer.WriteReadings(ctx, v.writes.readings, backend.WriteOptions{})
 	if v.pending == nil || v.visible(backend.TablesOf(nil, v.writes.readings)) {
 		err = v.note("readings", err)
 	} else {

@@ -17,7 +17,7 @@ func (l *loader) openStream() backend.ReadingStream {
 	if l.backfills {
 		return l.x.config().Writer.BackfillReadings(0)
 	}
-	return l.x.config().Writer.StreamReadings()
+	return l.x.config().Writer.StreamReadings(backend.Turn{})
 }
 
 func (l *loader) yield() error { return cpu.Yield(l.x.ctx) }
@@ -34,7 +34,7 @@ func (l *loader) endBatch() (err error) {
 	}
 	if l.spool == nil {
 		// Each batch of a stream waits for a turn of its own.
-		l.leave()
+		l.turn.Leave()
 		if l.spool, err = l.x.config().Spools.Open(); err != nil {
 			return err
 		}

@@ -20,8 +20,8 @@ import (
 const largeReadings = 10_000
 
 // WriteReadings saves readings, as backend.Writer describes.
-func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
-	stream := readingStream{writer: w, large: len(readings) > largeReadings}
+func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
+	stream := readingStream{writer: w, options: options, large: len(readings) > largeReadings}
 	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
@@ -34,13 +34,14 @@ func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading) 
 }
 
 // StreamReadings starts a bulk load, as backend.Writer describes.
-func (w *Writer) StreamReadings() backend.ReadingStream {
-	return &readingStream{writer: w, large: true, bulk: true}
+func (w *Writer) StreamReadings(turn backend.Turn) backend.ReadingStream {
+	return &readingStream{writer: w, options: backend.WriteOptions{Turn: turn}, large: true, bulk: true}
 }
 
 // readingStream saves batches of readings one after another.
 type readingStream struct {
 	writer      *Writer
+	options     backend.WriteOptions
 	large, bulk bool
 	// backfills says that old readings are saved, not rejected.
 	backfills bool
@@ -106,7 +107,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 		return err
 	}
 	defer w.admission.EndWrite()
-	snapshot, err := w.snapshot(ctx)
+	snapshot, err := s.snapshot(ctx)
 	if err != nil {
 		return err
 	}

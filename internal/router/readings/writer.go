@@ -36,21 +36,10 @@ func New(asker *ask.Asker, transactions *txn.Coordinator, controller *admission.
 // RejectedReadings counts the readings that the Writer has kept apart.
 func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
 
-type passKey struct{}
-
-// turn is a pass that was taken ahead of its write.
-type turn struct {
-	*admission.Pass
-	// timed means that the wait for it is part of the request's age.
-	timed bool
-}
-
-// AwaitTurn lets a caller wait for its turn before it has decoded its readings, which are about that many
-// and that old, and of which it has a sample. The first write under the returned context then does not wait
-// again. leave must be called.
-func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error) {
+// AwaitTurn is a backend.AwaitTurn.
+func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (backend.Turn, error) {
 	pass, err := w.admission.AwaitPass(ctx, readings, age, w.watch(sample, readings > largeReadings))
-	return context.WithValue(ctx, passKey{}, turn{pass, deadline.Of(ctx).OfClient()}), pass.Leave, err
+	return backend.Turn{Pass: pass, Timed: deadline.Of(ctx).OfClient()}, err
 }
 
 func (w *Writer) watch(readings []backend.Reading, large bool) *ask.Watch {
@@ -79,8 +68,8 @@ func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Readin
 	if s.backfills {
 		return w.admission.AwaitBackfillPass(ctx, len(readings), watch)
 	}
-	if own, _ := ctx.Value(passKey{}).(turn); own.Valid() {
-		return own.Pass, nil
+	if own, _ := s.options.Turn.Pass.(*admission.Pass); own.Valid() {
+		return own, nil
 	}
 	newest := readings[0].Time
 	for i := range readings {
@@ -95,7 +84,7 @@ func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Readin
 func (s *readingStream) afterQueue(ctx context.Context, pass *admission.Pass) context.Context {
 	request := deadline.Of(ctx)
 	age, long := request.Age(), s.large || request.Long()
-	if own, _ := ctx.Value(passKey{}).(turn); own.Pass == pass && !own.timed {
+	if own := s.options.Turn; own.Pass == pass && !own.Timed {
 		age += pass.Queued()
 	}
 	if long || age-pass.HeldUp() > deadline.Young || age > deadline.EndAfter+deadline.Grace {
@@ -110,9 +99,9 @@ func (s *readingStream) afterQueue(ctx context.Context, pass *admission.Pass) co
 	return sheet
 }
 
-func (w *Writer) snapshot(ctx context.Context) (backend.Snapshot, error) {
-	if offered := backend.SnapshotOf(ctx); offered != nil {
+func (s *readingStream) snapshot(ctx context.Context) (backend.Snapshot, error) {
+	if offered := s.options.Snapshot; offered != nil {
 		return *offered, nil
 	}
-	return w.asker.Snapshot(ctx)
+	return s.writer.asker.Snapshot(ctx)
 }

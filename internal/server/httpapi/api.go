@@ -52,10 +52,8 @@ type Config struct {
 	CPU     *cpu.Scheduler
 	Memory  *memory.Budget
 	// Spools keeps the bodies of posts that queue.
-	Spools spool.Disk
-	// AwaitTurn returns once the node has room for about that many readings of that age, like the sample, or why it has
-	// none. They are written under the context that it returns, and then leave is called.
-	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
+	Spools    spool.Disk
+	AwaitTurn backend.AwaitTurn
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger
@@ -72,13 +70,10 @@ type api struct {
 // caller is an authorised request's sender, and the catalog that vouched for it.
 type caller struct {
 	auth.Identity
-	// snapshot has only its Catalog, unless the request is a write.
-	snapshot backend.Snapshot
+	// The Snapshot has only its Catalog, unless the request is a write.
+	ingest.Arrival
 	// current is false if the catalog is only this node's own copy.
 	current bool
-	// waited is how long the catalog took, until it was confirmed.
-	confirmed time.Time
-	waited    time.Duration
 }
 
 // NewServer returns the server of a node's HTTP port. The caller gives it a listener from NewListener.
@@ -151,7 +146,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		default:
 			a.audit(r, audit.Login, identity.Name)
 			identity.Client = r.RemoteAddr
-			serve(w, r, caller{identity, judge, current, time.Now(), time.Since(arrived)})
+			serve(w, r, caller{identity, ingest.Arrival{Snapshot: judge, Taken: time.Now(), Waited: time.Since(arrived)}, current})
 		}
 	})
 }
@@ -168,7 +163,7 @@ func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge backend.
 		return judge, current, nil
 	}
 	// A snapshot can take several steps, which must share the deadline.
-	judge, err = a.Reader.Snapshot(backend.WithArrival(ctx, arrival(time.Now())))
+	judge, err = a.Reader.Snapshot(backend.Afresh(ctx))
 	return judge, true, err
 }
 

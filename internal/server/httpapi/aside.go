@@ -20,26 +20,27 @@ const maxAsideBytes = 512 << 20
 
 // awaitTurn waits until the node has room for a long post. One that has to queue is read into a temporary
 // file, since any of its lines may be for a range without a majority, and it must then be refused in time.
-func (a *api) awaitTurn(ctx context.Context, p *post, readings int) (context.Context, func(), *statusError) {
+func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError {
 	rules := p.Rules
 	rules.Now = a.Schema.Now()
 	sample, newest := p.head.decoder.FirstLines(p.head.text, rules)
 	age := time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
-	turn, leave, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (context.Context, func(), error) {
+	turn, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (backend.Turn, error) {
 		return a.AwaitTurn(ctx, readings, age, sample...)
 	})
 	if errors.Is(err, spool.ErrStillQueueing) {
 		var failed *statusError
 		if sample, failed = a.setAside(p, rules); failed != nil {
-			return nil, nil, failed
+			return failed
 		}
-		p.from.waited += spool.AsideAfter
-		turn, leave, err = a.AwaitTurn(ctx, readings, age, sample...)
+		p.Waited += spool.AsideAfter
+		turn, err = a.AwaitTurn(ctx, readings, age, sample...)
 	}
 	if err != nil {
-		return nil, nil, unavailable(p.Plants.Redact(err))
+		return unavailable(p.Plants.Redact(err))
 	}
-	return turn, leave, nil
+	p.Turn = turn
+	return nil
 }
 
 // aside is text that has been read ahead of its turn: first what is in the file, and then what that did not take.

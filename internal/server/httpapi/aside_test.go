@@ -30,7 +30,7 @@ func queueingPosts(t *testing.T, disk spool.Disk) (post func(body string, header
 	session := node.Session(t)
 	token := session.Must("SELECT shoal.create_token('gateway', 'write')").String()
 	var asked atomic.Bool
-	await := func(ctx context.Context, _ int, _ time.Duration, sample ...backend.Reading) (context.Context, func(), error) {
+	await := func(ctx context.Context, _ int, _ time.Duration, sample ...backend.Reading) (backend.Turn, error) {
 		var err error
 		if slices.ContainsFunc(sample, func(r backend.Reading) bool { return strings.Contains(string(r.Device), "lost") }) {
 			err = sqlstate.Errorf(sqlstate.Unavailable, "no majority")
@@ -41,7 +41,7 @@ func queueingPosts(t *testing.T, disk spool.Disk) (post func(body string, header
 			case <-time.After(10 * time.Second):
 			}
 		}
-		return ctx, func() {}, err
+		return backend.Turn{}, err
 	}
 	config := httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node, Record: func(context.Context, ...backend.Event) {}}, Schema: node, Monitor: monitor.New(log), Log: log, AwaitTurn: await, Spools: disk}
 	server := httptest.NewServer(httpapi.NewServer(config).Handler)

@@ -35,5 +35,5 @@ func (a *api) serveConsoleSQL(w http.ResponseWriter, r *http.Request, from calle
 		writeError(w, http.StatusRequestEntityTooLarge, "the statement is over the console's limit of 1 MiB, or did not arrive whole")
 		return
 	}
-	a.Console.Query(r.Context(), from.snapshot.Catalog, from.current, from.Identity, string(text), func(result *console.Result) { writeJSON(w, http.StatusOK, result) })
+	a.Console.Query(r.Context(), from.Snapshot.Catalog, from.current, from.Identity, string(text), func(result *console.Result) { writeJSON(w, http.StatusOK, result) })
 }

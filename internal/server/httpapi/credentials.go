@@ -53,7 +53,7 @@ func (a *api) identify(r *http.Request, offered credentials, current *catalog.Ca
 
 // stillWrites reports whether a later catalog lets the same caller write.
 func (c caller) stillWrites(now *catalog.Catalog) bool {
-	checked := c.snapshot.Catalog
+	checked := c.Snapshot.Catalog
 	if now.Version <= checked.Version {
 		return true
 	}

@@ -28,7 +28,7 @@ func (c slowCatalog) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 	return c.Cluster.Snapshot(ctx)
 }
 
-func (c slowCatalog) WriteReadings(ctx context.Context, _ []backend.Reading) ([]backend.Rejection, error) {
+func (c slowCatalog) WriteReadings(ctx context.Context, _ []backend.Reading, _ backend.WriteOptions) ([]backend.Rejection, error) {
 	if request := backend.TimesheetOf(ctx); request != nil {
 		c.ages <- request.Age()
 	}

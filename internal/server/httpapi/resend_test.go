@@ -18,7 +18,7 @@ import (
 // halfSaving stands for a cluster in which one of a post's ranges has no majority.
 type halfSaving struct{ backend.Writer }
 
-func (halfSaving) WriteReadings(context.Context, []backend.Reading) ([]backend.Rejection, error) {
+func (halfSaving) WriteReadings(context.Context, []backend.Reading, backend.WriteOptions) ([]backend.Rejection, error) {
 	return nil, sqlstate.Errorf(sqlstate.OutcomeUnknown, "only some of the readings are known to be saved")
 }
 
@@ -29,7 +29,7 @@ func TestAResendIsCalledSafeOnlyIfEveryLineHasATimestamp(t *testing.T) {
 	a.posts.New = func() any { return new(post) }
 	for body, want := range map[string]string{line + " 1\n" + line + " 2": "again is safe", line + " 1\n" + line: "1 lines have no timestamp"} {
 		got := httptest.NewRecorder()
-		a.serveWrite(got, httptest.NewRequest("POST", "/write", strings.NewReader(body)), caller{snapshot: backend.Snapshot{Catalog: cluster.Catalog()}, confirmed: time.Now()})
+		a.serveWrite(got, httptest.NewRequest("POST", "/write", strings.NewReader(body)), caller{Arrival: ingest.Arrival{Snapshot: backend.Snapshot{Catalog: cluster.Catalog()}, Taken: time.Now()}})
 		if text := got.Body.String(); got.Code != 503 || !strings.Contains(text, want) || strings.Contains(text, "safe") != strings.Contains(want, "safe") {
 			t.Errorf("%q got %d %s", body, got.Code, text)
 		}

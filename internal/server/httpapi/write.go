@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/audit"
@@ -27,8 +26,6 @@ const (
 	maxPooledBytes = 4 << 20
 	// bodyTimeout bounds how long a slow sender can hold its share of memory.
 	bodyTimeout = 2 * time.Minute
-	// snapshotLife is how long the snapshot that authorised a request can also serve its write.
-	snapshotLife = 100 * time.Millisecond
 	// rejectedHeader counts, in a 204, the readings that were kept apart because they came marked as bad.
 	rejectedHeader = "X-Shoal-Rejected"
 )
@@ -64,10 +61,10 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p := a.posts.Get().(*post)
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
-	p.Post = ingest.Post{Task: &p.task, Rules: lineproto.Rules{Tables: from.snapshot.Catalog, Plants: from.Plants}, Sender: from.Name, Client: r.RemoteAddr}
+	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants}, Sender: from.Name, Client: r.RemoteAddr}
 	status := http.StatusNoContent
 	var trace waits.Trace
-	trace.Add(waits.Clock, from.waited)
+	trace.Add(waits.Clock, from.Waited)
 	failed := a.write(r.WithContext(waits.With(r.Context(), &trace)), p)
 	switch {
 	case failed != nil:
@@ -87,7 +84,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		beginReply(w, status)
 	}
 	seen := monitor.Statement{Source: monitor.Source{Shape: "POST /write", User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
-	if seen.Elapsed = seen.Duration + from.waited; status == http.StatusServiceUnavailable {
+	if seen.Elapsed = seen.Duration + from.Waited; status == http.StatusServiceUnavailable {
 		seen.Err = failed.error
 	}
 	a.Monitor.ObserveWrite(status, p.RefusedLines, seen)
@@ -143,11 +140,11 @@ func (a *api) write(r *http.Request, p *post) *statusError {
 // MaxBodyBytes is saved in parts of that size.
 func (a *api) writeLarge(r *http.Request, p *post) *statusError {
 	defer a.dropAside(&p.body)
-	ctx, leave, failed := a.awaitTurn(r.Context(), p, guessReadings(r))
-	if failed != nil {
+	ctx := r.Context()
+	if failed := a.awaitTurn(ctx, p, guessReadings(r)); failed != nil {
 		return failed
 	}
-	defer leave()
+	defer p.Turn.Leave()
 	d := a.decodings.Get().(*decoding)
 	defer func() {
 		if cap(d.text) <= 2*maxPooledBytes {
@@ -193,7 +190,7 @@ func (a *api) save(ctx context.Context, p *post, decoder *lineproto.Decoder, tex
 	}
 	// The snapshot that authorised the request has told the node the cluster's time.
 	p.Now, p.begun = cmp.Or(p.Now, a.Schema.Now()), true
-	if err := a.Saver.Save(ctx, &p.Post, decoder, text, p.from.writing); err != nil {
+	if err := a.Saver.Save(ctx, &p.Post, decoder, text); err != nil {
 		return unavailable(p.from.Plants.Redact(err))
 	}
 	return nil
@@ -202,13 +199,13 @@ func (a *api) save(ctx context.Context, p *post, decoder *lineproto.Decoder, tex
 // reauthorize checks a sender again, who may have kept the body back for minutes. The node's own copy of the catalog
 // may lack a revocation that has been acknowledged.
 func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
-	asked := time.Now()
-	if asked.Sub(p.from.confirmed) < snapshotLife {
+	if p.IsFresh() {
 		return nil
 	}
 	p.task.Pause()
-	current, err := a.Reader.Snapshot(p.from.writing(ctx))
-	p.from.waited += time.Since(asked)
+	asked := time.Now()
+	current, err := a.Reader.Snapshot(p.Timed(ctx))
+	p.Waited += time.Since(asked)
 	switch {
 	case err != nil:
 		return unavailable(err)
@@ -217,17 +214,3 @@ func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
 	}
 	return nil
 }
-
-// writing returns the context of the caller's write. The wait for the catalog counts toward its deadline,
-// and a slow upload does not.
-func (c caller) writing(ctx context.Context) context.Context {
-	now := time.Now()
-	if now.Sub(c.confirmed) < snapshotLife {
-		ctx = backend.WithSnapshot(ctx, &c.snapshot)
-	}
-	return backend.WithArrival(ctx, arrival(now.Add(-c.waited)))
-}
-
-type arrival time.Time
-
-func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }

@@ -27,10 +27,31 @@ type Saver struct {
 	recorded int
 }
 
+// snapshotLife is how long the snapshot that authorised a request can also serve its write.
+const snapshotLife = 100 * time.Millisecond
+
+// Arrival is the snapshot that authorised a request.
+type Arrival struct {
+	Snapshot backend.Snapshot
+	Taken    time.Time
+	// Waited is how long the cluster has kept the request waiting. A slow upload does not count.
+	Waited time.Duration
+}
+
+// IsFresh reports whether the snapshot was taken only a moment ago.
+func (a *Arrival) IsFresh() bool { return time.Since(a.Taken) < snapshotLife }
+
+// Timed returns a context whose deadline counts the wait so far.
+func (a *Arrival) Timed(ctx context.Context) context.Context {
+	return backend.WithArrival(ctx, backend.ArrivedAt(time.Now().Add(-a.Waited)))
+}
+
 // Post is one request. Its text may come in several parts, which are saved in turn.
 type Post struct {
 	Task *cpu.Task
 	lineproto.Rules
+	Arrival
+	Turn backend.Turn
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
 	Outcome
@@ -38,9 +59,8 @@ type Post struct {
 	linesBefore int
 }
 
-// Save decodes whole entries, and writes their readings. alone gives the context of a text that is one write.
-// After an error, some of the readings may be saved.
-func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte, alone func(context.Context) context.Context) (err error) {
+// Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
+func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) (err error) {
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
@@ -49,7 +69,7 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 	for piece := range decoder.Pieces(p.Task, text, p.Rules) {
 		var rejections []backend.Rejection
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
-			stream = s.Writer.StreamReadings()
+			stream = s.Writer.StreamReadings(p.Turn)
 		}
 		p.Untimed = untimedBefore + piece.Untimed
 		switch {
@@ -58,7 +78,11 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 		case stream != nil:
 			rejections, err = stream.Write(ctx, piece.Readings)
 		case len(piece.Readings) > 0:
-			rejections, err = s.Writer.WriteReadings(alone(ctx), piece.Readings)
+			options := backend.WriteOptions{Turn: p.Turn}
+			if p.IsFresh() {
+				options.Snapshot = &p.Snapshot
+			}
+			rejections, err = s.Writer.WriteReadings(p.Timed(ctx), piece.Readings, options)
 		}
 		if err == nil && piece.Last && stream != nil {
 			err = stream.Finish(ctx)

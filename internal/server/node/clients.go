@@ -32,16 +32,16 @@ type countingWriter struct {
 	monitor *monitor.Monitor
 }
 
-func (w countingWriter) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
-	rejections, err := w.Writer.WriteReadings(ctx, readings)
+func (w countingWriter) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
+	rejections, err := w.Writer.WriteReadings(ctx, readings, options)
 	if err == nil {
 		w.monitor.CountReadings(len(readings) - len(rejections))
 	}
 	return rejections, err
 }
 
-func (w countingWriter) StreamReadings() backend.ReadingStream {
-	return countingStream{w.Writer.StreamReadings(), w.monitor}
+func (w countingWriter) StreamReadings(turn backend.Turn) backend.ReadingStream {
+	return countingStream{w.Writer.StreamReadings(turn), w.monitor}
 }
 
 func (w countingWriter) BackfillReadings(since topology.Stamp) backend.ReadingStream {

@@ -47,7 +47,7 @@ func loadPlant(t testing.TB, c backend.Writer, schema backend.Schema, devices in
 			if len(readings) < 100_000 && device < devices-1 {
 				continue
 			}
-			if _, err := c.WriteReadings(t.Context(), readings); err != nil {
+			if _, err := c.WriteReadings(t.Context(), readings, backend.WriteOptions{}); err != nil {
 				t.Fatal(err)
 			}
 			readings = readings[:0]

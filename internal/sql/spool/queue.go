@@ -23,20 +23,16 @@ const (
 // a majority, so it is to read them ahead into a file, and queue again with a Sample of them all.
 var ErrStillQueueing = errors.New("the request's turn did not come at once")
 
-// AwaitBriefly waits for a turn, and returns ErrStillQueueing after AsideAfter. leave is never nil.
-func AwaitBriefly(ctx context.Context, await func(context.Context) (context.Context, func(), error)) (_ context.Context, leave func(), _ error) {
+// AwaitBriefly waits for a turn, and returns ErrStillQueueing after AsideAfter.
+func AwaitBriefly(ctx context.Context, await func(context.Context) (backend.Turn, error)) (backend.Turn, error) {
 	brief, cancel := context.WithCancel(ctx)
+	defer cancel()
 	timer := time.AfterFunc(AsideAfter, cancel)
-	turn, leaveDoor, err := await(brief)
-	if !timer.Stop() && (err == nil || errors.Is(err, context.Canceled)) {
-		leaveDoor()
+	turn, err := await(brief)
+	if !timer.Stop() && errors.Is(err, context.Canceled) {
 		err = ErrStillQueueing
 	}
-	if err != nil {
-		cancel()
-		return ctx, func() {}, err
-	}
-	return turn, func() { leaveDoor(); cancel() }, nil
+	return turn, err
 }
 
 // Sample keeps all the devices that it is given, or an even share of them if they are too many.

@@ -213,7 +213,7 @@ func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil
 
 // WriteReadings implements backend.Writer. It rejects as late every reading that is
 // not newer than its sensor's newest, and does not keep those.
-func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading) (rejections []backend.Rejection, _ error) {
+func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (rejections []backend.Rejection, _ error) {
 	if err := c.beforeWrite(); err != nil {
 		return nil, err
 	}
@@ -229,7 +229,7 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading) (
 }
 
 // StreamReadings implements backend.Writer.
-func (c *Cluster) StreamReadings() backend.ReadingStream { return stream{c} }
+func (c *Cluster) StreamReadings(backend.Turn) backend.ReadingStream { return stream{c} }
 
 // DeleteReadings implements backend.Corrector, and refuses.
 func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure) error {
@@ -242,7 +242,7 @@ func (c *Cluster) BackfillReadings(topology.Stamp) backend.ReadingStream { retur
 type stream struct{ cluster *Cluster }
 
 func (s stream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
-	return s.cluster.WriteReadings(ctx, readings)
+	return s.cluster.WriteReadings(ctx, readings, backend.WriteOptions{})
 }
 
 func (s stream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) ([]backend.Rejection, error) {

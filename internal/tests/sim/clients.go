@@ -147,7 +147,7 @@ func (c *simulation) newRequest(devices []int) (ops []*operation, readings []bac
 
 func (c *simulation) writeReadings(s *server, ops []*operation, readings []backend.Reading) (rejections []backend.Rejection, err error) {
 	err = c.call(s, func(ctx context.Context, r *router.Router) (err error) {
-		rejections, err = r.WriteReadings(ctx, slices.Clone(readings))
+		rejections, err = r.WriteReadings(ctx, slices.Clone(readings), backend.WriteOptions{})
 		return err
 	})
 	c.logf("writes %v through node %d: %v", ops, s.node.id, err)

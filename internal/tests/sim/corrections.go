@@ -251,7 +251,7 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 			err = stream.Finish(ctx)
 		}
 	default:
-		rejections, err = r.WriteReadings(ctx, readings)
+		rejections, err = r.WriteReadings(ctx, readings, backend.WriteOptions{})
 	}
 	if len(rejections) > 0 {
 		c.failf("a client that %s %v got the rejections %v", kind, doomed, rejections)

@@ -98,7 +98,7 @@ func (s *scene) write(through topology.NodeID, devices ...int) error {
 func (s *scene) bulkLoad(through topology.NodeID, device int) error {
 	ops, readings := s.newRequest([]int{device})
 	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
-		stream := r.StreamReadings()
+		stream := r.StreamReadings(backend.Turn{})
 		_, err := stream.Write(ctx, readings)
 		return errors.Join(err, stream.Finish(ctx))
 	})

@@ -55,10 +55,10 @@ func TestReadsThatWaitForTheirClientsKeepNoOtherOut(t *testing.T) {
 func (s *scene) postBacklog(through topology.NodeID, sampled, device int) error {
 	ops, readings := s.newRequest([]int{device})
 	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
-		ctx, leave, err := r.AwaitTurn(ctx, 100_000, time.Minute, backend.Reading{Device: deviceKey(sampled)})
-		defer leave()
+		turn, err := r.AwaitTurn(ctx, 100_000, time.Minute, backend.Reading{Device: deviceKey(sampled)})
+		defer turn.Leave()
 		if err == nil {
-			_, err = r.WriteReadings(ctx, readings)
+			_, err = r.WriteReadings(ctx, readings, backend.WriteOptions{Turn: turn})
 		}
 		return err
 	})
@@ -118,7 +118,7 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 		s.clients.sleep(3 * time.Second)
 		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
 			// This fills the door until its lease ends.
-			_, _, err := r.AwaitTurn(ctx, 500_000, time.Minute)
+			_, err := r.AwaitTurn(ctx, 500_000, time.Minute)
 			return err
 		})
 		for _, id := range voters {
@@ -140,13 +140,13 @@ func (s *scene) queueThenWrite(through topology.NodeID, guessed int, asPost bool
 		if asPost {
 			ctx = context.Background()
 		}
-		ctx, leave, err := r.AwaitTurn(ctx, guessed, time.Minute, backend.Reading{Device: deviceKey(1)})
-		defer leave()
+		turn, err := r.AwaitTurn(ctx, guessed, time.Minute, backend.Reading{Device: deviceKey(1)})
+		defer turn.Leave()
 		if err != nil {
 			return err
 		}
 		ops, readings := s.newRequest([]int{1})
-		_, err = r.WriteReadings(ctx, readings)
+		_, err = r.WriteReadings(ctx, readings, backend.WriteOptions{Turn: turn})
 		s.conclude(ops[0], s.judge(err))
 		return err
 	})
@@ -155,7 +155,7 @@ func (s *scene) queueThenWrite(through topology.NodeID, guessed int, asPost bool
 // fillDoor keeps backlogs out of a node for a quarter of a second, and 2 µs more for each reading.
 func (s *scene) fillDoor(id topology.NodeID, readings int) {
 	_ = s.call(s.node(id).server, func(ctx context.Context, r *router.Router) error {
-		_, _, err := r.AwaitTurn(ctx, readings, time.Minute)
+		_, err := r.AwaitTurn(ctx, readings, time.Minute)
 		return err
 	})
 }
