@@ -19,7 +19,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -283,7 +282,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			row = row[width:]
 		}
 		if b.payer != nil {
-			if err := b.payer.charge(rowBytes + len(r.oldID.key) + footprint(r.old) + footprint(row)); err != nil {
+			if err := b.payer.charge(rowBytes + len(r.oldID.key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
 				return err
 			}
 		}
@@ -293,7 +292,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if b.kind == bind.Insert && b.keyPrefix != nil {
 				r.new[b.table.PrimaryKey[0]] = types.NewText(string(binary.BigEndian.AppendUint32(b.keyPrefix, uint32(len(b.changes)))))
 			}
-			if err := checkRow(b.table, r.new, b.plants); err != nil {
+			if err := b.table.CheckRow(r.new, b.plants); err != nil {
 				return err
 			}
 			r.newID = identify(b.table, r.new)
@@ -301,7 +300,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if r.newID != r.oldID && !b.anySize && hasPaddedKey(b.table, r.new) {
 				return sqlstate.NotSupported("a trailing space in a primary key of type bpchar with no length")
 			}
-			if len(r.newID.key) > b.keyLimit || !b.anySize && footprint(r.new) > maxRowBytes {
+			if len(r.newID.key) > b.keyLimit || !b.anySize && types.RowFootprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}
@@ -317,18 +316,6 @@ func hasPaddedKey(table *catalog.Table, row []types.Value) bool {
 		c := &table.Columns[i]
 		return len(c.Modifiers) == 0 && (c.Type == types.Bpchar && padded(row[i]) || c.Type == types.BpcharArray && slices.ContainsFunc(row[i].Elements(), padded))
 	})
-}
-
-func checkRow(table *catalog.Table, row []types.Value, plants catalog.Plants) error {
-	for i := range table.Columns {
-		if c := &table.Columns[i]; c.NotNull && row[i].IsNull() {
-			return sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, table.Name)
-		}
-	}
-	if key := table.PrimaryKey; table.Kind != catalog.GlobalTable {
-		return cmp.Or(plants.Check(row[key[0]].Text()), keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text()))
-	}
-	return nil
 }
 
 // write saves changes, or adds them to the transaction. It returns those that were made.

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -42,7 +43,7 @@ func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work 
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
 	if saved && late != nil {
-		return partly("the rows were saved", late)
+		return sqlstate.Partly("the rows were saved", late)
 	}
 	return blameContention(ctx, cmp.Or(late, err))
 }
@@ -204,5 +205,5 @@ func (t *transaction) remember(s step) error {
 		return nil
 	}
 	t.steps = append(t.steps, s)
-	return s.execution.session.charge(stepBytes + footprint(s.execution.args))
+	return s.execution.session.charge(stepBytes + types.RowFootprint(s.execution.args))
 }

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/copyformat"
+	"shoal/internal/sql/load"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -30,14 +31,14 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	if err != nil {
 		return err
 	}
-	load, err := bind.CopyFrom(p.catalog, p.source, node)
+	bound, err := bind.CopyFrom(p.catalog, p.source, node)
 	if err != nil {
 		return err
 	}
-	table := load.Change.Table
-	layout, err := copyformat.NewLayout(node, plan.Map(load.Positions, func(position int) catalog.Column { return table.Columns[position] }))
-	in := &copyIn{change: newChange(p.catalog, load.Statement, newProgram(load.Query)), load: load, layout: layout, backfills: backfills}
-	p.role, p.needs, p.run = load.Role, load.Needs, in.run
+	table := bound.Change.Table
+	layout, err := copyformat.NewLayout(node, plan.Map(bound.Positions, func(position int) catalog.Column { return table.Columns[position] }))
+	in := &copyIn{change: newChange(p.catalog, bound.Statement, newProgram(bound.Query)), load: bound, layout: layout, backfills: backfills}
+	p.role, p.needs, p.run = bound.Role, bound.Needs, in.run
 	if backfills && err == nil {
 		p.role, p.audited, err = catalog.AdminRole, audit.Correction, checkBackfill(table)
 	}
@@ -195,37 +196,39 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 // copyReadings saves the good readings among malformed lines, unless an error would
 // roll them back anyway.
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
-	l := newLoader(x, c.Table)
+	l := x.newLoader(c.Table, load.Config{Backfills: c.backfills})
 	if c.backfills {
-		l.backfills, l.batchLength = true, backfillBatch
-		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
+		defer func() { x.recordBackfill(c.Table, l.Outcome.Saved) }()
 	}
 	skip := func(malformed *copyformat.LineError, moreLines int) error {
-		if !l.alone {
+		if !l.Alone {
 			return malformed
 		}
-		l.outcome.addMalformed(malformed.Line, malformed.Cause)
-		l.outcome.swallowed += moreLines
+		l.Outcome.AddMalformed(malformed.Line, malformed.Cause)
+		l.Outcome.Swallowed += moreLines
 		return nil
 	}
 	value := slices.Index(c.load.Positions, catalog.ValueColumn)
 	inspect := func() {
 		if value >= 0 {
-			l.rounded.noteField(decoder.Text(value), len(x.input) == 0)
+			l.NoteValue(decoder.Text(value), len(x.input) == 0)
 		}
 	}
 	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, at rowLines) error {
-		reading, err := l.reading(row, at.first)
+		reading, err := l.Reading(row, at.first)
 		if err != nil {
 			return skip(&copyformat.LineError{Line: at.first, Cause: sqlstate.From(err)}, at.more)
 		}
-		return l.add(reading)
+		return l.Add(reading)
 	})
-	if err = l.takeBack(err); err == nil && moreFollows() {
-		x.last = false
-		err = l.joinTransaction()
+	if err = l.TakeBack(err); err == nil && moreFollows() {
+		if x.last = false; c.backfills {
+			err = errInTransaction("COPY with BACKFILL")
+		} else {
+			err = l.JoinTransaction()
+		}
 	}
-	return l.finish(err, "line")
+	return x.finishLoad(l, err, "line")
 }
 
 // rowLines is where a row is in the input: its first line, and how many more belong to it.
@@ -253,7 +256,7 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 			err = take(row, at)
 		case err == nil:
 			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, at)
-			bytes += footprint(fields)
+			bytes += types.RowFootprint(fields)
 		case errors.Is(err, io.EOF):
 			return c.complete(x, lines, skip, take)
 		default:

@@ -131,7 +131,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	}
 	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, plants: x.plants, batch: x.session.Reserve(memory.Results)}, *x
 	c.kept = x.session.Reserve(memory.Statements)
-	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + footprint(x.args))); err != nil {
+	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + types.RowFootprint(x.args))); err != nil {
 		return err
 	}
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))

@@ -163,7 +163,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		x.session.Pause()
 		x.ctx, x.session.task = ctx, task
 		if err != nil && !errors.Is(err, ErrAbandoned) {
-			err = partly("the statement was committed", err)
+			err = sqlstate.Partly("the statement was committed", err)
 		}
 	}
 	if sqlstate.Is(err, sqlstate.Unavailable) || sqlstate.Is(err, sqlstate.Overloaded) || sqlstate.Is(err, sqlstate.OutcomeUnknown) {

@@ -92,7 +92,7 @@ func (x *execution) computeKept(k *keptResult, p *program, env *exec.Env, pause 
 	defer x.holdForCalls(p)()
 	k.failure = compiled.Run(x.ctx, env, func(found [][]types.Value) error {
 		for _, row := range found {
-			if err := x.session.charge(keptRowBytes + footprint(row)); err != nil {
+			if err := x.session.charge(keptRowBytes + types.RowFootprint(row)); err != nil {
 				return err
 			}
 			k.rows = cpu.Append(k.rows, slices.Clone(row))

@@ -83,7 +83,7 @@ func TestReadingsWaitForATruncation(t *testing.T) {
 	c := sqltest.New(t)
 	s := c.Session(t)
 	s.Must("BEGIN; TRUNCATE readings")
-	_, err := c.WriteReadings(t.Context(), []backend.Reading{{Table: c.Catalog().Tables["readings"].ID}})
+	_, err := c.WriteReadings(t.Context(), []backend.Reading{{Table: c.Catalog().Tables["readings"].ID}}, backend.WriteOptions{})
 	expectCode(t, err, sqlstate.Conflict)
 	whileWaiting(t, c, aReading, func() { s.Must("COMMIT") })
 	expect(t, s, "SELECT count(*) FROM readings", "1")

@@ -25,9 +25,8 @@ const (
 	// preparedBytes is what a prepared statement keeps for each byte of its text.
 	preparedBytes = 4
 
-	// readingBytes and rowBytes are what a reading and a changed row cost, besides values.
-	readingBytes = 100
-	rowBytes     = 200
+	// rowBytes is what a changed row costs, besides values.
+	rowBytes = 200
 	// stepBytes is what it costs to remember a statement, besides its arguments.
 	stepBytes = 1000
 )
@@ -55,7 +54,7 @@ func (s *Session) chargeFound(row []types.Value) error {
 // excessOf returns by how many bytes a row is larger than usual.
 func excessOf(row []types.Value) int {
 	const usualBytes = 1 << 10
-	return max(footprint(row)-usualBytes, 0)
+	return max(types.RowFootprint(row)-usualBytes, 0)
 }
 
 // chargeText counts a text that has run, if changes from it are still to be saved: a literal keeps all of it in memory.
@@ -106,11 +105,4 @@ func (s *Session) endTransaction() {
 	t.held.drop()
 	*t = transaction{cursors: t.cursors, text: t.text}
 	s.releaseUnused()
-}
-
-func footprint(row []types.Value) (size int) {
-	for _, value := range row {
-		size += value.Footprint()
-	}
-	return size
 }

@@ -127,7 +127,7 @@ func (x *execution) startTimeout() (stop func()) {
 // Footprint returns the memory that rows take.
 func Footprint(rows [][]types.Value) (bytes int64) {
 	for _, row := range rows {
-		bytes += int64(footprint(row))
+		bytes += int64(types.RowFootprint(row))
 	}
 	return bytes
 }

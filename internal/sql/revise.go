@@ -133,7 +133,7 @@ func (c *change) addReturning(x *execution, changes []*rowChange) error {
 	defer func() { x.input = nil }()
 	return x.query(c.returning, func(rows [][]types.Value) error {
 		for _, row := range rows {
-			if err := x.session.charge(footprint(row[1:])); err != nil {
+			if err := x.session.charge(types.RowFootprint(row[1:])); err != nil {
 				return err
 			}
 			changes[row[0].Int()].returning = slices.Clone(row[1:])

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/load"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -322,7 +323,7 @@ func (v *saver) saveDefinitions(ctx context.Context) error {
 	if v.pending.decided {
 		if err := v.session.engine.endPending(ctx, v.pending.key, true); err != nil {
 			v.saved = nil
-			return partly("the transaction has committed, and its definitions will take effect once the cluster can store them", err)
+			return sqlstate.Partly("the transaction has committed, and its definitions will take effect once the cluster can store them", err)
 		}
 		return nil
 	}
@@ -337,7 +338,7 @@ func (v *saver) saveDefinitions(ctx context.Context) error {
 // fail ends a commit that could not take a step, and returns an error that says what it leaves.
 func (v *saver) fail(err error) error {
 	if len(v.saved) > 0 {
-		err = partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
+		err = sqlstate.Partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
 	}
 	v.session.abandonPending(sqlstate.Is(err, sqlstate.Conflict))
 	return err
@@ -345,25 +346,17 @@ func (v *saver) fail(err error) error {
 
 // reportRejections fails a commit only if it has saved nothing, since clients take an ordinary error for a rollback.
 func (v *saver) reportRejections() error {
-	var outcome readingsOutcome
-	outcome.add(len(v.writes.readings), v.rejections)
-	err := outcome.err("reading")
+	var outcome load.Outcome
+	outcome.Add(len(v.writes.readings), v.rejections)
+	err := outcome.Err("reading")
 	switch {
-	case err == nil || outcome.saved == 0 && !v.defined && len(v.writes.log) == 0:
+	case err == nil || outcome.Saved == 0 && !v.defined && len(v.writes.log) == 0:
 		return err
-	case outcome.refused > 0:
-		return partly("part of the transaction was saved", err)
+	case outcome.Refused > 0:
+		return sqlstate.Partly("part of the transaction was saved", err)
 	}
 	if !v.session.settings.current.HidesWarnings {
 		v.sink.Notice("WARNING", sqlstate.From(err))
 	}
 	return nil
-}
-
-// partly returns the error of work that failed after some of it was saved, if any was.
-func partly(saved string, err error) error {
-	if saved == "" {
-		return err
-	}
-	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s, and then: %v", saved, sqlstate.From(err))
 }

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/load"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/system/cpu"
@@ -32,7 +33,7 @@ const (
 // Every error that its methods return has already failed the transaction.
 type Session struct {
 	// rounded is what parsing has rounded in the running statement's parameters.
-	rounded RoundedIntegers
+	rounded load.RoundedIntegers
 	// address is the client's.
 	address string
 

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/load"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -49,7 +50,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	case len(c.portals) >= maxPortals:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction may hold %d open portals", maxPortals)
 	}
-	var rounded sql.RoundedIntegers
+	var rounded load.RoundedIntegers
 	arguments, err := c.decodeArguments(statement.Parameters, message, &rounded)
 	if err != nil {
 		return err
@@ -62,7 +63,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	return nil
 }
 
-func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.RoundedIntegers) ([]types.Value, error) {
+func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *load.RoundedIntegers) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
 	now := func() (int64, error) { return c.session.Now(c.statement) }
 	room := types.MaxExpansion

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/sql"
+	"shoal/internal/sql/load"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -25,7 +26,7 @@ const (
 type portal struct {
 	statement *sql.Prepared
 	arguments []types.Value
-	rounded   sql.RoundedIntegers
+	rounded   load.RoundedIntegers
 	// bytes is the portal's share of its connection's memory. Of that, bound is for what Bind sent.
 	bytes, bound int64
 	sink         resultSink

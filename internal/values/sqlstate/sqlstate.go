@@ -122,3 +122,11 @@ const RetryHint = "Nothing was written. The transaction might succeed if retried
 func LostConflict() error {
 	return &Error{Code: Conflict, Message: "could not serialize access due to concurrent update", Hint: RetryHint}
 }
+
+// Partly returns the error of work that failed after some of it was saved, if any was.
+func Partly(saved string, err error) error {
+	if saved == "" {
+		return err
+	}
+	return Errorf(OutcomeUnknown, "%s, and then: %v", saved, From(err))
+}

@@ -204,3 +204,11 @@ func (v Value) sumNumerics(measure func(Value) int) (sum int) {
 	}
 	return sum
 }
+
+// RowFootprint returns about how much memory some values take.
+func RowFootprint(row []Value) (size int) {
+	for _, value := range row {
+		size += value.Footprint()
+	}
+	return size
+}

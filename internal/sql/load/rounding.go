@@ -1,4 +1,4 @@
-package sql
+package load
 
 import (
 	"maps"
@@ -18,10 +18,17 @@ import (
 // types round as PostgreSQL's do, so only the text can tell.
 type roundings struct {
 	integers RoundedIntegers
-	// insert is the statement that has yet to be looked at. Few values are large enough to need that.
-	insert *execution
+	// insert is the source that has yet to be looked at. Few values are large enough to need that.
+	insert *Source
 	// ofDoubles says that the text may be a driver's print of doubles, in which the fewest digits are padded with zeros.
 	ofDoubles bool
+}
+
+// Source is all that an INSERT can have its integers from.
+type Source struct {
+	Texts      [2]string
+	Parameters []types.Value
+	Rounded    RoundedIntegers
 }
 
 // RoundedIntegers maps a double to the integer that was rounded to it.
@@ -45,16 +52,13 @@ func (r *RoundedIntegers) NoteParameter(t types.Type, text string) {
 // Footprint returns about how much memory it takes.
 func (r RoundedIntegers) Footprint() int64 { return 80 * int64(len(r)) }
 
-// SetRounded says what was rounded in the parameters of the statements that run until the next call.
-func (s *Session) SetRounded(rounded RoundedIntegers) { s.rounded = rounded }
-
-// noteStatement notes the integers in a statement and in its parameters.
-func (r *roundings) noteStatement(x *execution) {
-	found := roundings{integers: maps.Clone(x.session.rounded)}
-	found.note(x.source.Text)
-	found.note(x.executeText)
-	found.noteValues(x.parameters)
-	r.integers = found.integers
+// noteSource notes the integers in a statement and in its parameters.
+func (r *roundings) noteSource(source *Source) {
+	r.integers = maps.Clone(source.Rounded)
+	for _, text := range source.Texts {
+		r.note(text)
+	}
+	r.noteValues(source.Parameters)
 }
 
 func (r *roundings) noteValues(values []types.Value) {
@@ -126,7 +130,7 @@ func (r *roundings) check(value float64) error {
 		return nil
 	}
 	if r.insert != nil {
-		r.noteStatement(r.insert)
+		r.noteSource(r.insert)
 		r.insert = nil
 	}
 	digits, rounded := r.integers[size]

@@ -1,4 +1,4 @@
-package sql
+package load
 
 import (
 	"cmp"
@@ -11,19 +11,19 @@ import (
 )
 
 // streams reports whether the statement's readings are saved through a stream.
-func (l *loader) streams() bool { return l.backfills || l.spool != nil }
+func (l *Loader) streams() bool { return l.Backfills || l.spool != nil }
 
-func (l *loader) openStream() backend.ReadingStream {
-	if l.backfills {
-		return l.x.config().Writer.BackfillReadings(0)
+func (l *Loader) openStream() backend.ReadingStream {
+	if l.Backfills {
+		return l.Writer.BackfillReadings(0)
 	}
-	return l.x.config().Writer.StreamReadings(backend.Turn{})
+	return l.Writer.StreamReadings(backend.Turn{})
 }
 
-func (l *loader) yield() error { return cpu.Yield(l.x.ctx) }
+func (l *Loader) yield() error { return cpu.Yield(l.ctx) }
 
 // endBatch makes way for the next one. Any of its devices may come again, so it is not saved yet.
-func (l *loader) endBatch() (err error) {
+func (l *Loader) endBatch() (err error) {
 	if a := l.aside; a != nil {
 		// A batch must be one run, since only what a run has of a device is sure to be sorted together.
 		l.aside = nil
@@ -35,11 +35,11 @@ func (l *loader) endBatch() (err error) {
 	if l.spool == nil {
 		// Each batch of a stream waits for a turn of its own.
 		l.turn.Leave()
-		if l.spool, err = l.x.config().Spools.Open(); err != nil {
+		if l.spool, err = l.Spools.Open(); err != nil {
 			return err
 		}
 	}
-	if err := l.x.session.charge(spool.RunBytes); err != nil {
+	if err := l.Statement.Charge(spool.RunBytes); err != nil {
 		return err
 	}
 	err = l.spool.Add(l.batch, l.yield)
@@ -49,7 +49,7 @@ func (l *loader) endBatch() (err error) {
 }
 
 // saveSpooled saves the readings by device, one batch while the next is being read. It leaves the last in l.batch.
-func (l *loader) saveSpooled() error {
+func (l *Loader) saveSpooled() error {
 	err := l.endBatch()
 	l.batchText = 0
 	if err != nil {
@@ -67,7 +67,7 @@ func (l *loader) saveSpooled() error {
 }
 
 // saveDevice keeps a device's readings in one batch, unless they are too many to appear together anyway.
-func (l *loader) saveDevice(segments []spool.Segment) (err error) {
+func (l *Loader) saveDevice(segments []spool.Segment) (err error) {
 	count, size := 0, 0
 	for _, segment := range segments {
 		count, size = count+segment.Readings, size+segment.Bytes
@@ -77,7 +77,7 @@ func (l *loader) saveDevice(segments []spool.Segment) (err error) {
 	case !whole:
 	case size <= batchTextBytes:
 		err = l.makeRoom(count, size)
-	case l.backfills:
+	case l.Backfills:
 		err = l.makeLongBatch(size)
 	default:
 		return l.saveTogether(segments, count)
@@ -92,14 +92,14 @@ func (l *loader) saveDevice(segments []spool.Segment) (err error) {
 			l.batchText += segments[i].Bytes
 		}
 		if err == nil && len(l.batch)/readingsPerYield != before/readingsPerYield {
-			err = cpu.Yield(l.x.ctx)
+			err = cpu.Yield(l.ctx)
 		}
 	}
 	return err
 }
 
 // makeRoom starts a new batch if this one cannot take some readings.
-func (l *loader) makeRoom(count, size int) error {
+func (l *Loader) makeRoom(count, size int) error {
 	if len(l.batch) == 0 || len(l.batch)+count <= l.batchLength && l.batchText+size <= batchTextBytes {
 		return nil
 	}
@@ -109,7 +109,7 @@ func (l *loader) makeRoom(count, size int) error {
 
 // makeLongBatch gets the memory for a batch of one device's long texts, and lets go of all others. A backfill
 // checks a sensor's readings against each other, so it must have them all at once.
-func (l *loader) makeLongBatch(size int) error {
+func (l *Loader) makeLongBatch(size int) error {
 	if err := cmp.Or(l.makeRoom(0, size), l.awaitSaved()); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (l *loader) makeLongBatch(size int) error {
 	clear(l.batch[:cap(l.batch)])
 	more := max(size-l.chargedText, 0)
 	l.chargedText += more
-	err := l.x.session.charge(more)
+	err := l.Statement.Charge(more)
 	if err == nil {
 		return nil
 	}
@@ -127,52 +127,48 @@ func (l *loader) makeLongBatch(size int) error {
 }
 
 // saveTogether saves a device whose readings are few, and yet too large for a batch.
-func (l *loader) saveTogether(segments []spool.Segment, count int) error {
+func (l *Loader) saveTogether(segments []spool.Segment, count int) error {
 	if err := l.awaitSaved(); err != nil {
 		return err
 	}
-	l.x.session.Pause()
+	l.Statement.Pause()
 	var result batchResult
-	result.rejections, result.err = l.stream.WriteTogether(l.x.ctx, spool.InOrder(segments, batchTextBytes))
+	result.rejections, result.err = l.stream.WriteTogether(l.ctx, spool.InOrder(segments, batchTextBytes))
 	return l.count(count, result)
 }
 
-// joinTransaction leaves the readings to the commit, for a statement that has turned out not to be its transaction's last.
-func (l *loader) joinTransaction() error {
-	if l.backfills {
-		return errInTransaction("COPY with BACKFILL")
-	}
+// JoinTransaction leaves the readings to the commit, for a statement that has turned out not to be its transaction's last.
+func (l *Loader) JoinTransaction() error {
 	if l.spool != nil {
 		if err := l.unspool(); err != nil {
 			return err
 		}
 	}
 	for _, reading := range l.batch {
-		l.x.session.transaction.writes.addReading(reading)
+		l.Statement.AddReading(reading)
 	}
 	l.batch = l.batch[:0]
 	return nil
 }
 
 // unspool moves the spooled readings to the transaction. They come by device, and are numbered in the order of their lines.
-func (l *loader) unspool() error {
-	file, s := l.spool, l.x.session
+func (l *Loader) unspool() error {
+	file := l.spool
 	l.spool = nil
 	defer file.Close()
 	var readings []backend.Reading
 	// Each of places has a reading's line in its upper half, and its position in the transaction in the lower.
 	var places []uint64
-	writes := &s.transaction.writes
-	first := len(writes.readings)
+	first := len(l.Statement.Readings())
 	for segments, err := range file.Devices() {
 		for i := 0; i < len(segments) && err == nil; i++ {
-			if err = cmp.Or(s.charge(segments[i].Bytes+readingBytes*segments[i].Readings), l.yield()); err != nil {
+			if err = cmp.Or(l.Statement.Charge(segments[i].Bytes+readingBytes*segments[i].Readings), l.yield()); err != nil {
 				break
 			}
 			readings, err = segments[i].AppendTo(readings[:0])
 			for _, reading := range readings {
-				places = cpu.Append(places, uint64(reading.Line)<<32|uint64(len(writes.readings)))
-				writes.addReading(reading)
+				places = cpu.Append(places, uint64(reading.Line)<<32|uint64(first+len(places)))
+				l.Statement.AddReading(reading)
 			}
 		}
 		if err != nil {
@@ -180,8 +176,9 @@ func (l *loader) unspool() error {
 		}
 	}
 	slices.Sort(places)
+	all := l.Statement.Readings()
 	for rank, place := range places {
-		writes.readings[uint32(place)].Line = int32(first + rank + 1)
+		all[uint32(place)].Line = int32(first + rank + 1)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package sql
+package load
 
 import (
 	"context"
@@ -37,28 +37,28 @@ func newestTime(newest int64, readings []backend.Reading) int64 {
 	return newest
 }
 
-func (l *loader) queue(ctx context.Context, readings int, newest int64, sample []backend.Reading) (backend.Turn, error) {
-	l.x.session.Pause()
-	return l.x.config().AwaitTurn(ctx, readings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)), sample...)
+func (l *Loader) queue(ctx context.Context, readings int, newest int64, sample []backend.Reading) (backend.Turn, error) {
+	l.Statement.Pause()
+	return l.AwaitTurn(ctx, readings, time.UnixMicro(l.Snapshot.Now).Sub(time.UnixMicro(newest)), sample...)
 }
 
 // awaitTurn keeps the rest of a large statement's input out of memory until the node has room for it.
-func (l *loader) awaitTurn(newest int64) (err error) {
+func (l *Loader) awaitTurn(newest int64) (err error) {
 	const guessedReadings = 20_000
-	if l.x.config().AwaitTurn == nil || l.streams() {
+	if l.AwaitTurn == nil || l.streams() {
 		return nil
 	}
 	newest = newestTime(newest, l.batch)
 	await := func(ctx context.Context) (backend.Turn, error) {
 		return l.queue(ctx, guessedReadings, newest, l.batch)
 	}
-	if l.turn, err = spool.AwaitBriefly(l.x.ctx, await); !errors.Is(err, spool.ErrStillQueueing) {
+	if l.turn, err = spool.AwaitBriefly(l.ctx, await); !errors.Is(err, spool.ErrStillQueueing) {
 		return err
 	}
-	file, err := l.x.config().Spools.Open()
+	file, err := l.Spools.Open()
 	if err != nil {
 		// The rest stays with its sender.
-		l.turn, err = await(l.x.ctx)
+		l.turn, err = await(l.ctx)
 		return err
 	}
 	l.aside = &aside{spool: file, devices: spool.NewSample(), newest: newest}
@@ -66,10 +66,10 @@ func (l *loader) awaitTurn(newest int64) (err error) {
 }
 
 // setAside moves the readings in memory to the file. If that takes no more, the statement queues with those so far.
-func (l *loader) setAside() error {
+func (l *Loader) setAside() error {
 	a := l.aside
 	if a.spool.Size() > maxAsideBytes || a.spool.Add(l.batch, l.yield) != nil {
-		return l.takeBack(nil)
+		return l.TakeBack(nil)
 	}
 	a.devices.Add(l.batch)
 	a.readings, a.newest, a.owed = a.readings+len(l.batch), newestTime(a.newest, l.batch), a.owed+spool.RunBytes
@@ -78,9 +78,9 @@ func (l *loader) setAside() error {
 	return nil
 }
 
-// takeBack waits for the turn of the readings that were set aside, if any, and makes the batch whole.
+// TakeBack waits for the turn of the readings that were set aside, if any, and makes the batch whole.
 // It only drops them if the statement has failed.
-func (l *loader) takeBack(failure error) (err error) {
+func (l *Loader) TakeBack(failure error) (err error) {
 	a := l.aside
 	if a == nil {
 		return failure
@@ -92,15 +92,15 @@ func (l *loader) takeBack(failure error) (err error) {
 	}
 	a.devices.Add(l.batch)
 	count := a.readings + len(l.batch)
-	if l.turn, err = l.queue(l.x.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
+	if l.turn, err = l.queue(l.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
 		return err
 	}
 	return l.readBack(a)
 }
 
 // readBack puts the readings that were set aside at the start of the batch.
-func (l *loader) readBack(a *aside) error {
-	if err := l.x.session.charge(max(a.owed, int(a.spool.Size()))); err != nil {
+func (l *Loader) readBack(a *aside) error {
+	if err := l.Statement.Charge(max(a.owed, int(a.spool.Size()))); err != nil {
 		return err
 	}
 	// Each device's readings keep their order.

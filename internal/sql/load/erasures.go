@@ -1,0 +1,68 @@
+package load
+
+import (
+	"cmp"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// What a DELETE on readings is charged for a sensor and for a window, with their tombstones.
+const (
+	erasureBytes = 160
+	windowBytes  = 48
+)
+
+type sensorNames [catalog.TimeColumn]types.Value
+
+// Erasures collects the rows of a DELETE's query, and counts their readings.
+type Erasures struct {
+	Statement Statement
+	List      []backend.Erasure
+	Readings  int64
+	positions map[sensorNames]int
+}
+
+// Add takes rows that each have a sensor, a window and a count.
+func (e *Erasures) Add(rows [][]types.Value) error {
+	if e.positions == nil {
+		e.positions = map[sensorNames]int{}
+	}
+	for _, row := range rows {
+		names, bytes := sensorNames(row), windowBytes
+		position, known := e.positions[names]
+		if !known {
+			added := backend.Erasure{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
+			position, e.List, bytes = len(e.List), append(e.List, added), bytes+erasureBytes+len(added.Device)+len(added.Sensor)
+			e.positions[names] = position
+		}
+		if err := e.Statement.Charge(bytes); err != nil {
+			if failure := *sqlstate.From(err); failure.Code == sqlstate.PastLimit {
+				failure.Message = "the DELETE matches too many sensors or single readings; nothing was deleted"
+				failure.Hint = "Conditions on plant, line, device and sensor, with plain bounds on the time, can match any number of readings."
+				return &failure
+			}
+			return err
+		}
+		times := row[catalog.TimeColumn:]
+		e.List[position].Windows = append(e.List[position].Windows, scan.Window{From: times[0].Int(), To: times[1].Int()})
+		e.Readings += times[2].Int()
+	}
+	return nil
+}
+
+// Sort orders the sensors and their windows. A join may have returned one reading several times.
+func (e *Erasures) Sort() {
+	slices.SortFunc(e.List, func(a, b backend.Erasure) int { return cmp.Compare(a.Device, b.Device) })
+	for i := range e.List {
+		windows := e.List[i].Windows
+		slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
+		e.List[i].Windows = slices.Compact(windows)
+		e.Readings -= int64(len(windows) - len(e.List[i].Windows))
+	}
+}

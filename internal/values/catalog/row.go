@@ -1,0 +1,24 @@
+package catalog
+
+import (
+	"cmp"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// CheckRow fails for a new row that the table cannot hold, or that is of a plant which its writer may not change.
+func (t *Table) CheckRow(row []types.Value, plants Plants) error {
+	for i := range t.Columns {
+		if c := &t.Columns[i]; c.NotNull && row[i].IsNull() {
+			return sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, t.Name)
+		}
+	}
+	if key := t.PrimaryKey; t.Kind != GlobalTable {
+		return cmp.Or(plants.Check(row[key[0]].Text()), keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text()))
+	}
+	return nil
+}
