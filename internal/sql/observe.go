@@ -39,13 +39,16 @@ func (s *Session) EndClientWait() {
 	}
 }
 
+// MarkConsole says that the session is the console's.
+func (s *Session) MarkConsole() { s.console = true }
+
 func (x *execution) observe(p *Prepared, err error) {
 	s, observe := x.session, x.config().Observe
 	if observe == nil {
 		return
 	}
 	o := monitor.Statement{Source: monitor.Source{User: s.user, Owner: s.owner}, Duration: time.Since(x.started), Record: s.trace.Take(), Rows: x.rows, Writes: x.writes}
-	o.Elapsed = o.Duration
+	o.Elapsed, o.Console = o.Duration, s.console
 	if in := s.input; !in.read.IsZero() {
 		o.Elapsed += max(x.started.Sub(in.arrived), 0)
 		o.Times[waits.Socket] += in.read.Sub(in.arrived)

@@ -32,6 +32,7 @@ const (
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
+	console bool
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded load.RoundedIntegers
 	// address is the client's.

@@ -168,10 +168,18 @@ const HeatStep = 2 * time.Second
 // Activity is recent load over the key space.
 type Activity struct {
 	Heat []HeatCell
+	// Traffic is in order of time.
+	Traffic []Traffic
 	// RecordedFrom is when the last of the nodes that answered started. Earlier heat may be missing.
 	RecordedFrom time.Time
 	// Devices lists those whose own queries cost the most, hottest first.
 	Devices []HotDevice
+}
+
+// Traffic is what clients got in one step of time. Its p99 is that of the slowest node.
+type Traffic struct {
+	At                                                              time.Time
+	QueriesPerSecond, ErrorsPerSecond, ReadingsPerSecond, P99Millis float64
 }
 
 // HeatCell is a range's load at one time.

@@ -54,7 +54,7 @@ func (b *Balancer) serveActivity(_ context.Context, since time.Time) (backend.Ac
 			}
 		}
 	}
-	activity := backend.Activity{Heat: slices.Clone(b.history.cells[first:]), RecordedFrom: b.history.firstStep}
+	activity := backend.Activity{Heat: slices.Clone(b.history.cells[first:]), RecordedFrom: b.history.firstStep, Traffic: b.traffic.since(since)}
 	for device, load := range loads {
 		activity.Devices = append(activity.Devices, backend.HotDevice{Device: device, CPUMillisPerSecond: load})
 	}
@@ -67,12 +67,13 @@ func (b *Balancer) Activity(ctx context.Context, since time.Time) backend.Activi
 	var all backend.Activity
 	for _, part := range poll[backend.Activity](ctx, b, kindActivity, since) {
 		all.Heat = append(all.Heat, part.Heat...)
+		all.Traffic = append(all.Traffic, part.Traffic...)
 		all.Devices = append(all.Devices, part.Devices...)
 		if part.RecordedFrom.After(all.RecordedFrom) {
 			all.RecordedFrom = part.RecordedFrom
 		}
 	}
-	all.Devices = hottest(all.Devices)
+	all.Devices, all.Traffic = hottest(all.Devices), sumTraffic(all.Traffic)
 	return all
 }
 

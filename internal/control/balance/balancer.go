@@ -88,6 +88,7 @@ type Balancer struct {
 	random *rand.Rand
 	// view is the cluster in this tick, or nil until it is needed, and own this node's load.
 	view          *policy.Cluster
+	traffic       trafficHistory
 	own           backend.NodeLoad
 	process       processMeter
 	machine       machineMeter

@@ -100,6 +100,9 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	}
 	recent := b.Monitor.Recent()
 	own.QueriesPerSecond, own.WritesPerSecond = recent.StatementsPerSecond, recent.ReadingsPerSecond
+	if events := b.traffic.record(time.UnixMicro(b.Meta.Now()), b.Transport.Self(), len(b.Meta.View().Nodes), recent); events != nil {
+		b.Meta.Record(events...)
+	}
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()
 	own.Fill, own.Room = b.Fill()
 	own.DiskBytes, own.MachineBusy = b.DiskBytes(), b.machine.busy(b.now(), own.CPUMillisPerSecond/float64(1000*own.Cores))

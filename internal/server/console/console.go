@@ -12,7 +12,6 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
-	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
 )
 
@@ -26,7 +25,6 @@ type Console struct {
 	Admin    backend.Admin
 	Observer backend.Observer
 	Schema   backend.Schema
-	Monitor  *monitor.Monitor
 }
 
 // Page serves the static files, under a policy that allows nothing from elsewhere.

@@ -101,7 +101,7 @@ func TestConsoleInABrowser(t *testing.T) {
 		{"login ends", []action{do(`sessionStorage.authorization = "Token revoked"`), chromedp.WaitVisible("#login"), shows("login-problem", "no longer valid"),
 			do(`if (document.body.textContent.includes("[x]")) throw new Error("the last result is still there")`),
 			logIn(cluster.Keys.Admin.Password), shows("totals", "3 of 3")}},
-		{"lost node", []action{crash(2), shows("weak", "2 of 3 voters"), shows("problem", "do not answer: 1")}},
+		{"lost node", []action{crash(2), shows("weak", "2 of 3 voters"), shows("problem", "Not answering: node 3")}},
 		{"lost majority", []action{crash(0), shows("problem", "no majority")}},
 		{"lost page", []action{crash(1), shows("problem", "What is shown is from")}},
 	} {

@@ -10,14 +10,11 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
-	"shoal/internal/system/monitor"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 const (
-	listedQueries = 10
 	// eventsWait keeps the page live while the meta range has no replica that answers.
 	eventsWait = time.Second
 	// nodeUnheard is the state of a node that has not reported since this one started.
@@ -37,10 +34,9 @@ type Overview struct {
 	Nodes            []node       `json:"nodes"`
 	Ranges           []int        `json:"ranges"`
 	Weak             []weakRange  `json:"weak"`
-	Devices          []ranked     `json:"devices"`
-	// Queries are all users' statements, so only an admin gets them.
-	Queries []ranked `json:"queries"`
-	IsAdmin bool     `json:"isAdmin"`
+	Devices          []hotDevice  `json:"devices"`
+	// Traffic has the time, queries, errors and readings a second, and p99 in ms.
+	Traffic [][5]float64 `json:"traffic"`
 	// These tell an empty list from one that could not be had.
 	RangesKnown bool `json:"rangesKnown"`
 	EventsKnown bool `json:"eventsKnown"`
@@ -56,12 +52,15 @@ type span struct {
 	End        string `json:"end"`
 	StartLabel string `json:"startLabel"`
 	EndLabel   string `json:"endLabel"`
+	// Path names the plant, line or device at which it starts.
+	Path []string `json:"path"`
 }
 
 type event struct {
 	At     float64          `json:"at"`
 	Kind   string           `json:"kind"`
 	Range  topology.RangeID `json:"range"`
+	Node   topology.NodeID  `json:"node"`
 	Span   int              `json:"span"`
 	Reason string           `json:"reason"`
 }
@@ -83,9 +82,10 @@ type weakRange struct {
 	Refusing bool `json:"refusing"`
 }
 
-type ranked struct {
-	Name            string  `json:"name"`
-	MillisPerSecond float64 `json:"millisPerSecond"`
+type hotDevice struct {
+	Path            []string `json:"path"`
+	Name            string   `json:"name"`
+	MillisPerSecond float64  `json:"millisPerSecond"`
 }
 
 func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
@@ -94,7 +94,7 @@ func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
 func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time.Time) *Overview {
 	// A node that has not heard from the clock's keepers has only its own time.
 	now := time.UnixMicro(cmp.Or(c.Schema.Now(), time.Now().UnixMicro()))
-	o := &Overview{Now: seconds(now), IsAdmin: caller.Role == catalog.AdminRole, HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
+	o := &Overview{Now: seconds(now), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
 	nodes, nodesErr := c.Admin.Nodes(ctx)
 	for _, n := range nodes {
 		// Gossip takes a node for live until it has had time to answer.
@@ -106,8 +106,11 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	activity := c.Observer.Activity(ctx, since)
 	for _, device := range activity.Devices {
 		if plant, _, _ := device.Device.Names(); caller.Plants.Allows(plant) {
-			o.Devices = append(o.Devices, ranked{device.Device.String(), device.CPUMillisPerSecond})
+			o.Devices = append(o.Devices, hotDevice{pathOf(device.Device), device.Device.String(), device.CPUMillisPerSecond})
 		}
+	}
+	for _, t := range activity.Traffic {
+		o.Traffic = append(o.Traffic, [5]float64{seconds(t.At), t.QueriesPerSecond, t.ErrorsPerSecond, t.ReadingsPerSecond, t.P99Millis})
 	}
 	if caller.Plants != nil {
 		o.Problem, o.HeatCompleteFrom = "Ranges, their load and events concern every plant, and you are limited to some.", o.Now
@@ -124,20 +127,13 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	for _, cell := range activity.Heat {
 		o.Heat = append(o.Heat, [3]float64{seconds(cell.At), float64(o.position(cell.Span)), math.Round(10*cell.CPUMillisPerSecond) / 10})
 	}
-	var shapes []monitor.Shape
-	if o.IsAdmin {
-		shapes = c.Monitor.Recent().Shapes
-	}
-	for _, shape := range shapes[:min(len(shapes), listedQueries)] {
-		o.Queries = append(o.Queries, ranked{shape.Text, 1000 * shape.Total.Seconds() / monitor.Window.Seconds()})
-	}
 
 	ctx, cancel := context.WithTimeout(ctx, eventsWait)
 	defer cancel()
 	events, eventsErr := c.Admin.Events(ctx, backend.ClusterEvents)
 	for _, e := range events {
 		if !e.At.Before(since) {
-			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, o.position(e.Span), e.Reason})
+			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, e.Node, o.position(e.Span), e.Reason})
 		}
 	}
 	o.RangesKnown, o.EventsKnown = rangesErr == nil, eventsErr == nil
@@ -176,7 +172,16 @@ func (o *Overview) position(s keys.Span) int {
 		if s.End == keys.Min {
 			from, to = "(meta)", "(meta)"
 		}
-		o.Spans = append(o.Spans, span{hex.EncodeToString([]byte(s.Start)), hex.EncodeToString([]byte(s.End)), from, to})
+		o.Spans = append(o.Spans, span{hex.EncodeToString([]byte(s.Start)), hex.EncodeToString([]byte(s.End)), from, to, pathOf(s.Start)})
 	}
 	return o.positions[s]
+}
+
+func pathOf(key keys.Key) []string {
+	plant, line, device := key.Names()
+	path := []string{plant, line, device}
+	for len(path) > 0 && path[len(path)-1] == "" {
+		path = path[:len(path)-1]
+	}
+	return path
 }

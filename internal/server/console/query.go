@@ -44,6 +44,8 @@ type Outcome struct {
 	Truncated bool        `json:"truncated"`
 	Tag       string      `json:"tag"`
 	Error     string      `json:"error"`
+	// Position counts characters from 1 to the error's place in the text, or is 0.
+	Position int `json:"position"`
 	// Notes are its notices and warnings, and its error's detail and hint.
 	Notes []string `json:"notes"`
 	// RolledBack says that a later failure undid its changes.
@@ -82,6 +84,7 @@ func (s *resultSink) run(ctx context.Context, client, text string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s.session.Attach(pageClient(cancel), client)
+	s.session.MarkConsole()
 	err := s.session.Run(ctx, text, s)
 	if errors.Is(err, sql.ErrAbandoned) {
 		err = s.Complete("") // The statement's changes stand.
@@ -106,7 +109,7 @@ func (s *resultSink) finish(err error) *Result {
 			s.done[i].RolledBack = slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP", "GRANT", "REVOKE"}, verb)
 		}
 	}
-	return &Result{Outcome{Error: coded.Message + " (" + coded.Code + ")", Notes: append(s.current.Notes, explain(coded)...)}, s.done}
+	return &Result{Outcome{Error: coded.Message + " (" + coded.Code + ")", Position: coded.Position, Notes: append(s.current.Notes, explain(coded)...)}, s.done}
 }
 
 func explain(err *sqlstate.Error) (notes []string) {

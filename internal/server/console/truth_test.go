@@ -69,6 +69,10 @@ func TestSQLBoxShowsAllThatHappened(t *testing.T) {
 		step("no time: "+time, runs("SELECT "+time+" AS time, 1"), holds(`!$("#sql-chart canvas")`))
 	}
 	step("epoch seconds", runs("SELECT 1700000000 AS time, 1"), holds(`$("#sql-chart canvas")`))
+	step("a position", runs("SELECT 'é',\n  nothing"), shows("sql-status", "line 2, column 3"), holds(`$("#sql").selectionStart === 14`))
+	step("no rows", runs("SELECT 1 AS heading WHERE false"), shows("sql-result", "heading"))
+	step("too large", do(`document.getElementById("sql").value = "-".repeat(1100000); document.getElementById("sql-form").requestSubmit()`), shows("sql-status", "Nothing ran"))
+	step("a reload", do(`document.getElementById("sql").value = ""`), chromedp.SendKeys("#sql", "SELECT 'draft'"), chromedp.Reload(), holds(`$("#sql").value === "SELECT 'draft'"`))
 	step("a long number", runs("SELECT '2027-01-05 12:00:00+00'::timestamptz + n * interval '1 s', 1234567890125 FROM generate_series(1, 9) n"), holds(`(() => {
 		const plot = $("#sql-chart .u-over"), { x, y } = plot.getBoundingClientRect();
 		plot.dispatchEvent(new MouseEvent("mousemove", { clientX: x + 50, clientY: y + 50 }));
@@ -87,7 +91,8 @@ func TestEveryTableOfRejectedReadingsIsListed(t *testing.T) {
 		{"readings" + device + `state="on" 2000` + "\nPower" + device + "main=1 2000", ""},
 		{"readings" + device + `state="tardy" 1000`, "1 kept in rejected_text_readings,"},
 		{"readings" + device + "speed=1,count=9007199254740993i 2000", "1 kept in rejected_text_readings,"},
-		{"Power" + device + "main=4711 1000", "1 kept in rejected_Power,"},
+		{"Power" + device + "été=1 2000", ""},
+		{"Power" + device + "été=4711 1000", "1 kept in rejected_Power,"},
 	} {
 		var reply struct{ Message string }
 		call(t, "POST", cluster.HTTPURL(0)+"/write?precision=s", cluster.Keys.Admin.Token, post[0], &reply)
@@ -97,8 +102,8 @@ func TestEveryTableOfRejectedReadingsIsListed(t *testing.T) {
 	}
 	step := loggedIn(t, cluster)
 	step("all", holds(`["tardy", "9007199254740993", "4711"].every((value) => $("#rejected").innerText.includes(value))`))
-	for filter, want := range map[string]string{"Late": "late: 2", "/p/l/d/count": "inexact: 1"} {
-		step(filter, do(`const filter = document.getElementById("rejected-filter"); filter.value = "`+filter+`"; filter.dispatchEvent(new Event("change"))`),
+	for filter, want := range map[string]string{"Late": "late: 2", "/p/l/d/count": "inexact: 1", "rejected_power": "late: 1", "ÉTÉ": "late: 1", "(.*": ""} {
+		step(filter, do(`const filter = document.getElementById("rejected-filter"); filter.value = "`+filter+`"; filter.dispatchEvent(new Event("input"))`),
 			holds(`$("#rejected-reasons").innerText === "`+want+`"`))
 	}
 }
@@ -125,24 +130,9 @@ func awaitOverview(t *testing.T, cluster *nodetest.Cluster, statement string, wa
 		}
 		var overview console.Overview
 		if call(t, "GET", cluster.HTTPURL(0)+"/console/overview?since=0", cluster.Keys.Admin.Token, "", &overview); !wanted(&overview) {
-			return fmt.Errorf("the overview has %+v and %+v", overview.Nodes, overview.Queries)
+			return fmt.Errorf("the overview has %+v and %+v", overview.Nodes, overview.Traffic)
 		}
 		return nil
-	})
-}
-
-func TestOnlyAnAdminSeesOthersStatements(t *testing.T) {
-	cluster := nodetest.Start(t, 1)
-	var token string
-	if err := cluster.Connect(0).QueryRow(t.Context(), "SELECT shoal.create_token('wall', 'read')").Scan(&token); err != nil {
-		t.Fatal(err)
-	}
-	awaitOverview(t, cluster, "SELECT 1 AS salary", func(admins *console.Overview) bool {
-		var readers console.Overview
-		if call(t, "GET", cluster.HTTPURL(0)+"/console/overview?since=0", token, "", &readers); len(readers.Nodes) == 0 || len(readers.Queries) > 0 {
-			t.Fatalf("a reader got %v and %v", readers.Nodes, readers.Queries)
-		}
-		return strings.Contains(fmt.Sprint(admins.Queries), "salary")
 	})
 }
 
@@ -168,7 +158,7 @@ func TestPageSaysWhatIsWrongOrUnknown(t *testing.T) {
 		}`))
 	step("no room", do(`window.change = ({ nodes }) => { nodes[0].problem = "memory full"; nodes[1].problem = "disk full"; }`),
 		holds(`/memory.*disk/is.test($("#problem").innerText) && $("#nodes").innerText.includes("memory full")`))
-	step("an outage breaks the charts' lines", do(`window.change = (overview) => { overview.now += 35; }`), holds(`Number($("#rates").dataset.gaps) > 0`))
+	step("an outage breaks the charts' lines", do(`window.change = (overview) => { overview.traffic = [0, 2, 35, 37, 39].map((after) => [overview.now + after, 1, 0, 0, 1]); }`), holds(`Number($("#rates").dataset.gaps) > 0`))
 
 	step("a selection", do(`window.change = () => {}`), holds(`!$("#problem").innerText`), do(`getSelection().selectAllChildren(document.querySelector("#nodes td"))`),
 		holds(`$("#nodes").innerText.includes("not updated")`))

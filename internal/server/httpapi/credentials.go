@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -23,6 +24,10 @@ func isInflux1(r *http.Request) bool { return r.URL.Path == "/write" || r.URL.Pa
 
 func credentialsOf(r *http.Request) (_ credentials, offered bool) {
 	if user, password, basic := r.BasicAuth(); basic {
+		// Basic cannot carry a user with a colon, so the console names it apart.
+		if named, err := url.PathUnescape(r.Header.Get("Shoal-User")); err == nil && named != "" {
+			user = named
+		}
 		return credentials{user, password}, true
 	}
 	header := r.Header.Get("Authorization")

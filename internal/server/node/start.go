@@ -289,7 +289,7 @@ func (n *Node) startServers() error {
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow}, Schema: n.meta, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
 		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
-		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
+		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})
 	var listener net.Listener = cpu.Listener{TCPListener: n.httpPort.open()}
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {

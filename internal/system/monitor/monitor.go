@@ -48,7 +48,7 @@ type Monitor struct {
 	mu      sync.Mutex
 	current tally
 	recent  Recent
-	totals  map[Source]*total
+	totals  map[Source]*Total
 	slow    slowLog
 }
 
@@ -56,6 +56,8 @@ type Monitor struct {
 type tally struct {
 	started    time.Time
 	statements int
+	errors     int
+	outage     string
 	readings   int
 	slowLogs   int
 	latencies  []time.Duration
@@ -63,18 +65,13 @@ type tally struct {
 
 // Recent describes the last whole window.
 type Recent struct {
+	// StatementsPerSecond counts those that succeeded. ErrorsPerSecond counts the others, and posts that failed.
 	StatementsPerSecond float64
+	ErrorsPerSecond     float64
 	ReadingsPerSecond   float64
 	P50, P99            time.Duration
-	// Shapes lists the statements that took the most time in all, costliest first.
-	Shapes []Shape
-}
-
-// Shape is the runs of one statement, whatever its literals.
-type Shape struct {
-	Text  string
-	Runs  int
-	Total time.Duration
+	// Outage is the message of a statement that found no majority, if one did.
+	Outage string
 }
 
 // New returns a Monitor that logs slow statements to log.
@@ -88,7 +85,7 @@ func New(log *slog.Logger) *Monitor {
 		registry: registry,
 		started:  time.Now(),
 		current:  tally{started: time.Now()},
-		totals:   map[Source]*total{},
+		totals:   map[Source]*Total{},
 		queries: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "shoal_query_duration_seconds", Help: "Time to run an SQL query.", Buckets: buckets}),
 		changes: factory.NewHistogram(prometheus.HistogramOpts{
@@ -131,7 +128,9 @@ type Statement struct {
 	Rows int64
 	// Writes keeps the statement, which waits out the lead, out of the latency of queries.
 	Writes bool
-	Err    error
+	// Console keeps it out of the recent figures, which the console shows.
+	Console bool
+	Err     error
 }
 
 // Observe counts one SQL statement.
@@ -152,15 +151,8 @@ func (m *Monitor) count(s *Statement, isSQL bool) {
 	s.Times = s.Times.Within(s.Elapsed)
 	m.mu.Lock()
 	t := &m.current
-	switch {
-	case s.Writes:
-	case len(t.latencies) < maxLatencies:
-		t.latencies = append(t.latencies, s.Duration)
-	default:
-		t.latencies[t.statements%maxLatencies] = s.Duration
-	}
+	t.add(s, isSQL)
 	if isSQL {
-		t.statements++
 		m.addToTotalLocked(s)
 	}
 	if s.Elapsed >= slowWrite || s.Elapsed >= slowQuery && !s.Writes {
@@ -180,6 +172,27 @@ func (m *Monitor) count(s *Statement, isSQL bool) {
 			}
 		}
 		m.log.Warn("slow statement", details...)
+	}
+}
+
+func (t *tally) add(s *Statement, isSQL bool) {
+	if sqlstate.Is(s.Err, sqlstate.Unavailable) {
+		t.outage = s.Err.Error()
+	}
+	switch {
+	case s.Console:
+		return
+	case s.Err != nil:
+		t.errors++
+	case isSQL:
+		t.statements++
+	}
+	switch {
+	case s.Writes:
+	case len(t.latencies) < maxLatencies:
+		t.latencies = append(t.latencies, s.Elapsed)
+	default:
+		t.latencies[(t.statements+t.errors)%maxLatencies] = s.Elapsed
 	}
 }
 
@@ -207,9 +220,8 @@ func (m *Monitor) Recent() Recent {
 	m.mu.Lock()
 	ended, recent := m.current, m.recent
 	elapsed := time.Since(ended.started)
-	var shapes []Shape
 	if elapsed >= Window {
-		m.current, shapes = tally{started: time.Now()}, m.endShapesLocked()
+		m.current = tally{started: time.Now()}
 	}
 	m.mu.Unlock()
 	if elapsed < Window {
@@ -217,7 +229,6 @@ func (m *Monitor) Recent() Recent {
 	}
 
 	recent = ended.summarize(elapsed)
-	recent.Shapes = shapes
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.recent = recent
@@ -227,7 +238,9 @@ func (m *Monitor) Recent() Recent {
 func (t *tally) summarize(elapsed time.Duration) Recent {
 	recent := Recent{
 		StatementsPerSecond: float64(t.statements) / elapsed.Seconds(),
+		ErrorsPerSecond:     float64(t.errors) / elapsed.Seconds(),
 		ReadingsPerSecond:   float64(t.readings) / elapsed.Seconds(),
+		Outage:              t.outage,
 	}
 	if n := len(t.latencies); n > 0 {
 		slices.Sort(t.latencies)

@@ -13,7 +13,7 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
+func TestWindowCountsAnswersApartFromErrorsAndLimitsTheSlowLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log bytes.Buffer
 		m := New(slog.New(slog.NewTextHandler(&log, nil)))
@@ -26,14 +26,14 @@ func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
 		for range 1000 {
 			m.Observe(Statement{Source: Source{Shape: "DELETE"}, Duration: 10 * time.Millisecond, Writes: true})
 		}
+		for range 5000 {
+			m.Observe(Statement{Source: Source{Shape: "the page's"}, Duration: 300 * time.Millisecond, Console: true})
+		}
 		time.Sleep(Window)
 
 		recent := m.Recent()
-		if recent.StatementsPerSecond != 1000 || recent.P50 != time.Millisecond || recent.P99 != time.Second {
+		if recent.StatementsPerSecond != 985 || recent.ErrorsPerSecond != 15 || recent.Outage != "down" || recent.P50 != time.Millisecond || recent.P99 != time.Second {
 			t.Errorf("got %+v", recent)
-		}
-		if want := (Shape{"SELECT slow(?)", 30, 30 * time.Second}); recent.Shapes[0] != want {
-			t.Errorf("the costliest shape is %+v", recent.Shapes[0])
 		}
 		if logged := strings.Count(log.String(), "slow statement"); logged != maxSlowLogs {
 			t.Errorf("%d slow statements were logged", logged)

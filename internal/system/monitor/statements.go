@@ -63,23 +63,16 @@ func (t *Total) Add(other *Total) {
 	}
 }
 
-// total is a Total, and what it was when the Monitor's window began.
-type total struct {
-	Total
-	callsBefore int64
-	timeBefore  time.Duration
-}
-
 func (m *Monitor) addToTotalLocked(s *Statement) {
 	t := m.totals[s.Source]
 	if t == nil {
 		if len(m.totals) >= maxTotals {
-			all := slices.SortedFunc(maps.Values(m.totals), func(a, b *total) int { return cmp.Compare(a.Time, b.Time) })
+			all := slices.SortedFunc(maps.Values(m.totals), func(a, b *Total) int { return cmp.Compare(a.Time, b.Time) })
 			for _, least := range all[:maxTotals/10] {
 				delete(m.totals, least.Source)
 			}
 		}
-		t = &total{Total: Total{Source: s.Source}}
+		t = &Total{Source: s.Source}
 		m.totals[s.Source] = t
 	}
 	millis := s.Elapsed.Seconds() * 1000
@@ -90,24 +83,11 @@ func (m *Monitor) addToTotalLocked(s *Statement) {
 	t.Add(&run)
 }
 
-// endShapesLocked returns the shapes of the window that ends, costliest first.
-func (m *Monitor) endShapesLocked() []Shape {
-	shapes := map[string]Shape{}
-	for _, t := range m.totals {
-		if t.Calls > t.callsBefore {
-			sum := shapes[t.Shape]
-			shapes[t.Shape] = Shape{t.Shape, sum.Runs + int(t.Calls-t.callsBefore), sum.Total + t.Time - t.timeBefore}
-			t.callsBefore, t.timeBefore = t.Calls, t.Time
-		}
-	}
-	return slices.SortedFunc(maps.Values(shapes), func(a, b Shape) int { return cmp.Compare(b.Total, a.Total) })
-}
-
 // Totals returns up to limit of them, costliest first.
 func (m *Monitor) Totals(limit int) (totals []Total) {
 	m.mu.Lock()
 	for _, t := range m.totals {
-		totals = append(totals, t.Total)
+		totals = append(totals, *t)
 	}
 	m.mu.Unlock()
 	slices.SortFunc(totals, func(a, b Total) int { return cmp.Compare(b.Time, a.Time) })

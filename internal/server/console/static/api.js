@@ -3,7 +3,8 @@
 const POLL_TIMEOUT_MS = 8000;
 
 export function logIn(user, password) {
-  const bytes = new TextEncoder().encode(`${user}:${password}`);
+  const bytes = new TextEncoder().encode(`:${password}`);
+  sessionStorage.user = user;
   sessionStorage.authorization = `Basic ${btoa(String.fromCharCode(...bytes))}`;
 }
 
@@ -14,9 +15,12 @@ function wipe() {
 }
 
 // logOut leaves the next user nothing of this one's, even if the node is slow to send the page anew.
+// After a refusal the user's name stays, for the next try.
 export function logOut(reason = "") {
+  const user = lastUser();
   sessionStorage.clear();
-  sessionStorage.logOutReason = reason;
+  if (reason) Object.assign(sessionStorage, { logOutReason: reason, user });
+  else history.replaceState(null, "", location.pathname);
   wipe();
   location.reload();
 }
@@ -29,10 +33,12 @@ addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 export class Refusal extends Error {}
 
 export const logOutReason = () => sessionStorage.logOutReason ?? "";
+export const lastUser = () => sessionStorage.user ?? "admin";
 export const hasCredentials = () => Boolean(sessionStorage.authorization);
 
 async function call(path, options) {
-  const response = await fetch(path, { ...options, cache: "no-store", headers: { Authorization: sessionStorage.authorization } });
+  const headers = { "Authorization": sessionStorage.authorization, "Shoal-User": encodeURIComponent(lastUser()) };
+  const response = await fetch(path, { ...options, cache: "no-store", headers });
   const reply = await response.json();
   if (response.status === 401) logOut("The user, password or token is wrong, or no longer valid.");
   if (!response.ok) throw new Refusal(reply.message);

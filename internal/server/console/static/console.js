@@ -1,24 +1,25 @@
 // Logs in, polls the node, and fills the page.
 
-import { Refusal, fetchOverview, hasCredentials, logIn, logOut, logOutReason, runSQL } from "./api.js";
+import { Refusal, fetchOverview, hasCredentials, lastUser, logIn, logOut, logOutReason, runSQL } from "./api.js";
+import { DataPage } from "./browser.js";
 import { HeatMap } from "./heatmap.js";
+import { addressOf, isDataPage } from "./place.js";
 import { RejectedList } from "./rejected.js";
 import { startSQLBox } from "./sqlbox.js";
-import { element, formatNumber, formatTime, lineChart, showTable } from "./widgets.js";
+import { refreshStatementsIfDue } from "./statements.js";
+import { TrafficCharts } from "./traffic.js";
+import { byID, element, formatNumber, formatTime, link, showTable } from "./widgets.js";
 
-const KEPT_POINTS = 450;
 // Each poll asks for a little of the past again, since nodes record at their own times.
 const OVERLAP_SECONDS = 10;
+const NAMED_NODES = 10;
 
-// Charts do not join points that are further apart than this many polls, and the wait for one.
-const GAP_POLLS = 3, GAP_SECONDS = 3;
-
-const byID = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 const heatMap = new HeatMap(byID("heat"), byID("heat-detail"));
 const rejected = new RejectedList({ reasons: byID("rejected-reasons"), filter: byID("rejected-filter"), table: byID("rejected") });
-const history = [];
-let charts, nodes = [], since = 0, updatedAt;
+const traffic = new TrafficCharts(byID("rates"), byID("latency"));
+const dataPage = new DataPage();
+let nodes = [], since = 0, updatedAt;
 
 const isUp = ({ state }) => state === "live" || state === "draining";
 // An overview asks every node, so a large cluster is asked less often.
@@ -27,6 +28,18 @@ const pollMillis = () => Math.max(2000, 10 * nodes.length);
 function showLogin(problem) {
   byID("login").hidden = false;
   byID("login-problem").textContent = problem;
+  byID("user").value = lastUser();
+  byID("password").focus();
+}
+
+function showPage() {
+  const onData = isDataPage();
+  for (const [page, shown] of [["data", onData], ["cluster", !onData]]) {
+    byID(page).hidden = !shown;
+    byID(`to-${page}`).ariaCurrent = shown ? "page" : null;
+  }
+  if (onData) byID("to-data").href = location.hash;
+  if (onData && hasCredentials()) dataPage.open();
 }
 
 async function poll() {
@@ -56,7 +69,12 @@ async function refresh() {
   showTotals(overview);
   showNodes();
   showLists(overview);
-  rejected.refreshIfDue();
+  if (isDataPage()) {
+    dataPage.refresh();
+  } else {
+    rejected.refreshIfDue();
+    refreshStatementsIfDue();
+  }
   if (!byID("who").textContent) showUser();
 }
 
@@ -67,15 +85,17 @@ async function showUser() {
 
 function showProblems({ problem, weak }) {
   const refusing = (weak ?? []).filter((range) => range.refusing).length;
-  const down = nodes.filter(({ state }) => state === "dead" || state === "suspect").length;
-  const unheard = nodes.filter(({ state }) => state === "unknown").length;
-  const full = (what) => nodes.filter((node) => node.problem.includes(`${what} full`)).length;
+  const name = (which, test) => {
+    const ids = nodes.filter(test).map(({ id }) => id);
+    const more = ids.length > NAMED_NODES ? ` and ${ids.length - NAMED_NODES} more` : "";
+    return ids.length && `${which}: ${ids.length > 1 ? "nodes" : "node"} ${ids.slice(0, NAMED_NODES).join(", ")}${more}.`;
+  };
   byID("problem").textContent = [
-    refusing && `Ranges with no majority, which refuse reads and writes: ${refusing}.`,
-    down && `Nodes that do not answer: ${down}.`,
-    unheard && `Nodes that have not been heard from yet: ${unheard}.`,
-    full("memory") && `Nodes whose memory is full, so that new sensors are refused: ${full("memory")}.`,
-    full("disk") && `Nodes whose disk is full, so that writes are refused: ${full("disk")}.`,
+    refusing && `${refusing} of the ranges ${refusing > 1 ? "have" : "has"} no majority, so reads and writes there are refused.`,
+    name("Not answering", ({ state }) => state === "dead" || state === "suspect"),
+    name("Not heard from yet", ({ state }) => state === "unknown"),
+    name("Memory is full, so new sensors are refused", (node) => node.problem.includes("memory full")),
+    name("The disk is full, so writes are refused", (node) => node.problem.includes("disk full")),
     problem,
   ].filter(Boolean).join(" ");
 }
@@ -83,12 +103,13 @@ function showProblems({ problem, weak }) {
 function showTotals(overview) {
   const up = nodes.filter(isUp);
   const sum = (field) => up.reduce((total, { load }) => total + load[field], 0);
-  const p99 = Math.max(0, ...up.map(({ load }) => load.QueryP99Millis));
+  const [queries, errors, readings, p99] = traffic.update(overview);
   const totals = {
     "Nodes up": `${formatNumber(up.length)} of ${formatNumber(nodes.length)}`,
     "Ranges": overview.rangesKnown ? formatNumber(overview.ranges.length) : "unknown",
-    "Queries/s": formatNumber(sum("QueriesPerSecond")),
-    "Readings/s": formatNumber(sum("WritesPerSecond")),
+    "Queries/s": formatNumber(queries),
+    "Errors/s": formatNumber(errors),
+    "Readings/s": formatNumber(readings),
     "Query p99": `${formatNumber(p99)} ms`,
     "Cores in use": formatNumber(sum("CPUMillisPerSecond") / 1000),
     "Memory": `${formatNumber(sum("MemoryBytes") / 2 ** 30)} GiB`,
@@ -98,19 +119,6 @@ function showTotals(overview) {
     pair.append(element("dt", name), element("dd", value));
     return pair;
   }));
-
-  const previous = history.at(-1)?.[0];
-  if (overview.now - previous > GAP_POLLS * pollMillis() / 1000 + GAP_SECONDS) history.push([previous + 1, null, null, null]);
-  history.push([overview.now, sum("QueriesPerSecond"), sum("WritesPerSecond"), p99]);
-  history.splice(0, history.length - KEPT_POINTS);
-  const [times, queries, readings, latencies] = history[0].map((_, i) => history.map((point) => point[i]));
-  charts ??= {
-    rates: lineChart(byID("rates"), ["queries", "readings"], { twoScales: true }),
-    latency: lineChart(byID("latency"), ["p99"]),
-  };
-  byID("rates").dataset.gaps = queries.filter((rate) => rate === null).length;
-  charts.rates.setData([times, queries, readings]);
-  charts.latency.setData([times, latencies]);
 }
 
 function conditionOf(node) {
@@ -132,19 +140,18 @@ function showNodes() {
     .sort((a, b) => isWell(a) - isWell(b) || b.load.CPUMillisPerSecond - a.load.CPUMillisPerSecond);
   showTable(byID("nodes"),
     ["Node", "Machine", "Zone", "State", "CPU ms/s", "Queries/s", "Readings/s", "p99 ms", "Replicas", "Leads", "Sensors", "Memory MiB", "Disk MiB"],
-    shown.map((node) => [String(node.id), node.machine, node.zone, conditionOf(node), ...figuresOf(node)]), "None.", nodes.map(conditionOf).join());
+    shown.map((node) => Object.assign([String(node.id), node.machine, node.zone, conditionOf(node), ...figuresOf(node)], { className: isWell(node) ? "" : "unwell" })),
+    "None.", nodes.map(conditionOf).join());
 }
 
-function showLists({ spans, weak, devices, queries, isAdmin, rangesKnown, eventsKnown }) {
-  const ranking = (list) => (list ?? []).map(({ name, millisPerSecond }) => [millisPerSecond, name]);
+function showLists({ spans, weak, devices, rangesKnown, eventsKnown }) {
   const lacking = (weak ?? []).map(({ range, span, problem }) => [String(range), spans[span].startLabel, spans[span].endLabel, problem]);
   showTable(byID("weak"), ["Range", "From", "To", "Problem"], lacking, rangesKnown ? "None." : "The ranges are not known.", `${rangesKnown} ${lacking}`);
-  showTable(byID("devices"), ["CPU ms/s", "Device"], ranking(devices));
-  showTable(byID("queries"), ["Running ms/s", "Statement"], ranking(queries), isAdmin ? "None." : "Only an admin sees these.", isAdmin);
-  const events = [...heatMap.events.values()].sort((a, b) => b.at - a.at).map(({ at, kind, range, span, reason }) =>
-    [formatTime(at), kind, range ? String(range) : "", span.start < span.end ? `${span.startLabel} to ${span.endLabel}` : "", reason]);
-  if (!eventsKnown) events.unshift(["", "", "", "", "The newest events are not known."]);
-  showTable(byID("events"), ["Time (UTC)", "Kind", "Range", "Keys", "Reason"], events, "None.", eventsKnown);
+  showTable(byID("devices"), ["CPU ms/s", "Device"], (devices ?? []).map(({ name, path, millisPerSecond }) => [millisPerSecond, link(name, addressOf({ path }))]));
+  const events = [...heatMap.events.values()].sort((a, b) => b.at - a.at).map(({ at, kind, node, range, span, reason }) =>
+    [formatTime(at), kind, node ? String(node) : "", range ? String(range) : "", span.start < span.end ? `${span.startLabel} to ${span.endLabel}` : "", reason]);
+  if (!eventsKnown) events.unshift(["", "", "", "", "", "The newest events are not known."]);
+  showTable(byID("events"), ["Time (UTC)", "Kind", "Node", "Range", "Keys", "Reason"], events, "None.", eventsKnown);
 }
 
 byID("login").addEventListener("submit", (submit) => {
@@ -155,4 +162,6 @@ byID("login").addEventListener("submit", (submit) => {
 byID("logout").addEventListener("click", () => logOut());
 byID("node-filter").addEventListener("input", showNodes);
 startSQLBox({ form: byID("sql-form"), stop: byID("sql-stop"), text: byID("sql"), status: byID("sql-status"), chartParent: byID("sql-chart"), table: byID("sql-result") });
+addEventListener("hashchange", showPage);
+showPage();
 if (hasCredentials()) poll(); else showLogin(logOutReason());

@@ -1,10 +1,12 @@
 // The heat map: time runs across, and the key space runs down.
 
+import { addressOf } from "./place.js";
 import { formatNumber, formatTime } from "./widgets.js";
 
 const LONGEST_SECONDS = 15 * 60;
 const SHORTEST_SECONDS = 60;
 const LEFT = 130, BOTTOM = 40, LABEL_HEIGHT = 16, TIME_WIDTH = 110;
+const MARK_SIZE = 10, MAX_SHIFTS = 5;
 const NO_RECORD = "#8a929c";
 const FIRST_DEVICE = "02";
 const MARKS = { split: "▼", move: "●", add_read_replica: "+", merge: "▲" };
@@ -18,13 +20,17 @@ export class HeatMap {
   constructor(canvas, detail) {
     this.canvas = canvas;
     canvas.addEventListener("mousemove", (move) => { detail.textContent = this.describe(move.offsetX, move.offsetY); });
+    canvas.addEventListener("click", ({ offsetX, offsetY }) => {
+      const span = this.cellAt(offsetX, offsetY)?.span ?? this.ranges?.findLast(({ start, end }) => start >= FIRST_DEVICE && this.y(start) <= offsetY && offsetY < this.y(end));
+      if (span) location.hash = addressOf({ path: span.path });
+    });
   }
 
   update(overview) {
     const { spans, now } = overview;
     for (const [at, i, load] of overview.heat ?? []) this.cells.set(`${at} ${spans[i].start}`, { at, span: spans[i], load });
     for (const event of overview.events ?? []) {
-      this.events.set(`${event.at} ${event.range} ${event.reason}`, { ...event, span: spans[event.span] });
+      this.events.set(`${event.at} ${event.node} ${event.range} ${event.reason}`, { ...event, span: spans[event.span] });
     }
     for (const kept of [this.cells, this.events]) {
       for (const [key, { at }] of kept) if (at < now - LONGEST_SECONDS) kept.delete(key);
@@ -41,6 +47,7 @@ export class HeatMap {
   // Every boundary that is or was a range's gets the same height.
   layOut(now, ranges) {
     this.shown = [...this.cells.values()].filter(({ span }) => span.start >= FIRST_DEVICE);
+    this.ranges = ranges;
     this.labels = new Map();
     for (const span of [...ranges, ...this.shown.map((cell) => cell.span)]) {
       if (span.start >= FIRST_DEVICE) this.labels.set(span.start, span.startLabel).set(span.end, span.endLabel);
@@ -55,6 +62,12 @@ export class HeatMap {
     this.marks = [...this.events.values()]
       .filter(({ kind, at, span }) => MARKS[kind] && at >= this.from && span.start >= FIRST_DEVICE)
       .map((event) => ({ event, x: this.x(event.at), y: (this.y(event.span.start) + this.y(event.span.end)) / 2 }));
+    // Marks of one moment and place stand in a row, with the newest at that moment.
+    const placed = new Set(), slot = ({ x, y }) => `${Math.round(x / MARK_SIZE)} ${Math.round(y / MARK_SIZE)}`;
+    for (const mark of this.marks.sort((a, b) => b.event.at - a.event.at)) {
+      for (let shifts = 0; shifts < MAX_SHIFTS && placed.has(slot(mark)); shifts++) mark.x -= MARK_SIZE;
+      placed.add(slot(mark));
+    }
   }
 
   draw() {
@@ -98,11 +111,14 @@ export class HeatMap {
     }
   }
 
+  cellAt(x, y) {
+    return this.shown?.findLast(({ at, span }) => x >= this.x(at) && x < this.x(at + this.step) && y >= this.y(span.start) && y < this.y(span.end));
+  }
+
   describe(x, y) {
     const mark = this.marks?.find((each) => Math.hypot(each.x - x, each.y - y) < 6);
     if (mark) return `${formatTime(mark.event.at)} ${mark.event.kind} of range ${mark.event.range}: ${mark.event.reason}`;
-    const cell = this.shown?.findLast(({ at, span }) =>
-      x >= this.x(at) && x < this.x(at + this.step) && y >= this.y(span.start) && y < this.y(span.end));
+    const cell = this.cellAt(x, y);
     if (!cell && this.gaps.some(([from, to]) => x >= this.x(from) && x < this.x(to))) {
       return "No record: a node that may have led these keys has died or started since.";
     }

@@ -1,28 +1,20 @@
 // Rejected readings: how many there are for each reason, and the newest that match a filter.
 
-import { runSQL } from "./api.js";
+import { contains, identifier, literal, onTyping, repeater, rowsOf } from "./sql.js";
 import { MAX_TABLE_ROWS, formatNumber, showTable } from "./widgets.js";
 
 const EVERY_MS = 15_000;
 const TABLES_AT_ONCE = 50, MAX_REASONS = 10;
 
-const literal = (text) => `'${text.replaceAll("'", "''")}'`;
-const identifier = (name) => `"${name.replaceAll('"', '""')}"`;
-
 export class RejectedList {
-  dueAt = 0;
+  refreshIfDue = repeater(EVERY_MS, () => this.refresh());
 
   constructor({ reasons, filter, table }) {
     Object.assign(this, { reasons, filter, table });
-    filter.addEventListener("change", () => this.refresh());
-  }
-
-  refreshIfDue() {
-    if (performance.now() >= this.dueAt) this.refresh();
+    onTyping(filter, () => this.refresh());
   }
 
   async refresh() {
-    this.dueAt = performance.now() + EVERY_MS;
     const wanted = this.filter.value;
     const { counts, newest, problem } = await fetchRejected(wanted.trim()).catch((failure) => ({ counts: [], newest: [], problem: failure.message }));
     if (wanted !== this.filter.value) return;
@@ -31,17 +23,11 @@ export class RejectedList {
   }
 }
 
-async function rowsOf(text) {
-  const { rows, error } = await runSQL(text);
-  if (error) throw new Error(error);
-  return rows ?? [];
-}
-
 // fetchRejected reads the rejected readings of every table. Their columns have the same order, but not the same names.
 async function fetchRejected(filter) {
   const tables = (await rowsOf("SELECT name FROM shoal.definitions WHERE kind = 'rejected'")).flat();
   const matching = (table) => `FROM ${identifier(table)} AS r (plant, line, device, sensor, ts, value, reason, received_at)
-    ${filter && `WHERE strpos(lower(concat_ws('/', '', plant, line, device, sensor, reason)), lower(${literal(filter)})) > 0`}`;
+    WHERE ${contains(`concat_ws('/', ${literal(table)}, plant, line, device, sensor, reason)`, filter)}`;
   const counts = new Map(), newest = [];
   for (let first = 0; first < tables.length; first += TABLES_AT_ONCE) {
     const union = (query) => tables.slice(first, first + TABLES_AT_ONCE).map((table) => `(${query(table)})`).join(" UNION ALL ");

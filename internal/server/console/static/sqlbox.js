@@ -1,9 +1,10 @@
 // The SQL box, which charts a result whose first column is a time. It runs one text at a time.
 
-import { runSQL } from "./api.js";
+import { Refusal, runSQL } from "./api.js";
 import { element, lineChart, showTable } from "./widgets.js";
 
 const MAX_SERIES = 16;
+const MAX_KEPT_LENGTH = 1 << 20;
 const DOUBLE_CLICK_MS = 500;
 const UNKNOWN_OUTCOME = "A change that it made may or may not have been saved.";
 
@@ -12,6 +13,8 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
   text.addEventListener("keydown", (key) => {
     if (key.key === "Enter" && (key.ctrlKey || key.metaKey) && !key.repeat) form.requestSubmit();
   });
+  text.value = sessionStorage.statement ?? text.value;
+  text.addEventListener("input", () => { sessionStorage.statement = text.value.length > MAX_KEPT_LENGTH ? "" : text.value; });
   stop.addEventListener("click", () => running?.abort());
   form.addEventListener("submit", async (submit) => {
     submit.preventDefault();
@@ -26,11 +29,12 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
     table.replaceChildren();
 
     const result = await runSQL(last.text, running.signal).catch((failure) => ({
-      error: `${running.signal.aborted ? "Stopped" : failure.message}. ${UNKNOWN_OUTCOME}`,
+      error: failure instanceof Refusal ? `Nothing ran: ${failure.message}.` : `${running.signal.aborted ? "Stopped" : failure.message}. ${UNKNOWN_OUTCOME}`,
     }));
     running = undefined;
     text.readOnly = false;
     stop.hidden = true;
+    if (result.position) result.error += pointAt(text, result.position);
     status.textContent = result.error || `${summary(result)}, in ${Math.round(performance.now() - last.at)} ms`;
     status.className = result.error ? "problem" : "";
     const outcomes = [...(result.earlier ?? []), result];
@@ -38,6 +42,14 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
     const { columns, rows } = outcomes.findLast((outcome) => outcome.columns) ?? {};
     chart = draw(chartParent, pivot(columns ?? [], rows ?? []));
   });
+}
+
+// pointAt puts the caret at a position, which counts characters from 1, and names it.
+function pointAt(text, position) {
+  const before = [...text.value].slice(0, position - 1).join(""), lines = before.split("\n");
+  text.focus({ preventScroll: true });
+  text.setSelectionRange(before.length, before.length + 1);
+  return `, at line ${lines.length}, column ${[...lines.at(-1)].length + 1}`;
 }
 
 function summary({ tag, rows, truncated, rolledBack }) {
@@ -49,9 +61,9 @@ function summary({ tag, rows, truncated, rolledBack }) {
 function showOutcome(parent, outcome, number) {
   if (number) parent.append(element("p", `${number}. ${outcome.error || summary(outcome)}`, outcome.error || outcome.rolledBack ? "problem" : "empty"));
   parent.append(...(outcome.notes ?? []).map((note) => element("p", note, "note")));
-  if (!outcome.rows) return;
+  if (!outcome.columns) return;
   const table = parent.appendChild(element("div", "", "table"));
-  showTable(table, outcome.columns.map(({ name }) => name), outcome.rows);
+  showTable(table, outcome.columns.map(({ name }) => name), outcome.rows ?? [], null);
 }
 
 // toPoint leaves out what cannot be drawn.

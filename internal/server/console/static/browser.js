@@ -1,0 +1,98 @@
+// The data page's lists of plants, lines and devices. A name is there once it has a reading.
+
+import { DeviceView } from "./device.js";
+import { addressOf, currentPlace } from "./place.js";
+import { contains, identifier, literal, onTyping, rowsOf } from "./sql.js";
+import { byID, element, link } from "./widgets.js";
+
+const LEVELS = ["plant", "line", "device"];
+const LISTED = 300;
+
+// Source writes the FROM and WHERE for a path, in a table of readings and in its companion for texts.
+// Their columns have the same order in every table, but not the same names.
+class Source {
+  constructor(table, hasTexts, path) {
+    this.kinds = hasTexts ? ["number", "text"] : ["number"];
+    this.tables = { number: table, text: `text_${table}` };
+    this.where = ["true", ...path.map((name, i) => `${LEVELS[i]} = ${literal(name)}`)].join(" AND ");
+  }
+
+  from(kind) {
+    return `FROM public.${identifier(this.tables[kind])} AS r (plant, line, device, sensor, ts, value) WHERE ${this.where}`;
+  }
+}
+
+class Level {
+  constructor(name) {
+    this.name = name;
+    this.filter = Object.assign(element("input", ""), { type: "search", autocomplete: "off", placeholder: `Filter ${name}s`, ariaLabel: `Filter ${name}s` });
+    this.list = Object.assign(element("div", "", "names"), { id: `${name}-names` });
+    byID("levels").appendChild(element("div", "")).append(this.filter, this.list);
+    onTyping(this.filter, () => this.load());
+  }
+
+  // show lists the names below a source, which is undefined until the level above is chosen.
+  show(source, chosen, addressFor) {
+    const moved = source?.from("number") !== this.source?.from("number");
+    Object.assign(this, { source, chosen, addressFor });
+    this.filter.disabled = !source;
+    if (!moved && this.names) return this.draw();
+    this.filter.value = "";
+    this.names = undefined;
+    this.list.replaceChildren();
+    return this.load();
+  }
+
+  async load() {
+    if (!this.source) return;
+    const { source, name } = this, wanted = this.filter.value.trim();
+    const parts = source.kinds.map((kind) => `SELECT DISTINCT ${name} ${source.from(kind)} AND ${contains(name, wanted)}`);
+    const asked = this.asked = rowsOf(`${parts.join(" UNION ")} ORDER BY 1 LIMIT ${LISTED + 1}`);
+    const rows = await asked.catch((failure) => failure);
+    if (asked !== this.asked || !this.source) return;
+    if (rows instanceof Error) return this.list.replaceChildren(element("p", rows.message, "problem"));
+    this.names = rows.flat();
+    this.draw();
+  }
+
+  draw() {
+    const listed = this.names.slice(0, LISTED);
+    if (this.names.length > LISTED && this.chosen !== undefined && !listed.includes(this.chosen)) listed.unshift(this.chosen);
+    const links = listed.map((name) =>
+      Object.assign(link(name || "(no name)", this.addressFor(name)), { ariaCurrent: name === this.chosen ? "true" : null }));
+    const note = this.names.length > LISTED ? "There are more. Type to narrow them down." : !links.length && `No ${this.name} here has readings.`;
+    this.list.replaceChildren(...links, ...(note ? [element("p", note, "empty")] : []));
+    this.list.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
+  }
+}
+
+export class DataPage {
+  levels = LEVELS.map((name) => new Level(name));
+  device = new DeviceView();
+
+  constructor() {
+    byID("data-table").addEventListener("change", ({ target }) => { location.hash = addressOf({ table: target.value, path: [] }); });
+  }
+
+  // open shows the place in the address.
+  async open() {
+    const address = location.hash, place = currentPlace();
+    const listed = await rowsOf("SELECT kind, name FROM shoal.definitions WHERE kind IN ('series', 'text') ORDER BY name").catch((failure) => failure);
+    if (address !== location.hash) return;
+    this.failed = listed instanceof Error;
+    const named = (wanted) => (this.failed ? [] : listed).filter(([kind]) => kind === wanted).map(([, name]) => name);
+    const tables = named("series");
+    const table = place.table ?? (tables.includes("readings") ? "readings" : tables[0]);
+    byID("data-table").replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
+    const exists = tables.includes(table);
+    const sourceAt = (depth) => (exists && place.path.length >= depth ? new Source(table, named("text").includes(`text_${table}`), place.path.slice(0, depth)) : undefined);
+    // The next device keeps the same sensors plotted.
+    this.levels.forEach((level, i) => level.show(sourceAt(i), place.path[i], (name) => addressOf({ ...place, table, path: [...place.path.slice(0, i), name] })));
+    if (!exists) this.levels[0].list.replaceChildren(element("p", listed.message ?? "There is no such table of readings.", "problem"));
+    this.device.show(sourceAt(LEVELS.length), { ...place, table });
+  }
+
+  refresh() {
+    return this.failed ? this.open() : this.device.refreshIfDue();
+  }
+}

@@ -1,0 +1,120 @@
+// One device: its sensors' newest values, live plots of the chosen ones, and its work orders.
+
+import { addressOf } from "./place.js";
+import { contains, literal, onTyping, repeater, resultOf, rowsOf } from "./sql.js";
+import { MAX_TABLE_ROWS, byID, element, formatDate, lineChart, link, showTable } from "./widgets.js";
+
+const EVERY_MS = 1000, LISTED_TEXTS = 20;
+const HOUR = 3600, DAY = 24 * HOUR;
+// Each window has its length and that of its buckets, in seconds.
+const WINDOWS = { "5 minutes": [300, 1], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY] };
+const USUAL_WINDOW = "hour";
+
+function formatAge(seconds) {
+  const [length, unit] = [[DAY, "d"], [HOUR, "h"], [60, "min"], [1, "s"]].find(([each]) => seconds >= 2 * each) ?? [1, "s"];
+  return `${Math.round(seconds / length)} ${unit}`;
+}
+
+const toPoint = (text) => (Number.isFinite(Number(text)) ? Number(text) : null);
+
+// Plot draws a sensor's numbers, or lists its texts. If the sensor has been silent for the whole window, it shows the last one that had readings.
+class Plot {
+  constructor(sensor) {
+    this.sensor = sensor;
+    this.box = element("div", "", "plot");
+    this.note = element("small", "");
+    this.box.appendChild(element("h2", sensor)).append(this.note);
+    this.body = this.box.appendChild(element("div", ""));
+    this.texts = this.box.appendChild(element("div", "", "table"));
+  }
+
+  async refresh(source, [length, step]) {
+    const from = (kind) => `${source.from(kind)} AND sensor = ${literal(this.sensor)}`;
+    const [[now, newest]] = await rowsOf(`SELECT extract(epoch FROM now()), extract(epoch FROM max(ts)) ${from("number")}`);
+    const silent = newest !== null && newest < now - length;
+    const end = Number(silent ? newest : Math.max(now, newest));
+    const [rows, texts] = await Promise.all([
+      newest === null ? [] : rowsOf(`SELECT extract(epoch FROM time_bucket('${step} s', ts)), avg(value), min(value), max(value)
+        ${from("number")} AND ts >= to_timestamp(${Math.floor((end - length) / step) * step}) GROUP BY 1 ORDER BY 1`),
+      source.kinds.includes("text") ? rowsOf(`SELECT ts, left(value, 1000) ${from("text")} ORDER BY ts DESC LIMIT ${LISTED_TEXTS}`) : [],
+    ]);
+    Object.assign(this.note, { className: "", textContent: silent ? `Nothing newer than ${formatDate(end)} UTC` : "" });
+    showTable(this.texts, ["Time", "Text"], texts, rows.length ? "" : "This device has no such sensor.");
+    this.body.hidden = !rows.length;
+    this.box.dataset.points = rows.length;
+    if (!rows.length) return;
+    const describe = (n) => (n === null || n === undefined ? "" : String(Number(n.toPrecision(7))));
+    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe, band: true });
+    this.chart.setData(rows[0].map((_, i) => rows.map((row) => toPoint(row[i]))));
+    this.chart.setScale("x", { min: end - length, max: end });
+  }
+
+  remove() {
+    this.chart?.destroy();
+    this.box.remove();
+  }
+}
+
+export class DeviceView {
+  plots = new Map();
+  refreshIfDue = repeater(EVERY_MS, () => this.refresh());
+
+  constructor() {
+    byID("window").append(...Object.keys(WINDOWS).map((name) => new Option(name)));
+    byID("window").addEventListener("change", ({ target }) => { location.hash = addressOf({ ...this.place, span: target.value }); });
+    onTyping(byID("sensor-filter"), () => this.refresh());
+  }
+
+  // show takes no source if no device is chosen.
+  show(source, place) {
+    Object.assign(this, { source, place });
+    byID("device").hidden = !source;
+    byID("device-name").textContent = place.path.join(" / ");
+    byID("window").value = Object.hasOwn(WINDOWS, place.span) ? place.span : USUAL_WINDOW;
+    // Nothing of another device or window stays, even from an answer that is still on its way.
+    const view = JSON.stringify([source?.from("number"), byID("window").value]);
+    for (const [sensor, plot] of this.plots) {
+      if (view !== this.view || !place.plotted.includes(sensor)) this.plots.delete(sensor) && plot.remove();
+    }
+    if (view !== this.view) for (const id of ["sensors", "orders", "device-about"]) byID(id).replaceChildren();
+    this.view = view;
+    this.refresh();
+  }
+
+  async refresh() {
+    const { source, place } = this;
+    if (!source) return;
+    const whileShown = (query, show, failed) => query.then((result) => place === this.place && show(result), (failure) => place === this.place && failed(failure));
+    const problemIn = (id) => ({ message }) => byID(id).replaceChildren(element("p", message, "problem"));
+    await Promise.all([
+      whileShown(this.fetchSensors(source), (rows) => this.showSensors(rows), problemIn("sensors")),
+      whileShown(resultOf(`SELECT * FROM public.work_orders WHERE ${source.where} ORDER BY 4 DESC LIMIT ${MAX_TABLE_ROWS}`),
+        ({ names, rows }) => showTable(byID("orders"), names.slice(3), rows.map((row) => row.slice(3))), problemIn("orders")),
+      whileShown(resultOf(`SELECT * FROM public.equipment WHERE ${source.where}`), ({ names, rows: [row = []] }) => {
+        byID("device-about").textContent = row.map((value, i) => i >= 3 && value !== null && `${names[i]}: ${value}`).filter(Boolean).join(", ");
+      }, () => {}), // A cluster need not have that table.
+      ...place.plotted.map((sensor) => {
+        if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor)).get(sensor).box);
+        const plot = this.plots.get(sensor);
+        return plot.refresh(source, WINDOWS[byID("window").value]).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
+      }),
+    ]);
+  }
+
+  fetchSensors(source) {
+    const wanted = contains("sensor", byID("sensor-filter").value.trim());
+    const parts = source.kinds.map((kind) => `(SELECT DISTINCT ON (sensor) sensor, left(value::text, 100), extract(epoch FROM now() - ts)
+      ${source.from(kind)} AND ${wanted} ORDER BY sensor, ts DESC)`);
+    return rowsOf(`SELECT * FROM (${parts.join(" UNION ALL ")}) AS each_kind ORDER BY 1 LIMIT ${10 * MAX_TABLE_ROWS}`);
+  }
+
+  showSensors(rows) {
+    const { place } = this;
+    const toggle = (sensor) => {
+      const on = place.plotted.includes(sensor);
+      const plotted = on ? place.plotted.filter((other) => other !== sensor) : [...place.plotted, sensor];
+      return link(`${on ? "☑" : "☐"} ${sensor}`, addressOf({ ...place, plotted }));
+    };
+    showTable(byID("sensors"), ["Click a sensor to plot it", "Newest", "Age"], rows.map(([sensor, value, age]) => [toggle(sensor), value, formatAge(age)]), "None.", location.hash);
+  }
+}

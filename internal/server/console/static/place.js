@@ -1,0 +1,16 @@
+// Where the data page is. The address holds all of it, so that it can be shared, and Back works.
+
+const LEVELS = ["plant", "line", "device"];
+
+export const isDataPage = () => location.hash.startsWith("#data");
+
+export function currentPlace() {
+  const query = new URLSearchParams(location.hash.slice("#data?".length));
+  const depth = [...LEVELS, ""].findIndex((level) => !level || !query.has(level));
+  return { table: query.get("table"), path: LEVELS.slice(0, depth).map((level) => query.get(level)), plotted: query.getAll("plot"), span: query.get("window") };
+}
+
+export function addressOf({ table, path, plotted = [], span }) {
+  const pairs = [["table", table], ...path.map((name, i) => [LEVELS[i], name]), ...plotted.map((sensor) => ["plot", sensor]), ["window", span]];
+  return `#data?${new URLSearchParams(pairs.filter(([, value]) => typeof value === "string"))}`;
+}
