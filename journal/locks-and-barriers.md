@@ -34,7 +34,8 @@ A lone `TRUNCATE` of readings takes no lock and asks no range, so it still frees
 - The first plan refused to drop any table that the transaction had read or written. That breaks `read_sql` followed by `to_sql(if_exists='replace')`
   on one connection, and a Django migration that copies a model and deletes it. Under `READ COMMITTED` a read needs nothing: 0.3.0 and PostgreSQL
   both lose a write between the copy and the `DROP`. Only `REPEATABLE READ` promised more, and that is refused with `25001`.
-  `shoal restore` relied on it, to drop only empty tables. It now takes the locks under a savepoint, and looks again.
+  `shoal restore` relied on it, to drop only empty tables. So that it and users have a safe way, `LOCK TABLE` takes the same lock.
+  A review found that the refusal was skipped if the table was locked already, under a savepoint.
 - Changes to a table before its drop are committed as rewrites of the old values. The ordinary check of versions then does what 124 lines did, and also
   catches `SET n = n`.
 - A new id appears after the commit's rows. So "archive, then truncate" would show each row twice for a moment. Where other tables' rows change, the old

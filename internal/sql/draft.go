@@ -104,7 +104,11 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	if err := edit(private); err != nil {
 		return err
 	}
-	if draft := (catalog.Draft{Base: x.catalog, Edited: private}); len(slices.DeleteFunc(draft.Removed(), t.pending.holds)) > 0 {
+	draft := catalog.Draft{Base: x.catalog, Edited: private}
+	if err := t.checkUnread(draft.Removed()); err != nil {
+		return err
+	}
+	if len(slices.DeleteFunc(draft.Removed(), t.pending.holds)) > 0 {
 		if err := x.lock(draft); err != nil {
 			return err
 		}

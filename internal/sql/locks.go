@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/plan"
@@ -85,16 +86,60 @@ func (x *execution) mayWait(err error) error {
 	return err
 }
 
+// checkUnread refuses to remove a table that the transaction may have copied from an earlier snapshot than its lock's.
+func (t *transaction) checkUnread(removed []*catalog.Table) error {
+	i := slices.IndexFunc(removed, func(table *catalog.Table) bool { return slices.Contains(t.read, table.ID) })
+	if i < 0 || t.snapshot.Catalog == nil {
+		return nil
+	}
+	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a REPEATABLE READ transaction cannot drop or truncate table %q, which it has read", removed[i].Name)
+	err.Hint = "That would destroy rows which its snapshot does not show. Use READ COMMITTED, and LOCK TABLE before reading it."
+	return err
+}
+
+// shareMode is PostgreSQL's number for the weakest mode of LOCK TABLE that keeps writers out.
+const shareMode = 5
+
+// planLock plans a LOCK TABLE, which takes the locks that a TRUNCATE would.
+func (p *planner) planLock(node *pg.LockStmt) error {
+	if node.Mode < shareMode || node.Nowait {
+		return sqlstate.NotSupported("LOCK TABLE with NOWAIT, or in a mode that lets others write,")
+	}
+	u, err := p.newTruncation(node.Relations, false)
+	p.run = func(x *execution) (string, error) { return "LOCK TABLE", x.lockAsFor(u) }
+	return err
+}
+
+func (x *execution) lockAsFor(u *truncation) (err error) {
+	t := &x.session.transaction
+	switch {
+	case x.alone():
+		return errNoBlock("LOCK TABLE")
+	case t.snapshot.Catalog != nil:
+		return sqlstate.NotSupported("LOCK TABLE above READ COMMITTED")
+	}
+	before := t.definitions
+	if err := u.run(x, "LOCK TABLE"); err != nil {
+		return err
+	}
+	t.definitions = before
+	if x.catalog, err = x.snapshotCatalog(); err != nil {
+		return err
+	}
+	for _, name := range slices.Concat(u.readings, u.rows) {
+		if table := x.catalog.Tables[name]; t.pending.holds(table) {
+			t.pending.explicit = append(t.pending.explicit, table.ID)
+		}
+	}
+	// A commit with definitions fails if its locks have lapsed.
+	return x.editPrivately(func(*catalog.Catalog) error { return nil })
+}
+
 // lock locks the tables that a statement's edit removes, and claims all that it changes. The statement then has a catalog with those
 // locks. Another may have replaced the tables first, unless the snapshot is fixed.
 func (x *execution) lock(edit catalog.Draft) error {
 	t, removed := &x.session.transaction, edit.Removed()
 	fixed := t.snapshot.Catalog != nil
-	if i := slices.IndexFunc(removed, func(table *catalog.Table) bool { return slices.Contains(t.read, table.ID) }); fixed && i >= 0 {
-		err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a REPEATABLE READ transaction cannot drop or truncate table %q, which it has read", removed[i].Name)
-		err.Hint = "That would destroy rows which its snapshot does not show. Use DELETE, or two transactions."
-		return err
-	}
 	backend.TimesheetOf(x.ctx).ExpectManySteps()
 	var locked []*catalog.Table
 	err := awaitLocks(x.ctx, func(again bool) error {

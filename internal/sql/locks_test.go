@@ -149,9 +149,9 @@ func TestATransactionWritesATableWhoseRemovalItHasUndone(t *testing.T) {
 }
 
 func TestATransactionWhoseLockHasLapsedDestroysNothing(t *testing.T) {
-	for _, rest := range []string{"", "INSERT INTO t VALUES (2); ", "INSERT INTO equipment VALUES ('p', 'l', 'd'); ", "TRUNCATE equipment; "} {
+	for _, rest := range []string{"", "INSERT INTO t VALUES (2); ", "INSERT INTO equipment VALUES ('p', 'l', 'd'); ", "TRUNCATE equipment; ", "ROLLBACK TO locked; INSERT INTO t VALUES (2); "} {
 		eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, other *sqltest.Session) {
-			s.Must("BEGIN; TRUNCATE t")
+			s.Must("BEGIN; LOCK t; SAVEPOINT locked; TRUNCATE t")
 			for key := range c.Catalog().Pending {
 				if err := c.Engine.Settle(t.Context(), key); err != nil {
 					t.Fatal(err)
@@ -170,8 +170,9 @@ func TestARepeatableReadDestroysNoTableThatItHasRead(t *testing.T) {
 	s := c.Session(t)
 	s.Must("CREATE TABLE t (id int PRIMARY KEY, v int); INSERT INTO t VALUES (2, 1); CREATE TABLE archive (LIKE t); CREATE VIEW v AS TABLE readings")
 	for read, remove := range map[string]string{
-		"INSERT INTO archive TABLE t":            "DROP TABLE t",
-		"TABLE t":                                "TRUNCATE t",
+		"INSERT INTO archive TABLE t": "DROP TABLE t",
+		"TABLE t":                     "TRUNCATE t",
+		"SAVEPOINT x; TRUNCATE t; ROLLBACK TO x; TABLE t": "TRUNCATE t",
 		"TABLE v":                                "TRUNCATE readings",
 		"TABLE rejected_readings":                "DROP TABLE readings CASCADE",
 		"DELETE FROM t WHERE id = 2 RETURNING *": "TRUNCATE t RESTART IDENTITY",
@@ -181,6 +182,39 @@ func TestARepeatableReadDestroysNoTableThatItHasRead(t *testing.T) {
 		expectCode(t, err, "25001")
 		s.Must("ROLLBACK; BEGIN; " + read + "; " + remove + "; ROLLBACK")
 	}
+}
+
+func TestACopyOfALockedTableMissesNoWrite(t *testing.T) {
+	eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, other *sqltest.Session) {
+		s.Must("CREATE TABLE archive (id int); INSERT INTO t VALUES (1)")
+		s.Must("BEGIN; LOCK TABLE t; INSERT INTO archive SELECT id FROM t")
+		whileWaiting(t, c, "INSERT INTO t VALUES (2)", func() { s.Must("TRUNCATE t; COMMIT") })
+		expect(t, other, "SELECT t.id, archive.id FROM t, archive", "2|1")
+	})
+}
+
+func TestALockHoldsUntilItsOwnRowsAreCommitted(t *testing.T) {
+	eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, other *sqltest.Session) {
+		s.Must("BEGIN; LOCK TABLE t, readings IN SHARE ROW EXCLUSIVE MODE; INSERT INTO t SELECT count(*) FROM t")
+		c.BeforeWrite = func() error {
+			if c.Catalog().LockHolder(c.Catalog().Tables["t"].ID) == 0 {
+				t.Error("the table was free before the commit's last step")
+			}
+			return nil
+		}
+		s.Must("COMMIT")
+		c.BeforeWrite = nil
+		expect(t, other, "INSERT INTO t VALUES (1); SELECT count(*) FROM t", "2")
+		for text, code := range map[string]string{
+			"LOCK t": "25P01", "BEGIN; LOCK t NOWAIT": "0A000", "BEGIN; LOCK t IN ROW SHARE MODE": "0A000", "BEGIN; LOCK nothing": "42P01",
+			"BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK t": "0A000", "LOCK readings; " + aReading: "25001", "LOCK rejected_readings; " + aReading: "25001",
+		} {
+			_, err := s.Run(text)
+			expectCode(t, err, code)
+			s.Must("ROLLBACK")
+		}
+		expect(t, s, "LOCK readings; TRUNCATE readings; "+aReading+"; SELECT count(*) FROM readings", "1")
+	})
 }
 
 func TestATransactionNeverLosesSightOfItsOwnWrites(t *testing.T) {

@@ -26,9 +26,9 @@ type pending struct {
 	key uint64
 	// recorded is set once the entry is known to have been stored, and decided once its verdict may have been.
 	recorded, decided bool
-	// locked lists the tables whose barriers have been raised.
-	locked       []catalog.TableID
-	stopRenewing context.CancelFunc
+	// locked lists the tables whose barriers have been raised, and explicit those of them that LOCK TABLE has named.
+	locked, explicit []catalog.TableID
+	stopRenewing     context.CancelFunc
 }
 
 // holder returns the entry's key, or 0.
@@ -37,6 +37,14 @@ func (p *pending) holder() uint64 {
 		return 0
 	}
 	return p.key
+}
+
+// named lists the tables that stay locked until the commit, whether or not it removes them.
+func (p *pending) named() []catalog.TableID {
+	if p == nil {
+		return nil
+	}
+	return p.explicit
 }
 
 func (p *pending) holds(table *catalog.Table) bool {

@@ -85,7 +85,7 @@ func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 
 // begin takes the first step. If the transaction has nothing but definitions, that stores them.
 func (v *saver) begin(ctx context.Context) error {
-	if v.draft = v.definitions.draft(); v.catalog == nil || len(v.draft.Removed()) == 0 {
+	if v.draft = v.definitions.draft(); v.catalog == nil || len(v.draft.Removed())+len(v.pending.named()) == 0 {
 		// Its locks were taken under savepoints that it has rolled back to.
 		v.session.abandonPending(true)
 	}
@@ -119,7 +119,7 @@ func (v *saver) begin(ctx context.Context) error {
 			return err
 		}
 		return v.session.record(c, func(p *catalog.Pending) {
-			p.Changes, p.Subjects, p.Locked = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects()), v.truncated
+			p.Changes, p.Subjects, p.Locked = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects()), slices.Concat(v.truncated, v.pending.explicit)
 		})
 	})
 	if err != nil {
@@ -138,9 +138,10 @@ func (v *saver) discardWrites() error {
 	}
 	checked := slices.DeleteFunc(slices.Clone(v.writes.mutations()), func(m backend.Mutation) bool { return m.Table >= catalog.FirstPrivateID || !removed(m.Table) })
 	v.writes.discard(removed)
+	locked := func(id catalog.TableID) bool { return removed(id) || slices.Contains(v.pending.named(), id) }
 	for _, id := range v.writes.tables {
-		if old := v.base.TableByID(id); old != nil && old.Rejected != 0 && removed(old.Rejected) {
-			err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot both write to table %q and truncate its rejected readings", old.Name)
+		if table := v.catalog.TableByID(id); table != nil && hasReadings(table) && (locked(id) || locked(cmp.Or(v.base.TableByID(id), table).Rejected)) {
+			err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot write readings to table %q if it has locked that, or locked or truncated its rejected readings", table.Name)
 			err.Hint = "Use DELETE, or two transactions."
 			return err
 		}

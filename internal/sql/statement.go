@@ -148,6 +148,8 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planExplain(node.ExplainStmt)
 	case *pg.Node_CopyStmt:
 		return p.planCopy(node.CopyStmt)
+	case *pg.Node_LockStmt:
+		return p.planLock(node.LockStmt)
 	case *pg.Node_TruncateStmt:
 		p.audited = audit.Truncate
 		return p.planTruncate(node.TruncateStmt)

@@ -27,34 +27,39 @@ type truncation struct {
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
+	u, err := p.newTruncation(node.Relations, node.RestartSeqs)
+	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x, "TRUNCATE") }
+	return err
+}
+
+func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, error) {
 	var u truncation
 	role := catalog.WriteRole | catalog.EveryPlant
-	for _, item := range node.Relations {
+	for _, item := range names {
 		name := item.GetRangeVar()
 		table := p.catalog.Tables[name.Relname]
 		if table == nil || cmp.Or(name.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema {
 			// The binder says what is wrong with the name.
 			_, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}})
-			return err
+			return nil, cmp.Or[error](err, sqlstate.NotSupported("truncating or locking %q", name.Relname))
 		}
 		switch {
 		case table.Kind == catalog.SeriesTable:
 			role, u.readings = catalog.AdminRole, append(u.readings, table.Name)
 		case p.catalog.Owner(table) != nil:
 			u.readings = append(u.readings, table.Name)
-		case node.RestartSeqs && define.HasSequence(table):
+		case restarts && define.HasSequence(table):
 			u.restarted = append(u.restarted, table.Name)
 		default:
 			u.rows = append(u.rows, table.Name)
 		}
 	}
 	p.role, p.needs = role, bind.NeedsData
-	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x) }
-	return nil
+	return &u, nil
 }
 
-func (u *truncation) run(x *execution) error {
-	if err := x.checkWritable("TRUNCATE"); err != nil {
+func (u *truncation) run(x *execution, command string) error {
+	if err := x.checkWritable(command); err != nil {
 		return err
 	}
 	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}

@@ -10,11 +10,11 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-// beforeDrop runs before each DROP of a connection.
+// beforeDrop runs before each LOCK or DROP of a connection.
 type beforeDrop func()
 
 func (run beforeDrop) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
-	if strings.Contains(query.SQL, "DROP") {
+	if strings.HasPrefix(query.SQL, "LOCK") || strings.HasPrefix(query.SQL, "DROP") {
 		run()
 	}
 	return ctx

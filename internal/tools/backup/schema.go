@@ -42,7 +42,7 @@ func dropAll(ctx context.Context, connection *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
-	var tables, drops []string
+	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
 		case client.Setting, client.Retention, client.Sequence:
@@ -52,12 +52,14 @@ func dropAll(ctx context.Context, connection *pgx.Conn) error {
 		case client.SeriesTable, client.RowTable:
 			drops = append(drops, "DROP TABLE "+client.Table(definition.Name))
 		}
-		tables = append(tables, definition.Name)
+		tables, quoted = append(tables, definition.Name), append(quoted, client.Table(definition.Name))
 	}
-	drop := strings.Join(drops, "; ")
+	if len(tables) == 0 {
+		return nil
+	}
 	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
-		// The first look spares a cluster in use its locks. Those outlast the savepoint, so nothing is written after the second.
-		for _, step := range []string{"SAVEPOINT kept; " + drop + "; ROLLBACK TO kept", drop} {
+		// The first look spares a cluster in use its locks, and nothing is written after the second.
+		for _, step := range []string{"LOCK TABLE " + strings.Join(quoted, ", "), strings.Join(drops, "; ")} {
 			if err := checkEmpty(ctx, connection, tables); err != nil {
 				return err
 			}
