@@ -95,6 +95,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
+- [An import is one table, and its headings say what it holds](import-one-table.md)
 - [Holding backlogs at the door](doors.md)
 - [What made `untidy` slow](bursts.md)
 - [Telegraf, run for real](telegraf.md)

@@ -1,11 +1,11 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -17,7 +17,6 @@ import (
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
-	"shoal/internal/values/types"
 )
 
 type importFlags struct {
@@ -34,7 +33,8 @@ func newImportCommand() *cobra.Command {
 		Long: `Loads CSV and line protocol files, gzipped or not. The file - is standard input.
 
 A CSV file of readings is either long, with a sensor and a value column, or has one
-column for each sensor. It exits with 1 if anything was not saved.`,
+column for each sensor. If a file can be read in two ways, nothing is saved, and the message
+names the flag that settles it. It exits with 1 if anything was not saved.`,
 		Example: `  shoal import --cluster ./cluster readings.lp.gz
   shoal import --cluster ./cluster --plant p01 --line l3 --device pump --time-zone UTC pump.csv
   shoal import --cluster ./cluster --table equipment --plant p01 --line l3 --column device=machineID machines.csv`,
@@ -49,21 +49,22 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringToStringVar(&f.Constants, "set", map[string]string{}, "COLUMN=VALUE for another column that the file lacks")
 	flags.StringToStringVar(&f.Columns, "column", nil, "COLUMN=HEADING, where the file has another name for a column")
 	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
-	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC or Europe/Berlin")
-	flags.StringVar((*string)(&f.DateOrder), "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
-	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first, second or both, for times that the clocks show twice, if the order of the rows does not say")
-	flags.StringVar((*string)(&f.Epoch), "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
-	flags.StringVar((*string)(&f.Mixed), "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
-	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes a quality column has")
+	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC, Europe/Berlin, or +02:00 for two hours east of UTC")
+	flags.StringVar(&f.DateOrder, "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
+	flags.StringVar(&f.RepeatedHour, "repeated-hour", "", "first, second or both, for times that the clocks show twice, if the order of the rows does not say")
+	flags.StringVar(&f.Epoch, "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
+	flags.StringVar(&f.Mixed, "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
+	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes the statuses have, in place of the table's quality_codes")
 	flags.IntVar(&f.HeaderLine, "header-line", 0, "line of the header; all above it is left out")
-	// --single-header loads a file whose rows without a time are only events or totals; that has no gain to measure. It is off because the readings
-	// below a real second header would go to the wrong sensors. Turn it on when a refusal names such a row.
-	// See journal/bugs/import-took-a-second-header-for-an-event.md.
-	flags.BoolVar(&f.SingleHeader, "single-header", false, "take no later row for another header")
+	// These two load a file that has rows which are no data; that has no gain to measure. They are off because the readings below a second
+	// header or a title may be of other sensors. Turn one on when a refusal names it and the file is one table. See journal/import-one-table.md.
+	flags.BoolVar(&f.SkipBadRows, "skip-bad-rows", false, "leave out rows that have no time, or do not fit the header, and save the others")
+	flags.BoolVar(&f.SingleHeader, "single-header", false, "the same, and leave out rows that repeat the header: all sections are of the same sensors")
 	// --offsets loads times whose offsets look like the ends of spans; that has no gain to measure. It is off because a real span
 	// would be moved by hours. Turn it on when a refusal names it and they are offsets. See journal/bugs/import-took-a-change-of-clocks-for-spans.md.
 	flags.BoolVar(&f.Offsets, "offsets", false, "take the end of a time such as 03:00-05:00 for its offset from UTC, and never for the end of a span")
 	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
+	flags.StringSliceVar(&f.TimeColumns, "time-columns", nil, "headings of all the columns that make the time, such as Day,Clock")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
@@ -82,31 +83,19 @@ func (f *importFlags) parse() (err error) {
 			f.Constants[name] = *value
 		}
 	}
-	var known bool
-	if !slices.Contains([]importer.DateOrder{importer.UnknownOrder, importer.DayFirst, importer.MonthFirst, importer.YearFirst}, f.DateOrder) {
-		return fmt.Errorf("--date-order is dmy, mdy or ymd, not %q", f.DateOrder)
+	for _, choice := range [][3]string{
+		{"date-order", f.DateOrder, "dmy, mdy, ymd"}, {"repeated-hour", f.RepeatedHour, "first, second, both"}, {"epoch", f.Epoch, "unix, windows"},
+		{"mixed-sensors", f.Mixed, "split, text"}, {"quality-codes", string(f.QualityCodes), "da, ua"}, {"decimal", f.decimal, "point, comma"},
+	} {
+		if choice[1] != "" && !slices.Contains(strings.Split(choice[2], ", "), choice[1]) {
+			return fmt.Errorf("--%s is one of %s, not %q", choice[0], choice[2], choice[1])
+		}
 	}
-	if !slices.Contains([]importer.RepeatedHour{importer.UnknownHour, importer.FirstHour, importer.SecondHour, importer.BothHours}, f.RepeatedHour) {
-		return fmt.Errorf("--repeated-hour is first, second or both, not %q", f.RepeatedHour)
-	}
-	if !slices.Contains([]importer.Epoch{importer.UnknownEpoch, importer.UnixEpoch, importer.WindowsEpoch}, f.Epoch) {
-		return fmt.Errorf("--epoch is unix or windows, not %q", f.Epoch)
-	}
-	if !slices.Contains([]importer.MixedSensors{importer.UnknownMixed, importer.SplitMixed, importer.TextMixed}, f.Mixed) {
-		return fmt.Errorf("--mixed-sensors is split or text, not %q", f.Mixed)
-	}
-	if !slices.Contains([]importer.QualityCodes{importer.UnknownCodes, importer.ClassicCodes, importer.UnifiedCodes}, f.QualityCodes) {
-		return fmt.Errorf("--quality-codes is da or ua, not %q", f.QualityCodes)
-	}
-	f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]
-	if !known {
-		return fmt.Errorf("--decimal is point or comma, not %q", f.decimal)
-	}
+	f.Decimal = map[string]byte{"point": '.', "comma": ','}[f.decimal]
 	if f.zone != "" {
-		if f.Zone, err = types.LoadZone(f.zone); err != nil {
+		if f.Zone, err = importer.ParseZone(f.zone); err != nil {
 			return err
 		}
-		f.Zone = cmp.Or(f.Zone, types.FixedZone(0))
 	}
 	if f.encoding != "" {
 		if f.Encoding, err = htmlindex.Get(f.encoding); err != nil {
@@ -129,7 +118,12 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	for i := 0; i < len(paths) && err == nil; i++ {
 		err = importFile(ctx, loader, paths[i])
 	}
-	report, finishErr := loader.Finish(ctx)
+	if err == nil {
+		bar := newProgressBar("saving", -1, false)
+		err = loader.Save(ctx, func(readings int) { _ = bar.Add(readings) })
+		_ = bar.Close()
+	}
+	report := loader.Close()
 
 	for _, line := range append(report.Notes, report.Problems...) {
 		command.PrintErrln(line)
@@ -139,16 +133,15 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	}
 	command.PrintErrf("took %v\n", time.Since(started).Round(time.Millisecond))
 	fmt.Fprintf(command.OutOrStdout(), "%d saved, %d rejected, %d malformed\n", report.Saved, report.Rejected, report.Malformed)
-	err = cmp.Or(err, finishErr)
+	maps.DeleteFunc(report.RejectedIn, func(_ string, count int) bool { return count == 0 })
+	rejectedIn := strings.Join(slices.Sorted(maps.Keys(report.RejectedIn)), " and ")
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Malformed > 0 && report.Rejected > 0:
-		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, strings.Join(report.RejectedIn, " and "))
+		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, rejectedIn)
 	case err == nil && report.Rejected > 0:
-		return fmt.Errorf(someRejected, strings.Join(report.RejectedIn, " and "))
-	case err == nil && report.Repeated > 0 && report.TimesRounded:
-		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
+		return fmt.Errorf(someRejected, rejectedIn)
 	case err == nil && report.Malformed > 0:
 		return errors.New("some of the input could not be read; the rest was saved")
 	}

@@ -11,9 +11,7 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -47,18 +45,7 @@ type Series struct {
 	Points []Point
 	// Texts is nil for numbers. In a table of text, a point's Value is a position in it.
 	Texts []string
-	// Fine holds, in order, the times that another way of writing makes a microsecond earlier or later.
-	Fine []FineTime
 }
-
-// FineTime is a time that was rounded up from a finer one, or else cut down from one that SQL would round up.
-type FineTime struct {
-	Time      int64
-	RoundedUp bool
-}
-
-// Compare orders by time.
-func (f FineTime) Compare(other FineTime) int { return cmp.Compare(f.Time, other.Time) }
 
 // AddText appends a text reading. A text that repeats one of the last few is held once.
 func (s *Series) AddText(time int64, text string) {
@@ -77,12 +64,8 @@ func (s *Series) AddText(time int64, text string) {
 func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	write, format := writeSeries, "binary, PACKED"
-	if slices.ContainsFunc(series, func(s Series) bool { return len(s.Fine) > 0 }) {
-		write, format = writeFineSeries, "csv"
-	}
-	go func() { writer.CloseWithError(write(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT %s, VERBATIM, BACKFILL %t)", Table(table), format, backfill))
+	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED, VERBATIM, BACKFILL %t)", Table(table), backfill))
 	failure, _ := errors.AsType[*pgconn.PgError](err)
 	switch Code(err) {
 	case pgerrcode.IntegrityConstraintViolation:
@@ -133,41 +116,6 @@ func writeSeries(to io.Writer, series []Series) error {
 		}
 	}
 	_, _ = out.WriteString(CopyTrailer)
-	return out.Flush()
-}
-
-// writeFineSeries writes CSV, since only text can tell the cluster that a time was finer, and that
-// the reading may be stored a microsecond away. The seventh decimal says on which side.
-func writeFineSeries(to io.Writer, series []Series) error {
-	const layout = "2006-01-02 15:04:05.000000"
-	quote := func(row []byte, text string) []byte {
-		return append(append(append(row, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
-	}
-	out := bufio.NewWriterSize(to, 64<<10)
-	var row []byte
-	for _, s := range series {
-		row = row[:0]
-		for _, name := range s.Sensor {
-			row = append(quote(row, name), ',')
-		}
-		names := len(row)
-		for _, point := range s.Points {
-			at, end := point.Time, "Z,"
-			if i, fine := slices.BinarySearchFunc(s.Fine, FineTime{Time: at}, FineTime.Compare); fine && s.Fine[i].RoundedUp {
-				at, end = at-1, "9Z,"
-			} else if fine {
-				end = "1Z,"
-			}
-			row = append(time.UnixMicro(at).UTC().AppendFormat(row[:names], layout), end...)
-			if s.Texts == nil {
-				row = strconv.AppendFloat(row, point.Value, 'e', -1, 64)
-			} else {
-				row = quote(row, s.Texts[int(point.Value)])
-			}
-			row = append(row, '\n')
-			_, _ = out.Write(row) // A failure sticks until Flush.
-		}
-	}
 	return out.Flush()
 }
 

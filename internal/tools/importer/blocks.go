@@ -1,167 +1,173 @@
 package importer
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
-	"sync"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"shoal/internal/server/lineproto"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
-const (
-	// blockBytes is how much text one goroutine decodes at a time.
-	blockBytes = 1 << 20
-	maxBlocks  = 16
-)
+// blockBytes is how much text one goroutine decodes at a time. The first block is the sample, which shows the dialect.
+const blockBytes, mostBlocks = 1 << 20, 16
+
+// openText returns a file as UTF-8, and the whole lines of its start.
+func openText(file io.Reader, from encoding.Encoding) (_ io.Reader, sample []byte, err error) {
+	raw := bufio.NewReader(file)
+	if magic, _ := raw.Peek(2); string(magic) != "\x1f\x8b" {
+		file = raw
+	} else if file, err = gzip.NewReader(raw); err != nil {
+		return nil, nil, err
+	}
+	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(cmp.Or(from, encoding.Nop).NewDecoder())), blockBytes)
+	if sample, _ = text.Peek(blockBytes); bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
+		text = bufio.NewReaderSize(macLines{text}, blockBytes)
+	}
+	if sample, err = text.Peek(blockBytes); errors.Is(err, io.EOF) {
+		return text, sample, nil
+	}
+	return text, sample[:cmp.Or(bytes.LastIndexByte(sample, '\n')+1, len(sample))], err
+}
+
+// macLines reads text whose lines end in a bare CR, as Excel's Macintosh CSV has them.
+type macLines struct{ source io.Reader }
+
+func (m macLines) Read(into []byte) (int, error) {
+	n, err := m.source.Read(into)
+	return copy(into, bytes.ReplaceAll(into[:n], []byte("\r"), []byte("\n"))), err
+}
 
 // block is some whole records of a file, and what they were decoded into.
 type block struct {
+	file        string
 	text        []byte
 	linesBefore int
-	readings    dealt
-	decode      func(*block)
-	findings
+	// data holds the key and then the value of each of records.
+	data    []byte
+	records []blockRecord
+	Report
+	// refusal is the first reason to save nothing. footer becomes one if data follows it, or none came before it.
+	refusal, footer error
+	hasData         bool
+	// leftOut counts the rows and cells that were left out on purpose, by what they are.
+	leftOut map[string]int
 }
 
-// format is how the readings of a file are decoded.
-type format struct {
-	// cut returns the length of the whole records at the start of text.
-	cut func(text []byte) int
-	// newDecoder returns a function that one goroutine at a time may call.
-	newDecoder func() func(*block)
-	// guessed is set if a later record can show that earlier ones were misread.
-	guessed bool
+// report counts a row or a cell as malformed, or refuses the file if the cause is an ambiguity.
+func (b *block) report(line int, cause error) {
+	if isAmbiguous(cause) {
+		b.refusal = cmp.Or(b.refusal, fmt.Errorf("line %d: %w", line, cause))
+	} else {
+		b.add(1, fmt.Sprintf("%s, line %d: %v", b.file, line, cause))
+	}
 }
 
-func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
-
-// loadBlocks takes a file's readings in order. It sends none of them until the whole file has borne out
-// the format's guesses and its own checksum, and gives them up if it does not.
-func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) error {
-	im.sender.startFile()
-	decoder := blockDecoder{format: f, streams: len(im.sender.streams), blocks: make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))}
-	reader := blockReader{source: text, cut: f.cut}
-	var rest *spool
-	defer func() {
-		if rest != nil {
-			rest.discard()
+// loadBlocks decodes up to so many blocks of a file side by side, and holds what they have in the file's order.
+// cut returns the length of the whole records at the start of some text.
+func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]byte) int, most int, decode func(*block)) error {
+	scanner := bufio.NewScanner(text)
+	scanner.Buffer(make([]byte, blockBytes), blockBytes)
+	scanner.Split(func(data []byte, atEOF bool) (end int, token []byte, _ error) {
+		if end = len(data); end == 0 || !atEOF && end < blockBytes {
+			return 0, nil, nil
+		} else if !atEOF {
+			end = cut(data)
 		}
-	}()
-	for {
-		readings, readErr := decoder.next(&reader, &im.found)
-		im.sender.add(readings)
-		isFull, err := im.sender.isFull(), im.found.doubt
-		switch {
-		case err != nil || rest != nil || !f.guessed && !im.zipped:
-		case readErr != nil:
-			err = cmp.Or(im.checkEnd(readErr), im.found.marks.check())
-		case isFull:
-			if rest, err = newSpool(); err == nil {
-				err = decoder.checkRest(ctx, &reader, &im.found, rest, im.checkEnd)
+		return end, append(token, data[:end]...), nil
+	})
+	decoding, ctx := errgroup.WithContext(ctx)
+	decoding.SetLimit(most)
+	all, turn := block{leftOut: map[string]int{}}, make(chan error, 1)
+	for turn <- nil; ctx.Err() == nil && scanner.Scan() && scanner.Err() == nil; all.linesBefore += bytes.Count(scanner.Bytes(), []byte("\n")) {
+		b, earlier, done := &block{file: im.file, text: scanner.Bytes(), linesBefore: all.linesBefore, leftOut: map[string]int{}}, turn, make(chan error, 1)
+		turn = done
+		decoding.Go(func() (err error) {
+			defer func() { done <- err }()
+			if decode(b); <-earlier != nil {
+				return context.Canceled
+			} else if b.hasData {
+				b.refusal = cmp.Or(b.refusal, all.footer)
 			}
-		}
-		if err != nil {
-			im.sender.dropFile()
-			im.found = findings{}
-			return err
-		}
-		if isFull {
-			err = im.sender.flush(ctx, false)
-		}
-		if err = cmp.Or(ctx.Err(), err); err != nil || errors.Is(readErr, io.EOF) {
-			return err
-		}
-		if readErr != nil {
-			return readErr
-		}
+			all.footer, all.hasData = cmp.Or(all.footer, b.footer), all.hasData || b.hasData
+			all.add(b.Malformed, b.Problems...)
+			for what, count := range b.leftOut {
+				all.leftOut[what] += count
+			}
+			all.refusal = cmp.Or(b.refusal, im.hold(b))
+			return all.refusal
+		})
 	}
+	interrupted, _ := ctx.Err(), decoding.Wait()
+	if scanner.Err() != nil {
+		interrupted = fmt.Errorf("the file cannot be read to its end, or has a row of over 1 MiB after line %d: %w", all.linesBefore, scanner.Err())
+	} else if !all.hasData {
+		interrupted = cmp.Or(interrupted, all.footer)
+	}
+	if err := cmp.Or(all.refusal, interrupted); err != nil {
+		return err
+	}
+	im.report.add(all.Malformed, all.Problems...)
+	for _, what := range slices.Sorted(maps.Keys(all.leftOut)) {
+		im.note("left out %d %s", all.leftOut[what], what)
+	}
+	return nil
 }
 
-// checkEnd fails if a read's error leaves the text before it unproved.
-func (im *Importer) checkEnd(readErr error) error {
-	if !im.zipped || readErr == nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, errAfterGzip) {
-		return nil
+// lineProtocolLine matches a line that has a measurement, tags and a field.
+var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
+
+func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
+	if o := im.options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable {
+		return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --column, --sensor-columns, --time-columns and --ignore are only for CSV")
+	} else if len(o.Constants) > 0 {
+		im.note("line protocol names its own sensors, so --plant, --line, --device, --sensor and --set were not applied")
 	}
-	return fmt.Errorf("%w; it has not passed gzip's check, so none of it was saved; import a good copy, or unzip it and check what is left", readErr)
-}
-
-// blockDecoder decodes blocks side by side.
-type blockDecoder struct {
-	format
-	streams int
-	blocks  []block
-}
-
-// next returns the readings of some blocks, which are valid until the next call, and adds to found what
-// they showed. The last ones come with an error.
-func (d *blockDecoder) next(reader *blockReader, found *findings) (readings []*dealt, readErr error) {
-	var decoding sync.WaitGroup
-	filled := 0
-	for ; filled < len(d.blocks) && readErr == nil; filled++ {
-		b := &d.blocks[filled]
-		if b.decode == nil {
-			b.text, b.decode = make([]byte, blockBytes), d.newDecoder()
+	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{}}
+	for i, definition := range im.definitions {
+		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
+		switch definition.Kind {
+		case client.SeriesTable:
+			table.Kind, table.QualityCodes = catalog.SeriesTable, cmp.Or(im.options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
+		case client.TextTable:
+			table.Kind, table.Columns = catalog.SeriesTable, []catalog.Column{catalog.ValueColumn: {Type: types.Text}}
+			tables.Tables[strings.TrimPrefix(table.Name, catalog.TextPrefix)].Text = table.ID
+		case client.Setting, client.Retention, client.Sequence:
+			continue
 		}
-		b.linesBefore, b.findings = reader.lines, findings{}
-		b.readings.reset(d.streams)
-		b.text, readErr = reader.next(b.text[:blockBytes])
-		decoding.Go(func() { b.decode(b) })
+		tables.Tables[table.Name] = table
 	}
-	decoding.Wait()
-	for i := range filled {
-		found.merge(&d.blocks[i].findings)
-		readings = append(readings, &d.blocks[i].readings)
-	}
-	return readings, readErr
-}
-
-// checkRest fails if the rest of a file puts it in doubt. Otherwise reader goes on where it was, from the spool.
-func (d *blockDecoder) checkRest(ctx context.Context, reader *blockReader, before *findings, rest *spool, checkEnd func(error) error) error {
-	ahead := blockReader{source: io.TeeReader(reader.source, rest), cut: reader.cut, rest: bytes.Clone(reader.rest), lines: reader.lines}
-	var found findings
-	found.merge(before)
-	for readErr := error(nil); readErr == nil; {
-		_, readErr = d.next(&ahead, &found)
-		if err := cmp.Or(ctx.Err(), checkEnd(readErr), found.doubt); err != nil {
-			return err
+	now := time.Now().UnixMicro()
+	return im.loadBlocks(ctx, text, lineproto.WholeEntries, mostBlocks, func(b *block) {
+		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.options.Precision, Now: now})
+		for _, bad := range batch.FirstMalformed {
+			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
 		}
-	}
-	again, err := rest.replay()
-	// Whatever ended the source ends it again.
-	reader.source = io.MultiReader(again, reader.source)
-	return cmp.Or(err, found.marks.check())
-}
-
-// blockReader cuts text between records.
-type blockReader struct {
-	source io.Reader
-	cut    func([]byte) int
-	// rest has been read, and belongs to the next block.
-	rest  []byte
-	lines int
-}
-
-// next returns a block in buffer. The last one comes with an error.
-func (r *blockReader) next(buffer []byte) (_ []byte, err error) {
-	size := copy(buffer, r.rest)
-	for size < len(buffer) && err == nil {
-		var n int
-		n, err = r.source.Read(buffer[size:])
-		size += n
-	}
-	end := size
-	if !errors.Is(err, io.EOF) {
-		end = r.cut(buffer[:size])
-		if end == 0 && err == nil {
-			err = fmt.Errorf("the next line is longer than %d bytes", len(buffer))
+		b.Malformed = int64(batch.Malformed)
+		for _, from := range batch.Readings {
+			plant, line, device := from.Device.Names()
+			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value}
+			if from.Detail != nil {
+				to.Detail = *from.Detail
+			}
+			b.addReading(&to)
 		}
-	}
-	r.rest, r.lines = append(r.rest[:0], buffer[end:size]...), r.lines+bytes.Count(buffer[:end], []byte("\n"))
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("the file cannot be read after line %d: %w", r.lines, err)
-	}
-	return buffer[:end], err
+	})
 }

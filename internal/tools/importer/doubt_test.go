@@ -34,18 +34,18 @@ func TestEachValueGetsItsSensorAndTimeOrNothingIsSaved(t *testing.T) {
 		{"time,tag,value,unit\n2025-03-14 06:00,flow,1,l\n2025-03-14 06:01,flow,2,l\n2025-03-14 06:00,heat,9,C\n", both + "; heat 2025-03-14 06:00=9", nil},
 		{"time,value,flow\n2025-03-14 06:00,5,1\n2025-03-14 06:01,6,2\n", both, func(o *importer.Options) { o.SensorColumns = []string{"flow"} }},
 		{"timestamp,flow\n250314060000,1\n250314060100,2\n", "--date-order ymd", nil},
-		{"timestamp,flow\n250314060000,1\n250314060100,2\n", both, func(o *importer.Options) { o.DateOrder = importer.YearFirst }},
+		{"timestamp,flow\n250314060000,1\n250314060100,2\n", both, func(o *importer.Options) { o.DateOrder = "ymd" }},
 		{"timestamp,flow\n25-03-14 06:00,1\n", "--date-order ymd", nil},
 		{"timestamp,flow\n20250314_0600,1\n20250314060100000,2\n", both, nil},
 		{"timestamp,flow\n2025031406,1\n", "flow 2025-03-14 06:00=1", nil},
 		{"timestamp,flow\n1741932000,1\n1741932060,2\n", both, nil},
 		{"timestamp,flow\n133864056000000000,1\n133864056600000000,2\n", "--epoch windows", nil},
-		{"timestamp,flow\n133864056000000000,1\n133864056600000000,2\n", both, func(o *importer.Options) { o.Epoch = importer.WindowsEpoch }},
+		{"timestamp,flow\n133864056000000000,1\n133864056600000000,2\n", both, func(o *importer.Options) { o.Epoch = "windows" }},
 		{"timestamp,flow\n795247200,1\n", "--epoch unix", nil},
-		{"timestamp,flow\n795247200,1\n", "flow 1995-03-15 06:00=1", func(o *importer.Options) { o.Epoch = importer.UnixEpoch }},
+		{"timestamp,flow\n795247200,1\n", "flow 1995-03-15 06:00=1", func(o *importer.Options) { o.Epoch = "unix" }},
 		{"\"Date Time, GMT+00:00\",flow\n2025-03-14 06:00,1\n2025-03-14 06:01,2\n", both, nil},
 		{"Mar 14 2025 06:00,1\nMar 14 2025 06:01,2\n", "--column", nil},
-		{"time,flow,quality\n2025-03-14 06:00,1,192\n2025-03-14 06:00:30,-9999,0\n2025-03-14 06:00:40,-9999,24\n2025-03-14 06:01,2,64\n", both, nil},
+		{"time,flow,quality\n2025-03-14 06:00,1,192\n2025-03-14 06:00:30,-9999,0\n2025-03-14 06:00:40,-9999,24\n2025-03-14 06:01,2,64\n", both, classic},
 		{"time,flow,quality\n2025-03-14 06:00,1,0\n2025-03-14 06:01,2,0\n", both, nil},
 		{"date,hour,flow\n2025-03-14,6,1\n2025-03-15,7,2\n", "flow 2025-03-14 06:00=1; flow 2025-03-15 07:00=2", nil},
 		{"year,month,day,hour,minute,flow\n2025,3,14,6,0,1\n2025,3,14,6,1,2\n", both, nil},
@@ -62,7 +62,7 @@ func TestEachValueGetsItsSensorAndTimeOrNothingIsSaved(t *testing.T) {
 		{"time,v\n2025-10-26 01:30,1\n2025-10-26 02:00,2\n2025-10-26 02:30,3\n2025-10-26 02:00,4\n2025-10-26 02:30,5\n2025-10-26 03:00,6\n", night, inBerlin},
 		{"time,v\n2025-10-26 03:00,6\n2025-10-26 02:30,5\n2025-10-26 02:00,4\n2025-10-26 02:30,3\n2025-10-26 02:00,2\n2025-10-26 01:30,1\n", night, inBerlin},
 		{"time,v\n2025-10-26 01:30,1\n2025-10-26 02:30,2\n", "--repeated-hour", inBerlin},
-		{"time,v\n2025-10-26 02:30,2\n", "v 2025-10-26 00:30=2", func(o *importer.Options) { o.Zone, o.RepeatedHour = berlin, importer.FirstHour }},
+		{"time,v\n2025-10-26 02:30,2\n", "v 2025-10-26 00:30=2", func(o *importer.Options) { o.Zone, o.RepeatedHour = berlin, "first" }},
 		{"time,v\n2025-03-30 01:30,1\n2025-03-30 02:30,2\n", "--time-zone", inBerlin},
 		{"air,probe=a1 heat=21.5 1741932000000000000\n", "--column", func(o *importer.Options) { o.Columns = map[string]string{"device": "probe"} }},
 	} {
@@ -82,7 +82,7 @@ func TestEachValueGetsItsSensorAndTimeOrNothingIsSaved(t *testing.T) {
 func TestWhatCannotBeKeptIsNotCountedAsSaved(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	report, err := load(t, cluster, "time,parts\n1741932000000000001,1\n1741932000000000002,1\n", forDevice("close"))
-	if err != nil || report.Saved != 1 || report.Repeated != 1 || !report.TimesRounded {
+	if err != nil || report.Saved != 1 || report.Repeated != 1 {
 		t.Errorf("times a nanosecond apart gave %+v, %v", report, err)
 	}
 	report, err = load(t, cluster, "time,count,quality\n2025-03-14,9007199254740993,Good\n2025-03-15,-9999,Bad\n2025-03-16,1,Good\n", forDevice("odd"))
@@ -107,7 +107,7 @@ func TestWhatCannotBeKeptIsNotCountedAsSaved(t *testing.T) {
 		fmt.Fprintf(&file, "%d,machine %d,1\n", 1_700_000_000+row, row/rows)
 	}
 	report, err = load(t, cluster, file.String(), forDevice("late"))
-	if err != nil || report.Saved != rows || !strings.Contains(fmt.Sprint(report.Problems), "--column device") {
+	if report.Saved != 0 || !strings.Contains(fmt.Sprint(err), "--column device") {
 		t.Errorf("a second machine far down the file gave %+v, %v", report, err)
 	}
 }

@@ -1,9 +1,12 @@
 package importer
 
-// HoldAtMost makes batches small.
-func (im *Importer) HoldAtMost(readings, bytes int) {
-	im.sender.mostReadings, im.sender.mostBytes = readings, bytes
-}
+// HoldAtMost makes the importer spool early.
+func (im *Importer) HoldAtMost(bytes int) { im.heldBytes = bytes }
 
-// Held returns how many readings wait for their batch to fill.
-func (im *Importer) Held() int { return im.sender.held }
+// Held returns how many bytes of readings are in memory.
+func (im *Importer) Held() (bytes int) {
+	for _, each := range im.series {
+		bytes += len(each.data)
+	}
+	return bytes
+}

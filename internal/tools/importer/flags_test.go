@@ -3,7 +3,6 @@ package importer_test
 import (
 	"testing"
 
-	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/importer"
 )
 
@@ -20,19 +19,7 @@ func TestAFlagOverridesEachGuessAboutRowsAndTimes(t *testing.T) {
 		reading{timed("2024-04-13 03:00-05:00"), "v 08:00=1", func(o *importer.Options) { o.Offsets = true }},
 		reading{timed("2024-10-27 02:00", "2024-10-27 02:00"), "v 00:00=1; v 01:00=1", func(o *importer.Options) {
 			inZone("Europe/Berlin")(o)
-			o.RepeatedHour = importer.BothHours
+			o.RepeatedHour = "both"
 		}},
 	)
-	cluster, options := nodetest.Start(t, 1), forDevice("d")
-	options.SingleHeader = true
-	if report, err := load(t, cluster, "time,v\n"+row+"Lunch,soup\n2024-04-13 11:00,2\n", options); err != nil || report.Saved != 2 || report.Malformed != 1 {
-		t.Errorf("readings: %+v, %v", report, err)
-	}
-	if _, err := cluster.Connect(0).Exec(t.Context(), "CREATE TABLE pairs (a text, b text)"); err != nil {
-		t.Fatal(err)
-	}
-	options.Table, options.Constants = "pairs", nil
-	if report, err := load(t, cluster, "a,b\nb,a\na,b\nx,y\n", options); err != nil || report.Saved != 3 {
-		t.Errorf("rows: %+v, %v", report, err)
-	}
 }

@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
-	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
-	"shoal/internal/values/types"
 )
 
 // reading is a file, and what must become of it.
@@ -32,7 +30,7 @@ func expect(t *testing.T, timeFormat string, cases ...reading) {
 		report, err := load(t, cluster, c.file, options)
 		got := column(t, connection, `SELECT sensor || coalesce(to_char(ts, nullif($2, '')), '') || '=' || value FROM (
 			SELECT sensor, ts, value::text FROM readings WHERE device = $1 AND value <> 0
-			UNION ALL SELECT sensor, ts, quote_literal(value) FROM text_readings WHERE device = $1
+			UNION ALL SELECT sensor, ts, quote_literal(value) FROM text_readings WHERE device = $1 AND sensor NOT LIKE '%.quality'
 			UNION ALL SELECT sensor, ts, reason FROM rejected_readings WHERE device = $1) t ORDER BY sensor, ts`, fmt.Sprint(i), timeFormat)
 		message, refused := strings.CutPrefix(c.want, "!")
 		if refused && (got != "" || report.Saved != 0 || !strings.Contains(fmt.Sprint(err, report.Problems), message)) ||
@@ -52,11 +50,11 @@ func pastTheSample(row string) string {
 }
 
 func inZone(name string) func(*importer.Options) {
-	return func(o *importer.Options) { o.Zone, _ = types.LoadZone(name) }
+	return func(o *importer.Options) { o.Zone, _ = importer.ParseZone(name) }
 }
 
 func TestATimeIsReadAsItWasMeantOrRefused(t *testing.T) {
-	dayFirst := func(o *importer.Options) { o.DateOrder = importer.DayFirst }
+	dayFirst := func(o *importer.Options) { o.DateOrder = "dmy" }
 	var cases []reading
 	add := func(want string, adjust func(*importer.Options), cells ...string) {
 		for _, cell := range cells {
@@ -71,7 +69,7 @@ func TestATimeIsReadAsItWasMeantOrRefused(t *testing.T) {
 		"Wed Apr 03 2024 12:00:00 GMT+0200 (Central European Summer Time)", "2024-04-03 12:00:00 +0200 CEST", "2024-04-03T12:00+02:00[Europe/Berlin]",
 		"2024-04-03 12:00 Europe/Berlin", "2024-04-03 12:00:00 CEST", "Wed Apr  3 12:00:00 CEST 2024", "Wed, 03 Apr 2024 10:00:00 GMT", "April 3, 2024 at 10:00 am",
 		"03-Apr-24 10:00", "3APR2024:10:00:00", "2024-Apr-03 10:00", "2024/4/3 10:00", "2024.04.03 10:00:00,0", "20240403T100000Z", "20240403 10:00", "2024-04-03 1000",
-		"2024-04-03T05:00-05:00", "2024-04-03 05:00-05:00", "2024-04-03 05:00:00-05", "2024-04-03 10:00:00 UTC", "2024-04-03t10:00:00z")
+		"2024-04-03T05:00-05:00", "2024-04-03 05:00:00-05", "2024-04-03 10:00:00 UTC", "2024-04-03t10:00:00z")
 	add("!is not a time", nil, "2024-04-03 10:00 - 10:15", "2024-04-03 10:00-10:15", "2024-04-03 10:00:00-10:15:00", "2024-04-03 10:00-11:00", "2024-04-03 06:00-14:00",
 		"2024-04-03-10", "2024-04-03 10:00.5", "2024-04-03 10:00 ABC+2", "2024-04-03 10:00 PM AM", "24 3 Apr", "2024-04-03 10:00 +02:00 -03:00")
 	add("!--time-zone", nil, "2024-04-03 15:30 IST", "2024-04-03 18:00 CST")
@@ -84,26 +82,23 @@ func TestATimeIsReadAsItWasMeantOrRefused(t *testing.T) {
 	}
 	expect(t, " YYYY-MM-DD HH24:MI", append(cases,
 		reading{"time,v\n1710101200,1\n1710324000,0\n", "v 2024-03-10 20:06=1", dayFirst},
-		reading{"time,v\n" + hourly.String(), "v 2014-03-12 23:00=1", func(o *importer.Options) { o.DateOrder = importer.YearFirst }},
+		reading{"time,v\n" + hourly.String(), "v 2014-03-12 23:00=1", func(o *importer.Options) { o.DateOrder = "ymd" }},
 		reading{"time,v\n" + hourly.String(), "!--date-order", nil},
 		reading{"date,time,v\n2024-04-03,10:00 - 10:15,1\n", "!is not a time", nil},
 		reading{"date,time,v\n2024-04-03,,1\n2024-04-03,10:00,x\n2024-04-03,10:01,1e999\n2024-04-03,,0\n", "!is not a time", nil},
-		reading{"time,v\n2024-04-03 04:00-05:00,0\n2024-04-03 05:00-05:00,1\n", ten, nil},
+		reading{"time,v\n2024-04-03 04:00-05:00,0\n2024-04-03 05:00-05:00,1\n", "!--offsets", nil},
 		reading{"time,v\n2024-04-03 09:00-10:00,1\n2024-04-03 10:00-11:00,1\n", "!is not a time", nil},
 	)...)
 }
 
 func TestNoCellIsDroppedWithoutAWord(t *testing.T) {
 	const oee = "time,performance,quality\n2024-04-03,0.8,0.99\n"
-	sensors := func(names ...string) func(*importer.Options) {
-		return func(o *importer.Options) { o.SensorColumns = names }
-	}
 	expect(t, "",
 		reading{oee, "performance=0.8; quality=0.99", nil},
 		reading{oee, "quality=0.99", sensors("quality")},
 		reading{"time,status code\n2024-04-03,404\n", "status code=404", nil},
 		reading{"time,v,quality\n2024-04-03,1,192\n", "quality=192; v=1", sensors("v", "quality")},
-		reading{"time,v,quality\n2024-04-03,1,Bad\n", "quality='Bad'; v=bad", sensors("v", "quality")},
+		reading{"time,v,quality\n2024-04-03,1,Bad\n", "quality='Bad'; v=1", sensors("v", "quality")},
 		reading{"time,v,quality\n2024-04-03,1,Bad\n", "v=1", func(o *importer.Options) { o.Ignore = []string{"quality"} }},
 		reading{"time,v,quality\n2024-04-03,1,2150694912\n2024-04-04,2,0\n", "v=bad; v=2", nil},
 		reading{"time,sensor,value\n2024-04-03,alarm,Overheat\n2024-04-04,alarm,None\n2024-04-05,alarm,\n2024-04-06,alarm,-\n", "alarm='Overheat'; alarm='None'; alarm='-'", nil},
@@ -117,9 +112,8 @@ func TestNoCellIsDroppedWithoutAWord(t *testing.T) {
 	)
 	cluster := nodetest.Start(t, 1)
 	for note, file := range map[string]string{
-		`"quality"`: "time,tag,value,quality\n2024-04-03,a,1,0.9\n",
-		`"None"`:    "time,v,alarm\n2024-04-03,1,None\n",
-		`"shift"`:   "time,tag,value,shift\n" + pastTheSample("%d,b,0,\n") + "1710324000,b,0,late\n",
+		`"None"`:  "time,v,alarm\n2024-04-03,1,None\n",
+		`"shift"`: "time,tag,value,shift\n" + pastTheSample("%d,b,0,\n") + "1710324000,b,0,late\n",
 	} {
 		if report, err := load(t, cluster, file, forDevice("notes")); err != nil || !strings.Contains(fmt.Sprint(report.Notes), note) {
 			t.Errorf("no note has %s: %+v, %v", note, report, err)
@@ -134,39 +128,24 @@ func TestGuessesAreCheckedAgainstTheWholeFile(t *testing.T) {
 	expect(t, "",
 		reading{zeros + "1710324000;12,345\n", "!--decimal", nil},
 		reading{zeros + "1710324000;12.345\n", "!--decimal", nil},
-		reading{zeros + "1710324000;12,345\n1710324001;1,5\n", "v=12.345; v=1.5", nil},
-		reading{zeros + "1710324000;12.345\n1710324001;1.5\n", "v=12.345; v=1.5", nil},
+		reading{zeros + "1710324000;12,34\n1710324001;1,5\n", "v=12.34; v=1.5", nil},
+		reading{zeros + "1710324000;12,345\n1710324001;1,5\n", "!--decimal", nil},
 		reading{zeros + "1710324000;12.345\n1710324001;1,5\n", "!--decimal", nil},
 		reading{zeros + "1710324000;12,345\n", "v=12345", func(o *importer.Options) { o.Decimal = '.' }},
 		reading{"time\tv\n1600000000\t1.234\n" + pastTheSample("%d\t0\n") + "1710324000\t987,5\n", "!--decimal", nil},
 		reading{"time;v\n1710324000;1 234,567\n", "v=1234.567", nil},
 		reading{timeout, "!--mixed-sensors", nil},
-		reading{timeout, "a='I/O Timeout'; a=1.5", func(o *importer.Options) { o.Mixed = importer.SplitMixed }},
-		reading{timeout, "a='I/O Timeout'; a='1.5'", func(o *importer.Options) { o.Mixed = importer.TextMixed }},
+		reading{timeout, "a='I/O Timeout'; a=1.5", func(o *importer.Options) { o.Mixed = "split" }},
+		reading{timeout, "a='I/O Timeout'; a='1.5'", func(o *importer.Options) { o.Mixed = "text" }},
 		reading{good + "1710324000,1,0.97\n", "!--sensor-columns", nil},
 		reading{good + "1710324000,1,192\n", "!--quality-codes", nil},
-		reading{"time,v,quality\n1710324000,1,0\n", "v=bad", func(o *importer.Options) { o.QualityCodes = importer.ClassicCodes }},
+		reading{"time,v,quality\n1710324000,1,0\n", "v=bad", func(o *importer.Options) { o.QualityCodes = "da" }},
 		reading{dated("03.04.2024 10:00") + "03.13.2024 10:00;1\n", "!--date-order", nil},
 		reading{dated("01/01/2024 10:00") + "02/01/2024 10:00;1\n", "!--date-order", nil},
 		reading{"time;v\n13/03/2024;1\n14/03/2024;1\n03/04/2024;1\n03/15/2024;1\n", "!--date-order", nil},
 		reading{dated("2024-01-01 10:00") + "2024-03-31 02:30;1\n2024-03-31 04:00;1\n", "!--time-zone", inZone("Europe/Berlin")},
 		reading{"time,machine,tag,value\n" + pastTheSample("%d,m1,a,0\n") + "1710324000,m1,b,1\n1710324001,m2,b,2\n", "!--column device", nil},
 	)
-}
-
-func TestADoubtfulFileCostsOnlyItself(t *testing.T) {
-	cluster, options := nodetest.Start(t, 1), forDevice("d")
-	loader, err := importer.New(t.Context(), client.Target{cluster.SQLURL(0)}, options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := loader.Load(t.Context(), "first", strings.NewReader("time;v;quality\n1600000000;1;Good\n1600000001;2;Bad\n")); err != nil {
-		t.Fatal(err)
-	}
-	doubt := loader.Load(t.Context(), "second", strings.NewReader("time;v;w;quality\n1600000002;3;3;Bad\n"+pastTheSample("%d;0;0;Good\n")+"1710324000;1,234;0;Good\n"))
-	if report, err := loader.Finish(t.Context()); doubt == nil || err != nil || report.Saved != 1 || report.Rejected != 1 {
-		t.Errorf("got %+v, %v after %v", report, err, doubt)
-	}
 }
 
 func TestReadingsAreNamedByTheHeaderAboveThem(t *testing.T) {
@@ -176,11 +155,12 @@ func TestReadingsAreNamedByTheHeaderAboveThem(t *testing.T) {
 		"Zeit;Vorlauf;Druck\n;°C;bar", "Time (UTC);Vorlauf;Druck\nhh:mm;[degrees];[pascals]", "Zeitpunkt;Vorlauf;Druck\n;Grad;Hektopascal\n;Avg;Avg",
 		"Date;13/03/2024\nTime;Vorlauf;Druck", "Date;13/03/2024;10:00\nZeit;Vorlauf;Druck", "Device;Pump;Line;Three\n\nStart;2024-03-13 10:00\nZeit;Vorlauf;Druck",
 		"Date;March\nt;Vorlauf;Druck", ";Pump;Pump\nZeit;Vorlauf;Druck", "Export;Pump;North\nZeit;Vorlauf;Druck", "t;Vorlauf;Druck\ns;K;kPa",
-		"Serial;Date;Interval\n123;2024-03-13;60\n\nTime;Vorlauf;Druck", "Time;Vorlauf;Druck\nTime;°C;bar",
+		"Time;Vorlauf;Druck\nTime;°C;bar",
 	} {
 		cases = append(cases, reading{head + "\n" + first + ";60;2\n", both, nil})
 	}
 	expect(t, "", append(cases,
+		reading{"Serial;Date;Interval\n123;2024-03-13;60\n\nTime;Flow\n" + first + ";1\n", "!--header-line 4", nil},
 		reading{"Date,13/03/2024\nTime,Flow\n" + first + ",1\n", "Flow=1", nil},
 		reading{"Wann;Vorlauf\nOrt;Keller\n" + first + ";60\n", "!--column", nil},
 		reading{"Wann;Vorlauf\nOrt;Keller\n" + first + ";60\n", "Vorlauf=60", func(o *importer.Options) { o.Columns = map[string]string{"ts": "Wann"} }},
@@ -191,7 +171,7 @@ func TestReadingsAreNamedByTheHeaderAboveThem(t *testing.T) {
 		reading{"time,flow\n" + first + ",1\nZeit,Druck\n" + second + ",200\n", "!another header", nil},
 		reading{"time,101,102\n" + pastTheSample("%d,0,0\n") + "time,102,101\n" + second + ",200,2\n", "!another header", nil},
 		reading{"time,a\n" + pastTheSample("%d,0\n") + "time,b,a\n" + second + ",200\n", "!another header", nil},
-		reading{"time,a,b\n" + first + ",1,2\n\ufeffTime,a\n" + second + ",3\n", "a=1; a=3; b=2", nil},
+		reading{"time,a,b\n" + first + ",1,2\n\ufeffTime,a\n" + second + ",3\n", "!another header", nil},
 	)...)
 }
 
@@ -202,7 +182,7 @@ func TestOnlyATurnOfTheClockEndsTheFirstHour(t *testing.T) {
 	berlin := inZone("Europe/Berlin")
 	first := func(o *importer.Options) {
 		berlin(o)
-		o.RepeatedHour = importer.FirstHour
+		o.RepeatedHour = "first"
 	}
 	doubled := file("01:50,1", "02:10,2", "02:10,2", "02:40,3")
 	expect(t, " HH24:MI",

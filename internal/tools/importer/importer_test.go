@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"compress/gzip"
 	"fmt"
+	"io"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -22,13 +24,27 @@ import (
 func load(t *testing.T, cluster *nodetest.Cluster, file string, options importer.Options) (importer.Report, error) {
 	t.Helper()
 	options.Precision = lineproto.Precision(time.Nanosecond)
+	return loadAll(t, cluster, options, math.MaxInt, strings.NewReader(file))
+}
+
+// loadAll does what the command does, and holds so many bytes in memory.
+func loadAll(t *testing.T, cluster *nodetest.Cluster, options importer.Options, held int, files ...io.Reader) (importer.Report, error) {
+	t.Helper()
+	options.Precision = cmp.Or(options.Precision, lineproto.Precision(time.Second))
 	loader, err := importer.New(t.Context(), client.Target{cluster.SQLURL(0)}, options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	loadErr := loader.Load(t.Context(), "file", strings.NewReader(file))
-	report, err := loader.Finish(t.Context())
-	return report, cmp.Or(loadErr, err)
+	loader.HoldAtMost(held)
+	for i := 0; i < len(files) && err == nil; i++ {
+		if err = loader.Load(t.Context(), "file", files[i]); loader.Held() > held {
+			t.Errorf("%d bytes are held", loader.Held())
+		}
+	}
+	if err == nil {
+		err = loader.Save(t.Context(), func(int) {})
+	}
+	return loader.Close(), err
 }
 
 func forDevice(device string) importer.Options {
@@ -64,7 +80,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"american":      "TIMESTAMP, flow, note\n3/13/24 10:00 AM, 1.5, ok\n3/13/24 2:00 PM, \"1,234.25\", high\n",
 		"long":          "Value|Tag Name|Date Time\n1234.25|flow|2024-03-13T15:00:00+01:00\nN/A|flow|2024-03-13T12:00:00Z\n1.5|flow|13 Mar 2024 10:00",
 		"compact":       "ts,flow\n202403131000,1.5\n20240313140000,1234.25\n",
-		"epoch":         "ts,flow\n1710324000000,1.5\nts,flow\n1710338400,1234.25\n",
+		"epoch":         "ts,flow\n1710324000000,1.5\n1710338400,1234.25\n",
 		"line-protocol": "# export\nreadings,plant=p,line=l,device=line-protocol flow=1.5 1710324000000000000\nreadings,plant=p,line=l,device=line-protocol flow=1234.25 1710338400000000000",
 	} {
 		report, err := load(t, cluster, file, forDevice(name))
@@ -82,7 +98,7 @@ func TestAmbiguousFileNamesTheFlagAndSavesNothing(t *testing.T) {
 		"--time-zone":  "time,flow\n2024-01-02 10:00,1\n",
 		"--decimal":    "time;flow\n2024-01-02T10:00:00Z;1,234\n",
 		"--encoding":   "time,Durchflu\xdf\n2024-01-02T10:00:00Z,1\n",
-		"--column":     "flow,Zeit\n1,2024-01-02T10:00:00Z\n",
+		"--column":     "flow,Wann\n1,2024-01-02T10:00:00Z\n",
 	} {
 		options := forDevice("d")
 		options.Zone = nil
@@ -118,11 +134,11 @@ func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
 		// Most of the file lies inside quotes, and looks like rows.
 		fmt.Fprintf(&file, "%d,1,\"%s\"\n", 1_700_000_000-row, strings.Repeat("\n1700000001,1000,\"\"", 5))
 		if row%badRow == 0 {
-			file.WriteString("1700000002,1000,a 5\" pipe\n")
+			file.WriteString("1700000002,1000,\"a 5\" pipe\n")
 		}
 	}
 	cluster, options := nodetest.Start(t, 1), forDevice("d")
-	options.Streams = 3
+	options.Streams, options.SkipBadRows = 3, true
 	report, err := load(t, cluster, file.String(), options)
 	sum := column(t, cluster.Connect(0), "SELECT sum(value)::text FROM readings")
 	if err != nil || report.Saved != rows || sum != fmt.Sprint(rows) || len(report.Problems) != 2 ||
@@ -133,9 +149,9 @@ func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
 
 func TestBadRowsCostOnlyThemselves(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
-	single := forDevice("d")
-	single.SingleHeader = true
-	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,Inf,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", single)
+	skips := forDevice("d")
+	skipping(&skips)
+	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,Inf,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", skips)
 	problems := strings.Join(report.Problems, "\n")
 	if err != nil || report.Saved != 3 || report.Repeated != 1 || report.Rejected != 1 || report.Malformed != 4 ||
 		!strings.Contains(problems, `line 3: "yesterday" is not a time`) || !strings.Contains(problems, `line 4: a: "Inf"`) || !strings.Contains(problems, "line 5") {

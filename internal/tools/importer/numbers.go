@@ -1,154 +1,89 @@
 package importer
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/big"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"unicode"
+)
+
+var (
+	missingWords = []string{"", "-", "na", "n/a", "#n/a", "null", "none", "nan"}
+	// grouped matches a number whose thousands are set apart, once its decimal mark is a point.
+	grouped = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+|([ '’\x{a0}\x{202f}]\d{3})+)(\.\d*)?$`)
+	// numberWithUnit matches a cell such as "1.5 bar", which is a number that cannot be read, and not text.
+	numberWithUnit = regexp.MustCompile(`^[-+]?[\d.,]+ ?\D{1,8}$`)
+	swapMarks      = strings.NewReplacer(",", ".", ".", ",")
+	dropGrouping   = strings.NewReplacer(",", "", " ", "", "'", "", "’", "", "\u00a0", "", "\u202f", "")
 )
 
 // isMissing reports whether a cell says that there is no value.
 func isMissing(cell string) bool {
-	if len(cell) > 4 || len(cell) > 0 && cell[0] >= '0' && cell[0] <= '9' {
-		return false
-	}
-	switch strings.ToLower(cell) {
-	case "", "-", "na", "n/a", "#n/a", "null", "none", "nan":
-		return true
-	}
-	return false
+	return len(cell) <= 4 && !startsWithDigit(cell) && slices.Contains(missingWords, strings.ToLower(cell))
 }
 
-// These match a number whose thousands are set apart, by its decimal mark.
-var (
-	groupedWithPoint = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((,\d{3})+|([ '’\x{a0}\x{202f}]\d{3})+)(\.\d*)?$`)
-	groupedWithComma = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}((\.\d{3})+|([ '’\x{a0}\x{202f}]\d{3})+)(,\d*)?$`)
-)
+func startsWithDigit(cell string) bool { return cell != "" && cell[0]-'0' <= 9 }
 
-// decimalMark reads the numbers that have it.
-type decimalMark uint8
+func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
-const (
-	decimalPoint decimalMark = iota
-	decimalComma
-)
-
-func (m decimalMark) other() decimalMark { return decimalComma - m }
-
-// markOf returns the decimal mark of a number that has a point or a comma. If it could as well set the
-// thousands apart, as in 1,234, that is not certain.
-func markOf(cell string) (mark decimalMark, certain, found bool) {
-	last := strings.LastIndexAny(cell, ".,")
-	if last < 0 {
-		return 0, false, false
-	}
-	if cell[last] == ',' {
-		mark = decimalComma
-	}
-	before, after := strings.TrimLeft(cell[:last], "+-−"), cell[last+1:]
-	if strings.IndexByte(before, cell[last]) >= 0 {
-		return mark.other(), true, true
-	}
-	return mark, len(after) != 3 || len(before) > 3 || !isDigits(after) || !isDigits(before) || before[0] == '0', true
+func looksNumeric(cell string) bool {
+	return decimalMark('.').reads(cell) || decimalMark(',').reads(cell)
 }
 
-func isDigits(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+func isFraction(cell string) bool {
+	value, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
+	return err == nil && value != math.Trunc(value)
 }
 
-// decimalMarks holds, for each mark, a number that could only be read with it, and one that was read
-// with it though it could with the other.
-type decimalMarks struct {
-	shown, assumed [2]string
-	// suspect is set if an assumed number is in doubt even when no other contradicts it.
-	suspect [2]bool
+func isWord(cell string) bool {
+	return strings.ContainsFunc(cell, unicode.IsLetter) && !looksNumeric(cell) && !numberWithUnit.MatchString(cell)
 }
 
-func (d *decimalMarks) merge(later decimalMarks) {
-	for m := range d.shown {
-		d.shown[m], d.assumed[m], d.suspect[m] = cmp.Or(d.shown[m], later.shown[m]), cmp.Or(d.assumed[m], later.assumed[m]), d.suspect[m] || later.suspect[m]
-	}
-}
+// decimalMark is a point or a comma, and reads the numbers that have it.
+type decimalMark byte
 
-// check fails unless the numbers bear out the marks that were assumed.
-func (d *decimalMarks) check() error {
-	for m, cell := range d.assumed {
-		if cell != "" && (d.shown[decimalMark(m).other()] != "" || d.suspect[m] && d.shown[m] == "") {
-			return doubtf("%s could have a decimal mark or a thousands mark; say which with --decimal point or --decimal comma", cell)
-		}
-	}
-	return nil
-}
-
-// numberReader reads the numbers of a file, or of one of its columns.
+// numberReader holds the decimal mark of a file, or of one of its columns. Unless isShown, it is only the one that goes with the delimiter.
 type numberReader struct {
-	mark decimalMark
-	// guessed is set unless the user gave the mark. open says that the sample showed none, so that
-	// each number is read with the one that it has.
-	guessed, open bool
-	// Only a locale with decimal commas would set thousands apart with points, and its spreadsheets use semicolons.
-	semicolons bool
+	decimalMark
+	isShown bool
 }
 
-// newNumberReader takes the mark under which more of the sample can be read.
-func newNumberReader(sample []string, delimiter rune, decimal byte) numberReader {
-	r := numberReader{guessed: decimal == 0, semicolons: delimiter == ';'}
-	var votes [2]int
-	for _, cell := range sample {
-		if mark, certain, _ := markOf(cell); certain && mark.reads(cell) {
-			votes[mark]++
-		}
-	}
-	if decimal == ',' || r.guessed && votes[decimalComma] > votes[decimalPoint] {
-		r.mark = decimalComma
-	}
-	r.open = r.guessed && votes[decimalComma] == votes[decimalPoint]
-	return r
-}
-
-// markFor returns the mark to read a cell with, and notes in seen what the cell shows.
-func (r numberReader) markFor(cell string, seen *decimalMarks) decimalMark {
-	if !r.guessed {
-		return r.mark
-	}
-	own, certain, found := markOf(cell)
-	mark := r.mark
-	if found && r.open {
-		mark = own
-	}
+// newNumberReader takes the user's mark, or the one that most of the sample's numbers can only be read with.
+func newNumberReader(s *sheet, sample []string) numberReader {
+	points := count(sample, func(cell string) bool { return decimalMark('.').reads(cell) && !decimalMark(',').reads(cell) })
+	commas := count(sample, func(cell string) bool {
+		return strings.Contains(cell, ",") && decimalMark(',').reads(cell) && !decimalMark('.').reads(cell)
+	})
 	switch {
-	case !found:
-	case !certain:
-		seen.assumed[mark], seen.suspect[mark] = cmp.Or(seen.assumed[mark], cell), seen.suspect[mark] || r.semicolons || own == decimalComma
-	case seen.shown[own] == "" && own.reads(cell):
-		seen.shown[own] = cell
+	case s.Decimal != 0:
+		return numberReader{decimalMark(s.Decimal), true}
+	case commas > points || commas == points && s.delimiter == ';':
+		return numberReader{',', commas > points}
 	}
-	return mark
+	return numberReader{'.', points > commas}
 }
 
-// normalize returns a cell with a decimal point and no thousands marks. A cell in the
-// other style comes back as something that is not a number.
-func (m decimalMark) normalize(cell string) string {
-	cell = strings.Replace(cell, "−", "-", 1)
-	grouped, mark := groupedWithPoint, '.'
-	if m == decimalComma {
-		grouped, mark = groupedWithComma, ','
+// check fails for a number that the sample did not show how to read. Only 1.234 passes, in a file without semicolons.
+func (r numberReader) check(cell string) error {
+	if r.isShown || !strings.ContainsAny(cell, ".,") || r.decimalMark == '.' && !strings.Contains(cell, ",") || !looksNumeric(cell) || r.decimalMark == ',' && !decimalMark('.').reads(cell) {
+		return nil
 	}
-	dropGrouping := strings.ContainsFunc(cell, func(r rune) bool { return r != mark && r != '-' && (r < '0' || r > '9') }) && grouped.MatchString(cell)
-	return strings.Map(func(r rune) rune {
-		switch {
-		case r == mark:
-			return '.'
-		case dropGrouping && r != '-' && (r < '0' || r > '9'):
-			return -1
-		case r == '.':
-			return ','
-		}
-		return r
-	}, cell)
+	return ambiguous("the start of the file does not show whether %s has a decimal mark or a thousands mark; say which with --decimal point or --decimal comma", cell)
+}
+
+// normalize returns a number with a decimal point and no thousands marks. One in the other style comes back as no number.
+func (m decimalMark) normalize(cell string) string {
+	if cell = strings.Replace(cell, "−", "-", 1); m == ',' {
+		cell = swapMarks.Replace(cell)
+	}
+	if strings.ContainsAny(cell, ", '’\u00a0\u202f") && grouped.MatchString(cell) {
+		return dropGrouping.Replace(cell)
+	}
+	return cell
 }
 
 func (m decimalMark) reads(cell string) bool {
@@ -156,22 +91,17 @@ func (m decimalMark) reads(cell string) bool {
 	return err == nil
 }
 
-func (m decimalMark) read(cell string) (float64, error) {
-	text := cell
-	if m == decimalComma {
-		text = m.normalize(cell)
+func (m decimalMark) read(cell string) (value float64, err error) {
+	if m == '.' {
+		value, err = strconv.ParseFloat(cell, 64)
 	}
-	value, err := strconv.ParseFloat(text, 64)
-	if err != nil {
+	if m == ',' || err != nil {
 		value, err = strconv.ParseFloat(m.normalize(cell), 64)
 	}
-	switch {
-	case err == nil && !math.IsNaN(value) && !math.IsInf(value, 0):
+	if err == nil && !math.IsNaN(value) && !math.IsInf(value, 0) && !strings.Contains(cell, "_") {
 		return value, nil
-	case strings.EqualFold(cell, "true"):
-		return 1, nil
-	case strings.EqualFold(cell, "false"):
-		return 0, nil
+	} else if truth := slices.Index([]string{"false", "true"}, strings.ToLower(cell)); truth >= 0 {
+		return float64(truth), nil
 	}
 	return 0, fmt.Errorf("%q is not a finite number", cell)
 }
@@ -184,5 +114,3 @@ func (m decimalMark) isExact(cell string, value float64) bool {
 	whole, isWhole := new(big.Int).SetString(m.normalize(cell), 10)
 	return !isWhole || new(big.Float).SetInt(whole).Cmp(big.NewFloat(value)) == 0
 }
-
-func looksNumeric(cell string) bool { return decimalPoint.reads(cell) || decimalComma.reads(cell) }

@@ -2,225 +2,214 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"maps"
+	"io"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/quality"
 )
 
-// MixedSensors says what becomes of a sensor that has both words and numbers. It is also the flag's text.
-type MixedSensors string
-
-// The choices. With UnknownMixed, a word among numbers is malformed, and a number after a sample of words is a doubt.
-const (
-	UnknownMixed MixedSensors = ""
-	// SplitMixed saves each word as text, and each number as a number.
-	SplitMixed MixedSensors = "split"
-	// TextMixed saves the numbers of a sensor that starts with words as text.
-	TextMixed MixedSensors = "text"
-)
-
-// readingsLoader reads a sheet's rows as readings.
-type readingsLoader struct {
+// readingsDecoder reads a sheet's rows as readings. Each block has a copy.
+type readingsDecoder struct {
 	*layout
-	times    *timeReader
-	numbers  numberReader
-	hasTexts bool
-	// textTable is empty if the table has no companion for text.
-	textTable string
+	times   timeReader
+	numbers numberReader
+	codes   quality.Codes
+	// texts holds the sensors that have words and no number in the sample. With allText, every value is text.
+	texts                 map[string]bool
+	allText, hasTextTable bool
+	textTable             string
+	// steadyTexts is shared, and holds the text that each sensor has in each steady column, by their cellKey.
+	steadyTexts *sync.Map
+	// isBad holds the statuses of the block so far, in the place of a plant.
+	isBad map[cellKey]bool
 }
 
-func (im *Importer) newReadingsLoader(s *sheet, table client.Definition, columns []pgconn.FieldDescription, wanted []headings) (*readingsLoader, error) {
-	found, err := newLayout(s, &im.options, columns, wanted, table.Kind == client.TextTable)
-	if err != nil {
-		return nil, err
-	}
-	l := &readingsLoader{layout: found, hasTexts: slices.Contains(slices.Collect(maps.Values(found.texts)), true)}
-	if l.allText {
-		l.textTable = table.Name
-	} else if text := catalog.TextPrefix + table.Name; slices.Contains(im.definitions, client.Definition{Kind: client.TextTable, Name: text}) {
-		l.textTable = text
-	}
-	var times []string
-	for _, row := range s.sample {
-		times = append(times, l.timeText(row))
-	}
-	if l.times, err = newTimeReader(times, &im.options); err != nil {
-		return nil, err
-	}
-	l.numbers = newNumberReader(s.cells(l.values...), s.delimiter, im.options.Decimal)
-	if err := l.checkTimesDiffer(l.times); err != nil {
-		return nil, err
-	}
-	if l.quality >= 0 && !slices.Contains(l.values, l.quality) {
-		im.note("took the column %q for the readings' quality, and did not save it", s.headings[l.quality])
-	}
-	if len(l.unused) > 0 {
-		im.note("left out the columns %q", l.unused)
-	}
-	if len(s.units) > 0 {
-		im.note("took %q for units, and left them out", s.units)
-	}
-	im.report.TimesRounded = im.report.TimesRounded || slices.ContainsFunc(times, finerThanMicros.MatchString)
-	return l, nil
+type cellKey struct {
+	column int
+	client.Sensor
 }
 
-// newDecoder implements format.
-func (l *readingsLoader) newDecoder() func(*block) {
-	times := *l.times
-	return func(b *block) {
-		// Only a taker can fail, and this one does not.
-		_ = l.sheet.readRows(b.text, b.linesBefore, &b.findings, func(line int, cells []string, written *writtenRow) error {
-			l.take(b, &times, line, cells, written)
-			return nil
-		})
+func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) (err error) {
+	d := readingsDecoder{allText: im.has(client.TextTable, s.Table), codes: cmp.Or(s.QualityCodes, client.QualityCodes(im.definitions, s.Table)), steadyTexts: new(sync.Map)}
+	d.textTable = map[bool]string{false: catalog.TextPrefix}[d.allText] + s.Table
+	d.hasTextTable = im.has(client.TextTable, d.textTable)
+	if d.layout, err = newLayout(s, d.allText); err != nil {
+		return err
+	} else if err := d.learn(); err != nil {
+		return err
 	}
+	return im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
+		own := d
+		own.isBad = map[cellKey]bool{}
+		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
+	})
 }
 
-// checkRow says why no reading of a row can be saved.
-func (l *readingsLoader) checkRow(identity client.Sensor, cells []string, found *findings) error {
-	for i, position := range l.names {
-		if position >= 0 && identity[i] == "" {
-			return fmt.Errorf("the column %q is empty", l.sheet.headings[position])
-		}
-	}
-	for column, texts := range l.steady {
-		switch usual, known := texts[identity]; {
-		case isMissing(cells[column]):
-		case !known:
-			if err := found.noteLeftOut(leftOutKey{l.sheet.headings[column], identity}, cells[column]); err != nil {
-				return err
+// learn finds how the sample writes times and numbers, and which sensors have words. It fails if many rows of a wide sheet
+// share their device and time, since some column that was taken for a sensor must then tell them apart.
+func (d *readingsDecoder) learn() error {
+	var times, clashes []string
+	seen := map[client.Sensor]*row{}
+	d.texts = map[string]bool{}
+	for _, r := range d.sample {
+		key := d.identity(r)
+		for _, column := range d.values {
+			name, cell := d.sensorName(key, column), r.cell(column)
+			if isText, known := d.texts[name]; (isText || !known) && !isMissing(cell) {
+				d.texts[name] = isWord(cell)
 			}
-		case cells[column] != usual:
-			return otherSensorError(l.sheet.headings[column], usual, cells[column])
 		}
+		key[sensorColumn] = d.timeText(r)
+		if earlier := seen[key]; earlier != nil && slices.ContainsFunc(d.values, func(i int) bool { return r.cell(i) != earlier.cell(i) && r.cell(i) != "" && earlier.cell(i) != "" }) {
+			clashes = append(clashes, key[sensorColumn])
+		}
+		times, seen[key] = append(times, key[sensorColumn]), r
 	}
-	return nil
+	d.times, d.numbers = timeReader{Options: d.Options}, newNumberReader(d.sheet, d.cells(d.values...))
+	err := d.times.learn(times)
+	if err == nil && len(d.values) > 1 && d.SensorColumns == nil &&
+		4*count(clashes, func(text string) bool { read, err := d.times.read(text); return err == nil && read.repeat == 0 }) > len(d.sample) {
+		err = fmt.Errorf("many rows share a time, such as %q, so a column may be a device's number or a part of the time; "+
+			"give --column device=Heading or --time-columns, or name the sensors with --sensor-columns", clashes[0])
+	}
+	return err
 }
 
-func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []string, written *writtenRow) {
-	sensor := l.identity(cells)
-	at, err := times.read(l.timeText(cells))
+func (d *readingsDecoder) sensorName(identity client.Sensor, column int) string {
+	if d.wide {
+		return d.headings[column]
+	}
+	return identity[sensorColumn]
+}
+
+// takeRow fails only if the row has no time, or refuses the file. What else is wrong with it, it reports.
+func (d *readingsDecoder) takeRow(b *block, r *row) error {
+	text := d.timeText(r)
+	when, err := d.times.read(text)
+	// Before 1905 lie the days zero of spreadsheets, and numbers that only look like years, as in "13 Mar 1030".
+	if year := when.at/(365*24*3600e6) + 1970; err == nil && (year < 1905 && (!strings.Contains(text, ":") || dayZero.MatchString(text)) || year > 2200 && isDigits(text)) {
+		err = fmt.Errorf("%w, or lacks its date", errNoTime(text))
+	}
+	if err != nil {
+		return err
+	}
+	identity := d.identity(r)
+	if empty := slices.Index(identity[:], ""); empty >= 0 && d.names[empty] >= 0 {
+		b.report(r.line, fmt.Errorf("the column %q is empty", d.headings[d.names[empty]]))
+		return nil
+	}
+	for column, what := range d.leftOut {
+		if cell := r.cell(column); what != "" && !isMissing(cell) {
+			if b.leftOut[what]++; d.isSteady[column] {
+				err = cmp.Or(err, d.checkSteady(cellKey{column, identity}, cell))
+			}
+		}
+	}
+	for _, column := range d.values {
+		to := reading{table: d.Table, sensor: identity, when: when}
+		to.sensor[sensorColumn] = d.sensorName(identity, column)
+		if err := d.takeCell(b, r, column, &to); err != nil {
+			b.report(r.line, fmt.Errorf("%s: %w", d.headings[column], err))
+		}
+	}
+	return err
+}
+
+func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
+	earlier, seen := d.steadyTexts.Load(key)
+	if !seen {
+		for i, name := range key.Sensor {
+			key.Sensor[i] = strings.Clone(name)
+		}
+		earlier, _ = d.steadyTexts.LoadOrStore(key, strings.Clone(text))
+	}
+	if earlier == text {
+		return nil
+	}
+	return ambiguous("the column %[1]q has both %[2]q and %[3]q, which may be different devices or sensors; "+
+		"give --column device=%[1]q, --column sensor=%[1]q or --ignore %[1]q, or list it among --sensor-columns", d.headings[key.column], earlier, text)
+}
+
+// takeCell adds the reading in a column, and beside it the statuses that speak of it.
+func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (err error) {
+	var status string
+	for _, c := range d.statuses {
+		if key := (cellKey{c.column, client.Sensor{r.cell(c.column)}}); key.Sensor[0] != "" && (c.owner == column || c.owner < 0) {
+			if _, known := d.isBad[key]; !known && err == nil {
+				d.isBad[key], err = c.judge(d.headings[c.column], key.Sensor[0], d.codes)
+			}
+			if d.isBad[key] {
+				to.Reject = backend.RejectedBad
+			}
+			if !c.isSensor {
+				status = strings.TrimPrefix(status+", "+key.Sensor[0], ", ")
+			}
+		}
+	}
+	present, valueErr := d.readValue(b, r, column, to)
+	if err = cmp.Or(err, valueErr); err == nil && present {
+		err = d.add(b, to)
+	}
+	if status != "" && (present || to.Reject != "") && !d.allText {
+		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
+		err = cmp.Or(err, d.add(b, to))
+	}
+	return err
+}
+
+// readValue fills in a reading's number or text, if the cell has one.
+func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (present bool, err error) {
+	cell, name := r.cell(column), to.sensor[sensorColumn]
+	switch ofWords := d.texts[name]; {
+	case d.allText || ofWords && (d.Mixed == "text" || !looksNumeric(cell)):
+		to.Text, present = d.text(r, column)
+		to.IsText = true
+		return present, nil
+	case cell == "":
+		return false, nil
+	case isMissing(cell):
+		b.leftOut[`cells that say "`+cell+`"`]++
+		return false, nil
+	case ofWords && d.Mixed == "":
+		return false, ambiguous("the sensor %q starts with words, and has the number %s; give --mixed-sensors split to save its numbers as numbers, or --mixed-sensors text", name, cell)
+	}
+	switch to.number, err = d.numbers.read(cell); {
+	case d.numbers.check(cell) != nil:
+		err = d.numbers.check(cell)
+	case err == nil && !d.numbers.isExact(cell, to.number):
+		to.Detail = backend.Detail{IsText: true, Text: cell, Reject: backend.RejectedInexact}
+	case err != nil && isWord(cell) && (d.Mixed == "split" || to.Reject != ""):
+		to.Text, _ = d.text(r, column)
+		to.IsText, err = true, nil
+	case err != nil && isWord(cell):
+		err = fmt.Errorf("%w; --mixed-sensors split saves words as text", err)
+	}
+	return true, err
+}
+
+func (d *readingsDecoder) add(b *block, to *reading) error {
+	for _, text := range [...]string{to.sensor[0], to.sensor[1], to.sensor[2], to.sensor[3], to.Text} {
+		if len(text) > backend.MaxTextBytes || !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+			return fmt.Errorf("%.100q holds a NUL byte, is longer than %d bytes, or is not UTF-8 and needs the file's --encoding", text, backend.MaxTextBytes)
+		}
+	}
+	if to.IsText && !d.hasTextTable {
+		return fmt.Errorf("%q can only be kept as text, and %s has no companion for text", to.Text, d.Table)
+	} else if to.IsText {
+		to.table = d.textTable
+	}
+	err := keys.CheckNames(to.sensor[:]...)
 	if err == nil {
-		err = l.checkRow(sensor, cells, &b.findings)
+		b.addReading(to)
 	}
-	bad := false
-	if err == nil && l.quality >= 0 {
-		bad, err = l.qualities.isBad(cells[l.quality])
-	}
-	if err != nil {
-		b.report(line, err)
-		return
-	}
-	for _, position := range l.values {
-		cell := valueCell{trimmed: cells[position], text: cells[position]}
-		if present := cell.trimmed != ""; l.allText || l.hasTexts || l.options.Mixed == SplitMixed {
-			if cell.text, present = written.textAt(position, cell.trimmed); !present {
-				continue
-			}
-		} else if !present {
-			continue
-		}
-		cell.sensor = l.sensorName(cells, position)
-		sensor[sensorColumn] = cell.sensor
-		if slices.Equal(l.names[:], []int{0, 1, 2, 3}) && written.isExported() {
-			for i := range sensor {
-				sensor[i] = written.cell(i).text
-			}
-		}
-		if err := l.takeCell(b, sensor, at, cell, bad && l.marksBad && position != l.quality); err != nil {
-			b.report(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
-		}
-	}
-}
-
-// isText reports whether a cell is a text reading.
-func (l *readingsLoader) isText(sensor, cell string) (bool, error) {
-	ofWords := l.hasTexts && l.texts[sensor]
-	switch mixed := l.options.Mixed; {
-	case l.allText || ofWords && (mixed == TextMixed || !looksNumeric(cell)):
-		return true, nil
-	case mixed == SplitMixed:
-		return !isMissing(cell) && isWord(cell), nil
-	case ofWords:
-		return false, doubtf("the sensor %q starts with words, and has the number %s; give --mixed-sensors split to save its numbers as numbers, or --mixed-sensors text", sensor, cell)
-	}
-	return false, nil
-}
-
-// valueCell is a reading's value. It is judged by its trimmed form and its sensor's, and a text is saved as text.
-type valueCell struct{ sensor, trimmed, text string }
-
-func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, value valueCell, bad bool) error {
-	cell := value.trimmed
-	isText, err := l.isText(value.sensor, cell)
-	if !isText && cell == "" {
-		return nil
-	}
-	if !isText && isMissing(cell) {
-		b.noteMissing(cell)
-		return nil
-	}
-	if err = cmp.Or(err, checkNames(sensor)); err != nil {
-		return err
-	}
-	reading, table := flawedReading{sensor: sensor}, l.options.Table
-	if bad {
-		reading.Reject = backend.RejectedBad
-	}
-	if isText {
-		cell = value.text
-		table, err = l.textTable, checkText(cell)
-	} else {
-		mark := l.numbers.markFor(cell, &b.marks)
-		if reading.value, err = mark.read(cell); err != nil && isWord(cell) {
-			err = fmt.Errorf("%w; --mixed-sensors split saves words as text", err)
-		} else if err == nil && !mark.isExact(cell, reading.value) {
-			isText, reading.Reject = true, backend.RejectedInexact
-		}
-	}
-	reading.table = table
-	if isText {
-		reading.table, reading.IsText, reading.Text = l.textTable, true, cell
-	}
-	switch {
-	case err != nil:
-		return err
-	case reading.table == "":
-		return fmt.Errorf("%q can only be kept as text, and %s has no companion for text", cell, l.options.Table)
-	case reading.Reject != "":
-		b.readings.addFlawed(table, at, reading)
-	case isText:
-		b.readings.addText(table, sensor, at, cell)
-	default:
-		b.readings.addAt(table, sensor, at, reading.value)
-	}
-	return nil
-}
-
-func checkText(text string) error {
-	if len(text) > backend.MaxTextBytes || !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
-		return fmt.Errorf("a text reading must be UTF-8 with no NUL, of at most %d bytes", backend.MaxTextBytes)
-	}
-	return nil
-}
-
-func checkNames(sensor client.Sensor) error {
-	for _, name := range sensor {
-		if strings.IndexByte(name, 0) >= 0 {
-			return fmt.Errorf("the name %q holds a NUL byte", name)
-		}
-		if !utf8.ValidString(name) {
-			return fmt.Errorf("the name %q is not UTF-8 text; give the file's --encoding", name)
-		}
-	}
-	return keys.CheckNames(sensor[:]...)
+	return err
 }

@@ -38,16 +38,18 @@ func TestTitlesAndUnitsNameNoSensor(t *testing.T) {
 		"Time zone,UTC\nDate/Time,Temp °C":         "Temp °C=1",
 		"Sample time,60 s\nTime (UTC),Humidity %":  "Humidity %=1",
 		"Zeitzone,Europe/Berlin\nZeitstempel,T °C": "T °C=1",
-		"Time zone,UTC\nRecorded,Speed":            "Speed=1",
-		"Logger,Hall 3\nLogged,Temp °C":            "Temp °C=1",
-		"Location,Hall\n,Temp (°C)":                "Temp (°C)=1",
-		"Kessel,Nord\nGemessen,Druck [bar]":        "Druck [bar]=1",
+		"Time zone,UTC\nRecorded,Speed":            "!--header-line",
+		"Logger,Hall 3\nLogged,Temp °C":            "!--header-line",
+		"Location,Hall\n,Temp (°C)":                "!--header-line",
+		"Kessel,Nord\nGemessen,Druck [bar]":        "!--header-line",
+		"Kessel,Nord\n\nGemessen,Druck":            "Druck=1",
+		"timestamp,v\n,-":                          "v=1",
 		"Meter,Hall\nTime,kW":                      "kW=1",
-		"Date,March\nRecorded,Speed":               "Speed=1",
+		"Date,March\nRecorded,Speed":               "!--header-line",
 		"Date,Monday\nTimestamp,kW":                "kW=1",
-		"Date,Monday\n,Flow":                       "Flow=1",
-		"Unit,bar\nRecorded,Flow":                  "Flow=1",
-		"Period,Flow\nUTC,l/s":                     "Flow=1",
+		"Date,Monday\n,Flow":                       "!--header-line",
+		"Unit,bar\nRecorded,Flow":                  "!--header-line",
+		"Period,Flow\nUTC,l/s":                     "!--header-line",
 		"time,flow\nUTC,litres":                    "flow=1",
 		"Time,10 cm\n,°C":                          "10 cm=1",
 		"Time,Flow\nDescription,Main pump":         "Flow=1",
@@ -65,75 +67,7 @@ func TestTitlesAndUnitsNameNoSensor(t *testing.T) {
 "2024-04-13 10:00:00",0,12.5,"NAN"
 "2024-04-13 11:00:00",1,12.4,3
 `
-	expect(t, "", append(cases, reading{campbell, "BattV_Min=12.5; BattV_Min=12.4; RECORD=1; Wind=3", nil})...)
-}
-
-func TestAnOddQualityLeavesTheOthersTheirMeaning(t *testing.T) {
-	file := func(wide bool, qualities ...string) string {
-		text, row := "time,sensor,value,quality\n", "%d,v,1,%s\n"
-		if wide {
-			text, row = "time,v,quality\n", "%d,1,%s\n"
-		}
-		for i, quality := range qualities {
-			text += fmt.Sprintf(row, 1_710_324_000+i, quality)
-		}
-		return text
-	}
-	var cases []reading
-	for _, wide := range []bool{false, true} {
-		for odd, want := range map[string]string{"255": "1", "133": "1", "262336": "1", "262144": "bad", "-1": "bad", "2150694912": "bad"} {
-			cases = append(cases, reading{file(wide, "192", "192", "192", "0", odd), "v=1; v=1; v=1; v=bad; v=" + want, nil})
-		}
-		cases = append(cases, reading{file(wide, "192.0", "", "0.0"), "v=1; v=1; v=bad", nil}, reading{file(wide, "262336", "262168"), "v=1; v=bad", nil},
-			reading{file(wide, "0.0", "2150694912.0"), "v=1; v=bad", nil})
-	}
-	expect(t, "", append(cases,
-		reading{file(true, "192", "0", "0", "133"), "!--quality-codes", nil},
-		reading{"time,sensor,value,quality\n1600000000,v,1,255\n" + pastTheSample("%d,v,0,0\n") + "1710324000,v,1,192\n", "!--quality-codes", nil},
-	)...)
-}
-
-func TestASecondHeaderIsToldFromAnEvent(t *testing.T) {
-	const above, below = "2024-04-13 10:00,1,1\n", "\n2024-04-13 11:00,2,2\n"
-	var cases []reading
-	for _, header := range []string{",level,speed", ",temp,level", "Stamp,level,speed", "Recorded,level,speed", "Measured at,level,speed", ",level", "Start time,level"} {
-		for _, first := range []string{",flow,temp\n", "time,flow,temp\n"} {
-			cases = append(cases, reading{first + strings.Repeat(above, 60) + header + below, "!another header", nil})
-		}
-	}
-	expect(t, "", cases...)
-	cluster := nodetest.Start(t, 1)
-	for i, event := range []string{"Firmware update,v2", "Time changed,by user", "Door opened,north", "Restart,watchdog"} {
-		if report, err := load(t, cluster, "time,flow,temp\n"+above+event+below, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 4 || report.Malformed != 1 {
-			t.Errorf("%s: %+v, %v", event, report, err)
-		}
-	}
-	// These are as wide as the data, and so need the flag.
-	for i, event := range []string{"Door opened,north,by user", "Restart,watchdog,ok", ",offline,offline", "Power failure,mains,north"} {
-		options := forDevice(fmt.Sprint("wide", i))
-		options.SingleHeader = true
-		if report, err := load(t, cluster, "time,flow,temp\n"+above+event+below, options); err != nil || report.Saved != 4 || report.Malformed != 1 {
-			t.Errorf("%s: %+v, %v", event, report, err)
-		}
-	}
-}
-
-func TestRowsThatResembleTheHeaderAreSaved(t *testing.T) {
-	cluster := nodetest.Start(t, 1)
-	connection := cluster.Connect(0)
-	for i, file := range []string{"id,l1,l2,l3\n1,L1,L2,L3\n2,l2,l1,l3\nc,L2,L1,L3\n", "part,x,y\n1,X,X\n2,X,\n", "device,online,status\nd1,online,online\nd2,offline,off\n",
-		"status\nopen\nStatus\nclosed\n", "make,model,note\nx,y,z\nMake,Model,\n"} {
-		header, rows, _ := strings.Cut(file, "\n")
-		options := forDevice("")
-		options.Table, options.Constants = fmt.Sprint("t", i), nil
-		if _, err := connection.Exec(t.Context(), fmt.Sprintf("CREATE TABLE t%d (%s text)", i, strings.ReplaceAll(header, ",", " text,"))); err != nil {
-			t.Fatal(err)
-		}
-		report, err := load(t, cluster, file+file, options)
-		if err != nil || int(report.Saved) != 2*strings.Count(rows, "\n") || !strings.Contains(fmt.Sprint(report.Notes), "1 rows that repeat the header") {
-			t.Errorf("%q: %+v, %v", file, report, err)
-		}
-	}
+	expect(t, "", append(cases, reading{campbell, "BattV_Min=12.5; BattV_Min=12.4; Wind=3", nil})...)
 }
 
 func TestDatesOfEightDigitsMayBeOfAnyYear(t *testing.T) {

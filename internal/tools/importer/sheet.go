@@ -2,151 +2,151 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
-	"unicode"
-)
+	"unicode/utf8"
 
-const (
-	// maxTitleRows is how far down a file its header may be.
-	maxTitleRows = 50
-	// maxUnitRows is how many rows of units and the like may follow it.
-	maxUnitRows = 3
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/values/types"
 )
 
 // sheet is a CSV file whose header has been found.
 type sheet struct {
-	delimiter  rune
-	headerLine int
-	headings   []string
-	// sample holds the first rows under the header, and wider those that have one more cell than it.
-	sample, wider [][]string
-	// units holds the rows under the header that describe the columns.
-	units [][]string
-	// titles is nil in a sheet of rows, or if the user has said that there is one header.
-	titles *titles
-	// usual follows the headings, or is nil.
-	usual []usual
-	// time is the column of the times in a sheet of readings, and otherwise -1.
-	time int
-	// known holds the headings in lower case.
-	known map[string]bool
-	// headsNumbers is set if the headings name sensors of numbers, so that words below them are no readings.
-	headsNumbers bool
-	// sources holds the names that the sample's rows of data have.
-	sources map[source]bool
-	// unheaded counts the first columns that a header has no cell for.
-	unheaded int
-	// singleHeader is the user's word that no later row is another header.
-	singleHeader bool
-	// quotesAll is set if even the headings are all quoted. Such files quote their missing cells too.
-	quotesAll bool
-	// exported is nil unless the header is the one that COPY writes for the table. It marks the columns of text.
-	exported []bool
+	*Options
+	delimiter byte
+	header    *row
+	columns   []pgconn.FieldDescription
+	// headings has one for each column, which may be empty. preamble holds the titles above the header and the units below it.
+	headings []string
+	preamble []*row
+	// sample holds the first rows below the line headEnd. time is the column of the times in a sheet of readings, and otherwise -1.
+	sample        []*row
+	headEnd, time int
+	// quotesAll is set if even the headings are all quoted, as such files quote their missing cells too.
+	// isExport is set if the header is the one that COPY writes for the table.
+	quotesAll, isExport bool
 }
 
-// numberedRow is a row that is not empty, and its line.
-type numberedRow struct {
-	line  int
-	cells []string
-}
-
-func readSample(sample []byte, delimiter rune, most int) (rows []numberedRow) {
-	reader := newCSVReader(bytes.NewReader(sample), delimiter)
-	for range most {
-		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		cells = tidy(cells)
-		if err == nil && len(cells) > 0 {
-			line, _ := reader.FieldPos(0)
-			rows = append(rows, numberedRow{line, cells})
+func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) error {
+	o := &im.options
+	var columns []pgconn.FieldDescription
+	if !utf8.ValidString(sample) {
+		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
+	} else if err := im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
+		columns, err = client.Columns(ctx, connection, o.Table)
+		return err
+	}); err != nil {
+		return err
+	}
+	var names []string
+	for _, column := range columns {
+		names = append(names, column.Name)
+	}
+	choose, load := func(rows []*row) *candidate { return o.headerOfRows(rows, names) }, im.loadRows
+	if im.has(client.SeriesTable, o.Table) || im.has(client.TextTable, o.Table) {
+		timeHeading := cmp.Or(append([]string{o.Columns[names[timeColumn]]}, o.TimeColumns...)...)
+		choose, load, names = func(rows []*row) *candidate { return o.headerOfReadings(rows, timeHeading) }, im.loadReadings, append(names, statusName)
+	}
+	for _, name := range slices.Concat(slices.Collect(maps.Keys(o.Columns)), slices.Collect(maps.Keys(o.Constants)), []string{o.RowNumber}) {
+		if name != "" && !slices.Contains(names, name) {
+			return fmt.Errorf("a flag names the column %q, which the table %s does not have", name, o.Table)
 		}
 	}
-	return rows
-}
-
-// findSheet returns nil if no row could be the header. Unless the sheet is of readings, times is nil.
-func findSheet(sample []byte, wanted []headings, times headings, options *Options) (_ *sheet, err error) {
-	var header *candidate
-	if options.HeaderLine != 0 {
-		if header = headerAt(options.HeaderLine, sample, wanted, times); header == nil || times == nil && header.score == 0 {
-			return nil, fmt.Errorf("--header-line names line %d, where the first MiB has no header of the table's columns", options.HeaderLine)
-		}
-	} else if header = findHeader(sample, wanted, times); header != nil {
-		err = header.check(times)
-	}
+	header := findHeader(sample, o, choose)
 	if header == nil {
-		return nil, nil
+		return fmt.Errorf("no row near the top, or at --header-line, has headings for %s; add a header, or name the file's columns with --column, as in --column ts=Heading", o.Table)
+	} else if header.err != nil {
+		return header.err
 	}
-	s := &sheet{delimiter: header.delimiter, headerLine: header.rows[header.position].line, headings: header.cells(), time: -1, known: map[string]bool{}, singleHeader: options.SingleHeader}
-	for _, heading := range s.headings {
-		s.known[strings.ToLower(heading)] = heading != ""
+	s := newSheet(sample, header, o, columns)
+	if s.headEnd > header.line {
+		im.note("took the rows below the header, to line %d, for units", s.headEnd)
 	}
-	rows := readSample(sample, s.delimiter, len(sample))
-	if times != nil {
-		s.time = header.time
-		if !s.singleHeader {
-			s.noteTitles(sample, header.rows[:header.position])
-			s.titles.rows, s.titles.sample = header.rows[:header.position], rows
-		}
+	return load(ctx, s, text)
+}
+
+func newSheet(sample string, header *candidate, o *Options, columns []pgconn.FieldDescription) *sheet {
+	s := &sheet{Options: o, columns: columns, delimiter: header.delimiter, header: header.row, headings: header.cells, headEnd: header.line, time: header.time}
+	if header.data != nil && len(header.data.cells) > len(header.cells) {
+		s.headings, s.time = append([]string{""}, s.headings...), s.time+1
 	}
-	for _, row := range rows {
+	s.headings = append(slices.Clone(s.headings), make([]string, len(header.written)-len(header.cells))...)
+	for _, r := range sampleRows(sample, s.delimiter, 0, len(sample)) {
+		isUnits := header.data != nil && len(s.sample) == 0 && r.line < header.data.line && !slices.ContainsFunc(r.cells, looksNumeric) && !startsWithDigit(r.cell(s.time))
 		switch {
-		case row.line <= s.headerLine || s.isOwnHeader(row.cells):
-		case len(s.sample) > maxUnitRows && s.isOtherHeader(row.cells):
-		case len(row.cells) <= len(s.headings):
-			s.sample = append(s.sample, s.padded(row.cells))
-		case len(row.cells) == len(s.headings)+1:
-			s.wider = append(s.wider, row.cells)
+		case r.line < header.line || r.line > header.line && isUnits:
+			s.preamble, s.headEnd = append(s.preamble, r), max(s.headEnd, r.line)
+		case r.line > header.line && len(r.cells) <= len(s.headings) && !s.repeatsHeader(r) && (s.time < 0 || slices.ContainsFunc(r.cells, startsWithDigit) || looksLikeTime(r.cell(s.time))):
+			s.sample = append(s.sample, r)
 		}
 	}
-	return s, err
+	s.quotesAll = count(header.written, func(cell string) bool { _, quoted := unquote(cell); return quoted }) >= len(header.cells)
+	s.isExport = !s.quotesAll && header.line == 1 && slices.EqualFunc(header.written, columns, func(cell string, column pgconn.FieldDescription) bool {
+		return cell == column.Name || cell == client.Quote(column.Name)
+	})
+	return s
 }
 
-// nameRowNumbers adds a first heading if the rows have one cell more than the header, and
-// the times are one cell to the right of theirs. R writes its row names so.
-func (s *sheet) nameRowNumbers(times headings) {
-	position := times.find(s.headings)
-	if position < 0 || len(s.wider) == 0 || looksLikeTime(s.wider[0][position]) || !looksLikeTime(s.wider[0][position+1]) {
-		return
-	}
-	s.headings, s.unheaded = append([]string{""}, s.headings...), 1
-	for _, row := range s.sample {
-		s.wider = append(s.wider, s.padded(row))
-	}
-	s.sample, s.wider = s.wider, nil
-}
-
-// skipUnits sets aside the first rows if they have no number, and no digit for a time.
-func (s *sheet) skipUnits(time int) {
-	for len(s.units) < maxUnitRows && len(s.sample) > 1 {
-		row := s.sample[0]
-		if slices.ContainsFunc(row, looksNumeric) || strings.ContainsFunc(row[time], unicode.IsDigit) {
-			return
+// find returns the column that has the first of some names, or -1. It fails if a name fits two columns that differ.
+func (s *sheet) find(headings []string, names ...string) (int, error) {
+	for _, name := range names {
+		columns := matches(headings, name)
+		for _, other := range columns {
+			if slices.ContainsFunc(s.sample, func(r *row) bool { return r.cell(other) != r.cell(columns[0]) }) {
+				return 0, fmt.Errorf("%q could mean column %d, %q, or column %d, %q; give the heading exactly, with --column if need be, or rename one of them",
+					name, columns[0]+1, headings[columns[0]], other+1, headings[other])
+			}
 		}
-		s.units, s.sample = append(s.units, tidy(row)), s.sample[1:]
+		if columns != nil {
+			return columns[0], nil
+		}
 	}
+	return -1, nil
 }
 
-func (s *sheet) padded(cells []string) []string {
-	for len(cells) < len(s.headings) {
-		cells = append(cells, "")
+// findAll returns the columns whose headings a flag lists.
+func (s *sheet) findAll(listed ...string) (columns []int, err error) {
+	for _, name := range listed {
+		found := matches(s.headings, name)
+		if columns = append(columns, found...); found == nil {
+			return nil, fmt.Errorf("no column is headed %q; the header is %q", name, s.headings)
+		} else if _, several := s.find(s.headings, name); s.headings[found[0]] != s.headings[found[len(found)-1]] {
+			err = cmp.Or(err, several)
+		}
 	}
-	return cells
+	return columns, err
 }
 
-// cells returns the sample's cells in some columns, leaving out those that are empty.
-func (s *sheet) cells(columns ...int) []string {
-	var cells []string
-	for _, row := range s.sample {
+// locate returns where a column of the table is, or -1. Unless a flag gives its heading, that is among free, and is the
+// column's name or one of its usual ones.
+func (s *sheet) locate(name string, free []string, usual ...string) (column int, err error) {
+	if heading, given := s.Columns[name]; !given {
+		column, err = s.find(free, append([]string{name}, usual...)...)
+	} else if _, err = s.findAll(heading); err == nil {
+		column, err = s.find(s.headings, heading)
+	}
+	if _, constant := s.Constants[name]; err == nil && constant && column >= 0 {
+		err = fmt.Errorf("the file has its own %s, in the column %q; leave out the flag that sets it, or give --ignore %[2]q or --sensor-columns", name, s.headings[column])
+	}
+	return column, err
+}
+
+// cells returns the sample's cells in some columns, without those that are missing.
+func (s *sheet) cells(columns ...int) (cells []string) {
+	for _, r := range s.sample {
 		for _, column := range columns {
-			if !isMissing(row[column]) {
-				cells = append(cells, row[column])
+			if cell := r.cell(column); !isMissing(cell) {
+				cells = append(cells, cell)
 			}
 		}
 	}
@@ -157,5 +157,180 @@ func (s *sheet) cells(columns ...int) []string {
 func (s *sheet) mostly(column int, test func(cell string) bool) bool {
 	cells := s.cells(column)
 	cells = cells[:min(len(cells), maxTitleRows)]
-	return 2*len(slices.DeleteFunc(slices.Clone(cells), test)) < len(cells)
+	return 2*count(cells, test) > len(cells)
+}
+
+// isExported reports whether a row is as COPY writes one, so that all its spaces are data.
+func (s *sheet) isExported(r *row) bool {
+	return s.isExport && where(min(len(r.written), len(s.columns)), func(i int) bool {
+		return r.written[i] != strings.TrimSpace(r.written[i]) && types.Type(s.columns[i].DataTypeOID).Category() != types.StringCategory
+	}) == nil
+}
+
+// text returns a cell as a text, and whether there is one. Quotes keep its spaces.
+func (s *sheet) text(r *row, column int) (_ string, present bool) {
+	if column >= len(r.written) {
+		return "", false
+	}
+	text, quoted := unquote(r.written[column])
+	if !quoted && text != r.cell(column) && !s.isExported(r) {
+		text = r.cell(column)
+	}
+	return text, text != "" || quoted && !s.quotesAll
+}
+
+func (s *sheet) repeatsHeader(r *row) bool {
+	return slices.Equal(r.cells, s.header.cells) || len(r.cells) > 1 && slices.EqualFunc(r.cells, s.header.cells, strings.EqualFold)
+}
+
+// isOtherHeader reports whether a row names columns, and is not the sheet's header. A row of readings is asked only if it is no data.
+func (s *sheet) isOtherHeader(r *row) bool {
+	shared := sharedHeadings(r.cells, s.headings)
+	if s.time < 0 {
+		return !s.SingleHeader && shared >= 2 && 2*shared > len(r.cells) && !slices.ContainsFunc(r.cells, startsWithDigit)
+	}
+	return len(r.cells) > 1 && !slices.ContainsFunc(r.cells, isSurelyTime) && (shared >= 2 || timeHeadings(r.cells) != nil && !slices.ContainsFunc(r.cells[1:], isMissing))
+}
+
+// readRows passes a block's rows to take, which says why if one is no data. A file is one table, so such a row refuses it,
+// unless it is in a footer or a flag lets it be left out.
+func (s *sheet) readRows(b *block, take func(*row) error) {
+	for r := range splitRows(string(b.text), s.delimiter, b.linesBefore) {
+		err := r.err
+		switch {
+		case b.refusal != nil:
+			return
+		case r.line <= s.headEnd || len(r.cells) == 0 && (s.time >= 0 || !s.isExport || r.written[0] != `""`):
+			continue
+		case err != nil:
+		case len(r.cells) > len(s.headings):
+			err = fmt.Errorf("the row has %d cells, and the header has %d", len(r.cells), len(s.headings))
+		case len(r.written) == 1 && len(s.header.cells) > 1 && s.time < 0 || s.time < 0 && (s.repeatsHeader(r) || s.isOtherHeader(r)):
+			err = fmt.Errorf("%q is not a row of the table", r.cell(0))
+		default:
+			err = take(r)
+		}
+		if err != nil {
+			s.leaveOut(b, r, err)
+		} else {
+			b.refusal, b.hasData = cmp.Or(b.refusal, b.footer), true
+		}
+	}
+}
+
+func (s *sheet) leaveOut(b *block, r *row, cause error) {
+	const skipAdvice = "if another table starts here, cut the file, and otherwise mend the row or give --skip-bad-rows"
+	switch isOwn := s.repeatsHeader(r); {
+	case s.SingleHeader && (isOwn || slices.ContainsFunc(s.preamble, func(earlier *row) bool { return slices.Equal(earlier.cells, r.cells) })):
+		b.leftOut["rows that repeat the header, its titles or its units"]++
+		return
+	case isOwn:
+		cause = ambiguous("the header comes again, so the rows below it may be of another device; cut the file there, and import each part, or give --single-header if all of it is one table")
+	case s.isOtherHeader(r):
+		cause = ambiguous("another header starts here; cut the file there, and import each part, or give --header-line %d to leave out all above it", r.line)
+	case isAmbiguous(cause) || s.SkipBadRows || s.SingleHeader:
+	case startsWithDigit(r.cell(max(s.time, 0))):
+		cause = ambiguous("%w; "+skipAdvice, cause)
+	default:
+		b.footer = cmp.Or(b.footer, fmt.Errorf("line %d: %w; "+skipAdvice, r.line, cause))
+	}
+	b.report(r.line, cause)
+}
+
+// row is one record of CSV. encoding/csv cannot give it: that tells neither which cells were quoted nor what spaces they
+// had, and fails at a cell such as 5" pipe.
+type row struct {
+	// line is the first of the row, and end is its end in the text.
+	line, end int
+	// written holds the cells as the file has them. cells holds them unquoted and trimmed, without the empty ones at the end.
+	written, cells []string
+	// err is set for a line whose quotes make no sense.
+	err error
+}
+
+var errOpenQuote = errors.New("a quote is not closed")
+
+// splitRows yields the rows of some text. Each is valid until the next.
+func splitRows(text string, delimiter byte, linesBefore int) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for r, start := (row{line: linesBefore + 1}), 0; start < len(text); r.line, start = r.line+strings.Count(text[start:r.end], "\n"), r.end {
+			if r.split(text, delimiter); !yield(&r) {
+				return
+			}
+		}
+	}
+}
+
+// split reads the row at r.end. A quote opens a cell only at its start.
+func (r *row) split(text string, delimiter byte) {
+	r.written, r.cells, r.err = r.written[:0], r.cells[:0], nil
+	// Files that were joined keep their byte-order marks.
+	at := len(text) - len(strings.TrimPrefix(text[r.end:], "\ufeff"))
+	for more := true; more; at++ {
+		start, closed := at, -1
+		for at < len(text) && text[at] == ' ' {
+			at++
+		}
+		if r.err == nil && at < len(text) && text[at] == '"' {
+			if closed = closingQuote(text, at+1); closed == len(text) {
+				r.err, closed = errOpenQuote, -1
+			} else if after := strings.TrimLeft(text[closed+1:], " \r"); after != "" && after[0] != delimiter && after[0] != '\n' {
+				r.err, closed = errors.New("a quoted cell goes on after its closing quote"), -1
+			}
+		}
+		for at = max(at, closed); at < len(text) && text[at] != delimiter && text[at] != '\n'; {
+			at++
+		}
+		written := strings.TrimSuffix(text[start:at], "\r")
+		cell, _ := unquote(written)
+		r.written, r.cells, more = append(r.written, written), append(r.cells, strings.TrimSpace(cell)), at < len(text) && text[at] == delimiter
+	}
+	for r.end = min(at, len(text)); len(r.cells) > 0 && r.cells[len(r.cells)-1] == ""; {
+		r.cells = r.cells[:len(r.cells)-1]
+	}
+}
+
+func closingQuote(text string, at int) int {
+	for ; at < len(text) && (text[at] != '"' || strings.HasPrefix(text[at:], `""`)); at++ {
+		if text[at] == '"' {
+			at++
+		}
+	}
+	return at
+}
+
+func unquote(written string) (text string, quoted bool) {
+	if inner := strings.TrimSpace(written); len(inner) >= 2 && inner[0] == '"' && inner[len(inner)-1] == '"' {
+		return strings.ReplaceAll(inner[1:len(inner)-1], `""`, `"`), true
+	}
+	return written, false
+}
+
+// cell returns the cell in a column, which may be past the row's end, or -1.
+func (r *row) cell(column int) string {
+	if column < 0 || column >= len(r.cells) {
+		return ""
+	}
+	return r.cells[column]
+}
+
+// wholeRows returns the length of the whole rows at the start of text. Only a quoted cell can hold a line break.
+func (s *sheet) wholeRows(text []byte) int {
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	// A line that ends inside a cell has an odd number of quotes, or follows one that has.
+	end := 0
+	for line := range bytes.Lines(text) {
+		if bytes.Count(line, []byte(`"`))%2 == 1 {
+			break
+		}
+		end += len(line)
+	}
+	start := end
+	for r := range splitRows(string(text[start:]), s.delimiter, 0) {
+		if errors.Is(r.err, errOpenQuote) && end > 0 {
+			break
+		}
+		end = start + r.end
+	}
+	return end
 }

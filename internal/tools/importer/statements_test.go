@@ -32,7 +32,7 @@ func TestOddNamesStayNames(t *testing.T) {
 			"(plant text, line text, device text, %[1]s text, ts timestamptz, value float8, PRIMARY KEY (plant, line, device, %[1]s, ts))": {
 				"ts,sensor,value,quality\n2024-01-01," + quoted + ",1,Good\n2024-01-02," + quoted + ",2,Bad\n2024-01-02,NULL,NULL x,Bad\n",
 				"SELECT %[1]s || value FROM %[2]s UNION ALL SELECT %[1]s || value FROM %[3]s UNION ALL SELECT %[1]s || value FROM %[4]s ORDER BY 1", "NULLNULL x; " + odd + "1; " + odd + "2"},
-			"(plant text, line text, device text, %[1]s text)": {quoted + "\n" + quoted + "x\nb\n", "SELECT %[1]s FROM %[2]s", "b"},
+			"(plant text, line text, device text, %[1]s text)": {quoted + "\nb\n" + quoted + "x\n", "SELECT %[1]s FROM %[2]s", "b"},
 		} {
 			if _, err := connection.Exec(t.Context(), "DROP TABLE IF EXISTS "+client.Table(table)); err != nil {
 				t.Fatal(err)

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,384 +13,324 @@ import (
 	"shoal/internal/values/types"
 )
 
+// The shapes of a time. A cell that they do not describe is refused: SQL would make something of most
+// of them, but not what their writer meant.
+const (
+	weekdayShape = `(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\.?,? +)?`
+	monthShape   = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
+	dateShape    = `(\d{4}[-/.]\d{1,2}[-/.]\d{1,2}|\d{4} \d\d \d\d|\d{8}|\d{6}|\d{1,2}(?:[./-] ?| )\d{1,2}(?:[./-] ?| )(?:\d{4}|\d\d)|` +
+		`\d{1,4}[-/. ]*` + monthShape + `[-/., ]*(?:\d{4}|\d{1,2})|` + monthShape + `[-/. ]+\d{1,2}[-/., ]+(?:\d{4}|\d\d))`
+	colonShape  = `\d{1,2}:\d{1,2}(?::\d{1,2}(?:[.,]\d+)?)?`
+	compactDate = `((?:19[7-9]|20\d)\d(?:0[1-9]|1[0-2])(?:[0-2]\d|3[01]))`
+	zoneShape   = `( *[-+a-z].*)?$`
+)
+
 var (
+	dateThenClock = regexp.MustCompile(`(?i)^` + weekdayShape + dateShape + `(?:(?:,? +(?:at +|- )?|[,T_:])(` + colonShape +
+		`|\d{1,2}\.\d\d\.\d\d(?:[.,]\d+)?|\d\d-\d\d-\d\d|\d{4}|\d{6}(?:[.,]\d+)?)(?: ?([ap])(?:m\b|\. ?m\.))?)?` + zoneShape)
+	// reorderings bring other shapes into that one: the time of day first, what C's ctime writes, and times with no separators.
+	reorderings = []struct {
+		from *regexp.Regexp
+		to   string
+	}{
+		{regexp.MustCompile(`(?i)^(` + colonShape + `(?: ?[ap]m)?),? +(?:on )?` + weekdayShape + dateShape + zoneShape), "$2 $1$3"},
+		{regexp.MustCompile(`(?i)^` + weekdayShape + `(` + monthShape + ` +\d{1,2}) +(` + colonShape + `.*) +(\d{4})$`), "$1 $3 $2"},
+		{regexp.MustCompile(`^` + compactDate + `[ T_]?([01]\d|2[0-3])$`), "$1 $2:00"},
+		{regexp.MustCompile(`^` + compactDate + `[ T_]?(\d{6})(\d{3})$`), "$1 $2.$3"},
+		{regexp.MustCompile(`^(?:` + compactDate + `|(\d{6}))((?:[01]\d|2[0-3])[0-5]\d(?:[0-5]\d(?:\.\d+)?)?)$`), "$1$2 $3"},
+	}
+	// lacksYear matches a day and a month before what would be taken for a year, but is an hour.
+	lacksYear  = regexp.MustCompile(`(?i)^` + weekdayShape + `((\d\d?[-/.](\d\d?|[a-z]+)|[a-z]+[-/]\d\d?) \d\d$|(\d\d?|[a-z]+)[-/. ]+(\d\d?|[a-z]+)[-/. ]+\d\d?:\d\d:\d\d([^:]|$))`)
+	datePiece  = regexp.MustCompile(`\d+|[A-Za-z]+`)
+	spaces     = strings.NewReplacer("\u00a0", " ", "\u202f", " ", "\t", " ")
+	dateOrders = []string{"dmy", "mdy", "ymd"}
 	// unixTime matches seconds, or the same in ms, µs or ns.
 	unixTime = regexp.MustCompile(`^(\d{9,10})((?:\d{3}){0,3})(?:[.,](\d*))?$`)
-	// longCompact matches 2024031310, with or without minutes, seconds and milliseconds.
-	longCompact = regexp.MustCompile(`^((?:19[7-9]|20\d)\d)(0[1-9]|1[0-2])([0-2]\d|3[01])[ T_]?([01]\d|2[0-3])(?:([0-5]\d)(?:([0-5]\d)\.?(\d{3})?)?)?$`)
 	// spreadsheetDay matches the years from 1982 to 2064.
-	spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
-	// finerThanMicros matches a time whose digits go past what is stored.
-	finerThanMicros = regexp.MustCompile(`[.,]\d{6}0*[1-9]|^\d{16}0{0,2}[1-9]\d{0,2}$`)
-	timeOfDay       = regexp.MustCompile(`^\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[AaPp][Mm])?$`)
+	spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?( .*)?$`)
+	// offsetShape matches a distance east of UTC, and may end with a name that adds nothing to it. Odd minutes come only with seconds.
+	offsetShape = regexp.MustCompile(`(?i)^(?:UTC ?|GMT ?)?([-+]) ?(\d\d?)(?::?(00|30|45)|:(\d\d):(0[1-9]|[1-5]\d))?(?: [a-z]{3,5}| ?\([a-z ]+\)| ?\[[\w/+-]+\])?$`)
+	zoneName    = regexp.MustCompile(`^([A-Za-z]+(/[\w/+-]+)?|EST5EDT|CST6CDT|MST7MDT|PST8PDT)$`)
+	// sharedAbbreviations are each in wide use for zones that are hours apart.
+	sharedAbbreviations = []string{"ACT", "AMT", "AST", "BST", "CCT", "CST", "GST", "IST"}
 )
 
-// Epoch says what a time that is a number counts from. It is also the flag's text.
-type Epoch string
+// writtenTime is a time in its pieces. Its clock is one that SQL reads, or empty.
+type writtenTime struct{ date, clock, zone string }
 
-// The epochs. With UnknownEpoch, a number is a Unix time unless that would be before September 2001,
-// which is where the counts of other systems fall.
-const (
-	UnknownEpoch Epoch = ""
-	UnixEpoch    Epoch = "unix"
-	// WindowsEpoch counts 100 ns from 1601, as FILETIME and OPC UA do.
-	WindowsEpoch Epoch = "windows"
-)
-
-const microsFrom1601To1970 = 11_644_473_600_000_000
-
-// meanTimeEnd is in 1973, when no zone had an offset of odd minutes or seconds any more.
-const meanTimeEnd = 3 * 366 * types.Day
-
-// moment is what a cell's time means, in Unix microseconds.
-type moment struct {
-	at int64
-	// repeat is how much earlier the zone's clocks showed the same time, or 0.
-	repeat int64
-	// roundedUp says that the cell has a time just before at.
-	roundedUp bool
-	// cutDown says that it has one that SQL would round to the microsecond after.
-	cutDown bool
+func splitTime(text string) (writtenTime, bool) {
+	// The most usual shape is spared the regular expressions.
+	if len(text) >= 19 && text[4] == '-' && text[7] == '-' && (text[10] == ' ' || text[10] == 'T') && text[13] == ':' && text[16] == ':' && startsWithDigit(text[18:]) {
+		if zone := strings.TrimLeft(text[19:], ".0123456789"); zone == "" || zone == "Z" || zone[0] == '+' || zone[0] == '-' {
+			return writtenTime{text[:10], text[11 : len(text)-len(zone)], zone}, true
+		}
+	}
+	text = spaces.Replace(text)
+	m := dateThenClock.FindStringSubmatch(text)
+	if m != nil && (lacksYear.MatchString(text) || m[2] == "" && strings.HasPrefix(strings.TrimSpace(m[4]), "-")) {
+		m = nil
+	}
+	for i := 0; m == nil && i < len(reorderings); i++ {
+		if shape := reorderings[i]; shape.from.MatchString(text) {
+			m = dateThenClock.FindStringSubmatch(shape.from.ReplaceAllString(text, shape.to))
+		}
+	}
+	if m == nil {
+		return writtenTime{}, false
+	}
+	clock := strings.Replace(m[2], ",", ".", 1)
+	if len(clock) >= 4 && isDigits(clock[:4]) {
+		clock = strings.TrimSuffix(clock[:2]+":"+clock[2:4]+":"+clock[4:], ":")
+	} else if !strings.Contains(clock, ":") {
+		clock = strings.Replace(strings.ReplaceAll(clock, "-", "."), ".", ":", 2)
+	}
+	if m[3] != "" {
+		clock += " " + m[3] + "m"
+	}
+	return writtenTime{m[1], clock, strings.TrimSpace(m[4])}, true
 }
 
-// numberForm says what the cells of 9 to 19 digits in a column of times are.
-type numberForm uint8
+// dayOf returns the day that a date of dateShape means. The order counts only where the date's own form leaves it open.
+func dayOf(date, order string) (time.Time, bool) {
+	pieces := datePiece.FindAllString(date, -1)
+	if len(pieces) == 1 && len(date) >= 6 {
+		pieces = []string{date[:len(date)-4], date[len(date)-4 : len(date)-2], date[len(date)-2:]}
+	} else if len(pieces) != 3 {
+		return time.Time{}, false
+	}
+	day, month, year, layout := pieces[0], pieces[1], pieces[2], "2006 1 2"
+	if !isDigits(day) || order == "mdy" && isDigits(month) && len(day) < 4 {
+		day, month = month, day
+	} else if len(day) == 4 || order == "ymd" && (len(year) < 4 || isDigits(month)) {
+		day, year = year, day
+	}
+	if !isDigits(month) {
+		layout, month = "2006 Jan 2", month[:min(len(month), 3)]
+	}
+	if short, _ := strconv.Atoi(year); len(year) == 2 {
+		year = strconv.Itoa(types.NearestYear(short))
+	}
+	parsed, err := time.Parse(layout, year+" "+month+" "+day)
+	return parsed, err == nil
+}
 
-const (
-	// eitherForm is for a column whose sample had none, so that each is judged alone.
-	eitherForm numberForm = iota
-	countForm
-	// dateForm is a date and a time of day, written without separators.
-	dateForm
-)
+// plausibleOrders returns those under which a date is a day. A year of two digits comes first only if that day has come.
+// Two forms have a fixed custom: 03.04.2024 and 03-Apr-24 have the day first.
+func plausibleOrders(date string) []string {
+	if _, ok := dayOf(date, "dmy"); ok && (len(date)-strings.LastIndexByte(date, '.') == 5 || strings.ContainsFunc(date, unicode.IsLetter)) {
+		return dateOrders[:1]
+	}
+	return slices.DeleteFunc(slices.Clone(dateOrders), func(order string) bool {
+		day, ok := dayOf(date, order)
+		return !ok || order == "ymd" && !hasCome(day) && !strings.HasPrefix(date, day.Format("2006"))
+	})
+}
 
-// timeReader reads the times of one column.
+func hasCome(day time.Time) bool { return time.Until(day) < 24*time.Hour }
+
+// looksLikeTime reports whether a cell is a time under some choice of flags. Six digits alone are too often something else.
+func looksLikeTime(cell string) bool {
+	w, ok := splitTime(cell)
+	return ok && len(plausibleOrders(w.date)) > 0 && (len(cell) > 6 || !isDigits(cell)) || unixTime.MatchString(cell)
+}
+
+// isClock reports whether a cell would be a time of day after a date.
+func isClock(cell string) bool {
+	w, ok := splitTime("2000-01-01 " + cell)
+	return ok && w.clock != "" && (w.zone == "" || strings.Contains(cell, ":") && !strings.Contains(w.zone, " "))
+}
+
+func isSurelyClock(cell string) bool { return strings.Contains(cell, ":") && isClock(cell) }
+
+// isSurelyTime reports whether a cell has a date or a time of day that could be no number or name, as 1.8.10 could.
+func isSurelyTime(cell string) bool {
+	return isSurelyClock(cell) || len(cell) >= len("1/2/2024") && !looksNumeric(cell) && looksLikeTime(cell)
+}
+
+// ParseZone reads a zone as people and loggers write it: UTC+2 is east of UTC, although it is west to SQL.
+func ParseZone(name string) (*types.Zone, error) {
+	if m := offsetShape.FindStringSubmatch(name); m != nil {
+		if offset, _ := time.ParseDuration(m[1] + m[2] + "h0" + m[3] + m[4] + "m0" + m[5] + "s"); offset >= -12*time.Hour && offset <= 14*time.Hour {
+			return types.FixedZone(offset.Microseconds()), nil
+		}
+	} else if zone, err := types.LoadZone(name); err == nil && zoneName.MatchString(name) {
+		return cmp.Or(zone, types.FixedZone(0)), nil
+	}
+	return nil, fmt.Errorf("the time zone %q is neither a name such as Europe/Berlin nor an offset east of UTC such as +02:00", name)
+}
+
+// moment is what a time means, in Unix microseconds. repeat is how much earlier the zone's clocks showed the same time, or 0.
+type moment struct{ at, repeat int64 }
+
+// timeReader reads the times of one column. Each block has a copy.
 type timeReader struct {
-	// zone is nil if every time must name its own. asWritten ignores the zone that one names.
-	zone      *types.Zone
+	*Options
+	// asWritten ignores any zone.
 	asWritten bool
-	// order is the user's. Without one, orders are those that fit the sample.
-	order   DateOrder
-	orders  []DateOrder
-	epoch   Epoch
-	numbers numberForm
-	// westward is the offset that the times which may be spans have, or 0 if they are spans.
-	westward int64
-	// With spans, no time has a westward offset. With offsets, which is the user's word, none is a span.
-	spans, offsets bool
-	// anyYear is set for a column of days, whose cells are not expected to hold a time of day.
-	anyYear bool
-	// Rows often repeat the time of the one before, and nearly always its date and its offset.
-	lastText, lastDate, lastSpelled, lastZone string
-	last                                      moment
-	lastOffset                                int64
-	// The zone's offset is the same within a day of any time from steadyFrom to steadyUntil.
-	steadyFrom, steadyUntil int64
+	orders    []string
+	// numbersAreDates says that 2024031310 is a date and an hour, and no Unix time.
+	numbersAreDates bool
+	// Rows often repeat the time of the one before, and nearly always its date and its zone.
+	lastText, lastDate, lastZoneName string
+	last                             moment
+	lastDay, lastLength              int64
+	lastZone                         *types.Zone
 }
-
-// newTimeReader fails if the sample's times could be read in two ways.
-func newTimeReader(sample []string, options *Options) (*timeReader, error) {
-	return (&timeReader{zone: options.Zone}).learn(sample, options)
-}
-
-// newWallClockReader is for a type that holds a time as it is written.
-func newWallClockReader(sample []string, dataType types.Type, options *Options) (*timeReader, error) {
-	return (&timeReader{zone: types.FixedZone(0), asWritten: true, anyYear: dataType == types.Date}).learn(sample, options)
-}
-
-func (r *timeReader) learn(sample []string, options *Options) (_ *timeReader, err error) {
-	r.order, r.orders, r.epoch = options.DateOrder, []DateOrder{options.DateOrder}, options.Epoch
-	if r.numbers, err = findNumberForm(sample, options); err != nil {
-		return nil, err
-	}
-	var split []timeParts
-	var dates []shortDate
-	for _, text := range slices.Compact(slices.Clone(sample)) {
-		parts, _ := splitTime(text)
-		if date, short := parseShortDate(cmp.Or(parts.date, text)); short && (r.numbers != countForm || !unixTime.MatchString(text)) {
-			dates = append(dates, date)
-		}
-		split = append(split, parts)
-	}
-	r.westward, r.spans, r.offsets = westwardOffset(split), areSpans(split), options.Offsets
-	if r.order == UnknownOrder {
-		r.orders = likeliestOrders(dates)
-	}
-	for _, text := range sample {
-		if _, err := r.read(text); isDoubt(err) {
-			return nil, err
-		}
-	}
-	return r, nil
-}
-
-func isDoubt(err error) bool { return errors.As(err, new(doubt)) }
 
 func errNoTime(text string) error { return fmt.Errorf("%q is not a time", text) }
 
-// findNumberForm tells Unix times from dates such as 1403100600, which pass for those of the years
-// since 2001. Few Unix times in a row are also dates.
-func findNumberForm(sample []string, options *Options) (numberForm, error) {
+// learn finds what the sample's numbers are, and the orders under which most of its dates can be read.
+func (r *timeReader) learn(sample []string) error {
+	sample = slices.Compact(sample)
+	// Dates such as 1403100600 pass for Unix times, but few Unix times in a row are also dates.
 	numbers := slices.DeleteFunc(slices.Clone(sample), func(text string) bool { return !unixTime.MatchString(text) })
-	switch {
-	case options.Epoch != UnknownEpoch:
-		return countForm, nil
-	case len(numbers) == 0:
-		return eitherForm, nil
-	case !areUnixTimes(numbers):
-		return dateForm, nil
-	}
-	slices.Sort(numbers)
-	numbers = slices.Compact(numbers)
-	dates := slices.DeleteFunc(slices.Clone(numbers), func(text string) bool {
-		date, short := parseShortDate(text)
-		_, valid := date.day(options.DateOrder)
-		return !short || !valid && (options.DateOrder != UnknownOrder || len(date.plausibleOrders()) == 0)
-	})
-	const manyDates, dateDigits = 20, 6
-	switch {
-	case 10*len(dates) < 9*len(numbers):
-	case len(dates) >= manyDates && dates[0][:dateDigits] != dates[len(dates)-1][:dateDigits]:
-		return dateForm, nil
-	case options.DateOrder != UnknownOrder:
-		return 0, doubtf("%q could be a Unix time or a date; give --epoch unix, or write the dates with separators", dates[0])
-	}
-	return countForm, nil
-}
-
-// areUnixTimes reports whether most of the cells that are numbers make better Unix times
-// than dates. Twelve digits are Unix milliseconds only before September 2001, and ten
-// that are a Unix time in the future are an hour or a minute written without separators.
-func areUnixTimes(sample []string) bool {
-	lead := 0
-	for _, text := range sample {
-		number := unixTime.FindStringSubmatch(text)
-		if number == nil {
-			continue
-		}
-		seconds, _ := strconv.ParseInt(number[1], 10, 64)
-		date, short := parseShortDate(text)
-		isDate := longCompact.MatchString(text) || short && len(date.plausibleOrders()) > 0
-		if isDate && (len(text) == 12 || !hasCome(time.Unix(seconds, 0))) {
-			lead--
-		} else {
-			lead++
+	numbers = numbers[:min(len(numbers), 1000)]
+	if isDate := func(text string) bool { w, _ := splitTime(text); return len(plausibleOrders(w.date)) > 0 }; r.Epoch == "" && len(numbers) > 0 && 10*count(numbers, isDate) >= 9*len(numbers) {
+		seconds, _ := strconv.ParseInt(numbers[0], 10, 64)
+		r.numbersAreDates = !hasCome(time.Unix(seconds, 0)) || len(numbers) >= 20 && numbers[0][:6] != numbers[len(numbers)-1][:6]
+		if !r.numbersAreDates && r.DateOrder != "" {
+			return ambiguous("%q could be a Unix time or a date; give --epoch unix, or write the dates with separators", numbers[0])
 		}
 	}
-	return lead > 0
+	votes, most, last := map[string]int{}, 0, ""
+	for _, text := range slices.DeleteFunc(sample, r.isCount) {
+		if w, _ := splitTime(text); w.date != last {
+			for _, order := range plausibleOrders(w.date) {
+				votes[order]++
+				most = max(most, votes[order])
+			}
+			// No custom outweighs that 24-Mar-13 and 24-Mar-14 are consecutive days with the year first.
+			earlier, _ := dayOf(last, "ymd")
+			if day, _ := dayOf(w.date, "ymd"); day.Sub(earlier).Abs() == 24*time.Hour {
+				votes["ymd"] = most
+			}
+			last = w.date
+		}
+	}
+	r.orders = slices.DeleteFunc(slices.Clone(dateOrders), func(order string) bool { return order != r.DateOrder && (r.DateOrder != "" || votes[order] < most) })
+	return nil
 }
 
-// looksLikeTime reports whether a cell is a time under some choice of flags. A number
-// counts only if it would be one of this century that has come.
-func looksLikeTime(text string) bool {
-	if !hasDigit(text) {
-		return false
-	}
-	reader, err := newTimeReader([]string{text}, &Options{Zone: types.FixedZone(0)})
-	if err != nil {
-		return !looksNumeric(text)
-	}
-	read, err := reader.read(text)
-	day := time.UnixMicro(read.at)
-	return err == nil && (!looksNumeric(text) || len(text) >= 8 && day.Year() >= 2000 && hasCome(day))
+func (r *timeReader) isCount(text string) bool {
+	return !r.numbersAreDates && len(text) > 8 && isDigits(text[:9]) && unixTime.MatchString(text)
 }
 
-func (r *timeReader) read(text string) (moment, error) {
+func (r *timeReader) read(text string) (read moment, err error) {
 	if text == r.lastText && text != "" {
 		return r.last, nil
 	}
-	read, err := r.parse(text)
+	if r.isCount(text) {
+		read.at, err = r.count(text)
+	} else {
+		read, err = r.parse(text)
+	}
 	if err == nil {
 		r.lastText, r.last = text, read
 	}
 	return read, err
 }
 
+// count reads a number that counts from an epoch. With none given, it is a Unix time unless that would be before
+// September 2001, which is where the counts of other systems fall.
+func (r *timeReader) count(text string) (int64, error) {
+	const microsFrom1601To1970 = 11_644_473_600_000_000
+	if ticks, _ := strconv.ParseInt(text, 10, 64); r.Epoch == "windows" && ticks/10 < microsFrom1601To1970 {
+		return 0, fmt.Errorf("%q is not a count of 100 ns from 1601 to a time after 1970", text)
+	} else if r.Epoch == "windows" {
+		return ticks/1e7*types.Second + types.RoundNanos(ticks%1e7*100) - microsFrom1601To1970, nil
+	}
+	m := unixTime.FindStringSubmatch(text)
+	seconds, _ := strconv.ParseInt(m[1], 10, 64)
+	nanos, _ := strconv.ParseInt((m[2] + m[3] + "000000000")[:9], 10, 64)
+	if r.Epoch == "" && len(m[1]) < 10 {
+		return 0, ambiguous("%q is in %d as a Unix time; give --epoch unix if that year is right, or --epoch windows for 100 ns since 1601", text, time.Unix(seconds, 0).UTC().Year())
+	}
+	return seconds*types.Second + types.RoundNanos(nanos), nil
+}
+
 func (r *timeReader) parse(text string) (moment, error) {
-	parts, known := splitISO(text)
-	if !known {
-		number := unixTime.FindStringSubmatch(text)
-		switch {
-		case number != nil && r.isCount(text):
-			return r.count(text, number[1], number[2]+number[3])
-		case spreadsheetDay.MatchString(text):
-			return moment{}, fmt.Errorf("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
-		}
-		if parts, known = r.splitCompact(text); !known {
-			parts, known = splitTime(text)
-		}
+	w, ok := splitTime(text)
+	if !ok && spreadsheetDay.MatchString(text) {
+		return moment{}, ambiguous("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
 	}
-	if !known || !r.anyYear && parts.hasUnlikelyYear() {
+	clock, err := types.ParseText(types.Time, cmp.Or(w.clock, "00:00"), nil)
+	if !ok || err != nil {
 		return moment{}, errNoTime(text)
 	}
-	date, err := r.spell(text, parts.date)
-	if err != nil {
-		return moment{}, err
-	}
-	wall, err := types.ParseText(types.Timestamp, date+" "+parts.clock, nil)
-	var read moment
-	switch {
-	case err != nil:
-		return moment{}, errNoTime(text)
-	case parts.zone == "":
-		read, err = r.place(text, wall.Int())
-	default:
-		if read, err = r.placeNamed(text, parts, wall.Int()); r.asWritten && (err == nil || isDoubt(err)) {
-			return moment{at: wall.Int()}, nil
-		}
-	}
-	if _, decimals, _ := strings.Cut(parts.clock, "."); len(decimals) > len("000000") {
-		_, read.roundedUp = types.RoundFraction(strings.TrimRight(decimals, " AaPpMm."))
-	}
-	return read, err
-}
-
-// isCount reports whether a cell that could be a Unix time is one.
-func (r *timeReader) isCount(text string) bool {
-	if r.numbers == eitherForm {
-		return areUnixTimes([]string{text})
-	}
-	return r.numbers == countForm
-}
-
-// splitCompact splits a date and a time of day that are both written without separators.
-func (r *timeReader) splitCompact(text string) (timeParts, bool) {
-	long, short := longCompact.FindStringSubmatch(text), shortCompact.FindStringSubmatch(text)
-	switch {
-	case long != nil && (short == nil || len(r.orders) > 1 || !r.readsAs(shortDate{parts: [3]string(short[1:4])})):
-		return timeParts{date: strings.Join(long[1:4], "-"), clock: fmt.Sprintf("%s:%02s:%02s.%03s", long[4], long[5], long[6], long[7])}, true
-	case short != nil:
-		return timeParts{date: strings.Join(short[1:4], ""), clock: fmt.Sprintf("%02s:%02s:%02s", short[4], short[5], short[6])}, true
-	}
-	return timeParts{}, false
-}
-
-// spell returns a date in a form that SQL can read in only one way.
-func (r *timeReader) spell(text, date string) (spelled string, err error) {
-	if date == r.lastDate {
-		return r.lastSpelled, nil
-	}
-	spelled = date
-	if short, isShort := parseShortDate(date); isShort {
-		spelled, err = short.spell(text, r.orders, r.order == UnknownOrder)
-	} else if strings.ContainsFunc(date, unicode.IsLetter) {
-		var known bool
-		if spelled, known = spellNamedDate(date, r.order); !known {
-			err = errNoTime(text)
-		}
-	}
-	if err == nil {
-		r.lastDate, r.lastSpelled = date, spelled
-	}
-	return spelled, err
-}
-
-// count reads a number. As a Unix time, it has those digits of whole seconds and of their fraction.
-func (r *timeReader) count(text, seconds, fraction string) (moment, error) {
-	if r.epoch == WindowsEpoch {
-		ticks, err := strconv.ParseInt(text, 10, 64)
-		if err != nil || ticks/10 < microsFrom1601To1970 {
-			return moment{}, fmt.Errorf("%q is not a count of 100 ns from 1601 to a time after 1970", text)
-		}
-		return moment{at: ticks/10 - microsFrom1601To1970, cutDown: ticks%10 >= 5}, nil
-	}
-	at, err := strconv.ParseInt(seconds+(fraction + "000000")[:6], 10, 64)
-	if r.epoch == UnknownEpoch && len(seconds) < 10 {
-		return moment{}, doubtf("%q is in %d as a Unix time, so it may count from another start; give --epoch unix if that year is right, "+
-			"or --epoch windows for 100 ns since 1601", text, time.UnixMicro(at).UTC().Year())
-	}
-	return moment{at: at, cutDown: len(fraction) > 6 && fraction[6] >= '5'}, err
-}
-
-func (r *timeReader) readsAs(date shortDate) bool {
-	_, valid := date.day(r.orders[0])
-	return valid
-}
-
-// isSteady reports whether the zone's clocks do not change within a day of at.
-func (r *timeReader) isSteady(at int64) bool {
-	if at < r.steadyFrom || at >= r.steadyUntil {
-		_, until := r.zone.Period(at - types.Day)
-		r.steadyFrom, r.steadyUntil = at, until-types.Day
-	}
-	return at < r.steadyUntil
-}
-
-// place returns when the user's zone showed a time.
-func (r *timeReader) place(text string, wall int64) (moment, error) {
-	if r.zone == nil {
-		return moment{}, doubtf("%q names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin", text)
-	}
-	at, err := r.zone.FromLocal(wall)
-	if err != nil || r.isSteady(at) {
-		return moment{at: at}, err
-	}
-	return placeIn(r.zone, text, wall)
-}
-
-func placeIn(zone *types.Zone, text string, wall int64) (moment, error) {
-	at, err := zone.FromLocal(wall)
-	switch earlier := wall - zone.Offset(at-types.Day); {
-	case err != nil:
-		return moment{}, err
-	case zone.ToLocal(at) != wall:
-		return moment{}, doubtf("the clocks of %s skip %q; if the file's clock ignores summer time, give its offset, as in --time-zone Etc/GMT-1 for UTC+1", zone.Name(), text)
-	case zone.ToLocal(earlier) == wall:
-		return moment{at: at, repeat: at - earlier}, nil
-	}
-	return moment{at: at}, nil
-}
-
-// sharedAbbreviations are each in wide use for zones that are hours apart.
-var sharedAbbreviations = []string{"ACT", "AMT", "AST", "BST", "CCT", "CST", "GST", "IST"}
-
-// placeNamed returns when the zone that a time names showed it.
-func (r *timeReader) placeNamed(text string, parts timeParts, wall int64) (moment, error) {
-	if parts.zone == "Z" {
-		return moment{at: wall}, nil
-	}
-	if parts.zone != r.lastZone {
-		offset, isOffset := parseOffset(parts.zone)
-		if !isOffset {
-			if m := meanTimeOffset.FindStringSubmatch(parts.zone); m != nil && wall < meanTimeEnd && !r.spans && !parts.mayBeSpan {
-				return moment{at: wall - duration(m[1], m[2], m[3], m[4])}, nil
-			}
-			return r.placeByName(text, parts.zone, wall)
-		}
-		r.lastZone, r.lastOffset = parts.zone, offset
-	}
-	if !r.offsets && (r.spans && parts.zone[0] == '-' || parts.mayBeSpan && (r.westward == 0 || !isNear(r.lastOffset, r.westward))) {
-		return moment{}, fmt.Errorf("%w, but looks like a span; keep only its start or its end, or give --offsets if it ends with its offset from UTC", errNoTime(text))
-	}
-	return moment{at: wall - r.lastOffset}, nil
-}
-
-func (r *timeReader) placeByName(text, name string, wall int64) (moment, error) {
-	if !zoneName.MatchString(name) {
-		return moment{}, errNoTime(text)
-	}
-	if strings.Contains(name, "/") || hasDigit(name) {
-		zone, err := types.LoadZone(name)
+	if w.date != r.lastDate {
+		day, err := r.readDay(text, w.date)
 		if err != nil {
-			return moment{}, errNoTime(text)
+			return moment{}, err
 		}
-		return placeIn(cmp.Or(zone, types.FixedZone(0)), text, wall)
+		r.lastDate, r.lastDay = w.date, day.UnixMicro()
 	}
-	name = strings.ToUpper(name)
-	// The user's zone may have the name in only one season.
-	for season := int64(0); season < 4 && r.zone != nil; season++ {
-		if then := wall - season*91*types.Day; r.zone.Abbreviation(then) == name {
-			return moment{at: wall - r.zone.Offset(then)}, nil
+	wall, lastZone := r.lastDay+clock.Int(), r.lastZoneName
+	zone, err := r.zoneOf(text, w.zone, wall)
+	if err != nil && (!r.asWritten || !isAmbiguous(err)) {
+		return moment{}, err
+	}
+	at, err := zone.FromLocal(wall)
+	// As a span, "08:00:00-09:00" would last so long. Those of a file are equal, where its offsets are.
+	length, lastLength := at-wall-clock.Int(), r.lastLength
+	r.lastLength = length
+	switch earlier := wall - zone.Offset(at-types.Day); {
+	case strings.HasPrefix(w.zone, "-") && !r.Offsets && length > 0 && (strings.Count(w.clock, ":") < 2 && !strings.Contains(text, "T") || length == lastLength && w.zone != lastZone):
+		err = ambiguous("%q is not a time, but may be a span; keep only its start or its end, or give --offsets if it ends with its offset from UTC", text)
+	case r.asWritten:
+		return moment{at: wall}, nil
+	case err == nil && zone.ToLocal(at) != wall:
+		err = ambiguous("the clocks of %s skip %q; if the file's clock ignores summer time, give its offset, as in --time-zone +01:00", zone.Name(), text)
+	case earlier != at && zone.ToLocal(earlier) == wall:
+		return moment{at, at - earlier}, err
+	}
+	return moment{at: at}, err
+}
+
+// readDay fails unless the orders that can read a date agree. If they came from the sample, a date that only another can read is ambiguous too.
+func (r *timeReader) readDay(text, date string) (day time.Time, _ error) {
+	var days []time.Time
+	var choices []string
+	for _, order := range r.orders {
+		if day, ok := dayOf(date, order); ok {
+			days, choices = append(days, day), append(choices, fmt.Sprintf("--date-order %s for %s", order, day.Format("2 January 2006")))
 		}
 	}
-	if slices.Contains(sharedAbbreviations, name) {
-		return moment{}, doubtf("the zone of %q has that name in several countries; say which with --time-zone, as in --time-zone America/Chicago", text)
+	switch {
+	case len(days) > 0 && len(slices.Compact(days)) == 1:
+		return days[0], nil
+	case len(days) > 0:
+		return day, ambiguous("the date in %q can be read in several ways; give %s", text, strings.Join(choices, ", or "))
+	case r.DateOrder == "" && len(plausibleOrders(date)) > 0:
+		return day, ambiguous("the date in %q is in another order than the file's others; give --date-order %s or --date-order %s", text, r.orders[0], plausibleOrders(date)[0])
 	}
-	// SQL would take a word such as PM or BC for a part of the time, and that is an error here.
-	shown := time.UnixMicro(wall).UTC().Format("2006-01-02 15:04:05.999999 ") + name
-	at, err := types.ParseText(types.Timestamptz, shown, types.FixedZone(0))
-	if elsewhere, _ := types.ParseText(types.Timestamptz, shown, types.FixedZone(types.Hour)); err != nil || elsewhere != at {
-		return moment{}, errNoTime(text)
+	return day, errNoTime(text)
+}
+
+// zoneOf returns the zone that a time names, or else the user's.
+func (r *timeReader) zoneOf(text, name string, wall int64) (zone *types.Zone, err error) {
+	switch upper := strings.ToUpper(name); {
+	case name == "" && r.Zone == nil:
+		return nil, ambiguous("%q names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin", text)
+	case name == "":
+		return r.Zone, nil
+	case name == r.lastZoneName:
+		return r.lastZone, nil
+	case slices.Contains(sharedAbbreviations, upper):
+		// The user's zone may have the name in only one season.
+		for then := wall; r.Zone != nil && then > wall-365*types.Day; then -= 91 * types.Day {
+			if r.Zone.Abbreviation(then) == upper {
+				return types.FixedZone(r.Zone.Offset(then)), nil
+			}
+		}
+		return nil, ambiguous("the zone of %q has that name in several countries; say which with --time-zone, as in --time-zone America/Chicago", text)
+	case zoneName.MatchString(name):
+		zone, err = types.LoadZoneOrAbbreviation(name)
+	default:
+		zone, err = ParseZone(name)
 	}
-	return moment{at: at.Int()}, nil
+	if err != nil {
+		return nil, fmt.Errorf("%w, as %q is no zone or offset; of a span, keep only the start or the end", errNoTime(text), name)
+	}
+	r.lastZoneName, r.lastZone = name, zone
+	return zone, nil
 }

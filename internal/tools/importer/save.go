@@ -1,0 +1,134 @@
+package importer
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+)
+
+// sendBytes is how much of the readings goes into one statement.
+const sendBytes = 16 << 20
+
+// Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
+// It sends nothing if a time in a repeated hour is ambiguous.
+func (im *Importer) Save(ctx context.Context, progress func(readings int)) error {
+	// The cluster saves sensors fastest in its own order. Each connection takes a stretch, and so keeps other ranges busy.
+	keys := slices.Sorted(maps.Keys(im.series))
+	for _, key := range keys {
+		for _, hour := range im.series[key].hours {
+			if err := hour.settle(im.options.RepeatedHour); err != nil {
+				return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
+			}
+		}
+	}
+	var sending errgroup.Group
+	for nth, streams := 0, max(im.options.Streams, 1); nth < streams; nth++ {
+		s := &sender{Importer: im, nth: nth, progress: progress}
+		sending.Go(func() error {
+			for i, key := range keys {
+				// Rows are saved in order, by one connection.
+				if i*streams/len(keys) == nth && key[:1] != rowsKind || nth == 0 && key[:1] == rowsKind {
+					if err := im.series[key].visit(im.spool, func(records []record) error { return s.gather(ctx, strings.Split(key, separator), records) }); err != nil {
+						return err
+					}
+				}
+			}
+			return s.send(ctx)
+		})
+	}
+	return sending.Wait()
+}
+
+// sender has one connection. It gathers readings whose keys start with the same group: their kind and their table.
+type sender struct {
+	*Importer
+	progress func(readings int)
+	group    string
+	sound    []client.Series
+	// flawed holds the columns of the readings that go straight to the rejected ones.
+	flawed                                     [7][]string
+	nth, gathered, repeats, bytes, refusedRows int
+}
+
+// gather takes a sensor's next readings, and leaves out those that repeat the one before.
+func (s *sender) gather(ctx context.Context, names []string, records []record) error {
+	if names[0][:1] == rowsKind {
+		return s.saveRows(ctx, names, records)
+	}
+	isText, sensor := s.has(client.TextTable, names[0][1:]), client.Sensor(names[1:])
+	for i, r := range records {
+		if s.group != names[0] || s.bytes >= sendBytes || len(s.flawed[0]) == rowsPerStatement {
+			if err := s.send(ctx); err != nil {
+				return err
+			}
+		}
+		if s.group, s.gathered, s.bytes = names[0], s.gathered+1, s.bytes+8+len(r.value); i > 0 && r == records[i-1] {
+			s.repeats++
+			continue
+		}
+		reason, text, _ := strings.Cut(r.value, separator)
+		if reason != "" {
+			if !isText {
+				text = fmt.Sprint(numberOf(text))
+			}
+			for i, text := range [...]string{sensor[0], sensor[1], sensor[2], sensor[3], time.UnixMicro(r.at).UTC().Format(time.RFC3339Nano), text, reason} {
+				s.flawed[i], s.bytes = append(s.flawed[i], text), s.bytes+len(text)
+			}
+			continue
+		}
+		if len(s.sound) == 0 || s.sound[len(s.sound)-1].Sensor != sensor {
+			s.sound = append(s.sound, client.Series{Sensor: sensor, Points: make([]client.Point, 0, min(len(records)-i, sendBytes/16))})
+		}
+		if last := &s.sound[len(s.sound)-1]; isText {
+			last.AddText(r.at, text)
+		} else {
+			last.Points = append(last.Points, client.Point{Time: r.at, Value: numberOf(text)})
+		}
+	}
+	return nil
+}
+
+func numberOf(bits string) float64 {
+	return math.Float64frombits(binary.LittleEndian.Uint64([]byte(bits)))
+}
+
+func (s *sender) send(ctx context.Context) error {
+	if s.gathered == 0 {
+		return nil
+	}
+	table, rejected := s.group[1:], 0
+	err := s.target.Retry(ctx, s.nth, func(connection *pgx.Conn) (err error) {
+		if f := s.flawed; f[0] != nil {
+			valueType := map[bool]string{true: "text", false: "float8"}[s.has(client.TextTable, table)]
+			_, err = connection.Exec(ctx, fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
+				unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])
+		}
+		if err == nil && len(s.sound) > 0 {
+			rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.options.Backfill)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if rejected += len(s.flawed[0]); s.group[:1] == readingsKind {
+		s.report.Saved, s.report.Rejected, s.report.Repeated = s.report.Saved+int64(s.gathered-s.repeats-rejected), s.report.Rejected+int64(rejected), s.report.Repeated+int64(s.repeats)
+		s.report.RejectedIn[catalog.RejectedPrefix+table] += rejected
+	}
+	s.progress(s.gathered)
+	s.sound, s.flawed, s.gathered, s.repeats, s.bytes = nil, [7][]string{}, 0, 0, 0
+	return nil
+}

@@ -1,0 +1,56 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/importer"
+)
+
+func classic(o *importer.Options) { o.QualityCodes = "da" }
+
+func withStatuses(header string, statuses ...string) string {
+	row := map[bool]string{true: "%d,v,1,%s\n", false: "%d,1,%s\n"}[strings.Contains(header, "Tag")]
+	for i, status := range statuses {
+		header += fmt.Sprintf("\n"+row, 1_710_324_000+i, status)
+	}
+	return header
+}
+
+func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
+	var cases []reading
+	for _, header := range []string{"Timestamp,Tag,Value,Status", "time,Tag,value,quality", "time,Tag,value,OPCQuality", "time,v,Status", "time,v,Quality", "time,v,StatusCode", "time,v,v.Quality", "time,v,v_status"} {
+		for _, pair := range [][2]string{{"Good", "Bad"}, {"192", "24"}, {"0", "2156658688"}, {"0x0", "0x80310000"}, {"0", "-2138308608"}, {"Uncertain", "STALE"}, {"192 (Good)", "0 (Bad)"}} {
+			cases = append(cases, reading{withStatuses(header, pair[0], pair[1]), "v=1; v=bad", nil})
+		}
+		cases = append(cases, reading{withStatuses(header, "192", "0"), "!--quality-codes", nil}, reading{withStatuses(header, "192", "0"), "v=1; v=bad", classic})
+	}
+	expect(t, "", append(cases,
+		reading{withStatuses("time,Tag,value,quality", "0", "24"), "v=1; v=bad", nil},
+		reading{withStatuses("time,Tag,value,Status", "1", "4"), "!--quality-codes", nil},
+		reading{withStatuses("time,v,quality", "24", "17"), "!--sensor-columns", nil},
+		reading{withStatuses("time,v,quality", "24", "97"), "quality=24; quality=97; v=1; v=1", nil},
+		reading{withStatuses("time,v,Status", "RUN", "STOP"), "Status='RUN'; Status='STOP'; v=1; v=1", nil},
+		reading{withStatuses("time,v,Status", "1", "4"), "Status=1; Status=4; v=1; v=1", nil},
+		reading{withStatuses("time,v,Güte", "Good", "Bad"), "v=1; v=bad", func(o *importer.Options) { o.Columns = map[string]string{"quality": "Güte"} }},
+		reading{"time,v,Status\n" + pastTheSample("%d,0,OK\n") + "1710324000,1,Bad\n", "!--column quality=", nil},
+		reading{"time,a,a Quality,b,b Quality\n1710324000,1,Good,2,Bad\n", "a=1; b=bad", nil},
+		reading{"time,a,Quality,b,Quality\n1710324000,1,Bad,2,Good\n", "a=bad; b=2", nil},
+	)...)
+}
+
+func TestAStatusIsKeptBesideItsReading(t *testing.T) {
+	cluster := start(t, "ALTER TABLE readings SET (quality_codes = 'da')")
+	report, err := load(t, cluster, "Timestamp,Tag,Value,Status\n1710324000,T1,20.5,192\n1710324060,T1,-9999,0\n1710324120,T1,I/O Timeout,Bad\n1710324180,T1,,Bad\n1710324240,T1,21,\n", forDevice("d"))
+	got := column(t, cluster.Connect(0), `SELECT concat_ws(' ', q.value, r.value, x.value) FROM text_readings q LEFT JOIN readings r USING (ts) LEFT JOIN rejected_readings x USING (ts)
+		WHERE q.sensor = 'T1.quality' ORDER BY ts`)
+	if err != nil || report.Saved != 2 || report.Rejected != 2 || report.Malformed != 0 || got != "192 20.5; 0 -9999; Bad; Bad" {
+		t.Errorf("got %q, %+v, %v", got, report, err)
+	}
+	report, err = load(t, nodetest.Start(t, 1), "readings,plant=p,line=l,device=d,quality=Good v=1 1\nreadings,plant=p,line=l,device=d,quality=24 v=2 2000\n", forDevice("d"))
+	if err != nil || report.Saved != 1 || report.Rejected != 1 {
+		t.Errorf("line protocol: %+v, %v", report, err)
+	}
+}
