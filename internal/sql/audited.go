@@ -59,7 +59,7 @@ func (x *execution) audit(err error) {
 		x.config().Audit.Attempt(x.ctx, entry)
 		return
 	}
-	s.transaction.audited = s.transaction.audited || err == nil && s.transaction.hasWork()
+	s.transaction.audited = s.transaction.audited || err == nil && s.transaction.HasWork()
 	x.config().Audit.Change(x.ctx, entry)
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/load"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
@@ -128,14 +129,14 @@ func (r orderedReader) Read(ctx context.Context, read *backend.Read, consume fun
 
 // removeRejected deletes those of some rows that are not nil, unless they have changed.
 func (x *execution) removeRejected(ctx context.Context, from *catalog.Table, rows [][]types.Value) error {
-	return x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
+	return x.session.engine.committer.SaveRows(ctx, func(changed commit.StoredRows, _ bool) (removals []backend.Mutation, _ error) {
 		for _, row := range rows {
 			if row == nil {
 				continue
 			}
-			id := identify(from, row)
+			id := commit.Identify(from, row)
 			if _, lost := changed[id]; !lost {
-				removals = append(removals, backend.Mutation{Table: from.ID, Device: id.device, RowKey: id.key, Old: row})
+				removals = append(removals, backend.Mutation{Table: from.ID, Device: id.Device, RowKey: id.Key, Old: row})
 			}
 		}
 		return removals, nil

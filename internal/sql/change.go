@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
@@ -27,6 +28,13 @@ const (
 	maxKeyBytes = 8 << 10
 	maxRowBytes = 1 << 20
 )
+
+// maxStarts bounds how often a statement reads its rows anew.
+const maxStarts = 50
+
+// errStartAgain means that the newest rows do not say what a statement should do, and that
+// a new snapshot will.
+var errStartAgain = errors.New("the statement must start again")
 
 // change is the plan of an INSERT, UPDATE or DELETE.
 type change struct {
@@ -81,7 +89,7 @@ func fixedKeyParts(table *catalog.Table) int {
 // old may be empty.
 type rowChange struct {
 	old, new     []types.Value
-	oldID, newID rowID
+	oldID, newID commit.RowID
 	returning    []types.Value
 	// oldExcess is excessOf the old row, even if that is not kept.
 	oldExcess int
@@ -89,9 +97,6 @@ type rowChange struct {
 
 // moves reports whether the change needs a key that was not the row's before.
 func (r *rowChange) moves() bool { return r.new != nil && r.newID != r.oldID }
-
-// storedRows holds what is known to lie under some keys. A nil row means nothing does.
-type storedRows map[rowID][]types.Value
 
 func (c *change) run(x *execution) (tag string, err error) {
 	if err := cmp.Or(x.checkWritable(string(c.Kind)), x.admitWrite(c.Table)); err != nil {
@@ -130,7 +135,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	if x.longInsert == nil {
 		return x.query(c.query, emit)
 	}
-	x.proposing, x.overlays = true, &overlays{writes: x.session.transaction.writes}
+	x.proposing, x.overlays = true, &overlays{writes: x.session.transaction.Writes}
 	defer func() {
 		x.proposing = false
 		x.session.Pause()
@@ -168,10 +173,10 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 // proposeByKey shows the query only the one row's changes, however many the transaction has.
 func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) error {
 	var changes exec.Changes
-	if writes := &x.session.transaction.writes; !writes.empty() {
+	if writes := &x.session.transaction.Writes; !writes.Empty() {
 		err := x.query(c.key, func(rows [][]types.Value) error {
 			if !slices.ContainsFunc(c.Table.PrimaryKey, func(position int) bool { return rows[0][position].IsNull() }) {
-				changes = writes.rowChanges(c.Table, identify(c.Table, rows[0]))
+				changes = writes.RowChanges(c.Table, commit.Identify(c.Table, rows[0]))
 			}
 			return nil
 		})
@@ -203,7 +208,7 @@ func (c *change) changeRows(x *execution) error {
 		if err == nil {
 			changes, err = c.proposeAndWrite(x)
 		}
-		err = blameContention(x.ctx, err)
+		err = commit.BlameContention(x.ctx, err)
 	}
 	x.dropKept()
 	x.rows += int64(len(changes))
@@ -236,7 +241,7 @@ type changeBatch struct {
 	kind    bind.ChangeKind
 	changes []*rowChange
 	// seen holds the old rows so far, if a join may return one several times.
-	seen map[rowID]bool
+	seen map[commit.RowID]bool
 	// keepsOld is unset if only the old rows' keys and versions matter.
 	keepsOld bool
 	// payer is charged for the rows. It is nil if they replace rows that it has paid for.
@@ -251,7 +256,7 @@ type changeBatch struct {
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
 	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, plants: x.plants, keyLimit: maxKeyBytes, anySize: c.AnySize}
 	if c.Joins {
-		b.seen = map[rowID]bool{}
+		b.seen = map[commit.RowID]bool{}
 	}
 	if x.catalog.Owner(c.Table) != nil {
 		// The key of a rejected reading has its value, which can be a long text.
@@ -269,7 +274,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 	for _, row := range rows {
 		r := new(rowChange)
 		if b.kind != bind.Insert {
-			r.oldID = identify(b.table, row)
+			r.oldID = commit.Identify(b.table, row)
 			if b.seen[r.oldID] {
 				continue
 			} else if b.seen != nil {
@@ -282,7 +287,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			row = row[width:]
 		}
 		if b.payer != nil {
-			if err := b.payer.charge(rowBytes + len(r.oldID.key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
+			if err := b.payer.charge(rowBytes + len(r.oldID.Key) + types.RowFootprint(r.old) + types.RowFootprint(row)); err != nil {
 				return err
 			}
 		}
@@ -295,12 +300,12 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if err := b.table.CheckRow(r.new, b.plants); err != nil {
 				return err
 			}
-			r.newID = identify(b.table, r.new)
+			r.newID = commit.Identify(b.table, r.new)
 			// A key that is stored already, or is being restored, stays as it is.
 			if r.newID != r.oldID && !b.anySize && hasPaddedKey(b.table, r.new) {
 				return sqlstate.NotSupported("a trailing space in a primary key of type bpchar with no length")
 			}
-			if len(r.newID.key) > b.keyLimit || !b.anySize && types.RowFootprint(r.new) > maxRowBytes {
+			if len(r.newID.Key) > b.keyLimit || !b.anySize && types.RowFootprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}
@@ -328,7 +333,7 @@ func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error
 		return nil, err
 	}
 	t := &x.session.transaction
-	return changes, cmp.Or(c.addTo(x, &t.writes, changes), t.remember(step{c, x, proposed, stored, changes}))
+	return changes, cmp.Or(c.addTo(x, &t.Writes, changes), t.remember(step{c, x, proposed, stored, changes}))
 }
 
 // commit saves the changes of a statement that is a whole transaction. It assumes that old rows
@@ -344,8 +349,8 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	known := storedRows{}
-	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
+	known := commit.StoredRows{}
+	err = x.session.engine.committer.SaveRows(x.ctx, func(newest commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
 			return nil, errStartAgain
@@ -383,24 +388,24 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 
 // mutations returns the net change of each row. Unless a change takes a key, no two concern one row.
 func (c *change) mutations(x *execution, changes []*rowChange) ([]backend.Mutation, error) {
-	var writes writeSet
+	var writes commit.WriteSet
 	if slices.ContainsFunc(changes, (*rowChange).moves) {
 		err := c.addTo(x, &writes, changes)
-		return writes.mutations(), err
+		return writes.Mutations(), err
 	}
 	mutations, task := make([]backend.Mutation, len(changes)), cpu.From(x.ctx)
 	for i, r := range changes {
 		if err := task.Yield(); err != nil {
 			return nil, err
 		}
-		mutations[i] = backend.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new, StoredExcess: r.oldExcess}
+		mutations[i] = backend.Mutation{Table: r.oldID.Table, Device: r.oldID.Device, RowKey: r.oldID.Key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new, StoredExcess: r.oldExcess}
 	}
 	return mutations, nil
 }
 
 // atSnapshot returns what the statement does to the rows that its transaction sees, and what
 // lies under its new keys.
-func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*rowChange, taken storedRows, err error) {
+func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*rowChange, taken commit.StoredRows, err error) {
 	taken, err = c.findTaken(x, proposed)
 	if err == nil {
 		changes, err = c.revise(x, proposed, taken)
@@ -409,8 +414,8 @@ func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*row
 }
 
 // addTo frees the old keys before it takes the new, so rows can swap keys.
-func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) error {
-	writes.log = cpu.Grown(writes.log, len(changes))
+func (c *change) addTo(x *execution, writes *commit.WriteSet, changes []*rowChange) error {
+	writes.Log = cpu.Grown(writes.Log, len(changes))
 	task := cpu.From(x.ctx)
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {
@@ -423,7 +428,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) err
 		if m.Moves {
 			m.New = nil
 		}
-		writes.setRow(r.oldID, m)
+		writes.SetRow(r.oldID, m)
 	}
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {
@@ -432,10 +437,10 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) err
 		if !r.moves() {
 			continue
 		}
-		if taken, _ := writes.row(r.newID); taken != nil {
+		if taken, _ := writes.Row(r.newID); taken != nil {
 			return c.errDuplicate(x, r.new)
 		}
-		writes.setRow(r.newID, backend.Mutation{New: r.new})
+		writes.SetRow(r.newID, backend.Mutation{New: r.new})
 	}
 	return nil
 }

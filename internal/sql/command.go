@@ -159,7 +159,7 @@ func (s *Session) closeNamedStatements() {
 // discard has work to do only for ALL and SEQUENCES. Plans are never stale, and there are no temporary tables.
 func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 	if s := x.session; node.Target == pg.DiscardMode_DISCARD_ALL {
-		if s.transaction.explicit || s.transaction.hasWork() {
+		if s.transaction.explicit || s.transaction.HasWork() {
 			return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		s.closeNamedStatements()

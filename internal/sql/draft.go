@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/sql/define"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -22,20 +22,8 @@ const (
 	privateVersion = math.MaxUint64
 )
 
-// definitions is what a transaction has done to the catalog. What it points to never changes,
-// so a savepoint can keep a copy. The zero value is nothing.
-type definitions struct {
-	// catalog is base with the transaction's edits. base is as new as its last snapshot.
-	base, catalog *catalog.Catalog
-	edits         int
-	// emptied has the stored id of each table of rows that TRUNCATE gave a private one, under that.
-	emptied map[catalog.TableID]catalog.TableID
-}
-
-func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }
-
 // changesExpiry reports whether the transaction has given a table or its companions another retention, or has made or dropped one.
-func (d *definitions) changesExpiry(name string) bool {
+func (t *transaction) changesExpiry(name string) bool {
 	type expiry struct {
 		period time.Duration
 		// series tells a table of readings from an earlier one of its name.
@@ -50,7 +38,7 @@ func (d *definitions) changesExpiry(name string) bool {
 		}
 		return found
 	}
-	return d.catalog != nil && !maps.Equal(periods(d.base), periods(d.catalog))
+	return t.Catalog != nil && !maps.Equal(periods(t.Base), periods(t.Catalog))
 }
 
 // CheckFreeable implements system.Session.
@@ -78,7 +66,7 @@ func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
 
 // editAtOnce commits a definition by itself. It needs no lock, since no write can come between it and its commit.
 func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
-	return awaitLocks(x.ctx, func(again bool) error {
+	return commit.AwaitLocks(x.ctx, func(again bool) error {
 		if again {
 			x.restartDeadline()
 		}
@@ -87,17 +75,17 @@ func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
 			if err := edit(c); err != nil {
 				return err
 			}
-			if len(slices.DeleteFunc(draft.Removed(), hasReadings)) > 0 {
+			if len(slices.DeleteFunc(draft.Removed(), commit.HasReadings)) > 0 {
 				return errNeedsBarrier
 			}
-			return checkUnclaimed(c, 0, draft)
+			return commit.CheckUnclaimed(c, 0, draft)
 		})
 	})
 }
 
 func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	t, private := &x.session.transaction, x.catalog.Clone()
-	if t.edits == maxEdits {
+	if t.Edits == maxEdits {
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can change the catalog at most %d times", maxEdits)
 	}
 	private.Version, private.NextTableID = privateVersion, max(private.NextTableID, catalog.FirstPrivateID)
@@ -108,35 +96,35 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	if err := t.checkUnread(draft.Removed()); err != nil {
 		return err
 	}
-	if len(slices.DeleteFunc(draft.Removed(), t.pending.holds)) > 0 {
+	if len(slices.DeleteFunc(draft.Removed(), t.Pending.Holds)) > 0 {
 		if err := x.lock(draft); err != nil {
 			return err
 		}
 		return x.editPrivately(edit)
 	}
-	if t.base == nil {
-		t.base = x.catalog
+	if t.Base == nil {
+		t.Base = x.catalog
 	}
-	t.catalog, x.catalog = private, private
-	t.edits++
+	t.Catalog, x.catalog = private, private
+	t.Edits++
 	return nil
 }
 
 // snapshotCatalog returns the catalog of the statement's snapshot, with the transaction's own changes.
 func (x *execution) snapshotCatalog() (*catalog.Catalog, error) {
 	t, newest := &x.session.transaction, x.snapshot.Catalog
-	if t.catalog == nil {
+	if t.Catalog == nil {
 		return newest, nil
 	}
-	if newest.Version > t.base.Version {
+	if newest.Version > t.Base.Version {
 		private := newest.Clone()
-		if err := applyDraft(private, t.draft(), x.snapshot.Now); err != nil {
+		if err := commit.ApplyDraft(private, t.Draft(), x.snapshot.Now); err != nil {
 			return nil, err
 		}
-		private.Version, private.NextTableID = privateVersion, t.catalog.NextTableID
-		t.base, t.catalog = newest, private
+		private.Version, private.NextTableID = privateVersion, t.Catalog.NextTableID
+		t.Base, t.Catalog = newest, private
 	}
-	return t.catalog, nil
+	return t.Catalog, nil
 }
 
 // renewCatalog gives a running statement a new snapshot.
@@ -158,13 +146,4 @@ func (x *execution) renewSnapshot(uses *dependencies) error {
 		return err
 	}
 	return x.authorize(x.session.transaction.role)
-}
-
-func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
-	if clash := d.ApplyTo(c, now); clash != "" {
-		err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to a concurrent change of %s", clash)
-		err.Hint = sqlstate.RetryHint
-		return err
-	}
-	return define.CheckSize(c)
 }

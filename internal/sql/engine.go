@@ -22,6 +22,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
@@ -71,9 +72,9 @@ type Engine struct {
 	plans    keptPlans
 	counters sequence.Counters
 	// holds has the *hold of each session as a key.
-	holds    sync.Map
-	turns    turns
-	sessions *activity.Registry
+	holds     sync.Map
+	committer commit.Committer
+	sessions  *activity.Registry
 }
 
 // NewEngine returns an engine with an empty plan cache.
@@ -83,7 +84,10 @@ func NewEngine(config Config) *Engine {
 	}
 	config.Schema, config.Writer = recordingSchema{config.Schema, config.Record}, pausingWriter{config.Writer}
 	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers, Monitor: config.Monitor})
-	return &Engine{sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}}}
+	return &Engine{
+		sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}},
+		committer: commit.Committer{Reader: config.Reader, Writer: config.Writer, Schema: config.Schema},
+	}
 }
 
 // NewCatalog returns the catalog of a new cluster: its tables, and no users yet.

@@ -154,7 +154,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.session.running, x.session.rightsAreFresh = x, false
 	defer func() { x.session.running = nil }()
 	t := &x.session.transaction
-	unsaved := t.hasWork()
+	unsaved := t.HasWork()
 	x.session.held.noteWork()
 	defer x.endHold()
 	ctx, task := x.ctx, x.session.task
@@ -175,7 +175,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
-	x.writes = x.writes || unsaved && !t.hasWork()
+	x.writes = x.writes || unsaved && !t.HasWork()
 	err = x.withCause(err)
 	x.observe(p, err)
 	x.audit(err)
@@ -229,7 +229,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 // plan brings p's plan up to date, and takes a snapshot if it needs one.
 func (x *execution) plan(p *Prepared) error {
 	t := &x.session.transaction
-	x.catalog = cmp.Or(t.catalog, x.config().Schema.Catalog())
+	x.catalog = cmp.Or(t.Catalog, x.config().Schema.Catalog())
 	err := x.replan(p)
 	switch {
 	case t.failed && (err != nil || !p.statement.endsTransaction):
@@ -253,7 +253,7 @@ func (x *execution) plan(p *Prepared) error {
 		}
 	}
 	current, clash := x.snapshotCatalog()
-	if clash != nil || current == x.catalog || t.catalog == nil && current.Version == x.catalog.Version {
+	if clash != nil || current == x.catalog || t.Catalog == nil && current.Version == x.catalog.Version {
 		return cmp.Or(clash, err)
 	}
 	x.catalog = current
@@ -330,7 +330,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	if s.usesTables && x.snapshot.Catalog != nil {
 		// The table that has taken such a one's name lacks the transaction's own writes.
-		if err := backend.CheckTables(x.snapshot.Catalog, x.session.transaction.writes.tables...); err != nil {
+		if err := backend.CheckTables(x.snapshot.Catalog, x.session.transaction.Writes.Tables...); err != nil {
 			return "", err
 		}
 	}

@@ -28,7 +28,7 @@ func (x *execution) guess(p *Prepared) bool {
 	if guesser == nil || s.loginInDoubt != nil || s.recent.prefetched != nil || s.recent.taken.Catalog != nil {
 		return false
 	}
-	if t.failed || t.catalog != nil || t.hasWork() || level == settings.RepeatableRead || level == settings.Serializable {
+	if t.failed || t.Catalog != nil || t.HasWork() || level == settings.RepeatableRead || level == settings.Serializable {
 		return false
 	}
 	snapshot, ok := guesser.Guess(x.ctx)

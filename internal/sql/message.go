@@ -11,8 +11,6 @@ import (
 const (
 	// shortMessage is the most statements of a message that is held to one deadline, as one statement is.
 	shortMessage = 10
-	// refusalLimit is the age by which a message is to be refused. An older one has nothing left to keep.
-	refusalLimit = 2 * time.Second
 )
 
 // message is the statements of one text, or those up to one Sync. A client waits for them as for
@@ -32,7 +30,7 @@ type message struct {
 // owed returns the age and the wait with which a step starts.
 func (m *message) owed(now time.Time) (age, waited time.Duration) {
 	switch {
-	case now.Sub(m.began) >= refusalLimit:
+	case now.Sub(m.began) >= backend.RefusalLimit:
 		return 0, 0
 	case m.short && m.worked < backend.LongWork:
 		return m.age, m.waited

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/exec"
 	"shoal/internal/values/catalog"
 )
@@ -10,7 +11,7 @@ import (
 // overlays is the transaction's writes as a statement found them, for one that runs a query for
 // each of its rows, and adds readings meanwhile.
 type overlays struct {
-	writes  writeSet
+	writes  commit.WriteSet
 	byTable map[catalog.TableID]exec.Changes
 }
 
@@ -18,14 +19,14 @@ type overlays struct {
 func (x *execution) ownChanges(table *catalog.Table) (_ exec.Changes, touched bool) {
 	o := x.overlays
 	if o == nil {
-		o = &overlays{writes: x.session.transaction.writes}
+		o = &overlays{writes: x.session.transaction.Writes}
 	}
-	if !slices.Contains(o.writes.tables, table.ID) {
+	if !slices.Contains(o.writes.Tables, table.ID) {
 		return exec.Changes{}, false
 	}
 	changes, known := o.byTable[table.ID]
 	if !known {
-		changes = o.writes.changes(table)
+		changes = o.writes.Changes(table)
 		if o.byTable == nil {
 			o.byTable = map[catalog.TableID]exec.Changes{}
 		}

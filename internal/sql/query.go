@@ -114,7 +114,7 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 	t := &x.session.transaction
 	if len(p.tables) > 0 {
 		t.rigid = true
-		t.copiesReadings = t.copiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
+		t.CopiesReadings = t.CopiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
 	}
 	for _, table := range p.tables {
 		x.noteRead(table.ID)

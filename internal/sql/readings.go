@@ -22,8 +22,8 @@ func (x *execution) newLoader(table *catalog.Table, config load.Config) *load.Lo
 type loading struct{ *Session }
 
 func (l loading) Charge(bytes int) error             { return l.charge(bytes) }
-func (l loading) AddReading(reading backend.Reading) { l.transaction.writes.addReading(reading) }
-func (l loading) Readings() []backend.Reading        { return l.transaction.writes.readings }
+func (l loading) AddReading(reading backend.Reading) { l.transaction.Writes.AddReading(reading) }
+func (l loading) Readings() []backend.Reading        { return l.transaction.Writes.Readings }
 
 // SetRounded says what was rounded in the parameters of the statements that run until the next call.
 func (s *Session) SetRounded(rounded load.RoundedIntegers) { s.rounded = rounded }

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -35,7 +36,7 @@ func dependsOnlyOnInput(n plan.Node) bool {
 }
 
 // revise returns what the statement does, given what is known to be stored.
-func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
+func (c *change) revise(x *execution, proposed []*rowChange, stored commit.StoredRows) ([]*rowChange, error) {
 	for id, row := range stored {
 		if len(row) > len(c.Table.Columns) {
 			// A column has been added since the statement was planned.
@@ -64,11 +65,11 @@ func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) 
 }
 
 // checkMoves fails if a row moves to a key that another has, and keeps.
-func (c *change) checkMoves(x *execution, changes []*rowChange, stored storedRows) error {
+func (c *change) checkMoves(x *execution, changes []*rowChange, stored commit.StoredRows) error {
 	if len(stored) == 0 {
 		return nil
 	}
-	freed := make(map[rowID]bool, len(changes))
+	freed := make(map[commit.RowID]bool, len(changes))
 	for _, r := range changes {
 		freed[r.oldID] = true
 	}
@@ -80,13 +81,13 @@ func (c *change) checkMoves(x *execution, changes []*rowChange, stored storedRow
 	return nil
 }
 
-func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
+func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored commit.StoredRows) ([]*rowChange, error) {
 	if len(stored) == 0 && c.OnConflict == bind.ConflictFails {
 		return proposed, c.addReturning(x, proposed)
 	}
 	var changes []*rowChange
 	var pairs [][]types.Value
-	positions := make(map[rowID]int, len(proposed))
+	positions := make(map[commit.RowID]int, len(proposed))
 	for i, r := range proposed {
 		_, seen := positions[r.newID]
 		switch taken := stored[r.newID]; {
@@ -154,12 +155,12 @@ func (c *change) withRevisions(x *execution, changes []*rowChange, kind bind.Cha
 }
 
 // findTaken returns the rows that the transaction sees under the changes' new keys.
-func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, error) {
-	stored := storedRows{}
+func (c *change) findTaken(x *execution, changes []*rowChange) (commit.StoredRows, error) {
+	stored := commit.StoredRows{}
 	if c.Table.HasHiddenKey() {
 		return stored, nil
 	}
-	wanted, lines := map[rowID]bool{}, rowsByLine{}
+	wanted, lines := map[commit.RowID]bool{}, rowsByLine{}
 	task := cpu.From(x.ctx)
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {
@@ -168,7 +169,7 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 		if !r.moves() {
 			continue
 		}
-		if row, changed := x.session.transaction.writes.row(r.newID); changed {
+		if row, changed := x.session.transaction.Writes.Row(r.newID); changed {
 			if row != nil {
 				stored[r.newID] = c.Table.Widen(row)
 			}
@@ -180,7 +181,7 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 	for args := range lines.lookups(c.Table) {
 		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
 			for _, row := range found {
-				if id := identify(c.Table, row); wanted[id] {
+				if id := commit.Identify(c.Table, row); wanted[id] {
 					if err := x.session.chargeFound(row); err != nil {
 						return err
 					}

@@ -70,8 +70,8 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 		plant, _, _ := device.Names()
 		return !plants.Allows(plant)
 	}
-	if slices.ContainsFunc(t.writes.log, func(m backend.Mutation) bool { return forbids(m.Device) }) ||
-		slices.ContainsFunc(t.writes.readings, func(r backend.Reading) bool { return forbids(r.Device) }) {
+	if slices.ContainsFunc(t.Writes.Log, func(m backend.Mutation) bool { return forbids(m.Device) }) ||
+		slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return forbids(r.Device) }) {
 		return errNarrowed(s.user)
 	}
 	return nil

@@ -88,7 +88,7 @@ func (x *execution) beginCounterChange(id uint64) error {
 	}
 	x.session.Pause()
 	loads, inScript := len(x.input) > 1 || x.listedRows() > bulkRows, !x.session.message.short && x.session.message.statements > 1
-	if x.changedCounters[id] || loads || inScript || x.Age() >= refusalLimit {
+	if x.changedCounters[id] || loads || inScript || x.Age() >= backend.RefusalLimit {
 		backend.TimesheetOf(x.ctx).ExpectManySteps()
 	}
 	if x.changedCounters == nil {

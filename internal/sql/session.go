@@ -316,7 +316,7 @@ func (s *Session) Sync(ctx context.Context) error {
 	if s.transaction.explicit {
 		return nil
 	}
-	if s.transaction.hasWork() {
+	if s.transaction.HasWork() {
 		defer func() { s.entry.Update(s.state()) }()
 	}
 	return s.commit(ctx)

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/audit"
+	"shoal/internal/sql/commit"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -49,28 +50,16 @@ type transaction struct {
 	rigid bool
 	// read lists the stored tables that its statements have read.
 	read []catalog.TableID
-	// copiesReadings is set once it has made readings of what it read from a table.
-	copiesReadings bool
-	// pending outlasts savepoints, and so do its locks.
-	pending *pending
 	// sink is that of its last statement.
 	sink Sink
-	work
+	commit.Work
 }
-
-// work is what a transaction will save when it commits.
-type work struct {
-	writes writeSet
-	definitions
-}
-
-func (w *work) hasWork() bool { return !w.writes.empty() || w.catalog != nil }
 
 type savepoint struct {
 	name        string
 	settings    sessionSettings
-	writes      writeMark
-	definitions definitions
+	writes      commit.WriteMark
+	definitions commit.Definitions
 }
 
 // join makes a statement part of the transaction, and starts one if none is open.
@@ -115,14 +104,14 @@ func (s *Session) keepsSnapshot() bool {
 // transaction ends with it, so that it can write directly.
 func (x *execution) alone() bool {
 	t := &x.session.transaction
-	return x.last && !t.explicit && t.snapshot.Catalog == nil && !t.hasWork()
+	return x.last && !t.explicit && t.snapshot.Catalog == nil && !t.HasWork()
 }
 
 // aloneWithReadings is alone for a statement that writes only readings. A commit checks none of those
 // against its snapshot, so the isolation level makes no difference if that snapshot is the statement's own.
 func (x *execution) aloneWithReadings() bool {
 	t := &x.session.transaction
-	return x.alone() || x.first && x.last && !t.explicit && !t.hasWork()
+	return x.alone() || x.first && x.last && !t.explicit && !t.HasWork()
 }
 
 func (x *execution) checkWritable(command string) error {
@@ -147,7 +136,7 @@ func (s *Session) rollback() {
 // commit ends the transaction, whether or not its work can be saved.
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
-	if t.hasWork() {
+	if t.HasWork() {
 		if backend.TimesheetOf(ctx) == nil {
 			ctx = backend.Afresh(ctx)
 		}
@@ -225,7 +214,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) == maxSavepoints {
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.writes.mark(), t.definitions})
+	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.Writes.Mark(), t.Definitions})
 	return nil
 }
 
@@ -264,9 +253,9 @@ func (s *Session) rollbackTo(name string) error {
 		return err
 	}
 	point := t.savepoints[len(t.savepoints)-1]
-	t.writes.undo(point.writes)
+	t.Writes.Undo(point.writes)
 	t.rigid = true
 	t.closeCursors(func(c *cursor) bool { return c.savepoints >= len(t.savepoints) })
-	t.definitions, t.failed, s.settings = point.definitions, false, point.settings
+	t.Definitions, t.failed, s.settings = point.definitions, false, point.settings
 	return nil
 }

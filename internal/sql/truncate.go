@@ -2,19 +2,15 @@ package sql
 
 import (
 	"cmp"
-	"context"
 	"maps"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/types"
 )
 
 // TRUNCATE gives a table a new id, under which nothing is stored. That is a definition, which others see after the transaction's rows.
@@ -65,11 +61,11 @@ func (u *truncation) run(x *execution, command string) error {
 	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}
 	err := x.editCatalog(func(c *catalog.Catalog) error {
 		clear(stored)
-		maps.Copy(stored, t.emptied)
+		maps.Copy(stored, t.Emptied)
 		return u.edit(c, stored)
 	})
-	if err == nil && t.catalog != nil {
-		t.emptied = stored
+	if err == nil && t.Catalog != nil {
+		t.Emptied = stored
 	}
 	return err
 }
@@ -95,46 +91,6 @@ func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalo
 		if c.Empty(table); stored < catalog.FirstPrivateID {
 			emptied[table.ID] = stored
 		}
-	}
-	return nil
-}
-
-// deleteEmptied gives the truncated tables their ids back, and adds the deletion of their rows to the writes. Their locks keep those rows as they are.
-func (v *saver) deleteEmptied(ctx context.Context) error {
-	ids := maps.Clone(v.emptied)
-	maps.DeleteFunc(ids, func(private, _ catalog.TableID) bool { return v.catalog.TableByID(private) == nil })
-	stays := func(m backend.Mutation) bool {
-		return m.Table < catalog.FirstPrivateID && v.catalog.TableByID(m.Table) != nil
-	}
-	if len(ids) == 0 || !slices.ContainsFunc(v.writes.log, stays) {
-		return nil
-	}
-	backend.TimesheetOf(ctx).ExpectManySteps()
-	snapshot, err := v.config.Reader.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	v.draft, v.truncated = v.draft.Renumbered(ids), slices.Sorted(maps.Values(ids))
-	added := slices.DeleteFunc(slices.Clone(v.writes.mutations()), func(m backend.Mutation) bool { return ids[m.Table] == 0 })
-	v.writes.discard(func(id catalog.TableID) bool { return ids[id] != 0 })
-	for _, id := range v.truncated {
-		stored := v.base.TableByID(id)
-		err := v.session.queryUnhidden(ctx, snapshot, id, bind.Rows(stored), func(row []types.Value) error {
-			key, excess := identify(stored, row), excessOf(row)
-			v.writes.setRow(key, backend.Mutation{Old: []types.Value{}, Seen: snapshot.Stamp, StoredExcess: excess})
-			return v.session.charge(rowBytes + len(key.key) + excess)
-		})
-		if sqlstate.Is(err, sqlstate.PastLimit) {
-			tooLarge := sqlstate.Errorf(sqlstate.PastLimit, "table %q is too large to truncate in a transaction that changes rows of other tables", stored.Name)
-			tooLarge.Hint = "Change those in a transaction of their own."
-			return tooLarge
-		} else if err != nil {
-			return err
-		}
-	}
-	for _, m := range added {
-		m.Table = ids[m.Table]
-		v.writes.setRow(mutationID(&m), m)
 	}
 	return nil
 }

@@ -62,6 +62,8 @@ const (
 	Young = 1450 * time.Millisecond
 	// EndAfter is the age at which a request that has been held up ends.
 	EndAfter = 1850 * time.Millisecond
+	// RefusalLimit is the age by which a request is to be refused. An older one has nothing left to keep.
+	RefusalLimit = 2 * time.Second
 	// HeldUpFrom is the wait from which the cluster has held a request up. A long script may have any number of shorter ones.
 	HeldUpFrom = EndAfter - Young
 	// Forever is far enough from overflow to be added to.

@@ -1,4 +1,4 @@
-package sql
+package commit
 
 import (
 	"context"
@@ -29,10 +29,10 @@ func verdict(key uint64, value int64) backend.Mutation { return ownRow("commit",
 
 // Settle ends a pending commit that may have died. Its definitions are stored if its rows were, and otherwise
 // neither ever is. Any goroutine may call it.
-func (e *Engine) Settle(ctx context.Context, key uint64) error {
+func (e *Committer) Settle(ctx context.Context, key uint64) error {
 	fence, committed := verdict(key, verdictAbandoned), false
-	err := e.saveRows(ctx, func(found storedRows, _ bool) ([]backend.Mutation, error) {
-		if row := found[mutationID(&fence)]; row != nil {
+	err := e.SaveRows(ctx, func(found StoredRows, _ bool) ([]backend.Mutation, error) {
+		if row := found[MutationID(&fence)]; row != nil {
 			committed = row[0].Int() == verdictCommitted
 			return nil, nil
 		}
@@ -45,9 +45,9 @@ func (e *Engine) Settle(ctx context.Context, key uint64) error {
 }
 
 // endPending does nothing to a commit that has ended, but makes sure that all nodes see its end.
-func (e *Engine) endPending(ctx context.Context, key uint64, commits bool) error {
-	return e.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		c.EndPending(key, commits, e.config.Schema.Now())
+func (e *Committer) endPending(ctx context.Context, key uint64, commits bool) error {
+	return e.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.EndPending(key, commits, e.Schema.Now())
 		return nil
 	})
 }

@@ -1,4 +1,4 @@
-package sql
+package commit
 
 import (
 	"context"
@@ -21,8 +21,8 @@ const (
 
 var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the transaction could not renew its locks in time, and was taken to have died")
 
-// pending is a transaction's entry in the catalog, which it renews until it ends. nil is none.
-type pending struct {
+// Pending is a transaction's entry in the catalog, which it renews until it ends. nil is none.
+type Pending struct {
 	key uint64
 	// recorded is set once the entry is known to have been stored, and decided once its verdict may have been.
 	recorded, decided bool
@@ -31,8 +31,8 @@ type pending struct {
 	stopRenewing     context.CancelFunc
 }
 
-// holder returns the entry's key, or 0.
-func (p *pending) holder() uint64 {
+// Holder returns the entry's key, or 0.
+func (p *Pending) Holder() uint64 {
 	if p == nil {
 		return 0
 	}
@@ -40,26 +40,33 @@ func (p *pending) holder() uint64 {
 }
 
 // named lists the tables that stay locked until the commit, whether or not it removes them.
-func (p *pending) named() []catalog.TableID {
+func (p *Pending) named() []catalog.TableID {
 	if p == nil {
 		return nil
 	}
 	return p.explicit
 }
 
-func (p *pending) holds(table *catalog.Table) bool {
+// Name keeps a table that is locked so until the commit.
+func (p *Pending) Name(table *catalog.Table) {
+	if p.Holds(table) {
+		p.explicit = append(p.explicit, table.ID)
+	}
+}
+
+// Holds reports whether a table is locked, and its barrier raised.
+func (p *Pending) Holds(table *catalog.Table) bool {
 	return p != nil && slices.Contains(p.locked, table.ID)
 }
 
 // record is part of an edit of the catalog. It makes or changes the transaction's entry.
-func (s *Session) record(c *catalog.Catalog, change func(*catalog.Pending)) error {
-	t, schema := &s.transaction, s.engine.config.Schema
-	if t.pending == nil {
+func (e *Committer) record(t *Work, c *catalog.Catalog, change func(*catalog.Pending)) error {
+	if t.Pending == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		t.pending = &pending{key: rand.Uint64() | 1, stopRenewing: stop}
-		go renew(ctx, schema, t.pending.key)
+		t.Pending = &Pending{key: rand.Uint64() | 1, stopRenewing: stop}
+		go renew(ctx, e.Schema, t.Pending.key)
 	}
-	return updatePending(c, t.pending.key, t.pending.recorded, schema.Now(), change)
+	return updatePending(c, t.Pending.key, t.Pending.recorded, e.Schema.Now(), change)
 }
 
 func updatePending(c *catalog.Catalog, key uint64, mustExist bool, now int64, change func(*catalog.Pending)) error {
@@ -85,21 +92,20 @@ func renew(ctx context.Context, schema backend.Schema, key uint64) {
 }
 
 // forgetPending follows the removal of the transaction's entry, or its handing over.
-func (t *transaction) forgetPending() {
-	if t.pending != nil {
-		t.pending.stopRenewing()
-		t.pending = nil
+func (w *Work) forgetPending() {
+	if w.Pending != nil {
+		w.Pending.stopRenewing()
+		w.Pending = nil
 	}
 }
 
-// abandonPending removes the entry of a transaction that goes no further with it. If patient, it waits for the first attempt at that.
-func (s *Session) abandonPending(patient bool) {
-	p, e := s.transaction.pending, s.engine
+// Abandon removes the entry of a transaction that goes no further with it. If patient, it waits for the first attempt at that.
+func (e *Committer) Abandon(t *Work, patient bool) {
+	p := t.Pending
 	if p == nil {
 		return
 	}
-	s.transaction.forgetPending()
-	s.recent = sharedSnapshot{}
+	t.forgetPending()
 	tried, noteTried := context.WithCancel(context.Background())
 	go func() {
 		defer noteTried()
@@ -113,7 +119,7 @@ func (s *Session) abandonPending(patient bool) {
 			noteTried()
 		}
 	}()
-	if s.Pause(); patient {
+	if patient {
 		<-tried.Done()
 	} else {
 		wait.Sleep(tried, settleWait)

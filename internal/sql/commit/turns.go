@@ -1,4 +1,4 @@
-package sql
+package commit
 
 import (
 	"context"
@@ -22,12 +22,12 @@ const (
 type turns struct {
 	mu sync.Mutex
 	// last holds the newest turn that includes each row.
-	last map[rowID]*turn
+	last map[RowID]*turn
 }
 
 // turn is one commit's place. It waits only for earlier ones, so there is no deadlock.
 type turn struct {
-	rows []rowID
+	rows []RowID
 	once sync.Once
 	// stalled may be read once ended is closed.
 	ended   chan struct{}
@@ -78,10 +78,10 @@ func (q *turns) join(mutations []backend.Mutation) (own *turn, earlier []*turn) 
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.last == nil {
-		q.last = map[rowID]*turn{}
+		q.last = map[RowID]*turn{}
 	}
 	for i := range mutations {
-		id := mutationID(&mutations[i])
+		id := MutationID(&mutations[i])
 		if other := q.last[id]; other != nil {
 			earlier = append(earlier, other)
 		}

@@ -1,0 +1,106 @@
+package commit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+// A statement that drops or truncates a table locks it in the catalog until its transaction ends. The lock admits no other's
+// write, and a barrier ends those that are under way. So none is acknowledged and then destroyed. Queries never wait.
+
+// A statement waits up to lockWait for another transaction's locks and claims, and looks again every lockPoll.
+const lockWait, lockPoll = 4 * time.Second, 10 * time.Millisecond
+
+// WaitError ends work that has had no effect, and may succeed once another transaction has ended.
+type WaitError struct{ Cause error }
+
+func (e WaitError) Error() string { return e.Cause.Error() }
+
+// AwaitLocks repeats work while it gives a WaitError. The attempts that do are not charged to the request.
+func AwaitLocks(ctx context.Context, work func(again bool) error) error {
+	request, began := backend.TimesheetOf(ctx), time.Now()
+	waited, excused := request.Waited.Load(), request.Excused.Load()
+	for again := false; ; again = true {
+		err := work(again)
+		held, waits := errors.AsType[WaitError](err)
+		if !waits {
+			return err
+		}
+		if time.Since(began) > lockWait {
+			return held.Cause
+		}
+		request.Waited.Store(waited)
+		request.Excused.Store(excused)
+		if cpu.From(ctx).Pause(); !wait.Sleep(ctx, lockPoll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Lock locks the tables that an edit removes, and claims all that it changes. Another may have replaced the tables
+// first, unless the transaction's snapshot is fixed. change stores an edit of the catalog, and is told if it has had to wait.
+func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed bool, change func(again bool, edit func(*catalog.Catalog) error) error) error {
+	removed := edit.Removed()
+	backend.TimesheetOf(ctx).ExpectManySteps()
+	var locked []*catalog.Table
+	err := AwaitLocks(ctx, func(again bool) error {
+		return change(again, func(c *catalog.Catalog) error {
+			if err := CheckUnclaimed(c, t.Pending.Holder(), edit); err != nil {
+				return err
+			}
+			locked = nil
+			for _, old := range removed {
+				switch table := c.Tables[old.Name]; {
+				case fixed && c.TableByID(old.ID) == nil:
+					return sqlstate.LostConflict()
+				case table != nil:
+					locked = append(locked, table)
+				}
+			}
+			return e.record(t, c, func(p *catalog.Pending) {
+				p.Subjects, p.Locked = slices.Concat(p.Subjects, edit.Subjects()), slices.Concat(p.Locked, idsOf(locked))
+			})
+		})
+	})
+	if err != nil {
+		return unseen(err)
+	}
+	t.Pending.recorded = true
+	if ofRows := slices.DeleteFunc(slices.Clone(locked), HasReadings); len(ofRows) > 0 {
+		cpu.From(ctx).Pause()
+		if err := e.Writer.Barrier(ctx, ofRows); err != nil {
+			return unseen(err)
+		}
+	}
+	t.Pending.locked = append(t.Pending.locked, idsOf(locked)...)
+	return nil
+}
+
+// HasReadings reports whether a table takes writes that no barrier stops.
+func HasReadings(table *catalog.Table) bool { return table.Kind == catalog.SeriesTable }
+
+func idsOf(tables []*catalog.Table) []catalog.TableID {
+	return plan.Map(tables, func(table *catalog.Table) catalog.TableID { return table.ID })
+}
+
+// CheckUnclaimed fails if a transaction other than own has claimed one of a draft's subjects.
+func CheckUnclaimed(c *catalog.Catalog, own uint64, d catalog.Draft) error {
+	if len(c.Pending) == 0 {
+		return nil
+	}
+	if subject := c.Claimed(own, d.Subjects()); subject != "" {
+		err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is changing %s", subject)
+		err.Hint = sqlstate.RetryHint
+		return WaitError{Cause: err}
+	}
+	return nil
+}

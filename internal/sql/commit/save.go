@@ -1,0 +1,337 @@
+package commit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
+// they go in an order in which nothing is destroyed until all that may replace it is stored:
+//
+//  1. The commit becomes pending in the catalog. Its new tables get ids but no names, and no other
+//     definition can come in the way of its own. The tables that it will destroy are locked already.
+//  2. Its rows are checked and held.
+//  3. Whatever its writes need of the definitions is stored, and then its readings.
+//  4. Its rows are committed, all at once.
+//  5. Its definitions are stored, all at once. If others can see those rows, this is certain by now:
+//     they come with a verdict, by which any node can take this step.
+//
+// Steps with nothing to do are left out. Readings that replace nothing follow the rows instead.
+type saver struct {
+	*Work
+	*Committer
+	session Session
+	// draft is the definitions.
+	draft catalog.Draft
+	// defined says that there are any to store.
+	defined bool
+	// fresh lists the pending tables. Nobody else can see what is written to them.
+	fresh []catalog.TableID
+	// truncated lists the tables whose rows it deletes.
+	truncated []catalog.TableID
+	// saved names the parts that others can see already, and inDoubt says that they may see one more.
+	saved      []string
+	inDoubt    bool
+	rejections []backend.Rejection
+}
+
+// Save stores a transaction's work, and uses it up. It also reports whether that had any rows or definitions.
+func (e *Committer) Save(ctx context.Context, w *Work, s Session) (_ []backend.Rejection, savedMore bool, _ error) {
+	v := &saver{Work: w, Committer: e, session: s}
+	if err := v.save(ctx); err != nil {
+		return nil, false, v.fail(ctx, err)
+	}
+	return v.rejections, v.defined || len(v.Writes.Log) > 0, nil
+}
+
+func (v *saver) save(ctx context.Context) error {
+	if err := v.begin(ctx); err != nil {
+		return err
+	}
+	if err := v.saveWrites(ctx); err != nil {
+		return err
+	}
+	if v.Pending != nil {
+		// Nothing but a fault may stop a commit that has come this far.
+		ctx = context.WithoutCancel(ctx)
+		if backend.TimesheetOf(ctx).Age() >= backend.RefusalLimit {
+			// Its own writes have taken that long.
+			ctx = backend.Afresh(ctx)
+		}
+		if err := v.saveDefinitions(ctx); err != nil {
+			return err
+		}
+		v.forgetPending()
+	}
+	return nil
+}
+
+// changeCatalog stores an edit, if the session may still do all that its transaction did.
+func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return AwaitLocks(ctx, func(bool) error {
+		return v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			if err := cmp.Or(v.session.Authorize(c), backend.CheckTables(c, v.Writes.Tables...), CheckUnclaimed(c, v.Pending.Holder(), v.draft)); err != nil {
+				return err
+			}
+			return edit(c)
+		})
+	})
+}
+
+// begin takes the first step. If the transaction has nothing but definitions, that stores them.
+func (v *saver) begin(ctx context.Context) error {
+	if v.draft = v.Draft(); v.Catalog == nil || len(v.draft.Removed())+len(v.Pending.named()) == 0 {
+		// Its locks were taken under savepoints that it has rolled back to.
+		v.abandon(ctx, true)
+	}
+	if v.Catalog == nil {
+		return nil
+	}
+	if err := cmp.Or(v.discardWrites(), v.deleteEmptied(ctx)); err != nil {
+		return err
+	}
+	if v.Writes.Empty() {
+		err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+			if v.Pending != nil && !c.EndPending(v.Pending.key, false, 0) {
+				return errLapsed
+			}
+			return ApplyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.Schema.Now())
+		})
+		if err == nil {
+			v.forgetPending()
+		}
+		v.defined = true
+		return err
+	}
+	if v.Pending == nil && len(v.draft.Subjects()) == 0 {
+		return nil
+	}
+	var ids map[catalog.TableID]catalog.TableID
+	err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+		ids = v.draft.IssueIDs(c)
+		numbered := v.draft.Renumbered(ids)
+		if err := ApplyDraft(c.Clone(), numbered, v.Schema.Now()); err != nil {
+			return err
+		}
+		return v.record(v.Work, c, func(p *catalog.Pending) {
+			p.Changes, p.Subjects, p.Locked = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects()), slices.Concat(v.truncated, v.Pending.explicit)
+		})
+	})
+	if err != nil {
+		return unseen(err)
+	}
+	v.draft, v.fresh, v.defined, v.Pending.recorded = v.draft.Renumbered(ids), slices.Collect(maps.Values(ids)), true, true
+	v.Writes.renumber(ids)
+	return nil
+}
+
+// deletesRows reports whether the transaction deletes a stored row.
+func (v *saver) deletesRows() bool {
+	return slices.ContainsFunc(v.Writes.Log, func(m backend.Mutation) bool { return m.Old != nil && m.New == nil && !m.Moves })
+}
+
+// unseen returns the error of a step that nobody can see, whatever its outcome.
+func unseen(err error) error {
+	if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		return err
+	}
+	failure := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a step that prepares for it was cut short")
+	failure.Detail, failure.Hint = sqlstate.From(err).Message, sqlstate.RetryHint
+	return failure
+}
+
+// visible reports whether others can see one of the tables.
+func (v *saver) visible(tables []catalog.TableID) bool {
+	return slices.ContainsFunc(tables, func(id catalog.TableID) bool { return !slices.Contains(v.fresh, id) })
+}
+
+// saveWrites takes the steps from the second to the fourth.
+func (v *saver) saveWrites(ctx context.Context) error {
+	var needed catalog.Changes
+	if v.Pending != nil {
+		needed = v.draft.Needed(v.widened(), len(v.Writes.Readings) > 0)
+	}
+	defines := len(needed.Relations) > 0 || needed.Settings != nil
+	third := func() error {
+		if defines {
+			if err := v.saveNeeded(ctx, needed); err != nil {
+				return err
+			}
+		}
+		err := v.saveReadings(ctx)
+		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.Pending != nil || len(v.Writes.Log) > 0) {
+			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors or layers that a node has no memory for, so the commit went no further", refused)
+		}
+		return err
+	}
+	if len(v.Writes.Log) == 0 {
+		return third()
+	}
+	switch {
+	case !defines && len(v.Writes.Readings) == 0:
+		third = nil
+	case v.Pending == nil && !v.CopiesReadings && !v.deletesRows():
+		return v.saveRowsFirst(ctx)
+	}
+	decides := v.Pending != nil && v.visible(backend.TablesChangedBy(v.Writes.Log))
+	if decides {
+		m := verdict(v.Pending.key, verdictCommitted)
+		v.Writes.SetRow(MutationID(&m), m)
+	}
+	err := v.saveOwnRows(ctx, third)
+	if decides {
+		v.Pending.decided = err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	} else if v.Pending != nil && !v.inDoubt {
+		return unseen(err)
+	}
+	return err
+}
+
+// errSpared ends an attempt that would delete rows which keep the commit's own rejected readings.
+var errSpared = errors.New("some of the rows must stay")
+
+// saveOwnRows commits the rows. A reading that step rejects may find its row there already, so that row is not deleted.
+func (v *saver) saveOwnRows(ctx context.Context, step func() error) error {
+	var kept map[RowID]bool
+	deletesKept := func(m backend.Mutation) bool { return m.New == nil && kept[MutationID(&m)] }
+	work := func(newest StoredRows, _ bool) ([]backend.Mutation, error) {
+		mutations, err := v.session.Mutations(ctx, newest)
+		if len(kept) > 0 {
+			mutations = slices.DeleteFunc(slices.Clone(mutations), deletesKept)
+		}
+		return mutations, err
+	}
+	plain := backend.Prelude{Holder: v.Pending.Holder()}
+	if step == nil {
+		return v.saveRowsAfter(ctx, plain, work)
+	}
+	err := v.saveRowsAfter(ctx, backend.Prelude{Holder: plain.Holder, Step: func() error {
+		if err := step(); err != nil {
+			return err
+		}
+		if kept = v.rejectedRows(); slices.ContainsFunc(v.Writes.Log, deletesKept) {
+			return errSpared
+		}
+		return nil
+	}}, work)
+	if errors.Is(err, errSpared) {
+		return v.saveRowsAfter(ctx, plain, work)
+	}
+	return err
+}
+
+// rejectedRows returns the rows that keep the readings which were rejected.
+func (v *saver) rejectedRows() map[RowID]bool {
+	rows, lines, c := map[RowID]bool{}, map[int32]bool{}, cmp.Or(v.draft.Edited, v.session.NewestCatalog())
+	for _, rejection := range v.rejections {
+		lines[rejection.Line] = true
+	}
+	for _, r := range v.Writes.Readings {
+		if series := c.TableByID(r.Table); series != nil && lines[r.Line] {
+			plant, line, device := r.Device.Names()
+			row := []types.Value{types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum()}
+			rows[Identify(c.TableByID(series.Rejected), row)] = true
+		}
+	}
+	return rows
+}
+
+// saveRowsFirst lets whoever sees a reading find the rows that came with it.
+func (v *saver) saveRowsFirst(ctx context.Context) error {
+	// Each step checks its own tables, but must not start if a later one is bound to fail.
+	if err := backend.AdmitWrite(v.session.NewestCatalog(), 0, v.Writes.Tables...); err != nil {
+		return err
+	}
+	if err := v.note("rows", v.saveOwnRows(ctx, nil)); err != nil {
+		return err
+	}
+	return v.saveReadings(ctx)
+}
+
+// widened lists the tables that get rows with columns which the transaction added.
+func (v *saver) widened() (tables []catalog.TableID) {
+	for _, id := range v.Writes.Tables {
+		old := v.draft.Base.TableByID(id)
+		if old != nil && slices.ContainsFunc(v.Writes.Log, func(m backend.Mutation) bool { return m.Table == id && len(m.New) > len(old.Columns) }) {
+			tables = append(tables, id)
+		}
+	}
+	return tables
+}
+
+func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
+	err := v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if c.Pending[v.Pending.key] == nil {
+			return errLapsed
+		}
+		needed.Apply(c, v.Schema.Now())
+		return nil
+	})
+	return v.note("new columns or longer limits", err)
+}
+
+// note records the outcome of a step that others can see, and returns its error.
+func (v *saver) note(part string, err error) error {
+	if err == nil {
+		v.saved = append(v.saved, part)
+	}
+	v.inDoubt = sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	return err
+}
+
+func (v *saver) saveReadings(ctx context.Context) (err error) {
+	if len(v.Writes.Readings) == 0 {
+		return nil
+	}
+	v.rejections, err = v.Writer.WriteReadings(ctx, v.Writes.Readings, backend.WriteOptions{})
+	if v.Pending == nil || v.visible(backend.TablesOf(nil, v.Writes.Readings)) {
+		err = v.note("readings", err)
+	} else {
+		err = unseen(err)
+	}
+	return err
+}
+
+func (v *saver) saveDefinitions(ctx context.Context) error {
+	if v.Pending.decided {
+		if err := v.endPending(ctx, v.Pending.key, true); err != nil {
+			v.saved = nil
+			return sqlstate.Partly("the transaction has committed, and its definitions will take effect once the cluster can store them", err)
+		}
+		return nil
+	}
+	return v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if !c.EndPending(v.Pending.key, true, v.Schema.Now()) {
+			return errLapsed
+		}
+		return nil
+	})
+}
+
+func (v *saver) abandon(ctx context.Context, patient bool) {
+	if v.Pending != nil {
+		cpu.From(ctx).Pause()
+		v.Abandon(v.Work, patient)
+	}
+}
+
+// fail ends a commit that could not take a step, and returns an error that says what it leaves.
+func (v *saver) fail(ctx context.Context, err error) error {
+	if len(v.saved) > 0 {
+		err = sqlstate.Partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
+	}
+	v.abandon(ctx, sqlstate.Is(err, sqlstate.Conflict))
+	return err
+}
