@@ -61,6 +61,8 @@ type follower struct {
 	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
 	absent, lost bool
+	// Until probeAt, no answer to a heartbeat has Raft probe the member again.
+	probeAt time.Duration
 }
 
 func (l *leadership) follower(id topology.ReplicaID) *follower {
@@ -89,6 +91,24 @@ func (r *replica) noteFollower(m *message) {
 		f := r.leading.follower(m.from)
 		f.applied, f.partial, f.absent = m.index, !m.flag, false
 	}
+}
+
+// repeatsProbe reports whether an answer to a heartbeat would only send a member its backlog again. Raft does that
+// for each answer while it probes, and a node that resumes answers all the heartbeats of its pause at once.
+func (r *replica) repeatsProbe(m *message) (repeats bool) {
+	if r.leading == nil || m.raft.GetTerm() != r.log.term {
+		return false
+	}
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != uint64(m.from) || progress.State != tracker.StateProbe {
+			return
+		}
+		f := r.leading.follower(m.from)
+		if repeats = r.host.now < f.probeAt; !repeats {
+			f.probeAt = r.host.now + roundInterval*3/4
+		}
+	})
+	return repeats
 }
 
 // handleMissing acts on word that a member does not have its replica.

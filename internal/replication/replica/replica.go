@@ -444,10 +444,14 @@ func (r *replica) handleRaft(m *message) {
 			return
 		}
 		r.activate()
+		r.skipCommitted(m.raft)
 	case kind == raftpb.MsgApp && bytes.Equal(m.raft.GetContext(), onlyCommits):
 		r.spareAnswer = m.raft.GetIndex()
 	case kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp:
 		r.noteFollower(m)
+		if kind == raftpb.MsgHeartbeatResp && r.repeatsProbe(m) {
+			return
+		}
 	}
 	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
 		r.settled, r.readers.aheadUntil, r.election.auditAt = m.index, 0, h.now+auditInterval
@@ -458,6 +462,15 @@ func (r *replica) handleRaft(m *message) {
 		}
 	}
 	r.stepRaft(m.raft)
+}
+
+// skipCommitted leaves out the entries of an append that are committed here. Raft would ignore the others with
+// them, and the leader would take a round of heartbeats to find that out.
+func (r *replica) skipCommitted(m *raftpb.Message) {
+	commit, entries := r.raft.BasicStatus().GetCommit(), m.GetEntries()
+	if first := m.GetIndex(); first < commit && commit < first+uint64(len(entries)) {
+		m.Index, m.LogTerm, m.Entries = new(commit), new(entries[commit-first-1].GetTerm()), entries[commit-first:]
+	}
 }
 
 // activate makes a range's leader and followers watch each other for a while.
