@@ -58,6 +58,9 @@ type disk struct {
 	// freed says that a checkpoint has raised it since the last summary.
 	keep  wal.Position
 	freed bool
+	// syncedKeep is keep as of the last durable summary. removing is set while older files are being deleted.
+	syncedKeep wal.Position
+	removing   bool
 }
 
 type batch struct {
@@ -187,14 +190,11 @@ func (d *disk) startWrite() bool {
 				err = anchor.Write(note)
 			}
 		}
-		if err == nil {
-			err = log.Release(keep)
-		}
-	}, func() { d.finishWrite(err) })
+	}, func() { d.finishWrite(err, keep) })
 	return true
 }
 
-func (d *disk) finishWrite(err error) {
+func (d *disk) finishWrite(err error, keep wal.Position) {
 	h := d.host
 	if err != nil {
 		h.fail(err)
@@ -205,6 +205,8 @@ func (d *disk) finishWrite(err error) {
 	written := d.syncing
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
 	h.frames.held = false
+	d.syncedKeep = keep
+	d.removeFiles()
 	h.liveness.lag.noteSync(h.now - d.started)
 	if h.config.OnSync != nil {
 		h.config.OnSync(h.now - d.started)
@@ -217,6 +219,25 @@ func (d *disk) finishWrite(err error) {
 		d.syncing = batch{records: written.records[:0], then: written.then[:0]}
 	}
 	h.flushSoon()
+}
+
+// removeFiles deletes the files that a restart no longer needs. No sync waits for that.
+func (d *disk) removeFiles() {
+	if d.removing || d.writing || d.host.stopped {
+		return
+	}
+	remove := d.log.Release(d.syncedKeep)
+	if remove == nil {
+		return
+	}
+	var err error
+	d.removing = true
+	d.host.background(func() { err = remove() }, func() {
+		if d.removing = false; err != nil {
+			d.host.fail(err)
+		}
+		d.removeFiles()
+	})
 }
 
 func (d *disk) recordIdentity() {

@@ -337,3 +337,20 @@ func TestAnOperatorRecoversARangeFromOneSurvivor(t *testing.T) {
 		t.Fatalf("a node from before the recovery kept its replicas\n%s", c)
 	}
 }
+
+func TestNoWriteWaitsForLogFilesToBeDeleted(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	disk := &c.node(1).host.disk
+	for !disk.removing {
+		c.propose(1, devices, testKey(1))
+		if c.reaches(10*time.Millisecond, func() bool { return disk.removing }); c.now > time.Minute {
+			t.Fatal("no file was deleted apart from a sync")
+		}
+	}
+	if disk.synced != disk.next-1 {
+		t.Error("the write that freed the files has not been reported as synced")
+	}
+	c.crash(1)
+	c.start(1)
+	c.check()
+}

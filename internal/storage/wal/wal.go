@@ -132,17 +132,27 @@ func (l *Log) createSeal() error {
 	return errors.Join(seal.Sync(), seal.Close(), l.syncDir())
 }
 
-// Release deletes the files that hold only batches before keep.
-func (l *Log) Release(keep Position) error {
-	for l.err == nil && len(l.segments) > 1 && l.segments[1] <= keep {
-		// One sync for each file, so that a crash cannot leave a hole.
-		err := errors.Join(l.options.FS.Remove(l.path(l.segments[0], segmentSuffix)), l.syncDir())
-		if err != nil {
-			l.err = fmt.Errorf("truncating the log in %s: %w", l.options.Dir, err)
-		}
-		l.segments = l.segments[1:]
+// Release gives up the files that hold only batches before keep. It returns the work of deleting them, or nil.
+// That may run beside Append, but must have succeeded before the next such work starts.
+func (l *Log) Release(keep Position) (remove func() error) {
+	count := 0
+	for l.err == nil && count+1 < len(l.segments) && l.segments[count+1] <= keep {
+		count++
 	}
-	return l.err
+	if count == 0 {
+		return nil
+	}
+	released := l.segments[:count]
+	l.segments = l.segments[count:]
+	return func() error {
+		for _, first := range released {
+			// One sync for each file, so that a crash cannot leave a hole.
+			if err := errors.Join(l.options.FS.Remove(l.path(first, segmentSuffix)), l.syncDir()); err != nil {
+				return fmt.Errorf("truncating the log in %s: %w", l.options.Dir, err)
+			}
+		}
+		return nil
+	}
 }
 
 // Close closes the newest file.

@@ -61,6 +61,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
+func release(log *Log, keep Position) error {
+	if remove := log.Release(keep); remove != nil {
+		return remove()
+	}
+	return nil
+}
+
 func TestBatchesSurviveReopeningUntilReleased(t *testing.T) {
 	options := onDisk(t)
 	var want []string
@@ -72,7 +79,7 @@ func TestBatchesSurviveReopeningUntilReleased(t *testing.T) {
 		want = append(want, appendSome(t, log, 7)...)
 	}
 	log, _, _ := open(t, options)
-	must(t, log.Release(12))
+	must(t, release(log, 12))
 	_, findings, got := open(t, options)
 	if findings != (Findings{}) || !slices.Equal(got, want[10:]) {
 		t.Fatalf("found %+v and %q, want the file with batch 12 and all later ones", findings, got)
@@ -108,7 +115,7 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 	for range 14 {
 		must(t, log.Append([]byte(payload(log.Next()))))
 		acknowledged++
-		must(t, log.Release(max(acknowledged, 5)-5))
+		must(t, release(log, max(acknowledged, 5)-5))
 	}
 	if cuts < 200 {
 		t.Fatalf("only %d cuts were tried", cuts)
@@ -242,7 +249,7 @@ func BenchmarkAppend(b *testing.B) {
 			payload := make([]byte, size)
 			b.SetBytes(int64(size))
 			for b.Loop() {
-				if err := errors.Join(log.Append(payload), log.Release(log.Next())); err != nil {
+				if err := errors.Join(log.Append(payload), release(log, log.Next())); err != nil {
 					b.Fatal(err)
 				}
 			}
