@@ -37,6 +37,42 @@ A range with one busy line rewrote all its quiet ones at every save. Each group 
 
 A file is given up once half of it is unused, and a checkpoint names at most eight, so the waste stays in proportion. It gains nothing for `veltra`, where every group changes every few seconds.
 
+## Writing each reading about twice
+
+Under full `veltra` Shoal wrote 128 MB a second to keep 4. Whole saves were most of it: 770 bytes a sensor every 50 s, or 74 for each reading.
+
+The plan was to write each finished block once. On paper that fails: the open block, the log, the stamps and the unfinished rollup are 290 bytes a sensor, and all change between any two saves.
+
+| Option | Bytes a reading | Verdict |
+| --- | --- | --- |
+| Whole saves | 74, measured | |
+| Finished blocks once, the rest each time | 30, estimated | 45 MB/s by itself |
+| Save every five minutes | 12, estimated | A restart replays five minutes, and the log is bounded by bytes too |
+| New readings as small blocks, and finished blocks once | 10, estimated | A block's header is as large as ten readings. Recovery must know which pieces are dead |
+| **New readings by columns, and everything again once the files have doubled** | 5.9, measured | Chosen |
+
+Memory holds about 25 minutes, and the files double in about that time. So the whole saves come to one writing of each finished block, with no record of which blocks were written.
+I had dismissed "files of the readings since the last save" as the Raft log again. By columns they take about 3 bytes a reading with their stamps, where the log takes 11.
+
+Nothing marks a group as dirty. A column that keeps its layout only gains readings, so each slot's newest time says all that has changed. The one exception was a revival, which forgets rollups in place, and now publishes a new layout.
+An increment says how many readings were still in the log. Recovery folds just the others, so it archives exactly the blocks that the range had, and need write none of them again.
+
+It was right that a restart must fold them, and I guessed 3.5 µs a sensor for that. `BenchmarkSaves`, three runs each in turn on a busy host, for a sensor:
+
+| | Whole saves | Increments |
+| --- | --- | --- |
+| Bytes written for each reading | 73.6 | 5.9 |
+| Bytes on disk, on average | 767 | 1,153 |
+| A save, µs | 0.87 to 0.94 | 0.75 to 0.80 |
+| Loading, µs on average | 0.90 to 0.96 | 5.6 to 6.3 |
+| Loading just before a whole save, µs | 1.2 to 1.4 | 11.0 to 11.5 |
+
+So a node with 1.2 million sensors needs 6 s more CPU to start, spread over its cores by range. The first version put all the readings in one log, sorted that by stamp and folded it. Decoding straight into each slot's place,
+and sorting by counting, took loading from 8.5 to 6.5 times the old figure. Encoding the blocks is now the largest part. `maxGrowth` trades the two: at 1.5, writes would be about 9 bytes and loading about 3.5 µs (arithmetic).
+
+The simulation's store is a model, and its contract is unchanged. The power-cut harness loads increments in a usual run. `TestRandomHistoriesWithManySaves` makes long chains of them.
+I broke six things in turn, and the tests caught five. The sixth, the archiving rule of further layers, only keeps blocks in memory until the next fold.
+
 ## The log's syncs
 
 Appending to the Raft log took 0.24 of 6.6 cores under `veltra`. A sync of a file that has grown must commit the file system's

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -344,8 +345,11 @@ type archiver struct {
 	key, value []byte
 }
 
-// KeepsRecent implements series.Archive. Further layers hold old readings, which dashboards seldom ask for.
-func (a *archiver) KeepsRecent() bool { return !keyspace.IsLayerTable(a.table) }
+// KeepsRecent implements series.Archive.
+func (a *archiver) KeepsRecent() bool { return keepsRecent(a.table) }
+
+// keepsRecent is false for further layers. They hold old readings, which dashboards seldom ask for.
+func keepsRecent(table catalog.TableID) bool { return !keyspace.IsLayerTable(table) }
 
 // Add implements series.Archive.
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {

@@ -166,19 +166,37 @@ func BenchmarkLive(b *testing.B) {
 	b.Run("sum/30min", func(b *testing.B) { p.summarize(b, 1, 30*time.Minute, scan.NeedSum) })
 	b.Run("trend", func(b *testing.B) { p.buckets(b, 10*time.Minute, 15*time.Second) })
 	b.Run("rows", p.scanOrders)
-	b.Run("save", func(b *testing.B) {
-		for b.Loop() {
-			p.memoryChange++
-			check(b, save(p.Range))
+}
+
+// BenchmarkSaves saves a fleet every 50 s for an hour, and loads a copy of each save.
+func BenchmarkSaves(b *testing.B) {
+	const saves = 72
+	p := newPlant(b, *benchLines*lineDevices)
+	p.run(30*time.Minute, 10*time.Minute)
+	sensors, seen := float64(p.Size().Sensors), map[string]bool{}
+	var saving, loading, slowest time.Duration
+	var written, held int64
+	p.readings = 0
+	for range saves {
+		p.run(50*time.Second, time.Second)
+		start := time.Now()
+		check(b, save(p.Range))
+		saving += time.Since(start)
+		for _, name := range must(vfs.Default.List(p.store.checkpointDir())) {
+			size := must(vfs.Default.Stat(filepath.Join(p.store.checkpointDir(), name))).Size()
+			if held += size; !seen[name] {
+				seen[name], written = true, written+size
+			}
 		}
-		b.ReportMetric(float64(dirBytes(p.store.checkpointDir()))/float64(p.Size().Sensors), "B/sensor")
-	})
-	b.Run("recover", func(b *testing.B) {
-		for b.Loop() {
-			check(b, p.store.Close())
-			p.Range = must(must(openOn(vfs.Default, p.dir)).Recover())[0].Data.(*Range)
-		}
-	})
+		start = time.Now()
+		check(b, p.store.loadGroups(must(readRecords(p.store.db))[0]))
+		loading, slowest = loading+time.Since(start), max(slowest, time.Since(start))
+	}
+	b.ReportMetric(float64(written)/float64(p.readings), "written-B/reading")
+	b.ReportMetric(float64(held)/saves/sensors, "held-B/sensor")
+	b.ReportMetric(float64(saving)/saves/sensors, "save-ns/sensor")
+	b.ReportMetric(float64(loading)/saves/sensors, "load-ns/sensor")
+	b.ReportMetric(float64(slowest)/sensors, "slowest-load-ns/sensor")
 }
 
 func (p *plant) buckets(b *testing.B, length, width time.Duration) {

@@ -3,14 +3,17 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
@@ -25,16 +28,16 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 		write(line, 0)
 	}
 	check(t, save(r))
-	whole := s.writer.checkpoints[1].files[s.writer.checkpoints[1].file].bytes
+	whole := s.writer.checkpoints[1].files[s.writer.checkpoints[1].file]
 	for line := range lines {
 		write(line, 1)
 		check(t, save(r))
 		c := s.writer.checkpoints[1]
-		if written := c.files[c.file].bytes; line < 5 && written > whole/5 {
+		if written := c.files[c.file]; line < 5 && written > whole/5 {
 			t.Fatalf("a change to one group of %d wrote %d bytes, and all of them %d", lines, written, whole)
 		}
-		if files := must(disk.List(s.checkpointDir())); len(files) != len(c.files) || len(files) > maxOlderFiles+1 || c.bytes() > 4*whole {
-			t.Fatalf("after %d saves, %d files take %d bytes, and the first took %d", line, len(files), c.bytes(), whole)
+		if files := must(disk.List(s.checkpointDir())); len(files) != len(c.files) || len(files) > maxOlderFiles+1 || c.files.total() > 4*whole {
+			t.Fatalf("after %d saves, %d files take %d bytes, and the first took %d", line, len(files), c.files.total(), whole)
 		}
 	}
 	check(t, s.Close())
@@ -50,5 +53,44 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 	defer s.Close()
 	if err := must(s.Recover())[0].Damage; !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the loss of an older file gave %v", err)
+	}
+}
+
+func TestSavesWriteEachReadingAboutTwice(t *testing.T) {
+	const devices, saves, each = 128, 120, 10
+	r := newWhole(t, vfs.NewMem())
+	random, written, mostHeld := rand.New(rand.NewPCG(1, 2)), int64(0), int64(0)
+	for round := range int64(saves * each) {
+		var readings []backend.Reading
+		for device := range devices {
+			readings = append(readings, backend.Reading{
+				Table: readingsTable, Device: keys.Device("p", "l", fmt.Sprintf("%03d", device)), Sensor: "s",
+				Time: epoch + round*4800_000 + random.Int64N(41)*1000, Value: float64(50_000+random.IntN(500)) / 1000,
+			})
+		}
+		appendReadings(r, topology.Stamp(round+1), readings)
+		r.Forget(topology.Stamp(max(round-6, 0)))
+		if round%each == each-1 {
+			check(t, save(r))
+			c := r.store.writer.checkpoints[r.id]
+			written, mostHeld = written+c.files[c.file], max(mostHeld, c.files.total())
+		}
+	}
+	// Whole saves would write 70 bytes for each.
+	if perReading := float64(written) / (devices * saves * each); perReading > 6 || mostHeld > 2*r.RecentBytes() {
+		t.Errorf("saves wrote %.1f bytes a reading, and took up to %d bytes for %d in memory", perReading, mostHeld, r.RecentBytes())
+	}
+}
+
+func TestARevivalSavesThatRollupsWereForgotten(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	r := newWhole(t, files)
+	appendReadings(r, 1, steady(deviceA, epoch, 3000))
+	check(t, save(r))
+	r.history.complete.Store(false)
+	check(t, await(func(done func(error)) { r.Revive([]statemachine.Part{{ID: r.id, Span: r.span}}, done) }))
+	column := reopen(t, files.CrashClone(vfs.CrashCloneCfg{}))[0].groups[0].Current().Tables()[0].Columns[0]
+	if rollup := column.Snapshot().Unfinished(0); rollup.Count > 0 {
+		t.Errorf("a rollup of %d readings came back", rollup.Count)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -38,6 +39,8 @@ const (
 	recordReference
 	// recordPart is all of its chunk, and holds some bytes of a larger one.
 	recordPart
+	// recordIncrement adds readings to a column of the last group.
+	recordIncrement
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
@@ -66,36 +69,32 @@ func openChunk(chunk []byte) (wire.Reader, error) {
 
 // imageEncoder writes an image's groups, each followed by its columns.
 type imageEncoder struct {
-	image *image
-	// byGroup ends a chunk with each group.
-	byGroup bool
+	groups []groupImage
+	oldest topology.Stamp
 	// The next record is that of the group, unless started is set. Then it is that of one
-	// of its table's sensors, which is image.columns[column].
+	// of its table's sensors, which is its columns[column].
 	group, table, sensor, column int
 	started                      bool
 }
 
 // appendRecords fills a chunk, and reports whether records remain.
 func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bool) {
-	for e.group < len(e.image.groups) && len(chunk) < limit {
-		switch g := &e.image.groups[e.group]; {
+	for e.group < len(e.groups) && len(chunk) < limit {
+		switch g := &e.groups[e.group]; {
 		case !e.started:
 			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true
 		case e.table == len(g.layout.Tables()):
-			e.group, e.table, e.started = e.group+1, 0, false
-			if e.byGroup {
-				limit = 0
-			}
+			e.group, e.table, e.column, e.started = e.group+1, 0, 0, false
 		case e.sensor == len(g.layout.Tables()[e.table].Sensors):
 			e.table, e.sensor = e.table+1, 0
 		default:
 			t := &g.layout.Tables()[e.table]
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.ID), t.Sensors[e.sensor])
-			chunk = e.image.columns[e.column].Append(chunk, e.image.oldest)
+			chunk = g.columns[e.column].Append(chunk, e.oldest)
 			e.sensor, e.column = e.sensor+1, e.column+1
 		}
 	}
-	return chunk, e.group < len(e.image.groups)
+	return chunk, e.group < len(e.groups)
 }
 
 func appendGroup(dst []byte, g *groupImage) []byte {
@@ -109,19 +108,38 @@ func appendGroup(dst []byte, g *groupImage) []byte {
 
 // imageDecoder rebuilds groups from what imageEncoder wrote.
 type imageDecoder struct {
+	// oldest is the lowest stamp that can be read. Only increments need it.
+	oldest topology.Stamp
 	groups group.Index
-	writer series.Writer
+	// columns are those of the last group, which gets them once all their increments are known.
+	columns []decodedColumn
+	writer  series.Incrementer
+	err     error
 }
 
-// readRecord reads the body of a group's or a column's record.
+type decodedColumn struct {
+	table      catalog.TableID
+	sensor     string
+	column     *series.Column
+	increments [][]byte
+}
+
+// readRecord reads the body of the record of a group, a column or an increment.
 func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 	switch {
 	case kind == recordGroup:
+		d.endGroup()
 		d.readGroup(in)
 	case kind == recordColumn && len(d.groups) > 0:
 		g, table, sensor := d.groups[len(d.groups)-1], catalog.TableID(in.Uint()), in.Text()
 		if column := d.writer.Read(in, g.Line.Phase(sensor)); column != nil {
-			g.AddColumn(table, sensor, column)
+			d.columns = append(d.columns, decodedColumn{table: table, sensor: sensor, column: column})
+		}
+	case kind == recordIncrement:
+		if position := in.Uint(); position < uint64(len(d.columns)) {
+			d.columns[position].increments = append(d.columns[position].increments, slices.Clone(in.Bytes()))
+		} else {
+			in.Fail()
 		}
 	default:
 		in.Fail()
@@ -143,7 +161,22 @@ func (d *imageDecoder) readGroup(in *wire.Reader) {
 	d.groups = append(d.groups, group.Entry{Start: start, Group: g})
 }
 
+func (d *imageDecoder) endGroup() {
+	for _, c := range d.columns {
+		if len(c.increments) > 0 && d.err == nil {
+			c.column, d.err = d.writer.Extend(c.column, c.increments, d.oldest, keepsRecent(c.table))
+		}
+		if d.err == nil {
+			d.groups[len(d.groups)-1].AddColumn(c.table, c.sensor, c.column)
+		}
+	}
+	clear(d.columns)
+	d.columns = d.columns[:0]
+}
+
+// finish returns the groups, which are whole unless err is set afterwards.
 func (d *imageDecoder) finish() group.Index {
+	d.endGroup()
 	for _, e := range d.groups {
 		e.Publish()
 	}

@@ -38,6 +38,50 @@ func TestRandomHistoriesWithExpiry(t *testing.T) {
 	})
 }
 
+// TestRandomHistoriesWithManySaves keeps the groups as they are for long, so that checkpoints rest on many increments.
+func TestRandomHistoriesWithManySaves(t *testing.T) {
+	runHistories(t, func(w *world) {
+		n := pick(w.random, w.nodes)
+		r := pick(w.random, n.ranges)
+		w.appendSteadily(r.span)
+		r.Forget(w.stamp - min(w.stamp, topology.Stamp(w.random.IntN(30))))
+		switch roll := w.random.IntN(100); {
+		case roll < 50:
+			check(w.t, await(func(done func(error)) { r.Save(w.state(), done) }))
+		case roll < 80:
+			r.Save(w.state(), ignore)
+		case roll < 85:
+			w.crash(n)
+			for _, r := range n.ranges {
+				w.verify(w.openSome(r))
+				if hole := must(r.findHole(nil, gap{span: r.span, since: math.MinInt64})); hole != nil {
+					w.t.Fatalf("archived blocks of %v are missing", hole.span)
+				}
+			}
+		case roll < 95:
+			w.step()
+		}
+	})
+}
+
+// appendSteadily adds a few readings to most sensors of the first devices.
+func (w *world) appendSteadily(span keys.Span) {
+	var readings []backend.Reading
+	for _, device := range slices.Sorted(slices.Values(w.devices[:9])) {
+		for _, sensor := range []string{"a", "c"} {
+			time := epoch
+			if all := w.model.readings[sensorID{readingsTable, device, sensor}]; len(all) > 0 {
+				time = all[len(all)-1].time
+			}
+			for n := w.random.IntN(8); n > 0 && span.Contains(device); n-- {
+				time += 4780000 + w.random.Int64N(40)*1000
+				readings = append(readings, backend.Reading{Table: readingsTable, Device: device, Sensor: sensor, Time: time, Value: float64(w.random.IntN(2000)) / 1000})
+			}
+		}
+	}
+	w.append(span, readings)
+}
+
 func runHistories(t *testing.T, step func(*world)) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -225,6 +269,10 @@ func (w *world) appendSome(span keys.Span) {
 			readings = w.appendRun(readings, sensorID{readingsTable, device, pick(w.random, []string{"a", "bb", "c"})})
 		}
 	}
+	w.append(span, readings)
+}
+
+func (w *world) append(span keys.Span, readings []backend.Reading) {
 	if len(readings) == 0 {
 		return
 	}

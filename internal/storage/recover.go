@@ -27,7 +27,7 @@ type savedRange struct {
 	file uint64
 	header
 	groups group.Index
-	files  map[uint64]fileUse
+	files  fileSizes
 	// damage, if set, is why the range has no groups.
 	damage error
 }
@@ -84,7 +84,7 @@ func (s *Store) loadGroups(record *savedRange) error {
 	case err != nil:
 		return err
 	case record.file != 0:
-		record.groups, record.files, err = s.readCheckpoint(record.file)
+		record.groups, record.files, err = s.readCheckpoint(record.file, record.oldest)
 	}
 	if errors.Is(err, ErrDamaged) || isMalformed(err) {
 		record.damage = err

@@ -29,7 +29,9 @@ func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachi
 	lacking := !r.history.Complete()
 	r.retire(j)
 	if lacking {
-		r.eachColumn(func(_ target, _ uint8, column *series.Column) { column.ForgetRollups() })
+		for _, e := range r.groups {
+			e.ForgetRollups()
+		}
 	}
 	ranges, rest, from := make([]statemachine.Range, len(parts)), r.groups, r.span.Start
 	for i, part := range parts {

@@ -30,13 +30,13 @@ type image struct {
 	// change is the same for images of a range whose checkpoints would be.
 	change uint64
 	groups []groupImage
-	// columns holds those of each group in turn, in the order of its layout.
-	columns []series.Snapshot
 }
 
 type groupImage struct {
 	group.Entry
 	layout *group.Layout
+	// columns are in the order of the layout.
+	columns []series.Snapshot
 }
 
 func (r *Range) image(state []byte) *image {
@@ -44,12 +44,13 @@ func (r *Range) image(state []byte) *image {
 	m.groups = make([]groupImage, len(r.groups))
 	for i, e := range r.groups {
 		l := e.Current()
-		m.groups[i] = groupImage{e, l}
+		columns := make([]series.Snapshot, 0, l.ColumnCount())
 		for _, t := range l.Tables() {
 			for _, column := range t.Columns {
-				m.columns = append(m.columns, column.Snapshot())
+				columns = append(columns, column.Snapshot())
 			}
 		}
+		m.groups[i] = groupImage{e, l, columns}
 	}
 	return m
 }

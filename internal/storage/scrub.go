@@ -45,13 +45,13 @@ func (s *Store) scrubCheckpoints() (err error) {
 	task := s.upkeep()
 	defer task.Pause()
 	for id, c := range *s.writer.published.Load() {
-		for file, use := range c.files {
+		for file, size := range c.files {
 			select {
 			case <-s.closing:
 				return err
 			default:
 			}
-			switch found := s.checkFile(file, use.bytes, task); {
+			switch found := s.checkFile(file, size, task); {
 			case errors.Is(found, ErrDamaged):
 				task.Pause()
 				err = errors.Join(err, s.giveUpFile(id, file, found))
@@ -70,7 +70,7 @@ func (s *Store) giveUpFile(id topology.RangeID, file uint64, damage error) error
 		c := w.checkpoints[id]
 		if _, needed := c.files[file]; needed {
 			s.options.Logger.Warn("a checkpoint is damaged, and will be written again from memory", "range", id, "error", damage)
-			c.change, c.chunks = 0, nil
+			c.change, c.groups = 0, nil
 			w.checkpoints[id] = c
 			if s.options.NeedsSave != nil {
 				s.options.NeedsSave(id)

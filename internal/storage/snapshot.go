@@ -24,6 +24,7 @@ type export struct {
 	store   *Store
 	task    *cpu.Task
 	pin     *pin
+	image   *image
 	encoder imageEncoder
 	overlay rows.Overlay
 	disk    *pebble.Iterator
@@ -41,7 +42,8 @@ type keyRun struct{ from, end []byte }
 // Export implements statemachine.Range.
 func (r *Range) Export() statemachine.Export {
 	s := r.store
-	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
+	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), image: r.image(nil), overlay: r.rows.Layers().Overlay()}
+	e.encoder = imageEncoder{groups: e.image.groups, oldest: e.image.oldest}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
 			from, end := keyspace.Bounds(keyspace.RowPrefix(shelf, table), r.span)
@@ -86,7 +88,7 @@ func (e *export) nextChunk() ([]byte, error) {
 	enter(e.task)
 	defer e.task.Pause()
 	chunk := startChunk(make([]byte, 0, exportChunkBytes+exportChunkBytes/4))
-	if m := e.encoder.image; !e.started {
+	if m := e.image; !e.started {
 		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
 	}
 	chunk, more := e.encoder.appendRecords(chunk, exportChunkBytes)
@@ -183,6 +185,8 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 			}
 		case recordEnd:
 			m.whole = true
+		case recordIncrement:
+			in.Fail()
 		default:
 			m.decoder.readRecord(kind, &in)
 		}

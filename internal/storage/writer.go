@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -74,14 +73,12 @@ type writer struct {
 	// writer's goroutine, once Recover has filled it.
 	checkpoints map[topology.RangeID]checkpoint
 	buffer      []byte
-	seed        maphash.Seed
 	// published is a copy of checkpoints for the scrub.
 	published atomic.Pointer[map[topology.RangeID]checkpoint]
 }
 
 func (w *writer) start(s *Store) {
 	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
-	w.seed = maphash.MakeSeed()
 	w.published.Store(new(map[topology.RangeID]checkpoint))
 	w.maxBacklog = int(s.options.Memory.Share(backlogPercent, maxBacklogBytes))
 	w.running.Go(w.run)
@@ -239,7 +236,7 @@ func (w *writer) write(jobs []*job) error {
 func (w *writer) measure() {
 	total := int64(w.store.db.Metrics().DiskSpaceUsage())
 	for _, c := range w.checkpoints {
-		total += c.bytes()
+		total += c.files.total()
 	}
 	w.diskBytes.Store(total)
 	w.published.Store(new(maps.Clone(w.checkpoints)))

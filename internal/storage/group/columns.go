@@ -61,7 +61,8 @@ func findTable(tables []Table, id catalog.TableID) *Table {
 	return nil
 }
 
-func (s *columnSet) columnCount() int {
+// ColumnCount returns how many columns all the tables have.
+func (s *columnSet) ColumnCount() int {
 	count := len(s.added)
 	for i := range s.sorted {
 		count += len(s.sorted[i].Columns)
@@ -72,7 +73,7 @@ func (s *columnSet) columnCount() int {
 // worthSorting reports whether sorting the added columns in costs only a constant for each.
 func (s *columnSet) worthSorting() bool {
 	const alwaysUpTo, addedShare = 256, 8
-	return len(s.added) > 0 && s.columnCount() <= alwaysUpTo+addedShare*len(s.added)
+	return len(s.added) > 0 && s.ColumnCount() <= alwaysUpTo+addedShare*len(s.added)
 }
 
 func mergeColumns(sorted []Table, added []namedColumn) []Table {

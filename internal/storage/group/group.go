@@ -136,7 +136,7 @@ func (g *Group) DropTable(table catalog.TableID) {
 func (g *Group) Sparse() bool {
 	const cellsPerSensor, slack = 8, 4096
 	l := g.Current()
-	return len(l.Names) > 1 && int64(l.columnCount()*len(l.Names)) > cellsPerSensor*g.Sensors.Load()+slack
+	return len(l.Names) > 1 && int64(l.ColumnCount()*len(l.Names)) > cellsPerSensor*g.Sensors.Load()+slack
 }
 
 // Full reports whether the group can take no further device.
@@ -238,4 +238,15 @@ func (g *Group) SensorPrefix(table catalog.TableID, device, sensor string) []byt
 func (g *Group) DeviceRows(table catalog.TableID, first, last string) (from, end []byte) {
 	prefix := slices.Clip(keyspace.RowPrefix(g.Shelf, table))
 	return g.Line.AppendDevice(prefix, first), keyspace.AppendBound(prefix, g.Line.Device(last).Next())
+}
+
+// ForgetRollups is series.Column.ForgetRollups for all the columns. Under one layout columns only gain readings, so
+// it publishes another.
+func (g *Group) ForgetRollups() {
+	for _, t := range g.edit().Tables() {
+		for _, column := range t.Columns {
+			column.ForgetRollups()
+		}
+	}
+	g.Publish()
 }

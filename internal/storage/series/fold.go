@@ -123,15 +123,20 @@ func (w *Writer) Shed(c *Column) bool {
 	if !v.leaving.Load() {
 		return false
 	}
-	w.next.reset()
-	for slot := range Slot(len(v.archived)) {
-		w.next.copyBlocks(&v.tile, v.staying(slot))
-		w.next.endSlot(v.archived[slot], v.rollupOf(slot))
-	}
-	shed := &version{tile: w.next.finish(nil, v.marks), log: v.log}
+	shed := &version{tile: w.shed(&v.tile), log: v.log}
 	shed.fill(c.log.stamps)
 	c.share(shed)
 	return true
+}
+
+// shed returns a tile without its archived blocks.
+func (w *Writer) shed(t *tile) tile {
+	w.next.reset()
+	for slot := range Slot(len(t.archived)) {
+		w.next.copyBlocks(t, t.staying(slot))
+		w.next.endSlot(t.archived[slot], t.rollupOf(slot))
+	}
+	return w.next.finish(nil, t.marks)
 }
 
 // Flush archives the blocks that a fold of a column with that phase would. Any goroutine
@@ -199,7 +204,17 @@ func (t *tile) staying(slot Slot) []block.Header {
 
 // fold returns a tile that holds the readings of both old and tail.
 func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, archive Archive) tile {
+	for i, stamp := range tail.stamps {
+		if stamp > oldest {
+			w.marks.add(mark{stamp, tail.slots[i], tail.points[i].time})
+		}
+	}
 	starts, used := w.groupBySlot(tail)
+	return w.foldSlots(old, used, func(slot Slot) []point { return w.grouped[starts[slot]:starts[slot+1]] }, phase, oldest, archive)
+}
+
+// foldSlots is fold for readings that are grouped by slot, and whose marks have been added. No slot from used on has any.
+func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phase uint8, oldest topology.Stamp, archive Archive) tile {
 	leaving := old.leaving
 	if leaving != nil && leaving.Load() {
 		leaving = nil
@@ -211,7 +226,7 @@ func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, a
 		if written {
 			blocks = old.staying(slot)
 		}
-		if fresh := w.grouped[starts[slot]:starts[slot+1]]; len(fresh) == 0 {
+		if fresh := freshOf(slot); len(fresh) == 0 {
 			w.next.copyBlocks(old, blocks)
 		} else {
 			least := minCount
@@ -221,11 +236,6 @@ func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, a
 			w.extend(old, blocks, fresh, least)
 		}
 		leaving = cmp.Or(w.endSlot(old, slot, w.next.blocks[first:], archive), leaving)
-	}
-	for i, stamp := range tail.stamps {
-		if stamp > oldest {
-			w.marks.add(mark{stamp, tail.slots[i], tail.points[i].time})
-		}
 	}
 	return w.next.finish(leaving, w.marks.finish(slices.Clone(after(old.marks, oldest))))
 }

@@ -1,0 +1,211 @@
+package block
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"shoal/internal/values/wire"
+)
+
+// A list of small numbers is stored in batches. Each has a byte with a width, and then that many low bits of
+// each number. If the byte has riceFlag, the numbers' higher bits follow in unary, which is a Rice code.
+// Unlike a block, a list is read only from its start.
+const batchNumbers, riceFlag = 128, 0x80
+
+// AppendNumbers appends numbers, in few bits if they are near zero. It leaves out their count, and overwrites them.
+func AppendNumbers(dst []byte, numbers []int64) []byte {
+	for batch := range slices.Chunk(numbers, batchNumbers) {
+		var all, sum uint64
+		for i, number := range batch {
+			folded := uint64(number<<1 ^ number>>63)
+			batch[i], all, sum = int64(folded), all|folded, sum+folded
+		}
+		if width, rice := chooseWidth(batch, widthFor(all), sum); rice {
+			dst = appendRice(append(dst, width|riceFlag), batch, width)
+		} else {
+			dst = pack(append(dst, width), batch, 0, 0, width)
+		}
+	}
+	return dst
+}
+
+// chooseWidth returns the cheapest way to store a batch, whose largest number takes whole bits.
+func chooseWidth(batch []int64, whole uint8, sum uint64) (width uint8, rice bool) {
+	if whole < 2 || whole > loadBits {
+		return whole, false
+	}
+	width, least := whole, uint64(whole)*uint64(len(batch))
+	// The best width is within one of the mean's.
+	near := uint8(max(bits.Len64(sum/uint64(len(batch))), 2)) - 2
+	var high [3]uint64
+	for _, number := range batch {
+		rest := uint64(number) >> (near & 63)
+		high[0], high[1], high[2] = high[0]+rest, high[1]+rest>>1, high[2]+rest>>2
+	}
+	for i, unary := range high {
+		if size := (uint64(near)+uint64(i)+1)*uint64(len(batch)) + unary + 7; size < least {
+			width, rice, least = near+uint8(i), true, size
+		}
+	}
+	return width, rice
+}
+
+func appendRice(dst []byte, batch []int64, width uint8) []byte {
+	var low [batchNumbers]int64
+	for i, number := range batch {
+		low[i] = number & (1<<(width&63) - 1)
+	}
+	dst = pack(dst, low[:len(batch)], 0, 0, width)
+	var word, filled uint64
+	for _, number := range batch {
+		for filled += uint64(number) >> (width & 63); filled >= 64; filled -= 64 {
+			dst, word = binary.LittleEndian.AppendUint64(dst, word), 0
+		}
+		word, filled = word|1<<filled, filled+1
+	}
+	return binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+int(filled+7)/8]
+}
+
+// ReadNumbers fills numbers with what AppendNumbers wrote.
+func ReadNumbers(in *wire.Reader, numbers []int64) {
+	for len(numbers) > 0 && in.Err() == nil {
+		batch := numbers[:min(len(numbers), batchNumbers)]
+		numbers = numbers[len(batch):]
+		head := in.Byte()
+		width := head &^ riceFlag
+		if !validWidth(width) {
+			in.Fail()
+			return
+		}
+		readLowBits(in, batch, width)
+		if head&riceFlag != 0 {
+			readHighBits(in, batch, width)
+		}
+		for i, folded := range batch {
+			batch[i] = int64(uint64(folded)>>1) ^ -(folded & 1)
+		}
+	}
+}
+
+func readLowBits(in *wire.Reader, batch []int64, width uint8) {
+	ahead, size := *in, packedSize(len(batch), width)
+	packed := ahead.Take(ahead.Len())
+	if in.Take(size); in.Err() != nil {
+		return
+	}
+	if len(packed) < size+loadBytes {
+		var padded [(batchNumbers + 1) * loadBytes]byte
+		copy(padded[:], packed)
+		packed = padded[:]
+	}
+	k := 0
+	if w := uint(width) & 63; width <= loadBits/4 {
+		for mask := uint64(1)<<w - 1; k+4 <= len(batch); k += 4 {
+			word, four := load(packed, uint(k)*w), (*[4]int64)(batch[k:])
+			four[0], four[1] = int64(word&mask), int64(word>>w&mask)
+			word = word >> w >> w
+			four[2], four[3] = int64(word&mask), int64(word>>w&mask)
+		}
+	}
+	for ; k < len(batch); k++ {
+		batch[k] = int64(unpack(packed, width, k))
+	}
+}
+
+func readHighBits(in *wire.Reader, batch []int64, width uint8) {
+	ahead := *in
+	unary := ahead.Take(ahead.Len())
+	// end is the position after the last bit that was set.
+	i, end := 0, 0
+	for at := 0; i < len(batch); at += 64 {
+		var word uint64
+		switch rest := unary[min(at/8, len(unary)):]; {
+		case len(rest) >= loadBytes:
+			word = binary.LittleEndian.Uint64(rest)
+		case len(rest) == 0:
+			in.Fail()
+			return
+		default:
+			var padded [loadBytes]byte
+			copy(padded[:], rest)
+			word = binary.LittleEndian.Uint64(padded[:])
+		}
+		for ; word != 0 && i < len(batch); word, i = word&(word-1), i+1 {
+			position := at + bits.TrailingZeros64(word)
+			batch[i] |= int64(position-end) << (width & 63)
+			end = position + 1
+		}
+	}
+	in.Take((end + 7) / 8)
+}
+
+// AppendDifferences is AppendNumbers for numbers that are near their neighbours.
+func AppendDifferences(dst []byte, numbers []int64) []byte {
+	if len(numbers) == 0 {
+		return dst
+	}
+	for i := len(numbers) - 1; i > 0; i-- {
+		numbers[i] -= numbers[i-1]
+	}
+	return AppendNumbers(wire.AppendInt(dst, numbers[0]), numbers[1:])
+}
+
+// ReadDifferences fills numbers with what AppendDifferences wrote.
+func ReadDifferences(in *wire.Reader, numbers []int64) {
+	if len(numbers) == 0 {
+		return
+	}
+	numbers[0] = in.Int()
+	ReadNumbers(in, numbers[1:])
+	for i := 1; i < len(numbers); i++ {
+		numbers[i] += numbers[i-1]
+	}
+}
+
+// Integers returns the integers that a block would make of some values, and their scale. They are valid until the next call.
+func (e *Encoder) Integers(values []float64) (integers []int64, scale uint8) {
+	var h Header
+	e.integers = slices.Grow(e.integers[:0], len(values))[:len(values)]
+	if !e.scale(&h, values) && !e.nudge(&h, values) {
+		e.shift(&h, values)
+	}
+	return e.integers, h.scale
+}
+
+// Values undoes Encoder.Integers.
+func Values(values []float64, integers []int64, scale uint8) {
+	h, values := Header{scale: scale}, values[:len(integers)]
+	if !h.scaled() {
+		for i, integer := range integers {
+			values[i] = h.unscaledValue(integer)
+		}
+		return
+	}
+	for i, integer := range integers {
+		values[i] = Unscale(integer, scale)
+	}
+}
+
+// TimeUnit returns the largest of a block's units of time that divides all of some lengths.
+func TimeUnit(lengths []int64) int64 {
+	switch {
+	case !allMultiples(lengths, 1e3):
+		return 1
+	case !allMultiples(lengths, 1e4):
+		return 1e3
+	case !allMultiples(lengths, 1e6):
+		return 1e4
+	}
+	return 1e6
+}
+
+// allMultiples is small enough to inline, which turns the division into a multiplication.
+func allMultiples(lengths []int64, unit int64) bool {
+	for _, length := range lengths {
+		if length%unit != 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,162 @@
+package series
+
+import (
+	"slices"
+
+	"shoal/internal/storage/block"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// An increment holds the readings that a column has gained since an earlier snapshot. A column's blocks, and
+// which of them it has archived, follow from the readings that it has folded. So the earlier snapshot and its
+// increments give the column as it was, and no block need be stored twice.
+
+// Progress is the time of each slot's newest reading in a snapshot.
+type Progress []int64
+
+// Progress returns how far the snapshot goes.
+func (s Snapshot) Progress() Progress {
+	count := len(s.archived)
+	if s.filled > 0 {
+		count = max(count, int(slices.Max(s.log.slots[:s.filled]))+1)
+	}
+	newest := make(Progress, count)
+	for slot := range newest {
+		newest[slot] = never
+		if blocks := s.blocksOf(Slot(slot)); len(blocks) > 0 {
+			newest[slot] = blocks[len(blocks)-1].Last
+		}
+	}
+	for i, slot := range s.log.slots[:s.filled] {
+		newest[slot] = s.log.points[i].time
+	}
+	return newest
+}
+
+func (p Progress) of(slot Slot) int64 {
+	if int(slot) >= len(p) {
+		return never
+	}
+	return p[slot]
+}
+
+// Continues reports whether all the readings after an earlier snapshot of the column are still in memory.
+func (s Snapshot) Continues(earlier Progress) bool {
+	for slot, archived := range s.archived {
+		if archived > earlier.of(Slot(slot)) {
+			return false
+		}
+	}
+	return true
+}
+
+// Incrementer writes and reads increments. Like a Writer, it holds only scratch memory.
+type Incrementer struct {
+	Writer
+	increment increment
+	restorer  restorer
+}
+
+// increment is the parts of one, in memory that is reused.
+type increment struct {
+	// These are by slot. logged counts a slot's newest readings that are in the log, of this increment or not.
+	counts, logged []int64
+	// These have an element for each slot that has readings here.
+	firstTimes, periods, scales, firstValues []int64
+	// These have one for each of such a slot's further readings.
+	gaps, changes []int64
+	// stamps are in order. ranks has, for each reading, how many places its stamp is past that of the one before.
+	// A slot starts before the first, which stands for any stamp that no reader is below.
+	stamps, ranks []int64
+
+	times  []int64
+	values []float64
+	// starts[s] is where slot s's readings are in times, values and ranks.
+	starts [slots + 1]int
+}
+
+func resize[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
+
+// AppendIncrement appends what a snapshot has after an earlier one that it Continues, for readers at or above oldest.
+func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, oldest topology.Stamp) []byte {
+	x := &w.increment
+	w.gatherReadings(s, earlier)
+	x.gatherStamps(s, earlier, oldest)
+	x.firstTimes, x.periods, x.scales, x.firstValues, x.gaps, x.changes = x.firstTimes[:0], x.periods[:0], x.scales[:0], x.firstValues[:0], x.gaps[:0], x.changes[:0]
+	unit := block.TimeUnit(x.times)
+	for slot, count := range x.counts {
+		if count == 0 {
+			continue
+		}
+		times := x.times[x.starts[slot]:x.starts[slot+1]]
+		integers, scale := w.encoder.Integers(x.values[x.starts[slot]:x.starts[slot+1]])
+		ticks := times[0] / unit
+		period := (times[count-1]/unit - ticks) / max(count-1, 1)
+		x.firstTimes, x.periods = append(x.firstTimes, ticks), append(x.periods, period)
+		x.scales, x.firstValues = append(x.scales, int64(scale)), append(x.firstValues, integers[0])
+		for i := 1; i < len(times); i++ {
+			next := times[i] / unit
+			x.gaps, x.changes, ticks = append(x.gaps, next-ticks-period), append(x.changes, integers[i]-integers[i-1]), next
+		}
+	}
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, len(x.counts)), len(x.stamps)), uint64(unit))
+	for _, list := range [...][]int64{x.counts, x.logged, x.stamps, x.firstTimes, x.periods, x.scales, x.firstValues} {
+		dst = block.AppendDifferences(dst, list)
+	}
+	return block.AppendNumbers(block.AppendNumbers(block.AppendNumbers(dst, x.gaps), x.changes), x.ranks)
+}
+
+func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
+	x := &w.increment
+	starts, used := w.groupBySlot(s.log.prefix(s.filled))
+	x.counts, x.logged, x.times, x.values = x.counts[:0], x.logged[:0], x.times[:0], x.values[:0]
+	for slot := range Slot(max(used, len(s.archived))) {
+		known, blocks := earlier.of(slot), s.blocksOf(slot)
+		for i := range blocks {
+			if blocks[i].Last > known {
+				b, at := s.block(&blocks[i]), len(x.times)
+				first := b.Through(known)
+				n := int(b.Count) - first
+				x.times, x.values = slices.Grow(x.times, n)[:at+n], slices.Grow(x.values, n)[:at+n]
+				b.DecodeTimes(first, x.times[at:])
+				b.DecodeValues(first, x.values[at:])
+			}
+		}
+		logged := w.grouped[starts[slot]:starts[slot+1]]
+		for _, p := range logged {
+			if p.time > known {
+				x.times, x.values = append(x.times, p.time), append(x.values, p.value)
+			}
+		}
+		x.starts[slot+1] = len(x.times)
+		x.counts, x.logged = append(x.counts, int64(len(x.times)-x.starts[slot])), append(x.logged, int64(len(logged)))
+	}
+}
+
+func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.Stamp) {
+	x.stamps, x.ranks = x.stamps[:0], resize(x.ranks, len(x.times))
+	clear(x.ranks)
+	// A slot's marks come in the order of its readings.
+	next, rank := x.starts, [slots]int{}
+	note := func(m mark) {
+		if m.stamp <= oldest || m.time <= earlier.of(m.slot) {
+			return
+		}
+		if n := len(x.stamps); n == 0 || x.stamps[n-1] != int64(m.stamp) {
+			x.stamps = append(x.stamps, int64(m.stamp))
+		}
+		for x.times[next[m.slot]] < m.time {
+			next[m.slot]++
+		}
+		x.ranks[next[m.slot]], rank[m.slot] = int64(len(x.stamps)-rank[m.slot]), len(x.stamps)
+	}
+	for _, fold := range after(s.marks, oldest) {
+		for m := range fold.all() {
+			note(m)
+		}
+	}
+	for i, stamp := range s.log.stamps[:s.filled] {
+		note(mark{stamp, s.log.slots[i], s.log.points[i].time})
+	}
+}
