@@ -20,8 +20,7 @@ import (
 
 // define changes the catalog, at once or when the transaction commits.
 func (x *execution) define(tree *pg.Node) (tag string, err error) {
-	// The edit needs only the text.
-	s := &define.Statement{Source: &parse.Statement{Text: x.source.Text}, Tree: tree, Now: x.Clock, Evaluate: x.evaluate}
+	s := define.Statement{Tree: tree}
 	if !x.session.isToken {
 		s.User = x.session.user
 	}
@@ -29,16 +28,21 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 	if err := cmp.Or(x.authorize(s.Role()), x.checkWritable(tag)); err != nil {
 		return "", err
 	}
+	return tag, x.applyDefinition(s, x.editCatalog)
+}
+
+func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {
+	// The edit needs only the text.
+	s.Source, s.Now, s.Evaluate = &parse.Statement{Text: x.source.Text}, x.Clock, x.evaluate
 	var notices []string
-	edit := func(c *catalog.Catalog) (err error) {
+	err := edit(func(c *catalog.Catalog) (err error) {
 		notices, err = s.Apply(c)
 		return err
-	}
-	err = x.editCatalog(edit)
+	})
 	for _, notice := range notices {
 		x.notice("%s", notice)
 	}
-	return tag, err
+	return err
 }
 
 // evaluate returns the one value of a query that reads no table.

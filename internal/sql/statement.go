@@ -150,6 +150,8 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planCopy(node.CopyStmt)
 	case *pg.Node_LockStmt:
 		return p.planLock(node.LockStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return p.planCreateAs(node.CreateTableAsStmt)
 	case *pg.Node_TruncateStmt:
 		p.audited = audit.Truncate
 		return p.planTruncate(node.TruncateStmt)

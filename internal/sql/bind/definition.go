@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -27,9 +28,7 @@ func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, 
 	b := newDefiner(nil, source)
 	c.Name = node.Colname
 	c.Type, c.Modifiers = b.typeName(typeName)
-	if category := c.Type.Category(); category == types.PseudoCategory || category == types.UnknownCategory {
-		b.refuse(typeName.Location, "a column of type %s", c.Type)
-	}
+	b.check(typeName.Location, CheckStorable(c.Type))
 	b.constrain(typeName.Location, plan.Const{Type: c.Type}, c.Modifiers, false)
 	if value == nil {
 		return c, nil
@@ -44,6 +43,14 @@ func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, 
 	// The text must be within the limits for one that is read back.
 	b.defaultValue(c)
 	return c, nil
+}
+
+// CheckStorable refuses the types that no table can hold.
+func CheckStorable(t types.Type) error {
+	if category := t.Category(); category == types.PseudoCategory || category == types.UnknownCategory {
+		return sqlstate.NotSupported("a column of type %s", t)
+	}
+	return nil
 }
 
 // Missing returns a query for the value that a new column has in the existing rows.

@@ -146,6 +146,10 @@ func catalogFunctions() []*definition {
 			oid, err := env.catalogObjects().ID(types.Regclass, name)
 			return env.catalogObjects().ViewDefinition(oid), err
 		}).needingSession(Stable),
+		describing("obj_description(oid, name=) text", func(o *pgcatalog.Objects, oid int64) types.Value { return o.Comment(oid, 0) }),
+		env2("col_description(oid, int4) text", func(env *Env, oid, column int64) (types.Value, error) {
+			return env.catalogObjects().Comment(oid, column), nil
+		}).needingSession(Stable),
 		// The catalog holds expressions as SQL already.
 		pure1("pg_get_expr(text, oid, bool=f) text", same[types.Value]),
 		pure2("format_type(oid, int4) text", func(oid int64, modifier types.Value) string {
@@ -173,7 +177,7 @@ func catalogFunctions() []*definition {
 	}
 	// These describe things that Shoal does not have, or sizes that only shoal.ranges knows.
 	for _, declaration := range []string{
-		"obj_description(oid, name=) text", "col_description(oid, int4) text", "shobj_description(oid, name) text",
+		"shobj_description(oid, name) text",
 		"pg_function_is_visible(oid) bool", "pg_get_function_result(oid) text", "pg_get_function_arguments(oid) text",
 		"pg_get_ruledef(oid, bool=f) text", "pg_get_triggerdef(oid, bool=f) text", "pg_get_statisticsobjdef_columns(oid) text",
 		"pg_get_partkeydef(oid) text",

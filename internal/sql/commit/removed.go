@@ -24,8 +24,9 @@ func (v *saver) discardWrites() error {
 	v.Writes.discard(removed)
 	locked := func(id catalog.TableID) bool { return removed(id) || slices.Contains(v.Pending.named(), id) }
 	for _, id := range v.Writes.Tables {
-		if table := v.Catalog.TableByID(id); table != nil && HasReadings(table) && (locked(id) || locked(cmp.Or(v.Base.TableByID(id), table).Rejected)) {
-			err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot write readings to table %q if it has locked that, or locked or truncated its rejected readings", table.Name)
+		table := v.Catalog.TableByID(id)
+		if stored := cmp.Or(v.Base.TableByID(id), table); table != nil && HasReadings(table) && (locked(id) || locked(stored.Rejected) || stored.Name != table.Name) {
+			err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot write readings to table %q if it has locked or renamed that, or locked or truncated its rejected readings", table.Name)
 			err.Hint = "Use DELETE, or two transactions."
 			return err
 		}
@@ -71,6 +72,21 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	for _, m := range added {
 		m.Table = ids[m.Table]
 		v.Writes.SetRow(MutationID(&m), m)
+	}
+	return nil
+}
+
+// checkDropped refuses a row that lacks a NOT NULL column which the transaction drops. Others see its rows before its definitions.
+func (v *saver) checkDropped() error {
+	for _, id := range v.Writes.Tables {
+		stored, table := v.Base.TableByID(id), v.Catalog.TableByID(id)
+		for i := 0; stored != nil && table != nil && i < len(stored.Columns); i++ {
+			lacks := func(m backend.Mutation) bool { return m.Table == id && i < len(m.New) && m.New[i].IsNull() }
+			if stored.Columns[i].NotNull && !table.Columns[i].NotNull && slices.ContainsFunc(v.Writes.Mutations(), lacks) {
+				return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a transaction cannot add rows to table %q once it has dropped the NOT NULL column %q; commit that first",
+					table.Name, stored.Columns[i].Name)
+			}
+		}
 	}
 	return nil
 }

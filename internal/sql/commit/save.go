@@ -99,7 +99,7 @@ func (v *saver) begin(ctx context.Context) error {
 	if v.Catalog == nil {
 		return nil
 	}
-	if err := cmp.Or(v.discardWrites(), v.deleteEmptied(ctx)); err != nil {
+	if err := cmp.Or(v.discardWrites(), v.checkDropped(), v.deleteEmptied(ctx)); err != nil {
 		return err
 	}
 	if v.Writes.Empty() {

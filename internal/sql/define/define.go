@@ -34,6 +34,8 @@ type Statement struct {
 	Now func() int64
 	// Evaluate returns the one value of a query that reads no table.
 	Evaluate func(plan.Node) (types.Value, error)
+	// Columns are those that CREATE TABLE AS takes from its query.
+	Columns []catalog.Column
 
 	// firstSequenceID is drawn once, so that every Apply gives the same sequences.
 	firstSequenceID uint64
@@ -46,6 +48,13 @@ func Tag(tree *pg.Node) string {
 		return "CREATE TABLE"
 	case *pg.Node_AlterTableStmt:
 		return "ALTER TABLE"
+	case *pg.Node_RenameStmt:
+		if node.RenameStmt.RenameType == pg.ObjectType_OBJECT_COLUMN {
+			return "ALTER " + words(node.RenameStmt.RelationType, "OBJECT_")
+		}
+		return "ALTER " + words(node.RenameStmt.RenameType, "OBJECT_")
+	case *pg.Node_CommentStmt:
+		return "COMMENT"
 	case *pg.Node_ViewStmt:
 		return "CREATE VIEW"
 	case *pg.Node_DropStmt:
@@ -84,6 +93,10 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 		err = e.createTable(node.CreateStmt)
 	case *pg.Node_AlterTableStmt:
 		err = e.alterTable(node.AlterTableStmt)
+	case *pg.Node_RenameStmt:
+		err = e.rename(node.RenameStmt)
+	case *pg.Node_CommentStmt:
+		err = e.comment(node.CommentStmt)
 	case *pg.Node_ViewStmt:
 		err = e.createView(node.ViewStmt)
 	case *pg.Node_DropStmt:

@@ -21,6 +21,7 @@ const (
 	maxColumns = 1000
 
 	// The bits of TableLikeClause.Options that matter here.
+	likeComments = 1 << 0
 	likeDefaults = 1 << 3
 	likeIdentity = 1 << 5
 	likeIndexes  = 1 << 6
@@ -43,6 +44,11 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 		return e.skipIf(node.IfNotExists, errExists(name))
 	}
 	d := &draft{Table: &catalog.Table{ID: e.catalog.NewID(), Name: node.Relation.Relname}}
+	for _, c := range e.Columns {
+		if err := cmp.Or(bind.CheckStorable(c.Type), addColumn(d.Table, c)); err != nil {
+			return err
+		}
+	}
 	for _, element := range node.TableElts {
 		if err := e.addElement(d, element); err != nil {
 			return err
@@ -154,6 +160,9 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 			continue
 		}
 		c.Missing = types.Null()
+		if node.Options&likeComments != 0 {
+			d.Comments = d.Comments.With(c.Name, model.Comments[c.Name])
+		}
 		if node.Options&likeDefaults == 0 {
 			c.Default = ""
 		}
@@ -273,10 +282,12 @@ func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 		switch command := item.GetAlterTableCmd(); command.Subtype {
 		case pg.AlterTableType_AT_AddColumn:
 			err = e.addLateColumn(table, command)
+		case pg.AlterTableType_AT_DropColumn:
+			err = e.dropColumn(table, command)
 		case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
 			err = e.alterOptions(table, command)
 		default:
-			err = sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
+			err = sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN, DROP COLUMN, RENAME, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
 		}
 		if err != nil {
 			return err

@@ -45,7 +45,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 	if !slices.EqualFunc(replaced.Columns, view.Columns[:min(len(view.Columns), len(replaced.Columns))], alike) {
 		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "cannot drop, rename or change the type of a column of view %q", name)
 	}
-	view.ID, e.catalog.Views[name] = replaced.ID, view
+	view.ID, view.Comments, e.catalog.Views[name] = replaced.ID, replaced.Comments, view
 	return nil
 }
 

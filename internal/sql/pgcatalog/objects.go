@@ -52,6 +52,7 @@ type relation struct {
 	schema, name string
 	kind         relationKind
 	columns      []catalog.Column
+	comments     catalog.Comments
 	// query defines a view.
 	query string
 	// index is a table's primary key, and table is what an index belongs to.
@@ -81,7 +82,7 @@ func NewObjects(session Session) *Objects {
 		o.addTable(table)
 	}
 	for _, view := range c.Views {
-		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: viewKind, columns: view.Columns, query: view.Query})
+		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: viewKind, columns: view.Columns, query: view.Query, comments: view.Comments})
 	}
 	slices.SortFunc(o.relations, func(a, b *relation) int { return cmp.Compare(a.oid, b.oid) })
 	return o
@@ -90,7 +91,7 @@ func NewObjects(session Session) *Objects {
 func userOID(id catalog.TableID) int64 { return firstUserOID + int64(id)*oidsPerTable }
 
 func (o *Objects) addTable(definition *catalog.Table) {
-	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind}
+	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, comments: definition.Comments}
 	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
 	o.relations = append(o.relations, table)
 	for _, c := range table.columns {

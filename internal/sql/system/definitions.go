@@ -58,6 +58,15 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	add := func(kind, name, statement string) {
 		list = append(list, definition{int64(len(list) + 1), kind, name, statement})
 	}
+	addComments := func(noun, relation string, comments catalog.Comments) {
+		for _, column := range slices.Sorted(maps.Keys(comments)) {
+			object := noun + " public." + pgcatalog.QuoteIdentifier(relation)
+			if column != "" {
+				object = "COLUMN public." + pgcatalog.QuoteIdentifier(relation) + "." + pgcatalog.QuoteIdentifier(column)
+			}
+			add("setting", strings.TrimSuffix(relation+"."+column, ".")+".comment", fmt.Sprintf("COMMENT ON %s IS %s", object, literal(comments[column])))
+		}
+	}
 	tables := tablesInOrder(c)
 	for _, table := range tables {
 		switch {
@@ -79,6 +88,7 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 				delete(pending, name)
 				addViews(slices.Sorted(maps.Keys(view.Uses)))
 				add("view", name, createView(c, view))
+				addComments("VIEW", name, view.Comments)
 			}
 		}
 	}
@@ -99,6 +109,7 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
 	}
 	for _, table := range tables {
+		addComments("TABLE", table.Name, table.Comments)
 		var inherited time.Duration
 		inheritsBackfill := false
 		if owner := c.Owner(table); owner != nil {
@@ -130,9 +141,10 @@ func tablesInOrder(c *catalog.Catalog) (tables []*catalog.Table) {
 	return tables
 }
 
+func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
 // resumeSequence returns the statement that makes a column's sequence go on after the table's rows.
 func resumeSequence(table *catalog.Table, c catalog.Column) string {
-	literal := func(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 	from, column := pgcatalog.QuoteIdentifier(table.Name), pgcatalog.QuoteIdentifier(c.Name)
 	return fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), max(%s)) FROM public.%s HAVING max(%[3]s) >= %[5]d",
 		literal(from), literal(c.Name), column, from, c.Sequence.Start)

@@ -29,18 +29,17 @@ func buildNextRelease(t *testing.T) (program string) {
 			fmt.Sprintf(`Release: "next", Oldest: %d, Newest: %d`, own.Newest, own.Newest+1),
 		},
 		"values/catalog/catalog.go": {"type Catalog struct {", "type Catalog struct {\nMotto string `json:\",omitzero\"`"},
-		"sql/system/functions.go": {`case "drain":`, `case "set_motto":
-			overload(types.Bool, text)
-			run = func(s Session, args []types.Value) (types.Value, error) {
-				return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
-					if c.ClusterVersion < ` + fmt.Sprint(own.Newest+1) + ` {
-						return sqlstate.Errorf("55000", "finalize the upgrade first")
-					}
-					c.Motto = args[0].Text()
-					return nil
-				})
+		"sql/system/functions.go":   {`case "drain":`, "case \"set_motto\":\nrun = setMotto\noverload(types.Bool, text)\ncase \"drain\":"},
+		"sql/system/upgrade.go": {"func cluster()", `func setMotto(s Session, args []types.Value) (types.Value, error) {
+			if s.Catalog().ClusterVersion < version.Own().Newest {
+				return types.NewBool(false), nil
 			}
-			case "drain":`},
+			return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+				c.Motto = args[0].Text()
+				return nil
+			})
+		}
+		func cluster()`},
 	} {
 		source, err := filepath.Abs(filepath.Join("..", "..", path))
 		check(t, err)
@@ -126,7 +125,7 @@ func TestUpgradeToTheNextRelease(t *testing.T) {
 		c.connect(t, 2).refuse("55000", "SELECT shoal.finalize_upgrade()")
 		c.switchProgram(t, 2, next)
 		expectStatus("next next next", "Run `shoal upgrade finalize`")
-		c.connect(t, 0).refuse("55000", "SELECT shoal.set_motto('too soon')")
+		c.connect(t, 0).expect("f", "SELECT shoal.set_motto('too soon')")
 		c.connect(t, 0).must("CREATE TABLE kept (n int)")
 
 		c.switchProgram(t, 0, own)
@@ -134,7 +133,7 @@ func TestUpgradeToTheNextRelease(t *testing.T) {
 		c.switchProgram(t, 0, next)
 		expectStatus("next next next", "Run `shoal upgrade finalize`")
 		mustShoal(t, "upgrade", "finalize", "--cluster", dir)
-		c.connect(t, 1).must("SELECT shoal.set_motto('onward')")
+		c.connect(t, 1).expect("t", "SELECT shoal.set_motto('onward')")
 		c.connect(t, 2).expect("1", "TABLE kept")
 		expectStatus("next next next", "No upgrade is under way")
 

@@ -112,6 +112,32 @@ func (m *schemaMaker) addColumn() {
 	}
 }
 
+// alter renames, drops a column or comments.
+func (m *schemaMaker) alter() {
+	table, other := m.table(), pick(m, relationNames...)
+	column, renamed := pick(m, columnNames...), pick(m, columnNames...)
+	switch quoted, columns := client.Quote(table), m.tables[table]; m.IntN(5) {
+	case 0:
+		if m.try("ALTER TABLE %s RENAME TO %s", quoted, client.Quote(other)) {
+			delete(m.tables, table)
+			m.tables[other] = columns
+		}
+	case 1:
+		if m.try("ALTER TABLE %s RENAME %s TO %s", quoted, client.Quote(column), client.Quote(renamed)) {
+			columns[renamed] = columns[column]
+			delete(columns, column)
+		}
+	case 2:
+		if m.try("ALTER TABLE %s DROP %s", quoted, client.Quote(column)) {
+			delete(columns, column)
+		}
+	case 3:
+		m.try(`COMMENT ON %s %s IS E'it''s a\\ "note"\n'`, pick(m, "TABLE", "VIEW"), m.relation())
+	default:
+		m.try("COMMENT ON COLUMN %s.%s IS 'é'", m.relation(), pick(m, "device", client.Quote(column)))
+	}
+}
+
 func (m *schemaMaker) changeRows() {
 	table := m.table()
 	names, values := []string{"plant", "line", "device"}, []string{"'p'", pick(m, "'l'", "'o''clock'"), fmt.Sprintf("'d%d'", m.IntN(3))}
@@ -189,7 +215,7 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			m.createTable()
 			for range steps {
 				pick(m, m.createTable, m.addColumn, m.addColumn, m.changeRows, m.changeRows, m.changeRows, m.changeRows, m.createSeries,
-					m.changeReadings, m.changeReadings, m.createView, m.createView, m.widenView, m.changeSetting)()
+					m.changeReadings, m.changeReadings, m.createView, m.createView, m.widenView, m.changeSetting, m.alter)()
 			}
 			if len(m.done) < steps/4 {
 				t.Fatalf("only %d steps were taken", len(m.done))

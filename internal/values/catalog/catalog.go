@@ -63,10 +63,11 @@ const (
 
 // Table is a table's definition.
 type Table struct {
-	ID      TableID
-	Name    string
-	Kind    TableKind
-	Columns []Column
+	ID       TableID
+	Name     string
+	Kind     TableKind
+	Columns  []Column
+	Comments Comments `json:",omitempty"`
 	// PrimaryKey holds positions in Columns.
 	PrimaryKey []int
 	// Rejected is the row table that keeps the readings which a series table
@@ -134,7 +135,7 @@ type Column struct {
 	Modifiers []int64 `json:",omitzero"`
 	NotNull   bool    `json:",omitzero"`
 	// Hidden marks the generated key of a table that was created without one, or a column
-	// that a recovery lost. Users cannot see or name it.
+	// that was dropped or that a recovery lost. Users cannot see or name it.
 	Hidden bool `json:",omitzero"`
 	// Default is the text of an SQL expression, or empty.
 	Default string `json:",omitzero"`
@@ -149,10 +150,11 @@ type Column struct {
 // View is a named query.
 type View struct {
 	// ID comes from the same counter as the tables'.
-	ID      TableID
-	Name    string
-	Query   string
-	Columns []Column
+	ID       TableID
+	Name     string
+	Query    string
+	Comments Comments `json:",omitempty"`
+	Columns  []Column
 	// Uses names the tables and views that Query reads. Each has the number of
 	// columns that it had when the view was made, which is all that the view sees.
 	Uses map[string]int

@@ -70,7 +70,7 @@ const settingsSubject, usersSubject Subject = "the cluster's settings", "the use
 
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
-// Removed lists the stored tables that the draft drops or replaces, by name.
+// Removed lists the stored tables that the draft drops, replaces or renames, by name.
 func (d Draft) Removed() (tables []*Table) {
 	for _, name := range slices.Sorted(maps.Keys(d.Base.Tables)) {
 		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID) {
@@ -129,8 +129,20 @@ func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
 
 // widens reports whether the draft adds columns to a table that keeps its rows.
 func (d Draft) widens(name string) bool {
-	old, next := d.Base.Tables[name], d.Edited.Tables[name]
-	return old != nil && next != nil && old.ID == next.ID && len(next.Columns) > len(old.Columns)
+	next := d.Edited.Tables[name]
+	old := d.stored(next)
+	return old != nil && len(next.Columns) > len(old.Columns)
+}
+
+// stored returns an edited table as it is stored, under whatever name, or nil if it is new or nil.
+func (d Draft) stored(edited *Table) *Table {
+	if edited == nil {
+		return nil
+	}
+	if old := d.Base.TableByID(edited.ID); old != nil && d.Base.Tables[old.Name] == old {
+		return old
+	}
+	return nil
 }
 
 // Changes returns what the draft does.
@@ -254,9 +266,9 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 // columns of the tables in widened and, if it has readings, whatever lets more of those in. That destroys nothing.
 func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
 	needed.Relations = map[string]Definition{}
-	for name, next := range d.Changes().Relations {
-		old := d.Base.Tables[name]
-		if old == nil || next.Table == nil || old.ID != next.Table.ID {
+	for _, next := range d.Changes().Relations {
+		old := d.stored(next.Table)
+		if old == nil {
 			continue
 		}
 		// All else stays as it is stored: the commit may still fail, and the ids of its other tables then name nothing.
@@ -269,7 +281,7 @@ func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
 			part.Retention = next.Retention
 		}
 		if widens || lengthens {
-			needed.Relations[name] = part
+			needed.Relations[old.Name] = part
 		}
 	}
 	if furthest := d.Edited.Settings.MaxFuture; hasReadings && furthest > d.Base.Settings.MaxFuture {

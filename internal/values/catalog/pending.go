@@ -20,20 +20,24 @@ type Definition struct {
 
 // Apply makes the changes in an editable catalog, whatever it has under their names.
 func (ch Changes) Apply(c *Catalog, now int64) {
-	for name, next := range ch.Relations {
-		old := c.Tables[name]
-		stays := old != nil && next.Table != nil && old.ID == next.Table.ID
-		if old != nil && !stays {
-			delete(c.Retentions, old.ID)
+	// A table that is renamed keeps its id, and so its retention.
+	stored, kept := ch.storedIDs(c), map[TableID]bool{}
+	for _, next := range ch.Relations {
+		if next.Table == nil {
+			continue
 		}
-		if next.Table != nil {
-			// The freed cutoff of a table that exists may have risen meanwhile.
-			switch stored := c.Retention(next.Table.ID); {
-			case !stays && stored.Freed == NoCutoff:
-				c.SetRetention(next.Table.ID, next.Retention)
-			case next.Retention.Period != stored.Period:
-				c.SetRetention(next.Table.ID, stored.WithPeriod(next.Retention.Period, now))
-			}
+		kept[next.Table.ID] = true
+		// The freed cutoff of a table that exists may have risen meanwhile.
+		switch r := c.Retention(next.Table.ID); {
+		case !stored[next.Table.ID] && r.Freed == NoCutoff:
+			c.SetRetention(next.Table.ID, next.Retention)
+		case next.Retention.Period != r.Period:
+			c.SetRetention(next.Table.ID, r.WithPeriod(next.Retention.Period, now))
+		}
+	}
+	for name, next := range ch.Relations {
+		if old := c.Tables[name]; old != nil && !kept[old.ID] {
+			delete(c.Retentions, old.ID)
 		}
 		setEntry(c.Tables, name, next.Table)
 		setEntry(c.Views, name, next.View)
@@ -45,6 +49,17 @@ func (ch Changes) Apply(c *Catalog, now int64) {
 		c.Settings = *ch.Settings
 	}
 	c.Events = slices.Concat(c.Events, ch.Events)
+}
+
+// storedIDs returns the tables that c has under the names that change.
+func (ch Changes) storedIDs(c *Catalog) map[TableID]bool {
+	ids := map[TableID]bool{}
+	for name := range ch.Relations {
+		if old := c.Tables[name]; old != nil {
+			ids[old.ID] = true
+		}
+	}
+	return ids
 }
 
 func setEntry[T any](entries map[string]*T, name string, entry *T) {
@@ -79,8 +94,9 @@ func (c *Catalog) SetPending(key uint64, p *Pending) {
 }
 
 func (c *Catalog) newTables(p *Pending) (tables []Definition) {
-	for name, next := range p.Changes.Relations {
-		if old := c.Tables[name]; next.Table != nil && (old == nil || old.ID != next.Table.ID) {
+	stored := p.Changes.storedIDs(c)
+	for _, next := range p.Changes.Relations {
+		if next.Table != nil && !stored[next.Table.ID] {
 			tables = append(tables, next)
 		}
 	}
@@ -115,7 +131,7 @@ func (c *Catalog) pendingTable(id TableID) *Table {
 	return nil
 }
 
-// LockHolder returns the key of the pending transaction that has locked a table, or will drop or replace it, or else 0.
+// LockHolder returns the key of the pending transaction that has locked a table, or will drop, replace or rename it, or else 0.
 func (c *Catalog) LockHolder(id TableID) uint64 {
 	for key, p := range c.Pending {
 		table := c.TableByID(id)
