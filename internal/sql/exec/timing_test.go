@@ -82,17 +82,21 @@ const formSchema = `CREATE TABLE models (model text PRIMARY KEY, limit_value flo
 	INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
 	CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`
 
-// eachForm visits the queries in testdata.
+// eachForm visits the forms and their spellings.
 func eachForm(b *testing.B, visit func(name, query string)) {
-	for _, path := range []string{"testdata/forms.sql", "testdata/spellings.sql"} {
-		forms, err := os.ReadFile(path)
-		if err != nil {
-			b.Fatal(err)
-		}
-		for form := range strings.SplitSeq(string(forms), "\n\n") {
-			name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
-			visit(name, query)
-		}
+	eachQuery(b, "testdata/forms.sql", visit)
+	eachQuery(b, "testdata/spellings.sql", visit)
+}
+
+// eachQuery visits the queries in a file.
+func eachQuery(t testing.TB, path string, visit func(name, query string)) {
+	forms, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for form := range strings.SplitSeq(string(forms), "\n\n") {
+		name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
+		visit(name, query)
 	}
 }
 
