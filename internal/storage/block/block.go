@@ -12,6 +12,7 @@ package block
 import (
 	"math"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/wire"
 )
 
@@ -168,7 +169,8 @@ func (b Block) DecodeTimes(i int, times []int64) {
 	unit := timeUnits[b.unit&3]
 	line := uint64(b.First) + (uint64(i)*uint64(b.period)-unpack(b.Payload, b.timeWidth, 0))*unit
 	step := uint64(b.period) * unit
-	k := 0
+	k := simd.Packed{Bytes: b.Payload, Width: uint(b.timeWidth), Base: int64(line - uint64(i)*step), Step: int64(step)}.UnpackTimes(times, i, uint32(unit))
+	line += uint64(k) * step
 	if w := uint(b.timeWidth) & 63; b.timeWidth <= loadBits/4 {
 		for mask, packed := uint64(1)<<w-1, b.Payload; k+4 <= len(times); k, line = k+4, line+4*step {
 			word, four := load(packed, uint(i+k)*w), (*[4]int64)(times[k:])
@@ -185,26 +187,25 @@ func (b Block) DecodeTimes(i int, times []int64) {
 // DecodeValues fills values with those of the readings from position i on.
 func (b Block) DecodeValues(i int, values []float64) {
 	step, width, packed := int64(b.step), b.valueWidth, b.valueBits()
-	line := b.base + int64(i)*step
+	all, k := simd.Packed{Bytes: packed, Width: uint(width), Base: b.base, Step: step}, 0
 	if !b.scaled() {
-		for k := range values {
-			values[k] = b.unscaledValue(line + int64(unpack(packed, width, i+k)))
+		if b.scale >= rawScale {
+			k = all.UnpackBits(values, i, b.scale-rawScale)
+		}
+		for ; k < len(values); k++ {
+			values[k] = b.unscaledValue(b.base + int64(unpack(packed, width, i+k)))
 		}
 		return
 	}
-	divisor, k := powersOfTen[b.scale&MaxDecimals], 0
+	divisor := powersOfTen[b.scale&MaxDecimals]
+	k = all.UnpackDecimals(values, i, divisor)
+	line := b.base + int64(i+k)*step
 	if w := uint(width) & 63; width <= loadBits/4 {
 		for mask := uint64(1)<<w - 1; k+4 <= len(values); k, line = k+4, line+4*step {
 			word, four := load(packed, uint(i+k)*w), (*[4]float64)(values[k:])
 			four[0], four[1] = float64(line+int64(word&mask))/divisor, float64(line+step+int64(word>>w&mask))/divisor
 			word = word >> w >> w
 			four[2], four[3] = float64(line+2*step+int64(word&mask))/divisor, float64(line+3*step+int64(word>>w&mask))/divisor
-		}
-	}
-	if w := uint(width) & 63; width <= loadBits/2 {
-		for mask := uint64(1)<<w - 1; k+2 <= len(values); k, line = k+2, line+2*step {
-			word, two := load(packed, uint(i+k)*w), (*[2]float64)(values[k:])
-			two[0], two[1] = float64(line+int64(word&mask))/divisor, float64(line+step+int64(word>>w&mask))/divisor
 		}
 	}
 	for ; k < len(values); k, line = k+1, line+step {

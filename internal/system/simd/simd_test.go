@@ -1,0 +1,91 @@
+package simd
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+var awkward = []float64{0, math.Copysign(0, -1), 0.5, -2.5, 1e308, -1e308, 1e-320, 1e-200, math.Inf(1), math.Inf(-1), math.NaN()}
+
+func floats(random *rand.Rand, n int) []float64 {
+	list, odds := make([]float64, n), []int{3, 40, math.MaxInt}[random.IntN(3)]
+	for i := range list {
+		if list[i] = math.Round(random.NormFloat64()*8) / 3; random.IntN(odds) == 0 {
+			list[i] = awkward[random.IntN(len(awkward))]
+		}
+	}
+	return list
+}
+
+// everything runs all the loops on the inputs of a seed, and prints what they promise.
+func everything(seed uint64) (results []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	note := func(name string, ordinary bool, values ...any) {
+		if !ordinary {
+			values = nil
+		}
+		results = append(results, fmt.Sprint(name, ordinary, values))
+	}
+	n := 1 + random.IntN(40)
+	operand := func() []float64 { return floats(random, []int{1, n}[random.IntN(2)]) }
+	a, b, c, dst, flags := floats(random, n), operand(), operand(), make([]float64, n), make([]int64, n)
+	for op := Add; op <= Greatest; op++ {
+		note(fmt.Sprint("Apply ", op), Apply(op, dst, c, b), dst)
+	}
+	for op := Round; op <= Sqrt; op++ {
+		note(fmt.Sprint("Map ", op), Map(op, dst, a), dst)
+	}
+	for accepted := range Outcomes(8) {
+		note("CompareFloats", CompareFloats(flags, a, b, accepted), flags)
+		CompareInts(flags, words(a), words(b), accepted)
+		Choose(dst, flags, b, c)
+		note("CompareInts", true, flags, dst, Count(flags), Positions(make([]int32, n), flags), RunLength(flags))
+	}
+	sum, lost := Sum(a)
+	least, most, ordinary := Extremes(a)
+	note("Extremes", ordinary, least+0, most+0)
+	note("sums", true, sum, lost, SumProducts(a, floats(random, n), 1, 2))
+	return results
+}
+
+func TestAssemblyGivesTheBitsOfPlainGo(t *testing.T) {
+	if !hasWide {
+		t.Skip("this processor has no assembly")
+	}
+	defer func() { hasWide = true }()
+	for seed := range uint64(3000) {
+		hasWide = true
+		got := everything(seed)
+		hasWide = false
+		for i, want := range everything(seed) {
+			if got[i] != want {
+				t.Fatalf("seed %d:\ngot  %s\nwant %s", seed, got[i], want)
+			}
+		}
+	}
+}
+
+func TestSumLosesNoDigits(t *testing.T) {
+	random, exact, values := rand.New(rand.NewPCG(1, 1)), new(big.Float).SetPrec(500), make([]float64, 1001)
+	for i := range values {
+		values[i] = random.NormFloat64() * math.Pow(10, float64(random.IntN(12)))
+		exact.Add(exact, big.NewFloat(values[i]))
+	}
+	want, _ := exact.Float64()
+	if sum, lost := Sum(values); sum+lost != want {
+		t.Errorf("got %v, want %v", sum+lost, want)
+	}
+}
+
+func TestStringsAreInOneRunIfTheyShareMemory(t *testing.T) {
+	const name = "vibration"
+	for n := 1; n < 12; n++ {
+		if got := RunLength(append(slices.Repeat([]string{name}, n), name[:3], name[:3])); got != n {
+			t.Errorf("got %d, want %d", got, n)
+		}
+	}
+}
