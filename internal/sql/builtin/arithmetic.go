@@ -5,14 +5,15 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
 func arithmetic() []*definition {
 	all := []*definition{
-		try2("+(numeric, numeric) numeric", types.Decimal.Add),
-		try2("-(numeric, numeric) numeric", types.Decimal.Subtract),
+		try2("+(numeric, numeric) numeric", types.Decimal.Add).first(addingSmallNumerics(1)),
+		try2("-(numeric, numeric) numeric", types.Decimal.Subtract).first(addingSmallNumerics(-1)),
 		try2("*(numeric, numeric) numeric", types.Decimal.Multiply),
 		try2("/(numeric, numeric) numeric", types.Decimal.Divide),
 		try2("%(numeric, numeric) numeric", types.Decimal.Modulo),
@@ -29,10 +30,10 @@ func arithmetic() []*definition {
 		}
 	}
 	for i, left := range floatTypes {
-		abs := pure1(typed("abs(%s) %[1]s", left), math.Abs)
+		abs := pure1(typed("abs(%s) %[1]s", left), math.Abs).quickly(mapping(simd.Abs))
 		all = append(all, abs, abs.alias("@"),
 			pure1(typed("+(%s) %[1]s", left), same[float64]),
-			pure1(typed("-(%s) %[1]s", left), func(x float64) float64 { return -x }))
+			pure1(typed("-(%s) %[1]s", left), func(x float64) float64 { return -x }).quickly(mapping(simd.Negate)))
 		for j, right := range floatTypes {
 			all = append(all, floatArithmetic(left, right, floatTypes[max(i, j)])...)
 		}
@@ -110,38 +111,9 @@ func floatArithmetic(left, right, result types.Type) []*definition {
 		}),
 	}
 	for i := 0; i < len(all) && result == types.Float8; i++ {
-		all[i].vector = uncheckedFloats(all[i].Name[0], all[i].vector)
+		all[i].quickly(applying(simd.Add + simd.Operator(i)))
 	}
 	return all
-}
-
-// uncheckedFloats computes a vector with no call for a row, and leaves it to
-// checked if any result may stand for an error.
-func uncheckedFloats(operator byte, checked vectorFunc) vectorFunc {
-	return func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
-		as, bs, results := args[0].Floats, args[1].Floats, out.Floats
-		aMask, bMask := rowMask(len(as)), rowMask(len(bs))
-		for i := range results {
-			a, b := as[i&aMask], bs[i&bMask]
-			var result float64
-			switch operator {
-			case '+':
-				result = a + b
-			case '-':
-				result = a - b
-			case '*':
-				result = a * b
-			default:
-				result = a / b
-			}
-			results[i] = result
-			underflow := result == 0 && a != 0 && b != 0 && (operator == '*' || operator == '/')
-			if finite := math.Abs(result) <= math.MaxFloat64; (!finite || underflow) && !out.IsNull(i) {
-				return checked(env, args, out)
-			}
-		}
-		return true, nil
-	}
 }
 
 // checkedFloat rounds to type t a result that came from a and b. Unless one of

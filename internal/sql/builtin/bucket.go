@@ -138,15 +138,15 @@ func gridKernel(gridOf gridFunc) vectorFunc {
 			return false, nil
 		}
 		origin, width, ok := g.fixed(slices.Min(args[1].Ints), slices.Max(args[1].Ints))
-		var start int64
-		for i := 0; ok && i < len(out.Ints); i++ {
+		for i, times := 0, args[1].Ints[:len(out.Ints)]; ok && i < len(times); {
+			start, _ := bucketStart(times[i], origin, width)
+			_, err := types.CheckTimestamp(start)
+			ok = err == nil
 			// Neighbouring rows mostly share a bucket.
-			if at := args[1].Ints[i]; i == 0 || at < start || uint64(at-start) >= uint64(width) {
-				start, _ = bucketStart(at, origin, width)
-				_, err := types.CheckTimestamp(start)
-				ok = err == nil
+			starts := out.Ints[:len(times)]
+			for starts[i], i = start, i+1; i < len(times) && times[i] >= start && uint64(times[i]-start) < uint64(width); i++ {
+				starts[i] = start
 			}
-			out.Ints[i] = start
 		}
 		return ok, nil
 	}

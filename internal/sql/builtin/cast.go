@@ -267,10 +267,14 @@ func castNumber(f *Function) {
 			}
 			return float64(n), nil
 		})
+		if to == types.Float8 {
+			f.tryFirst(intsToFloats)
+		}
 	case [2]types.Kind{types.KindInt, types.KindNumeric}:
 		lift1(f, func(_ *Env, n int64) (types.Decimal, error) { return types.NewDecimal(n, 0), nil })
 	case [2]types.Kind{types.KindFloat, types.KindInt}:
 		lift1(f, func(_ *Env, x float64) (int64, error) { return floatToInt(to, x) })
+		f.tryFirst(floatsToInts(to))
 	case [2]types.Kind{types.KindFloat, types.KindFloat}:
 		f.Identity = to == types.Float8
 		lift1(f, func(_ *Env, x float64) (float64, error) { return checkedFloat(to, x, x, x, x == 0) })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -24,8 +25,8 @@ func comparisons() []*definition {
 		{types.Date}, {types.Time}, {types.Timestamp}, {types.Timestamptz}, {types.Interval}, {types.AnyArray},
 	}
 	all := []*definition{
-		extreme("greatest", Greater),
-		extreme("least", Less),
+		extreme("greatest", Greater, simd.Greatest),
+		extreme("least", Less, simd.Least),
 		rowwise("num_nulls(any...) int4", countNulls(true)).takingNulls(),
 		rowwise("num_nonnulls(any...) int4", countNulls(false)).takingNulls(),
 	}
@@ -64,7 +65,7 @@ func comparing(declaration string, row func(compare order, args []types.Value) (
 	return d
 }
 
-func extreme(name string, better Comparison) *definition {
+func extreme(name string, better Comparison, operator simd.Operator) *definition {
 	d := comparing(name+"(anyelement...) anyelement", func(compare order, args []types.Value) (best types.Value, _ error) {
 		for _, arg := range args {
 			if !arg.IsNull() && (best.IsNull() || better.Holds(compare(arg, best))) {
@@ -74,6 +75,9 @@ func extreme(name string, better Comparison) *definition {
 		return best, nil
 	})
 	d.vector = func(_ *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		if out.Kind == types.KindFloat && len(args) == 2 && simd.Apply(operator, out.Floats, args[0].Floats, args[1].Floats) {
+			return true, nil
+		}
 		for position, arg := range args {
 			keepBetter(out.Ints, arg.Ints, position == 0, better, cmp.Compare)
 			keepBetter(out.Floats, arg.Floats, position == 0, better, types.CompareFloats)

@@ -40,15 +40,15 @@ func dateArithmetic() []*definition {
 	for _, t := range timestampTypes {
 		commutative = append(commutative, env2(typed("+(%s, interval) %[1]s", t), func(env *Env, micros int64, d types.Duration) (int64, error) {
 			return types.AddToTimestamp(micros, d, env.zoneOf(t))
-		}).stableFor(t))
+		}).stableFor(t).first(shiftingTimestamps(1)))
 		all = append(all,
 			env2(typed("-(%s, interval) %[1]s", t), func(env *Env, micros int64, d types.Duration) (int64, error) {
 				return subtractFromTimestamp(micros, d, env.zoneOf(t))
-			}).stableFor(t),
+			}).stableFor(t).first(shiftingTimestamps(-1)),
 			try2(typed("-(%s, %[1]s) interval", t), func(a, b int64) (types.Duration, error) {
 				micros, err := subtractFinite(a, b, "timestamps")
-				return types.Duration{Days: int32(micros / types.Day), Micros: micros % types.Day}, err
-			}),
+				return inDays(micros), err
+			}).first(subtractTimestamps),
 			env2(typed("age(%s, %[1]s) interval", t), func(env *Env, a, b int64) (types.Duration, error) {
 				return age(env.zoneOf(t).ToLocal(a), env.zoneOf(t).ToLocal(b), a < b)
 			}).stableFor(t),
@@ -62,6 +62,10 @@ func dateArithmetic() []*definition {
 		all = append(all, d, d.commuted())
 	}
 	return all
+}
+
+func inDays(micros int64) types.Duration {
+	return types.Duration{Days: int32(micros / types.Day), Micros: micros % types.Day}
 }
 
 func addDays(date, days int64) (int64, error) {

@@ -11,6 +11,9 @@ import (
 
 const julianDayOfEpoch = 2440588
 
+// SecondsBetweenName is the function that subtracts the epochs of two timestamps, and returns that as a float.
+const SecondsBetweenName = "seconds between"
+
 func dateFields() (all []*definition) {
 	for _, t := range []types.Type{types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval} {
 		floatType := t
@@ -20,7 +23,7 @@ func dateFields() (all []*definition) {
 		all = append(all,
 			env2(typed("extract(text, %s) numeric", t), func(env *Env, field string, v types.Value) (types.Value, error) {
 				return extract(field, t, v, env.zoneOf(t))
-			}).stableFor(t),
+			}).stableFor(t).first(exactEpochs),
 			env2(typed("date_part(text, %s) float8", t), func(env *Env, field string, v types.Value) (types.Value, error) {
 				if t == types.Date {
 					v = types.NewTimestamp(midnightOf(v.Int()))
@@ -30,9 +33,14 @@ func dateFields() (all []*definition) {
 					return part, err
 				}
 				return types.NewFloat(part.Numeric().Float()), err
-			}).stableFor(t))
+			}).stableFor(t).first(floatEpochs))
 	}
-	return all
+	return append(all, try2(SecondsBetweenName+"(timestamptz, timestamptz) float8", func(later, earlier int64) (float64, error) {
+		a, _ := extract("epoch", types.Timestamptz, types.NewTimestamp(later), nil)
+		b, _ := extract("epoch", types.Timestamptz, types.NewTimestamp(earlier), nil)
+		seconds, err := a.Numeric().Subtract(b.Numeric())
+		return seconds.Float(), err
+	}).first(secondsBetween))
 }
 
 func extract(field string, t types.Type, v types.Value, zone *types.Zone) (types.Value, error) {

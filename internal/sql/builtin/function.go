@@ -66,6 +66,8 @@ type Function struct {
 	Comparison Comparison
 	// Identity marks a cast that returns its argument unchanged.
 	Identity bool
+	// Quick marks a function that takes a vector several rows at a time.
+	Quick bool
 
 	// reordered says that named arguments have moved the first two.
 	reordered bool
@@ -162,6 +164,12 @@ func (f *Function) apply(env *Env, args []*types.Vector, n int, out *types.Vecto
 	for _, arg := range args {
 		typed = typed && arg.Kind != types.KindNull
 		if len(arg.Nulls) == 0 {
+			continue
+		}
+		if len(out.Nulls) == 0 && len(arg.Nulls) == n {
+			if slices.Contains(arg.Nulls, true) {
+				out.Nulls = append(out.Nulls, arg.Nulls...)
+			}
 			continue
 		}
 		for i, mask := 0, rowMask(len(arg.Nulls)); i < n; i++ {

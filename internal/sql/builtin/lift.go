@@ -58,6 +58,17 @@ func carrierOf[T native](t types.Type) carrier[T] {
 	return c.(carrier[T])
 }
 
+// listOf returns a vector's own list, if that is of int64 or float64 and so is T.
+func listOf[T native](v *types.Vector) []T {
+	if list, ok := any(&v.Ints).(*[]T); ok {
+		return *list
+	}
+	if list, ok := any(&v.Floats).(*[]T); ok {
+		return *list
+	}
+	return nil
+}
+
 func same[T any](v T) T { return v }
 
 // rowwise defines a function that takes its arguments as values.
@@ -99,6 +110,16 @@ func lift1[A, R native](function *Function, f func(*Env, A) (R, error)) {
 	}
 	varies := function.varies()
 	function.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		if as, results := listOf[A](args[0]), listOf[R](out); len(as) == len(results) && len(as) > 0 && len(out.Nulls) == 0 {
+			for i, a := range as {
+				r, err := f(env, a)
+				if err != nil {
+					return true, err
+				}
+				results[i] = r
+			}
+			return true, nil
+		}
 		as, mask := args[0], rowMask(args[0].Len())
 		for i := range out.Len() {
 			if out.IsNull(i) {
@@ -132,6 +153,16 @@ func env2[A, B, R native](declaration string, f func(*Env, A, B) (R, error)) *de
 	varies := d.varies()
 	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		as, bs, aMask, bMask := args[0], args[1], rowMask(args[0].Len()), rowMask(args[1].Len())
+		if as, bs, results := listOf[A](as), listOf[B](bs), listOf[R](out); len(as) > 0 && len(bs) > 0 && len(results) > 0 && len(out.Nulls) == 0 {
+			for i := range results {
+				r, err := f(env, as[i&aMask], bs[i&bMask])
+				if err != nil {
+					return true, err
+				}
+				results[i] = r
+			}
+			return true, nil
+		}
 		for i := range out.Len() {
 			if out.IsNull(i) {
 				continue

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -46,7 +47,7 @@ func mathsFunctions() []*definition {
 			}
 			return int64(sort.Search(len(lowerBounds), func(i int) bool { return types.Compare(operand, lowerBounds[i]) < 0 })), nil
 		}),
-		rowwise("width_bucket(float8, float8, float8, int4) int4", floatWidthBucket),
+		rowwise("width_bucket(float8, float8, float8, int4) int4", floatWidthBucket).first(floatWidthBuckets),
 		rowwise("width_bucket(numeric, numeric, numeric, int4) int4", numericWidthBucket),
 	})
 	for _, t := range []types.Type{types.Int4, types.Int8} {
@@ -79,12 +80,13 @@ func roundingFunctions() (all []*definition) {
 	for _, way := range []struct {
 		name    string
 		float   func(float64) float64
+		vector  simd.Unary
 		decimal types.Rounding
 	}{
-		{"round", math.RoundToEven, types.HalfAwayFromZero}, {"trunc", math.Trunc, types.TowardsZero},
-		{"floor", math.Floor, types.Down}, {"ceil", math.Ceil, types.Up}, {"ceiling", math.Ceil, types.Up},
+		{"round", math.RoundToEven, simd.Round, types.HalfAwayFromZero}, {"trunc", math.Trunc, simd.Trunc, types.TowardsZero},
+		{"floor", math.Floor, simd.Floor, types.Down}, {"ceil", math.Ceil, simd.Ceil, types.Up}, {"ceiling", math.Ceil, simd.Ceil, types.Up},
 	} {
-		all = append(all, pure1(way.name+"(float8) float8", way.float),
+		all = append(all, pure1(way.name+"(float8) float8", way.float).quickly(mapping(way.vector)),
 			try1(way.name+"(numeric) numeric", func(d types.Decimal) (types.Decimal, error) { return d.Round(0, way.decimal) }))
 		if way.name == "round" || way.name == "trunc" {
 			all = append(all, try2(way.name+"(numeric, int4) numeric", func(d types.Decimal, decimals int64) (types.Decimal, error) {
@@ -101,9 +103,9 @@ func powerFunctions() []*definition {
 		try1("exp(numeric) numeric", types.Decimal.Exp),
 		try1("exp(float8) float8", func(x float64) (float64, error) { return checkedFloat(types.Float8, math.Exp(x), x, x, false) }),
 		try1("ln(numeric) numeric", types.Decimal.Ln),
-		try1("ln(float8) float8", func(x float64) (float64, error) { return ln(x), types.CheckLogarithm(x) }),
+		try1("ln(float8) float8", func(x float64) (float64, error) { return ln(x), types.CheckLogarithm(x) }).first(logarithms),
 		try2("log(numeric, numeric) numeric", func(base, d types.Decimal) (types.Decimal, error) { return d.Log(base) }),
-		try1("sqrt(float8) float8", types.Sqrt), try1("|/(float8) float8", types.Sqrt),
+		try1("sqrt(float8) float8", types.Sqrt).quickly(mapping(simd.Sqrt)), try1("|/(float8) float8", types.Sqrt),
 		pure1("cbrt(float8) float8", math.Cbrt), pure1("||/(float8) float8", math.Cbrt),
 	}
 	for _, name := range []string{"log", "log10"} {
@@ -117,7 +119,7 @@ func powerFunctions() []*definition {
 					return 0, err
 				}
 				return checkedFloat(types.Float8, power(base, exponent), base, exponent, base == 0)
-			}))
+			}).first(smallPowers))
 	}
 	return all
 }

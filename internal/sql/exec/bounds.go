@@ -1,12 +1,14 @@
 package exec
 
 import (
+	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -35,6 +37,8 @@ type bounds struct {
 	excluded      []int64
 	unsure        []*bound
 
+	flags      []int64
+	positions  []int32
 	keptTimes  []int64
 	keptValues []float64
 }
@@ -111,6 +115,11 @@ func narrowTo(w *scan.Window, accepts builtin.Comparison, at int64) {
 // rank numbers floats in the order of types.CompareFloats.
 func rank(f float64) int64 { return column.Rank(f) }
 
+// unrank undoes rank for all but NaN.
+func unrank(r int64) float64 {
+	return math.Copysign(math.Float64frombits(uint64(max(r, -r))), float64(r))
+}
+
 func (b *bounds) hasCurves() bool {
 	return slices.ContainsFunc(b.times, func(edge bound) bool { return edge.curve != nil })
 }
@@ -150,18 +159,26 @@ func (b *bounds) judge(s *scan.Summary) verdict {
 	return anyMayPass
 }
 
+// flagRanks sets b.flags where the rank of a value is in b.ranks.
+func (b *bounds) flagRanks(values []float64) {
+	from, to := max(b.ranks.From, rank(math.Inf(-1))), min(b.ranks.To, rank(math.Inf(1)))
+	if from > to || !simd.Between(b.flags, values, unrank(from), unrank(to)) {
+		for i, value := range values {
+			b.flags[i] = truth(rank(value) >= b.ranks.From && rank(value) <= b.ranks.To)
+		}
+	}
+}
+
 // keep returns those that pass of readings within the window. They are valid until the next call.
 func (b *bounds) keep(times []int64, values []float64) ([]int64, []float64, error) {
 	if !b.testsReadings() {
 		return times, values, nil
 	}
-	b.keptTimes, b.keptValues = slices.Grow(b.keptTimes[:0], len(times)), slices.Grow(b.keptValues[:0], len(times))
-	keptTimes, keptValues, n := b.keptTimes[:len(times)], b.keptValues[:len(times)], 0
-	from, width := b.ranks.From, uint64(b.ranks.To-b.ranks.From)
-	for i, value := range values[:len(times)] {
-		keptTimes[n], keptValues[n] = times[i], value
-		n += int(truth(uint64(rank(value)-from) <= width))
-	}
+	b.flags, b.positions = column.Resized(b.flags, len(values)), column.Resized(b.positions, len(values))
+	b.flagRanks(values)
+	passing := simd.Positions(b.positions, b.flags)
+	b.keptTimes, b.keptValues = column.Gathered(b.keptTimes, times, passing), column.Gathered(b.keptValues, values, passing)
+	keptTimes, keptValues, n := b.keptTimes, b.keptValues, len(passing)
 	if len(b.excluded)+len(b.unsure) == 0 {
 		return keptTimes[:n], keptValues[:n], nil
 	}

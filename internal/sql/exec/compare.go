@@ -7,6 +7,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -18,6 +19,15 @@ func truth(b bool) int64 {
 }
 
 func isTrue(v *types.Vector, i int) bool { return v.Ints[i] != 0 && !v.IsNull(i) }
+
+// truePositions returns those of n booleans that are true, in the memory of dst.
+func truePositions(dst []int32, v *types.Vector, n int) []int32 {
+	dst = simd.Positions(column.Resized(dst, n), v.Ints[:n])
+	if len(v.Nulls) > 0 {
+		return column.Unset(dst, v.Nulls)
+	}
+	return dst
+}
 
 // booleans makes out n booleans, none of them NULL, for the caller to fill in.
 func booleans(out *types.Vector, n int) []int64 {
@@ -77,6 +87,10 @@ func (c *comparison) apply(left, right *types.Vector, n int) (*types.Vector, err
 	if len(left.Nulls)|len(right.Nulls) == 0 {
 		return &c.out, nil
 	}
+	if !c.nullIsValue && len(right.Nulls) == 0 {
+		c.out.Nulls = append(c.out.Nulls, left.Nulls[:n]...)
+		return &c.out, nil
+	}
 	for i := range out {
 		leftNull, rightNull := left.IsNull(i), right.IsNull(i&mask)
 		switch {
@@ -99,18 +113,8 @@ func (c *comparison) compareAll(out []int64, left, right *types.Vector, mask int
 			out[i] = truth((value == others[i&mask]) == wanted)
 		}
 	case layout == types.LayoutInts:
-		for i, value := range left.Ints[:len(out)] {
-			out[i] = truth(c.accepts.Holds(cmp.Compare(value, right.Ints[i&mask])))
-		}
-	case layout == types.LayoutFloats:
-		for i, value := range left.Floats[:len(out)] {
-			other := right.Floats[i&mask]
-			order := int(truth(value > other) - truth(value < other))
-			if order == 0 {
-				order = types.CompareFloats(value, other)
-			}
-			out[i] = truth(c.accepts.Holds(order))
-		}
+		simd.CompareInts(out, left.Ints, right.Ints, simd.Outcomes(c.accepts))
+	case layout == types.LayoutFloats && simd.CompareFloats(out, left.Floats, right.Floats, simd.Outcomes(c.accepts)):
 	default:
 		for i := range out {
 			out[i] = truth(c.accepts.Holds(column.Compare(left, i, right, i&mask)))

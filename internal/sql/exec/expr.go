@@ -196,7 +196,9 @@ type uniform struct {
 	param   int32
 	epoch   uint64
 	one     *types.Vector
-	wide    types.Vector
+	// wide holds filled copies of one.
+	wide   types.Vector
+	filled int
 }
 
 func (u *uniform) eval(r rows) (_ *types.Vector, err error) {
@@ -204,12 +206,15 @@ func (u *uniform) eval(r rows) (_ *types.Vector, err error) {
 		if u.one, err = u.inner.eval(rows{n: 1}); err != nil {
 			return nil, err
 		}
-		u.epoch = u.x.epoch
+		u.epoch, u.filled = u.x.epoch, 0
 	}
 	if r.n == 1 {
 		return u.one, nil
 	}
-	column.Fill(&u.wide, u.one.Get(0), r.n)
+	if u.filled != r.n || !u.cached {
+		column.Fill(&u.wide, u.one.Get(0), r.n)
+		u.filled = r.n
+	}
 	return &u.wide, nil
 }
 
@@ -248,6 +253,9 @@ type call struct {
 }
 
 func (b builder) call(e *plan.Call, from source) operand {
+	if direct := epochAsFloat(numericIn(e)); direct != nil {
+		e = direct
+	}
 	c := &call{x: b.x, function: e.Func, args: b.operands(e.Args, from)}
 	if e.Func.Volatility == builtin.Volatile {
 		return operand{c, perRow}

@@ -1,8 +1,11 @@
 package exec
 
 import (
+	"slices"
+
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -23,17 +26,17 @@ func (s *subset) rows() rows {
 	if len(s.positions) == s.whole.n {
 		return s.whole
 	}
-	s.picked = column.Resized(s.picked, len(s.positions))
-	for i, position := range s.positions {
-		s.picked[i] = s.whole.at(int(position))
+	if s.whole.picked == nil {
+		return pick(s.positions)
 	}
+	s.picked = column.Gathered(s.picked, s.whole.picked, s.positions)
 	return pick(s.picked)
 }
 
 // predicate keeps the rows for which each of its conditions is true.
 type predicate struct {
-	conditions []operand
-	kept       []int32
+	conditions      []operand
+	positions, kept []int32
 }
 
 // predicate builds e, which may be nil.
@@ -56,20 +59,62 @@ func (p *predicate) filter(r rows) (rows, error) {
 			}
 			continue
 		}
-		p.kept = column.Resized(p.kept, r.n)
-		kept, n := p.kept, 0
-		for i, result := range results.Ints[:r.n] {
-			kept[n] = r.at(i)
-			if results.IsNull(i) {
-				result = 0
-			}
-			n += int(result & 1)
-		}
-		if n < r.n {
-			r = pick(kept[:n])
+		switch p.positions = truePositions(p.positions, results, r.n); {
+		case len(p.positions) == r.n:
+		case r.picked == nil:
+			p.kept, p.positions = p.positions, p.kept
+			r = pick(p.kept)
+		default:
+			p.kept = column.Gathered(p.kept, r.picked, p.positions)
+			r = pick(p.kept)
 		}
 	}
 	return r, nil
+}
+
+// manyRows is from how many rows on it pays to be eager.
+const manyRows = 32
+
+// isEager reports whether some expressions take less for all rows than choosing the rows that reach them does. They have
+// no effect but their results, or an error. After an error, or a NULL, they are worked out again for just those rows.
+func isEager(exprs ...plan.Expr) bool {
+	const mostParts = 24
+	parts := 0
+	var eager func(e plan.Expr) bool
+	all := func(list ...plan.Expr) bool {
+		return !slices.ContainsFunc(list, func(e plan.Expr) bool { return !eager(e) })
+	}
+	eager = func(e plan.Expr) bool {
+		if parts++; parts > mostParts || e.ResultType().Kind().Layout() != types.LayoutInts && e.ResultType().Kind() != types.KindFloat {
+			return false
+		}
+		switch e := e.(type) {
+		case plan.Column, plan.Const, plan.Param:
+			return true
+		case *plan.Compare:
+			return all(e.Left, e.Right)
+		case *plan.And:
+			return all(e.Args...)
+		case *plan.Or:
+			return all(e.Args...)
+		case *plan.Call:
+			return e.Func.Quick && all(e.Args...)
+		}
+		return false
+	}
+	return all(exprs...)
+}
+
+// evalEagerly returns nil if the rows must be chosen after all.
+func (o operand) evalEagerly(r rows) (*types.Vector, error) {
+	v, err := o.compact(r)
+	switch {
+	case err != nil && !isOfItsArguments(err):
+		return nil, err
+	case err != nil || len(v.Nulls) > 0:
+		return nil, nil
+	}
+	return v, nil
 }
 
 // logic is AND or OR.
@@ -77,16 +122,39 @@ type logic struct {
 	args []operand
 	// decisive is the value of an operand that settles the result.
 	decisive int64
+	eager    bool
 	open     subset
 	out      types.Vector
 }
 
 func (b builder) logic(args []plan.Expr, from source, decisive bool) operand {
-	l := &logic{args: b.operands(args, from).list, decisive: truth(decisive)}
+	l := &logic{args: b.operands(args, from).list, decisive: truth(decisive), eager: isEager(args...)}
 	return operand{l, variationOf(l.args...)}
 }
 
+func (l *logic) evalEagerly(r rows) (done bool, _ error) {
+	out, result := booleans(&l.out, r.n), []int64{1 - l.decisive}
+	for _, arg := range l.args {
+		flags, err := arg.evalEagerly(r)
+		if flags == nil || arg.variation != perRow {
+			return false, err
+		}
+		if l.decisive == 0 {
+			simd.Choose(out, flags.Ints, result, flags.Ints)
+		} else {
+			simd.Choose(out, flags.Ints, flags.Ints, result)
+		}
+		result = out
+	}
+	return true, nil
+}
+
 func (l *logic) eval(r rows) (*types.Vector, error) {
+	if l.eager && r.n >= manyRows {
+		if done, err := l.evalEagerly(r); done || err != nil {
+			return &l.out, err
+		}
+	}
 	out := booleans(&l.out, r.n)
 	for i := range out {
 		out[i] = 1 - l.decisive
@@ -168,22 +236,55 @@ func (f *failureTest) eval(r rows) (*types.Vector, error) {
 type caseExpr struct {
 	// results has one more element than conditions, for ELSE.
 	conditions, results []operand
+	eager               bool
 	open, taken         subset
 	out                 types.Vector
 }
 
 func (b builder) caseExpr(e *plan.Case, from source) operand {
 	c := &caseExpr{out: *newVector(e.ResultType())}
+	parts := []plan.Expr{e.Else}
 	for _, when := range e.Whens {
+		parts = append(parts, when.Condition, when.Result)
 		c.conditions = append(c.conditions, b.expr(when.Condition, from))
 		c.results = append(c.results, b.expr(when.Result, from))
 	}
-	c.results = append(c.results, b.expr(e.Else, from))
+	c.results, c.eager = append(c.results, b.expr(e.Else, from)), isEager(parts...)
 	return operand{c, max(variationOf(c.conditions...), variationOf(c.results...))}
+}
+
+// evalEagerly lays each branch over those after it.
+func (c *caseExpr) evalEagerly(r rows) (done bool, _ error) {
+	rest, err := c.results[len(c.conditions)].evalEagerly(r)
+	if rest == nil {
+		return false, err
+	}
+	for branch, condition := range slices.Backward(c.conditions) {
+		flags, err := condition.evalEagerly(r)
+		if flags == nil || condition.variation != perRow {
+			return false, err
+		}
+		result, err := c.results[branch].evalEagerly(r)
+		if result == nil {
+			return false, err
+		}
+		if c.out.Kind == types.KindFloat {
+			simd.Choose(c.out.Floats, flags.Ints, result.Floats, rest.Floats)
+		} else {
+			simd.Choose(c.out.Ints, flags.Ints, result.Ints, rest.Ints)
+		}
+		rest = &c.out
+	}
+	return rest == &c.out, nil
 }
 
 func (c *caseExpr) eval(r rows) (*types.Vector, error) {
 	c.out.Resize(c.out.Kind, r.n)
+	if c.eager && r.n >= manyRows {
+		if done, err := c.evalEagerly(r); done || err != nil {
+			return &c.out, err
+		}
+	}
 	c.open.setAll(r)
 	c.taken.whole = r
 	for branch, condition := range c.conditions {

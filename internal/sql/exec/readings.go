@@ -12,7 +12,7 @@ import (
 )
 
 // readingScan pushes only between visits of storage, because what it pushes to may
-// read storage too.
+// read storage too. Its batches are full wherever blocks end, so all replicas round their sums alike.
 type readingScan struct {
 	*seriesScan
 	retrier
@@ -27,7 +27,11 @@ type readingScan struct {
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
 	visit        func(times []int64, values []float64) bool
-	// paused says that a visit was cut short.
+	// times and values hold what a visit has read of the current sensor, in the scan's order. paused says that
+	// it was cut short, which it is at ahead rows.
+	times  []int64
+	values []float64
+	ahead  int
 	paused bool
 	err    error
 }
@@ -61,6 +65,7 @@ func (s *readingScan) run(next sink) error {
 		return err
 	}
 	s.own.truncate()
+	s.ahead = batchRows
 	if err := s.eachSeries(s.read); err != nil {
 		return err
 	}
@@ -93,7 +98,7 @@ func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, e
 }
 
 func (s *readingScan) read(device, sensor int32) error {
-	window, times := s.bounds.window, s.own.vectors[0]
+	window := s.bounds.window
 	name, from := s.names.vectors[0].Strings[sensor], s.x.replica.startOf(s.node)
 	if from.inSensor && name == from.key {
 		window.From = max(window.From, from.time)
@@ -109,26 +114,42 @@ func (s *readingScan) read(device, sensor int32) error {
 	}
 	s.err = nil
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
-		s.paused = false
+		s.paused, s.times, s.values = false, s.times[:0], s.values[:0]
 		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil || s.err != nil {
 			return cmp.Or(err, s.err)
 		}
-		s.owners = column.Extended(s.owners, len(times.Ints), device)
-		s.labelRows(sensor)
-		if values := s.own.vectors[1]; values.Kind == types.KindText {
-			if err := s.decodeTexts(values, sensor); err != nil {
-				return err
-			}
+		if err := s.pushRead(device, sensor); err != nil || !s.paused {
+			return err
 		}
-		if !s.paused {
-			break
-		}
-		if last := times.Ints[len(times.Ints)-1]; s.backward {
+		if last := s.times[len(s.times)-1]; s.backward {
 			window.To = last - 1
 		} else {
 			window.From = last + 1
 		}
-		passed, err := s.flush(position{key: name, inSensor: true, time: window.From})
+		// Each visit starts with a seek.
+		const mostAhead = 8 * batchRows
+		s.ahead = min(2*s.ahead, mostAhead)
+	}
+	return nil
+}
+
+// pushRead adds what a visit has read to the batch, and pushes that whenever it is full.
+func (s *readingScan) pushRead(device, sensor int32) error {
+	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
+	for from, to := 0, 0; from < len(s.times); from = to {
+		to = min(from+batchRows-len(s.owners), len(s.times))
+		allTimes.Ints, allValues.Floats = append(allTimes.Ints, s.times[from:to]...), append(allValues.Floats, s.values[from:to]...)
+		s.owners = column.Extended(s.owners, len(allTimes.Ints), device)
+		s.labelRows(sensor)
+		if allValues.Kind == types.KindText {
+			if err := s.decodeTexts(allValues, sensor); err != nil {
+				return err
+			}
+		}
+		if len(s.owners) < batchRows && !s.countsAfterFilter() {
+			break
+		}
+		passed, err := s.flush(position{key: s.names.vectors[0].Strings[sensor], inSensor: true, time: s.times[to-1] + 1})
 		if err != nil {
 			return err
 		}
@@ -141,7 +162,7 @@ func (s *readingScan) read(device, sensor int32) error {
 
 func (s *readingScan) addRun(times []int64, values []float64) bool {
 	// A filter may pass none of a long history.
-	s.err = s.x.pace(len(times) / 8)
+	s.err = s.x.pace(len(times) / 16)
 	if s.err != nil {
 		return false
 	}
@@ -157,14 +178,13 @@ func (s *readingScan) addRun(times []int64, values []float64) bool {
 			times, values = times[:n], values[:n]
 		}
 	}
-	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
-	allTimes.Ints, allValues.Floats = append(allTimes.Ints, times...), append(allValues.Floats, values...)
+	old := len(s.times)
+	s.times, s.values = append(s.times, times...), append(s.values, values...)
 	if s.backward {
-		// The vectors differ in length, as the codes of texts leave Floats after each sensor.
-		slices.Reverse(allTimes.Ints[len(allTimes.Ints)-len(times):])
-		slices.Reverse(allValues.Floats[len(allValues.Floats)-len(values):])
+		slices.Reverse(s.times[old:])
+		slices.Reverse(s.values[old:])
 	}
-	s.paused = len(times) > 0 && (len(allTimes.Ints) >= batchRows || s.countsAfterFilter())
+	s.paused = len(times) > 0 && (len(s.owners)+len(s.times) >= s.ahead || s.countsAfterFilter())
 	return !s.paused && s.left > 0
 }
 

@@ -18,6 +18,8 @@ type runningWindow struct {
 	stored     []*types.Vector
 	storedHeld account
 	one        [1]int32
+	// sequence lists all the rows.
+	sequence []int32
 }
 
 func newRunningWindow(w *window, input operator) *runningWindow {
@@ -41,7 +43,7 @@ func (w *runningWindow) run(next sink) error {
 	w.ordered.truncate()
 	w.results.truncate()
 	truncate(w.stored)
-	w.next, w.n, w.done, w.bytes, w.sequence, w.zeros = next, 0, 0, 0, w.sequence[:0], w.zeros[:0]
+	w.next, w.n, w.done, w.bytes, w.sequence = next, 0, 0, 0, w.sequence[:0]
 	for _, c := range w.calls {
 		c.heldFrom = -1
 	}
@@ -54,7 +56,7 @@ func (w *runningWindow) run(next sink) error {
 func (w *runningWindow) push(r rows) error {
 	w.ordered.append(r)
 	for range r.n {
-		w.sequence, w.zeros = append(w.sequence, int32(w.n)), append(w.zeros, 0)
+		w.sequence = append(w.sequence, int32(w.n))
 		w.n++
 	}
 	for _, c := range w.calls {

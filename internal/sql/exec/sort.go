@@ -2,10 +2,12 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -45,11 +47,14 @@ type sorter struct {
 	wanted int
 	// trimmed says that the first wanted stored rows are in order, so that a row which
 	// does not come before the last of them can be dropped.
-	trimmed          bool
-	sorted           []int32
-	positions, picks []int32
-	scratch          types.Vector
-	keysHeld         account
+	trimmed bool
+	// inOrder says that sorted lists the rows as they are stored.
+	inOrder           bool
+	sorted, positions []int32
+	flags             []int64
+	kept              subset
+	scratch           types.Vector
+	keysHeld          account
 }
 
 // contest lets a scan see the sort that its rows go to.
@@ -103,8 +108,32 @@ func (s *sorter) load() error {
 }
 
 func (s *sorter) sort() (err error) {
-	s.sorted, err = s.keys.order.Sorted(s.keys.stored, column.Sequence(s.sorted, s.n), s.wanted, s.x.yield)
+	s.sorted = column.Sequence(s.sorted, s.n)
+	if s.inOrder, err = s.keys.order.InOrder(s.keys.stored, s.n, s.x.yield); s.inOrder || err != nil {
+		s.sorted = s.sorted[:min(s.n, s.wanted)]
+		return err
+	}
+	s.sorted, err = s.keys.order.Sorted(s.keys.stored, s.sorted, s.wanted, s.x.yield)
 	return err
+}
+
+// contenders returns the positions of those of n rows that come before the last that is wanted.
+func (s *sorter) contenders(keys []*types.Vector, n int) []int32 {
+	first, last, accepted := keys[0], s.keys.stored[0].Slice(s.wanted-1, s.wanted), simd.Less|simd.Equal
+	if s.keys.order[0].Descending {
+		accepted = simd.Greater | simd.Equal
+	}
+	s.flags, s.positions = column.Resized(s.flags, n), column.Resized(s.positions, n)
+	switch plain := len(first.Nulls) == 0 && !last.IsNull(0); {
+	case plain && first.Kind.Layout() == types.LayoutInts:
+		simd.CompareInts(s.flags, first.Ints, last.Ints, accepted)
+	case plain && first.Kind == types.KindFloat && simd.CompareFloats(s.flags, first.Floats, last.Floats, accepted):
+	default:
+		s.flags = column.Extended(s.flags[:0], n, 1)
+	}
+	return slices.DeleteFunc(simd.Positions(s.positions, s.flags), func(row int32) bool {
+		return s.keys.order.Compare(keys, int(row), s.keys.stored, s.wanted-1) >= 0
+	})
 }
 
 func (s *sorter) push(r rows) error {
@@ -114,16 +143,11 @@ func (s *sorter) push(r rows) error {
 	}
 	var positions []int32
 	if s.trimmed {
-		s.positions, s.picks = s.positions[:0], s.picks[:0]
-		for i := range r.n {
-			if s.keys.order.Compare(keys, i, s.keys.stored, s.wanted-1) < 0 {
-				s.positions, s.picks = append(s.positions, int32(i)), append(s.picks, r.at(i))
-			}
-		}
-		positions, r = s.positions, pick(s.picks)
-		if r.n == 0 {
+		if positions = s.contenders(keys, r.n); len(positions) == 0 {
 			return nil
 		}
+		s.kept.whole, s.kept.positions = r, positions
+		r = s.kept.rows()
 	}
 	appendAll(s.keys.stored, keys, positions)
 	if err := s.store.push(r); err != nil {

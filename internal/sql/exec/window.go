@@ -3,10 +3,10 @@ package exec
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/sql/exec/aggregate"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/sqlstate"
@@ -21,13 +21,13 @@ type window struct {
 	pager
 	sorter *sorter
 	// ordered and keys hold the columns and the sort keys in sorted order. The first
-	// partitionKeys of the keys are the partition's.
-	ordered       copies
-	keys          []*types.Vector
-	partitionKeys int
-	results       outputs
-	calls         []*windowCall
-	held          account
+	// partitionKeys of the keys are the partition's. They are in arranged, unless the rows came in order.
+	ordered        copies
+	keys, arranged []*types.Vector
+	partitionKeys  int
+	results        outputs
+	calls          []*windowCall
+	held           account
 	// stops says that there are no keys, and that the reader may not want all the rows.
 	stops bool
 
@@ -37,15 +37,22 @@ type window struct {
 	// its peer groups, and then end.
 	start, end int
 	peers      []int
-	// sequence lists all the rows, and zeros is as long.
-	sequence, zeros []int32
+	// usesPeers says that some call needs those. Otherwise a partition counts as one group.
+	usesPeers bool
+	// from and to hold the frames of a batch of rows.
+	from, to, picked []int32
 }
 
 type windowCall struct {
 	plan.WindowCall
 	args      operands
 	aggregate *aggregateCall
-	offsets   [2]operand
+	// slider is nil unless it can stand in for aggregate. slides says that it does in this run, with the argument in values.
+	slider *aggregate.Slider
+	slides bool
+	// guesses holds the last frame's bounds.
+	guesses [2]int
+	offsets [2]operand
 	// values and bounds hold the values of args and offsets.
 	values []*types.Vector
 	bounds [2]*types.Vector
@@ -67,7 +74,7 @@ func (b builder) window(n *plan.Window) operator {
 	}
 	w.sorter = b.sorter(input, append(keys, n.Order...))
 	w.ordered.from = w.sorter
-	w.keys = plan.Map(w.sorter.keys.stored, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
+	w.arranged = plan.Map(w.sorter.keys.stored, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
 	b.addCalls(w, n.Calls)
 	return w
 }
@@ -77,6 +84,9 @@ func (b builder) addCalls(w *window, calls []plan.WindowCall) {
 		call := &windowCall{WindowCall: c, out: w.results.add(c.Result), one: *newVector(c.Result.Type)}
 		if c.Aggregate != 0 {
 			call.aggregate = b.aggregateCall(plan.AggregateCall{Result: c.Result, Func: c.Aggregate, Args: c.Args, Filter: c.Filter}, &w.ordered)
+			if traits := plan.ExprTraits(c.Args...); c.Filter == nil && !traits.Volatile && !traits.HasSubquery {
+				call.slider = aggregate.NewSlider(c.Aggregate, plan.Map(c.Args, plan.Expr.ResultType), c.Result.Type)
+			}
 		} else {
 			call.args = b.operands(c.Args, &w.ordered)
 		}
@@ -85,8 +95,18 @@ func (b builder) addCalls(w *window, calls []plan.WindowCall) {
 				call.offsets[side] = b.expr(bound.Offset, &w.ordered)
 			}
 		}
-		w.calls = append(w.calls, call)
+		w.calls, w.usesPeers = append(w.calls, call), w.usesPeers || usesPeers(c)
 	}
+}
+
+func usesPeers(c plan.WindowCall) bool {
+	switch c.Func {
+	case plan.RowNumber, plan.Ntile, plan.Lag, plan.Lead:
+		return false
+	case plan.Rank, plan.DenseRank, plan.PercentRank, plan.CumeDist:
+		return true
+	}
+	return c.Frame.Unit != plan.RowsFrame
 }
 
 func (w *window) column(c plan.Column) *types.Vector {
@@ -122,7 +142,7 @@ func (w *window) pushKnown(next sink) error {
 	for known < n && !slices.ContainsFunc(w.calls, func(c *windowCall) bool { return !w.isKnown(c, known, n) }) {
 		known++
 	}
-	return w.x.pushPicked(w.sequence[:known], next)
+	return w.x.pushPicked(column.Sequence(w.picked, known), next)
 }
 
 // computeAll fills in the results of all the sorter's rows.
@@ -131,8 +151,6 @@ func (w *window) computeAll() error {
 	if err := w.arrange(); err != nil {
 		return err
 	}
-	w.sequence, w.zeros = column.Sequence(w.sequence, n), column.Extended(w.zeros, n, 0)
-	w.bytes = footprint(w.ordered.vectors) + footprint(w.keys)
 	for _, call := range w.calls {
 		if err := call.prepare(n); err != nil {
 			return err
@@ -143,7 +161,9 @@ func (w *window) computeAll() error {
 		}
 	}
 	w.newPartition = w.markChanges(w.newPartition, w.keys[:w.partitionKeys])
-	w.newPeers = w.markChanges(w.newPeers, w.keys[w.partitionKeys:])
+	if w.usesPeers {
+		w.newPeers = w.markChanges(w.newPeers, w.keys[w.partitionKeys:])
+	}
 	for w.end = 0; w.end < n; {
 		w.nextPartition()
 		for _, call := range w.calls {
@@ -158,6 +178,11 @@ func (w *window) computeAll() error {
 // arrange copies the columns and the keys in sorted order.
 func (w *window) arrange() error {
 	w.ordered.truncate()
+	if w.keys, w.bytes = w.sorter.keys.stored, 0; w.sorter.inOrder {
+		w.ordered.share()
+		return nil
+	}
+	w.keys = w.arranged
 	truncate(w.keys)
 	for part := range slices.Chunk(w.sorter.sorted, batchRows) {
 		w.ordered.append(pick(part))
@@ -166,6 +191,7 @@ func (w *window) arrange() error {
 			return err
 		}
 	}
+	w.bytes = footprint(w.ordered.vectors) + footprint(w.keys)
 	return nil
 }
 
@@ -173,7 +199,14 @@ func (c *windowCall) prepare(n int) (err error) {
 	c.out.Resize(c.out.Kind, n)
 	clear(c.out.Strings)
 	clear(c.out.Values)
-	c.values, c.bounds, err = c.evalOperands(rows{n: n})
+	if c.values, c.bounds, err = c.evalOperands(rows{n: n}); err != nil || c.slider == nil {
+		return err
+	}
+	// The cause of an error may be a row that is in no frame.
+	c.values, err = c.aggregate.args.eval(rows{n: n})
+	if c.slides = err == nil; isOfItsArguments(err) {
+		return nil
+	}
 	return err
 }
 
@@ -211,9 +244,10 @@ func (w *window) markChanges(changed []bool, keys []*types.Vector) []bool {
 
 func (w *window) nextPartition() {
 	w.start, w.peers = w.end, append(w.peers[:0], w.end)
-	for w.end++; w.end < len(w.newPartition) && !w.newPartition[w.end]; w.end++ {
-		if w.newPeers[w.end] {
-			w.peers = append(w.peers, w.end)
+	w.end += 1 + column.FirstSet(w.newPartition[w.end+1:])
+	for row := w.start + 1; row < w.end && w.usesPeers; row++ {
+		if w.newPeers[row] {
+			w.peers = append(w.peers, row)
 		}
 	}
 	w.peers = append(w.peers, w.end)
@@ -224,7 +258,7 @@ func (w *window) compute(c *windowCall) error {
 	if c.aggregate != nil {
 		return w.computeAggregate(c)
 	}
-	if (c.Func == plan.Lag || c.Func == plan.Lead) && len(c.Args) == 1 {
+	if (c.Func == plan.Lag || c.Func == plan.Lead) && (len(c.Args) == 1 || c.args.list[1].variation != perRow) {
 		w.shift(c)
 		return nil
 	}
@@ -244,16 +278,21 @@ func (w *window) compute(c *windowCall) error {
 	return nil
 }
 
-// shift computes lag or lead by one row, a column at a time.
+// shift computes lag or lead by a fixed distance, a column at a time.
 func (w *window) shift(c *windowCall) {
-	from, to, edge := w.start, w.start+1, w.start
-	if c.Func == plan.Lead {
-		from, to, edge = to, from, w.end-1
+	first, end := w.end, w.end
+	if other, known := c.neighbourOf(w.start); known && max(other-w.start, w.start-other) < w.end-w.start {
+		distance := other - w.start
+		first, end = w.start-min(distance, 0), w.end-max(distance, 0)
+		values := c.values[0].Slice(first+distance, end+distance)
+		column.Copy(c.out, first, &values)
 	}
-	n := w.end - w.start - 1
-	values := c.values[0].Slice(from, from+n)
-	column.Scatter(c.out, &values, w.sequence[to:to+n])
-	c.out.SetNull(edge)
+	for row := w.start; row < first; row++ {
+		c.out.Set(row, w.neighbour(c, row))
+	}
+	for row := end; row < w.end; row++ {
+		c.out.Set(row, w.neighbour(c, row))
+	}
 }
 
 func (w *window) function(c *windowCall, row, group int) (types.Value, error) {
@@ -332,87 +371,4 @@ func (w *window) neighbour(c *windowCall, row int) types.Value {
 		return args[2].Get(row)
 	}
 	return types.Null()
-}
-
-// frame returns the rows that a row's call sees, with from <= to.
-func (w *window) frame(c *windowCall, row, group int) (from, to int) {
-	from = w.bound(c, c.Frame.Start.Kind, 0, row, group)
-	return from, max(from, w.bound(c, c.Frame.End.Kind, 1, row, group))
-}
-
-// bound returns a frame's first row if side is 0, and the row after its last if side is 1.
-func (w *window) bound(c *windowCall, kind plan.BoundKind, side, row, group int) int {
-	distance := 0
-	switch {
-	case kind == plan.Unbounded:
-		return [...]int{w.start, w.end}[side]
-	case kind == plan.CurrentRow:
-	case c.Frame.Unit == plan.RangeFrame:
-		order, key := w.sorter.keys.order[w.partitionKeys:], w.keys[w.partitionKeys:]
-		// Such a frame starts after every number, or ends before them all.
-		beyond := c.bounds[side].IsNull(row) && !key[0].IsNull(row)
-		return w.start + sort.Search(w.end-w.start, func(i int) bool {
-			if beyond && !key[0].IsNull(w.start+i) {
-				return side == 1
-			} else if beyond {
-				return w.start+i > row
-			}
-			return order.Compare(key, w.start+i, c.bounds[side:], row) >= side
-		})
-	case kind == plan.Preceding:
-		distance = -int(min(c.bounds[side].Ints[row], int64(w.end)))
-	default:
-		distance = int(min(c.bounds[side].Ints[row], int64(w.end)))
-	}
-	if c.Frame.Unit == plan.RowsFrame {
-		return min(max(row+distance+side, w.start), w.end)
-	}
-	return w.peers[min(max(group+distance+side, 0), len(w.peers)-1)]
-}
-
-func (w *window) computeAggregate(c *windowCall) error {
-	c.heldFrom = -1
-	for row, group := w.start, 0; row < w.end; row++ {
-		if row == w.peers[group+1] {
-			group++
-		}
-		if from, to := w.frame(c, row, group); from != c.heldFrom || to != c.heldTo {
-			if err := w.moveFrame(c, from, to); err != nil {
-				return err
-			}
-		}
-		c.out.Set(row, c.one.Get(0))
-	}
-	return nil
-}
-
-// moveFrame leaves a frame's aggregate in c.one. It adds to the state while the frame only grows, and otherwise starts over.
-func (w *window) moveFrame(c *windowCall, from, to int) error {
-	if from != c.heldFrom || to < c.heldTo {
-		c.aggregate.reset()
-		c.aggregate.state.Resize(1)
-		c.heldFrom, c.heldTo, c.shared = from, from, 0
-	}
-	if err := w.extend(c, c.heldTo, to); err != nil {
-		return err
-	}
-	c.heldTo = to
-	made := len(c.one.Get(0).Text())
-	w.bytes += made - c.shared
-	if c.Aggregate == plan.StringAgg {
-		c.shared = made
-	}
-	return w.x.charge(&w.held, w.bytes)
-}
-
-func (w *window) extend(c *windowCall, from, to int) error {
-	for part := range slices.Chunk(w.sequence[from:to], batchRows) {
-		if err := c.aggregate.add(pick(part), w.zeros[:len(part)]); err != nil {
-			return err
-		}
-		if err := w.x.pace(len(part)); err != nil {
-			return err
-		}
-	}
-	return c.aggregate.state.Result(&c.one)
 }

@@ -9,7 +9,7 @@ import (
 
 // canSplit reports whether a call can be computed from results for parts of its group.
 func canSplit(c plan.AggregateCall) bool {
-	return c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && c.Func != plan.ArrayAgg && c.Func != plan.StringAgg && !c.Func.Regression() && !c.Func.OverTime()
+	return c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && c.Func != plan.ArrayAgg && c.Func != plan.StringAgg && !c.Func.OverTime()
 }
 
 // partials collects the calls of the lower half of a split aggregate.
@@ -48,6 +48,10 @@ func (p *partials) split(c plan.AggregateCall) plan.AggregateCall {
 			return []plan.Expr{own(plan.Sum, c.Args[0]), p.add(plan.Count, types.Int8, c.Filter, c.Args[0])}
 		}
 		return []plan.Expr{own(plan.Sum, c.Args[position]), p.add(plan.SumCounts, types.Int8, c.Filter, c.Args[position+1])}
+	}
+	if c.Func.Regression() {
+		merge.Args = []plan.Expr{p.add(plan.PairMoments, types.Float8Array, c.Filter, c.Args...)}
+		return merge
 	}
 	switch c.Func {
 	case plan.Count:

@@ -14,7 +14,7 @@ type AggregateFunc uint8
 //
 // Some have a second form, which merges the results for parts of a group. Avg then
 // takes each part's sum and count. Spread and the variances take its Spread, sum
-// and count.
+// and count. PairMoments and the regressions take its PairMoments.
 const (
 	Count AggregateFunc = iota + 1
 	Sum
@@ -55,6 +55,8 @@ const (
 	// Spread is the sum of squared distances: from the mean for floats, and from zero
 	// for exact numbers.
 	Spread
+	// PairMoments is all that the regressions keep of their pairs, as an array of floats.
+	PairMoments
 )
 
 var aggregateNames = [...]string{
@@ -65,7 +67,7 @@ var aggregateNames = [...]string{
 	CovarPop: "covar_pop", CovarSamp: "covar_samp", Corr: "corr", RegrSlope: "regr_slope", RegrIntercept: "regr_intercept", RegrR2: "regr_r2",
 	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
 	TimeWeight: "time_weight", CounterAgg: "counter_agg", StateAgg: "state_agg", LTTB: "lttb",
-	SumCounts: "sum_counts", Spread: "spread",
+	SumCounts: "sum_counts", Spread: "spread", PairMoments: "pair_moments",
 }
 
 func (f AggregateFunc) String() string { return aggregateNames[f] }
@@ -104,7 +106,7 @@ func LookupAggregate(name string) (AggregateFunc, bool) {
 func (f AggregateFunc) OrderedSet() bool { return f >= PercentileCont && f <= Mode }
 
 // Regression reports whether f relates two numbers, y and x.
-func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 }
+func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 || f == PairMoments }
 
 // OverTime reports whether f summarises one signal in the order of time.
 func (f AggregateFunc) OverTime() bool { return f >= TimeWeight && f <= LTTB }

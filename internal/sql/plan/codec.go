@@ -11,7 +11,7 @@ import (
 )
 
 // fragmentVersion must rise whenever a type in wireTypes, or the list itself, changes.
-const fragmentVersion = 4
+const fragmentVersion = 5
 
 // wireTypes numbers the nodes and expressions that a fragment can hold, from 1.
 var wireTypes = Map([]any{

@@ -126,6 +126,11 @@ func mayRegroup(n *Aggregate) bool {
 		slices.ContainsFunc(n.Calls, func(c AggregateCall) bool { return c.Func.drift(c.Result.Type) == RowsDrift })
 }
 
+// AddsFloats reports whether the last digits of f's result depend on the order of its rows.
+func (f AggregateFunc) AddsFloats(result types.Type) bool {
+	return f == PairMoments || f.drift(result) == DigitsDrift
+}
+
 func (f AggregateFunc) drift(result types.Type) Drift {
 	switch {
 	case f == First || f == Last || f == AnyValue || f == ArrayAgg || f == StringAgg:

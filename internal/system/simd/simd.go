@@ -170,3 +170,25 @@ func CompareInts(flags, a, b []int64, accepted Outcomes) {
 		flags[i] = int64(accepted) >> ((1 + flag(x > y) - flag(x < y)) & 3) & 1
 	}
 }
+
+// Between flags the values from low to high. It reports whether there was no NaN, and otherwise the flags mean nothing.
+func Between(flags []int64, values []float64, low, high float64) (ordinary bool) {
+	done, values := wide(len(flags)), values[:len(flags)]
+	ordinary = done == 0 || betweenWide(&flags[0], done, &values[0], low, high)
+	for i := done; i < len(flags); i++ {
+		x := values[i]
+		flags[i], ordinary = flag(x >= low)&flag(x <= high), ordinary && x == x
+	}
+	return ordinary
+}
+
+// HasSubnormal reports whether some value is too near zero to have all its digits, and is not zero.
+func HasSubnormal(values []float64) bool {
+	const leastNormal = 0x1p-1022
+	done := wide(len(values))
+	found := done > 0 && !allNormalWide(&values[0], done)
+	for _, x := range values[done:] {
+		found = found || x != 0 && math.Abs(x) < leastNormal
+	}
+	return found
+}

@@ -45,6 +45,7 @@ func everything(seed uint64) (results []string) {
 		Choose(dst, flags, b, c)
 		note("CompareInts", true, flags, dst, Count(flags), Positions(make([]int32, n), flags), RunLength(flags))
 	}
+	note("Between", Between(flags, a, -1, 2.5), flags, HasSubnormal(a))
 	sum, lost := Sum(a)
 	least, most, ordinary := Extremes(a)
 	note("Extremes", ordinary, least+0, most+0)

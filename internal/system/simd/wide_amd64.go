@@ -49,3 +49,9 @@ func productsWide(xs, ys *float64, n int, fromX, fromY float64, sums *[5][lanes]
 
 //go:noescape
 func unpackWide(dst *int64, n int, packed *byte, bit, width uint, base, step int64, mode int, argument uint64)
+
+//go:noescape
+func betweenWide(flags *int64, n int, values *float64, low, high float64) bool
+
+//go:noescape
+func allNormalWide(values *float64, n int) bool

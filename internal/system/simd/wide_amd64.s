@@ -25,6 +25,7 @@
 // The predicates of VCMPPD.
 #define EQUAL     $0
 #define LESS      $1
+#define AT_MOST   $2
 #define UNORDERED $3
 #define UNEQUAL   $4
 
@@ -239,6 +240,44 @@ loop:
 	NEXT(loop)
 	VZEROUPPER
 	RET
+
+TEXT ·betweenWide(SB), NOSPLIT, $0-41
+	MOVQ         flags+0(FP), DI
+	MOVQ         n+8(FP), CX
+	MOVQ         values+16(FP), SI
+	MOVQ         $32, R8
+	VBROADCASTSD low+24(FP), Y12
+	VBROADCASTSD high+32(FP), Y13
+	VXORPD       Y15, Y15, Y15
+
+loop:
+	VMOVUPD (SI), Y0
+	VCMPPD  AT_MOST, Y0, Y12, Y1
+	VCMPPD  AT_MOST, Y13, Y0, Y2
+	VANDPD  Y1, Y2, Y2
+	VPSRLQ  $63, Y2, Y2
+	VMOVDQU Y2, (DI)
+	NOTE_NAN(Y0, Y0)
+	NEXT(loop)
+	RETURN_IF_CLEAR(ret+40(FP))
+
+TEXT ·allNormalWide(SB), NOSPLIT, $0-17
+	MOVQ   values+0(FP), SI
+	MOVQ   n+8(FP), CX
+	MOVQ   $32, R8
+	BROADCAST($0x8000000000000000, X12, Y12)
+	BROADCAST($0x0010000000000000, X13, Y13)
+	VXORPD Y14, Y14, Y14
+	VXORPD Y15, Y15, Y15
+
+loop:
+	VANDNPD (SI), Y12, Y0
+	VCMPPD  LESS, Y13, Y0, Y1
+	VCMPPD  LESS, Y0, Y14, Y2
+	VANDPD  Y1, Y2, Y2
+	VORPD   Y2, Y15, Y15
+	NEXT(loop)
+	RETURN_IF_CLEAR(ret+16(FP))
 
 TEXT ·chooseWide(SB), NOSPLIT, $0-56
 	MOVQ dst+0(FP), DI

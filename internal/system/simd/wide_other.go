@@ -55,3 +55,11 @@ func productsWide(xs, ys *float64, n int, fromX, fromY float64, sums *[5][lanes]
 func unpackWide(dst *int64, n int, packed *byte, bit, width uint, base, step int64, mode int, argument uint64) {
 	panic(unreachable)
 }
+
+func betweenWide(flags *int64, n int, values *float64, low, high float64) bool {
+	panic(unreachable)
+}
+
+func allNormalWide(values *float64, n int) bool {
+	panic(unreachable)
+}

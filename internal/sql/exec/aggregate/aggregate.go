@@ -2,8 +2,7 @@
 // PostgreSQL's results.
 //
 // Groups are numbered from 0. The caller applies FILTER, DISTINCT and ORDER BY;
-// the accumulators apply each function's rule for NULLs. An Accumulator belongs to
-// one goroutine.
+// a State applies each function's rule for NULLs. It belongs to one goroutine.
 package aggregate
 
 import (
@@ -12,8 +11,8 @@ import (
 	"shoal/internal/values/types"
 )
 
-// Accumulator holds the state of one function for every group.
-type Accumulator interface {
+// accumulator holds the state of one function for every group.
+type accumulator interface {
 	// Resize adds empty groups until there are n. With 0 it forgets them all.
 	Resize(n int)
 	// Add gives row i of args to groups[i].
@@ -24,6 +23,12 @@ type Accumulator interface {
 	Footprint() int
 }
 
+// runAdder is an accumulator that is quicker with many rows of one group.
+type runAdder interface {
+	// addRun gives a group the rows from one up to another. It may decline, and then changes nothing.
+	addRun(group int32, args []*types.Vector, from, to int) (done bool)
+}
+
 // Spec describes a call. An ordered-set aggregate takes its WITHIN GROUP item first.
 type Spec struct {
 	Func   plan.AggregateFunc
@@ -31,30 +36,123 @@ type Spec struct {
 	Result types.Type
 	// Descending is the direction of WITHIN GROUP.
 	Descending bool
+	// InOrder adds floats one by one, so that their digits do not depend on how the rows come in batches.
+	InOrder bool
 	// Yield is called while a Result takes long. Its error is that Result's.
 	Yield func() error
 	// Hold is asked before memory is taken that can be far more than a batch's. It is given the total, which Footprint leaves out.
 	Hold func(bytes int) error
 }
 
-// New returns an accumulator with no groups.
-func New(spec Spec) Accumulator {
-	switch {
-	case len(spec.Args) == 0:
-		return &counter{}
-	case spec.Func == plan.ArrayAgg:
-		return &collector{spec: spec}
-	case spec.Func.OverTime():
-		return newSignals(spec)
-	case spec.Func.Regression():
-		return &nullSkipper{Accumulator: &nullSkipper{Accumulator: &regression{function: spec.Func}, tested: 1}}
-	case spec.Func == plan.First || spec.Func == plan.Last:
-		return &nullSkipper{Accumulator: newExtreme(spec, 1), tested: 1}
-	}
-	return &nullSkipper{Accumulator: newStrict(spec)}
+// State holds the state of one function for every group.
+type State struct {
+	accumulator
+	// runs is the accumulator again, or nil.
+	runs runAdder
+	// A row is left out if an argument from tested up to untested is NULL.
+	tested, untested int
+	// These hold the rows that are not left out.
+	rows, groups []int32
+	args         []*types.Vector
 }
 
-func newStrict(spec Spec) Accumulator {
+// New returns a State with no groups.
+func New(spec Spec) State {
+	var s State
+	switch {
+	case len(spec.Args) == 0:
+		s.accumulator = &counter{}
+	case spec.Func == plan.ArrayAgg:
+		s.accumulator = &collector{spec: spec}
+	case spec.Func.OverTime():
+		signals := newSignals(spec)
+		s.accumulator, s.tested, s.untested = signals, signals.time, signals.time+2
+	case spec.Func.Regression():
+		s.accumulator, s.untested = &regression{function: spec.Func}, len(spec.Args)
+	case spec.Func == plan.First || spec.Func == plan.Last:
+		s.accumulator, s.tested, s.untested = newExtreme(spec, 1), 1, 2
+	default:
+		s.accumulator, s.untested = newStrict(spec), 1
+	}
+	if !spec.InOrder {
+		s.runs, _ = s.accumulator.(runAdder)
+	}
+	return s
+}
+
+// nextNull returns the first row from one up to another that is left out, or that other.
+func (s *State) nextNull(args []*types.Vector, from, to int) int {
+	for _, arg := range args[s.tested:s.untested] {
+		if len(arg.Nulls) > 0 {
+			to = from + column.FirstSet(arg.Nulls[from:to])
+		}
+	}
+	return to
+}
+
+// Add gives row i of args to groups[i].
+func (s *State) Add(groups []int32, args []*types.Vector) error {
+	if s.nextNull(args, 0, len(groups)) == len(groups) {
+		return s.accumulator.Add(groups, args)
+	}
+	s.list(args, 0, len(groups))
+	s.groups = column.Gathered(s.groups, groups, s.rows)
+	return s.addListed(args)
+}
+
+// AddRun gives one group the rows of args from one up to another.
+func (s *State) AddRun(group int32, args []*types.Vector, from, to int) error {
+	// Between close NULLs, rows are quicker to gather.
+	const fewRows = 8
+	for misses := 0; s.runs != nil && from < to && misses < 2; {
+		end := s.nextNull(args, from, to)
+		if from < end && !s.runs.addRun(group, args, from, end) {
+			break
+		}
+		if end-from < fewRows {
+			misses++
+		}
+		from = end + 1
+	}
+	if from >= to {
+		return nil
+	}
+	s.list(args, from, to)
+	if s.runs != nil && len(s.rows) > 0 && s.runs.addRun(group, s.gather(args), 0, len(s.rows)) {
+		return nil
+	}
+	s.groups = column.Extended(s.groups[:0], len(s.rows), group)
+	return s.addListed(args)
+}
+
+// list sets s.rows to those from one up to another that are not left out.
+func (s *State) list(args []*types.Vector, from, to int) {
+	s.rows = column.Resized(s.rows, to-from)
+	for i := range s.rows {
+		s.rows[i] = int32(from + i)
+	}
+	for _, arg := range args[s.tested:s.untested] {
+		if len(arg.Nulls) > 0 {
+			s.rows = column.Unset(s.rows, arg.Nulls)
+		}
+	}
+}
+
+func (s *State) gather(args []*types.Vector) []*types.Vector {
+	for i, arg := range args {
+		if i == len(s.args) {
+			s.args = append(s.args, new(types.Vector))
+		}
+		s.args[i].Gather(arg, s.rows)
+	}
+	return s.args
+}
+
+func (s *State) addListed(args []*types.Vector) error {
+	return s.accumulator.Add(s.groups, s.gather(args))
+}
+
+func newStrict(spec Spec) accumulator {
 	switch spec.Func {
 	case plan.Count:
 		return &counter{}
@@ -86,34 +184,6 @@ func (s *states[T]) Resize(n int) {
 	*s = column.Extended((*s)[:min(n, len(*s))], n, empty)
 }
 
-// nullSkipper keeps from an accumulator the rows in which one argument is NULL.
-type nullSkipper struct {
-	Accumulator
-	tested       int
-	rows, groups []int32
-	args         []*types.Vector
-}
-
-func (s *nullSkipper) Add(groups []int32, args []*types.Vector) error {
-	nulls := args[s.tested].Nulls
-	if len(nulls) == 0 {
-		return s.Accumulator.Add(groups, args)
-	}
-	s.rows, s.groups = s.rows[:0], s.groups[:0]
-	for row, group := range groups {
-		if !nulls[row] {
-			s.rows, s.groups = append(s.rows, int32(row)), append(s.groups, group)
-		}
-	}
-	for i, arg := range args {
-		if i == len(s.args) {
-			s.args = append(s.args, new(types.Vector))
-		}
-		s.args[i].Gather(arg, s.rows)
-	}
-	return s.Accumulator.Add(s.groups, s.args)
-}
-
 // counter counts rows, or adds up counts.
 type counter struct {
 	states[int64]
@@ -135,6 +205,13 @@ func (c *counter) Add(groups []int32, args []*types.Vector) error {
 	return nil
 }
 
+func (c *counter) addRun(group int32, _ []*types.Vector, from, to int) bool {
+	if !c.weighted {
+		c.states[group] += int64(to - from)
+	}
+	return !c.weighted
+}
+
 func (c *counter) Result(out *types.Vector) error {
 	out.Ints = append(out.Ints[:0], c.states...)
 	return nil
@@ -151,6 +228,18 @@ func results[T any](out *types.Vector, all []T, result func(*T) (types.Value, er
 			return err
 		}
 		out.Set(group, value)
+	}
+	return nil
+}
+
+// floatResults is results for floats, which are NULL where they are not defined.
+func floatResults[T any](out *types.Vector, all []T, function plan.AggregateFunc, result func(*T, plan.AggregateFunc) (float64, bool)) error {
+	out.Resize(types.KindFloat, len(all))
+	for group := range all {
+		value, defined := result(&all[group], function)
+		if out.Floats[group] = value; !defined {
+			out.SetNull(group)
+		}
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package aggregate
 import (
 	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"unsafe"
 
@@ -74,8 +73,10 @@ type collection struct {
 	fraction types.Value
 	// Unless sorted is set, at finds each float as it is asked for.
 	descending, sorted bool
-	pace               *column.Pace
-	compare            func(a, b types.Value) int
+	// selected is the position of the float that was found last, or -1. No later one is less, and no earlier one greater.
+	selected int
+	pace     *column.Pace
+	compare  func(a, b types.Value) int
 }
 
 // collector is array_agg and the ordered-set aggregates.
@@ -84,13 +85,31 @@ type collector struct {
 	spec  Spec
 	pace  column.Pace
 	bytes int
+	spare []float64
 }
 
 func (c *collector) Resize(n int) {
-	c.states.Resize(n)
-	if n == 0 {
-		c.bytes = 0
+	// The first group, which is often the only one, keeps its memory.
+	if n == 0 && len(c.states) > 0 {
+		c.spare, c.bytes = c.states[0].floats[:0], 0
 	}
+	c.states.Resize(n)
+	if n > 0 && c.spare != nil {
+		c.states[0].floats, c.spare = c.spare, nil
+	}
+}
+
+func (c *collector) addRun(group int32, args []*types.Vector, from, to int) bool {
+	if args[0].Kind != types.KindFloat || c.spec.Func == plan.ArrayAgg {
+		return false
+	}
+	all := &c.states[group]
+	if len(args) > 1 && all.len() == 0 {
+		all.fraction = args[1].Get(from)
+	}
+	all.floats = append(cpu.Grown(all.floats, to-from), args[0].Floats[from:to]...)
+	c.bytes += 8 * (to - from)
+	return true
 }
 
 func (c *collector) Add(groups []int32, args []*types.Vector) error {
@@ -112,7 +131,7 @@ func (c *collector) Add(groups []int32, args []*types.Vector) error {
 	return nil
 }
 
-func (c *collector) Footprint() int { return 88*len(c.states) + c.bytes }
+func (c *collector) Footprint() int { return 112*len(c.states) + c.bytes }
 
 func (c *collector) Result(out *types.Vector) error {
 	c.pace = column.Pace{Yield: c.spec.Yield}
@@ -130,8 +149,9 @@ func (c *collector) results(out *types.Vector) error {
 		case c.spec.Func == plan.ArrayAgg:
 			return types.NewArray(all.values), nil
 		}
-		all.descending, all.sorted = c.spec.Descending, false
-		if c.spec.Func == plan.Mode || all.fraction.Kind() == types.KindArray || len(all.floats) == 0 || slices.ContainsFunc(all.floats, math.IsNaN) {
+		const fewFractions = 16
+		all.descending, all.sorted, all.selected = c.spec.Descending, false, -1
+		if c.spec.Func == plan.Mode || all.fraction.Kind() == types.KindArray && all.fraction.Len() > fewFractions || len(all.floats) == 0 || hasNaN(all.floats, &c.pace) {
 			all.sort()
 		}
 		switch {
@@ -165,9 +185,14 @@ func (c *collection) at(i int) types.Value {
 	if len(c.floats) == 0 {
 		return c.values[i]
 	}
-	if !c.sorted {
-		selectFloat(c.floats, i, c.pace)
+	switch {
+	case c.sorted || i == c.selected:
+	case i > c.selected:
+		selectFloat(c.floats[c.selected+1:], i-c.selected-1, c.pace)
+	default:
+		selectFloat(c.floats[:c.selected], i, c.pace)
 	}
+	c.selected = i
 	return types.NewFloat(c.floats[i])
 }
 
@@ -184,32 +209,6 @@ func sortPaced[T any](items []T, compare func(a, b T) int, pace *column.Pace) {
 		}
 		return compare(a, b)
 	})
-}
-
-// selectFloat moves to values[k] what sorting would put there, by Hoare's method. No value
-// may be NaN.
-func selectFloat(values []float64, k int, pace *column.Pace) {
-	for low, high := 0, len(values)-1; low < high && pace.Err == nil; {
-		pivot, i, j := values[low+rand.IntN(high-low+1)], low, high
-		for i <= j && pace.Step() {
-			for values[i] < pivot {
-				i++
-			}
-			for values[j] > pivot {
-				j--
-			}
-			if i <= j {
-				values[i], values[j] = values[j], values[i]
-				i, j = i+1, j-1
-			}
-		}
-		if j < k {
-			low = i
-		}
-		if k < i {
-			high = j
-		}
-	}
 }
 
 func (c *collection) mode() types.Value {

@@ -1,8 +1,11 @@
 package aggregate
 
 import (
+	"slices"
+
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -46,14 +49,46 @@ func (e *extreme) Add(groups []int32, args []*types.Vector) error {
 		return nil
 	}
 	for row, group := range groups {
-		if !e.seen[group] || column.Compare(key, row, bestKey, int(group)) == e.better {
-			e.seen[group] = true
-			for i, arg := range args {
-				e.best[i].Set(int(group), arg.Get(row))
-			}
-		}
+		e.offer(group, args, row)
 	}
 	return nil
+}
+
+func (e *extreme) offer(group int32, args []*types.Vector, row int) {
+	if !e.seen[group] || column.Compare(args[e.by], row, &e.best[e.by], int(group)) == e.better {
+		e.seen[group] = true
+		for i, arg := range args {
+			e.best[i].Set(int(group), arg.Get(row))
+		}
+	}
+}
+
+func (e *extreme) addRun(group int32, args []*types.Vector, from, to int) bool {
+	switch key, row := args[e.by], from; {
+	case key.Kind.Layout() == types.LayoutInts:
+		// Flipping all bits reverses the order.
+		flip := int64(e.better >> 1)
+		for i, best := from, key.Ints[from]^flip; i < to; i++ {
+			if value := key.Ints[i] ^ flip; value > best {
+				row, best = i, value
+			}
+		}
+		e.offer(group, args, row)
+	case key.Kind == types.KindFloat:
+		best, most, ordinary := simd.Extremes(key.Floats[from:to])
+		if !ordinary {
+			return false
+		}
+		if e.better > 0 {
+			best = most
+		}
+		if !e.seen[group] || types.CompareFloats(best, e.best[e.by].Floats[group]) == e.better {
+			e.offer(group, args, from+slices.Index(key.Floats[from:to], best))
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 func (e *extreme) addFloats(groups []int32, values, best []float64) {

@@ -6,11 +6,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
-func newSum(spec Spec) Accumulator {
+func newSum(spec Spec) accumulator {
 	average := spec.Func == plan.Avg
 	switch spec.Args[0].Kind() {
 	case types.KindFloat:
@@ -44,26 +45,33 @@ type floatSum struct {
 }
 
 func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
-	values := args[0].Floats[:len(groups)]
-	for row := 0; row < len(groups); {
-		group := groups[row]
-		total := s.states[group]
-		// A sensor's readings come together, and their total stays in registers.
-		for ; row < len(groups) && groups[row] == group; row++ {
-			value := values[row]
-			sum := total.sum + value
-			if s.single {
-				sum = float64(float32(sum))
-			}
-			if sum-sum != 0 && (overflowed(sum, total.sum, value) || isOverflowed(value)) {
-				return Overflow()
-			}
-			added := sum - total.sum
-			total = floatTotal{total.count + weight(args, row), sum, total.lost + ((total.sum - (sum - added)) + (value - added))}
+	values, totals := args[0].Floats[:len(groups)], s.states
+	for row, group := range groups {
+		total, value := &totals[group], values[row]
+		sum, lost := simd.TwoSum(total.sum, value)
+		if s.single {
+			sum = float64(float32(sum))
 		}
-		s.states[group] = total
+		if sum-sum != 0 && (overflowed(sum, total.sum, value) || isOverflowed(value)) {
+			return Overflow()
+		}
+		total.count, total.sum, total.lost = total.count+weight(args, row), sum, total.lost+lost
 	}
 	return nil
+}
+
+func (s *floatSum) addRun(group int32, args []*types.Vector, from, to int) bool {
+	if s.single || len(args) > 1 {
+		return false
+	}
+	total := &s.states[group]
+	part, lostInPart := simd.Sum(args[0].Floats[from:to])
+	sum, lost := simd.TwoSum(total.sum, part)
+	if sum-sum != 0 {
+		return false
+	}
+	*total = floatTotal{total.count + int64(to-from), sum, total.lost + lost + lostInPart}
+	return true
 }
 
 // overflowed reports whether an infinite result came from finite operands.
@@ -146,6 +154,21 @@ func (s *exactSum) Add(groups []int32, args []*types.Vector) (err error) {
 		}
 	}
 	return nil
+}
+
+func (s *exactSum) addRun(group int32, args []*types.Vector, from, to int) bool {
+	if args[0].Kind != types.KindInt || len(args) > 1 {
+		return false
+	}
+	total := &s.states[group]
+	whole, ok := total.whole, true
+	for _, value := range args[0].Ints[from:to] {
+		if whole, ok = types.AddInts(whole, value); !ok {
+			return false
+		}
+	}
+	total.count, total.whole = total.count+int64(to-from), whole
+	return true
 }
 
 func decimalAt(v *types.Vector, row int) types.Decimal {

@@ -33,12 +33,12 @@ type signals struct {
 	places map[types.Value]int
 }
 
-func newSignals(spec Spec) Accumulator {
+func newSignals(spec Spec) *signals {
 	s := &signals{spec: spec, option: len(spec.Args) - 1}
 	if spec.Func == plan.TimeWeight {
 		s.time, s.option = 1, 0
 	}
-	return &nullSkipper{Accumulator: &nullSkipper{Accumulator: s, tested: s.time}, tested: s.time + 1}
+	return s
 }
 
 func (s *signals) Resize(n int) {

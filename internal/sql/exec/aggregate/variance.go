@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
 
@@ -27,17 +28,33 @@ type moments struct {
 	origin, sum, spread float64
 }
 
-// merge adds a part, by the update of Chan, Golub and LeVeque.
+// merge adds a part.
 func (m *moments) merge(count int64, sum, spread float64) {
-	old, added := float64(m.count), float64(count)
 	if m.count == 0 {
-		m.origin = sum / added
+		m.origin = sum / float64(count)
 	}
-	distances := math.FMA(-m.origin, added, sum)
+	m.mergeDistances(count, math.FMA(-m.origin, float64(count), sum), spread)
+}
+
+// mergeDistances is the update of Chan, Golub and LeVeque, given a part's sum of distances from m.origin.
+func (m *moments) mergeDistances(count int64, distances, spread float64) {
+	old, added := float64(m.count), float64(count)
 	gap := distances/added - m.sum/max(old, 1)
 	m.spread += spread + gap*gap*old*added/(old+added)
 	m.sum += distances
 	m.count += count
+}
+
+// variance returns a function of the moments, if it is defined.
+func (m *moments) variance(function plan.AggregateFunc) (_ float64, defined bool) {
+	freedom := float64(degreesOfFreedom(function, m.count))
+	switch {
+	case function == plan.Spread:
+		return m.spread, freedom > 0
+	case isDeviation(function):
+		return math.Sqrt(m.spread / freedom), freedom > 0
+	}
+	return m.spread / freedom, freedom > 0
 }
 
 type floatVariance struct {
@@ -64,19 +81,25 @@ func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
 	return nil
 }
 
+func (v *floatVariance) addRun(group int32, args []*types.Vector, from, to int) bool {
+	if len(args) > 1 {
+		return false
+	}
+	m, values, count := v.states[group], args[0].Floats[from:to], float64(to-from)
+	if m.count == 0 {
+		m.origin = values[0]
+	}
+	part := simd.SumProducts(values, values, values[0], values[0])
+	m.mergeDistances(int64(to-from), part.X+count*(values[0]-m.origin), max(0, part.XX-part.X*(part.X/count)))
+	if m.spread-m.spread != 0 {
+		return false
+	}
+	v.states[group] = m
+	return true
+}
+
 func (v *floatVariance) Result(out *types.Vector) error {
-	return results(out, v.states, func(m *moments) (types.Value, error) {
-		freedom := float64(degreesOfFreedom(v.function, m.count))
-		switch {
-		case freedom <= 0:
-			return types.Null(), nil
-		case v.function == plan.Spread:
-			return types.NewFloat(m.spread), nil
-		case isDeviation(v.function):
-			return types.NewFloat(math.Sqrt(m.spread / freedom)), nil
-		}
-		return types.NewFloat(m.spread / freedom), nil
-	})
+	return floatResults(out, v.states, v.function, (*moments).variance)
 }
 
 func (v *floatVariance) Footprint() int { return 32 * len(v.states) }

@@ -3,6 +3,7 @@ package column
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
@@ -25,8 +26,10 @@ func Encode(dst []byte, v *types.Vector) []byte {
 			dst, last = wire.AppendInt(dst, value-last), value
 		}
 	case types.LayoutFloats:
-		for _, value := range v.Floats {
-			dst = wire.AppendFloat(dst, value)
+		start := len(dst)
+		dst = slices.Grow(dst, 8*len(v.Floats))[:start+8*len(v.Floats)]
+		for i, value := range v.Floats {
+			binary.LittleEndian.PutUint64(dst[start+8*i:], math.Float64bits(value))
 		}
 	case types.LayoutStrings:
 		dst = encodeStrings(dst, v.Strings)
@@ -80,8 +83,10 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 			v.Ints[i] = last
 		}
 	case types.LayoutFloats:
-		for data := r.Take(8 * n); len(data) > 0; data = data[8:] {
-			v.Floats = append(v.Floats, math.Float64frombits(binary.LittleEndian.Uint64(data)))
+		data := r.Take(8 * n)
+		v.Floats = Resized(v.Floats, len(data)/8)
+		for i := range v.Floats {
+			v.Floats[i] = math.Float64frombits(binary.LittleEndian.Uint64(data[8*i:]))
 		}
 	case types.LayoutStrings:
 		v.Strings = Resized(v.Strings, n)

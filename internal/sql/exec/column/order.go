@@ -70,6 +70,7 @@ type Pace struct {
 	// Err is Yield's first error.
 	Err   error
 	steps uint
+	rows  int
 }
 
 // Step counts one comparison, and reports whether the loop should go on. A sort ends quickly
@@ -81,6 +82,53 @@ func (p *Pace) Step() bool {
 		p.Err = p.Yield()
 	}
 	return p.Err == nil
+}
+
+// Pass is Step for a tight loop over some rows.
+func (p *Pace) Pass(rows int) bool {
+	const rowsPerYield = 1 << 15
+	if p.rows += rows; p.rows >= rowsPerYield && p.Err == nil {
+		p.rows, p.Err = 0, p.Yield()
+	}
+	return p.Err == nil
+}
+
+// InOrder reports whether the first n rows are in order already. It may miss that they are.
+func (o Order) InOrder(columns []*types.Vector, n int, yield func() error) (bool, error) {
+	pace := Pace{Yield: yield}
+	return o.inOrder(columns, 0, n, &pace), pace.Err
+}
+
+func (o Order) inOrder(columns []*types.Vector, from, to int, pace *Pace) bool {
+	if len(o) == 0 || to-from < 2 {
+		return true
+	}
+	first := columns[0]
+	switch {
+	case len(first.Nulls) > 0:
+		return false
+	case first.Kind.Layout() == types.LayoutInts:
+		return inOrder(first.Ints[:to], from, o, columns, pace)
+	case first.Kind == types.KindText:
+		return inOrder(first.Strings[:to], from, o, columns, pace)
+	}
+	return false
+}
+
+func inOrder[T int64 | string](values []T, from int, o Order, columns []*types.Vector, pace *Pace) bool {
+	descending := o[0].Descending
+	for i := from + 1; i < len(values); i++ {
+		if i%1024 == 0 && !pace.Pass(1024) {
+			return false
+		}
+		if before, value := values[i-1], values[i]; value != before {
+			if (value < before) != descending || i-from > 1 && !o[1:].inOrder(columns[1:], from, i, pace) {
+				return false
+			}
+			from = i
+		}
+	}
+	return o[1:].inOrder(columns[1:], from, len(values), pace)
 }
 
 // sort orders rows by the first column, and then each run of ties by the others. Rows that

@@ -81,6 +81,11 @@ func (t *Table) Find(keys []*types.Vector, n int) []int32 { return t.look(keys, 
 func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 	t.batch, t.numbers = Resized(t.batch, n), Resized(t.numbers, n)
 	known := t.Len()
+	// A branch that guesses wrong costs more than a row, so a small table that gets many rows is kept sparse.
+	const manyRows, sparseness, mostSparseSlots = 512, 32, 1 << 13
+	if n >= manyRows && len(t.slots) < min(sparseness*known, mostSparseSlots) {
+		t.rebuild(min(sparseness<<bits.Len(uint(known)), mostSparseSlots))
+	}
 	for range maxSeeds {
 		clear(t.batch)
 		for _, key := range keys {
@@ -107,27 +112,39 @@ func (t *Table) probe(add bool) {
 	if add {
 		t.hashes = cpu.Grown(t.hashes, len(t.batch))
 	}
-	numbers, number := t.numbers[:len(t.batch)], int32(Absent)
-	for row, hash := range t.batch {
-		// A sensor's readings come together.
-		if row > 0 && hash == t.batch[row-1] {
-			numbers[row] = number
-			continue
+	numbers := t.numbers[:len(t.batch)]
+	for row := 0; ; row++ {
+		found, slot := find(t.slots, t.hashes, t.batch[row:], numbers[row:])
+		if row += found; row == len(numbers) {
+			return
 		}
-		mask := uint64(len(t.slots) - 1)
-		slot := hash & mask
-		for number = t.slots[slot] - 1; number != Absent && t.hashes[number] != hash; number = t.slots[slot] - 1 {
-			slot = (slot + 1) & mask
-		}
-		if number == Absent && add {
-			number = int32(len(t.hashes))
-			t.slots[slot], t.hashes, t.added = number+1, append(t.hashes, hash), append(t.added, int32(row))
+		numbers[row] = Absent
+		if add {
+			numbers[row] = int32(len(t.hashes))
+			t.slots[slot], t.hashes, t.added = numbers[row]+1, append(t.hashes, t.batch[row]), append(t.added, int32(row))
 			if 2*len(t.hashes) > len(t.slots) {
 				t.rebuild(4 * len(t.slots))
 			}
 		}
-		numbers[row] = number
 	}
+}
+
+// find numbers some hashes up to the first that the table lacks. It returns how many that is, and the slot for that one.
+func find(slots []int32, held, wanted []uint64, numbers []int32) (found int, slot uint64) {
+	mask, numbers := uint64(len(slots)-1), numbers[:len(wanted)]
+	for row, hash := range wanted {
+		for slot = hash & mask; ; slot = (slot + 1) & mask {
+			number := slots[slot] - 1
+			if number == Absent {
+				return row, slot
+			}
+			if held[number] == hash {
+				numbers[row] = number
+				break
+			}
+		}
+	}
+	return len(wanted), 0
 }
 
 // matches reports whether each row of key equals the row of held that numbers gives it.
@@ -138,7 +155,12 @@ func matches(held *types.Vector, numbers []int32, key *types.Vector) bool {
 			return matchesAll(held.Ints, numbers, key.Ints)
 		case types.LayoutStrings:
 			return matchesAll(held.Strings, numbers, key.Strings)
-		case types.LayoutFloats, types.LayoutValues:
+		case types.LayoutFloats:
+			// NaN is not equal to itself here.
+			if matchesAll(held.Floats, numbers, key.Floats) {
+				return true
+			}
+		case types.LayoutValues:
 		}
 	}
 	for row, number := range numbers {
@@ -149,7 +171,7 @@ func matches(held *types.Vector, numbers []int32, key *types.Vector) bool {
 	return true
 }
 
-func matchesAll[T int64 | string](held []T, numbers []int32, key []T) bool {
+func matchesAll[T int64 | float64 | string](held []T, numbers []int32, key []T) bool {
 	key = key[:len(numbers)]
 	for row, number := range numbers {
 		if number != Absent && held[number] != key[row] {
@@ -212,6 +234,10 @@ func (h *hasher) mixIn(hashes []uint64, key *types.Vector) {
 		for row, value := range key.Ints[:len(hashes)] {
 			hashes[row] = h.mix(hashes[row], uint64(value), 0)
 		}
+	case layout == types.LayoutFloats && len(key.Nulls) == 0:
+		for row, value := range key.Floats[:len(hashes)] {
+			hashes[row] = h.mix(hashes[row], floatWord(value), 0)
+		}
 	case layout == types.LayoutStrings:
 		h.mixStrings(hashes, key)
 	default:
@@ -231,12 +257,16 @@ func (h *hasher) word(value types.Value) uint64 {
 	case value.Kind() != types.KindFloat:
 		h.scratch = types.AppendKey(h.scratch[:0], value)
 		return maphash.Bytes(h.long, h.scratch)
-	case value.Float() == 0:
-		return 0
-	case math.IsNaN(value.Float()):
+	}
+	return floatWord(value.Float())
+}
+
+func floatWord(value float64) uint64 {
+	if value != value {
 		return math.MaxUint64
 	}
-	return math.Float64bits(value.Float())
+	// The sum is never the negative zero.
+	return math.Float64bits(value + 0)
 }
 
 // mixStrings reads a short string as two words, which may overlap.

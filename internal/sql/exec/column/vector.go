@@ -7,7 +7,9 @@
 package column
 
 import (
+	"bytes"
 	"slices"
+	"unsafe"
 
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/types"
@@ -28,10 +30,46 @@ func Extended[T any](s []T, n int, item T) []T {
 		return s
 	}
 	s = cpu.Grown(s, n-old)[:n]
-	for i := old; i < n; i++ {
+	const fewItems, mostCopied = 16, 4096
+	filled := min(n, old+fewItems)
+	for i := old; i < filled; i++ {
 		s[i] = item
 	}
+	for filled < n {
+		filled += copy(s[filled:], s[old:min(filled, old+mostCopied)])
+	}
 	return s
+}
+
+// Gathered returns the items of source at some positions, in the memory of dst. That may be source, if the positions ascend.
+func Gathered[T any](dst, source []T, positions []int32) []T {
+	dst = Resized(dst, len(positions))
+	for i, position := range positions {
+		dst[i] = source[position]
+	}
+	return dst
+}
+
+// FirstSet returns the position of the first flag that is set, or the number of flags.
+func FirstSet(flags []bool) int {
+	if i := bytes.IndexByte(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(flags))), len(flags)), 1); i >= 0 {
+		return i
+	}
+	return len(flags)
+}
+
+// Unset returns those of some positions whose flags are not set, in the same memory.
+func Unset(positions []int32, flags []bool) []int32 {
+	n := 0
+	for _, position := range positions {
+		positions[n] = position
+		kept := 1
+		if flags[position] {
+			kept = 0
+		}
+		n += kept
+	}
+	return positions[:n]
 }
 
 // Sequence returns s holding the numbers from 0 up to n.
@@ -115,6 +153,26 @@ func appendRows[T any](dst, source []T, rows []int32) []T {
 		added[i] = source[row]
 	}
 	return dst
+}
+
+// Copy sets the rows of v from a position on to those of source.
+func Copy(v *types.Vector, at int, source *types.Vector) {
+	n := source.Len()
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		copy(v.Ints[at:], source.Ints)
+	case types.LayoutFloats:
+		copy(v.Floats[at:], source.Floats)
+	case types.LayoutStrings:
+		copy(v.Strings[at:], source.Strings)
+	default:
+		copy(v.Values[at:], source.Values)
+	}
+	if len(source.Nulls) != 0 || len(v.Nulls) != 0 {
+		v.Nulls = Extended(v.Nulls, v.Len(), false)
+		clear(v.Nulls[at : at+n])
+		copy(v.Nulls[at:], source.Nulls)
+	}
 }
 
 // Scatter sets row positions[i] of v to row i of source.
