@@ -18,9 +18,9 @@ type grouper struct {
 	groups *column.Table
 	calls  []*aggregateCall
 	held   account
-	// heads holds the key of each of the runs.
-	runs  column.Runs
-	heads []*types.Vector
+	// heads holds the keys of the rows that are no repeats.
+	repeats column.Repeats
+	heads   []*types.Vector
 	// whole is the grouping of rows that have no keys: a group and an end.
 	whole [2]int32
 }
@@ -71,16 +71,23 @@ func (g *grouper) group(r rows) (grouping, error) {
 		g.whole[1] = int32(r.n)
 		return grouping{g.whole[:1], g.whole[1:]}, err
 	}
-	var ends []int32
-	if g.runs.Find(keys, r.n) {
+	repeats := g.repeats.Find(keys, r.n)
+	if repeats {
 		truncate(g.heads)
-		appendAll(g.heads, keys, g.runs.Starts)
-		keys, ends, r.n = g.heads, g.runs.Ends, len(g.runs.Ends)
+		appendAll(g.heads, keys, g.repeats.Heads)
+		keys, r.n = g.heads, len(g.repeats.Heads)
 	}
 	if err := g.x.paceKeys(keys...); err != nil {
 		return grouping{}, err
 	}
-	return grouping{g.groups.Add(keys, r.n), ends}, nil
+	switch numbers, of := g.groups.Add(keys, r.n), g.repeats.Of; {
+	case !repeats:
+		return grouping{numbers: numbers}, nil
+	case len(g.repeats.Ends) > 0:
+		return grouping{numbers, g.repeats.Ends}, nil
+	default:
+		return grouping{numbers: column.Gathered(of, numbers, of)}, nil
+	}
 }
 
 func (g *grouper) push(r rows) error {

@@ -18,6 +18,8 @@ const stepReadings = 1 << 15
 // replica is the state of a fragment's run.
 type replica struct {
 	views []scan.View
+	// single says that the fragment reads one device.
+	single bool
 	// batch is the current batch, and names its devices. devices lists those that scans
 	// may read, in order. If it is empty, batch may be nil.
 	batch   scan.Batch
@@ -148,19 +150,43 @@ func (k *keyColumns) fill(devices []int32) {
 	if k.number != nil {
 		k.number.Ints = widen(k.number.Ints, devices)
 	}
-	if v := k.names[plan.PlantPart]; v != nil {
-		plant, _ := k.replica.batch.Line()
-		repeat(v, plant, len(devices))
-	}
-	if v := k.names[plan.LinePart]; v != nil {
-		_, line := k.replica.batch.Line()
-		repeat(v, line, len(devices))
-	}
+	k.fillLine(len(devices))
 	if v := k.names[plan.DevicePart]; v != nil {
 		v.Strings = column.Resized(v.Strings, len(devices))
 		for i, device := range devices {
 			v.Strings[i] = k.replica.names[device]
 		}
+	}
+}
+
+// fillSorted is fill for a list in which each device's rows come together, in order.
+func (k *keyColumns) fillSorted(devices []int32) {
+	const fewRows = 64
+	name := k.names[plan.DevicePart]
+	if len(devices) < fewRows || int(devices[len(devices)-1]-devices[0]) > len(devices)/fewRows {
+		k.fill(devices)
+		return
+	}
+	k.fillLine(len(devices))
+	for from, to := 0, 0; from < len(devices); from = to {
+		to, _ = slices.BinarySearch(devices, devices[from]+1)
+		if k.number != nil {
+			k.number.Ints = column.Extended(k.number.Ints[:from], to, int64(devices[from]))
+		}
+		if name != nil {
+			name.Strings = column.Extended(name.Strings[:from], to, k.replica.names[devices[from]])
+		}
+	}
+}
+
+func (k *keyColumns) fillLine(n int) {
+	if v := k.names[plan.PlantPart]; v != nil {
+		plant, _ := k.replica.batch.Line()
+		repeat(v, plant, n)
+	}
+	if v := k.names[plan.LinePart]; v != nil {
+		_, line := k.replica.batch.Line()
+		repeat(v, line, n)
 	}
 }
 

@@ -150,6 +150,7 @@ func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragme
 	t.operators = held
 	t.replica, t.functions.Meter = &t.state, &t.execution
 	t.state.prepare(f)
+	t.state.single = f.Single
 	t.visitSingle = func(batch scan.Batch) error {
 		t.state.enter(batch)
 		if len(t.state.names) == 0 {

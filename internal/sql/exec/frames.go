@@ -152,10 +152,7 @@ func (w *window) moveFrame(c *windowCall, from, to int) error {
 
 func (w *window) extend(c *windowCall, from, to int) error {
 	for ; from < to; from += batchRows {
-		w.picked = column.Resized(w.picked, min(batchRows, to-from))
-		for i := range w.picked {
-			w.picked[i] = int32(from + i)
-		}
+		w.picked = column.Consecutive(w.picked, from, min(from+batchRows, to))
 		if err := cmp.Or(c.aggregate.add(pick(w.picked), c.aggregate.asOneGroup(len(w.picked))), w.x.pace(len(w.picked))); err != nil {
 			return err
 		}

@@ -237,11 +237,13 @@ func (p *pager) pushAll(x *execution, n int, next sink) error {
 	if n <= batchRows {
 		return pushAny(next, rows{n: n})
 	}
-	for start := 0; start < n; start += batchRows {
-		p.picked = p.picked[:0]
-		for row := start; row < min(start+batchRows, n); row++ {
-			p.picked = append(p.picked, int32(row))
-		}
+	return p.pushSome(x, 0, n, next)
+}
+
+// pushSome pushes the rows from one up to another.
+func (p *pager) pushSome(x *execution, from, to int, next sink) error {
+	for start := from; start < to; start += batchRows {
+		p.picked = column.Consecutive(p.picked, start, min(start+batchRows, to))
 		if err := x.pushPicked(p.picked, next); err != nil {
 			return err
 		}

@@ -190,6 +190,7 @@ func (s *readingScan) addRun(times []int64, values []float64) bool {
 
 // flush pushes the rows that have gathered. next is what follows them.
 func (s *readingScan) flush(next position) (passed int, err error) {
+	s.key.fillSorted(s.owners)
 	r, err := s.take()
 	if err == nil {
 		passed, err = s.pushPassing(r)

@@ -75,7 +75,9 @@ func newRefiner(s *seriesScan) *refiner {
 				return false
 			}
 		}
-		if len(times) > 0 {
+		if r.set.need&^scan.NeedCount == 0 {
+			r.summary[0].Count += int64(len(times))
+		} else if len(times) > 0 {
 			block.AddReadings(&r.summary[0], times, values, r.set.checkedNeed())
 		}
 		return r.set.need != 0 || r.summary[0].Count == 0

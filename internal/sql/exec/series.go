@@ -145,9 +145,8 @@ func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
 	return nil
 }
 
-// take completes the rows that have gathered, and returns them.
+// take counts the rows that have gathered, and returns them.
 func (s *seriesScan) take() (rows, error) {
-	s.key.fill(s.owners)
 	s.x.replica.readings += len(s.owners)
 	return rows{n: len(s.owners)}, s.x.pace(len(s.owners))
 }

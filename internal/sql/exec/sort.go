@@ -98,13 +98,29 @@ func (s *sorter) run(next sink) error {
 
 // load stores the input, and lists its rows in order in s.sorted.
 func (s *sorter) load() error {
-	s.reset()
-	truncate(s.keys.stored)
-	s.trimmed = false
+	s.clear()
 	if err := s.input.run(s); err != nil {
 		return err
 	}
 	return s.sort()
+}
+
+func (s *sorter) clear() {
+	s.reset()
+	truncate(s.keys.stored)
+	s.trimmed = false
+}
+
+// keepLast drops all the stored rows but the last n.
+func (s *sorter) keepLast(n int) {
+	for _, vectors := range [][]*types.Vector{s.vectors, s.keys.stored} {
+		for _, v := range vectors {
+			last := v.Slice(s.n-n, s.n)
+			column.Truncate(v)
+			column.Append(v, &last, nil)
+		}
+	}
+	s.n = n
 }
 
 func (s *sorter) sort() (err error) {

@@ -274,6 +274,7 @@ func appendEach[T any](dst []T, summaries []scan.Summary, field func(*scan.Summa
 }
 
 func (s *summaryScan) flush() error {
+	s.key.fill(s.owners)
 	r, err := s.take()
 	if err == nil {
 		err = pushAny(s.next, r)

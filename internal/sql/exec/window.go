@@ -76,6 +76,9 @@ func (b builder) window(n *plan.Window) operator {
 	w.ordered.from = w.sorter
 	w.arranged = plan.Map(w.sorter.keys.stored, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
 	b.addCalls(w, n.Calls)
+	if behind, ahead, ok := reachOf(n.Calls); ok && !b.splits && isScanOrder(n.Input, append(keys, n.Order...), b.x.replica) {
+		return &slidingWindow{window: w, behind: behind, ahead: ahead}
+	}
 	return w
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"shoal/internal/contract/scan"
@@ -14,6 +15,8 @@ import (
 const (
 	// mostRunBytes has room for a shift of a sensor that reports every five seconds.
 	mostRunBytes = 32 << 10
+	// The run of a faster sensor may be larger while it spans no more than fastSpan, up to a share of the cache.
+	fastSpan, fastShare = uint64(2 * time.Hour / time.Microsecond), 64
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
 	runBytes, headerBytes = 80, 56
 	// runSetBytes is what the allocator gives a runSet.
@@ -112,12 +115,24 @@ func (r *run) from(time int64) []block.Header {
 
 func (r *run) bytes() int { return runBytes + headerBytes*len(r.blocks) + len(r.payloads) }
 
-// add copies a block, and reports whether the run is still small enough to keep.
-func (r *run) add(b block.Block) bool {
+// add copies a block.
+func (r *run) add(b block.Block) {
 	h := *b.Header
 	h.Offset = uint32(len(r.payloads))
 	r.blocks, r.payloads = append(r.blocks, h), append(r.payloads, b.Payload...)
-	return r.bytes() <= mostRunBytes
+}
+
+// roomFor returns how large a column's run of a window may be. One column cannot take most of the cache.
+func (c *BlockCache) roomFor(column *Column, window scan.Window) int {
+	if uint64(window.To-window.From) > fastSpan {
+		return mostRunBytes
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if set := column.cached.Load(); set != nil && set.bytes > c.limitBytes/2 {
+		return mostRunBytes
+	}
+	return max(c.limitBytes/fastShare, mostRunBytes)
 }
 
 // get returns what is kept of a sensor, or nil. s may be nil.

@@ -13,12 +13,17 @@ import (
 // seekBlocks is how many blocks take as long to read on as a seek does.
 const seekBlocks = 16
 
-// fitsCache guesses, from a slot's oldest block in memory, whether the cache would take all
-// its blocks in a window.
-func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
+// runSize guesses, from a slot's oldest block in memory, how large the run of a window is. It errs upwards.
+func (r *Reader) runSize(slot Slot, window scan.Window) int {
 	h := &r.tile.blocksOf(slot)[0]
 	blocks := uint64(window.To-window.From) / (uint64(h.Last-h.First) | 1)
-	return blocks < mostRunBytes*3/4/(headerBytes+uint64(h.Size))
+	return int(min(blocks, math.MaxInt32)+1) * (headerBytes + int(h.Size)) * 4 / 3
+}
+
+// fitsCache guesses whether the cache would take all of a slot's blocks in a window.
+func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
+	size := r.runSize(slot, window)
+	return size <= mostRunBytes || size <= r.caches.Blocks.roomFor(r.column, window)
 }
 
 // runFrom returns the window of a slot's run that starts at a time, and whether there can be one.
@@ -33,6 +38,9 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	r.misses++
 	// Reading on costs little if the window is a good part of the run.
 	cheap := uint64(window.To-window.From) >= uint64(whole.To-whole.From)/4
+	if possible && !cheap && r.runSize(slot, whole) > mostRunBytes {
+		return kept != nil && kept.window.From <= whole.From
+	}
 	period := uint(missesPerCopy)
 	if r.wide || r.caches.Blocks.roomy.Load() {
 		period = fewMissesPerCopy
@@ -71,7 +79,7 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	h, length := &r.tile.blocksOf(slot)[0], uint64(whole.To-whole.From)
 	reach = min(reach, length+seekBlocks*uint64(h.Last-h.First))
 	if kept != nil && kept.window.From <= whole.From {
-		reach = max(reach, uint64(whole.To-kept.window.From))
+		reach = max(reach, uint64(kept.window.To-kept.window.From))
 	} else if kept != nil {
 		reach = max(reach, 2*uint64(kept.window.To-kept.window.From))
 	}
@@ -79,9 +87,24 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 		whole = longer
 	}
 	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
-	fits, err := r.storedBlocks(slot, whole, false, func(b block.Block, _, _ int) bool { return r.copied.add(b) })
+	room, missing := r.caches.Blocks.roomFor(r.column, whole), whole
+	if kept != nil && kept.window.From <= whole.From && whole.From <= kept.window.To && kept.window.To < whole.To {
+		// A fast sensor's run gains a block every few seconds.
+		held := kept.from(whole.From)
+		for i := range held {
+			r.copied.add(held[i].In(kept.payloads))
+		}
+		missing.From = kept.window.To + 1
+	}
+	fits, err := r.storedBlocks(slot, missing, false, func(b block.Block, _, _ int) bool {
+		r.copied.add(b)
+		return r.copied.bytes() <= room
+	})
 	if fits {
 		r.caches.Blocks.put(set, slot, newRun(whole, &r.copied))
+	}
+	if r.copied.bytes() > mostRunBytes {
+		r.copied = run{}
 	}
 	return err
 }

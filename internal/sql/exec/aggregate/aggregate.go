@@ -127,10 +127,7 @@ func (s *State) AddRun(group int32, args []*types.Vector, from, to int) error {
 
 // list sets s.rows to those from one up to another that are not left out.
 func (s *State) list(args []*types.Vector, from, to int) {
-	s.rows = column.Resized(s.rows, to-from)
-	for i := range s.rows {
-		s.rows[i] = int32(from + i)
-	}
+	s.rows = column.Consecutive(s.rows, from, to)
 	for _, arg := range args[s.tested:s.untested] {
 		if len(arg.Nulls) > 0 {
 			s.rows = column.Unset(s.rows, arg.Nulls)

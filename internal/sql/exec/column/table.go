@@ -88,7 +88,14 @@ func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 	}
 	for range maxSeeds {
 		clear(t.batch)
-		for _, key := range keys {
+		rest := keys
+		if n >= manyRows && len(keys) > 1 && runLength(keys[0], 0, n) == n {
+			first := keys[0].Slice(0, 1)
+			t.hasher.mixIn(t.batch[:1], &first)
+			Extended(t.batch[:1], n, t.batch[0])
+			rest = keys[1:]
+		}
+		for _, key := range rest {
 			t.hasher.mixIn(t.batch, key)
 		}
 		t.probe(add)

@@ -41,7 +41,7 @@ func Extended[T any](s []T, n int, item T) []T {
 	return s
 }
 
-// Gathered returns the items of source at some positions, in the memory of dst. That may be source, if the positions ascend.
+// Gathered returns the items of source at some positions, in the memory of dst. That may be positions itself.
 func Gathered[T any](dst, source []T, positions []int32) []T {
 	dst = Resized(dst, len(positions))
 	for i, position := range positions {
@@ -73,10 +73,13 @@ func Unset(positions []int32, flags []bool) []int32 {
 }
 
 // Sequence returns s holding the numbers from 0 up to n.
-func Sequence(s []int32, n int) []int32 {
-	s = Resized(s, n)
+func Sequence(s []int32, n int) []int32 { return Consecutive(s, 0, n) }
+
+// Consecutive returns s holding the numbers from one up to another.
+func Consecutive(s []int32, from, to int) []int32 {
+	s = Resized(s, to-from)
 	for i := range s {
-		s[i] = int32(i)
+		s[i] = int32(from + i)
 	}
 	return s
 }

@@ -1,0 +1,126 @@
+package column
+
+import (
+	"math"
+
+	"shoal/internal/system/simd"
+	"shoal/internal/values/types"
+)
+
+// leastRun is the mean length from which runs are quicker than single rows.
+const leastRun = 8
+
+// Repeats finds rows whose keys are those of earlier rows, which is far quicker than hashing them. A sensor's readings
+// share their names and mostly their bucket, and a histogram has few bins. It may miss some. Its zero value is ready.
+type Repeats struct {
+	// Heads lists the other rows. If Ends is not empty, each head begins a run that ends there. Otherwise Of holds
+	// the position in Heads of each row's head.
+	Heads, Ends, Of []int32
+	// keyEnds holds where each column's own run ends.
+	keyEnds []int
+	// recent holds, by the hash of a number, the head that last had it, and words each head's number.
+	recent []int32
+	words  []uint64
+	// rest counts the calls that will not look for scattered repeats, since there were few.
+	rest int
+}
+
+// Find reports whether enough of n rows repeat.
+func (r *Repeats) Find(keys []*types.Vector, n int) bool {
+	const manyRows = 128
+	if n < leastRun {
+		return false
+	}
+	busiest := r.findRuns(keys, -1, n)
+	if busiest < 0 || n < manyRows {
+		return busiest < 0
+	}
+	if r.rest > 0 {
+		r.rest--
+		return false
+	}
+	if key := keys[busiest]; len(key.Nulls) > 0 || len(key.Ints)+len(key.Floats) == 0 || r.findRuns(keys, busiest, n) >= 0 {
+		return false
+	}
+	r.findScattered(keys[busiest], n)
+	if 2*len(r.Heads) > n {
+		r.rest = 16
+	}
+	return true
+}
+
+// findRuns looks at all columns but one. It returns -1 if the runs are long, and otherwise a column that ends them.
+func (r *Repeats) findRuns(keys []*types.Vector, except, n int) (busiest int) {
+	r.Heads, r.Ends, r.keyEnds = r.Heads[:0], r.Ends[:0], Extended(r.keyEnds[:0], len(keys), 0)
+	for start, end := 0, 0; start < n; start = end {
+		// The first run may be the end of a longer one.
+		if leastRun*(len(r.Heads)-2) > start {
+			return busiest
+		}
+		end = n
+		for i, key := range keys {
+			if i == except {
+				continue
+			}
+			if r.keyEnds[i] <= start {
+				r.keyEnds[i] = start + runLength(key, start, n)
+			}
+			if r.keyEnds[i] < end {
+				end, busiest = r.keyEnds[i], i
+			}
+		}
+		r.Heads, r.Ends = append(r.Heads, int32(start)), append(r.Ends, int32(end))
+	}
+	if leastRun*len(r.Heads) > n {
+		return busiest
+	}
+	return -1
+}
+
+// findScattered finds the repeats of one column of numbers, within each run of the others.
+func (r *Repeats) findScattered(key *types.Vector, n int) {
+	const slotBits, golden = 11, 0x9e3779b97f4a7c15
+	r.recent, r.Of, r.Heads, r.words = Resized(r.recent, 1<<slotBits), Resized(r.Of, n), Resized(r.Heads, n), Resized(r.words, n)
+	recent, of, words, ints, floats := (*[1 << slotBits]int32)(r.recent), r.Of, r.words, key.Ints, key.Floats
+	var row, heads int32
+	for _, end := range r.Ends {
+		for first := heads; row < end; row++ {
+			var word uint64
+			if len(ints) > 0 {
+				word = uint64(ints[row])
+			} else {
+				word = math.Float64bits(floats[row])
+			}
+			slot := &recent[(word^word>>32)*golden>>(64-slotBits)]
+			head := *slot
+			if head < first || head >= heads || words[head] != word {
+				head, *slot, words[heads], r.Heads[heads] = heads, heads, word, row
+				heads++
+			}
+			of[row] = head
+		}
+	}
+	r.Heads, r.Ends = r.Heads[:heads], r.Ends[:0]
+}
+
+func runLength(v *types.Vector, from, to int) int {
+	if len(v.Nulls) > 0 {
+		end := from + 1
+		for end < to && v.Nulls[end] == v.Nulls[from] {
+			end++
+		}
+		if to = end; v.Nulls[from] {
+			return to - from
+		}
+	}
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		return simd.RunLength(v.Ints[from:to])
+	case types.LayoutFloats:
+		return simd.RunLength(v.Floats[from:to])
+	case types.LayoutStrings:
+		return simd.RunLength(v.Strings[from:to])
+	default:
+		return simd.RunLength(v.Values[from:to])
+	}
+}
