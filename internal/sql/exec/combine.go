@@ -87,7 +87,7 @@ func mergingCall(c plan.AggregateCall, all []plan.AggregateCall) plan.AggregateC
 	switch c.Func {
 	case plan.Count:
 		merge.Func = plan.SumCounts
-	case plan.SumCounts, plan.Sum, plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.BitAnd, plan.BitOr, plan.BitXor:
+	case plan.SumCounts, plan.Sum, plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.BitAnd, plan.BitOr, plan.BitXor, plan.PairMoments:
 	case plan.First:
 		merge.Args = append(merge.Args, beside(plan.Min, 1))
 	case plan.Last:

@@ -28,7 +28,10 @@ type sharedSide struct {
 
 // builtSide is a join's right side for all of a batch's devices. It is immutable.
 type builtSide struct {
-	vectors []types.Vector
+	// classes is for a classifier, if classifies is set.
+	classes    deviceRows
+	classifies bool
+	vectors    []types.Vector
 	chains
 	// names keeps the vectors' short strings canonical. All batches then share their bytes, which
 	// stay in the processor's cache and compare by address.
@@ -36,34 +39,54 @@ type builtSide struct {
 }
 
 func newBuiltSide(j *join) (side *builtSide, bytes int) {
-	const overhead, longestName = 512, 64
-	side = &builtSide{vectors: make([]types.Vector, len(j.stored.vectors)), chains: j.chains}
-	numbers := slices.Concat(j.heads, j.links, j.distinct)
-	side.heads, side.links, side.distinct = numbers[:len(j.heads)], numbers[len(j.heads):][:len(j.links)], numbers[len(j.heads)+len(j.links):]
-	for i, v := range j.stored.vectors {
-		own := &side.vectors[i]
-		own.Kind = v.Kind
-		column.Append(own, v, nil)
-		for row := 0; row < len(own.Strings) && j.rows <= scan.MaxBatchDevices; row++ {
-			if len(own.Strings[row]) <= longestName {
-				name := unique.Make(own.Strings[row])
-				own.Strings[row] = name.Value()
-				if !slices.Contains(side.names, name) {
-					side.names = append(side.names, name)
-				}
+	const overhead = 768
+	side = &builtSide{chains: j.chains}
+	numbers := slices.Concat(j.heads, j.links)
+	side.heads, side.links = numbers[:len(j.heads)], numbers[len(j.heads):]
+	for _, v := range j.stored.vectors {
+		side.vectors = append(side.vectors, side.copy(v))
+	}
+	bytes = footprint(j.stored.vectors)
+	if c := j.devices.classifier; c != nil {
+		side.classes, side.classifies = *c.rows, true
+		side.classes.distinct = nil
+		for i := range c.rows.distinct {
+			side.classes.distinct = append(side.classes.distinct, side.copy(&c.rows.distinct[i]))
+			bytes += column.Footprint(&c.rows.distinct[i])
+		}
+	}
+	return side, overhead + bytes + 4*len(numbers) + 2*longestName*len(side.names)
+}
+
+const longestName = 64
+
+func (s *builtSide) copy(v *types.Vector) types.Vector {
+	own := types.Vector{Kind: v.Kind}
+	column.Append(&own, v, nil)
+	for row := 0; row < len(own.Strings) && s.rows <= scan.MaxBatchDevices; row++ {
+		if len(own.Strings[row]) <= longestName {
+			name := unique.Make(own.Strings[row])
+			own.Strings[row] = name.Value()
+			if !slices.Contains(s.names, name) {
+				s.names = append(s.names, name)
 			}
 		}
 	}
-	return side, overhead + footprint(j.stored.vectors) + 4*len(numbers) + 2*longestName*len(side.names)
+	return own
 }
 
 // Prefetch implements scan.DerivedValue.
 func (s *builtSide) Prefetch() {
 	const mostRows = 2 * scan.MaxBatchDevices
-	prefetch.Slice(s.heads)
-	prefetch.Slice(s.distinct)
-	for i := range s.vectors {
-		v := &s.vectors[i]
+	vectors := s.vectors
+	if s.classifies {
+		prefetch.Value(&s.classes)
+		vectors = s.classes.distinct
+	} else {
+		prefetch.Slice(s.heads)
+	}
+	for i := range vectors {
+		v := &vectors[i]
 		prefetch.Slice(v.Ints[:min(len(v.Ints), mostRows)])
 		prefetch.Slice(v.Strings[:min(len(v.Strings), mostRows)])
 	}
@@ -134,6 +157,9 @@ func (j *join) buildOnDevices() error {
 	if side, ok := value.(*builtSide); ok {
 		j.chains = side.chains
 		j.stored.show(side.vectors, side.rows)
+		if side.classifies {
+			j.devices.classifier.rows = &side.classes
+		}
 		return nil
 	}
 	if !wanted {

@@ -26,8 +26,13 @@ type replica struct {
 	names   []string
 	devices []int32
 	all     []int32
-	// classes holds each device's class, for a scan that merges devices.
-	classes [scan.MaxBatchDevices]uint8
+	// plant and line are those of the last batch.
+	plant, line string
+	// classes holds each device's class, which is below classCount, for a scan that merges devices. If apart
+	// is set, each device is a class by itself instead.
+	classes    [scan.MaxBatchDevices]uint8
+	classCount int
+	apart      bool
 	// readings counts the rows that scans of readings have returned.
 	readings int
 	// covered counts the devices that the page has rows of, and mostDevices limits that.
@@ -38,9 +43,12 @@ type replica struct {
 	page
 }
 
+var allDevices = column.Sequence(nil, scan.MaxBatchDevices)
+
 func (r *replica) enter(batch scan.Batch) {
 	r.batch, r.names = batch, batch.Devices()
-	r.all = column.Sequence(r.all, len(r.names))
+	r.plant, r.line = batch.Line()
+	r.all = allDevices[:len(r.names):len(r.names)]
 	r.devices, r.inDevice = r.all, true
 }
 
@@ -48,8 +56,7 @@ func (r *replica) key(device int32) keys.Key {
 	if r.views[0].Span().Contains(keys.Global) {
 		return keys.Global
 	}
-	plant, line := r.batch.Line()
-	return keys.Device(plant, line, r.names[device])
+	return keys.Device(r.plant, r.line, r.names[device])
 }
 
 func (r *replica) batches(visit func(scan.Batch) error) error {
@@ -72,10 +79,16 @@ type eachBatch struct {
 	visit       func(scan.Batch) error
 	next        sink
 	done        stop
+	// fusion is nil unless the scan merges devices.
+	fusion *fusion
 }
 
 func (b builder) eachBatch(n *plan.EachBatch) operator {
+	b.fusion = &fusion{x: b.x}
 	e := &eachBatch{operator: b.operator(n.Input), x: b.x, firstStep: scan.MaxBatchDevices}
+	if b.fusion.scan != nil {
+		e.fusion = b.fusion
+	}
 	e.visit = e.runBatch
 	plan.Visitor{Node: func(n plan.Node) {
 		summary, _ := n.(*plan.SummaryScan)
@@ -88,11 +101,22 @@ func (b builder) eachBatch(n *plan.EachBatch) operator {
 
 func (e *eachBatch) run(next sink) error {
 	e.next, e.step, e.memoryBound = next, e.firstStep, 0
-	return e.done.catch(e.x.replica.batches(e.visit))
+	if e.fusion != nil {
+		e.fusion.reset()
+	}
+	if err := e.done.catch(e.x.replica.batches(e.visit)); err != nil {
+		return err
+	}
+	return e.fusion.drain(e.operator, next)
 }
 
 func (e *eachBatch) runBatch(batch scan.Batch) error {
 	r := e.x.replica
+	if plant, line := batch.Line(); e.fusion != nil && (line != r.line || plant != r.plant) {
+		if err := e.fusion.drain(e.operator, e.next); err != nil {
+			return err
+		}
+	}
 	r.enter(batch)
 	for rest := r.all; len(rest) > 0; {
 		if r.covered >= r.mostDevices || e.memoryBound > 0 && (len(r.out) >= r.full || e.x.held >= e.memoryBound) {
@@ -106,7 +130,9 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 		r.covered += n
 		r.devices, r.readings = rest[:n], 0
 		r.beginStep()
-		clear(r.classes[:])
+		if e.fusion != nil {
+			r.classes, r.classCount, r.apart, e.fusion.entered = [scan.MaxBatchDevices]uint8{}, 1, false, false
+		}
 		switch err := e.operator.run(e.next); {
 		case errors.Is(err, errOverfull) && n > 1:
 			r.out, e.step, r.covered = r.out[:mark], 1, r.covered-n
@@ -181,12 +207,10 @@ func (k *keyColumns) fillSorted(devices []int32) {
 
 func (k *keyColumns) fillLine(n int) {
 	if v := k.names[plan.PlantPart]; v != nil {
-		plant, _ := k.replica.batch.Line()
-		repeat(v, plant, n)
+		repeat(v, k.replica.plant, n)
 	}
 	if v := k.names[plan.LinePart]; v != nil {
-		_, line := k.replica.batch.Line()
-		repeat(v, line, n)
+		repeat(v, k.replica.line, n)
 	}
 }
 
@@ -231,9 +255,11 @@ type deviceFilter struct {
 	candidates keyColumns
 	// onLine has the conditions that hold for all of a batch's devices or for none.
 	onLine, where predicate
-	only          operand
-	one           [1]int32
-	chosen        []int32
+	// isRange says that where holds for all the names between two for which it does.
+	isRange bool
+	only    operand
+	one     [1]int32
+	chosen  []int32
 }
 
 func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
@@ -247,6 +273,10 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 		}
 	}
 	f.onLine, f.where = b.predicate(onLine, &f.candidates), b.predicate(onDevice, &f.candidates)
+	f.isRange = !slices.ContainsFunc(plan.Conjuncts(onDevice), func(e plan.Expr) bool {
+		bound, ok := e.(*plan.Compare)
+		return !ok || bound.Op == plan.NotEqual || bound.Op == plan.Distinct || bound.Left != plan.Expr(set.Key[plan.DevicePart]) || !plan.ExprTraits(bound.Right).Constant()
+	})
 	if set.Only != nil {
 		f.only = b.scalar(set.Only)
 	}
@@ -284,6 +314,13 @@ func (f *deviceFilter) choose(devices []int32) ([]int32, error) {
 	}
 	if len(f.where.conditions) == 0 || len(devices) == 0 {
 		return devices, nil
+	}
+	if f.isRange && len(devices) > 2 {
+		f.chosen = append(f.chosen[:0], devices[0], devices[len(devices)-1])
+		f.candidates.fill(f.chosen)
+		if kept, err := f.where.filter(rows{n: 2}); err != nil || kept.n == 2 {
+			return devices, err
+		}
 	}
 	f.candidates.fill(devices)
 	kept, err := f.where.filter(rows{n: len(devices)})

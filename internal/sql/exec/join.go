@@ -53,8 +53,6 @@ type chains struct {
 	heads, links []int32
 	// repeats says that some chain has more than one row.
 	repeats bool
-	// distinct is for a classifier. It gives equal rows equal numbers, or is empty.
-	distinct []int32
 }
 
 // deviceJoin lets the side that runs first narrow the devices that the other reads.
@@ -66,6 +64,7 @@ type deviceJoin struct {
 	held *heldRows
 	// classifier is nil unless the left side merges devices.
 	classifier *classifier
+	fusion     *fusion
 	// shared is nil if each query must build its own right side.
 	shared *sharedSide
 }
@@ -83,7 +82,8 @@ func (b builder) join(n *plan.Join) operator {
 	if n.Devices != nil {
 		leftKeys, rightKeys, j.devices = []plan.Expr{n.Devices.Left}, []plan.Expr{n.Devices.Right}, &deviceJoin{}
 		if n.Devices.Classifies {
-			j.devices.classifier = new(classifier)
+			j.devices.classifier, j.devices.fusion = new(classifier), b.fusion
+			b.fusion.joins = append(b.fusion.joins, j)
 		}
 		if n.Devices.LeftFirst {
 			j.devices.held = &heldRows{store: b.store(j.left), input: j.left}
@@ -148,6 +148,9 @@ func (j *join) run(next sink) error {
 
 func (j *join) runOnDevices() error {
 	d, replica := j.devices, j.x.replica
+	if d.fusion != nil && d.fusion.draining {
+		return j.left.run(j)
+	}
 	all := replica.devices
 	defer func() { replica.devices = all }()
 	if d.held != nil {
@@ -164,14 +167,13 @@ func (j *join) runOnDevices() error {
 	if err := j.buildOnDevices(); err != nil {
 		return err
 	}
-	if j.needsMatch() {
-		replica.devices = j.matched(all)
-		if len(replica.devices) == 0 {
-			return nil
-		}
-	}
 	if d.classifier != nil {
 		d.classifier.classify(j)
+	} else if j.needsMatch() {
+		replica.devices = j.matched(all)
+	}
+	if len(replica.devices) == 0 && (j.needsMatch() || d.classifier != nil) {
+		return nil
 	}
 	return j.left.run(j)
 }
@@ -235,7 +237,7 @@ func (j *join) build() error {
 	}
 	j.rows, j.own = j.stored.n, j.chains
 	if j.devices != nil && j.devices.classifier != nil {
-		j.distinct = j.devices.classifier.number(j)
+		j.devices.classifier.number(j)
 	}
 	if j.kind == plan.LeftJoin || j.kind == plan.FullJoin {
 		// Unmatched left rows are paired with this one, which is in no chain.

@@ -143,6 +143,8 @@ type builder struct {
 	// outer holds the columns of enclosing queries, and is nil at the top.
 	outer *binding
 	withs map[int]*withRows
+	// fusion is that of the nearest EachBatch above.
+	fusion *fusion
 	// contest is that of the nearest sort above, or nil.
 	contest *contest
 	// singly is set if calls of the session's functions need one row at a time, and splits if the

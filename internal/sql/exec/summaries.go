@@ -21,7 +21,10 @@ type summaryScan struct {
 	sets    []*statSet
 	need    scan.Need
 	refiner *refiner
-	merger  merger
+	classes classList
+	// fusion is nil unless the scan merges devices. counted is its DevicesStat, or nil.
+	fusion  *fusion
+	counted *types.Vector
 	// summaries holds those that have not been copied to stats yet.
 	summaries, refined []scan.Summary
 
@@ -39,7 +42,14 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	s := &summaryScan{final: n.Final, seriesScan: b.seriesScan(n.Series), node: n}
 	s.sets, s.refiner = []*statSet{{filters: []*bounds{s.bounds}, open: true}}, newRefiner(s.seriesScan)
 	filters := []plan.Bounds{{}}
+	if n.MergesDevices {
+		s.fusion, b.fusion.scan = b.fusion, s
+	}
 	for _, stat := range n.Stats {
+		if stat.Kind == plan.DevicesStat {
+			s.counted = s.stats.add(stat.Column)
+			continue
+		}
 		i := slices.IndexFunc(filters, func(other plan.Bounds) bool { return reflect.DeepEqual(other, stat.Filter) })
 		if i < 0 {
 			i, filters = len(filters), append(filters, stat.Filter)
@@ -74,6 +84,9 @@ func (s *summaryScan) column(c plan.Column) *types.Vector {
 }
 
 func (s *summaryScan) run(next sink) error {
+	if s.fusion != nil && s.fusion.draining {
+		return s.fusion.pushCells(next)
+	}
 	ok, err := s.begin(next)
 	if !ok {
 		return err
@@ -83,12 +96,11 @@ func (s *summaryScan) run(next sink) error {
 			return err
 		}
 	}
-	s.stats.truncate()
+	s.clearRows()
 	if s.function != nil {
 		if s.args, err = s.rounding.values(s.args[:0]); err != nil {
 			return err
 		}
-		s.times.truncate()
 		s.cells = s.cellsFrom(s.bounds.window.From)
 	}
 	switch batch, merges := s.x.replica.batch.(scan.ClassBatch); {
@@ -274,13 +286,23 @@ func appendEach[T any](dst []T, summaries []scan.Summary, field func(*scan.Summa
 }
 
 func (s *summaryScan) flush() error {
+	if len(s.owners) == 0 {
+		return nil
+	}
 	s.key.fill(s.owners)
+	if s.counted != nil {
+		s.counted.Ints = column.Extended(s.counted.Ints, len(s.owners), 1)
+	}
 	r, err := s.take()
 	if err == nil {
-		err = pushAny(s.next, r)
+		err = s.next.push(r)
 	}
+	s.clearRows()
+	return err
+}
+
+func (s *summaryScan) clearRows() {
 	s.clear()
 	s.stats.truncate()
 	s.times.truncate()
-	return err
 }

@@ -25,8 +25,17 @@ func (o *optimizer) mergeDevices(n plan.Node) plan.Node {
 			return n
 		}
 		input, own := merging(each.Input)
-		if input == nil || !own.ignoredBy(projected(aggregate.Groups)...) || !all(aggregate.Calls, own.allowedIn) {
+		if input == nil || !own.ignoredBy(projected(aggregate.Groups)...) {
 			return n
+		}
+		if !all(aggregate.Calls, own.allowedIn) {
+			devices := o.newColumn(types.Int8)
+			aggregate = &plan.Aggregate{Groups: aggregate.Groups, Calls: plan.Map(aggregate.Calls, func(c plan.AggregateCall) plan.AggregateCall {
+				return own.weighted(c, devices)
+			})}
+			if input = countingDevices(input, devices); input == nil || slices.ContainsFunc(aggregate.Calls, func(c plan.AggregateCall) bool { return c.Func == 0 }) {
+				return n
+			}
 		}
 		return withInputs(aggregate, &plan.EachBatch{Input: input})
 	})
@@ -41,7 +50,14 @@ const deviceName = ^plan.StatKind(0)
 
 // ignoredBy reports whether some expressions give the same result for merged devices.
 func (own perDevice) ignoredBy(exprs ...plan.Expr) bool {
-	traits := plan.ExprTraits(exprs...)
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr {
+		if name, ok := e.(plan.KeyName); ok && name.Part != plan.DevicePart {
+			return plan.Const{Type: types.Text}
+		}
+		return r.InExpr(e)
+	}
+	traits := plan.ExprTraits(plan.Map(slices.DeleteFunc(slices.Clone(exprs), func(e plan.Expr) bool { return e == nil }), r.Expr)...)
 	return !traits.Volatile && !traits.HasSubquery && all(traits.Free, func(c plan.Column) bool {
 		_, changes := own[c.ID]
 		return !changes
@@ -73,6 +89,46 @@ func (own perDevice) allowedIn(c plan.AggregateCall) bool {
 		plan.Last:      {{plan.LastStat, plan.LastTimeStat}},
 	}
 	return !c.Distinct && slices.ContainsFunc(merges[c.Func], func(merge []plan.StatKind) bool { return slices.Equal(merge, kinds) })
+}
+
+// weighted returns a call that does for merged devices what c does for single ones, given how many devices each row
+// stands for. If there is none, its Func is 0.
+func (own perDevice) weighted(c plan.AggregateCall, devices plan.Column) plan.AggregateCall {
+	switch {
+	case own.allowedIn(c):
+	case len(c.Order) > 0 || !own.ignoredBy(c.Filter) || !own.ignoredBy(c.Args...):
+		c.Func = 0
+	case c.Func == plan.Count:
+		for _, arg := range c.Args {
+			c.Filter = plan.Conjoin(c.Filter, &plan.Not{Arg: &plan.IsNull{Arg: arg}})
+		}
+		c.Func, c.Args = plan.SumCounts, []plan.Expr{devices}
+	case c.Func == plan.Sum && (c.Result.Type == types.Int8 || c.Result.Type == types.Numeric):
+		c.Args = []plan.Expr{operator("*", cast(c.Args[0], c.Result.Type), cast(devices, c.Result.Type))}
+	default:
+		c.Func = 0
+	}
+	return c
+}
+
+// countingDevices returns what merging has returned, with a column for the devices that a row stands for. It may return nil.
+func countingDevices(n plan.Node, devices plan.Column) plan.Node {
+	if scan, ok := n.(*plan.SummaryScan); ok {
+		if scan.Rounding != nil {
+			return nil
+		}
+		counting := *scan
+		counting.Stats = append(slices.Clip(scan.Stats), plan.Stat{Column: devices, Kind: plan.DevicesStat})
+		return &counting
+	}
+	inputs := slices.Clone(plan.Inputs(n))
+	if inputs[0] = countingDevices(inputs[0], devices); inputs[0] == nil {
+		return nil
+	}
+	if project, ok := n.(*plan.Project); ok {
+		return &plan.Project{Input: inputs[0], Columns: append(slices.Clip(project.Columns), passThrough(devices))}
+	}
+	return withInputs(n, inputs...)
 }
 
 // merging returns n with a scan that merges devices, or nil if some node on the way tells them apart.

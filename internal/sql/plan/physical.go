@@ -157,8 +157,8 @@ type SummaryScan struct {
 	Stats    []Stat
 	// AnyDevice lets the scan leave a sensor once it has a row for some device of the batch.
 	AnyDevice bool
-	// MergesDevices lets one row stand for several devices of the batch, under the number of one
-	// of them. The joins above say which devices they must tell apart.
+	// MergesDevices lets one row stand for several devices of a line. The joins above say which devices they
+	// must tell apart, and nothing else may use a device's number but to name its plant or line.
 	MergesDevices bool
 	// Final says that no aggregate takes in the sums, so the scan itself must fail if one has overflowed.
 	Final bool
@@ -186,10 +186,12 @@ const (
 	LastTimeStat
 	FirstStat
 	LastStat
+	// DevicesStat is how many devices a row stands for, in a scan with no Rounding.
+	DevicesStat
 )
 
 func (k StatKind) String() string {
-	return [...]string{"count", "sum", "spread", "min", "max", "first time", "last time", "first", "last"}[k]
+	return [...]string{"count", "sum", "spread", "min", "max", "first time", "last time", "first", "last", "devices"}[k]
 }
 
 // DeviceJoin makes a Join pair only rows of the same device. The side that runs

@@ -62,23 +62,24 @@ type version struct {
 	length atomic.Int32
 	// lastStamp is at or above the stamps of those entries. It spares readers a cache miss.
 	lastStamp atomic.Uint64
-	// earliest is at or before the times of those entries, if there are any.
-	earliest atomic.Int64
+	// The times of those entries, if there are any, lie from earliest to latest.
+	earliest, latest atomic.Int64
 }
 
 // fill shows readers the entries whose stamps these are.
 func (v *version) fill(stamps []topology.Stamp) {
 	if shown := int(v.length.Load()); len(stamps) > shown {
-		earliest := v.earliest.Load()
+		earliest, latest := v.earliest.Load(), v.latest.Load()
 		if shown == 0 {
-			earliest = math.MaxInt64
+			earliest, latest = math.MaxInt64, never
 		}
 		for _, p := range v.log.points[shown:len(stamps)] {
-			earliest = min(earliest, p.time)
+			earliest, latest = min(earliest, p.time), max(latest, p.time)
 		}
 		if earliest != v.earliest.Load() {
 			v.earliest.Store(earliest)
 		}
+		v.latest.Store(latest)
 		v.lastStamp.Store(uint64(stamps[len(stamps)-1]))
 		v.length.Store(int32(len(stamps)))
 	}

@@ -303,8 +303,8 @@ func (s Snapshot) Extent() scan.Window {
 	if len(s.blocks) == 0 {
 		extent = scan.Window{From: math.MaxInt64, To: never}
 	}
-	for _, p := range s.log.points[:s.filled] {
-		extent.From, extent.To = min(extent.From, p.time), max(extent.To, p.time)
+	if s.filled > 0 {
+		extent.From, extent.To = min(extent.From, s.earliest.Load()), max(extent.To, s.latest.Load())
 	}
 	return extent
 }

@@ -59,18 +59,25 @@ func flip(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
 
 // Reset makes the table n empty cells that keep what is needed.
 func (t *Table) Reset(n int, need scan.Need) {
-	t.totals = filled(t.totals, n, true, total{})
-	t.extremes = filled(t.extremes, n, need&scan.NeedExtremes != 0, extremes{math.MaxInt64, math.MinInt64})
-	t.moments = filled(t.moments, n, need&scan.NeedSpread != 0, moments{})
-	t.ends = filled(t.ends, n, need&needEnds != 0, ends{firstTime: math.MaxInt64, lastTime: math.MinInt64})
+	t.totals, t.extremes, t.moments, t.ends = t.totals[:0], t.extremes[:0], t.moments[:0], t.ends[:0]
+	t.Extend(n, need)
 }
 
-func filled[T any](list []T, n int, needed bool, empty T) []T {
+// Extend adds empty cells until there are n. It is given the need that Reset was.
+func (t *Table) Extend(n int, need scan.Need) {
+	t.totals = extended(t.totals, n, true, total{})
+	t.extremes = extended(t.extremes, n, need&scan.NeedExtremes != 0, extremes{math.MaxInt64, math.MinInt64})
+	t.moments = extended(t.moments, n, need&scan.NeedSpread != 0, moments{})
+	t.ends = extended(t.ends, n, need&needEnds != 0, ends{firstTime: math.MaxInt64, lastTime: math.MinInt64})
+}
+
+func extended[T any](list []T, n int, needed bool, empty T) []T {
 	if !needed {
-		return list[:0]
+		return list
 	}
-	list = slices.Grow(list[:0], n)[:n]
-	for i := range list {
+	old := len(list)
+	list = slices.Grow(list, n-old)[:n]
+	for i := old; i < n; i++ {
 		list[i] = empty
 	}
 	return list
