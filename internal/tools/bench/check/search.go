@@ -22,10 +22,11 @@ type search struct {
 	// sums holds what is certain of each group, plus the choices being tried.
 	sums []summary
 	// undecided lists each block's devices that leave a choice.
-	undecided [][]undecidedDevice
-	edges     []fleet.Time
-	budget    int
-	expected  []float64
+	undecided   [][]undecidedDevice
+	edges       []fleet.Time
+	budget      int
+	expected    []float64
+	keepsShapes bool
 }
 
 type undecidedDevice struct {
@@ -38,13 +39,15 @@ type undecidedDevice struct {
 
 type looseReading struct {
 	fleet.Reading
-	offset int
+	offset  int
+	summary summary
 }
 
 func (c *Checker) checkValues(t *table) error {
 	s := &search{
 		table: t, sums: make([]summary, t.count()), undecided: make([][]undecidedDevice, t.blocks()),
 		edges: []fleet.Time{t.q.EarliestEdge}, budget: searchBudget, expected: make([]float64, len(t.columns)),
+		keepsShapes: needsShape(t.q.Kind),
 	}
 	// The states are copied first, so that writers do not wait for the arithmetic.
 	var states []deviceState
@@ -69,21 +72,21 @@ func (c *Checker) checkValues(t *table) error {
 
 func (s *search) addDevice(state deviceState) {
 	device := undecidedDevice{deviceState: state, certain: make([]summary, s.blockSize())}
+	block := s.blockOf(state.line, state.device)
 	for sensor := s.firstSensor; sensor < s.endSensor; sensor++ {
 		series := s.fleet.Series(state.line, state.device, sensor)
 		for reading := range series.Readings(s.q.EarliestEdge, state.cuts[len(state.cuts)-1]) {
 			offset := s.offset(sensor, s.bucketOf(reading.Time))
 			if reading.Time > s.q.LatestEdge && reading.Time <= state.cuts[0] {
-				device.certain[offset].merge(summaryOf(reading))
+				device.certain[offset].merge(s.summaryIn(block*s.blockSize()+offset, reading))
 				continue
 			}
-			device.loose = append(device.loose, looseReading{reading, offset})
+			device.loose = append(device.loose, looseReading{reading, offset, s.summaryIn(block*s.blockSize()+offset, reading)})
 			if reading.Time <= s.q.LatestEdge {
 				s.edges = append(s.edges, reading.Time)
 			}
 		}
 	}
-	block := s.blockOf(state.line, state.device)
 	if len(device.loose) == 0 && state.fewestOpen == state.mostOpen {
 		s.apply(block, s.choices(&device, s.q.EarliestEdge)[0])
 	} else {
@@ -96,12 +99,19 @@ func (s *search) choices(device *undecidedDevice, edge fleet.Time) [][]summary {
 	var choices [][]summary
 	for _, cut := range device.cuts {
 		for open := device.fewestOpen; open <= device.mostOpen; open++ {
-			choice := slices.Clone(device.certain)
-			for _, reading := range device.loose {
-				if reading.Time > edge && reading.Time <= cut {
-					choice[reading.offset].merge(summaryOf(reading.Reading))
+			choice := make([]summary, len(device.certain))
+			addLoose := func(after, until fleet.Time) {
+				for i := range device.loose {
+					if reading := &device.loose[i]; reading.Time > after && reading.Time <= until {
+						choice[reading.offset].merge(reading.summary)
+					}
 				}
 			}
+			addLoose(edge, min(cut, s.q.LatestEdge))
+			for i := range choice {
+				choice[i].merge(device.certain[i])
+			}
+			addLoose(s.q.LatestEdge, cut)
 			for i := range choice {
 				choice[i].openOrders = open
 			}

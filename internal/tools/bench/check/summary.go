@@ -14,6 +14,7 @@ type summary struct {
 	deviation  float64
 	last       fleet.Reading
 	openOrders int64
+	shape      shape
 }
 
 func summaryOf(reading fleet.Reading) summary {
@@ -32,6 +33,9 @@ func (s *summary) merge(other summary) {
 	a, b := float64(s.count), float64(other.count)
 	distance := float64(other.sum)/b - float64(s.sum)/a
 	s.deviation += other.deviation + distance*distance*a*b/(a+b)
+	if s.shape.kept {
+		s.shape.merge(&other.shape, a, b, distance, s.last)
+	}
 	s.count += other.count
 	s.sum += other.sum
 	s.min, s.max = min(s.min, other.min), max(s.max, other.max)
@@ -48,6 +52,8 @@ func (s *summary) value(column workload.Column) float64 {
 		return float64(s.count)
 	case column == workload.ColumnOpenOrders:
 		return float64(s.openOrders)
+	case column == workload.ColumnAbove:
+		return float64(s.shape.above)
 	case s.count == 0:
 		return math.NaN()
 	}
@@ -66,6 +72,22 @@ func (s *summary) value(column workload.Column) float64 {
 		return float64(s.last.Time)
 	case workload.ColumnLastValue:
 		return float64(s.last.Thousandths) / 1000
+	case workload.ColumnPercentile:
+		return s.shape.percentile(s.count)
+	case workload.ColumnRMS:
+		mean := float64(s.sum) / float64(s.count)
+		return math.Sqrt(s.deviation/float64(s.count)+mean*mean) / 1000
+	case workload.ColumnCubes:
+		return s.shape.cubes / 1e9
+	case workload.ColumnFloors:
+		return float64(s.shape.floors)
+	case workload.ColumnSlope:
+		return s.shape.timeByValue / s.shape.timeByTime / 1000
+	case workload.ColumnMaxStep:
+		if s.count == 1 {
+			return math.NaN()
+		}
+		return float64(s.shape.maxStep) / 1000
 	default:
 		panic("BUG: " + column.String() + " is not an aggregate")
 	}

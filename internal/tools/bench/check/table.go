@@ -133,7 +133,11 @@ func (t *table) compare(a, b []float64, recomputed bool) int {
 
 // computed reports whether a column's value depends on the order of additions.
 func computed(column workload.Column) bool {
-	return column == workload.ColumnSum || column == workload.ColumnAvg || column == workload.ColumnStddev
+	switch column {
+	case workload.ColumnSum, workload.ColumnAvg, workload.ColumnStddev, workload.ColumnRMS, workload.ColumnCubes, workload.ColumnSlope, workload.ColumnMaxStep:
+		return true
+	}
+	return false
 }
 
 func equal(a, b float64) bool { return cmp.Compare(a, b) == 0 }

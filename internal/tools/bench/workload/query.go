@@ -38,6 +38,9 @@ type Query struct {
 	Columns []Column `toml:"columns"`
 	// Bucket is the width of ColumnBucket. It divides a day.
 	Bucket time.Duration `toml:"bucket"`
+	// Threshold is the value that ColumnAbove and ColumnCubes measure from, and Fraction that of ColumnPercentile.
+	Threshold float64 `toml:"threshold"`
+	Fraction  float64 `toml:"fraction"`
 	// OrderBy lists columns, each optionally followed by " desc".
 	OrderBy []string `toml:"order_by"`
 	Limit   int      `toml:"limit"`
@@ -79,11 +82,24 @@ const (
 	ColumnLastValue
 	// ColumnOpenOrders counts the open orders of the devices behind a row.
 	ColumnOpenOrders
+	ColumnRMS
+	// ColumnAbove counts the values above the threshold, and ColumnCubes sums the cubes of their distances from it.
+	ColumnAbove
+	ColumnCubes
+	// ColumnFloors sums the values rounded down.
+	ColumnFloors
+	// ColumnSlope is that of the line that fits the values best, for a second.
+	ColumnSlope
+	// ColumnMaxStep is the largest distance between one value and the next.
+	ColumnMaxStep
+	// ColumnPercentile is percentile_disc.
+	ColumnPercentile
 )
 
 func columnNames() []string {
 	return []string{"plant", "line", "device", "model", "sensor", "bucket",
-		"count", "sum", "avg", "min", "max", "stddev", "last_time", "last_value", "open_orders"}
+		"count", "sum", "avg", "min", "max", "stddev", "last_time", "last_value", "open_orders",
+		"rms", "above", "cubes", "floors", "slope", "max_step", "percentile"}
 }
 
 // IsKey reports whether rows are grouped by the column.
@@ -153,6 +169,9 @@ func (q *Query) validate(sensors []Sensor) error {
 		require(q.Bucket <= 0 || q.Bucket >= time.Millisecond && 24*time.Hour%q.Bucket == 0, "bucket must divide a day"),
 		require(q.Limit == 0 || q.Limit > 0 && len(q.OrderBy) > 0, "limit must be positive and needs order_by"),
 		require(oneSeries || !q.Has(ColumnLastValue), "last_value needs a row for each device and sensor"),
+		require(oneSeries || !q.Has(ColumnMaxStep), "max_step needs a row for each device and sensor"),
+		require(q.Has(ColumnPercentile) == (q.Fraction > 0) && q.Fraction <= 1, "percentile goes with a fraction above 0, up to 1"),
+		require(q.Limit == 0 || !q.Has(ColumnPercentile), "percentile cannot be checked under a limit"),
 		require(!manyLines || !q.Has(ColumnDevice) || q.Has(ColumnLine), "in this scope the device column needs the line column"),
 		require(q.Scope != ScopeFleet || !q.Has(ColumnLine) || q.Has(ColumnPlant), "in this scope the line column needs the plant column"),
 	)
