@@ -1,6 +1,7 @@
 package difftest
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -84,8 +85,29 @@ func (l *busyLine) query() query {
 	}
 	figures := pick(r, []string{"count(*)", "count(*), sum(value)", "avg(value), min(value), max(value)", "stddev_pop(value), count(*)",
 		"max(ts), last(value, ts)", "min(ts), first(value, ts), last(value, ts), var_samp(value), max(value)"})
+	if r.IntN(3) == 0 {
+		return l.rollUp(where, orders)
+	}
 	text := func(fence string) string {
 		return fmt.Sprintf("SELECT %s, %s FROM (SELECT * FROM readings WHERE %s %s) r %s %s GROUP BY %[1]s", group, figures, where, fence, joined, orders)
+	}
+	return query{origin: "a busy line", text: text(""), reference: text("OFFSET 0")}
+}
+
+// rollUp returns a query that sums up each device first, and then figures of the devices' own rows too.
+func (l *busyLine) rollUp(where, orders string) query {
+	r := l.random
+	where = pick(r, []string{where, strings.Replace(where, " AND line = 'l'", "", 1)})
+	group := pick(r, []string{"line", "line, model", "model, vendor", "o.n", "upper(model)", "line, coalesce(o.n, 0) > 1, vendor"})
+	figures := pick(r, []string{"sum(r.n), sum(total), sum(o.n)", "count(*), count(model), max(peak)", "avg(o.n), count(*) FILTER (WHERE vendor = 'v1')",
+		"sum(length(model)), sum(r.n), count(DISTINCT vendor)", "sum(total) / sum(r.n), max(model)", "avg(total), sum(o.n * 0.5)"})
+	joined := pick(r, []string{"JOIN", "LEFT JOIN"}) + " equipment e USING (plant, line, device) " + pick(r, []string{"JOIN", "LEFT JOIN", "LEFT JOIN"})
+	filter := pick(r, []string{"true", "true", "model IS DISTINCT FROM 'm2'", "(o.n IS NULL OR vendor = 'v0')"})
+	text := func(fence string) string {
+		return fmt.Sprintf(`SELECT %s, %s FROM (SELECT plant, line, device, count(*) AS n, sum(value) AS total, max(value) AS peak
+			FROM (SELECT * FROM readings WHERE %s %s) x GROUP BY 1, 2, 3) r %s
+			(SELECT plant, line, device, count(*) AS n FROM work_orders WHERE status = 'open' GROUP BY 1, 2, 3) o USING (plant, line, device)
+			%s AND %s GROUP BY %[1]s`, group, figures, where, fence, joined, cmp.Or(orders, "WHERE true"), filter)
 	}
 	return query{origin: "a busy line", text: text(""), reference: text("OFFSET 0")}
 }
@@ -147,6 +169,10 @@ func TestIndexedAnswersMatchPlainOnes(t *testing.T) {
 		FROM generate_series(0, %d) n WHERE n %% 11 <> 3`, busyDevices)
 	l.run(`INSERT INTO work_orders (plant, line, device, id, status) SELECT 'p', 'l', 'd' || lpad((n * n %% %d)::text, 3, '0'), n, 'open'
 		FROM generate_series(1, 90) n`, busyDevices)
+	// A second line has the same names, and other rows.
+	l.run(`INSERT INTO equipment (plant, line, device, model, vendor) SELECT plant, 'm', device, vendor, model FROM equipment WHERE device < 'd040';
+		INSERT INTO readings SELECT 'p', 'm', 'd' || lpad(n::text, 3, '0'), 'slow', '%s'::timestamptz + i * interval '7 minutes' + n * interval '1 ms', n + i
+		FROM generate_series(0, 50) n, generate_series(0, 5) i ORDER BY i`, dataStart.Format(time.RFC3339))
 	cutOff := func(device int) bool { return device%10 == 0 || device >= 160 }
 	var queries []query
 	var before []answer
@@ -169,6 +195,16 @@ func TestIndexedAnswersMatchPlainOnes(t *testing.T) {
 			l.report(8*time.Second, func(int) bool { return false })
 		}},
 		{"with new readings in the log", func() { l.report(4*time.Second, cutOff) }},
+		{"after deletions and a backfill", func() {
+			l.run("DELETE FROM equipment WHERE device LIKE '%%4'; DELETE FROM work_orders WHERE id %% 4 = 1")
+			l.run("DELETE FROM readings WHERE device LIKE '%%3' AND ts > '%s'", l.now.Add(-9*time.Minute).Format(time.RFC3339))
+			must(t, l.servers[0].Exec(t.Context(), "ALTER TABLE readings SET (backfill = on)").Close())
+			for i, conn := range l.servers {
+				late := "p\tl\td005\tslow\t" + l.now.Add(-time.Minute+999*time.Microsecond).Format(time.RFC3339Nano) + "\t77777\n"
+				_, err := conn.CopyFrom(t.Context(), strings.NewReader(late), "COPY readings FROM STDIN"+[]string{" (BACKFILL)", ""}[i])
+				must(t, err)
+			}
+		}},
 	} {
 		old := connect(t, url)
 		must(t, old.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM equipment").Close())
@@ -194,5 +230,16 @@ func TestIndexedAnswersMatchPlainOnes(t *testing.T) {
 		if !hasIndex(t, cluster) {
 			t.Fatalf("%s: nothing is indexed", stage.name)
 		}
+	}
+	// The cutoff moves with the clock, so both forms are asked in one transaction.
+	conn := l.servers[0]
+	must(t, conn.Exec(t.Context(), fmt.Sprintf("ALTER TABLE readings SET (retention = '%d seconds')", int(time.Since(l.now.Add(-6*time.Minute)).Seconds()))).Close())
+	for _, q := range queries {
+		must(t, conn.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ").Close())
+		got, err := ask(t.Context(), conn, query{text: q.text})
+		must(t, err)
+		want, err := ask(t.Context(), conn, query{text: q.reference})
+		must(t, cmp.Or(err, conn.Exec(t.Context(), "COMMIT").Close()))
+		l.compare("under a retention", []query{q}, []answer{got}, []answer{want})
 	}
 }

@@ -39,7 +39,9 @@ func (r *regression) Add(groups []int32, args []*types.Vector) error {
 	for row, group := range groups {
 		var part pairMoments
 		if len(args) > 1 {
-			part.count, part.originX, part.originY = 1, args[1].Floats[row], args[0].Floats[row]
+			// The products are NaN unless the values are finite.
+			y, x := args[0].Floats[row], args[1].Floats[row]
+			part = pairMoments{count: 1, originX: x, originY: y, xx: x - x, yy: y - y, xy: (x - x) + (y - y)}
 		} else {
 			for i, field := range args[0].Values[row].Elements() {
 				*part.fields()[i] = field.Float()

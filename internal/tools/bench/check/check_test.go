@@ -336,3 +336,35 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+func TestAWrongFigureOfSingleReadingsIsCaught(t *testing.T) {
+	s := newStore(t, 60, true, upTo(pending))
+	kind := &workload.Query{Scope: workload.ScopeDevice, Threshold: 2.5, Fraction: 0.9}
+	for column := workload.ColumnRMS; column <= workload.ColumnPercentile; column++ {
+		kind.Columns = append(kind.Columns, column)
+	}
+	edge := sent - 300*fleet.Second
+	q := &Question{Kind: kind, Devices: fleet.Span{End: 1}, EarliestEdge: edge - 20*fleet.Second, LatestEdge: edge + 20*fleet.Second, Until: fleet.Never, Sent: sent, Replied: replied}
+	var values []float64
+	var squares, above, cubes, floors, step, x, y, xx, xy float64
+	for _, r := range s.rows {
+		if value, at := float64(r.Thousandths)/1000, float64(r.Time-edge)/1e6; r.device == 0 && r.sensor == 0 && r.Time > edge {
+			values = append(values, value)
+			squares, above, cubes, floors = squares+value*value, above+float64(oneIf(value > 2.5)), cubes+math.Pow(value-2.5, 3), floors+math.Floor(value)
+			step, x, y, xx, xy = max(step, math.Abs(value-values[max(len(values)-2, 0)])), x+at, y+value, xx+at*at, xy+at*value
+		}
+	}
+	n := float64(len(values))
+	slices.Sort(values)
+	right := []any{math.Sqrt(squares / n), above, cubes, floors, (n*xy - x*y) / (n*xx - x*x), step, values[int(math.Ceil(0.9*n))-1]}
+	if _, err := s.verdicts(q, [][]any{right}); err != nil {
+		t.Fatal(err)
+	}
+	for i, column := range kind.Columns {
+		wrong := slices.Clone(right)
+		wrong[i] = right[i].(float64)*1.00001 + 1e-6
+		if _, err := s.verdicts(q, [][]any{wrong}); err == nil {
+			t.Errorf("a wrong %s passed", column)
+		}
+	}
+}
