@@ -52,7 +52,7 @@ func TestLongWorkLooksAtItsContext(t *testing.T) {
 		"a replacement":     `SELECT regexp_replace(repeat('a', 1000), '(b?)', repeat('\1', 10000), 'g')`,
 		"numerics":          "SELECT count(sqrt(g * 1e2000)) FROM generate_series(1, 500) g",
 		"sums of numerics":  "SELECT var_pop(x) FROM (SELECT 1e2000 x OFFSET 0) s, generate_series(1, 500)",
-		"long arguments":    "SELECT count(md5(CASE WHEN g % 9 > 0 THEN x END)) FROM " + large,
+		"long arguments":    "SELECT count(md5(CASE WHEN g > 0 THEN x END)) FROM " + large,
 		"a loop of vectors": "SELECT sum(length(CASE WHEN g > 0 THEN x END)) FROM " + large,
 		"ALL":               "SELECT count(*) FROM generate_series(1, 500) g WHERE -g <> ALL (ARRAY(SELECT generate_series(1, 2000)))",
 	} {

@@ -98,7 +98,7 @@ func TestKernelsGiveTheBitsAndErrorsOfSingleCalls(t *testing.T) {
 				}
 				var want types.Value
 				want, firstErr = f.Call(env, slices.Clone(values))
-				if got := out.Get(row); err == nil && firstErr == nil && got != want && !(isNaN(got) && isNaN(want)) {
+				if got := out.Get(row); err == nil && firstErr == nil && got != want && (!isNaN(got) || !isNaN(want)) {
 					t.Fatalf("%s of %v is %v in a vector, and %v alone", f.ID, values, got, want)
 				}
 			}

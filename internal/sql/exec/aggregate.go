@@ -71,14 +71,14 @@ func (g *grouper) group(r rows) (grouping, error) {
 		g.whole[1] = int32(r.n)
 		return grouping{g.whole[:1], g.whole[1:]}, err
 	}
+	if err := g.x.paceKeys(keys...); err != nil {
+		return grouping{}, err
+	}
 	repeats := g.repeats.Find(keys, r.n)
 	if repeats {
 		truncate(g.heads)
 		appendAll(g.heads, keys, g.repeats.Heads)
 		keys, r.n = g.heads, len(g.repeats.Heads)
-	}
-	if err := g.x.paceKeys(keys...); err != nil {
-		return grouping{}, err
 	}
 	switch numbers, of := g.groups.Add(keys, r.n), g.repeats.Of; {
 	case !repeats:

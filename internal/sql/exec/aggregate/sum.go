@@ -161,8 +161,9 @@ func (s *exactSum) addRun(group int32, args []*types.Vector, from, to int) bool 
 		return false
 	}
 	total := &s.states[group]
-	whole, ok := total.whole, true
+	whole := total.whole
 	for _, value := range args[0].Ints[from:to] {
+		var ok bool
 		if whole, ok = types.AddInts(whole, value); !ok {
 			return false
 		}

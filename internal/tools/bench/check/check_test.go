@@ -350,7 +350,7 @@ func TestAWrongFigureOfSingleReadingsIsCaught(t *testing.T) {
 	for _, r := range s.rows {
 		if value, at := float64(r.Thousandths)/1000, float64(r.Time-edge)/1e6; r.device == 0 && r.sensor == 0 && r.Time > edge {
 			values = append(values, value)
-			squares, above, cubes, floors = squares+value*value, above+float64(oneIf(value > 2.5)), cubes+math.Pow(value-2.5, 3), floors+math.Floor(value)
+			squares, above, cubes, floors = squares+value*value, above+float64(oneIf(value > 2.5)), cubes+(value-2.5)*(value-2.5)*(value-2.5), floors+math.Floor(value)
 			step, x, y, xx, xy = max(step, math.Abs(value-values[max(len(values)-2, 0)])), x+at, y+value, xx+at*at, xy+at*value
 		}
 	}
