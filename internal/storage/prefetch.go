@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/series"
@@ -17,7 +18,10 @@ type reading struct {
 	columns int
 	table   catalog.TableID
 	sensor  int
-	rows    bool
+	// from and need are those of the last read of summaries.
+	from int64
+	need scan.Need
+	rows bool
 	// derived holds the keys of the first values that were found beside rows.
 	derived      [2]derivedRead
 	derivedCount int
@@ -69,7 +73,7 @@ func (r *reading) prefetch(groups []*group.Group) {
 	for i := 0; (r.rows || r.derivedCount > 0) && i < len(groups); i++ {
 		groups[i].Rows.Prefetch(r.rows)
 	}
-	series.PrefetchForRead(columns)
+	series.PrefetchForRead(columns, r.from, r.need)
 	for _, read := range r.derived[:r.derivedCount] {
 		for _, g := range groups {
 			g.Rows.PrefetchDerived(read.table, read.hash)

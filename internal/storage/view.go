@@ -339,6 +339,7 @@ func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int3
 	if err != nil {
 		return err
 	}
+	b.reading.from, b.reading.need = window.From, need
 	return reader.Summarize(b.slotsOf(devices), window, need, out)
 }
 

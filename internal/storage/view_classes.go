@@ -36,7 +36,8 @@ func (b *batch) classifyPlain(table catalog.TableID, sensor int, classes scan.Cl
 	if err != nil {
 		return err
 	}
-	return reader.SummarizeClasses(b.slotsOf(classes.Devices), classes.Of, classes.Count, window, buckets, need, out)
+	b.reading.from, b.reading.need = window.From, need
+	return reader.SummarizeClasses(b.slotsOf(classes.Devices), classes, window, buckets, need, out)
 }
 
 // slotsOf returns a list that is valid until the view's next read.

@@ -107,7 +107,7 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 
 // classifyCorrected is SummarizeClasses for a column that has corrections.
 func (b *batch) classifyCorrected(column *corrections.Column, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
-	plain := scan.Classes{Count: classes.Count}
+	plain := scan.Classes{Count: classes.Count, Present: classes.Present}
 	for i, device := range classes.Devices {
 		s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
 		if err != nil {
@@ -119,6 +119,7 @@ func (b *batch) classifyCorrected(column *corrections.Column, table catalog.Tabl
 	}
 	var err error
 	clear(out)
+	clear(classes.Present)
 	if len(plain.Devices) > 0 {
 		err = b.classifyPlain(table, sensor, plain, window, buckets, need, out)
 	}
@@ -133,6 +134,9 @@ func (b *batch) classifyCorrected(column *corrections.Column, table catalog.Tabl
 			var whole scan.Summary
 			whole, err = b.summarizeLayers(layers, device, window, need)
 			mergeSummaries(&cells[0], &whole, need)
+			if whole.Count > 0 && classes.Present != nil {
+				classes.Present[classes.Of[i]]++
+			}
 		default:
 			err = b.bucketLayers(layers, device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
 				mergeSummaries(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(classes.Count)], s, need)

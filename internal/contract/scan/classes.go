@@ -20,6 +20,8 @@ type Classes struct {
 	Devices []int32
 	Of      []uint8
 	Count   int
+	// Present, if it is not nil, is set to how many devices of each class have readings. There is then one bucket.
+	Present []int64
 }
 
 // Buckets cuts time into equal parts. Bucket 0 begins at Start, and holds the start of the

@@ -1,6 +1,10 @@
 package scan
 
-import "shoal/internal/values/catalog"
+import (
+	"unique"
+
+	"shoal/internal/values/catalog"
+)
 
 // DerivingBatch is a Batch that keeps what queries compute from a table's rows, for as long as
 // those rows stay the same. A Batch need not be one.
@@ -23,7 +27,7 @@ type DerivedValue interface {
 type DerivedKey struct {
 	// Plan is a pointer that stands for the computation, and Args is all else that it depends on.
 	Plan any
-	Args string
+	Args unique.Handle[string]
 	// Hash is of both.
 	Hash uint32
 }

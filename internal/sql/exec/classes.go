@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
@@ -12,118 +13,154 @@ import (
 // Devices are of one class if the joins above a scan pair them with equal rows. A scan that merges devices
 // returns a row for each class, so the joins need no more than to tell the classes apart. This file does that for a batch.
 
-// deviceRows is a join's right side, as far as it tells a batch's devices apart.
-type deviceRows struct {
-	// of holds 0 for a device with no row, and otherwise 1 + the position of its row among the count distinct ones.
-	of       [scan.MaxBatchDevices]uint8
-	count    int
-	distinct []types.Vector
-	// apart says that no two devices are alike. Some have several rows, or rows with numerics or floats, which can
-	// be equal and yet look different. of then only says which have any.
-	apart bool
-}
-
-// classifier divides the current devices' classes by the rows that a join has stored for them.
-type classifier struct {
-	// rows is own, or else shared with other queries.
-	rows  *deviceRows
-	own   deviceRows
-	table *column.Table
-	// renumbered holds 1 + the new class of an old class and a distinct row.
-	renumbered []uint8
-
-	// line holds the distinct rows of all the line's batches so far. inLine holds the position there of each of
-	// the batch's, after none.
-	line   *column.Table
-	inLine []int32
-	keys   []*types.Vector
-	held   account
-}
-
-func tableOf(vectors []*types.Vector) *column.Table {
-	return column.NewTable(plan.Map(vectors, func(v *types.Vector) types.Kind { return v.Kind })...)
-}
-
-// number comes once the join has built its own right side.
-func (c *classifier) number(j *join) {
-	stored := j.stored.vectors
-	c.rows, c.own = &c.own, deviceRows{count: 1}
-	c.own.apart = j.repeats && !j.filtersLeft() || j.rows > 0 && slices.ContainsFunc(stored, func(v *types.Vector) bool {
-		return v.Kind.Layout() != types.LayoutInts && v.Kind.Layout() != types.LayoutStrings
-	})
-	var numbers []int32
-	if len(stored) > 0 && !c.own.apart {
-		if c.table == nil {
-			c.table = tableOf(stored)
-		}
-		c.table.Reset()
-		numbers = c.table.Add(stored, j.rows)
-		c.own.count, c.own.distinct = c.table.Len(), c.table.Keys
-	}
-	for device, row := range j.heads {
-		if row != none && len(numbers) > 0 {
-			c.own.of[device] = uint8(numbers[row]) + 1
-		} else if row != none {
-			c.own.of[device] = 1
-		}
-	}
-}
-
-// classify leaves the replica the devices that the join can return, and divides their classes.
-func (c *classifier) classify(j *join) {
-	r, of := j.x.replica, &c.rows.of
-	if j.kind != plan.LeftJoin {
-		list, n, wanted := column.Resized(j.devices.list, len(r.devices)), 0, j.needsMatch()
-		for _, device := range r.devices {
-			list[n] = device
-			n += int(truth((of[device%scan.MaxBatchDevices] != 0) == wanted))
-		}
-		j.devices.list, r.devices = list[:n], list[:n]
-	}
-	switch width := c.rows.count + 1; {
-	case c.rows.apart || r.apart:
-		r.apart = true
-	case j.kind != plan.LeftJoin && c.rows.count <= 1:
-	case r.classCount == 1:
-		r.classes, r.classCount = *of, width
-	default:
-		c.renumbered = column.Resized(c.renumbered, r.classCount*width)
-		clear(c.renumbered)
-		count := uint8(0)
-		for _, device := range r.devices {
-			device %= scan.MaxBatchDevices
-			class := &c.renumbered[int(r.classes[device])*width+int(of[device])]
-			if *class == 0 {
-				count++
-				*class = count
-			}
-			r.classes[device] = *class - 1
-		}
-		r.classCount = int(count)
-	}
-}
-
-// classList is the classes of the devices that a scan reads, numbered in the order of their first devices.
-type classList struct {
+// batchClasses is the devices of a batch that the joins can return, in classes that are numbered in the order of their
+// first devices. One that is made of shared sides is shared too, and is then immutable.
+type batchClasses struct {
+	// sides holds those that it is made of.
+	sides []*builtSide
 	scan.Classes
 	firsts []int32
+	// keys is the same for equal classes of any two batches. It is empty if each device is a class by itself, since
+	// some have several rows, or rows with numerics or floats, which can be equal and yet look different.
+	keys []unique.Handle[string]
 }
 
-func (l *classList) number(devices []int32, r *replica) {
-	var numbers [256]uint8
-	of := column.Resized(l.Of, len(devices))
-	l.firsts = l.firsts[:0]
-	for i, device := range devices {
-		class := r.classes[device%scan.MaxBatchDevices]
-		if r.apart {
-			class = uint8(device)
-		}
-		number := &numbers[class]
-		if *number == 0 {
-			l.firsts = append(l.firsts, device)
-			*number = uint8(len(l.firsts))
-		}
-		of[i] = *number - 1
+// classifier finds a batch's classes.
+type classifier struct {
+	// joins are those by device above the scan, the outermost first. Each has built its right side.
+	joins []*join
+	// own is not shared, and narrowed is for a scan that leaves out more devices.
+	own, narrowed batchClasses
+	// tables gives each join's equal rows equal numbers.
+	tables     []*column.Table
+	renumbered []uint8
+	key        []byte
+}
+
+// classesOf returns the classes of the current devices.
+func (c *classifier) classesOf(r *replica) *batchClasses {
+	if len(c.joins) == 0 || len(r.devices) < len(r.all) || slices.ContainsFunc(c.joins, func(j *join) bool { return j.devices.side == nil }) {
+		c.classify(&c.own, r.devices)
+		return &c.own
 	}
-	l.Classes = scan.Classes{Devices: devices, Of: of, Count: len(l.firsts)}
+	kept := &c.joins[len(c.joins)-1].devices.side.classes
+	classes := kept.Load()
+	if classes == nil || !slices.EqualFunc(classes.sides, c.joins, func(side *builtSide, j *join) bool { return side == j.devices.side }) {
+		classes = &batchClasses{sides: plan.Map(c.joins, func(j *join) *builtSide { return j.devices.side })}
+		c.classify(classes, r.all)
+		kept.Store(classes)
+	}
+	return classes
+}
+
+func (c *classifier) classify(out *batchClasses, devices []int32) {
+	out.Devices = append(out.Devices[:0], devices...)
+	for _, j := range c.joins {
+		if j.kind != plan.LeftJoin {
+			out.Devices = slices.DeleteFunc(out.Devices, func(device int32) bool { return (j.heads[device] != none) != j.needsMatch() })
+		}
+	}
+	out.Of, out.firsts, out.keys = column.Extended(out.Of[:0], len(out.Devices), 0), append(out.firsts[:0], out.Devices[:min(1, len(out.Devices))]...), out.keys[:0]
+	if out.Count = len(out.firsts); slices.ContainsFunc(c.joins, (*join).setsAllApart) {
+		for i := range out.Of {
+			out.Of[i] = uint8(i)
+		}
+		out.firsts, out.Count = append(out.firsts[:0], out.Devices...), len(out.Devices)
+		return
+	}
+	for i, j := range c.joins {
+		if !j.filtersLeft() {
+			c.divide(out, j, c.number(i, j))
+		}
+	}
+	for _, device := range out.firsts {
+		out.keys = append(out.keys, c.keyOf(device))
+	}
+}
+
+func (j *join) setsAllApart() bool {
+	return j.repeats && !j.filtersLeft() || j.rows > 0 && slices.ContainsFunc(j.stored.vectors, func(v *types.Vector) bool {
+		return v.Kind.Layout() != types.LayoutInts && v.Kind.Layout() != types.LayoutStrings
+	})
+}
+
+// number gives the i-th join's equal rows equal numbers. It returns none if they have no columns.
+func (c *classifier) number(i int, j *join) []int32 {
+	stored := j.stored.vectors
+	if len(stored) == 0 || j.rows == 0 {
+		return nil
+	}
+	c.tables = column.Extended(c.tables, len(c.joins), nil)
+	if c.tables[i] == nil {
+		c.tables[i] = column.NewTable(plan.Map(stored, func(v *types.Vector) types.Kind { return v.Kind })...)
+	}
+	c.tables[i].Reset()
+	return c.tables[i].Add(stored, stored[0].Len())
+}
+
+// divide divides the classes by the numbers of a join's rows.
+func (c *classifier) divide(out *batchClasses, j *join, numbers []int32) {
+	width := 2
+	if len(numbers) > 0 {
+		width += int(slices.Max(numbers))
+	}
+	c.renumbered, out.firsts = column.Resized(c.renumbered, out.Count*width), out.firsts[:0]
+	clear(c.renumbered)
+	for i, device := range out.Devices {
+		pair := int(out.Of[i]) * width
+		if row := j.heads[device]; row != none && len(numbers) > 0 {
+			pair += int(numbers[row]) + 1
+		} else if row != none {
+			pair++
+		}
+		if c.renumbered[pair] == 0 {
+			out.firsts = append(out.firsts, device)
+			c.renumbered[pair] = uint8(len(out.firsts))
+		}
+		out.Of[i] = c.renumbered[pair] - 1
+	}
+	out.Count = len(out.firsts)
+}
+
+var noKey = unique.Make("")
+
+func (c *classifier) keyOf(device int32) unique.Handle[string] {
+	if len(c.joins) == 0 {
+		return noKey
+	}
+	c.key = c.key[:0]
+	for _, j := range c.joins {
+		row := j.heads[device]
+		c.key = append(c.key, byte(truth(row != none)))
+		for i := 0; i < len(j.stored.vectors) && row != none; i++ {
+			c.key = types.AppendValue(c.key, j.stored.vectors[i].Get(int(row)))
+		}
+	}
+	return unique.Make(string(c.key))
+}
+
+// narrow returns the classes of some of all's devices.
+func (c *classifier) narrow(all *batchClasses, devices []int32) *batchClasses {
+	if len(devices) == len(all.Devices) {
+		return all
+	}
+	var numbers [scan.MaxBatchDevices]uint8
+	out, at := &c.narrowed, 0
+	out.Devices, out.Of, out.firsts, out.keys = devices, out.Of[:0], out.firsts[:0], out.keys[:0]
+	for _, device := range devices {
+		for all.Devices[at] != device {
+			at++
+		}
+		class := all.Of[at]
+		if numbers[class] == 0 {
+			out.firsts = append(out.firsts, device)
+			numbers[class] = uint8(len(out.firsts))
+			if len(all.keys) > 0 {
+				out.keys = append(out.keys, all.keys[class])
+			}
+		}
+		out.Of = append(out.Of, numbers[class]-1)
+	}
+	out.Count = len(out.firsts)
+	return out
 }

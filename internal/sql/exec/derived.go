@@ -3,6 +3,7 @@ package exec
 import (
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 	"unique"
 
 	"shoal/internal/contract/scan"
@@ -28,8 +29,9 @@ type sharedSide struct {
 
 // builtSide is a join's right side for all of a batch's devices. It is immutable.
 type builtSide struct {
-	// classes is for a classifier, if classifies is set.
-	classes    deviceRows
+	// classes is the last that has been made of this side, with those of the joins above it.
+	classes atomic.Pointer[batchClasses]
+	// classifies says that most queries need only that.
 	classifies bool
 	vectors    []types.Vector
 	chains
@@ -47,13 +49,9 @@ func newBuiltSide(j *join) (side *builtSide, bytes int) {
 		side.vectors = append(side.vectors, side.copy(v))
 	}
 	bytes = footprint(j.stored.vectors)
-	if c := j.devices.classifier; c != nil {
-		side.classes, side.classifies = *c.rows, true
-		side.classes.distinct = nil
-		for i := range c.rows.distinct {
-			side.classes.distinct = append(side.classes.distinct, side.copy(&c.rows.distinct[i]))
-			bytes += column.Footprint(&c.rows.distinct[i])
-		}
+	if side.classifies = j.devices.fusion != nil; side.classifies {
+		// Each class has a first device, and a key that is about its rows.
+		bytes = 2*bytes + 40*len(j.heads)
 	}
 	return side, overhead + bytes + 4*len(numbers) + 2*longestName*len(side.names)
 }
@@ -78,15 +76,18 @@ func (s *builtSide) copy(v *types.Vector) types.Vector {
 // Prefetch implements scan.DerivedValue.
 func (s *builtSide) Prefetch() {
 	const mostRows = 2 * scan.MaxBatchDevices
-	vectors := s.vectors
 	if s.classifies {
-		prefetch.Value(&s.classes)
-		vectors = s.classes.distinct
-	} else {
-		prefetch.Slice(s.heads)
+		if classes := s.classes.Load(); classes != nil {
+			prefetch.Slice(classes.sides)
+			prefetch.Slice(classes.Devices)
+			prefetch.Slice(classes.Of)
+			prefetch.Slice(classes.keys)
+		}
+		return
 	}
-	for i := range vectors {
-		v := &vectors[i]
+	prefetch.Slice(s.heads)
+	for i := range s.vectors {
+		v := &s.vectors[i]
 		prefetch.Slice(v.Ints[:min(len(v.Ints), mostRows)])
 		prefetch.Slice(v.Strings[:min(len(v.Strings), mostRows)])
 	}
@@ -137,8 +138,8 @@ func (s *sharedSide) source(x *execution) scan.DerivingBatch {
 		for _, index := range s.params {
 			s.encoded = types.AppendValue(s.encoded, x.params[index])
 		}
-		if s.key.Plan == nil || s.key.Args != string(s.encoded) {
-			s.key = scan.DerivedKey{Plan: s.node, Args: string(s.encoded)}
+		if s.key.Plan == nil || s.key.Args.Value() != string(s.encoded) {
+			s.key = scan.DerivedKey{Plan: s.node, Args: unique.Make(string(s.encoded))}
 			s.key.Hash = uint32(maphash.Comparable(sideSeed, s.key))
 		}
 	}
@@ -150,6 +151,7 @@ func (s *sharedSide) source(x *execution) scan.DerivingBatch {
 func (j *join) buildOnDevices() error {
 	shared, replica := j.devices.shared, j.x.replica
 	batch := shared.source(j.x)
+	j.devices.side = nil
 	if batch == nil {
 		return j.build()
 	}
@@ -157,9 +159,7 @@ func (j *join) buildOnDevices() error {
 	if side, ok := value.(*builtSide); ok {
 		j.chains = side.chains
 		j.stored.show(side.vectors, side.rows)
-		if side.classifies {
-			j.devices.classifier.rows = &side.classes
-		}
+		j.devices.side = side
 		return nil
 	}
 	if !wanted {

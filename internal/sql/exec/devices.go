@@ -28,11 +28,6 @@ type replica struct {
 	all     []int32
 	// plant and line are those of the last batch.
 	plant, line string
-	// classes holds each device's class, which is below classCount, for a scan that merges devices. If apart
-	// is set, each device is a class by itself instead.
-	classes    [scan.MaxBatchDevices]uint8
-	classCount int
-	apart      bool
 	// readings counts the rows that scans of readings have returned.
 	readings int
 	// covered counts the devices that the page has rows of, and mostDevices limits that.
@@ -130,9 +125,6 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 		r.covered += n
 		r.devices, r.readings = rest[:n], 0
 		r.beginStep()
-		if e.fusion != nil {
-			r.classes, r.classCount, r.apart, e.fusion.entered = [scan.MaxBatchDevices]uint8{}, 1, false, false
-		}
 		switch err := e.operator.run(e.next); {
 		case errors.Is(err, errOverfull) && n > 1:
 			r.out, e.step, r.covered = r.out[:mark], 1, r.covered-n

@@ -72,16 +72,27 @@ func variationOf(operands ...operand) (most variation) {
 type operands struct {
 	list    []operand
 	vectors []*types.Vector
+	// columns holds the source of each that is just a column, which spares a cache miss.
+	columns []*types.Vector
 }
 
 func (b builder) operands(exprs []plan.Expr, from source) operands {
 	list := plan.Map(exprs, func(e plan.Expr) operand { return b.expr(e, from) })
-	return operands{list, make([]*types.Vector, len(list))}
+	vectors := make([]*types.Vector, 2*len(list))
+	built := operands{list, vectors[:len(list):len(list)], vectors[len(list):]}
+	for i, o := range list {
+		if read, ok := o.evaluator.(*columnRead); ok {
+			built.columns[i] = read.source
+		}
+	}
+	return built
 }
 
 func (o *operands) eval(r rows) (_ []*types.Vector, err error) {
-	for i, item := range o.list {
-		if o.vectors[i], err = item.eval(r); err != nil {
+	for i, source := range o.columns {
+		if source != nil && r.picked == nil {
+			o.vectors[i] = source
+		} else if o.vectors[i], err = o.list[i].eval(r); err != nil {
 			return nil, err
 		}
 	}

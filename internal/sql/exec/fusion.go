@@ -3,9 +3,11 @@ package exec
 import (
 	"math"
 	"slices"
+	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
 	"shoal/internal/storage/tally"
 	"shoal/internal/values/types"
 )
@@ -17,16 +19,18 @@ import (
 // then poses as a device, and each join's right side is its distinct rows. So any filter or expression among them sees
 // a row for each class of the line. A batch that does not fit is left to the operators.
 type fusion struct {
-	x     *execution
-	scan  *summaryScan
-	joins []*join
-	// draining is set during that last run. entered says that the joins' lines have the current batch's rows.
-	draining, entered bool
+	x    *execution
+	scan *summaryScan
+	classifier
+	// draining is set during that last run.
+	draining bool
 
-	// classes numbers the line's. A key is a position in sensors, and then one in each join's line, or none.
-	classes *column.Table
-	sensors []string
-	keys    []*types.Vector
+	// numbers finds the line's classes, and classSensors holds each one's position in sensors.
+	numbers      map[lineClass]int32
+	sensors      []string
+	classSensors []int32
+	// sides follows joins.
+	sides []lineSide
 	// cells has a row of width for each class, which are the buckets from grid.Start on. None starts before from.
 	cells tally.Table
 	need  scan.Need
@@ -45,20 +49,34 @@ const (
 	ordinarySum = 1e100
 )
 
+// lineClass is one sensor of the devices of a class.
+type lineClass struct {
+	key    unique.Handle[string]
+	sensor int32
+}
+
+// lineSide is a join's right side for the line. heads holds each class's row, or none.
+type lineSide struct {
+	vectors []types.Vector
+	heads   []int32
+}
+
 // reset forgets the line.
 func (f *fusion) reset() {
-	if f.classes == nil {
-		for range len(f.joins) + 1 {
-			f.keys = append(f.keys, newVector(types.Int8))
-		}
-		f.classes = tableOf(f.keys)
+	if f.numbers == nil {
+		f.numbers = map[lineClass]int32{}
+		f.sides = plan.Map(f.joins, func(j *join) lineSide {
+			return lineSide{vectors: plan.Map(j.stored.vectors, func(v *types.Vector) types.Vector { return types.Vector{Kind: v.Kind} })}
+		})
 	}
-	f.classes.Reset()
+	clear(f.numbers)
 	clear(f.sensors)
-	f.sensors, f.devices, f.width, f.draining = f.sensors[:0], f.devices[:0], 0, false
-	for _, j := range f.joins {
-		if c := j.devices.classifier; c.line != nil {
-			c.line.Reset()
+	f.sensors, f.classSensors, f.devices, f.width, f.draining = f.sensors[:0], f.classSensors[:0], f.devices[:0], 0, false
+	for i := range f.sides {
+		side := &f.sides[i]
+		side.heads = side.heads[:0]
+		for k := range side.vectors {
+			column.Truncate(&side.vectors[k])
 		}
 	}
 }
@@ -95,96 +113,82 @@ func (f *fusion) fit(buckets scan.Buckets, count int) (first int, fits bool) {
 	return int(steps), phase == 0 && steps < uint64(f.width) && int(steps)+count <= f.width
 }
 
-// lineClasses returns the line's class for each of the batch's, or nil if the batch does not fit.
-func (f *fusion) lineClasses(sensor int32, buckets scan.Buckets, count int, summaries []scan.Summary) (classes []int32, first int, _ error) {
-	if f == nil || f.x.replica.apart || !areOrdinary(summaries) {
-		return nil, 0, nil
+// take adds the summaries of each bucket and class of the batch, or reports that they do not fit.
+func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) (taken bool, _ error) {
+	classes, name := f.scan.classes, f.scan.names.vectors[0].Strings[sensor]
+	if len(classes.keys) == 0 || !areOrdinary(cells) {
+		return false, nil
 	}
-	firsts, name := f.scan.classes.firsts, f.scan.names.vectors[0].Strings[sensor]
+	count, known := len(cells)/classes.Count, len(f.classSensors)
 	first, fits := f.fit(buckets, count)
 	position := slices.Index(f.sensors, name)
-	if !fits || (f.classes.Len()+len(firsts))*f.width > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
-		return nil, 0, nil
+	if !fits || (known+classes.Count)*f.width > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
+		return false, nil
 	}
 	if position < 0 {
 		position, f.sensors = len(f.sensors), append(f.sensors, name)
 	}
-	f.keys[0].Ints = column.Extended(f.keys[0].Ints[:0], len(firsts), int64(position))
-	for i, j := range f.joins {
-		c := j.devices.classifier
-		if !f.entered {
-			if err := c.enterLine(j); err != nil {
-				return nil, 0, err
-			}
+	for own, key := range classes.keys {
+		if count == 1 && cells[own].Count == 0 {
+			continue
 		}
-		rows := column.Resized(f.keys[i+1].Ints, len(firsts))
-		for class, device := range firsts {
-			rows[class] = int64(c.inLine[c.rows.of[device]])
+		class, ok := f.numbers[lineClass{key, int32(position)}]
+		if !ok {
+			class = f.add(lineClass{key, int32(position)}, classes.firsts[own])
 		}
-		f.keys[i+1].Ints = rows
-	}
-	f.entered, classes = true, f.classes.Add(f.keys, len(firsts))
-	f.cells.Extend(f.classes.Len()*f.width, f.need)
-	const cellBytes = 160
-	return classes, first, f.x.charge(&f.held, f.classes.Footprint()+cellBytes*f.classes.Len()*f.width)
-}
-
-// takeCells adds the summaries of each bucket and class of the batch, or reports that it cannot. f may be nil.
-func (f *fusion) takeCells(sensor int32, buckets scan.Buckets, cells []scan.Summary) (taken bool, _ error) {
-	if f == nil {
-		return false, nil
-	}
-	count := len(cells) / f.scan.classes.Count
-	classes, first, err := f.lineClasses(sensor, buckets, count, cells)
-	for own, class := range classes {
 		for bucket := range count {
-			f.cells.AddSummary(int(class)*f.width+first+bucket, &cells[bucket*len(classes)+own])
+			f.cells.AddSummary(int(class)*f.width+first+bucket, &cells[bucket*classes.Count+own])
+		}
+		if f.scan.counted != nil {
+			f.devices[class] += f.scan.present[own]
 		}
 	}
-	return classes != nil, err
+	if len(f.classSensors) == known {
+		return true, nil
+	}
+	return true, f.x.charge(&f.held, f.footprint())
 }
 
-// takeDevices is takeCells for a summary of each device, which it also counts.
-func (f *fusion) takeDevices(sensor int32, summaries []scan.Summary) (taken bool, _ error) {
-	classes, _, err := f.lineClasses(sensor, scan.Buckets{}, 1, summaries)
-	if classes == nil {
-		return false, err
-	}
-	f.devices = column.Extended(f.devices, f.classes.Len(), 0)
-	for i, own := range f.scan.classes.Of {
-		if s := &summaries[i]; s.Count != 0 {
-			f.cells.AddSummary(int(classes[own]), s)
-			f.devices[classes[own]]++
+// add numbers a new class of the line, and copies the rows of one of its devices.
+func (f *fusion) add(class lineClass, device int32) int32 {
+	number := int32(len(f.classSensors))
+	f.numbers[class], f.classSensors, f.devices = number, append(f.classSensors, class.sensor), append(f.devices, 0)
+	f.cells.Extend(len(f.classSensors)*f.width, f.need)
+	for i, j := range f.joins {
+		side, row, head := &f.sides[i], int(j.heads[device]), number
+		if row == none {
+			head = none
+		}
+		side.heads = append(side.heads, head)
+		for k, v := range j.stored.vectors {
+			value := types.Null()
+			if row != none {
+				value = v.Get(row)
+			}
+			side.vectors[k].Append(value)
 		}
 	}
-	return true, err
+	return number
 }
 
-// enterLine adds the batch's distinct rows to the line's.
-func (c *classifier) enterLine(j *join) error {
-	c.inLine = append(c.inLine[:0], none)
-	if len(c.rows.distinct) == 0 || c.rows.count == 0 {
-		c.inLine = append(c.inLine, 0)
-		return nil
+func (f *fusion) footprint() int {
+	const cellBytes, classBytes = 160, 64
+	bytes := (classBytes + cellBytes*f.width) * len(f.classSensors)
+	for i := range f.sides {
+		for k := range f.sides[i].vectors {
+			bytes += column.Footprint(&f.sides[i].vectors[k])
+		}
 	}
-	if c.line == nil {
-		c.line = tableOf(j.stored.vectors)
-	}
-	c.keys = c.keys[:0]
-	for i := range c.rows.distinct {
-		c.keys = append(c.keys, &c.rows.distinct[i])
-	}
-	c.inLine = append(c.inLine, c.line.Add(c.keys, c.rows.count)...)
-	return j.x.charge(&c.held, 2*c.line.Footprint())
+	return bytes
 }
 
 // drain pushes the line's rows through the operators, and forgets the line.
 func (f *fusion) drain(operators operator, next sink) error {
-	if f == nil || f.classes.Len() == 0 {
+	if f == nil || len(f.classSensors) == 0 {
 		return nil
 	}
 	for i, j := range f.joins {
-		j.storeLine(f.classes.Keys[i+1].Ints)
+		j.showLine(&f.sides[i])
 	}
 	f.draining = true
 	err := operators.run(next)
@@ -192,29 +196,25 @@ func (f *fusion) drain(operators operator, next sink) error {
 	return err
 }
 
-// storeLine makes the right side the line's distinct rows, of which it is given the one for each class.
-func (j *join) storeLine(rows []int64) {
-	j.stored.reset()
-	j.stored.n = int(truth(len(j.stored.vectors) == 0))
-	if line := j.devices.classifier.line; line != nil {
-		for i, v := range j.stored.vectors {
-			column.Append(v, &line.Keys[i], nil)
-		}
-		j.stored.n = line.Len()
+// showLine makes the right side that of a line.
+func (j *join) showLine(side *lineSide) {
+	// Unmatched left rows are paired with a last row of NULLs.
+	for i := range side.vectors {
+		side.vectors[i].Append(types.Null())
 	}
-	j.stored.appendNulls(1)
-	j.own = chains{rows: j.stored.n, heads: narrow(j.own.heads, rows), links: column.Extended(j.own.links[:0], j.stored.n, none)}
-	j.chains = j.own
+	j.stored.show(side.vectors, len(side.heads))
+	j.own.links = column.Extended(j.own.links[:0], len(side.heads), none)
+	j.chains = chains{rows: len(side.heads), heads: side.heads, links: j.own.links}
 }
 
 // pushCells is the scan's run while the line is drained.
 func (f *fusion) pushCells(next sink) error {
 	s := f.scan
-	s.next, s.summaries = next, column.Resized(s.summaries, f.classes.Len()*f.width)
+	s.next, s.summaries = next, column.Resized(s.summaries, len(f.classSensors)*f.width)
 	f.cells.Summaries(s.summaries)
 	s.clearRows()
 	found := s.summaries[:0]
-	for class, sensor := range f.classes.Keys[0].Ints {
+	for class, sensor := range f.classSensors {
 		for bucket, cell := range s.summaries[class*f.width:][:f.width] {
 			if cell.Count == 0 {
 				continue
@@ -231,7 +231,7 @@ func (f *fusion) pushCells(next sink) error {
 		if s.sensor != nil {
 			s.sensor.Strings = column.Extended(s.sensor.Strings, len(s.owners), f.sensors[sensor])
 		}
-		if len(found) >= batchRows || class == f.classes.Len()-1 {
+		if len(found) >= batchRows || class == len(f.classSensors)-1 {
 			if err := s.sets[0].append(found, false); err != nil {
 				return err
 			}

@@ -62,11 +62,12 @@ type deviceJoin struct {
 	list    []int32
 	// held is the left side, if it runs first.
 	held *heldRows
-	// classifier is nil unless the left side merges devices.
-	classifier *classifier
-	fusion     *fusion
+	// fusion is nil unless the left side merges devices.
+	fusion *fusion
 	// shared is nil if each query must build its own right side.
 	shared *sharedSide
+	// side is the current batch's, if that is shared.
+	side *builtSide
 }
 
 func (b builder) join(n *plan.Join) operator {
@@ -82,7 +83,7 @@ func (b builder) join(n *plan.Join) operator {
 	if n.Devices != nil {
 		leftKeys, rightKeys, j.devices = []plan.Expr{n.Devices.Left}, []plan.Expr{n.Devices.Right}, &deviceJoin{}
 		if n.Devices.Classifies {
-			j.devices.classifier, j.devices.fusion = new(classifier), b.fusion
+			j.devices.fusion = b.fusion
 			b.fusion.joins = append(b.fusion.joins, j)
 		}
 		if n.Devices.LeftFirst {
@@ -167,13 +168,12 @@ func (j *join) runOnDevices() error {
 	if err := j.buildOnDevices(); err != nil {
 		return err
 	}
-	if d.classifier != nil {
-		d.classifier.classify(j)
-	} else if j.needsMatch() {
+	// A scan that merges devices narrows them by itself.
+	if j.needsMatch() && d.fusion == nil {
 		replica.devices = j.matched(all)
-	}
-	if len(replica.devices) == 0 && (j.needsMatch() || d.classifier != nil) {
-		return nil
+		if len(replica.devices) == 0 {
+			return nil
+		}
 	}
 	return j.left.run(j)
 }
@@ -236,9 +236,6 @@ func (j *join) build() error {
 		j.links[row], j.heads[number] = j.heads[number], int32(row)
 	}
 	j.rows, j.own = j.stored.n, j.chains
-	if j.devices != nil && j.devices.classifier != nil {
-		j.devices.classifier.number(j)
-	}
 	if j.kind == plan.LeftJoin || j.kind == plan.FullJoin {
 		// Unmatched left rows are paired with this one, which is in no chain.
 		j.stored.appendNulls(1)

@@ -13,15 +13,12 @@ import (
 const mostCells = 1 << 14
 
 func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
-	s.classes.number(s.devices, s.x.replica)
+	s.classes = s.fusion.narrow(s.classes, s.devices)
 	for i := range s.sensors.n {
 		var err error
-		switch sensor := s.sensors.at(i); {
-		case s.counted != nil:
-			err = s.readCounted(sensor)
-		case s.function == nil:
+		if sensor := s.sensors.at(i); s.function == nil {
 			err = s.readCells(batch, sensor, s.bounds.window, scan.Buckets{}, 1)
-		default:
+		} else {
 			err = s.readMergedBuckets(batch, sensor)
 		}
 		if err != nil {
@@ -29,19 +26,6 @@ func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
 		}
 	}
 	return nil
-}
-
-// readCounted is for a scan that must know how many devices of each class have readings.
-func (s *summaryScan) readCounted(sensor int32) error {
-	s.summaries = column.Resized(s.summaries, len(s.devices))
-	if err := s.x.replica.batch.Summarize(s.table, int(sensor), s.devices, s.bounds.window, s.need, s.summaries); err != nil {
-		return err
-	}
-	if taken, err := s.fusion.takeDevices(sensor, s.summaries); taken || err != nil {
-		return err
-	}
-	_, err := s.readDevices(sensor, s.devices)
-	return err
 }
 
 func (s *summaryScan) readMergedBuckets(batch scan.ClassBatch, sensor int32) error {
@@ -89,10 +73,15 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 	firsts := s.classes.firsts
 	s.summaries = column.Resized(s.summaries, count*len(firsts))
 	cells, found := s.summaries, 0
-	if err := batch.SummarizeClasses(s.table, int(sensor), s.classes.Classes, window, buckets, s.need, cells); err != nil {
+	classes := s.classes.Classes
+	if s.counted != nil {
+		s.present = column.Resized(s.present, len(firsts))
+		classes.Present = s.present
+	}
+	if err := batch.SummarizeClasses(s.table, int(sensor), classes, window, buckets, s.need, cells); err != nil {
 		return err
 	}
-	if taken, err := s.fusion.takeCells(sensor, buckets, cells); taken || err != nil {
+	if taken, err := s.fusion.take(sensor, buckets, cells); taken || err != nil {
 		return err
 	}
 	if s.needsExtremes(cells) {
@@ -101,6 +90,9 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 	for bucket := range count {
 		for class, owner := range firsts {
 			if cell := bucket*len(firsts) + class; cells[cell].Count != 0 {
+				if s.counted != nil {
+					s.counted.Ints = append(s.counted.Ints, s.present[class])
+				}
 				s.owners = append(s.owners, owner)
 				if found < cell {
 					cells[found] = cells[cell]

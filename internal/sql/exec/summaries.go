@@ -21,7 +21,8 @@ type summaryScan struct {
 	sets    []*statSet
 	need    scan.Need
 	refiner *refiner
-	classes classList
+	classes *batchClasses
+	present []int64
 	// fusion is nil unless the scan merges devices. counted is its DevicesStat, or nil.
 	fusion  *fusion
 	counted *types.Vector
@@ -84,8 +85,14 @@ func (s *summaryScan) column(c plan.Column) *types.Vector {
 }
 
 func (s *summaryScan) run(next sink) error {
-	if s.fusion != nil && s.fusion.draining {
-		return s.fusion.pushCells(next)
+	if f, r := s.fusion, s.x.replica; f != nil {
+		if f.draining {
+			return f.pushCells(next)
+		}
+		all := r.devices
+		defer func() { r.devices = all }()
+		s.classes = f.classesOf(r)
+		r.devices = s.classes.Devices
 	}
 	ok, err := s.begin(next)
 	if !ok {

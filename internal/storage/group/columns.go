@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unique"
 
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
@@ -15,6 +16,8 @@ type Table struct {
 	ID      catalog.TableID
 	Sensors []string
 	Columns []*series.Column
+	// packed lets the groups that have the same sensors share their bytes, which then stay in the processor's cache.
+	packed unique.Handle[string]
 }
 
 type sensorKey struct {
@@ -105,8 +108,9 @@ func (t Table) with(added []namedColumn) Table {
 		t.Sensors, t.Columns = t.Sensors[before:], t.Columns[before:]
 	}
 	sensors = append(sensors, t.Sensors...)
-	packStrings(sensors)
-	return Table{t.ID, sensors, append(columns, t.Columns...)}
+	packed := unique.Make(strings.Join(sensors, ""))
+	cutStrings(sensors, packed.Value())
+	return Table{t.ID, sensors, append(columns, t.Columns...), packed}
 }
 
 // NewColumn adds an empty column.

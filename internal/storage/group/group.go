@@ -98,8 +98,10 @@ func (g *Group) Publish() {
 }
 
 // packStrings puts one string behind all of some, which keeps them in a few cache lines.
-func packStrings(all []string) {
-	packed := strings.Join(all, "")
+func packStrings(all []string) { cutStrings(all, strings.Join(all, "")) }
+
+// cutStrings replaces some strings with the pieces of one that joins them.
+func cutStrings(all []string, packed string) {
 	for i, s := range all {
 		all[i], packed = packed[:len(s)], packed[len(s):]
 	}

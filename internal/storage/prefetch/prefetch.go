@@ -5,8 +5,12 @@ package prefetch
 
 import "unsafe"
 
-// Value prefetches what p points to.
-func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+// Value prefetches what p points to, unless it is nil.
+func Value[T any](p *T) {
+	if p != nil {
+		lines(unsafe.Pointer(p), unsafe.Sizeof(*p))
+	}
+}
 
 // Text prefetches the bytes of s.
 func Text(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }

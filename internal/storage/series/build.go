@@ -28,10 +28,7 @@ type pageBuilder struct {
 // all of the page's window. The read that wanted the page may not need that part, and reports the
 // error if it does.
 func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
-	need |= needTotals
-	if need&needEnds != 0 {
-		need |= needEnds
-	}
+	need = keptFor(need)
 	if key.width == stepPage {
 		return r.buildSteps(key, need)
 	}
@@ -47,6 +44,14 @@ func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
 	}
 	r.caches.Indexes.add(r.column, r.tile, p)
 	return p
+}
+
+// keptFor returns what a page keeps that is built for a need.
+func keptFor(need scan.Need) scan.Need {
+	if need&needEnds != 0 {
+		need |= needEnds
+	}
+	return need | needTotals
 }
 
 // holdsFrom reports whether every slot can be read from a time on. Trying otherwise would have a

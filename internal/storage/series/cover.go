@@ -112,7 +112,7 @@ func (r *Reader) addTile(f *frame, window scan.Window) error {
 func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 	width := f.buckets.Width
 	if step := int64(1) << r.coverer.shift; width == 0 && window.To == r.tile.newest && window.To-window.From >= step {
-		r.coverTail(f, window, r.tailGrid(f, window.From))
+		r.coverTail(f, window)
 		return
 	}
 	first, end := f.startOf(window.From+width-1), f.startOf(window.To+1)
@@ -138,35 +138,14 @@ func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 	r.coverWidest(f, scan.Window{From: end, To: window.To})
 }
 
-func tailKey(from, grid int64) pageKey {
-	return pageKey{window: scan.Window{From: (from + grid - 1) & -grid, To: math.MaxInt64}, width: tailPage}
-}
-
-// coverTail lists the pieces of a window that runs to the end of the tile, with a tail page that starts on a grid.
-func (r *Reader) coverTail(f *frame, window scan.Window, grid int64) {
-	key := tailKey(window.From, grid)
+// coverTail lists the pieces of a window that runs to the end of the tile.
+func (r *Reader) coverTail(f *frame, window scan.Window) {
+	step := int64(1) << r.coverer.shift
+	key := pageKey{window: scan.Window{From: (window.From + step - 1) & -step, To: math.MaxInt64}, width: tailPage}
 	r.coverWidest(f, scan.Window{From: window.From, To: min(key.window.From-1, window.To)})
 	if key.window.From <= window.To {
 		r.list(scan.Window{From: key.window.From, To: window.To}, key)
 	}
-}
-
-// tailGrid returns a step, or a part of one where many windows start at about that time. Their edges are then shorter.
-func (r *Reader) tailGrid(f *frame, from int64) int64 {
-	const parts, price = 8, 8 * pagePrice
-	c, step := &r.coverer, int64(1)<<r.coverer.shift
-	if c.pages == nil || step < parts {
-		return step
-	}
-	key := tailKey(from, step/parts)
-	if p := c.pages.find(key); p != nil && p.serves(f) {
-		return step / parts
-	}
-	// Such a page is of use for seconds.
-	if _, due := r.caches.Indexes.noteMiss(^key.hash()^c.seed, 2, price, c.builds > 0); due && r.build(f, key, f.need|c.pages.keeps(key)) != nil {
-		return step / parts
-	}
-	return step
 }
 
 // bucketPageLength returns a power of two times the buckets' width that spans some steps, unless
@@ -272,12 +251,9 @@ func (r *Reader) addParts(f *frame, p *piece) error {
 
 // coverParts lists the next shorter pages for a part of a page's window.
 func (r *Reader) coverParts(f *frame, key *pageKey, window scan.Window) {
-	switch step := int64(1) << r.coverer.shift; {
-	case key.width == slotPage:
+	if key.width == slotPage {
 		r.cover(f, window, bits.TrailingZeros64(uint64(key.window.To-key.window.From+1)>>r.coverer.shift)/levelShift-1)
-	case key.width == tailPage && key.window.From%step != 0:
-		r.coverTail(f, window, step)
-	default:
+	} else {
 		r.coverWidest(f, window)
 	}
 }

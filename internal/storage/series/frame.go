@@ -79,18 +79,44 @@ func (f *frame) startOf(time int64) int64 {
 	return f.buckets.Start + int64(f.bucketOf(time))*f.buckets.Width
 }
 
-// SummarizeClasses is scan.ClassBatch.SummarizeClasses. Slot wanted[i] has class of[i], or class i
-// if of is nil.
-func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+// SummarizeClasses is scan.ClassBatch.SummarizeClasses, with slots for devices. If classes.Of is nil, wanted[i] has class i.
+func (r *Reader) SummarizeClasses(wanted []Slot, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+	if classes.Present == nil {
+		err := r.fillCells(wanted, classes.Of, classes.Count, window, buckets, need, len(out))
+		r.cells.Summaries(out)
+		return err
+	}
+	err := r.fillCells(wanted, nil, len(wanted), window, buckets, need, len(wanted))
+	clear(classes.Present)
+	r.moves = slices.Grow(r.moves[:0], len(wanted))[:len(wanted)]
+	for i, class := range classes.Of {
+		r.moves[i] = tally.Move{From: int32(i), To: int32(class)}
+		classes.Present[class] += min(r.cells.Count(i), 1)
+	}
+	r.folded.Reset(classes.Count, need)
+	r.folded.AddCells(0, &r.cells, r.moves)
+	r.folded.Summaries(out)
+	return err
+}
+
+// fillCells sets r.cells to so many cells, one for each bucket and class.
+func (r *Reader) fillCells(wanted []Slot, of []uint8, classes int, window scan.Window, buckets scan.Buckets, need scan.Need, cells int) error {
 	r.wide = len(wanted) > fewSlots
 	if buckets.Width > 0 {
 		need |= scan.NeedCount
 	}
 	f := &r.frame
 	f.setClasses(wanted, of, classes)
-	f.start(&r.cells, len(out), buckets, need)
+	f.start(&r.cells, cells, buckets, need)
+	if front := r.frontFor(window, need); front != nil && buckets.Width == 0 {
+		r.addFront(f, front, window)
+		return nil
+	}
 	r.openIndex(len(wanted))
 	defer r.coverer.close()
+	if buckets.Width == 0 {
+		defer r.missFront(window, need)
+	}
 	r.coverLog(f, window)
 	// A slot's readings in the log are newer than all those in the tile.
 	lastOfEach := need == scan.NeedLast && of == nil
@@ -104,7 +130,6 @@ func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window
 	if !lastOfEach {
 		r.addLog(f, window)
 	}
-	f.cells.Summaries(out)
 	return nil
 }
 
@@ -164,7 +189,12 @@ func (r *Reader) addLog(f *frame, window scan.Window) {
 
 // addEntries adds the log's readings in a window, from position first up to end.
 func (r *Reader) addEntries(f *frame, first, end int, window scan.Window) {
-	logged, points, length, n := r.log.slots[first:end], r.log.points[first:end], uint64(window.To-window.From), 0
+	r.addPoints(f, r.log.slots[first:end], r.log.points[first:end], window)
+}
+
+// addPoints adds those of some slots' readings that are in a window.
+func (r *Reader) addPoints(f *frame, logged []Slot, points []point, window scan.Window) {
+	length, n := uint64(window.To-window.From), 0
 	cells, times, values := r.scratch(len(logged))
 	if f.place(logged, 0, cells) {
 		var latest uint64

@@ -20,7 +20,9 @@ import (
 type index struct {
 	// pages is nil while there are none. mu is held to replace it.
 	pages atomic.Pointer[pageSet]
-	mu    sync.Mutex
+	// fronts holds the newest of those pages, which may be of another tile.
+	fronts [2]atomic.Pointer[page]
+	mu     sync.Mutex
 	// listed says that Indexes.all has the index. Indexes.mu guards it.
 	listed bool
 }
@@ -50,6 +52,8 @@ type pageKey struct {
 }
 
 const (
+	// A front page is described in front.go.
+	frontPage = -4
 	// A tail page is a slot page for all that the tile has from the start of a step on. Most windows
 	// run to the present, and one of these stands for several slot pages.
 	tailPage = -3
@@ -75,12 +79,13 @@ type page struct {
 	classes *classMap
 	// extent is a log page's earliest and latest time.
 	extent scan.Window
+	front
 	timeOrdered
 }
 
 func (p *page) size() int64 {
 	const overhead = 512
-	return int64(overhead + 2*len(p.bins) + len(p.slots) + p.readings.Bytes() + p.cells.Bytes())
+	return int64(overhead + 2*len(p.bins) + len(p.slots) + p.readings.Bytes() + p.cells.Bytes() + 17*len(p.edgeSlots))
 }
 
 const (
@@ -203,7 +208,7 @@ func (s *pageSet) advance(t *tile) *pageSet {
 	}
 	next.shift = s.shift
 	return next.fill(s, func(p *page) bool {
-		return p.width != logPage && !slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= p.window.To && gain.To >= p.window.From })
+		return p.width != logPage && p.width != frontPage && !slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= p.window.To && gain.To >= p.window.From })
 	})
 }
 
@@ -255,6 +260,9 @@ func (x *index) add(t *tile, p *page, all *Indexes) {
 	before := s.bytes
 	s.put(p)
 	all.bytes.Add(s.bytes - before)
+	if p.width == frontPage {
+		x.offerFront(p)
+	}
 }
 
 // dropIdle drops the pages that were last read before a tick.
@@ -269,6 +277,11 @@ func (x *index) dropIdle(tick uint32, all *Indexes) {
 // replace needs x.mu.
 func (x *index) replace(s *pageSet, all *Indexes) {
 	growth := s.bytes
+	for i := range x.fronts {
+		if p := x.fronts[i].Load(); p != nil && s.find(p.pageKey) != p {
+			x.fronts[i].Store(nil)
+		}
+	}
 	if s.count == 0 {
 		s = nil
 	}

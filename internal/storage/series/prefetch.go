@@ -10,19 +10,29 @@ import (
 	"shoal/internal/storage/tally"
 )
 
-// PrefetchForRead starts to load what a read of many slots needs first. Any goroutine may call it.
-func PrefetchForRead(columns []*Column) {
+// PrefetchForRead starts to load what a read of many slots from a time on needs first. Any goroutine may call it.
+func PrefetchForRead(columns []*Column, from int64, need scan.Need) {
 	for _, c := range columns {
 		prefetch.Value(c.shared.Load())
-		if own := c.index.Load(); own != nil {
-			prefetch.Value(own.pages.Load())
-		}
+		prefetch.Value(c.index.Load())
 	}
 	for _, c := range columns {
 		if own := c.index.Load(); own != nil {
-			if pages := own.pages.Load(); pages != nil {
-				prefetch.Slice(pages.table[:min(len(pages.table), mostPrefetchedBytes/8)])
+			prefetch.Value(own.pages.Load())
+			for i := range own.fronts {
+				prefetch.Value(own.fronts[i].Load())
 			}
+		}
+	}
+	for _, c := range columns {
+		own := c.index.Load()
+		if own == nil {
+			continue
+		}
+		if p := own.frontAt(from); p != nil {
+			p.prefetchFront(c.Snapshot(), need)
+		} else if pages := own.pages.Load(); pages != nil {
+			prefetch.Slice(pages.table[:min(len(pages.table), mostPrefetchedBytes/8)])
 		}
 	}
 }

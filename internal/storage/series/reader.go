@@ -40,16 +40,19 @@ type Reader struct {
 	wide    bool
 	coming  []tally.Move
 	passing scan.Window
-	// log is the visible part of the column's log. None of it is before logFrom.
-	log     log
-	logFrom int64
+	// log is the visible part of the column's log. None of it is before logFrom, or after logTo.
+	log            log
+	logFrom, logTo int64
 	// limited says that the tile has readings above the stamp. Then limits holds each
 	// slot's newest visible time.
 	limited bool
 	limits  [slots]int64
 
-	frame   frame
-	cells   tally.Table
+	frame frame
+	cells tally.Table
+	// folded and moves take a cell for each slot to one for each class.
+	folded  tally.Table
+	moves   []tally.Move
 	coverer coverer
 	builder pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
@@ -71,7 +74,10 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
 	r.caches, r.column, r.wide, r.coming = caches, c, false, nil
-	r.limited, r.logFrom = s.lastMark > stamp, s.earliest.Load()
+	r.limited, r.logFrom, r.logTo = s.lastMark > stamp, s.earliest.Load(), never
+	if visible > 0 {
+		r.logTo = s.latest.Load()
+	}
 	if !r.limited {
 		return
 	}

@@ -19,7 +19,7 @@ const (
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
 	out = out[:len(wanted)]
 	if len(wanted) > fewSlots {
-		return r.SummarizeClasses(wanted, nil, len(wanted), window, scan.Buckets{}, need, out)
+		return r.SummarizeClasses(wanted, scan.Classes{Count: len(wanted)}, window, scan.Buckets{}, need, out)
 	}
 	r.wide = false
 	clear(out)

@@ -1,0 +1,152 @@
+package series
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/prefetch"
+)
+
+// The commonest window slides with the clock and runs to the present. A front page has all that such windows need while
+// they start within its own short window, which is the edge: the readings of the edge, and a cell for each slot's
+// later ones, as far as the log went. So a read looks up nothing else, and adds only what has been logged since.
+
+const (
+	// An edge is 1>>edgeShift of a step.
+	edgeShift = 3
+	// A front page is of use for seconds, and is built at the miss numbered frontPrice.
+	frontPrice = 4 * pagePrice
+)
+
+// front is the part of a page that only a front page has.
+type front struct {
+	// tile points into the tile, as a pageSet does. The cells have its readings, and so many of the log's.
+	tile   *uint32
+	logged int
+	// latest is at or after all their times.
+	latest     int64
+	edgeSlots  []Slot
+	edgePoints []point
+}
+
+func frontKey(from int64, shift uint8) pageKey {
+	length := max(int64(1)<<shift>>edgeShift, 1)
+	return pageKey{window: scan.Window{From: from & -length, To: from | (length - 1)}, width: frontPage}
+}
+
+// frontAt returns a front page whose edge holds a time, or nil.
+func (x *index) frontAt(from int64) *page {
+	for i := range x.fronts {
+		if p := x.fronts[i].Load(); p != nil && p.window.From <= from && from <= p.window.To {
+			return p
+		}
+	}
+	return nil
+}
+
+// offerFront puts a page in the place of the one that it follows, or else of the one that has been idle longer. It needs x.mu.
+func (x *index) offerFront(p *page) {
+	place := 0
+	switch first, second := x.fronts[0].Load(), x.fronts[1].Load(); {
+	case first == nil || first.window == p.window:
+	case second == nil || second.window == p.window || second.window.To+1 == p.window.From:
+		place = 1
+	case first.window.To+1 != p.window.From && second.used.Load() < first.used.Load():
+		place = 1
+	}
+	x.fronts[place].Store(p)
+}
+
+// frontFor returns a front page that can answer a read, or nil.
+func (r *Reader) frontFor(window scan.Window, need scan.Need) *page {
+	own := r.column.index.Load()
+	if own == nil || r.limited {
+		return nil
+	}
+	p := own.frontAt(window.From)
+	if pages := own.pages.Load(); p == nil && pages != nil && own.fronts[len(own.fronts)-1].Load() != nil {
+		// Windows of many lengths slide at once.
+		p = pages.find(frontKey(window.From, pages.shift))
+	}
+	if p == nil || len(r.tile.starts) == 0 || p.tile != &r.tile.starts[0] || p.logged > len(r.log.slots) || p.latest > window.To || need&^p.cells.Keeps() != 0 {
+		return nil
+	}
+	if tick := r.caches.Indexes.tick.Load(); p.used.Load() != tick {
+		p.used.Store(tick)
+	}
+	return p
+}
+
+func (p *page) prefetchFront(s Snapshot, need scan.Need) {
+	p.cells.Prefetch(0, slots, need)
+	prefetch.Slice(p.edgeSlots)
+	prefetch.Slice(p.edgePoints)
+	if p.logged < s.filled {
+		end := min(s.filled, p.logged+logStride)
+		prefetch.Slice(s.log.slots[p.logged:end])
+		prefetch.Slice(s.log.points[p.logged:end])
+	}
+}
+
+// addFront adds all the readings in a window.
+func (r *Reader) addFront(f *frame, p *page, window scan.Window) {
+	f.cells.AddCells(0, &p.cells, f.members)
+	first, _ := slices.BinarySearchFunc(p.edgePoints, window.From, func(p point, from int64) int { return cmp.Compare(p.time, from) })
+	r.addPoints(f, p.edgeSlots[first:], p.edgePoints[first:], window)
+	r.addEntries(f, p.logged, len(r.log.slots), window)
+}
+
+// missFront follows a read of a window that no front page could answer, and builds one if that is in demand.
+func (r *Reader) missFront(window scan.Window, need scan.Need) {
+	c, t := &r.coverer, r.tile
+	key, latest := frontKey(window.From, c.shift), max(t.newest, r.logTo)
+	if !c.open || c.builds == 0 || need&^needEnds == 0 || window.From < -farthest || latest > min(window.To, farthest) || key.window.To >= latest {
+		return
+	}
+	if _, due := r.caches.Indexes.noteMiss(key.hash()^c.seed, 2, frontPrice, true); !due || !r.holdsFrom(key.window.From) {
+		return
+	}
+	if c.pages != nil {
+		// The queries that read the page before this one will read this one too.
+		need |= c.pages.keeps(key) | c.pages.keeps(frontKey(key.window.From-1, c.shift))
+	}
+	p := &page{pageKey: key, front: front{tile: &t.starts[0], logged: len(r.log.slots), latest: latest}}
+	if r.buildFront(p, keptFor(need)) {
+		r.caches.Indexes.add(r.column, t, p)
+	}
+}
+
+func (r *Reader) buildFront(p *page, need scan.Need) (built bool) {
+	b, c := &r.builder, &r.coverer
+	if !r.decodeAll(p.window, mostStepReadings) {
+		return false
+	}
+	for i, reading := range r.log.points {
+		if reading.time >= p.window.From && reading.time <= p.window.To {
+			b.slots, b.times, b.values = append(b.slots, r.log.slots[i]), append(b.times, reading.time), append(b.values, reading.value)
+		}
+	}
+	order := make([]int, len(b.slots))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(b.times[i], b.times[j]) })
+	p.edgeSlots, p.edgePoints = make([]Slot, len(order)), make([]point, len(order))
+	for at, i := range order {
+		p.edgeSlots[at], p.edgePoints[at] = b.slots[i], point{b.times[i], b.values[i]}
+	}
+
+	count, later := len(r.tile.archived), scan.Window{From: p.window.To + 1, To: math.MaxInt64}
+	if len(r.log.slots) > 0 {
+		count = max(count, int(slices.Max(r.log.slots))+1)
+	}
+	var f frame
+	f.setClasses(r.firstSlots(count), nil, count)
+	f.start(&p.cells, count, scan.Buckets{}, need)
+	c.close()
+	r.openIndex(count)
+	r.addEntries(&f, 0, len(r.log.slots), scan.Window{From: later.From, To: p.latest})
+	return r.addTile(&f, later) == nil
+}
