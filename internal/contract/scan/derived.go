@@ -1,10 +1,6 @@
 package scan
 
-import (
-	"unique"
-
-	"shoal/internal/values/catalog"
-)
+import "shoal/internal/values/catalog"
 
 // DerivingBatch is a Batch that keeps what queries compute from a table's rows, for as long as
 // those rows stay the same. A Batch need not be one.
@@ -27,7 +23,7 @@ type DerivedValue interface {
 type DerivedKey struct {
 	// Plan is a pointer that stands for the computation, and Args is all else that it depends on.
 	Plan any
-	Args unique.Handle[string]
+	Args string
 	// Hash is of both.
 	Hash uint32
 }

@@ -123,6 +123,8 @@ func (d *definition) withGrid(gridOf gridFunc) *definition {
 	return d
 }
 
+//
+//go:noinline
 func gridKernel(gridOf gridFunc) vectorFunc {
 	return func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		constants := env.row[:0]

@@ -35,6 +35,9 @@ func (d *definition) quickly(k kernel) *definition {
 	return d.first(k)
 }
 
+// The compiler inlines nothing into a closure whose maker it has inlined, so such makers are kept apart.
+//
+//go:noinline
 func applying(op simd.Operator) kernel {
 	return func(args []*types.Vector, out *types.Vector) bool {
 		as, bs, results := args[0].Floats, args[1].Floats, out.Floats
@@ -78,11 +81,22 @@ func smallPowers(args []*types.Vector, out *types.Vector) bool {
 
 func logarithms(args []*types.Vector, out *types.Vector) bool {
 	xs := args[0].Floats
-	if least, _, ordinary := simd.Extremes(xs); !ordinary || least < leastNormal || len(xs) == 1 {
+	if least, most, ordinary := simd.Extremes(xs); !ordinary || least < leastNormal || most > math.MaxFloat64 || len(xs) == 1 {
 		return false
 	}
-	for i := range out.Floats {
-		out.Floats[i] = math.Log(xs[i])
+	simd.Log(out.Floats, xs)
+	return true
+}
+
+func commonLogarithms(args []*types.Vector, out *types.Vector) bool {
+	if !logarithms(args, out) {
+		return false
+	}
+	simd.Apply(simd.Divide, out.Floats, out.Floats, []float64{math.Ln10})
+	for i, logarithm := range out.Floats {
+		if math.Abs(logarithm-math.RoundToEven(logarithm)) < 1e-9 {
+			out.Floats[i], _ = log10(args[0].Floats[i])
+		}
 	}
 	return true
 }
@@ -119,6 +133,7 @@ func intsToFloats(args []*types.Vector, out *types.Vector) bool {
 	return len(args[0].Ints) > 1
 }
 
+//go:noinline
 func floatsToInts(t types.Type) kernel {
 	return func(args []*types.Vector, out *types.Vector) bool {
 		// Adding this much rounds to even, and leaves the integer in the last bits.
@@ -139,6 +154,8 @@ func floatsToInts(t types.Type) kernel {
 }
 
 // addingSmallNumerics adds or subtracts numerics that each have one scale, and few digits.
+//
+//go:noinline
 func addingSmallNumerics(sign int64) kernel {
 	return func(args []*types.Vector, out *types.Vector) bool {
 		const largest, mostShift = 1 << 61, 9

@@ -109,7 +109,7 @@ func powerFunctions() []*definition {
 		pure1("cbrt(float8) float8", math.Cbrt), pure1("||/(float8) float8", math.Cbrt),
 	}
 	for _, name := range []string{"log", "log10"} {
-		all = append(all, try1(name+"(float8) float8", log10),
+		all = append(all, try1(name+"(float8) float8", log10).first(commonLogarithms),
 			try1(name+"(numeric) numeric", func(d types.Decimal) (types.Decimal, error) { return d.Log(whole(10)) }))
 	}
 	for _, name := range []string{"power", "pow", "^"} {
@@ -124,17 +124,22 @@ func powerFunctions() []*definition {
 	return all
 }
 
-// leastNormal is the smallest float with all its digits. On amd64, math.Log takes any below it for about that.
+// leastNormal is the smallest float with all its digits.
 const leastNormal = 0x1p-1022
 
 func ln(x float64) float64 {
-	if x > 0 && x < leastNormal {
-		return math.Log(x*0x1p52) - 52*math.Ln2
+	switch {
+	case !(x > 0 && x <= math.MaxFloat64):
+		return math.Log(x)
+	case x < leastNormal:
+		return ln(x*0x1p52) - 52*math.Ln2
 	}
-	return math.Log(x)
+	one := [1]float64{x}
+	simd.Log(one[:], one[:])
+	return one[0]
 }
 
-// power is math.Pow, which calls math.Log for the fraction of an exponent.
+// power is math.Pow, which calls math.Log for the fraction of an exponent. On amd64, that takes any base below leastNormal for about that.
 func power(base, exponent float64) float64 {
 	if base > 0 && base < leastNormal && exponent != math.Trunc(exponent) {
 		return math.Pow(base*0x1p64, exponent) * math.Pow(0x1p-64, exponent)
@@ -142,13 +147,10 @@ func power(base, exponent float64) float64 {
 	return math.Pow(base, exponent)
 }
 
-// log10 is exact for powers of ten, which math.Log10 is not.
+// log10 is exact for powers of ten, which the quotient is not.
 func log10(x float64) (float64, error) {
-	logarithm := math.Log10(x)
-	if x < leastNormal {
-		return ln(x) / math.Ln10, types.CheckLogarithm(x)
-	}
-	if nearest := math.Round(logarithm); !math.IsInf(x, 0) && math.Pow10(int(nearest)) == x {
+	logarithm := ln(x) / math.Ln10
+	if nearest := math.Round(logarithm); x >= leastNormal && !math.IsInf(x, 0) && math.Pow10(int(nearest)) == x {
 		logarithm = nearest
 	}
 	return logarithm, types.CheckLogarithm(x)

@@ -82,6 +82,8 @@ func subtractTimestamps(args []*types.Vector, out *types.Vector) bool {
 }
 
 // shiftingTimestamps adds or subtracts one interval that has no days or months.
+//
+//go:noinline
 func shiftingTimestamps(sign int64) kernel {
 	return func(args []*types.Vector, out *types.Vector) bool {
 		times, d := args[0].Ints, args[1].Values[0].Interval()

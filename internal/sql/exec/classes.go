@@ -2,7 +2,6 @@ package exec
 
 import (
 	"slices"
-	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
@@ -22,7 +21,8 @@ type batchClasses struct {
 	firsts []int32
 	// keys is the same for equal classes of any two batches. It is empty if each device is a class by itself, since
 	// some have several rows, or rows with numerics or floats, which can be equal and yet look different.
-	keys []unique.Handle[string]
+	keys       []string
+	packedKeys string
 }
 
 // classifier finds a batch's classes.
@@ -34,7 +34,8 @@ type classifier struct {
 	// tables gives each join's equal rows equal numbers.
 	tables     []*column.Table
 	renumbered []uint8
-	key        []byte
+	keys       []byte
+	keyEnds    []int
 }
 
 // classesOf returns the classes of the current devices.
@@ -46,8 +47,16 @@ func (c *classifier) classesOf(r *replica) *batchClasses {
 	kept := &c.joins[len(c.joins)-1].devices.side.classes
 	classes := kept.Load()
 	if classes == nil || !slices.EqualFunc(classes.sides, c.joins, func(side *builtSide, j *join) bool { return side == j.devices.side }) {
-		classes = &batchClasses{sides: plan.Map(c.joins, func(j *join) *builtSide { return j.devices.side })}
-		c.classify(classes, r.all)
+		own := &c.own
+		c.classify(own, r.all)
+		classes = &batchClasses{
+			sides:   plan.Map(c.joins, func(j *join) *builtSide { return j.devices.side }),
+			Classes: scan.Classes{Devices: r.all, Of: slices.Clone(own.Of), Count: own.Count},
+			firsts:  slices.Clone(own.firsts), keys: slices.Clone(own.keys), packedKeys: own.packedKeys,
+		}
+		if len(own.Devices) < len(r.all) {
+			classes.Devices = slices.Clone(own.Devices)
+		}
 		kept.Store(classes)
 	}
 	return classes
@@ -73,8 +82,14 @@ func (c *classifier) classify(out *batchClasses, devices []int32) {
 			c.divide(out, j, c.number(i, j))
 		}
 	}
+	c.keys, c.keyEnds = c.keys[:0], append(c.keyEnds[:0], 0)
 	for _, device := range out.firsts {
-		out.keys = append(out.keys, c.keyOf(device))
+		c.appendKey(device)
+		c.keyEnds = append(c.keyEnds, len(c.keys))
+	}
+	out.packedKeys, out.keys = string(c.keys), column.Resized(out.keys, out.Count)
+	for class := range out.keys {
+		out.keys[class] = out.packedKeys[c.keyEnds[class]:c.keyEnds[class+1]]
 	}
 }
 
@@ -122,21 +137,14 @@ func (c *classifier) divide(out *batchClasses, j *join, numbers []int32) {
 	out.Count = len(out.firsts)
 }
 
-var noKey = unique.Make("")
-
-func (c *classifier) keyOf(device int32) unique.Handle[string] {
-	if len(c.joins) == 0 {
-		return noKey
-	}
-	c.key = c.key[:0]
+func (c *classifier) appendKey(device int32) {
 	for _, j := range c.joins {
 		row := j.heads[device]
-		c.key = append(c.key, byte(truth(row != none)))
+		c.keys = append(c.keys, byte(truth(row != none)))
 		for i := 0; i < len(j.stored.vectors) && row != none; i++ {
-			c.key = types.AppendValue(c.key, j.stored.vectors[i].Get(int(row)))
+			c.keys = types.AppendValue(c.keys, j.stored.vectors[i].Get(int(row)))
 		}
 	}
-	return unique.Make(string(c.key))
 }
 
 // narrow returns the classes of some of all's devices.

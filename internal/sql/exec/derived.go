@@ -82,6 +82,7 @@ func (s *builtSide) Prefetch() {
 			prefetch.Slice(classes.Devices)
 			prefetch.Slice(classes.Of)
 			prefetch.Slice(classes.keys)
+			prefetch.Text(classes.packedKeys)
 		}
 		return
 	}
@@ -138,8 +139,8 @@ func (s *sharedSide) source(x *execution) scan.DerivingBatch {
 		for _, index := range s.params {
 			s.encoded = types.AppendValue(s.encoded, x.params[index])
 		}
-		if s.key.Plan == nil || s.key.Args.Value() != string(s.encoded) {
-			s.key = scan.DerivedKey{Plan: s.node, Args: unique.Make(string(s.encoded))}
+		if s.key.Plan == nil || s.key.Args != string(s.encoded) {
+			s.key = scan.DerivedKey{Plan: s.node, Args: string(s.encoded)}
 			s.key.Hash = uint32(maphash.Comparable(sideSeed, s.key))
 		}
 	}

@@ -3,7 +3,6 @@ package exec
 import (
 	"math"
 	"slices"
-	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
@@ -51,7 +50,7 @@ const (
 
 // lineClass is one sensor of the devices of a class.
 type lineClass struct {
-	key    unique.Handle[string]
+	key    string
 	sensor int32
 }
 

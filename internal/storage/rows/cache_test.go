@@ -2,7 +2,6 @@ package rows
 
 import (
 	"testing"
-	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
@@ -69,7 +68,7 @@ func (someValue) Prefetch() {}
 func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
 	budget, cache, table := Budget{limitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
 	budget.Put(cache, table, 0)
-	key, before := scan.DerivedKey{Plan: t, Args: unique.Make("open"), Hash: 7}, budget.usedBytes
+	key, before := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.usedBytes
 	if _, wanted := table.Derived(key); wanted {
 		t.Error("a key is wanted at first sight")
 	}
@@ -80,7 +79,7 @@ func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
 	if value, _ := table.Derived(key); value != (someValue{}) || budget.usedBytes != before+1000 {
 		t.Errorf("got %v, at a charge of %d", value, budget.usedBytes-before)
 	}
-	if value, _ := table.Derived(scan.DerivedKey{Plan: t, Args: unique.Make("closed"), Hash: 7}); value != nil {
+	if value, _ := table.Derived(scan.DerivedKey{Plan: t, Args: "closed", Hash: 7}); value != nil {
 		t.Errorf("another key with the same hash found %v", value)
 	}
 }

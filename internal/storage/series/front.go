@@ -1,8 +1,8 @@
 package series
 
 import (
-	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -14,8 +14,8 @@ import (
 // later ones, as far as the log went. So a read looks up nothing else, and adds only what has been logged since.
 
 const (
-	// An edge is 1>>edgeShift of a step.
-	edgeShift = 3
+	// An edge is a step shifted right by edgeShift.
+	edgeShift, edgeBins = 3, 8
 	// A front page is of use for seconds, and is built at the miss numbered frontPrice.
 	frontPrice = 4 * pagePrice
 )
@@ -26,7 +26,9 @@ type front struct {
 	tile   *uint32
 	logged int
 	// latest is at or after all their times.
-	latest     int64
+	latest int64
+	// The edge's readings are in bins by time, and edgeStarts holds where each starts.
+	edgeStarts [edgeBins + 1]uint16
 	edgeSlots  []Slot
 	edgePoints []point
 }
@@ -79,10 +81,18 @@ func (r *Reader) frontFor(window scan.Window, need scan.Need) *page {
 	return p
 }
 
-func (p *page) prefetchFront(s Snapshot, need scan.Need) {
+// edgeBefore returns a position in the edge before which all readings are earlier than a time in it.
+func (p *page) edgeBefore(time int64) int { return int(p.edgeStarts[p.edgeBin(time)]) }
+
+func (p *page) edgeBin(time int64) int64 {
+	return (time - p.window.From) * edgeBins >> bits.Len64(uint64(p.window.To-p.window.From))
+}
+
+func (p *page) prefetchFront(s Snapshot, from int64, need scan.Need) {
 	p.cells.Prefetch(0, slots, need)
-	prefetch.Slice(p.edgeSlots)
-	prefetch.Slice(p.edgePoints)
+	first := p.edgeBefore(from)
+	prefetch.Slice(p.edgeSlots[first:])
+	prefetch.Slice(p.edgePoints[first:])
 	if p.logged < s.filled {
 		end := min(s.filled, p.logged+logStride)
 		prefetch.Slice(s.log.slots[p.logged:end])
@@ -93,7 +103,7 @@ func (p *page) prefetchFront(s Snapshot, need scan.Need) {
 // addFront adds all the readings in a window.
 func (r *Reader) addFront(f *frame, p *page, window scan.Window) {
 	f.cells.AddCells(0, &p.cells, f.members)
-	first, _ := slices.BinarySearchFunc(p.edgePoints, window.From, func(p point, from int64) int { return cmp.Compare(p.time, from) })
+	first := p.edgeBefore(window.From)
 	r.addPoints(f, p.edgeSlots[first:], p.edgePoints[first:], window)
 	r.addEntries(f, p.logged, len(r.log.slots), window)
 }
@@ -128,14 +138,21 @@ func (r *Reader) buildFront(p *page, need scan.Need) (built bool) {
 			b.slots, b.times, b.values = append(b.slots, r.log.slots[i]), append(b.times, reading.time), append(b.values, reading.value)
 		}
 	}
-	order := make([]int, len(b.slots))
-	for i := range order {
-		order[i] = i
+	if len(b.slots) > math.MaxUint16 {
+		return false
 	}
-	slices.SortFunc(order, func(i, j int) int { return cmp.Compare(b.times[i], b.times[j]) })
-	p.edgeSlots, p.edgePoints = make([]Slot, len(order)), make([]point, len(order))
-	for at, i := range order {
-		p.edgeSlots[at], p.edgePoints[at] = b.slots[i], point{b.times[i], b.values[i]}
+	for _, time := range b.times {
+		p.edgeStarts[p.edgeBin(time)]++
+	}
+	for bin := range edgeBins {
+		p.edgeStarts[bin+1] += p.edgeStarts[bin]
+	}
+	// Each bin is filled from its end, which leaves edgeStarts as it should be.
+	p.edgeSlots, p.edgePoints = make([]Slot, len(b.slots)), make([]point, len(b.slots))
+	for i, time := range b.times {
+		at := &p.edgeStarts[p.edgeBin(time)]
+		*at--
+		p.edgeSlots[*at], p.edgePoints[*at] = b.slots[i], point{time, b.values[i]}
 	}
 
 	count, later := len(r.tile.archived), scan.Window{From: p.window.To + 1, To: math.MaxInt64}

@@ -30,7 +30,7 @@ func PrefetchForRead(columns []*Column, from int64, need scan.Need) {
 			continue
 		}
 		if p := own.frontAt(from); p != nil {
-			p.prefetchFront(c.Snapshot(), need)
+			p.prefetchFront(c.Snapshot(), from, need)
 		} else if pages := own.pages.Load(); pages != nil {
 			prefetch.Slice(pages.table[:min(len(pages.table), mostPrefetchedBytes/8)])
 		}

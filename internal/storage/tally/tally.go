@@ -277,7 +277,7 @@ func (t *Table) AddRun(base int, from *Table, first, end int) {
 
 // Prefetch starts to load what a table with the given need takes of the cells from first up to end.
 func (t *Table) Prefetch(first, end int, need scan.Need) {
-	end = min(end, len(t.totals))
+	end, need = min(end, len(t.totals)), need&t.Keeps()
 	if first >= end {
 		return
 	}

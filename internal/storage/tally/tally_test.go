@@ -59,3 +59,12 @@ func TestLargeNearlyEqualValuesKeepTheirDigits(t *testing.T) {
 		t.Errorf("the spread is %v, and %v without the offset", got, want)
 	}
 }
+
+func TestPrefetchingMoreThanATableKeepsDoesNothing(t *testing.T) {
+	var table Table
+	table.Reset(3, scan.NeedSum)
+	table.Prefetch(0, 128, ^scan.Need(0))
+	if table.Keeps() != scan.NeedCount|scan.NeedSum {
+		t.Errorf("the table keeps %b", table.Keeps())
+	}
+}

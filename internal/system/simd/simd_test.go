@@ -46,6 +46,11 @@ func everything(seed uint64) (results []string) {
 		note("CompareInts", true, flags, dst, Count(flags), Positions(make([]int32, n), flags), RunLength(flags))
 	}
 	note("Between", Between(flags, a, -1, 2.5), flags, HasSubnormal(a))
+	for i := range dst {
+		dst[i] = math.Exp(random.NormFloat64() * math.Pow(3, float64(random.IntN(5))))
+	}
+	Log(dst, dst)
+	note("Log", true, dst)
 	sum, lost := Sum(a)
 	least, most, ordinary := Extremes(a)
 	note("Extremes", ordinary, least+0, most+0)
@@ -87,6 +92,20 @@ func TestStringsAreInOneRunIfTheyShareMemory(t *testing.T) {
 	for n := 1; n < 12; n++ {
 		if got := RunLength(append(slices.Repeat([]string{name}, n), name[:3], name[:3])); got != n {
 			t.Errorf("got %d, want %d", got, n)
+		}
+	}
+}
+
+func TestLogIsWithinItsLastPlace(t *testing.T) {
+	random, xs := rand.New(rand.NewPCG(1, 1)), []float64{1, math.E, 0x1p-1022, math.MaxFloat64}
+	for range 50_000 {
+		xs = append(xs, 0.5+random.Float64(), math.Exp(1400*random.Float64()-700))
+	}
+	logs := make([]float64, len(xs))
+	Log(logs, xs)
+	for i, got := range logs {
+		if want := math.Log(xs[i]); got != want && (i < 2 || math.Nextafter(got, want) != want) {
+			t.Errorf("the logarithm of %v is %v, not %v", xs[i], want, got)
 		}
 	}
 }

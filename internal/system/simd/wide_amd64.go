@@ -55,3 +55,6 @@ func betweenWide(flags *int64, n int, values *float64, low, high float64) bool
 
 //go:noescape
 func allNormalWide(values *float64, n int) bool
+
+//go:noescape
+func logWide(dst *float64, n int, xs *float64, series *[10]float64, high, low float64)

@@ -459,6 +459,66 @@ loop:
 	VZEROUPPER
 	RET
 
+#define TERM(i) \
+	VBROADCASTSD (8*i)(BX), Y5 \
+	VADDPD       Y5, Y4, Y4 \
+	VMULPD       Y3, Y4, Y4
+
+// There is no signed shift of 64 bits, so the exponent is found with a bias of 1023, which the bits of 1 have.
+TEXT ·logWide(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         n+8(FP), CX
+	MOVQ         xs+16(FP), SI
+	MOVQ         $32, R8
+	MOVQ         series+24(FP), BX
+	VBROADCASTSD high+32(FP), Y8
+	VBROADCASTSD low+40(FP), Y9
+	BROADCAST($0x3ff0000000000000, X10, Y10)
+	BROADCAST($(0x3ff0000000000000-const_rootHalfBits), X11, Y11)
+	BROADCAST($0x4330000000000000, X12, Y12)
+	BROADCAST($(0x4330000000000000+1023), X13, Y13)
+	BROADCAST($0x3fe0000000000000, X14, Y14)
+	VADDPD       Y10, Y10, Y15
+
+loop:
+	VMOVDQU (SI), Y1
+	VPADDQ  Y11, Y1, Y0
+	VPSRLQ  $52, Y0, Y0
+	VPSLLQ  $52, Y0, Y2
+	VPSUBQ  Y2, Y1, Y1
+	VPADDQ  Y10, Y1, Y1
+	VPOR    Y12, Y0, Y0
+	VSUBPD  Y13, Y0, Y0 // k
+	VSUBPD  Y10, Y1, Y1 // f
+	VADDPD  Y15, Y1, Y2
+	VDIVPD  Y2, Y1, Y2  // s
+	VMULPD  Y2, Y2, Y3
+	VXORPD  Y4, Y4, Y4
+	TERM(0)
+	TERM(1)
+	TERM(2)
+	TERM(3)
+	TERM(4)
+	TERM(5)
+	TERM(6)
+	TERM(7)
+	TERM(8)
+	TERM(9)
+	VMULPD  Y14, Y1, Y3
+	VMULPD  Y1, Y3, Y3  // half the square
+	VADDPD  Y4, Y3, Y4
+	VMULPD  Y2, Y4, Y4
+	VMULPD  Y9, Y0, Y5
+	VADDPD  Y5, Y4, Y4
+	VSUBPD  Y4, Y3, Y4
+	VSUBPD  Y4, Y1, Y4
+	VMULPD  Y8, Y0, Y0
+	VADDPD  Y4, Y0, Y0
+	VMOVUPD Y0, (DI)
+	NEXT(loop)
+	VZEROUPPER
+	RET
+
 TEXT ·unpackWide(SB), NOSPLIT, $128-72
 
 // Eight numbers take width bytes, so in each step they start at the same offsets and bits. PLACE takes one

@@ -63,3 +63,7 @@ func betweenWide(flags *int64, n int, values *float64, low, high float64) bool {
 func allNormalWide(values *float64, n int) bool {
 	panic(unreachable)
 }
+
+func logWide(dst *float64, n int, xs *float64, series *[10]float64, high, low float64) {
+	panic(unreachable)
+}

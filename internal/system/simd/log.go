@@ -1,0 +1,35 @@
+package simd
+
+import "math"
+
+// With x = 2^k * (1 + f) and s = f / (2 + f), the logarithm is k ln 2 + 2 atanh(s). The fraction 1 + f lies within a
+// factor of the root of two from 1, so ten terms of that series are enough. ln2High has so few bits that its product
+// with k is exact, and f is added last, so the result is within one unit in the last place.
+const (
+	rootHalfBits = 0x3fe6a09e667f3bcd
+	ln2High      = 0x1.62e42ffp-1
+	ln2Low       = math.Ln2 - ln2High
+)
+
+// logSeries holds the coefficients from the highest power down.
+var logSeries = [10]float64{2. / 21, 2. / 19, 2. / 17, 2. / 15, 2. / 13, 2. / 11, 2. / 9, 2. / 7, 2. / 5, 2. / 3}
+
+// Log sets dst[i] to the natural logarithm of xs[i], which must be finite, positive and not subnormal.
+func Log(dst, xs []float64) {
+	done, xs := wide(len(dst)), xs[:len(dst)]
+	if done > 0 {
+		logWide(&dst[0], done, &xs[0], &logSeries, ln2High, ln2Low)
+	}
+	for i := done; i < len(dst); i++ {
+		bits := int64(math.Float64bits(xs[i]))
+		exponent := (bits - rootHalfBits) >> 52
+		k, f := float64(exponent), math.Float64frombits(uint64(bits-exponent<<52))-1
+		s, series := f/(2+f), 0.0
+		// The conversions keep a compiler from fusing a product with its sum.
+		for _, coefficient := range &logSeries {
+			series = float64((series + coefficient) * float64(s*s))
+		}
+		halfSquare := float64(0.5 * f * f)
+		dst[i] = float64(k*ln2High) + (f - (halfSquare - (float64(s*(halfSquare+series)) + float64(k*ln2Low))))
+	}
+}
