@@ -34,7 +34,7 @@ func loadFastSensors(b *testing.B, c *sqltest.Cluster, devices int) string {
 			readings[i] = backend.Reading{Device: keys.Device("p", "l", name), Table: table, Sensor: "s", Time: at.UnixMicro(), Value: value}
 			fmt.Fprintf(&csv, "%s,%s,%g\n", name, types.Format(types.Timestamptz, types.NewTimestamp(at.UnixMicro()), nil), value)
 		}
-		if _, err := c.WriteReadings(b.Context(), readings); err != nil {
+		if _, err := c.WriteReadings(b.Context(), readings, backend.WriteOptions{}); err != nil {
 			b.Fatal(err)
 		}
 	}
