@@ -111,6 +111,10 @@ func (s *story) ofRows(ctx context.Context) {
 	s.run(ctx, "SELECT * FROM @_sum", noSuchTable)
 	s.run(ctx, create, noRows)
 	s.run(ctx, "SELECT * FROM @", noRows)
+	s.run(ctx, insert+"; ALTER TABLE @ ADD n bigint DEFAULT 2, ADD spare text", noRows)
+	s.run(ctx, "ALTER TABLE @ RENAME TO @_old; CREATE TABLE @ AS SELECT n + 1 AS n, spare FROM @_old; DROP TABLE @_old", noRows)
+	s.run(ctx, "ALTER TABLE @ DROP spare; ALTER TABLE @ RENAME n TO m", noRows)
+	s.run(ctx, "SELECT * FROM @ WHERE m = 3", "[[3] [3] [3]]")
 	s.run(ctx, "DROP TABLE @", noRows)
 }
 
