@@ -31,10 +31,11 @@ node() { jq -r ".nodes[] | select(.id == $1) | .$2" "$cluster_dir/cluster.json";
 
 sql() { psql -qAt "$(node 1 sql_url)" -c "$1"; }
 
-# restart_node ID FLAGS... returns once a node that had ended serves again. $! is its process.
+# restart_node ID FLAGS... returns once a node that had ended serves again. $! is its process. PROGRAM replaces its program.
 restart_node() {
 	local argv url
 	mapfile -t argv < <(node "$1" 'argv[]')
+	argv[0]=${PROGRAM:-${argv[0]}}
 	url=$(node "$1" http_url)/ready
 	"${argv[@]}" "${@:2}" &>>"$(node "$1" log)" &
 	until curl -sf -o /dev/null "$url"; do kill -0 $! && sleep 0.1; done
