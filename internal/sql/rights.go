@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -22,6 +23,9 @@ import (
 
 // authorize checks the session's rights in the newest catalog at hand.
 func (x *execution) authorize(needed catalog.Role) error {
+	if needed.Writes() {
+		cpu.StepAside(x.ctx)
+	}
 	s, newest := x.session, x.session.newestCatalog()
 	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
 		newest = c

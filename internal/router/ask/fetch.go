@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/tiling"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -171,6 +172,7 @@ func (e *fetch) run(ctx context.Context, work job, kind waits.Kind) error {
 func (e *fetch) wait(ctx context.Context, until time.Duration) {
 	began := e.asker.now()
 	e.quietSince = cmp.Or(e.quietSince, began)
+	cpu.StepAside(ctx)
 	e.inbox().signal.Wait(ctx, until-began)
 	ended := e.asker.now()
 	charged := max(min(ended, until)-max(began, e.quietSince+deadline.PromptAnswer), 0)

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/lobby"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
@@ -42,6 +43,7 @@ type connection struct {
 	// raw is the TCP socket, and socket is it or the TLS stream over it.
 	raw    *poller.Conn
 	socket net.Conn
+	resume func()
 	in     input
 	peeked pgproto3.FrontendMessage
 	out    []byte
@@ -55,9 +57,9 @@ type connection struct {
 
 	session *sql.Session
 	// statement is the context of every statement until one is cancelled.
-	statement context.Context
-	simple    resultSink
-	portals   map[string]*portal
+	statement, base context.Context
+	simple          resultSink
+	portals         map[string]*portal
 	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
 	portalMemory memory.Reservation
 	unopened     *portal
@@ -80,13 +82,15 @@ type connection struct {
 func newConnection(server *Server, socket *poller.Conn) *connection {
 	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
 	rand.Read(c.cancelKey[:])
-	c.statement, c.cancel = context.WithCancelCause(context.Background())
-	c.simple.connection = c
+	c.base = cpu.InLine(context.Background(), socket)
+	c.statement, c.cancel = context.WithCancelCause(c.base)
+	c.simple.connection, c.resume = c, c.serve
 	return c
 }
 
+// serve handles messages until the connection rests or ends. It is called again at the next input.
 func (c *connection) serve() {
-	defer c.raw.Close()
+	rests := false
 	defer func() {
 		// A bug that one statement reaches must not take the node's replicas down.
 		if cause := recover(); cause != nil {
@@ -94,13 +98,31 @@ func (c *connection) serve() {
 			c.out = c.out[:0]
 			c.sayFarewell(sqlstate.Errorf(sqlstate.Internal, "internal error: %v", cause))
 		}
+		if !rests {
+			c.raw.Close()
+			c.server.remove(c)
+		}
 	}()
-	defer c.endSession()
+	defer func() {
+		if !rests {
+			c.endSession()
+		}
+	}()
 
-	err := c.startUp()
+	var err error
+	if c.session == nil {
+		err = c.startUp()
+	}
 	for err == nil {
 		err = c.serveMessage()
 	}
+	if errors.Is(err, poller.ErrNoInput) {
+		if err = c.raw.Rest(c.resume); err == nil {
+			rests = true
+			return
+		}
+	}
+	c.raw.StepAside()
 	c.mu.Lock()
 	err = cmp.Or(c.terminated, err)
 	c.mu.Unlock()
@@ -120,6 +142,7 @@ func (c *connection) endSession() {
 // serveMessage handles one message. An error ends the connection, and io.EOF does
 // so silently.
 func (c *connection) serveMessage() error {
+	c.raw.MayRest = c.peeked == nil
 	message, err := c.receive()
 	if err != nil {
 		return err
@@ -234,7 +257,7 @@ func (c *connection) beginWork() error {
 	defer c.mu.Unlock()
 	c.idle = false
 	if c.statement.Err() != nil {
-		c.statement, c.cancel = context.WithCancelCause(context.Background())
+		c.statement, c.cancel = context.WithCancelCause(c.base)
 	}
 	return c.terminated
 }
@@ -265,7 +288,7 @@ func (c *connection) Read(into []byte) (int, error) {
 		defer c.session.TakeTurn(c.statement)()
 	}
 	n, err := c.socket.Read(into)
-	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
+	if prefetched := c.raw.TakeSnapshot(); c.session != nil && n > 0 {
 		c.session.Received(prefetched)
 		c.session.NoteInput(c.raw.InputTimes())
 	}
@@ -279,8 +302,8 @@ func (c *connection) receive() (pgproto3.FrontendMessage, error) {
 		return message, nil
 	}
 	message, err := c.nextMessage()
-	if err == nil {
-		return message, nil
+	if err == nil || errors.Is(err, poller.ErrNoInput) {
+		return message, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

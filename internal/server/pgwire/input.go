@@ -106,7 +106,7 @@ func (c *connection) nextStartup() (pgproto3.FrontendMessage, error) {
 // nextMessage returns a message that is valid until the next call, except for its strings.
 func (c *connection) nextMessage() (pgproto3.FrontendMessage, error) {
 	kind, err := c.next(1)
-	if err != nil {
+	if c.raw.MayRest = false; err != nil {
 		return nil, err
 	}
 	message := c.in.messageOf(kind[0])

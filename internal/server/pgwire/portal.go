@@ -135,7 +135,7 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 
 func (c *connection) startCoroutine(p *portal, run func(ctx context.Context, wait func(struct{}) bool) error) {
 	var ctx context.Context
-	ctx, p.cancel = context.WithCancelCause(context.Background())
+	ctx, p.cancel = context.WithCancelCause(c.base)
 	p.resume, p.abandon = iter.Pull(func(wait func(struct{}) bool) {
 		p.sink.atLimit = func(rows [][]types.Value) error {
 			// The first fetch from a batch is the one that has all of it to count.

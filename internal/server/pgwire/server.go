@@ -1,7 +1,7 @@
 // Package pgwire serves SQL sessions over the PostgreSQL protocol.
 //
-// Each connection has one goroutine, which reads messages, runs them and writes
-// the replies. Other goroutines touch a connection only to cancel its statement
+// One goroutine at a time reads a connection's messages, runs them and writes the
+// replies. An idle connection has none. Other goroutines touch a connection only to cancel its statement
 // or to end it. No statement runs before SCRAM has succeeded.
 package pgwire
 
@@ -110,13 +110,17 @@ func (s *Server) start(socket *poller.Conn, guest *lobby.Guest) {
 	}
 	c := newConnection(s, socket)
 	c.guest, s.connections[c] = guest, struct{}{}
-	s.running.Go(func() {
-		c.serve()
-		guest.Leave()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.connections, c)
-	})
+	s.running.Add(1)
+	go c.serve()
+}
+
+// remove follows a connection's end.
+func (s *Server) remove(c *connection) {
+	defer s.running.Done()
+	c.guest.Leave()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c)
 }
 
 // Connections returns the number of open connections.

@@ -1,10 +1,13 @@
 package poller
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,6 +21,8 @@ import (
 type Conn struct {
 	// Waiter, if set, is told when a call has to wait for the client.
 	Waiter Waiter
+	// MayRest has Read return ErrNoInput in place of waiting.
+	MayRest bool
 
 	intake        *Intake
 	fd            int32
@@ -27,6 +32,8 @@ type Conn struct {
 	// brimming says that the last read filled its buffer, so that more has probably arrived.
 	brimming bool
 	woken    chan struct{}
+	// runner is the one that has resumed the connection, until that rests or steps aside.
+	runner atomic.Pointer[runner]
 
 	// mu hands the fields below to the Intake while the connection waits, and keeps fd from
 	// being used once it is closed.
@@ -34,6 +41,11 @@ type Conn struct {
 	closed bool
 	// inputEnded says that this side has shut down reading, which the socket reports as a hang-up.
 	inputEnded bool
+	// onInput is set from Rest until it is called. arrived[taken:] is what was read meanwhile, and rested says that Read has yet to report that.
+	onInput func()
+	arrived []byte
+	taken   int
+	rested  bool
 	// into is nil while the wait is for room to write.
 	into     []byte
 	count    int
@@ -59,11 +71,23 @@ func (c *Conn) Read(into []byte) (int, error) {
 	if len(into) == 0 {
 		return 0, nil
 	}
+	if c.rested {
+		n := copy(into, c.arrived[c.taken:])
+		c.taken += n
+		if c.rested = c.taken < len(c.arrived); n > 0 {
+			return n, nil
+		} else if !errors.Is(c.err, syscall.EAGAIN) {
+			return 0, cmp.Or(c.err, io.EOF)
+		}
+	}
 	c.snapshot, c.batch, c.err = nil, nil, syscall.EAGAIN
 	if c.brimming {
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), into)
 	}
 	for errors.Is(c.err, syscall.EAGAIN) {
+		if c.MayRest {
+			return 0, ErrNoInput
+		}
 		if err := c.await(into); err != nil {
 			return 0, err
 		}
@@ -73,6 +97,36 @@ func (c *Conn) Read(into []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return c.count, c.err
+}
+
+// ErrNoInput is a timeout, which leaves a TLS stream over the connection usable.
+var ErrNoInput = os.ErrDeadlineExceeded
+
+// Rest follows ErrNoInput. Unless it fails, the caller gives the connection up, and some goroutine calls resume once Read has something to report.
+func (c *Conn) Rest(resume func()) error {
+	if c.Waiter != nil {
+		c.Waiter.BeginWait(true)
+	}
+	c.runner.Store(nil)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.onInput, c.into = resume, nil
+	return c.watchLocked(true)
+}
+
+func (c *Conn) resume() {
+	resume := c.onInput
+	if c.onInput = nil; c.Waiter != nil {
+		c.Waiter.EndWait()
+	}
+	resume()
+}
+
+// StepAside says that the connection is about to wait, or to work for long, so that others need not wait for it. Any goroutine may call it.
+func (c *Conn) StepAside() {
+	if c.runner.Load() != nil {
+		c.intake.runners.stepAside(c)
+	}
 }
 
 // TakeSnapshot returns, once, a snapshot that was asked for after everything that Read has
@@ -114,13 +168,10 @@ func (c *Conn) await(into []byte) error {
 		c.Waiter.BeginWait(into != nil)
 		defer c.Waiter.EndWait()
 	}
+	c.StepAside()
 	c.mu.Lock()
 	c.into = into
-	err := c.intake.watcher.watchOnce(c.fd, into != nil, c.watched)
-	if err == nil {
-		c.watched = true
-		c.intake.engaged.Add(-1)
-	}
+	err := c.watchLocked(into != nil)
 	c.mu.Unlock()
 	if err == nil {
 		<-c.woken
@@ -128,16 +179,30 @@ func (c *Conn) await(into []byte) error {
 	return err
 }
 
-// fill is the Intake's part of await.
+func (c *Conn) watchLocked(forInput bool) error {
+	err := c.intake.watcher.watchOnce(c.fd, forInput, c.watched)
+	if err == nil {
+		c.watched = true
+		c.intake.engaged.Add(-1)
+	}
+	return err
+}
+
+// fill is the Intake's part of await and Rest.
 func (c *Conn) fill(b *batch, late bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.intake.engaged.Add(1)
-	if c.into == nil {
+	switch scratch := c.intake.scratch[:]; {
+	case c.onInput != nil:
+		c.count, c.err = cpu.ReadNow(uintptr(c.fd), scratch)
+		c.arrived, c.taken, c.rested, c.brimming = append(c.arrived[:0], scratch[:c.count]...), 0, true, c.count == len(scratch)
+	case c.into != nil:
+		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
+	default:
 		return
 	}
 	c.batch, c.unread = b, 0
-	c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
 	if !late {
 		return
 	}

@@ -3,8 +3,8 @@
 //
 // A statement cannot run before a clock read that began after it arrived, and those are
 // paced. So nothing is gained by waking a thread when a request arrives. Once a beat, one
-// goroutine reads every connection that has input, asks for one snapshot, and wakes their
-// goroutines when the clock has answered.
+// goroutine reads every connection that has input, asks for one snapshot, and resumes them
+// when the clock has answered.
 //
 // A batch's snapshot is asked for after all its input was read, and while none of its
 // connections was running a statement.
@@ -14,6 +14,7 @@ package poller
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,9 @@ type Intake struct {
 	ended   chan struct{}
 	// engaged counts the connections that are not waiting for their clients.
 	engaged atomic.Int64
+	runners *runners
+	// scratch is what a resting connection is read into.
+	scratch [8 << 10]byte
 
 	mu sync.Mutex
 	// conns is keyed by descriptor.
@@ -57,7 +61,7 @@ func New(config Config) (*Intake, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Intake{config: config, watcher: watcher, ended: make(chan struct{}), conns: map[int32]*Conn{}}
+	in := &Intake{config: config, watcher: watcher, runners: newRunners(), ended: make(chan struct{}), conns: map[int32]*Conn{}}
 	go in.run()
 	return in, nil
 }
@@ -67,6 +71,7 @@ func (in *Intake) Close() {
 	in.watcher.stop()
 	<-in.ended
 	in.watcher.close()
+	in.runners.close()
 }
 
 // Adopt takes a socket away from Go's network poller. It closes socket, also if it fails.
@@ -88,20 +93,28 @@ func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
 
 // batch is the connections that one beat found ready.
 type batch struct {
-	conns    []*Conn
+	conns []*Conn
+	// hurried says that nearly all clients are waiting for answers.
+	hurried  bool
 	released atomic.Bool
 	// read is when they were read, and answered when they were released.
 	read, answered time.Time
 }
 
 // release wakes the connections, once.
-func (b *batch) release() {
-	if !b.released.Swap(true) {
-		b.answered = time.Now()
-		for _, c := range b.conns {
+func (in *Intake) release(b *batch) {
+	if b.released.Swap(true) {
+		return
+	}
+	b.answered = time.Now()
+	resting := slices.DeleteFunc(b.conns, func(c *Conn) bool {
+		waits := c.onInput == nil
+		if waits {
 			c.woken <- struct{}{}
 		}
-	}
+		return waits
+	})
+	in.runners.add(resting, b.hurried)
 }
 
 func (in *Intake) run() {
@@ -116,14 +129,14 @@ func (in *Intake) run() {
 		now := time.Now()
 		next := in.take(ready, now, now.Sub(last) >= longGap)
 		last = now
-		hurry := tempo.note(now, next.conns, int(in.engaged.Load()))
+		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load()))
 		beat.Reset(in.config.Beat())
-		answered := in.start(next, hurry)
+		answered := in.start(next)
 		select {
 		case <-answered:
 		case <-beat.C:
 			// A statement waits for a slow clock by itself, so that it can be canceled.
-			next.release()
+			in.release(next)
 		}
 	}
 }
@@ -145,9 +158,10 @@ func (in *Intake) take(ready []int32, now time.Time, late bool) *batch {
 	return taken
 }
 
-// start asks for a batch's snapshot. If hurry is set, it returns a channel that is closed
+// start asks for a batch's snapshot. If that is hurried, it returns a channel that is closed
 // once the batch has been released.
-func (in *Intake) start(b *batch, hurry bool) (answered chan struct{}) {
+func (in *Intake) start(b *batch) (answered chan struct{}) {
+	hurry := b.hurried
 	if hurry {
 		answered = make(chan struct{})
 	}
@@ -160,7 +174,7 @@ func (in *Intake) start(b *batch, hurry bool) (answered chan struct{}) {
 		if steps.Add(1) < 2 {
 			return
 		}
-		b.release()
+		in.release(b)
 		if hurry {
 			close(answered)
 		}

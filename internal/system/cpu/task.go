@@ -206,6 +206,9 @@ func (t *Task) takeTurn(indivisible bool) {
 	if t.worked >= tiers[next].until {
 		next++
 	}
+	if t.worked >= turnLength || indivisible {
+		StepAside(t.Context)
+	}
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
 	now, length := t.scheduler.now(), turnLength
 	if next == background {
