@@ -11,7 +11,7 @@ func (rejection Rejection) Explain() string {
 	}
 	switch rejection.Reason {
 	case RejectedLate:
-		return "late: the sensor already has a newer reading"
+		return "late: the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and for old data use a backfill"
 	case RejectedConflict:
 		return "conflict: the sensor has another value at the same time"
 	case RejectedExpired:

@@ -26,6 +26,8 @@ const (
 	maxCommandsInFlight = 32
 	// overloadLimit is how long a write keeps trying a range that says it is overloaded.
 	overloadLimit = 250 * time.Millisecond
+	// repeatedHold is how long a command that is sent again is held at least. The others that its leader had come again within that.
+	repeatedHold = maxPause + 50*time.Millisecond
 )
 
 // Commands is what one write has to get logged, range by range.
@@ -60,6 +62,8 @@ type Write struct {
 	Repeats bool
 	// KeepsPlace means that the commands take places in their rows' queues.
 	KeepsPlace bool
+	// Hold is how long the leaders keep the commands, from the start of the job, so as to put them in order with others.
+	Hold time.Duration
 
 	// Highest is the highest stamp of the commands that were applied.
 	Highest topology.Stamp
@@ -68,6 +72,8 @@ type Write struct {
 	// forOther means that the write is another node's, and lastResult is the reply for that.
 	forOther   bool
 	lastResult []byte
+	// heldUntil is when Hold ends.
+	heldUntil time.Duration
 	// timedOut is when a leader last took a command and could not say what became of it.
 	timedOut time.Duration
 	// handedBack is when a leader last returned a command that it had held for long, because
@@ -89,6 +95,9 @@ func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	}
 	// A command that is sent to a dead node leaves its outcome unknown.
 	j.wary = j.hubs == nil
+	if j.Hold > 0 {
+		j.heldUntil = a.now() + j.Hold
+	}
 	err := j.run(ctx, j, waits.Commit)
 	j.Doubtful = j.Doubtful || len(j.calls) > 0
 	return err
@@ -98,11 +107,14 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 	now := j.asker.now()
 	inFlight := len(j.calls)
 	for _, c := range j.calls {
+		if j.Hold > 0 && j.hubs == nil {
+			j.watchVoters(c.spans[0].Start, now)
+		}
 		if c.stalled {
 			inFlight--
-		} else if !j.Large && now-c.sent >= deadline.ElectionTime {
+		} else if !j.Large && now-j.releaseOf(c.sent) >= deadline.ElectionTime {
 			// A leader may hold a command for longer than the request has left.
-			j.noteTrouble(c.spans[0], c.sent)
+			j.noteTrouble(c.spans[0], j.releaseOf(c.sent))
 		}
 	}
 	for _, span := range unasked {
@@ -118,7 +130,9 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 				return ErrSeveralRanges
 			}
 			node, note := j.chooseLeader(span.Start, entry, now), j.asker.ranges.of(entry.Range)
-			if node == 0 || !j.afford(span.Start, note, now) {
+			// All that a lost leader held must reach the next together, or those that wait for the budget would be late.
+			heldAgain := j.Hold > 0 && !j.refusedBusy && j.hubs == nil && now < j.heldUntil+repeatedHold
+			if node == 0 || !heldAgain && !j.afford(span.Start, note, now) {
 				j.stuck(within.Span, now)
 				span.Start = within.Span.End
 				continue
@@ -128,6 +142,24 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 		}
 	}
 	return nil
+}
+
+// watchVoters probes the quiet members of a range in which a command is held. Only a second of silence shows
+// that a majority is missing, and a request that began to listen after its hold would end before it knew.
+func (j *Write) watchVoters(key keys.Key, now time.Duration) {
+	a := j.asker
+	if entry, found := a.config.Directory.Lookup(key); found {
+		for _, member := range entry.Range.Replicas {
+			if node := member.Node; node != a.config.Node && !a.peers.heardAfter(node, now-deadline.ElectionTime) && a.peers.probeDue(node, now) {
+				a.probe(node, 0, now)
+			}
+		}
+	}
+}
+
+// releaseOf returns when a leader stops holding a command that is sent at some time.
+func (j *Write) releaseOf(sent time.Duration) time.Duration {
+	return max(j.heldUntil, sent+min(j.Hold, repeatedHold))
 }
 
 // chooseLeader returns the likeliest leader that is left in this round, or 0. A
@@ -156,6 +188,10 @@ func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *r
 	buffer := j.asker.sender.TakeBuffer()
 	defer j.asker.sender.ReturnBuffer(buffer)
 	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim, KeepsPlace: j.KeepsPlace}
+	if j.Hold > 0 {
+		now := j.asker.now()
+		request.Hold = j.releaseOf(now) - now
+	}
 	if j.hubs != nil {
 		request.Relay, request.Age, request.Long = true, j.deadline.AgeForRelay(), j.deadline.Long()
 		request.Large, request.Bulk = j.Large, j.Bulk
@@ -219,7 +255,7 @@ func (j *Write) answer(answered *call, body []byte) error {
 	if reply.Outcome != protocol.WriteUnknown && reply.Reason == nil && answered.heard-answered.sent >= deadline.ElectionTime {
 		j.handedBack = answered.heard
 	}
-	j.noteTrouble(span, answered.sent)
+	j.noteTrouble(span, min(j.releaseOf(answered.sent), answered.heard))
 	if j.reachesPast(reply.Hints, span) {
 		j.unpass(answered.node, span)
 	}
@@ -250,6 +286,9 @@ func (j *Write) overdue(now time.Duration) bool {
 	switch {
 	case (j.Large && slow) || (j.Bulk && overloaded):
 		limit = j.troubleSince + deadline.BulkLimit
+	case j.Hold > 0 && !j.outage && !overloaded && !j.deadline.Long():
+		// It has met its trouble late, and needs all that its deadline leaves to learn the cause.
+		return false
 	case working:
 		limit += deadline.Grace
 	case overloaded:

@@ -259,6 +259,8 @@ type WriteRequest struct {
 	Interim bool
 	// KeepsPlace asks for a place in the queues of the command's rows.
 	KeepsPlace bool
+	// Hold, unless it is 0, is how long the leader keeps a Write for older readings to come.
+	Hold time.Duration
 	// Count is the number of readings or rows in the command.
 	Count int
 	// Relay asks a hub to find the leader. The others then describe the client's request,
@@ -272,6 +274,7 @@ func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk), m.KeepsPlace)
+	dst = wire.AppendInt(dst, int64(m.Hold))
 	return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Interim), m.Count)
 }
 
@@ -281,6 +284,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
 	m.Large, m.Bulk, m.KeepsPlace = in.Bool(), in.Bool(), in.Bool()
+	m.Hold = time.Duration(in.Int())
 	m.Floor, m.Urgent, m.Interim, m.Count = topology.Stamp(in.Uint()), in.Bool(), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }

@@ -47,12 +47,12 @@ func sortWithinDevices(readings []backend.Reading) bool {
 		case order > 0:
 			return false
 		case order == 0:
-			sorted = sorted && compareInDevice(&readings[end-1], &readings[end]) <= 0
+			sorted = sorted && backend.CompareInDevice(&readings[end-1], &readings[end]) <= 0
 			continue
 		case !sorted:
 			slices.SortFunc(readings[start:end], func(a, b backend.Reading) int {
 				pacer.Step()
-				return compareInDevice(&a, &b)
+				return backend.CompareInDevice(&a, &b)
 			})
 		}
 		start, sorted = end, true
@@ -86,21 +86,4 @@ func sortByDevice(readings []backend.Reading) {
 	sortScratches.Put(s)
 }
 
-// compareForAppend orders readings by sensor and time. Of two with the same time
-// the one on the earlier line comes first, and so is the one that is saved.
-func compareForAppend(a, b backend.Reading) int {
-	if a.Device != b.Device {
-		return cmp.Compare(a.Device, b.Device)
-	}
-	return compareInDevice(&a, &b)
-}
-
-func compareInDevice(a, b *backend.Reading) int {
-	if a.Table != b.Table {
-		return cmp.Compare(a.Table, b.Table)
-	}
-	if order := strings.Compare(a.Sensor, b.Sensor); order != 0 {
-		return order
-	}
-	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Line, b.Line))
-}
+func compareForAppend(a, b backend.Reading) int { return backend.CompareReadings(&a, &b) }

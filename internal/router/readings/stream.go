@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sort"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
@@ -144,10 +145,12 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	var skipped []backend.Reading
 	var refused []backend.Rejection
-	for len(readings) > 0 {
+	for hold := s.window(snapshot.Catalog); len(readings) > 0; hold = 0 {
 		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}}
 		wave.readings, readings = asSaved.firstChunks(readings)
-		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
+		job := s.job(&wave, snapshot.Stamp)
+		job.Hold = hold
+		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
 		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
@@ -162,6 +165,16 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
+}
+
+// window returns the longest reorder_window of the request's tables. A bulk load does not wait, since it would for every batch.
+func (s *readingStream) window(tables *catalog.Catalog) (longest time.Duration) {
+	for _, id := range s.tables {
+		if table := tables.TableByID(id); table != nil && !s.bulk {
+			longest = max(longest, table.ReorderWindow)
+		}
+	}
+	return longest
 }
 
 // enlarge makes a request a large one, which it may be by its texts alone.

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/protocol"
+	"shoal/internal/router/reorder"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -25,10 +26,50 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		srv.relayWrite(id, &request, encoded)
 		return
 	}
+	srv.serving.add(id, servedCall{})
+	answer := func(reply *protocol.WriteReply) { srv.answerWrite(id, reply) }
+	if request.Hold > 0 && len(encoded) <= reorder.MaxCommandBytes {
+		if led, leads := srv.ledRange(request.Span); leads && srv.newerHints(request.Piece) != nil {
+			// The sender watches the range's members meanwhile, so it must know who they are.
+			answer(srv.handBack(&request))
+			return
+		} else if leads {
+			srv.held.Hold(led, request, encoded, answer)
+			return
+		}
+	}
+	srv.propose(&request, encoded, answer)
+}
+
+// ledRange returns the range that holds some keys, if this node leads one that has its majority.
+func (srv *Server) ledRange(span keys.Span) (_ reorder.Range, leads bool) {
+	local := srv.config.Host.Lookup(span.Start)
+	if local == nil || local.Leader() != srv.config.Node || local.Stranded() || !local.Range.Span.Covers(span) {
+		return reorder.Range{}, false
+	}
+	return reorder.Range{ID: local.Range.ID, Span: local.Range.Span}, true
+}
+
+func (srv *Server) newHeld() *reorder.Buffer {
+	return &reorder.Buffer{
+		Scheduler: srv.config.Scheduler, Propose: srv.propose, HandBack: srv.handBack,
+		Leads: func(r reorder.Range) bool {
+			now, leads := srv.ledRange(r.Span)
+			return leads && now == r
+		},
+	}
+}
+
+func (srv *Server) handBack(request *protocol.WriteRequest) *protocol.WriteReply {
+	return &protocol.WriteReply{Outcome: protocol.WriteRefused, Absence: srv.absence(request.Span.Start), Hints: srv.newerHints(protocol.Piece{Span: request.Span})}
+}
+
+// propose gets a command logged, and calls answer once.
+func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answer func(*protocol.WriteReply)) {
 	local := srv.config.Host.Lookup(request.Span.Start)
 	if local == nil {
 		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Absence: protocol.NoReplica, Hints: srv.appendCachedHints(nil, request.Span)}
-		srv.answerWrite(id, &reply)
+		answer(&reply)
 		return
 	}
 	allowed, refusal := srv.screen(local, encoded)
@@ -37,15 +78,14 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		if refusal == nil {
 			reply = protocol.WriteReply{Result: allowed.answer(new(command.Result).Encode())}
 		}
-		srv.answerWrite(id, &reply)
+		answer(&reply)
 		return
 	}
-	queued, applied := srv.queue(local, &request, encoded)
+	queued, applied := srv.queue(local, request, encoded)
 	if queued != nil {
-		srv.answerWrite(id, &protocol.WriteReply{Result: queued.Encode()})
+		answer(&protocol.WriteReply{Result: queued.Encode()})
 		return
 	}
-	srv.serving.add(id, servedCall{})
 	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
@@ -58,7 +98,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 			srv.config.Meter.RecordWrite(proposal.Range, request.Span, request.Count)
 			applied(result)
 		}
-		srv.answerWrite(id, &reply)
+		answer(&reply)
 	})
 }
 

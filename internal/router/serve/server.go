@@ -19,6 +19,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/queues"
+	"shoal/internal/router/reorder"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
 	"shoal/internal/system/cpu"
@@ -85,6 +86,7 @@ type Server struct {
 	serving servingTable
 	staged  stagedLedger
 	queues  queues.Queues
+	held    *reorder.Buffer
 	// parked counts the reads that wait here for a stamp to be closed.
 	parked   atomic.Int64
 	servings sync.Pool
@@ -96,6 +98,7 @@ func New(config Config) *Server {
 	config.Tuning.ReplyBytes = cmp.Or(config.Tuning.ReplyBytes, defaultReplyBytes)
 	srv := &Server{config: config, admission: config.Admission, sender: config.Sender}
 	srv.serving.requests = map[servedRequest]servedCall{}
+	srv.held = srv.newHeld()
 	srv.servings.New = func() any { return new(serving) }
 	return srv
 }

@@ -20,6 +20,7 @@ const (
 	appendOnlyOption = "append_only"
 	retentionOption  = "retention"
 	backfillOption   = "backfill"
+	reorderOption    = "reorder_window"
 	qualityOption    = "quality_codes"
 )
 
@@ -88,15 +89,13 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption}, option.Defname) || option.Defnamespace != "":
+	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, reorderOption}, option.Defname) || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
 	case !e.holdsReadings(table) || option.Defname != retentionOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
 	case option.Defname == backfillOption:
 		allowed, err := parse.Flag(option)
-		for _, member := range e.catalog.Family(table) {
-			member.Backfill = allowed && !reset && member.Kind == catalog.SeriesTable
-		}
+		e.eachSeries(table, func(member *catalog.Table) { member.Backfill = allowed && !reset })
 		return err
 	case option.Defname == qualityOption:
 		codes := quality.Unstated
@@ -105,12 +104,15 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 				return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%v", err)
 			}
 		}
-		for _, member := range e.catalog.Family(table) {
-			if member.Kind == catalog.SeriesTable {
-				member.QualityCodes = codes
-			}
-		}
+		e.eachSeries(table, func(member *catalog.Table) { member.QualityCodes = codes })
 		return nil
+	case option.Defname == reorderOption:
+		var window time.Duration
+		if !reset {
+			window, err = settings.ParseWindow(reorderOption, parse.Word(option.Arg))
+		}
+		e.eachSeries(table, func(member *catalog.Table) { member.ReorderWindow = window })
+		return err
 	}
 	var period time.Duration
 	if !reset {
@@ -120,6 +122,15 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	}
 	e.catalog.SetPeriod(table, period, e.Now())
 	return nil
+}
+
+// eachSeries visits a table of readings and its companion for text.
+func (e *editor) eachSeries(table *catalog.Table, visit func(*catalog.Table)) {
+	for _, member := range e.catalog.Family(table) {
+		if member.Kind == catalog.SeriesTable {
+			visit(member)
+		}
+	}
 }
 
 func (e *editor) alterSystem(node *pg.VariableSetStmt) error {

@@ -62,3 +62,12 @@ func setReadingsRetention(c *catalog.Catalog, value string, now int64) error {
 	}
 	return nil
 }
+
+// ParseWindow reads a reorder_window. A longer one would leave a write no time to be refused in.
+func ParseWindow(name, value string) (time.Duration, error) {
+	window, err := parseDuration(value, "ms", 0, time.Second)
+	if err != nil {
+		return 0, explain(name, err)
+	}
+	return window, nil
+}

@@ -110,13 +110,17 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	}
 	for _, table := range tables {
 		addComments("TABLE", table.Name, table.Comments)
-		var inherited time.Duration
+		var inherited, inheritedWindow time.Duration
 		inheritsBackfill := false
 		if owner := c.Owner(table); owner != nil {
 			inherited, inheritsBackfill = c.Retention(owner.ID).Period, owner.Backfill && table.HoldsText()
+			inheritedWindow = owner.ReorderWindow
 		}
 		if table.Backfill != inheritsBackfill {
 			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
+		}
+		if table.ReorderWindow != inheritedWindow && table.Kind == catalog.SeriesTable {
+			add("setting", table.Name+".reorder_window", fmt.Sprintf("ALTER TABLE %s SET (reorder_window = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ReorderWindow)))
 		}
 		// A companion is listed too, for clients to read.
 		if name := pgcatalog.QuoteIdentifier(table.Name); table.QualityCodes != quality.Unstated {

@@ -159,6 +159,7 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 		l.tellStory(ctx, (*story).ofRows, (*story).ofReadings, (*story).ofUser, (*story).ofToken)
 	})
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofQuality) })
+	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofOverlap) })
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofRetention, (*story).ofLateCommit) })
 	start(2, 200*time.Millisecond, l.writeWanderer)
 	start(1, 100*time.Millisecond, l.readWanderer)

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -150,6 +151,37 @@ func (s *story) ofQuality(ctx context.Context) {
 	s.post(ctx, s.clients, line("216", 1), badRequest)
 	s.run(ctx, "SELECT q.value, r.value IS NOT NULL FROM text_@ q LEFT JOIN @ r USING (plant, line, device, ts) ORDER BY ts", "[[0 t] [24 f] [0 f] [192 t]]")
 	s.run(ctx, "SELECT value FROM rejected_@ ORDER BY ts", "[[3] [2]]")
+	s.run(ctx, "DROP TABLE @", noRows)
+}
+
+// ofOverlap posts at once to a table with a reorder_window. Each reading that is acknowledged is saved, and each
+// that is turned away is kept, whichever others it was merged with.
+func (s *story) ofOverlap(ctx context.Context) {
+	const posts = 8
+	defer s.tidy(ctx, "DROP TABLE IF EXISTS @")
+	s.run(ctx, "CREATE TABLE @ "+likeReadings+" WITH (reorder_window = '100ms')", noRows)
+	if s.over {
+		return
+	}
+	now := time.Now()
+	var replies [posts]error
+	var posting sync.WaitGroup
+	for i := range posts {
+		lines := ""
+		for _, d := range []device{firstPlant, secondPlant, thirdPlant} {
+			lines += fmt.Sprintf("%s,plant=%s,line=l1,device=d1 s=%d %d\n", s.name, d.plant(), i, now.Add(-time.Duration(i)*time.Second).UnixNano())
+		}
+		posting.Go(func() { replies[i] = s.anyNode().post(ctx, lines) })
+	}
+	posting.Wait()
+	for i, err := range replies {
+		counts := fmt.Sprintf("FROM (SELECT (SELECT count(*) FROM @ WHERE value = %[1]d), (SELECT count(*) FROM rejected_@ WHERE value = %[1]d)) c (saved, kept)", i)
+		if err == nil {
+			s.run(ctx, "SELECT saved "+counts, "[[3]]")
+		} else if client.Class(err) == badRequest {
+			s.run(ctx, "SELECT saved + kept, kept > 0 "+counts, "[[3 t]]")
+		}
+	}
 	s.run(ctx, "DROP TABLE @", noRows)
 }
 

@@ -80,6 +80,9 @@ type Table struct {
 	// It is off by default, since it waives the promise that readings appear in timestamp order. Turn it on to load
 	// history or rejected readings: 1.6 million a second beside the full load. See journal/corrections.md.
 	Backfill bool `json:",omitempty"`
+	// ReorderWindow is how long a series table's readings wait at their leader for older ones. It is off by default, since every
+	// write then takes that much longer. Turn it on for senders whose requests overlap. See journal/reorder-window.md.
+	ReorderWindow time.Duration `json:",omitempty"`
 	// QualityCodes says how the numeric statuses that are sent to a series table are read.
 	QualityCodes quality.Codes `json:",omitempty"`
 }

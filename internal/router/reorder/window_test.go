@@ -1,0 +1,57 @@
+package reorder
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+)
+
+func held(t *testing.T, due time.Duration, readings ...backend.Reading) *write {
+	w := &write{due: due, encoded: command.EncodeWrite(nil, command.Terms{Whole: true}, readings)}
+	if err := w.decode(); err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func TestWhatIsTakenMakesNothingThatWaitsLate(t *testing.T) {
+	random, device := rand.New(rand.NewPCG(1, 2)), keys.Device("p", "l", "d")
+	var q window
+	saved := map[string]int64{}
+	for now := range time.Duration(3000) {
+		if now < 2000 {
+			name := string(rune('a' + random.IntN(4)))
+			at := max(saved[name]+1, 10*int64(now)-random.Int64N(100))
+			q.add(held(t, now+20, backend.Reading{Device: device, Sensor: name, Time: at}, backend.Reading{Device: device, Sensor: name, Time: at + 1 + random.Int64N(30)}))
+		}
+		taken := q.take(now)
+		for _, w := range taken {
+			if r := w.readings[0]; r.Time < saved[r.Sensor] {
+				t.Fatalf("%v comes after %d", r, saved[r.Sensor])
+			}
+		}
+		for _, w := range taken {
+			saved[w.readings[1].Sensor] = max(saved[w.readings[1].Sensor], w.readings[1].Time)
+		}
+		if q.firstDue() <= now {
+			t.Fatalf("a write that is due stays at %d", now)
+		}
+	}
+	if len(q.writes)+len(q.bySensor)+q.bytes != 0 {
+		t.Errorf("%+v is left", q)
+	}
+}
+
+func TestAnotherSensorsClockCutsNoWindowShort(t *testing.T) {
+	device := keys.Device("p", "l", "d")
+	var q window
+	q.add(held(t, 1, backend.Reading{Device: device, Sensor: "ahead", Time: 1000}))
+	q.add(held(t, 2, backend.Reading{Device: device, Sensor: "behind", Time: 1}))
+	if taken := q.take(1); len(taken) != 1 {
+		t.Errorf("%d writes left", len(taken))
+	}
+}

@@ -1,0 +1,43 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+)
+
+func TestAReorderWindowSortsOverlappingRequests(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cluster.AwaitReplication()
+	admin := cluster.Connect(0)
+	expect(t, admin, [][2]string{{"ALTER TABLE readings SET (reorder_window = '2s')", "22023"}, {"ALTER TABLE equipment SET (reorder_window = '1s')", "holds rows"}, {"ALTER TABLE readings SET (reorder_window = '1s')", ""}}...)
+	post := func(node int, body string) reply {
+		return send(t, "POST", cluster.HTTPURL(node)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token)
+	}
+	if got := post(0, tags+" old=1 1000"); got.status != 204 {
+		t.Fatal(got.body)
+	}
+	// Their readings interleave, and only the last has one that is late.
+	const requests = 6
+	var posting sync.WaitGroup
+	for i := range requests {
+		posting.Go(func() {
+			body := fmt.Sprintf("%[1]s n=%[2]d,s=\"%[2]d\" %[2]d\n%[1]s n=%[3]d,s=\"%[3]d\" %[3]d\n", tags, requests-i, 2*requests-i)
+			if i < requests-1 {
+				if got := post(i%3, body); got.status != 204 {
+					t.Errorf("request %d got %d %s", i, got.status, got.body)
+				}
+			} else if got := post(i%3, body+tags+" old=0 999"); !strings.Contains(got.body, "4 readings saved, 1 kept") || !strings.Contains(got.body, "line 3: late") {
+				t.Errorf("the last request got %d %s", got.status, got.body)
+			}
+		})
+	}
+	posting.Wait()
+	expect(t, admin, [][2]string{
+		{"SELECT count(*) FROM readings r JOIN text_readings t USING (ts) WHERE r.value::text = t.value AND r.value = extract(epoch FROM ts)", "12"},
+		{"SELECT sensor FROM rejected_readings", "old"},
+	}...)
+}
