@@ -61,7 +61,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	p := a.posts.Get().(*post)
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
-	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants}, Sender: from.Name, Client: r.RemoteAddr}
+	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants, Tags: from.Tags}, Sender: from.Name, Client: r.RemoteAddr}
 	status := http.StatusNoContent
 	var trace waits.Trace
 	trace.Add(waits.Clock, from.Waited)

@@ -57,6 +57,8 @@ type Rules struct {
 	Now int64
 	// Plants are those that the sender may write. A line of any other is malformed.
 	Plants catalog.Plants
+	// Tags is nil unless the sender has its own.
+	Tags *catalog.TagMap
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -81,6 +83,9 @@ type Decoder struct {
 	device    keys.Key
 	sensor    []byte
 	otherTags []tag
+	// With a TagMap, measurement starts its sensors' names, and mapped holds the names that were made.
+	measurement []byte
+	mapped      [otherTag][]byte
 	// statuses are its quality tags.
 	statuses []*backend.Detail
 	// intoText says that its table holds text, and markedBad that its quality is bad.
@@ -212,6 +217,9 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 
 func (d *Decoder) decodeTable() error {
 	name, err := d.entry.measurement()
+	if d.measurement = nil; d.rules.Tags != nil && string(name) != d.rules.Tags.Table {
+		d.measurement, name = name[:min(len(name), maxTokenBytes)], []byte(d.rules.Tags.Table)
+	}
 	if err != nil || d.table != nil && d.table.Name == string(name) {
 		return err
 	}
@@ -236,6 +244,9 @@ func (d *Decoder) decodeTags() error {
 			return fmt.Errorf("the line has over %d tags", maxTags)
 		}
 		role := plantTag
+		if d.rules.Tags != nil {
+			role = sensorTag
+		}
 		for role < otherTag && roleKeys[role] != string(key) {
 			role++
 		}
@@ -255,6 +266,11 @@ func (d *Decoder) readTags() error {
 			return fmt.Errorf("tag %.80q is repeated", t.key)
 		default:
 			named[t.role] = t.value
+		}
+	}
+	if d.rules.Tags != nil {
+		if err := d.mapTags(&named); err != nil {
+			return err
 		}
 	}
 	for role := range sensorTag {
@@ -289,10 +305,10 @@ func (d *Decoder) sortOtherTags() error {
 			return fmt.Errorf("tag %.80q is repeated", d.otherTags[i].key)
 		}
 	}
-	// These say how a reading arrived, and so are no part of which sensor took it.
+	// Those that say how a reading arrived, or that name its device, are no part of its sensor's name.
 	d.otherTags = slices.DeleteFunc(d.otherTags, func(t tag) bool {
 		if !isQuality(t.key) {
-			return string(t.key) == "host"
+			return string(t.key) == "host" || t.role != otherTag
 		}
 		judged := d.judge(t.value)
 		d.statuses, d.markedBad = append(d.statuses, judged.detail), d.markedBad || judged.bad

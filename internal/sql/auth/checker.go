@@ -13,6 +13,7 @@ type Identity struct {
 	Name   string
 	Role   catalog.Role
 	Plants catalog.Plants
+	Tags   *catalog.TagMap
 	// Client is the address that the request came from, if the caller has set it.
 	Client string
 	// Token says that Name is a token's, not a user's.
@@ -24,7 +25,7 @@ func CheckToken(c *catalog.Catalog, secret string) (Identity, bool) {
 	hash := []byte(HashToken(secret))
 	for _, token := range c.Tokens {
 		if subtle.ConstantTimeCompare(hash, []byte(token.Hash)) == 1 {
-			return Identity{Name: token.Name, Role: token.Role, Plants: token.Plants, Token: true}, true
+			return Identity{Name: token.Name, Role: token.Role, Plants: token.Plants, Tags: token.Tags, Token: true}, true
 		}
 	}
 	return Identity{}, false

@@ -52,6 +52,11 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "limit_to_plants":
 		run, takesNull = limitToPlants, true
 		overload(types.Bool, text, types.TextArray)
+	case "map_tags":
+		run = mapTags
+		overload(types.Bool, text)
+		overload(types.Bool, text, text, text, text)
+		overload(types.Bool, text, text, text, text, text)
 	case "drop_token":
 		run = dropToken
 		overload(types.Bool, text)

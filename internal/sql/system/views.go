@@ -80,7 +80,7 @@ var views = sync.OnceValue(func() map[string]*View {
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
-		"users": users(), "tokens": tokens(),
+		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(),
 	}
 	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true

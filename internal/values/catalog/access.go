@@ -153,7 +153,8 @@ type User struct {
 type Token struct {
 	Name   string
 	Role   Role
-	Plants Plants `json:",omitzero"`
+	Plants Plants  `json:",omitzero"`
+	Tags   *TagMap `json:",omitzero"`
 	// Hash is the SHA-256 of the secret, in hexadecimal.
 	Hash string
 }

@@ -1,0 +1,34 @@
+package lineproto
+
+import (
+	"fmt"
+	"slices"
+)
+
+// mapTags gives a line the names that its token's TagMap makes of it, and leaves the tags that were used for them out of its sensors' names.
+func (d *Decoder) mapTags(named *[otherTag][]byte) error {
+	for role, template := range d.rules.Tags.Names {
+		name := d.mapped[role][:0]
+		for part := range template.Parts() {
+			switch at := slices.IndexFunc(d.otherTags, func(t tag) bool { return string(t.key) == part.Tag }); {
+			case at >= 0:
+				// A name that is cut here is still too long.
+				value := d.otherTags[at].value
+				name, d.otherTags[at].role = append(name, value[:min(len(value), maxTokenBytes)]...), tagRole(role)
+			case part.Text == "":
+				return fmt.Errorf("tag %q is missing, from which this token takes the %s", part.Tag, roleKeys[role])
+			default:
+				name = append(name, part.Text...)
+			}
+		}
+		d.mapped[role], named[role] = name, name
+	}
+	if len(d.measurement) > 0 {
+		name := append(d.mapped[sensorTag][:0], d.measurement...)
+		if named[sensorTag] != nil {
+			name = append(append(name, '.'), named[sensorTag]...)
+		}
+		d.mapped[sensorTag], named[sensorTag] = name, name
+	}
+	return nil
+}
