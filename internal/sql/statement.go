@@ -151,6 +151,7 @@ func (p *planner) plan(tree *pg.Node) error {
 	case *pg.Node_LockStmt:
 		return p.planLock(node.LockStmt)
 	case *pg.Node_CreateTableAsStmt:
+		p.audited = audit.Definition
 		return p.planCreateAs(node.CreateTableAsStmt)
 	case *pg.Node_TruncateStmt:
 		p.audited = audit.Truncate
