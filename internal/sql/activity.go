@@ -92,7 +92,7 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 }
 
 func (s *Session) end(task *cpu.Task) {
-	task.Pause()
+	task.End(!s.lastFailed)
 	s.task = nil
 	s.chargeText()
 	s.entry.End(s.state(), time.Now())

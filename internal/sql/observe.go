@@ -44,7 +44,7 @@ func (s *Session) MarkConsole() { s.console = true }
 
 func (x *execution) observe(p *Prepared, err error) {
 	s, observe := x.session, x.config().Observe
-	if observe == nil {
+	if s.lastFailed = err != nil; observe == nil {
 		return
 	}
 	o := monitor.Statement{Source: monitor.Source{User: s.user, Owner: s.owner}, Duration: time.Since(x.started), Record: s.trace.Take(), Rows: x.rows, Writes: x.writes}

@@ -48,6 +48,7 @@ type Session struct {
 	trace               waits.Trace
 	input               input
 	resumed, clientWait time.Time
+	lastFailed          bool
 	// task and running are those of the statement which is running.
 	task    *cpu.Task
 	running *execution

@@ -6,6 +6,7 @@ package backend
 import (
 	"context"
 	"iter"
+	"time"
 
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -63,6 +64,8 @@ type Read struct {
 	Ordered bool
 	// Heavy puts the work in the lane that cannot starve small queries.
 	Heavy bool
+	// Window is how far back from the snapshot it reads, or 0 if it has no bound.
+	Window time.Duration
 }
 
 // ReadStats says what a Read asked.

@@ -58,3 +58,11 @@ func TablesChangedBy(mutations []Mutation) (tables []catalog.TableID) {
 	}
 	return tables
 }
+
+// NewestTime returns the latest of newest and the readings' times.
+func NewestTime(newest int64, readings []Reading) int64 {
+	for i := range readings {
+		newest = max(newest, readings[i].Time)
+	}
+	return newest
+}

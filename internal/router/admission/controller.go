@@ -18,8 +18,7 @@ type Controller struct {
 	cores     int
 	scheduler sched.Scheduler
 
-	gate                                gate
-	dear                                dearReads
+	gate, moderate                      gate
 	liveDoor, backlogDoor, backfillDoor door
 	livePace                            pace
 	// refusals has the times at which this node's clients are told of theirs.
@@ -34,18 +33,19 @@ type Controller struct {
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
 	c := &Controller{node: node, cores: cores, scheduler: scheduler}
-	c.gate, c.backlogDoor.eases = newGate(cores), true
-	c.dear.byUser = map[string]int{}
+	c.gate, c.moderate, c.backlogDoor.eases = newGate(cores), newGate(cores), true
 	return c
 }
 
 func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
-// Backlog estimates how long a cheap read would now wait for its turn on this node.
-func (c *Controller) Backlog() time.Duration { return c.gate.backlog() }
+// Backlog estimates how long a read that is not dear may now wait for its turn on this node.
+func (c *Controller) Backlog() time.Duration { return max(c.gate.backlog(), c.moderate.backlog()) }
 
-// RefusedAfter reports whether the node has refused a cheap read since the given time.
-func (c *Controller) RefusedAfter(moment time.Duration) bool { return c.gate.refusedAfter(moment) }
+// RefusedAfter reports whether the node has refused such a read since the given time.
+func (c *Controller) RefusedAfter(moment time.Duration) bool {
+	return c.gate.refusedAfter(moment) || c.moderate.refusedAfter(moment)
+}
 
 // BeginRead counts a client's read, unless there are too many. EndRead follows.
 func (c *Controller) BeginRead() error {

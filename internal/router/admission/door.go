@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -15,6 +16,8 @@ import (
 const (
 	// backlogAge is how old a request's readings must be to count as a backlog.
 	backlogAge = 15 * time.Second
+	// An older one lets fresher ones pass for giveWayPerDoubling longer with each doubling of its age, up to half of its patience.
+	giveWayPerDoubling, mostGiveWay = 4 * time.Second, deadline.BulkLimit / 2
 	// smallReadings is the size up to which live requests pass no door, and are only paced.
 	smallReadings = 2_000
 	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
@@ -49,7 +52,7 @@ type door struct {
 	inside   []*Pass
 	readings int
 	nextEnd  time.Duration
-	// waiting is oldest first. The first one watches the time.
+	// waiting is in the order of due. The first one watches the time.
 	waiting []*Pass
 
 	// queueing rises with time while requests wait, and otherwise falls. queued says which, since queuedAt.
@@ -67,8 +70,9 @@ type Pass struct {
 	controller *Controller
 	door       *door
 	readings   int
-	arrived    time.Duration
-	signal     sched.Signal
+	// due orders the queue.
+	arrived, due time.Duration
+	signal       sched.Signal
 	// left, queued and heldUp belong to the request's goroutine.
 	left           bool
 	queued, heldUp time.Duration
@@ -93,9 +97,9 @@ type Watch interface {
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration, watch Watch) (*Pass, error) {
 	switch {
 	case age >= backlogAge && readings > fewReadings:
-		return c.awaitDoor(ctx, &c.backlogDoor, readings, watch)
+		return c.awaitDoor(ctx, &c.backlogDoor, readings, age, watch)
 	case readings > smallReadings:
-		return c.awaitDoor(ctx, &c.liveDoor, readings, watch)
+		return c.awaitDoor(ctx, &c.liveDoor, readings, 0, watch)
 	}
 	return nil, c.awaitPace(ctx, readings)
 }
@@ -103,17 +107,19 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 // AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
 // however long it lasts, and it keeps no backlog waiting.
 func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int, watch Watch) (*Pass, error) {
-	return c.awaitDoor(ctx, &c.backfillDoor, readings, watch)
+	return c.awaitDoor(ctx, &c.backfillDoor, readings, 0, watch)
 }
 
-func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, watch Watch) (*Pass, error) {
+func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, age time.Duration, watch Watch) (*Pass, error) {
 	p := &Pass{controller: c, door: d, readings: readings, position: -1}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.waiting) >= maxWaiting {
 		return nil, c.Shed()
 	}
-	p.arrived, d.waiting = c.now(), append(d.waiting, p)
+	p.arrived = c.now()
+	p.due = p.arrived + giveWay(age)
+	d.insertLocked(p)
 	giveUp, nextWatch := p.arrived+deadline.BulkLimit, p.arrived
 	if watch == nil {
 		nextWatch = giveUp
@@ -161,10 +167,21 @@ func (p *Pass) checkLocked(ctx context.Context, watch Watch) (err error) {
 	d.unlocked(func() { err = watch.Check(ctx) })
 	p.heldUp = p.controller.now() - began
 	if err == nil {
-		place := sort.Search(len(d.waiting), func(i int) bool { return d.waiting[i].arrived > p.arrived })
-		d.waiting = slices.Insert(d.waiting, place, p)
+		d.insertLocked(p)
 	}
 	return err
+}
+
+// giveWay returns for how long a request whose readings have that age lets fresher ones pass. A sender that is only a little
+// late, or has a slow clock, thus does not wait behind long backlogs, and fall further behind for it.
+func giveWay(age time.Duration) time.Duration {
+	doublings := math.Log2(max(float64(age)/float64(backlogAge), 1))
+	return min(time.Duration(doublings*float64(giveWayPerDoubling)), mostGiveWay)
+}
+
+func (d *door) insertLocked(p *Pass) {
+	place := sort.Search(len(d.waiting), func(i int) bool { return d.waiting[i].due > p.due })
+	d.waiting = slices.Insert(d.waiting, place, p)
 }
 
 func (d *door) unlocked(step func()) {

@@ -155,3 +155,19 @@ func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 		}
 	})
 }
+
+func TestASenderThatIsALittleLateDoesNotWaitBehindLongBacklogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1, 1, sched.New())
+		defer keepQuerying(c)()
+		var backlogs sync.WaitGroup
+		defer backlogs.Wait()
+		backlogs.Go(func() { flood(t, c, wideReadings/4, 3*time.Minute) })
+		time.Sleep(500 * time.Millisecond)
+		pass, err := c.AwaitPass(t.Context(), smallReadings, backlogAge+5*time.Second, nil)
+		if err != nil || pass.Queued() > 100*time.Millisecond {
+			t.Fatalf("it got %v, or waited for more than one request", err)
+		}
+		pass.Leave()
+	})
+}

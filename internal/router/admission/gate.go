@@ -39,7 +39,7 @@ const (
 	slowRefusals = 5
 )
 
-// gate counts the reads that a node has taken, and has neither answered nor found dear. It
+// gate counts the reads of one tier that a node has taken, and has neither answered nor found dearer. It
 // refuses those that would wait too long. Any goroutine may use it.
 type gate struct {
 	// slots reads run at once. The limit lies between least and most.
@@ -75,6 +75,13 @@ func (g *gate) enter(now time.Duration, user string) bool {
 	}
 	g.addLocked(user, 1)
 	return true
+}
+
+// join is enter for a read that has been admitted otherwise.
+func (g *gate) join(user string) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.addLocked(user, 1)
 }
 
 func (g *gate) congestedLocked(now time.Duration) bool {
@@ -196,14 +203,18 @@ func Overloaded(node topology.NodeID) *sqlstate.Error {
 }
 
 // PaceRefusal holds back the news that a client's read was refused, if there is too much of it.
-func (c *Controller) PaceRefusal(ctx context.Context) {
+func (c *Controller) PaceRefusal(ctx context.Context, refusal error) {
 	now := c.now()
 	latest := now + min(deadline.GiveUpAfter-deadline.Of(ctx).Age(), time.Second)
-	gap := max(refusalGap/time.Duration(c.cores), c.gate.overhead()/3)
+	gap := max(refusalGap/time.Duration(c.cores), max(c.gate.overhead(), c.moderate.overhead())/3)
 	if c.refusals.bookedUntil() > now+longRefusal {
 		gap *= slowRefusals
 	}
-	if wait := c.refusals.book(now, latest, gap) - now; wait >= 2*time.Millisecond {
+	wait := c.refusals.book(now, latest, gap) - now
+	if IsTooCostly(refusal) {
+		wait = max(wait, refuseWithin-deadline.Of(ctx).Age())
+	}
+	if wait >= 2*time.Millisecond {
 		_ = sched.Sleep(ctx, c.scheduler, wait) // The read has failed either way.
 	}
 }

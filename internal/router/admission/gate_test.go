@@ -3,10 +3,6 @@ package admission
 import (
 	"testing"
 	"time"
-
-	"shoal/internal/router/sched"
-	"shoal/internal/system/cpu"
-	"shoal/internal/values/sqlstate"
 )
 
 func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
@@ -67,35 +63,5 @@ func TestOneUsersBacklogDoesNotShutOthersOut(t *testing.T) {
 	}
 	if g.held >= maxServing || !g.enter(time.Second, "panel") {
 		t.Errorf("with %d reads of one user, another was refused", g.held)
-	}
-}
-
-func TestDearReadsAreRefusedByUserAndBeforeCheapOnes(t *testing.T) {
-	c := New(1, 1, sched.New())
-	promote := func(user string) (*Ticket, error) {
-		ticket := new(Ticket)
-		if !ticket.Enter(c, user) {
-			t.Fatalf("a read of %s was refused while cheap", user)
-		}
-		return ticket, ticket.Promote(cpu.DearWork)
-	}
-	var first *Ticket
-	for range maxDearOfUser {
-		first, _ = promote("reports")
-	}
-	if _, err := promote("reports"); !sqlstate.Is(err, sqlstate.Overloaded) {
-		t.Errorf("one read too many got %v", err)
-	}
-	first.Leave(time.Second)
-	for _, user := range []string{"reports", "panel"} {
-		if _, err := promote(user); err != nil {
-			t.Errorf("%s: %v", user, err)
-		}
-	}
-	for !c.gate.pressed() {
-		new(Ticket).Enter(c, "grafana")
-	}
-	if _, err := promote("panel"); !sqlstate.Is(err, sqlstate.Overloaded) {
-		t.Errorf("under pressure a dear read got %v", err)
 	}
 }

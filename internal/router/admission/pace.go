@@ -11,10 +11,10 @@ import (
 
 const (
 	// A burst enters at burstRatio times the node's mean rate, which looks back about meanWindow, and
-	// at no less than leastBurstRate readings a second for each core.
+	// at no less than leastBurstRate readings a second for each core. That is somewhat less than the cores can apply.
 	burstRatio     = 2.5
 	meanWindow     = 2 * time.Second
-	leastBurstRate = 25_000
+	leastBurstRate = 150_000
 	// burstCredit is how far live readings may run ahead of their pace, so chance alone delays none.
 	burstCredit = 10 * time.Millisecond
 	// longestPace leaves a request most of its deadline.

@@ -17,11 +17,12 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 		queried            bool
 		least, most        time.Duration
 	}{
-		"evenly":                     {0, 1000, true, 0, 0},
-		"a third together":           {33, 1000, true, 90 * time.Millisecond, 140 * time.Millisecond},
-		"all together":               {100, 1000, true, 300 * time.Millisecond, longestPace},
-		"together, with no queries":  {100, 1000, false, 0, 0},
-		"together, and each is tiny": {100, fewReadings, true, 0, 0},
+		"evenly":                        {0, 1000, true, 0, 0},
+		"a third together":              {33, 1000, true, 90 * time.Millisecond, 140 * time.Millisecond},
+		"a fifth of that, all together": {100, 200, true, 100 * time.Millisecond, 130 * time.Millisecond},
+		"all together":                  {100, 1000, true, 300 * time.Millisecond, longestPace},
+		"together, with no queries":     {100, 1000, false, 0, 0},
+		"together, and each is tiny":    {100, fewReadings, true, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -4,84 +4,75 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/values/sqlstate"
+	"shoal/internal/system/cpu"
 )
 
-// A node runs at most maxDear dear reads at once, and maxDearOfUser for one user.
-const maxDear, maxDearOfUser = 256, 64
-
-// dearReads counts the reads that have worked for cpu.DearWork here and go on.
-type dearReads struct {
-	mutex  sync.Mutex
-	count  int
-	byUser map[string]int
-}
-
-// Ticket is a read's admission to a node. Every read starts as a cheap one, and is counted apart
-// once it has proved dear. All of a read's goroutines may call Promote.
+// Ticket is a read's place in a gate: that of cheap reads, or that of moderate ones, which cheap ones pass.
+// A dear read is in neither. All of a read's goroutines may call Charge.
 type Ticket struct {
 	controller *Controller
 	user       string
 
-	mutex        sync.Mutex
-	inside, dear bool
+	mutex sync.Mutex
+	// inside is nil if it is in no gate.
+	inside *gate
 }
 
-// Enter reports whether the node has room for a read. If so, Leave or StepAside follows.
-func (t *Ticket) Enter(c *Controller, user string) bool {
-	t.controller, t.user = c, user
-	t.inside = c.gate.enter(c.now(), user)
-	return t.inside
-}
-
-// Promote counts the read as dear, or refuses it. Dear reads are refused before cheap ones are.
-func (t *Ticket) Promote(worked time.Duration) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.dear {
-		return nil
-	}
-	c := t.controller
-	if c.gate.pressed() {
-		return t.refuse("is overloaded, and refuses long queries first")
-	}
-	c.dear.mutex.Lock()
-	defer c.dear.mutex.Unlock()
+func (c *Controller) gateFor(cost time.Duration) *gate {
 	switch {
-	case c.dear.byUser[t.user] >= maxDearOfUser:
-		return t.refuse("is running as many long queries as it takes from one user")
-	case c.dear.count >= maxDear:
-		return t.refuse("is running as many long queries as it takes")
+	case cost < cpu.CheapWork:
+		return &c.gate
+	case cost < cpu.DearWork:
+		return &c.moderate
 	}
-	c.dear.count++
-	addTo(c.dear.byUser, t.user, 1)
-	c.gate.leave(c.now(), worked, t.user)
-	t.inside, t.dear = false, true
 	return nil
 }
 
-func (t *Ticket) refuse(reason string) error {
-	t.controller.shedCount.Add(1)
-	return sqlstate.Errorf(sqlstate.Overloaded, "node %d %s; try again", t.controller.node, reason)
+// Enter returns code 53000 unless the node has room for a read of some expected cost. If it has, Leave or StepAside follows.
+func (t *Ticket) Enter(c *Controller, scheduler *cpu.Scheduler, w Work) error {
+	t.controller, t.user = c, w.User
+	switch g := c.gateFor(w.Cost); {
+	case g == nil:
+		return c.AdmitCostly(scheduler, w)
+	case g.enter(c.now(), w.User):
+		t.inside = g
+		return nil
+	case g == &c.gate:
+		return c.Shed()
+	}
+	return c.shedCostly()
+}
+
+// Charge moves a read that has proved dearer than its gate is for. It returns code 53000 if there is no room for that.
+func (t *Ticket) Charge(scheduler *cpu.Scheduler, w Work) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c, next := t.controller, t.controller.gateFor(w.Cost)
+	if t.inside == nil || next == t.inside || next == &c.gate {
+		return nil
+	}
+	if err := c.AdmitCostly(scheduler, w); err != nil {
+		return err
+	}
+	t.inside.leave(c.now(), w.Cost, t.user)
+	if t.inside = next; next != nil {
+		next.join(t.user)
+	}
+	return nil
 }
 
 // Leave ends a read that worked for so long.
 func (t *Ticket) Leave(worked time.Duration) {
-	c := t.controller
-	if t.inside {
-		c.gate.leave(c.now(), worked, t.user)
+	if t.inside != nil {
+		t.inside.leave(t.controller.now(), worked, t.user)
 	}
-	if t.dear {
-		c.dear.mutex.Lock()
-		defer c.dear.mutex.Unlock()
-		c.dear.count--
-		addTo(c.dear.byUser, t.user, -1)
-	}
-	t.inside, t.dear = false, false
+	t.inside = nil
 }
 
 // StepAside is Leave for a read that has not been served here. It may enter again.
 func (t *Ticket) StepAside() {
-	t.controller.gate.stepAside(t.user)
-	t.inside = false
+	if t.inside != nil {
+		t.inside.stepAside(t.user)
+	}
+	t.inside = nil
 }

@@ -81,7 +81,7 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 		considered++
 		switch {
 		case e.isPassed(hub, key):
-		case bounded && peers.full(hub, now):
+		case bounded && peers.full(hub, now, false):
 			full = hub
 		case peers.isAvoided(hub, now) || !peers.heardAfter(hub, 0):
 			chosen = cmp.Or(chosen, hub)

@@ -309,11 +309,11 @@ func (p *peers) answered(node topology.NodeID, read outcome) {
 }
 
 // full reports whether node has no room for another light read from this one.
-func (p *peers) full(node topology.NodeID, now time.Duration) bool {
+func (p *peers) full(node topology.NodeID, now time.Duration, cheap bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	return seen.window.full(now, seen.inFlight)
+	return seen.window.full(now, seen.inFlight, cheap)
 }
 
 // abandoned records that node had not replied after waited.

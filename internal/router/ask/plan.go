@@ -11,6 +11,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -278,7 +279,7 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		if member.Node == except || !j.mayAsk(member.Node, key, now) {
 			continue
 		}
-		if !j.query.Heavy && a.peers.full(member.Node, now) {
+		if !j.query.Heavy && a.peers.full(member.Node, now, work > 0 && work < cpu.CheapWork/2) {
 			j.full = member.Node
 			continue
 		}

@@ -2,7 +2,9 @@ package ask
 
 import (
 	"context"
+	"hash/crc32"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -31,7 +33,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 		return backend.ReadStats{}, nil
 	}
 	if err := a.admission.BeginRead(); err != nil {
-		a.admission.PaceRefusal(ctx)
+		a.admission.PaceRefusal(ctx, err)
 		return backend.ReadStats{}, err
 	}
 	defer a.admission.EndRead()
@@ -42,6 +44,17 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		Fragment: read.Fragment, Args: read.Args,
 	}
+	waits.Of(ctx).ReachBack(read.Window)
+	asked.Cost = costKey(read, asked.Extent)
+	// A statement's own part, such as a sort, may be most of its cost.
+	if task := cpu.From(ctx); task != nil {
+		if expected := task.Resemble(asked.Cost); expected > 0 {
+			if err := a.admission.AdmitCostly(task.Scheduler(), admission.Work{User: asked.User, Cost: expected, Worked: asked.Worked}); err != nil {
+				a.admission.PaceRefusal(ctx, err)
+				return backend.ReadStats{}, err
+			}
+		}
+	}
 	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, func(served protocol.Part) error {
 		// A client may take any time over a result, and must not keep others' reads out meanwhile.
 		a.admission.EndRead()
@@ -49,11 +62,17 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 		return consume(served.Result)
 	})
 	if sqlstate.Is(err, sqlstate.Overloaded) {
-		a.admission.PaceRefusal(ctx)
+		a.admission.PaceRefusal(ctx, err)
 	}
 	a.counters.reads.Add(1)
 	a.counters.nodes.Add(uint64(stats.Nodes))
 	return stats, err
+}
+
+// costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.
+func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
+	key := cpu.CostKey(crc32.ChecksumIEEE(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
+	return key.With(string(extent.Start)).With(string(extent.End))
 }
 
 // Gather has a query run over spans, and hands consume parts that tile them.
@@ -246,6 +265,7 @@ func (j *readJob) measure(answered *call, reply *protocol.ReadReply) {
 		backlog: reply.Backlog, busy: float64(reply.Busy) / math.MaxUint8,
 		// A node also refuses users who ask too much, and relays pass on others' refusals.
 		refused: slices.ContainsFunc(reply.Refusals, isBusy) && reply.Backlog >= admission.MaxBacklog/2,
+		costly:  reply.Work >= cpu.CheapWork || slices.ContainsFunc(reply.Refusals, func(r protocol.Refusal) bool { return isBusy(r) && admission.IsTooCostly(r.Lasting) }),
 	})
 	if len(reply.Parts) > 0 {
 		j.asker.work.of(j.query.Fragment).sample(reply.Work)

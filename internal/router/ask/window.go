@@ -25,10 +25,12 @@ type window struct {
 	cutAt time.Duration
 	// lateSince is when the replies began to be late, or 0.
 	lateSince time.Duration
+	// costly says that a read which was not cheap last cut it. Cheap ones pass those, so it is not for them.
+	costly bool
 }
 
-func (w *window) full(now time.Duration, inFlight int) bool {
-	if now >= w.until || float64(inFlight+1) <= w.size {
+func (w *window) full(now time.Duration, inFlight int, cheap bool) bool {
+	if now >= w.until || cheap && w.costly || float64(inFlight+1) <= w.size {
 		return false
 	}
 	w.until = now + windowLife
@@ -41,8 +43,8 @@ type outcome struct {
 	// delay is what the read lost to waiting. The rest is the node's own word, as in ReadReply.
 	delay, backlog, waited time.Duration
 	busy                   float64
-	// refused means that the node had too long a queue.
-	refused bool
+	// refused means that the node had too long a queue, and costly that the read was not cheap.
+	refused, costly bool
 }
 
 // adjust takes the outcome of one of inFlight reads.
@@ -63,8 +65,8 @@ func (w *window) adjust(read outcome, inFlight int) {
 			w.size = float64(inFlight)
 		}
 		w.size = max(w.size*windowCut, 1)
-		w.cutAt, w.until = read.ended, read.ended+windowLife
-	case congested || late || read.ended >= w.until:
+		w.cutAt, w.until, w.costly = read.ended, read.ended+windowLife, read.costly
+	case congested || late || read.ended >= w.until || w.costly && !read.costly:
 	case max(queued, read.backlog) < admission.MaxBacklog/4:
 		w.size++
 	default:

@@ -11,10 +11,10 @@ func TestAWindowIsCutOnceARoundTripAndThenLapses(t *testing.T) {
 	for inFlight := 100; inFlight > 90; inFlight-- {
 		w.adjust(refused, inFlight)
 	}
-	if w.full(refused.ended, 69) || !w.full(refused.ended, 70) {
+	if w.full(refused.ended, 69, true) || !w.full(refused.ended, 70, true) {
 		t.Errorf("the refusals of one round trip left a window of %v", w.size)
 	}
-	if w.full(refused.ended+windowLife, 1000) {
+	if w.full(refused.ended+windowLife, 1000, true) {
 		t.Error("a window that held nothing back did not lapse")
 	}
 }
@@ -24,11 +24,22 @@ func TestOnlyTwoLateRoundTripsMakeAWindow(t *testing.T) {
 	for range 10 {
 		w.adjust(outcome{sent: time.Second, ended: 2 * time.Second, delay: time.Second}, 10)
 	}
-	if w.full(2*time.Second, 1000) {
+	if w.full(2*time.Second, 1000, true) {
 		t.Error("one stall made a window")
 	}
 	w.adjust(outcome{sent: 2 * time.Second, ended: 3 * time.Second, delay: time.Second}, 10)
-	if !w.full(3*time.Second, 10) {
+	if !w.full(3*time.Second, 10, true) {
 		t.Error("a queue that no gate sees made no window")
+	}
+}
+
+func TestAWindowThatCostlyReadsHaveCutIsNotForCheapOnes(t *testing.T) {
+	var w window
+	w.adjust(outcome{ended: time.Second, refused: true, costly: true}, 10)
+	for range 100 {
+		w.adjust(outcome{sent: time.Second, ended: time.Second}, 10)
+	}
+	if !w.full(time.Second, 10, false) || w.full(time.Second, 10, true) {
+		t.Error("it holds a cheap read back, or cheap answers have opened it")
 	}
 }

@@ -71,10 +71,7 @@ func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Readin
 	if own, _ := s.options.Turn.Pass.(*admission.Pass); own.Valid() {
 		return own, nil
 	}
-	newest := readings[0].Time
-	for i := range readings {
-		newest = max(newest, readings[i].Time)
-	}
+	newest := backend.NewestTime(readings[0].Time, readings)
 	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)), watch)
 }
 

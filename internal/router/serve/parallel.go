@@ -12,11 +12,16 @@ import (
 // maxParallelism bounds the cores that one read uses at once.
 const maxParallelism = 8
 
-func (srv *Server) parallelism() int { return min(srv.config.CPU.LongCores(), maxParallelism) }
+// parallelism leaves out the cores that other costly reads have. More parts would only take more turns and memory.
+func (s *serving) parallelism() int {
+	if !s.query.Heavy || s.query.Ordered {
+		return 1
+	}
+	return min(s.server.config.CPU.SpareCores(), maxParallelism)
+}
 
 // scanInParallel divides what was found among several cores.
-func (s *serving) scanInParallel(ctx context.Context) {
-	slots := s.server.parallelism()
+func (s *serving) scanInParallel(ctx context.Context, slots int) {
 	spans := s.found
 	if len(spans) < 2*slots {
 		spans = nil

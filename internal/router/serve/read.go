@@ -12,8 +12,10 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -35,7 +37,7 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 	if request.Decode(body) != nil {
 		return
 	}
-	s := srv.takeServing(&request.Query)
+	s := srv.takeServing(&request.Query, request.Pieces)
 	if !request.Relay && !s.enter() {
 		s.turnAway(request.Pieces)
 		srv.answerRead(id, request.Pieces, &s.reply)
@@ -75,12 +77,12 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 
 // ServeInline serves pieces on the caller's goroutine. The reply is valid only during use.
 func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
-	s := srv.takeServing(asked)
+	s := srv.takeServing(asked, pieces)
 	defer srv.returnServing(s)
 	if s.enter() {
 		s.serve(ctx, pieces)
 	} else {
-		s.reply.RefuseAll(pieces, srv.admission.Shed())
+		s.reply.RefuseAll(pieces, sqlstate.From(s.refusal))
 	}
 	return use(&s.reply)
 }
@@ -90,7 +92,12 @@ type serving struct {
 	server *Server
 	query  *protocol.Query
 	ticket admission.Ticket
-	reply  protocol.ReadReply
+	// cost is zero unless the read is a query.
+	cost              cpu.CostKey
+	expected, arrived time.Duration
+	// refusal is why the read could not enter.
+	refusal error
+	reply   protocol.ReadReply
 	// trace is for a read that came by message.
 	trace  waits.Trace
 	found  []held
@@ -99,9 +106,13 @@ type serving struct {
 	scans []*scanner
 }
 
-func (srv *Server) takeServing(asked *protocol.Query) *serving {
+func (srv *Server) takeServing(asked *protocol.Query, pieces []protocol.Piece) *serving {
 	s, _ := srv.servings.Get().(*serving)
-	s.server, s.query = srv, asked
+	s.server, s.query, s.cost, s.expected = srv, asked, 0, 0
+	if s.arrived = srv.now(); asked.Cost != 0 && len(pieces) > 0 {
+		s.cost = asked.Cost.With(string(pieces[0].Span.Start)) + cpu.CostKey(len(pieces))
+		s.expected = srv.config.CPU.Expected(s.cost)
+	}
 	return s
 }
 
@@ -156,7 +167,18 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 	return ctx.Err() == nil && s.enter()
 }
 
-func (s *serving) enter() bool { return s.ticket.Enter(s.server.admission, s.query.User) }
+func (s *serving) enter() bool {
+	s.refusal = s.ticket.Enter(s.server.admission, s.server.config.CPU, s.work(s.expected))
+	return s.refusal == nil
+}
+
+func (s *serving) work(cost time.Duration) admission.Work {
+	work := admission.Work{User: s.query.User, Cost: cost, Worked: s.query.Worked}
+	if cost > 0 {
+		work.Age = s.server.now() - s.arrived
+	}
+	return work
+}
 
 // awaitSome reports whether the replicas that it waited for answered within limit. It waits
 // for all that are idle, but only a few of those that are closing anyway: each wait costs the
@@ -188,8 +210,8 @@ func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 		gap := s.reply.Refusals[0].Span
 		s.found = slices.DeleteFunc(s.found, func(next held) bool { return next.span.Start >= gap.End })
 	}
-	if s.query.Heavy && !s.query.Ordered && s.server.parallelism() > 1 {
-		s.scanInParallel(ctx)
+	if slots := s.parallelism(); slots > 1 {
+		s.scanInParallel(ctx, slots)
 	} else {
 		only := s.scanner(0)
 		only.run(ctx, s.found)
@@ -202,6 +224,7 @@ func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 		}
 	}
 	s.ticket.Leave(s.reply.Work)
+	s.server.config.CPU.NoteCost(s.cost, s.reply.Work, s.reply.Failure == nil && len(s.reply.Refusals) == 0)
 	share := s.server.busy.add(s.server.now(), s.reply.Work) / float64(s.server.config.Cores)
 	s.reply.Busy = uint8(min(share, 1) * math.MaxUint8)
 	s.reply.Backlog = s.server.admission.Backlog()
@@ -251,9 +274,9 @@ func (s *serving) scanner(position int) *scanner {
 	return s.scans[position]
 }
 
-// turnAway fills the reply to a read that found the gate full.
+// turnAway fills the reply to a read that could not enter.
 func (s *serving) turnAway(pieces []protocol.Piece) {
-	s.reply.RefuseAll(pieces, s.server.admission.Shed())
+	s.reply.RefuseAll(pieces, sqlstate.From(s.refusal))
 	s.reply.Backlog = s.server.admission.Backlog()
 	// The asker may not know of a split or a move that would take its reads elsewhere.
 	for _, asked := range pieces {

@@ -12,7 +12,6 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/replication/replica"
-	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/readings"
@@ -52,7 +51,7 @@ func OpenStorage(data statemachine.Range, read storage.Read) (View, error) {
 type scanner struct {
 	server *Server
 	query  *protocol.Query
-	ticket *admission.Ticket
+	of     *serving
 	task   cpu.Task
 	// decisions holds what has been looked up about the intents that were met.
 	decisions map[command.RequestID]command.Decision
@@ -95,7 +94,7 @@ func (v *openView) Batches(visit func(scan.Batch) error) error {
 
 func (s *scanner) reset(of *serving) {
 	*s = scanner{
-		server: of.server, query: of.query, ticket: &of.ticket, task: s.task, end: keys.Max,
+		server: of.server, query: of.query, of: of, task: s.task, end: keys.Max,
 		open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0],
 	}
 }
@@ -225,6 +224,7 @@ func (s *scanner) execute(ctx context.Context) error {
 		return nil
 	}
 	s.task.Reset(ctx, s.server.config.CPU, s.query.User, s.query.Worked)
+	s.task.Expect(s.of.expected)
 	s.task.Watcher, s.task.Reads = s, s.query.Task == protocol.TaskQuery
 	resume, err := s.runTask()
 	s.task.Pause()
@@ -247,10 +247,15 @@ func (s *scanner) execute(ctx context.Context) error {
 // TurnEnded implements cpu.Watcher.
 func (s *scanner) TurnEnded(elapsed time.Duration) error {
 	deadline.Of(&s.task).NoteWork(elapsed)
-	if worked := s.task.Worked() - s.query.Worked; worked >= cpu.DearWork && s.task.Dear() && s.query.Task == protocol.TaskQuery {
-		return s.ticket.Promote(worked)
+	if s.query.Task != protocol.TaskQuery {
+		return nil
 	}
-	return nil
+	worked := s.task.Worked() - s.query.Worked
+	if !s.task.Dear() {
+		// One long turn may have been the machine's stall.
+		worked = min(worked, cpu.DearWork-1)
+	}
+	return s.of.ticket.Charge(s.server.config.CPU, s.of.work(worked))
 }
 
 func (s *scanner) runTask() (resume keys.Key, err error) {

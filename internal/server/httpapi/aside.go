@@ -30,9 +30,11 @@ func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError
 	})
 	if errors.Is(err, spool.ErrStillQueueing) {
 		var failed *statusError
-		if sample, failed = a.setAside(p, rules); failed != nil {
+		if sample, newest, failed = a.setAside(p, rules, newest); failed != nil {
 			return failed
 		}
+		// A live post that covers a long interval may start with old lines.
+		age = time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
 		p.Waited += spool.AsideAfter
 		turn, err = a.AwaitTurn(ctx, readings, age, sample...)
 	}
@@ -50,8 +52,8 @@ type aside struct {
 	text    io.Reader
 }
 
-// setAside reads ahead as much of a body as the disk has room for, and returns a sample of its devices.
-func (a *api) setAside(p *post, rules lineproto.Rules) ([]backend.Reading, *statusError) {
+// setAside reads ahead as much of a body as the disk has room for, and returns a sample of its devices, and the newest time so far.
+func (a *api) setAside(p *post, rules lineproto.Rules, newest int64) ([]backend.Reading, int64, *statusError) {
 	b, devices := &p.body, spool.NewSample()
 	defer p.task.Pause()
 	window := bytes.Clone(p.head.text)
@@ -62,14 +64,16 @@ func (a *api) setAside(p *post, rules lineproto.Rules) ([]backend.Reading, *stat
 			whole = len(window)
 		}
 		_ = p.task.Enter() // If the sender has gone, the next read fails.
-		devices.Add(p.head.decoder.Decode(window[:whole], rules).Readings)
+		readings := p.head.decoder.Decode(window[:whole], rules).Readings
+		devices.Add(readings)
+		newest = backend.NewestTime(newest, readings)
 		p.task.Pause()
 		window = window[:copy(window, window[cmp.Or(whole, len(window)):])]
 	}
 	note(false)
 	file, err := a.Spools.Create()
 	if err != nil {
-		return devices.Readings(), nil
+		return devices.Readings(), newest, nil
 	}
 	b.aside.file = file
 	var unwritten []byte
@@ -78,10 +82,10 @@ func (a *api) setAside(p *post, rules lineproto.Rules) ([]backend.Reading, *stat
 		window = window[:headBytes]
 		count, err := readFull(b.text, window[start:])
 		if window, ended = window[:start+count], errors.Is(err, io.EOF); err != nil && !ended {
-			return nil, b.explain(err)
+			return nil, 0, b.explain(err)
 		}
 		if b.length+b.aside.written+int64(count) > b.limit {
-			return nil, b.explain(b.tooLarge())
+			return nil, 0, b.explain(b.tooLarge())
 		}
 		// A file may change what it is given.
 		if _, err := file.Write(bytes.Clone(window[start:])); err != nil {
@@ -93,7 +97,7 @@ func (a *api) setAside(p *post, rules lineproto.Rules) ([]backend.Reading, *stat
 		note(ended)
 	}
 	b.aside.text = io.MultiReader(io.NewSectionReader(file, 0, b.aside.written), bytes.NewReader(unwritten))
-	return devices.Readings(), nil
+	return devices.Readings(), newest, nil
 }
 
 // readFull is io.ReadFull, but for telling the end of a text from one that was cut short.

@@ -24,16 +24,18 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// queueingPosts serves posts that queue until they ask a second time. The device "lost" has no majority.
+// queueingPosts serves posts that queue until they ask a second time. The device "lost" has no majority, and "live" must not wait with backlogs.
 func queueingPosts(t *testing.T, disk spool.Disk) (post func(body string, headers ...string) reply, _ *sqltest.Session) {
 	node, log := sqltest.New(t), slog.New(slog.DiscardHandler)
 	session := node.Session(t)
 	token := session.Must("SELECT shoal.create_token('gateway', 'write')").String()
 	var asked atomic.Bool
-	await := func(ctx context.Context, _ int, _ time.Duration, sample ...backend.Reading) (backend.Turn, error) {
+	await := func(ctx context.Context, _ int, age time.Duration, sample ...backend.Reading) (backend.Turn, error) {
 		var err error
 		if slices.ContainsFunc(sample, func(r backend.Reading) bool { return strings.Contains(string(r.Device), "lost") }) {
 			err = sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+		} else if asked.Load() && age > time.Minute && slices.ContainsFunc(sample, func(r backend.Reading) bool { return strings.Contains(string(r.Device), "live") }) {
+			err = sqlstate.Errorf(sqlstate.Overloaded, "taken for a backlog")
 		} else if !asked.Swap(true) {
 			select {
 			case <-ctx.Done():
@@ -69,6 +71,13 @@ func TestAPostThatQueuesIsRefusedForItsLastLine(t *testing.T) {
 		if got.status != http.StatusServiceUnavailable || !strings.Contains(got.body, "no majority; nothing was saved") {
 			t.Errorf("got %d %s", got.status, got.body)
 		}
+	}
+}
+
+func TestAPostThatQueuesIsLiveIfItsLastLineIs(t *testing.T) {
+	post, _ := queueingPosts(t, spool.Disk{})
+	if got := post(longPost() + "readings,plant=p,line=l,device=live s=1"); got.status != http.StatusNoContent {
+		t.Errorf("got %d %s", got.status, got.body)
 	}
 }
 

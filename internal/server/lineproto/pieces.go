@@ -167,9 +167,5 @@ func (d *Decoder) FirstLines(head []byte, rules Rules) (readings []backend.Readi
 	if len(readings) == 0 {
 		return nil, rules.Now
 	}
-	newest = readings[0].Time
-	for i := range readings {
-		newest = max(newest, readings[i].Time)
-	}
-	return readings, newest
+	return readings, backend.NewestTime(readings[0].Time, readings)
 }

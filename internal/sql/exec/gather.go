@@ -9,7 +9,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -270,7 +269,7 @@ func (g *gather) aim(read *backend.Read) error {
 	g.values, err = g.since.values(g.values[:0])
 	for _, since := range g.values {
 		if err == nil && !since.IsNull() && since.Int() > read.Snapshot.Now-math.MaxInt64/1000 && since.Int() < read.Snapshot.Now {
-			waits.Of(g.x.ctx).ReachBack(time.Duration(read.Snapshot.Now-since.Int()) * time.Microsecond)
+			read.Window = max(read.Window, time.Duration(read.Snapshot.Now-since.Int())*time.Microsecond)
 		}
 	}
 	if fixed == plan.KeyParts {

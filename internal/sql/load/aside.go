@@ -30,13 +30,6 @@ func (a *aside) length() int {
 	return a.readings
 }
 
-func newestTime(newest int64, readings []backend.Reading) int64 {
-	for i := range readings {
-		newest = max(newest, readings[i].Time)
-	}
-	return newest
-}
-
 func (l *Loader) queue(ctx context.Context, readings int, newest int64, sample []backend.Reading) (backend.Turn, error) {
 	l.Statement.Pause()
 	return l.AwaitTurn(ctx, readings, time.UnixMicro(l.Snapshot.Now).Sub(time.UnixMicro(newest)), sample...)
@@ -48,7 +41,7 @@ func (l *Loader) awaitTurn(newest int64) (err error) {
 	if l.AwaitTurn == nil || l.streams() {
 		return nil
 	}
-	newest = newestTime(newest, l.batch)
+	newest = backend.NewestTime(newest, l.batch)
 	await := func(ctx context.Context) (backend.Turn, error) {
 		return l.queue(ctx, guessedReadings, newest, l.batch)
 	}
@@ -72,7 +65,7 @@ func (l *Loader) setAside() error {
 		return l.TakeBack(nil)
 	}
 	a.devices.Add(l.batch)
-	a.readings, a.newest, a.owed = a.readings+len(l.batch), newestTime(a.newest, l.batch), a.owed+spool.RunBytes
+	a.readings, a.newest, a.owed = a.readings+len(l.batch), backend.NewestTime(a.newest, l.batch), a.owed+spool.RunBytes
 	clear(l.batch)
 	l.batch = l.batch[:0]
 	return nil
@@ -92,7 +85,7 @@ func (l *Loader) TakeBack(failure error) (err error) {
 	}
 	a.devices.Add(l.batch)
 	count := a.readings + len(l.batch)
-	if l.turn, err = l.queue(l.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
+	if l.turn, err = l.queue(l.ctx, count, backend.NewestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
 		return err
 	}
 	return l.readBack(a)

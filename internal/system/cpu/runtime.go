@@ -20,6 +20,10 @@ type Runtime interface {
 	Yield()
 	// Idle is a slower Yield, which also lets the core take over what waits behind a long step on another.
 	Idle()
+	// OfferCore lets any other thread of the machine have the core, and returns for how long one took it.
+	OfferCore() time.Duration
+	// Sleep is exact to well under a millisecond.
+	Sleep(time.Duration)
 	// Collecting reports whether the garbage collector is marking.
 	Collecting() bool
 }
@@ -53,14 +57,20 @@ func (*process) Collecting() bool { return Collecting() }
 // Yield waits for Go's network poller to report a timer that has run out already. Go polls only when
 // it has nothing to run, or else every 10 ms, so runtime.Gosched would leave Raft's messages
 // unread, and the shortest sleep would waste a millisecond.
-func (p *process) Yield() { p.await(time.Nanosecond) }
+func (p *process) Yield() { p.Sleep(time.Nanosecond) }
 
 // Idle waits just long enough for Go to find nothing in the poller. Only then does it take goroutines
 // and timers from other threads.
-func (p *process) Idle() { p.await(10 * time.Microsecond) }
+func (p *process) Idle() { p.Sleep(10 * time.Microsecond) }
 
-// await drops errors, as a yield that fails costs only time.
-func (p *process) await(delay time.Duration) {
+func (p *process) OfferCore() time.Duration {
+	began := p.Now()
+	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
+	return p.Now() - began
+}
+
+// Sleep drops errors, as one that fails costs only time.
+func (p *process) Sleep(delay time.Duration) {
 	timer, err := p.take()
 	if err != nil {
 		return

@@ -5,7 +5,7 @@
 // that is no Task is never held up, so it goes first.
 //
 // Invariants:
-//   - A task's tier follows the time that it has worked. Nothing is known of it beforehand.
+//   - A task's tier follows the time that it has worked, or that its like have.
 //   - The tasks of one user and tier are a flow, and so are all background tasks. Flows that wait
 //     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
 //     by running more tasks.
@@ -36,6 +36,10 @@ const (
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
 	crowdPerCore = 16
+	// A core that was offered and is back only after takenFor was wanted. The query then rests for restRatio times as long,
+	// up to maxRest. In all it gives way for at most politeRatio times its work.
+	takenFor, maxRest      = 50 * time.Microsecond, 8 * time.Millisecond
+	restRatio, politeRatio = 4, 4
 	// maxMarking is how long the collector keeps tasks waiting.
 	maxMarking = 500 * time.Millisecond
 )
@@ -53,15 +57,18 @@ const (
 
 // tiers gives the work at which a task leaves each tier, and the weight of the tier's flows.
 var tiers = [...]struct{ until, weight time.Duration }{
-	cheap:      {2 * time.Millisecond, 32},
+	cheap:      {CheapWork, 32},
 	moderate:   {DearWork, 16},
 	dear:       {250 * time.Millisecond, 8},
 	dearest:    {1<<63 - 1, 2},
 	background: {1<<63 - 1, 4},
 }
 
-// DearWork is the work from which a task counts as dear.
-const DearWork = 16 * time.Millisecond
+// A task is cheap until it has worked for CheapWork, and dear from DearWork on.
+const (
+	CheapWork = 2 * time.Millisecond
+	DearWork  = 16 * time.Millisecond
+)
 
 type flowID struct {
 	user string
@@ -82,12 +89,13 @@ type flow struct {
 type Scheduler struct {
 	cores, longCores int
 	runtime          Runtime
+	costs            costTable
 
 	mu sync.Mutex
-	// running holds the tasks that have a turn, of which long are dear or background ones. claimed counts
+	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
 	// the steps that cannot yield, which are not in running.
-	running       []*Task
-	long, claimed int
+	running              []*Task
+	short, long, claimed int
 	// flows holds those that wait, or are ahead of served. It is empty while nothing waits.
 	flows []*flow
 	// served is that of the flow that went last. A flow that was idle starts from it.
@@ -114,14 +122,6 @@ func New(cores int, runtime Runtime) *Scheduler {
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
-
-// LongCores returns how many dear tasks can run at once.
-func (s *Scheduler) LongCores() int {
-	if s == nil {
-		return 1
-	}
-	return s.longCores
-}
 
 // exchange ends t's turn, if it has one, and waits for its next in the given tier. It reports
 // false if t's context ended first.
@@ -150,6 +150,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	inTheWay := next > cheap || t.since-s.sharedAt < activeFor
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
+	polite := (t.Reads || t.key != 0) && !indivisible && t.worked >= t.politeAt && t.since-s.scannedAt < activeFor && (next >= dear || next == moderate && s.waiting > 0)
 	if poll {
 		s.unpolled = 0
 	}
@@ -158,12 +159,25 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	}
 	s.mu.Unlock()
 	// The turn stays taken, so a core runs out of tasks and attends to everything else.
+	if polite {
+		s.standBack(t)
+	}
 	if idle {
 		s.runtime.Idle()
 	} else if poll {
 		s.runtime.Yield()
 	}
 	return true
+}
+
+// standBack keeps a costly query from filling a machine that others need, such as the node's own threads for Raft and cheap
+// queries. The kernel would make those wait for milliseconds. So the query offers its core, and rests if that was taken.
+func (s *Scheduler) standBack(t *Task) {
+	if lost := s.runtime.OfferCore(); lost >= takenFor {
+		rest := min(restRatio*lost, maxRest)
+		s.runtime.Sleep(rest)
+		t.politeAt = t.worked + (lost+rest)/politeRatio
+	}
 }
 
 // awaitLocked gives up the lock while it waits.
@@ -214,11 +228,13 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 		s.running = slices.Delete(s.running, i, i+1)
 		if t.tier >= dear {
 			s.long--
+		} else if t.tier == cheap {
+			s.short--
 		}
 	}
 }
 
-// hasRoomLocked does not count long tasks against a short one: they give way within a turn, and
+// hasRoomLocked does not count dearer tasks against a cheap or a moderate one: they give way within a turn, and
 // it would gain nothing by waiting for that here. Steps that cannot yield keep only each other waiting.
 func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 	switch crowd := wanted.tier > cheap && wanted.tier < background && waiting >= crowdPerCore*s.cores; {
@@ -226,7 +242,9 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 		return false
 	case wanted.claims:
 		return s.claimed < s.longCores && len(s.running)-s.long < s.cores
-	case wanted.tier < dear:
+	case wanted.tier == cheap:
+		return s.short < s.cores
+	case wanted.tier == moderate:
 		return len(s.running)-s.long < s.cores
 	}
 	return s.long < s.longCores && len(s.running) < s.cores
@@ -251,6 +269,8 @@ func (s *Scheduler) seatLocked(t *Task) {
 	s.running, t.seatedAt = append(s.running, t), t.since
 	if t.tier >= dear {
 		s.long++
+	} else if t.tier == cheap {
+		s.short++
 	}
 }
 

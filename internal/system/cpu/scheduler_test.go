@@ -17,11 +17,20 @@ const step = 250 * time.Microsecond
 type testRuntime struct {
 	Runtime
 	marking atomic.Bool
+	// othersWant is for how long the rest of the machine takes a core that it is offered.
+	othersWant time.Duration
 }
 
 func newRuntime() *testRuntime { return &testRuntime{Runtime: RealRuntime()} }
 
 func (r *testRuntime) Collecting() bool { return r.marking.Load() }
+
+func (r *testRuntime) OfferCore() time.Duration {
+	time.Sleep(r.othersWant)
+	return r.othersWant
+}
+
+func (*testRuntime) Sleep(length time.Duration) { time.Sleep(length) }
 
 // spin works until the task's context ends, and adds its work to total.
 func spin(task *Task, total *atomic.Int64) {
@@ -97,7 +106,7 @@ func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 				t.Errorf("on %d cores, a millisecond of work took %v", cores, took)
 			}
 			time.Sleep(time.Second)
-			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.LongCores())*time.Second {
+			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.longCores)*time.Second {
 				t.Errorf("on %d cores, dear tasks worked for %v of a second", cores, used)
 			}
 		})
@@ -272,5 +281,36 @@ func BenchmarkYield(b *testing.B) {
 	task := New(2, newRuntime()).Start(b.Context(), "grafana")
 	for b.Loop() {
 		_ = task.Yield()
+	}
+}
+
+func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
+	const work = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		othersWant  time.Duration
+		cheapScans  bool
+		least, most time.Duration
+	}{
+		"an idle machine":      {0, true, work, work},
+		"no cheap scans":       {time.Millisecond, false, work, work},
+		"a full machine":       {time.Millisecond, true, 3 * work, (politeRatio + 2) * work},
+		"a machine with a hog": {20 * time.Millisecond, true, 3 * work, (politeRatio + 2) * work},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+				runtime := newRuntime()
+				runtime.othersWant = test.othersWant
+				s := New(2, runtime)
+				if test.cheapScans {
+					finish(s.Start(ctx, "panel"), step)
+				}
+				scan := s.Start(ctx, "report")
+				scan.Reads = true
+				scan.Expect(work)
+				if took := finish(scan, work); took < test.least || took > test.most {
+					t.Errorf("it took %v", took)
+				}
+			})
+		})
 	}
 }

@@ -22,12 +22,15 @@ type Task struct {
 
 	scheduler *Scheduler
 	user      string
+	key       CostKey
 	// worked is the work up to since. The clock runs if active is set.
 	worked, since time.Duration
 	// turnEnd is the value of worked at which the task must ask for a turn, and turnStart that at
 	// which it last did.
 	turnStart, turnEnd time.Duration
 	active, hasTurn    bool
+	// politeAt is the value of worked from which it stands back again.
+	politeAt time.Duration
 	// rests is set for a transfer, and owed is its work up to its last Pause.
 	rests bool
 	owed  time.Duration
@@ -61,9 +64,7 @@ func (s *Scheduler) Start(ctx context.Context, user string) *Task {
 // new or paused.
 func (t *Task) Reset(ctx context.Context, s *Scheduler, user string, worked time.Duration) {
 	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, signal: t.signal}
-	for worked >= tiers[t.tier].until {
-		t.tier++
-	}
+	t.Expect(worked)
 }
 
 // Fork returns a paused task with t's user and cost so far, for another goroutine.
@@ -160,6 +161,9 @@ func (t *Task) Pause() {
 		t.hasTurn, t.turnStart, t.turnEnd = false, t.worked, 0
 	}
 }
+
+// Scheduler returns the one that t belongs to.
+func (t *Task) Scheduler() *Scheduler { return t.scheduler }
 
 // User returns whom t works for.
 func (t *Task) User() string {

@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"errors"
+	"time"
+
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// refuseWithin is the age after which work that turns out to be costly is let go on. A refusal would be late too.
+	// An earlier one is held back until then, or clients that try again at once would take the cores.
+	refuseWithin = 50 * time.Millisecond
+	// However old it is, dear work is refused once maxDear such tasks wait, or maxDearOfUser of its user's.
+	maxDear, maxDearOfUser = 256, 64
+
+	costlyHint = "Ask again later, or for fewer readings. Cheaper queries are still answered."
+)
+
+// Work is a scan or a statement.
+type Work struct {
+	User string
+	// Cost is what it is known to cost at least.
+	Cost time.Duration
+	// Age is how long ago its request arrived, and Worked what that had cost before.
+	Age, Worked time.Duration
+}
+
+// AdmitCostly returns code 53000 unless the node has room for work that is not cheap. Like a gate, it refuses
+// only a user who has more than a modest share of a backlog that is too long. Dear work goes before cheap reads do.
+func (c *Controller) AdmitCostly(scheduler *cpu.Scheduler, w Work) error {
+	crowd := scheduler.CrowdFor(w.User, w.Cost)
+	late := crowd.Own >= modestShare && w.Cost*time.Duration(crowd.All) >= MaxBacklog*time.Duration(crowd.Cores)
+	full := crowd.All >= maxServing*crowd.Cores
+	if w.Cost >= cpu.DearWork {
+		full = crowd.All >= maxDear || crowd.Own >= maxDearOfUser || c.gate.pressed() || c.moderate.pressed()
+	}
+	if !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.DearWork) {
+		return nil
+	}
+	return c.shedCostly()
+}
+
+func (c *Controller) shedCostly() error {
+	c.shedCount.Add(1)
+	err := sqlstate.Errorf(sqlstate.Overloaded, "node %d has too many costly queries waiting; try again", c.node)
+	err.Hint = costlyHint
+	return err
+}
+
+// IsTooCostly reports whether a refusal leaves room for cheaper work.
+func IsTooCostly(err error) bool {
+	coded, ok := errors.AsType[*sqlstate.Error](err)
+	return ok && coded.Hint == costlyHint
+}
