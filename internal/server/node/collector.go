@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -87,7 +86,7 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 		room := int64(min(allowed, max(now.live, leastHeapBytes)/100*percent)) - int64(now.allocated-collected.allocated)
 		if room <= 0 && os.Getenv("GOGC") == "" && !cpu.Collecting() {
 			// This comes first, or a lower goal could find the heap past it already.
-			runtime.GC()
+			cpu.Collect()
 			collected = sampleHeap()
 		}
 		c.tune(now, 2*percent)

@@ -12,14 +12,24 @@ const (
 	threadsInterval = time.Second
 	// oneThreadMillis is the CPU in a second up to which one thread seldom keeps a request waiting.
 	oneThreadMillis = 300
+	// probedMillis is that from which fewer threads save more than it costs to look for queues.
+	probedMillis = 100
 )
 
-// tuneThreads runs a node on one thread while it only hands light traffic to its hubs. It then syncs
-// nothing, and waking further threads would be a third of its work.
+// tuneThreads runs a node on as few threads as keep its queues short. One that only hands light traffic to its hubs
+// syncs nothing, and needs no second thread.
 func (n *Node) tuneThreads(ctx context.Context) {
-	defer cpu.UseOneThread(false)
-	for wait.Tick(ctx, threadsInterval) {
+	defer cpu.LimitThreads(0)
+	onlyForwards := func() bool {
 		load := n.balancer.Load()
-		cpu.UseOneThread(n.router.Forwards() && load.Replicas == 0 && !n.meta.View().Keepers.Contains(n.ID()) && load.CPUMillisPerSecond < oneThreadMillis)
+		return n.router.Forwards() && load.Replicas == 0 && !n.meta.View().Keepers.Contains(n.ID()) && load.CPUMillisPerSecond < oneThreadMillis
+	}
+	for wait.Tick(ctx, threadsInterval) {
+		n.config.scheduler.KeepThreadsFew(ctx, func() bool { return n.balancer.Load().CPUMillisPerSecond >= probedMillis && !onlyForwards() })
+		if onlyForwards() {
+			cpu.LimitThreads(1)
+		} else {
+			cpu.LimitThreads(0)
+		}
 	}
 }

@@ -3,41 +3,69 @@ package cpu
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
-var spareThreads atomic.Int64
-
 // Cores returns how many cores the process may use: GOMAXPROCS as it was at the first call.
 func Cores() int { return cores() }
+
+// threads says how many threads run Go code. While one is idle, each goroutine that becomes ready wakes it, often for
+// nothing, and moves work to a cold core. A change briefly stops the world, and waits for any collection to end.
+var threads struct {
+	sync.Mutex
+	// limit is 0 for all of them, which is Cores and spare.
+	limit, spare int
+}
+
+func setThreadsLocked(limit int) {
+	wanted := Cores() + threads.spare
+	if limit > 0 {
+		wanted = min(wanted, limit)
+	}
+	if wanted != runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(wanted)
+	}
+}
 
 // AddThreads gives the process more threads than Cores. Tasks still take only Cores of them, so a
 // collection or a sync then holds up no task.
 func AddThreads(spare int) {
-	spareThreads.Store(int64(max(spare, 0)))
-	UseOneThread(false)
+	threads.Lock()
+	defer threads.Unlock()
+	threads.spare = max(spare, 0)
+	setThreadsLocked(threads.limit)
 }
 
-// UseOneThread makes the process run Go code on one thread, or again on all. With one, a goroutine
-// that becomes ready wakes no second thread to look for it. A change briefly stops the world.
-func UseOneThread(one bool) {
-	threads := Cores() + int(spareThreads.Load())
-	if one {
-		threads = 1
+// LimitThreads makes the process run Go code on at most so many threads, or with 0 on all.
+func LimitThreads(limit int) {
+	threads.Lock()
+	defer threads.Unlock()
+	threads.limit = limit
+	setThreadsLocked(limit)
+}
+
+const collectorThreads = 2
+
+// Collect collects garbage on a few more threads, since none can be added meanwhile.
+func Collect() {
+	threads.Lock()
+	defer threads.Unlock()
+	if threads.limit > 0 {
+		setThreadsLocked(threads.limit + collectorThreads)
 	}
-	if threads != runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(threads)
-	}
+	runtime.GC()
+	setThreadsLocked(threads.limit)
 }
 
 // ProcessTime returns the CPU that the process has used.
 func ProcessTime() time.Duration {
 	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // It cannot fail with these arguments.
+	// It cannot fail or block, and an ordinary call would wake the runtime's monitor thread.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
 	return time.Duration(used.Nano())
 }

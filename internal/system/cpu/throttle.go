@@ -1,0 +1,88 @@
+package cpu
+
+import (
+	"context"
+	"math"
+	"time"
+)
+
+const (
+	// probeInterval is how often a busy process looks for a queue.
+	probeInterval = 10 * time.Millisecond
+	// A probe that is queued later than that has met a queue, and one that is jammed late a long one.
+	queued, jammed = 2 * time.Millisecond, 8 * time.Millisecond
+	// A thread is added once over mostQueued of the recent probes have met a queue, or the threads are busier than mostBusy.
+	mostQueued, mostBusy = 0.1, 0.65
+	// leastThreads leaves one for when another is in a sync. A single one saved little more, and raised p99.
+	leastThreads = 2
+	// recentProbes is about how many count as recent.
+	recentProbes = 25
+	// A thread is given up after each keepFor in which it was not wanted.
+	keepFor = 500 * time.Millisecond
+)
+
+// throttle works out how many threads are enough, from probes.
+type throttle struct {
+	threads, most int
+	// busy is the cores in use, and queued the share of probes that met a queue. Both are moving averages.
+	busy, queued float64
+	wantedAt     time.Duration
+}
+
+// probe is one look at the process.
+type probe struct {
+	now time.Duration
+	// late is how long a message that arrived would have waited to be read.
+	late time.Duration
+	// busy is the cores that were used since the last, and long how many more could do long work.
+	busy float64
+	long int
+}
+
+func (t *throttle) note(p probe) {
+	t.busy += (p.busy - t.busy) / recentProbes
+	t.queued -= t.queued / recentProbes
+	if p.late >= queued {
+		t.queued += 1.0 / recentProbes
+	}
+	wanted := max(int(math.Ceil(t.busy/mostBusy)), p.long+1, leastThreads)
+	switch {
+	case p.late >= jammed:
+		wanted = t.most
+	case t.queued > mostQueued:
+		wanted, t.queued = max(wanted, t.threads+1), mostQueued/2
+	case t.queued > mostQueued/4:
+		wanted = max(wanted, t.threads)
+	}
+	if wanted >= t.threads {
+		t.threads, t.wantedAt = min(wanted, t.most), p.now
+	} else if p.now-t.wantedAt >= keepFor {
+		t.threads, t.wantedAt = (t.threads+wanted)/2, p.now
+	}
+}
+
+// KeepThreadsFew runs the process on as few threads as keep queues short, for as long as busy reports true. It asks once a second.
+func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
+	threads.Lock()
+	most := Cores() + threads.spare
+	threads.Unlock()
+	t := throttle{threads: most, most: most, wantedAt: s.now()}
+	for most > leastThreads && ctx.Err() == nil && busy() {
+		last, used := s.now(), ProcessTime()
+		for range time.Second / probeInterval {
+			began := s.now()
+			s.runtime.Sleep(probeInterval)
+			now, usedNow := s.now(), ProcessTime()
+			t.note(probe{now: now, late: now - began - probeInterval, busy: float64(usedNow-used) / float64(now-last), long: s.longDemand()})
+			last, used = now, usedNow
+			LimitThreads(t.threads)
+		}
+	}
+}
+
+// longDemand counts the dear and background tasks that have a turn, and the steps that cannot yield.
+func (s *Scheduler) longDemand() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.long + s.claimed
+}

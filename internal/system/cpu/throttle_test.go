@@ -1,0 +1,33 @@
+package cpu
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThreadsComeAtOnceWithAQueueAndGoSlowlyWithoutOne(t *testing.T) {
+	th, now := throttle{threads: 32, most: 32}, time.Duration(0)
+	for _, step := range []struct {
+		name        string
+		lasts       time.Duration
+		seen        probe
+		least, most int
+	}{
+		{"light load", 5 * time.Second, probe{busy: 0.4}, leastThreads, leastThreads},
+		{"one late probe", probeInterval, probe{busy: 0.4, late: queued}, leastThreads, leastThreads},
+		{"three cores' load", time.Second, probe{busy: 3}, 5, 5},
+		{"long work", probeInterval, probe{busy: 3, long: 7}, 8, 8},
+		{"light load again", 5 * time.Second, probe{busy: 0.4}, leastThreads, leastThreads},
+		{"a machine that others fill", 200 * time.Millisecond, probe{busy: 0.4, late: queued}, 8, 32},
+		{"a jam", probeInterval, probe{late: jammed}, 32, 32},
+		{"a moment's calm", keepFor / 2, probe{}, 32, 32},
+	} {
+		for end := now + step.lasts; now < end; now += probeInterval {
+			step.seen.now = now
+			th.note(step.seen)
+		}
+		if th.threads < step.least || th.threads > step.most {
+			t.Errorf("%s: %d threads", step.name, th.threads)
+		}
+	}
+}
