@@ -63,7 +63,7 @@ func (r *replica) conflictsWith(m *raftpb.Message) bool {
 func (r *replica) diverge(other topology.NodeID) {
 	h := r.host
 	h.logger.Error("a range went on without committed entries that this node holds, because another node's machine was rolled back; "+
-		"this replica has stopped and keeps its data. Choose a history with `shoal recover`, as docs/operate/deploy.md says",
+		"this replica has stopped and keeps its data. Choose a history with `shoal recover`, as docs/operate/recovery.md says",
 		"range", r.id, "span", r.state.desc.Span, "committed", r.log.commit, "other_history_on", other)
 	h.locals.republish(func() { r.diverged = true }, r)
 	r.log.diverged = true
