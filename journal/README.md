@@ -48,6 +48,7 @@ here are from the time of each decision. Packages have the names that they had t
 
 ## Running a node
 
+- [Access: a role for gateways, limits to plants, and an audit log](access.md)
 - [One scheduler, by measured cost](scheduler.md)
 - [What stalls a small query on two cores](stalls.md)
 - [One memory budget, and a reserve of disk](memory-budget.md)
@@ -93,6 +94,8 @@ here are from the time of each decision. Packages have the names that they had t
 
 - [Reading clients once a beat](intake.md)
 - [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
+- [Writes that keep everything: times, statuses, odd bytes and refused lines](writes-that-keep-everything.md)
+- [A window for overlapping writes](reorder-window.md)
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)
