@@ -13,6 +13,8 @@ linters:
     - unconvert
     - unparam
   settings:
+    misspell:
+      ignore-rules: [mosquitto]
     funlen:
       lines: 90
       statements: -1

@@ -90,6 +90,7 @@ func NewServer(config Config) *http.Server {
 	mux.HandleFunc("GET /ready", a.serveReady)
 	mux.Handle("POST /api/v2/write", a.require(catalog.IngestRole, a.serveWrite))
 	mux.Handle("POST /write", a.require(catalog.IngestRole, a.serveWrite))
+	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("/query", a.require(catalog.AnyRole, serveInfluxQuery))
 	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))

@@ -28,6 +28,8 @@ const (
 	bodyTimeout = 2 * time.Minute
 	// rejectedHeader counts, in a 204, the readings that were kept apart because they came marked as bad.
 	rejectedHeader = "X-Shoal-Rejected"
+	// savedHeader counts the others, for a request that has this header too.
+	savedHeader = "X-Shoal-Saved"
 )
 
 // decoding is a body's text, and the memory to decode it.
@@ -80,6 +82,9 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
 		if p.Rejected > 0 {
 			w.Header().Set(rejectedHeader, strconv.Itoa(p.Rejected))
+		}
+		if r.Header.Get(savedHeader) != "" {
+			w.Header().Set(savedHeader, strconv.Itoa(p.Saved))
 		}
 		beginReply(w, status)
 	}

@@ -207,6 +207,9 @@ func (m *Monitor) ObserveWrite(status, refusedLines int, s Statement) {
 	m.count(&s, false)
 }
 
+// CountRefused adds to the lines that were refused.
+func (m *Monitor) CountRefused(lines int) { m.refusedLines.Add(float64(lines)) }
+
 // CountReadings adds readings that were saved, by any protocol, to the recent rate.
 func (m *Monitor) CountReadings(saved int) {
 	m.mu.Lock()

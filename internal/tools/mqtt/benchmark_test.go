@@ -1,0 +1,103 @@
+package mqtt
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/mqtt/mqtttest"
+)
+
+// encoded returns a device's nth message, with so many readings.
+func encoded(format string, device, nth, readings int, millis int64) (topic, payload string) {
+	var fields strings.Builder
+	for sensor := range readings {
+		switch value := float64(rand.N(100_000)) / 100; format {
+		case "json":
+			fmt.Fprintf(&fields, `,"sensor%d":%v`, sensor, value)
+		case "line":
+			fmt.Fprintf(&fields, `,sensor%d=%v`, sensor, value)
+		default:
+			double := number(metricAlias, sensor) + string(protowire.AppendFixed64(protowire.AppendTag(nil, metricDouble, protowire.Fixed64Type), math.Float64bits(value)))
+			if nth == 0 {
+				double += text(metricName, fmt.Sprint("sensor", sensor)) + number(metricType, 10)
+			}
+			fields.WriteString(text(payloadMetric, double))
+		}
+	}
+	topic = fmt.Sprintf("f/p%d/l%d/d%d", device%3, device%10, device)
+	switch format {
+	case "json":
+		return topic, fmt.Sprintf(`{"ts":%d%s}`, millis, fields.String())
+	case "line":
+		return topic, fmt.Sprintf("readings %s %d000000", fields.String()[1:], millis)
+	}
+	return fmt.Sprintf("spBv1.0/p%d/%s/d%d", device%3, map[bool]string{true: "NBIRTH", false: "NDATA"}[nth == 0], device), number(payloadTime, int(millis)) + fields.String() + number(payloadSeq, nth%256)
+}
+
+// BenchmarkSubscriber publishes b.N readings with QoS 1 as fast as the broker takes them, and times them until three nodes have them all.
+// Of 1,000 devices, a few are far busier than the rest.
+func BenchmarkSubscriber(b *testing.B) {
+	for _, format := range []string{"json", "line", "sparkplug"} {
+		for _, perMessage := range []int{1, 10, 100} {
+			b.Run(fmt.Sprint(format, "/", perMessage), func(b *testing.B) { benchmarkSubscriber(b, format, perMessage) })
+		}
+	}
+}
+
+func benchmarkSubscriber(b *testing.B, format string, perMessage int) {
+	broker, cluster := mqtttest.Start(b, "persistence false"), nodetest.Start(b, 3)
+	subscribed := make(chan struct{})
+	ready := sync.OnceFunc(func() { close(subscribed) })
+	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, Topics: []string{"f/#", "spBv1.0/#"}, Format: format, Table: "readings", Precision: 1, HostID: "h",
+		Cluster: Cluster{URLs: []string{cluster.HTTPURL(0)}, Token: cluster.Keys.Admin.Token}, Log: slog.New(slog.NewTextHandler(writerFunc(func([]byte) { ready() }), nil))}
+	if format != "sparkplug" {
+		config.Topics = config.Topics[:1]
+	}
+	ctx, stop := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { _, _ = Run(ctx, config) })
+
+	var stream strings.Builder
+	messages, devices, sent, start := b.N/perMessage+1, rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 10, 999), map[int]int{}, time.Now().UnixMilli()
+	_, _ = (&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "publisher", CleanStart: true, Properties: &packets.Properties{}}).WriteTo(&stream)
+	for n := range messages {
+		device := int(devices.Uint64())
+		topic, payload := encoded(format, device, sent[device], perMessage, start+int64(sent[device]))
+		sent[device]++
+		_, _ = (&packets.Publish{Topic: topic, Payload: []byte(payload), QoS: 1, PacketID: uint16(n%65535 + 1), Properties: &packets.Properties{}}).WriteTo(&stream)
+	}
+	publisher, err := net.Dial("tcp", broker.Address)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer publisher.Close()
+	go func() { _, _ = io.Copy(io.Discard, bufio.NewReader(publisher)) }()
+	connection := cluster.Connect(1)
+	<-subscribed
+	b.ResetTimer()
+	go func() { _, _ = io.WriteString(publisher, stream.String()) }()
+	for saved := 0; saved != messages*perMessage; time.Sleep(100 * time.Millisecond) {
+		if err := connection.QueryRow(ctx, "SELECT count(*) FROM readings").Scan(&saved); err != nil || b.Elapsed() > 5*time.Minute {
+			b.Fatal(saved, err)
+		}
+	}
+	b.StopTimer()
+	b.ReportMetric(float64(messages*perMessage)/b.Elapsed().Seconds(), "readings/s")
+}

@@ -1,0 +1,111 @@
+package mqtt
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"shoal/internal/tools/naming"
+)
+
+// The positions of names in naming.Parts.
+const plantName, lineName, deviceName, sensorName = 0, 1, 2, 3
+
+// knownTopics bounds how many topics' names are remembered.
+const knownTopics = 200_000
+
+// topics finds the names that a message's topic gives.
+type topics struct {
+	filters []string
+	// patterns holds that of each filter, or nil if it has no placeholders.
+	patterns []*naming.Pattern
+	defaults [4]string
+	known    map[string]*[4]string
+}
+
+func parseTopics(config *Config) (*topics, error) {
+	t := &topics{defaults: config.Names, known: map[string]*[4]string{}}
+	for _, topic := range config.Topics {
+		levels, shape := strings.Split(topic, "/"), strings.Split(topic, "/")
+		for i, level := range levels {
+			switch isLast := i == len(levels)-1; {
+			case level == "#" && isLast, level == "+":
+				shape[i] = "*"
+			case strings.ContainsAny(level, "#+") || topic == "":
+				return nil, fmt.Errorf("in the topic %q, + must be a whole level, and # the last one", topic)
+			case level == "{sensor}" && isLast:
+				levels[i] = "#"
+			case strings.Contains(level, "{"):
+				levels[i] = "+"
+			}
+		}
+		pattern, err := naming.Parse(strings.Join(shape, "/"))
+		filter := strings.Join(levels, "/")
+		switch {
+		case levels[0] == "$share":
+			err = errors.New("a shared subscription gives one device's messages to several subscribers, and so out of order; give each subscriber topics of its own")
+		case filter == topic:
+			pattern = nil
+		case config.Format == "sparkplug":
+			err = errors.New("Sparkplug's topics take no placeholders: the group is the plant, and the edge node is the line") //nolint:staticcheck // It is a name.
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.filters, t.patterns = append(t.filters, filter), append(t.patterns, pattern)
+	}
+	return t, nil
+}
+
+// names returns those of a topic. What it does not give comes from the defaults, and may be empty.
+func (t *topics) names(topic string) *[4]string {
+	if names, known := t.known[topic]; known {
+		return names
+	} else if len(t.known) == knownTopics {
+		clear(t.known)
+	}
+	names, levels := t.defaults, strings.Split(topic, "/")
+	for i, filter := range t.filters {
+		open, fits := wildLevels(strings.Split(filter, "/"), levels)
+		if !fits {
+			continue
+		}
+		if t.patterns[i] != nil {
+			// A last # or {sensor} may stand for no level. No topic has a NUL.
+			if names, fits = t.patterns[i].Split(topic, names); !fits && strings.HasSuffix(filter, "#") {
+				names, fits = t.patterns[i].Split(topic+"/\x00", names)
+				names[sensorName] = strings.TrimSuffix(names[sensorName], "\x00")
+			}
+		} else {
+			// Wildcards stand for the names that no flag gives, if there are just as many. One more + is the sensor.
+			lacking := slices.DeleteFunc([]int{plantName, lineName, deviceName}, func(part int) bool { return names[part] != "" })
+			if strings.Count(filter, "+") == len(lacking)+1 {
+				lacking = append(lacking, sensorName)
+			}
+			for i := 0; i < len(open) && len(open) == len(lacking); i++ {
+				names[lacking[i]] = open[i]
+			}
+		}
+		if fits {
+			break
+		}
+	}
+	t.known[topic] = &names
+	return &names
+}
+
+// wildLevels returns the levels of a topic that stand under a filter's wildcards, if it fits the filter.
+func wildLevels(filter, topic []string) (open []string, fits bool) {
+	for i, level := range filter {
+		switch {
+		case level == "#":
+			return append(open, topic[i:]...), true
+		case i == len(topic) || level != "+" && level != topic[i]:
+			return nil, false
+		case level == "+":
+			open = append(open, topic[i])
+		}
+	}
+	return open, len(filter) == len(topic)
+}

@@ -1,0 +1,40 @@
+# A subscriber that acknowledges after the save
+
+## The problem
+
+Plants publish to a broker, and the bridges that people put in between post overlapping requests: of a burst of 600 messages, Node-RED's stock nodes got 27 to 82 in.
+A Sparkplug node's stored history was all late, since its birth had come first.
+
+## The design
+
+`shoal mqtt` is a client of both sides, and keeps nothing on disk. It turns messages into line protocol, so quality, rejections, tokens and limits are the server's and exist once.
+One post is in flight while the next is decoded. That keeps the broker's whole order, and makes the acknowledgements, which MQTT wants in order, a slice of ids.
+A reading is named by its sensor and time, so a message that comes again is harmless.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Which Paho | `paho.mqtt.golang` speaks 3.1.1, `paho.golang` only 5 | 5. Only there can a client widen its window. Mosquitto's default of 20 messages, each waiting for a save of 10 ms or more, would allow 2,000 a second at most (not run). A broker that lacks MQTT 5 needs a bridge |
+| Acknowledgements | Paho's manual mode | By its source, it searches all messages in flight twice for each one, and writes each acknowledgement by itself. A session whose `Ack` does nothing, and one write for a batch, take 15 lines |
+| Lanes by device | Several posts in flight | Not built: one post carries a million readings a second, and acknowledgements would wait for the slowest lane anyway |
+| No timestamp | Let the cluster stamp it | The subscriber stamps it. A post can then be sent again after a 503, and a burst of one sensor keeps distinct times |
+| What cannot be read | Post the raw text, so that the parser refuses it | `POST /refused`. The parser's reason would have been about line protocol, and raw text can be a valid line |
+| A missing table | Refuse each line | The command stops without acknowledging. The log of refused lines is bounded, so a typing error would have emptied the broker into it |
+| History after a birth | Leave it to the table's rule for late readings | Live values wait after a birth until history has paused. It costs each node a second after a birth, and needs no waiver of the order |
+| Unknown aliases | Keep the message until the next birth | Refused. A birth may give the aliases other meanings |
+
+## Figures
+
+`go test ./internal/tools/mqtt -run xxx -bench Subscriber -benchtime 4000000x`, with Mosquitto 2.0.11, three nodes and the publisher on 16 cores, QoS 1, and 1,000 devices of which a few are far busier. One run each, in readings a second:
+
+| Readings in a message | JSON | Line protocol | Sparkplug |
+| --- | --- | --- | --- |
+| 1 (500,000 in all) | 45,000 | 48,000 | 50,000 |
+| 10 | 420,000 | 465,000 | 485,000 |
+| 100 | 1,112,000 | 993,000 | 643,000 |
+
+With 1 or 10 readings in a message the rate is about 48,000 messages a second. With 1, Mosquitto's one thread was at 100%, and the subscriber's two goroutines took about 40% of a core between them.
+So 200,000 readings a second take five or more in a message, or a faster broker. Sparkplug's figures include the second for which births wait.
+
+## Found by the tests
+
+Mosquitto sends a message once for each filter that it fits. The host subscribed to its `STATE` topic beside `spBv1.0/#`, and so answered a stale will twice.
