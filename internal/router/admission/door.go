@@ -68,13 +68,14 @@ type door struct {
 // Pass is a request's place inside a door. The methods of a nil Pass do nothing.
 type Pass struct {
 	controller *Controller
-	door       *door
-	readings   int
+	// door is nil for a request that was only paced.
+	door     *door
+	readings int
 	// due orders the queue.
 	arrived, due time.Duration
 	signal       sched.Signal
-	// left, queued and heldUp belong to the request's goroutine.
-	left           bool
+	// left, paced, queued and heldUp belong to the request's goroutine.
+	left, paced    bool
 	queued, heldUp time.Duration
 
 	// door.mutex guards the rest. position is in door.inside, or -1.
@@ -95,13 +96,22 @@ type Watch interface {
 // age. It returns code 53000 if that takes too long, or the error of watch, which may be nil. The
 // caller must Leave once the readings are logged.
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration, watch Watch) (*Pass, error) {
-	switch {
-	case age >= backlogAge && readings > fewReadings:
+	if age >= backlogAge && readings > fewReadings {
 		return c.awaitDoor(ctx, &c.backlogDoor, readings, age, watch)
-	case readings > smallReadings:
-		return c.awaitDoor(ctx, &c.liveDoor, readings, 0, watch)
 	}
-	return nil, c.awaitPace(ctx, readings)
+	var pass *Pass
+	err := c.awaitPace(ctx, readings)
+	if err == nil && readings > smallReadings {
+		pass, err = c.awaitDoor(ctx, &c.liveDoor, readings, 0, watch)
+	} else {
+		pass = &Pass{controller: c, readings: readings}
+	}
+	if err != nil {
+		c.logged(readings)
+		return nil, err
+	}
+	pass.paced = true
+	return pass, nil
 }
 
 // AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
@@ -217,7 +227,12 @@ func (p *Pass) Leave() {
 		return
 	}
 	c, d := p.controller, p.door
-	p.left = true
+	if p.left = true; p.paced {
+		c.logged(p.readings)
+	}
+	if d == nil {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if p.position < 0 {

@@ -118,6 +118,10 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 				if test.queried {
 					defer keepQuerying(c)()
 				}
+				// The start of a live flood is a burst, which the pace takes a few seconds to follow.
+				for second := 0; second < 3 && test.age < backlogAge; second++ {
+					flood(t, c, test.readings, test.age)
+				}
 				admitted, atATime := flood(t, c, test.readings, test.age)
 				if admitted < test.admitted || admitted > test.admitted+2*test.atATime || atATime != test.atATime {
 					t.Errorf("%d requests were let in, %d at a time; want %d and %d", admitted, atATime, test.admitted, test.atATime)

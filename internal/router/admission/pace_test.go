@@ -15,14 +15,15 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 		// Each second has a hundred requests, of which some come together and the rest evenly.
 		together, readings int
 		queried            bool
-		least, most        time.Duration
+		// logging is how long a request takes to be logged.
+		logging, least, most time.Duration
 	}{
-		"evenly":                        {0, 1000, true, 0, 0},
-		"a third together":              {33, 1000, true, 90 * time.Millisecond, 140 * time.Millisecond},
-		"a fifth of that, all together": {100, 200, true, 100 * time.Millisecond, 130 * time.Millisecond},
-		"all together":                  {100, 1000, true, 300 * time.Millisecond, longestPace},
-		"together, with no queries":     {100, 1000, false, 0, 0},
-		"together, and each is tiny":    {100, fewReadings, true, 0, 0},
+		"evenly":                     {0, 1000, true, time.Second, 0, 0},
+		"a third together":           {33, 1000, true, time.Second, 90 * time.Millisecond, 140 * time.Millisecond},
+		"all together":               {100, 1000, true, time.Second, 300 * time.Millisecond, longestPace},
+		"together, and soon logged":  {100, 1000, true, 2 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond},
+		"together, with no queries":  {100, 1000, false, time.Second, 0, 0},
+		"together, and each is tiny": {100, fewReadings, true, time.Second, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -41,10 +42,13 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 					senders.Go(func() {
 						time.Sleep(due)
 						arrived := time.Now()
-						if _, err := c.AwaitPass(t.Context(), test.readings, 0, nil); err != nil {
+						pass, err := c.AwaitPass(t.Context(), test.readings, 0, nil)
+						if err != nil {
 							t.Error(err)
 						}
 						waits[i] = time.Since(arrived)
+						time.Sleep(test.logging)
+						pass.Leave()
 					})
 				}
 				senders.Wait()
