@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"encoding/binary"
+	"hash/maphash"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -21,8 +23,14 @@ type batchClasses struct {
 	firsts []int32
 	// keys is the same for equal classes of any two batches. It is empty if each device is a class by itself, since
 	// some have several rows, or rows with numerics or floats, which can be equal and yet look different.
-	keys       []string
+	keys       []classKey
 	packedKeys string
+}
+
+// classKey is a class's rows, as appendKey writes them.
+type classKey struct {
+	hash uint64
+	rows string
 }
 
 // classifier finds a batch's classes.
@@ -31,11 +39,9 @@ type classifier struct {
 	joins []*join
 	// own is not shared, and narrowed is for a scan that leaves out more devices.
 	own, narrowed batchClasses
-	// tables gives each join's equal rows equal numbers.
-	tables     []*column.Table
-	renumbered []uint8
-	keys       []byte
-	keyEnds    []int
+	renumbered    []uint8
+	keys          []byte
+	keyEnds       []int
 }
 
 // classesOf returns the classes of the current devices.
@@ -77,9 +83,11 @@ func (c *classifier) classify(out *batchClasses, devices []int32) {
 		out.firsts, out.Count = append(out.firsts[:0], out.Devices...), len(out.Devices)
 		return
 	}
-	for i, j := range c.joins {
-		if !j.filtersLeft() {
-			c.divide(out, j, c.number(i, j))
+	for _, j := range c.joins {
+		if side := j.devices.side; side != nil && !j.filtersLeft() {
+			c.divide(out, j, side.numbers)
+		} else if !j.filtersLeft() {
+			c.divide(out, j, j.numberRows())
 		}
 	}
 	c.keys, c.keyEnds = c.keys[:0], append(c.keyEnds[:0], 0)
@@ -89,7 +97,8 @@ func (c *classifier) classify(out *batchClasses, devices []int32) {
 	}
 	out.packedKeys, out.keys = string(c.keys), column.Resized(out.keys, out.Count)
 	for class := range out.keys {
-		out.keys[class] = out.packedKeys[c.keyEnds[class]:c.keyEnds[class+1]]
+		rows := out.packedKeys[c.keyEnds[class]:c.keyEnds[class+1]]
+		out.keys[class] = classKey{maphash.String(sideSeed, rows), rows}
 	}
 }
 
@@ -99,18 +108,17 @@ func (j *join) setsAllApart() bool {
 	})
 }
 
-// number gives the i-th join's equal rows equal numbers. It returns none if they have no columns.
-func (c *classifier) number(i int, j *join) []int32 {
-	stored := j.stored.vectors
+// numberRows gives a join's equal stored rows equal numbers. It returns none if they have no columns.
+func (j *join) numberRows() []int32 {
+	stored, d := j.stored.vectors, j.devices
 	if len(stored) == 0 || j.rows == 0 {
 		return nil
 	}
-	c.tables = column.Extended(c.tables, len(c.joins), nil)
-	if c.tables[i] == nil {
-		c.tables[i] = column.NewTable(plan.Map(stored, func(v *types.Vector) types.Kind { return v.Kind })...)
+	if d.distinct == nil {
+		d.distinct = column.NewTable(plan.Map(stored, func(v *types.Vector) types.Kind { return v.Kind })...)
 	}
-	c.tables[i].Reset()
-	return c.tables[i].Add(stored, stored[0].Len())
+	d.distinct.Reset()
+	return d.distinct.Add(stored, stored[0].Len())
 }
 
 // divide divides the classes by the numbers of a join's rows.
@@ -137,14 +145,45 @@ func (c *classifier) divide(out *batchClasses, j *join, numbers []int32) {
 	out.Count = len(out.firsts)
 }
 
+// appendKey writes for each join whether it has a row for a device, and then that row. An integer takes eight
+// bytes, and a text a length before its own, each after whether it is NULL. So reading them copies nothing.
 func (c *classifier) appendKey(device int32) {
 	for _, j := range c.joins {
 		row := j.heads[device]
 		c.keys = append(c.keys, byte(truth(row != none)))
 		for i := 0; i < len(j.stored.vectors) && row != none; i++ {
-			c.keys = types.AppendValue(c.keys, j.stored.vectors[i].Get(int(row)))
+			switch v := j.stored.vectors[i]; {
+			case v.IsNull(int(row)):
+				c.keys = append(c.keys, 0)
+			case v.Kind == types.KindText:
+				c.keys = append(binary.LittleEndian.AppendUint32(append(c.keys, 1), uint32(len(v.Strings[row]))), v.Strings[row]...)
+			default:
+				c.keys = binary.LittleEndian.AppendUint64(append(c.keys, 1), uint64(v.Ints[row]))
+			}
 		}
 	}
+}
+
+// readRow adds one join's row in a key to some vectors, or NULLs if it has none. It returns the rest of the key.
+func readRow(key string, vectors []types.Vector) (rest string, found bool) {
+	found, key = key[0] != 0, key[1:]
+	for i := range vectors {
+		switch v := &vectors[i]; {
+		case !found:
+			v.Append(types.Null())
+		case key[0] == 0:
+			v.Append(types.Null())
+			key = key[1:]
+		case v.Kind == types.KindText:
+			end := 5 + int(binary.LittleEndian.Uint32([]byte(key[1:5])))
+			v.Append(types.NewText(key[5:end]))
+			key = key[end:]
+		default:
+			v.Append(types.NewInteger(v.Kind, int64(binary.LittleEndian.Uint64([]byte(key[1:9])))))
+			key = key[9:]
+		}
+	}
+	return key, found
 }
 
 // narrow returns the classes of some of all's devices.

@@ -33,7 +33,9 @@ type builtSide struct {
 	classes atomic.Pointer[batchClasses]
 	// classifies says that most queries need only that.
 	classifies bool
-	vectors    []types.Vector
+	// numbers is what numberRows returns.
+	numbers []int32
+	vectors []types.Vector
 	chains
 	// names keeps the vectors' short strings canonical. All batches then share their bytes, which
 	// stay in the processor's cache and compare by address.
@@ -52,6 +54,9 @@ func newBuiltSide(j *join) (side *builtSide, bytes int) {
 	if side.classifies = j.devices.fusion != nil; side.classifies {
 		// Each class has a first device, and a key that is about its rows.
 		bytes = 2*bytes + 40*len(j.heads)
+		if !j.setsAllApart() {
+			side.numbers = slices.Clone(j.numberRows())
+		}
 	}
 	return side, overhead + bytes + 4*len(numbers) + 2*longestName*len(side.names)
 }
@@ -176,6 +181,7 @@ func (j *join) buildOnDevices() error {
 	}
 	side, bytes := newBuiltSide(j)
 	batch.KeepDerived(shared.table, shared.key, side, bytes)
+	j.devices.side = side
 	return nil
 }
 

@@ -24,10 +24,10 @@ type fusion struct {
 	// draining is set during that last run.
 	draining bool
 
-	// numbers finds the line's classes, and classSensors holds each one's position in sensors.
-	numbers      map[lineClass]int32
-	sensors      []string
-	classSensors []int32
+	// classes lists the line's. slots is a hash table of 1 + their positions, and at least twice as long.
+	classes []lineClass
+	slots   []int32
+	sensors []string
 	// sides follows joins.
 	sides []lineSide
 	// cells has a row of width for each class, which are the buckets from grid.Start on. None starts before from.
@@ -38,6 +38,7 @@ type fusion struct {
 	width int
 	// devices counts those of each class that have readings, if the scan asks.
 	devices []int64
+	bytes   int
 	held    account
 }
 
@@ -50,7 +51,8 @@ const (
 
 // lineClass is one sensor of the devices of a class.
 type lineClass struct {
-	key    string
+	classKey
+	// sensor is a position in fusion.sensors.
 	sensor int32
 }
 
@@ -62,15 +64,17 @@ type lineSide struct {
 
 // reset forgets the line.
 func (f *fusion) reset() {
-	if f.numbers == nil {
-		f.numbers = map[lineClass]int32{}
+	if f.slots == nil {
+		f.slots = make([]int32, 128)
 		f.sides = plan.Map(f.joins, func(j *join) lineSide {
 			return lineSide{vectors: plan.Map(j.stored.vectors, func(v *types.Vector) types.Vector { return types.Vector{Kind: v.Kind} })}
 		})
 	}
-	clear(f.numbers)
+	clear(f.slots)
+	clear(f.classes)
 	clear(f.sensors)
-	f.sensors, f.classSensors, f.devices, f.width, f.draining = f.sensors[:0], f.classSensors[:0], f.devices[:0], 0, false
+	f.bytes = 0
+	f.sensors, f.classes, f.devices, f.width, f.draining = f.sensors[:0], f.classes[:0], f.devices[:0], 0, false
 	for i := range f.sides {
 		side := &f.sides[i]
 		side.heads = side.heads[:0]
@@ -118,7 +122,7 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) 
 	if len(classes.keys) == 0 || !areOrdinary(cells) {
 		return false, nil
 	}
-	count, known := len(cells)/classes.Count, len(f.classSensors)
+	count, known := len(cells)/classes.Count, len(f.classes)
 	first, fits := f.fit(buckets, count)
 	position := slices.Index(f.sensors, name)
 	if !fits || (known+classes.Count)*f.width > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
@@ -131,10 +135,7 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) 
 		if count == 1 && cells[own].Count == 0 {
 			continue
 		}
-		class, ok := f.numbers[lineClass{key, int32(position)}]
-		if !ok {
-			class = f.add(lineClass{key, int32(position)}, classes.firsts[own])
-		}
+		class := f.number(lineClass{key, int32(position)})
 		for bucket := range count {
 			f.cells.AddSummary(int(class)*f.width+first+bucket, &cells[bucket*classes.Count+own])
 		}
@@ -142,49 +143,53 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) 
 			f.devices[class] += f.scan.present[own]
 		}
 	}
-	if len(f.classSensors) == known {
-		return true, nil
+	for _, class := range f.classes[known:] {
+		const cellBytes, classBytes = 160, 128
+		f.bytes += classBytes + cellBytes*f.width + 4*len(class.rows)
 	}
-	return true, f.x.charge(&f.held, f.footprint())
+	return true, f.x.charge(&f.held, f.bytes)
 }
 
-// add numbers a new class of the line, and copies the rows of one of its devices.
-func (f *fusion) add(class lineClass, device int32) int32 {
-	number := int32(len(f.classSensors))
-	f.numbers[class], f.classSensors, f.devices = number, append(f.classSensors, class.sensor), append(f.devices, 0)
-	f.cells.Extend(len(f.classSensors)*f.width, f.need)
-	for i, j := range f.joins {
-		side, row, head := &f.sides[i], int(j.heads[device]), number
-		if row == none {
-			head = none
-		}
-		side.heads = append(side.heads, head)
-		for k, v := range j.stored.vectors {
-			value := types.Null()
-			if row != none {
-				value = v.Get(row)
-			}
-			side.vectors[k].Append(value)
+func (f *fusion) slotOf(class lineClass) *int32 {
+	for at := class.hash + uint64(class.sensor)*(class.hash>>32|1); ; at++ {
+		if slot := &f.slots[at&uint64(len(f.slots)-1)]; *slot == 0 || f.classes[*slot-1] == class {
+			return slot
 		}
 	}
-	return number
 }
 
-func (f *fusion) footprint() int {
-	const cellBytes, classBytes = 160, 64
-	bytes := (classBytes + cellBytes*f.width) * len(f.classSensors)
-	for i := range f.sides {
-		for k := range f.sides[i].vectors {
-			bytes += column.Footprint(&f.sides[i].vectors[k])
+// number returns a class's position among the line's, and adds it if it is new.
+func (f *fusion) number(class lineClass) int32 {
+	slot := f.slotOf(class)
+	if *slot != 0 {
+		return *slot - 1
+	}
+	f.classes, f.devices = append(f.classes, class), append(f.devices, 0)
+	*slot = int32(len(f.classes))
+	f.cells.Extend(len(f.classes)*f.width, f.need)
+	if 2*len(f.classes) > len(f.slots) {
+		f.slots = make([]int32, 4*len(f.slots))
+		for i, known := range f.classes {
+			*f.slotOf(known) = int32(i + 1)
 		}
 	}
-	return bytes
+	return int32(len(f.classes) - 1)
 }
 
 // drain pushes the line's rows through the operators, and forgets the line.
 func (f *fusion) drain(operators operator, next sink) error {
-	if f == nil || len(f.classSensors) == 0 {
+	if f == nil || len(f.classes) == 0 {
 		return nil
+	}
+	for number, class := range f.classes {
+		for i := range f.sides {
+			side := &f.sides[i]
+			rest, found := readRow(class.rows, side.vectors)
+			class.rows = rest
+			if side.heads = append(side.heads, none); found {
+				side.heads[number] = int32(number)
+			}
+		}
 	}
 	for i, j := range f.joins {
 		j.showLine(&f.sides[i])
@@ -209,11 +214,11 @@ func (j *join) showLine(side *lineSide) {
 // pushCells is the scan's run while the line is drained.
 func (f *fusion) pushCells(next sink) error {
 	s := f.scan
-	s.next, s.summaries = next, column.Resized(s.summaries, len(f.classSensors)*f.width)
+	s.next, s.summaries = next, column.Resized(s.summaries, len(f.classes)*f.width)
 	f.cells.Summaries(s.summaries)
 	s.clearRows()
 	found := s.summaries[:0]
-	for class, sensor := range f.classSensors {
+	for class := range f.classes {
 		for bucket, cell := range s.summaries[class*f.width:][:f.width] {
 			if cell.Count == 0 {
 				continue
@@ -228,9 +233,9 @@ func (f *fusion) pushCells(next sink) error {
 			}
 		}
 		if s.sensor != nil {
-			s.sensor.Strings = column.Extended(s.sensor.Strings, len(s.owners), f.sensors[sensor])
+			s.sensor.Strings = column.Extended(s.sensor.Strings, len(s.owners), f.sensors[f.classes[class].sensor])
 		}
-		if len(found) >= batchRows || class == len(f.classSensors)-1 {
+		if len(found) >= batchRows || class == len(f.classes)-1 {
 			if err := s.sets[0].append(found, false); err != nil {
 				return err
 			}

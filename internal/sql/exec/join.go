@@ -68,6 +68,8 @@ type deviceJoin struct {
 	shared *sharedSide
 	// side is the current batch's, if that is shared.
 	side *builtSide
+	// distinct is for numberRows.
+	distinct *column.Table
 }
 
 func (b builder) join(n *plan.Join) operator {

@@ -74,6 +74,15 @@ func (b *Budget) KeepDerived(c *Cache, t *Table, key scan.DerivedKey, value scan
 	b.chargeLocked(c)
 }
 
+// expect counts as missed once the keys that an earlier set of the same table kept values for.
+func (s *derivedSet) expect(earlier *derivedSet) {
+	for i := range earlier.values {
+		if hash := earlier.hashes[i].Load(); earlier.values[i].Load() != nil {
+			s.missed[hash%rememberedMisses].Store(hash)
+		}
+	}
+}
+
 func (s *derivedSet) bytes() (bytes int) {
 	for i := range s.values {
 		if d := s.values[i].Load(); d != nil {

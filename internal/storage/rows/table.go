@@ -97,6 +97,7 @@ func (b *Builder) Rebase(base *Table) {
 	const spareRows = 4
 	t, count := b.table, len(base.Device)+spareRows
 	b.base, t.Columns = base, make([]types.Vector, len(base.Columns))
+	t.derived.expect(&base.derived)
 	t.Device, t.Width = make([]int32, 0, count), make([]uint16, 0, count)
 	for i := range t.Columns {
 		t.Columns[i].Resize(base.Columns[i].Kind, count)
