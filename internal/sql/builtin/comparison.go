@@ -74,17 +74,36 @@ func extreme(name string, better Comparison, operator simd.Operator) *definition
 		}
 		return best, nil
 	})
+	d.vectorTakesNulls = true
 	d.vector = func(_ *Env, args []*types.Vector, out *types.Vector) (bool, error) {
-		if out.Kind == types.KindFloat && len(args) == 2 && simd.Apply(operator, out.Floats, args[0].Floats, args[1].Floats) {
-			return true, nil
+		if out.Kind.Layout() != types.LayoutInts && out.Kind != types.KindFloat {
+			return false, nil
 		}
-		for position, arg := range args {
-			keepBetter(out.Ints, arg.Ints, position == 0, better, cmp.Compare)
-			keepBetter(out.Floats, arg.Floats, position == 0, better, types.CompareFloats)
+		if out.Kind != types.KindFloat || len(args) != 2 || !simd.Apply(operator, out.Floats, args[0].Floats, args[1].Floats) {
+			for position, arg := range args {
+				keepBetter(out.Ints, arg.Ints, position == 0, better, cmp.Compare)
+				keepBetter(out.Floats, arg.Floats, position == 0, better, types.CompareFloats)
+			}
 		}
-		return out.Kind.Layout() == types.LayoutInts || out.Kind.Layout() == types.LayoutFloats, nil
+		for _, arg := range args {
+			for i, n, mask := 0, out.Len(), rowMask(len(arg.Nulls)); i < n && len(arg.Nulls) > 0; i++ {
+				if arg.Nulls[i&mask] {
+					out.Set(i, bestOfRow(args, i, better))
+				}
+			}
+		}
+		return true, nil
 	}
 	return d.takingNulls()
+}
+
+func bestOfRow(args []*types.Vector, row int, better Comparison) (best types.Value) {
+	for _, arg := range args {
+		if value := arg.Get(row & rowMask(arg.Len())); !value.IsNull() && (best.IsNull() || better.Holds(types.Compare(value, best))) {
+			best = value
+		}
+	}
+	return best
 }
 
 func keepBetter[T any](best, candidates []T, first bool, better Comparison, compare func(a, b T) int) {

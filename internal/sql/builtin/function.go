@@ -71,6 +71,8 @@ type Function struct {
 
 	// reordered says that named arguments have moved the first two.
 	reordered bool
+	// vectorTakesNulls says that vector does so although the function is not strict.
+	vectorTakesNulls bool
 
 	row    rowFunc
 	vector vectorFunc
@@ -81,8 +83,8 @@ type Function struct {
 type (
 	rowFunc func(env *Env, args []types.Value) (types.Value, error)
 	// vectorFunc fills the rows of out that are not NULL. out has its final length,
-	// and every argument is of its declared kind. Unless the function is strict, none
-	// has NULLs. It may decline.
+	// and every argument is of its declared kind. Unless the function is strict or says
+	// otherwise, none has NULLs. It may decline.
 	vectorFunc func(env *Env, args []*types.Vector, out *types.Vector) (done bool, err error)
 	setFunc    func(env *Env, args []types.Value, emit func(types.Value) error) error
 	gridFunc   func(env *Env, args []types.Value) (grid, error)
@@ -157,13 +159,13 @@ func (f *Function) Apply(env *Env, args []*types.Vector, n int, out *types.Vecto
 
 func (f *Function) apply(env *Env, args []*types.Vector, n int, out *types.Vector) error {
 	out.Resize(f.Result.Kind(), n)
-	if f.vector == nil || !f.Strict && slices.ContainsFunc(args, func(arg *types.Vector) bool { return len(arg.Nulls) > 0 }) {
+	if f.vector == nil || !f.Strict && !f.vectorTakesNulls && slices.ContainsFunc(args, func(arg *types.Vector) bool { return len(arg.Nulls) > 0 }) {
 		return f.applyByRow(env, args, n, out)
 	}
 	typed := true
 	for _, arg := range args {
 		typed = typed && arg.Kind != types.KindNull
-		if len(arg.Nulls) == 0 {
+		if len(arg.Nulls) == 0 || !f.Strict {
 			continue
 		}
 		if len(out.Nulls) == 0 && len(arg.Nulls) == n {
@@ -178,8 +180,10 @@ func (f *Function) apply(env *Env, args []*types.Vector, n int, out *types.Vecto
 			}
 		}
 	}
-	if !typed {
+	if !typed && f.Strict {
 		return nil
+	} else if !typed {
+		return f.applyByRow(env, args, n, out)
 	}
 	if done, err := f.vector(env, args, out); done {
 		return err

@@ -33,10 +33,12 @@ func fastReadings(random *rand.Rand) string {
 func fastQuery(r *rand.Rand) query {
 	test := func() string {
 		return pick(r, []string{"value > 3", "value BETWEEN 0 AND 5", "(value < 0 OR value >= 12)", "abs(value - 4) > 2", "value <> 0 AND 1 / value > 0.25",
-			"(value = 0 OR 8 / value < 1)", "nullif(value, 1) > 0", "(nullif(value, 2) < 3 AND value > -2)", "value * 2 > floor(value) + 5", "value >= 'NaN'"})
+			"(value = 0 OR 8 / value < 1)", "nullif(value, 1) > 0", "(nullif(value, 2) < 3 AND value > -2)", "value * 2 > floor(value) + 5", "value >= 'NaN'",
+			"(nullif(value, 2) > 9 OR nullif(value, 5) < 3)", "((nullif(value, 2) > 1 AND nullif(value, 0) < 9) IS NULL)"})
 	}
 	number := func() string {
 		return pick(r, []string{"value", "value", "value * value", "abs(value - 5)", "power(value - 2, 3)", "floor(value / 2)", "greatest(value, 1)", "-value",
+			"least(nullif(value, 2), 4)", "CASE WHEN nullif(value, 3) > 1 THEN nullif(value, 7) WHEN value < 0 THEN NULL ELSE 1 END",
 			"nullif(value, 0)", "nullif(floor(value / 8), 0)", "CASE WHEN " + test() + " THEN value - 1 WHEN value < 0 THEN 2 ELSE 0 END",
 			"CASE WHEN value <> 0 THEN round(4 / value) ELSE 0 END", "CASE WHEN " + test() + " THEN value END", "width_bucket(least(value, 99), 0, 8, 4)::float8"})
 	}
@@ -64,6 +66,10 @@ func fastQuery(r *rand.Rand) query {
 		fmt.Sprintf("SELECT %s, %s FROM %s", figure(), figure(), from),
 		fmt.Sprintf("SELECT %s, %s, %s FROM %s GROUP BY %[1]s", group, figure(), figure(), from),
 		fmt.Sprintf("SELECT device, sensor, ts, %s, %s FROM %s WINDOW w AS (PARTITION BY device, sensor ORDER BY ts %s)", over(), over(), from, frame),
+		fmt.Sprintf("SELECT device, percentile_cont(0.5) %[1]s, percentile_cont(0.99) %[1]s, percentile_disc(0.5) %[1]s, percentile_cont(0.5) %[1]s, percentile_disc(0) %[1]s FROM %s GROUP BY 1",
+			"WITHIN GROUP (ORDER BY least(greatest("+number()+", -99), 99))"+pick(r, []string{"", " FILTER (WHERE value > 14.5)"}), from),
+		fmt.Sprintf("SELECT kind, %s FROM (SELECT * FROM %s) r JOIN (VALUES ('a', 'x', 3), ('b', 'y', 9), (%s, 'x', 0)) k (name, kind, bound) ON name = sensor AND value > bound GROUP BY 1",
+			figure(), from, pick(r, []string{"'odd'", "'a'", "NULL"})),
 		fmt.Sprintf("SELECT %s AS x, device, sensor, ts FROM %s ORDER BY 1 %s, 2, 3, 4 LIMIT 7", number(), from, pick(r, []string{"ASC", "DESC", "DESC NULLS LAST"})),
 	})}
 }

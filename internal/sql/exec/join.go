@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -30,6 +31,8 @@ type join struct {
 	table   *column.Table
 	held    account
 	numbers []int32
+	runs    column.Repeats
+	runKeys []*types.Vector
 	// chains may be shared with other queries. own is the memory in which the join builds its own.
 	chains
 	own chains
@@ -291,7 +294,7 @@ func (j *join) firstMatches(r rows) ([]int32, error) {
 		if err := j.x.paceKeys(keys...); err != nil {
 			return nil, err
 		}
-		matches = j.table.Find(keys, r.n)
+		matches = j.find(keys, r.n)
 	}
 	for i, number := range matches {
 		if number != column.Absent {
@@ -308,6 +311,23 @@ func (j *join) firstMatches(r rows) ([]int32, error) {
 	return matches, nil
 }
 
+// find looks up each run of equal keys once.
+func (j *join) find(keys []*types.Vector, n int) []int32 {
+	if !j.runs.FindRuns(keys, n) {
+		return j.table.Find(keys, n)
+	}
+	if j.runKeys == nil {
+		j.runKeys = plan.Map(keys, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
+	}
+	truncate(j.runKeys)
+	appendAll(j.runKeys, keys, j.runs.Heads)
+	j.numbers = j.numbers[:0]
+	for i, number := range j.table.Find(j.runKeys, len(j.runs.Heads)) {
+		j.numbers = column.Extended(j.numbers, int(j.runs.Ends[i]), number)
+	}
+	return j.numbers
+}
+
 func (j *join) push(r rows) error {
 	matches, err := j.firstMatches(r)
 	if err != nil {
@@ -315,6 +335,14 @@ func (j *join) push(r rows) error {
 	}
 	j.leftRows, j.rightRows, j.positions = j.leftRows[:0], j.rightRows[:0], j.positions[:0]
 	switch {
+	case len(j.residual.conditions) > 0 && j.kind == plan.InnerJoin && !bool(j.retrier) && r.picked == nil && j.pairsEachOnce(matches):
+		j.leftPairs.share()
+		j.rightPairs.set(pick(matches))
+		passed, err := j.residual.filter(r)
+		if err = cmp.Or(err, j.x.pace(r.n)); err != nil {
+			return err
+		}
+		return pushAny(j.next, passed)
 	case len(j.residual.conditions) > 0 || j.kind == plan.FullJoin:
 		return j.pushTested(r, matches)
 	case j.filtersLeft():

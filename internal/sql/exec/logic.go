@@ -76,7 +76,7 @@ func (p *predicate) filter(r rows) (rows, error) {
 const manyRows = 32
 
 // isEager reports whether some expressions take less for all rows than choosing the rows that reach them does. They have
-// no effect but their results, or an error. After an error, or a NULL, they are worked out again for just those rows.
+// no effect but their results, or an error. After an error they are worked out again for just those rows.
 func isEager(exprs ...plan.Expr) bool {
 	const mostParts = 24
 	parts := 0
@@ -109,12 +109,24 @@ func isEager(exprs ...plan.Expr) bool {
 func (o operand) evalEagerly(r rows) (*types.Vector, error) {
 	v, err := o.compact(r)
 	switch {
-	case err != nil && !isOfItsArguments(err):
-		return nil, err
-	case err != nil || len(v.Nulls) > 0:
+	case err == nil:
+		return v, nil
+	case isOfItsArguments(err):
 		return nil, nil
 	}
-	return v, nil
+	return nil, err
+}
+
+// withNullsAs returns some booleans with a flag in the place of each NULL. It may use the memory of scratch.
+func withNullsAs(flag int64, v *types.Vector, scratch *[]int64) []int64 {
+	if len(v.Nulls) == 0 {
+		return v.Ints
+	}
+	*scratch = append((*scratch)[:0], v.Ints...)
+	for row := range column.SetFlags(v.Nulls) {
+		(*scratch)[row] = flag
+	}
+	return *scratch
 }
 
 // logic is AND or OR.
@@ -123,6 +135,7 @@ type logic struct {
 	// decisive is the value of an operand that settles the result.
 	decisive int64
 	eager    bool
+	flags    []int64
 	open     subset
 	out      types.Vector
 }
@@ -139,12 +152,18 @@ func (l *logic) evalEagerly(r rows) (done bool, _ error) {
 		if flags == nil || arg.variation != perRow {
 			return false, err
 		}
-		if l.decisive == 0 {
-			simd.Choose(out, flags.Ints, result, flags.Ints)
+		if known := withNullsAs(1-l.decisive, flags, &l.flags); l.decisive == 0 {
+			simd.Choose(out, known, result, known)
 		} else {
-			simd.Choose(out, flags.Ints, flags.Ints, result)
+			simd.Choose(out, known, known, result)
+		}
+		for row := range column.SetFlags(flags.Nulls) {
+			l.out.SetNull(row)
 		}
 		result = out
+	}
+	for row := range column.SetFlags(l.out.Nulls) {
+		l.out.Nulls[row] = out[row] != l.decisive
 	}
 	return true, nil
 }
@@ -237,6 +256,7 @@ type caseExpr struct {
 	// results has one more element than conditions, for ELSE.
 	conditions, results []operand
 	eager               bool
+	flags               []int64
 	open, taken         subset
 	out                 types.Vector
 }
@@ -268,15 +288,38 @@ func (c *caseExpr) evalEagerly(r rows) (done bool, _ error) {
 		if result == nil {
 			return false, err
 		}
+		taken := withNullsAs(0, flags, &c.flags)
+		if len(result.Nulls)+len(rest.Nulls) > 0 {
+			c.chooseNulls(taken, result.Nulls, rest.Nulls)
+		}
 		if c.out.Kind == types.KindFloat {
-			simd.Choose(c.out.Floats, flags.Ints, result.Floats, rest.Floats)
+			simd.Choose(c.out.Floats, taken, result.Floats, rest.Floats)
 		} else {
-			simd.Choose(c.out.Ints, flags.Ints, result.Ints, rest.Ints)
+			simd.Choose(c.out.Ints, taken, result.Ints, rest.Ints)
 		}
 		rest = &c.out
 	}
 	return rest == &c.out, nil
 }
+
+// chooseNulls is simd.Choose for the flags of NULLs, of which a vector may have none.
+func (c *caseExpr) chooseNulls(taken []int64, result, rest []bool) {
+	nulls, choices := column.Resized(c.out.Nulls, len(taken)), [2][]bool{rest, result}
+	var masks [2]int
+	for i, choice := range choices {
+		if len(choice) == 0 {
+			choices[i] = noNulls[:]
+		} else if len(choice) > 1 {
+			masks[i] = -1
+		}
+	}
+	for row, flag := range taken {
+		nulls[row] = choices[flag&1][row&masks[flag&1]]
+	}
+	c.out.Nulls = nulls
+}
+
+var noNulls [1]bool
 
 func (c *caseExpr) eval(r rows) (*types.Vector, error) {
 	c.out.Resize(c.out.Kind, r.n)
@@ -284,6 +327,7 @@ func (c *caseExpr) eval(r rows) (*types.Vector, error) {
 		if done, err := c.evalEagerly(r); done || err != nil {
 			return &c.out, err
 		}
+		c.out.Nulls = c.out.Nulls[:0]
 	}
 	c.open.setAll(r)
 	c.taken.whole = r

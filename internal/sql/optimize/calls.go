@@ -24,9 +24,44 @@ func (o *optimizer) simplifyAggregate(n plan.Node) plan.Node {
 	}
 	simple := &plan.Aggregate{Input: aggregate.Input, Groups: aggregate.Groups}
 	results := plan.Map(aggregate.Calls, func(c plan.AggregateCall) plan.Projection {
+		if shared := o.sharePercentile(simple, c, aggregate.Calls); shared != nil {
+			return plan.Projection{ID: c.Result.ID, Expr: shared}
+		}
 		return plan.Projection{ID: c.Result.ID, Expr: o.addCall(simple, c)}
 	})
 	return redefined(simple, n.Output(), results)
+}
+
+// sharePercentile returns c as an element of one call for all the percentiles of the same floats, which it adds to n
+// if that lacks it. It returns nil if there are no others.
+func (o *optimizer) sharePercentile(n *plan.Aggregate, c plan.AggregateCall, calls []plan.AggregateCall) plan.Expr {
+	const mostCalls = 64
+	isShared := func(other plan.AggregateCall) bool {
+		if other.Func != c.Func || c.Func != plan.PercentileCont && c.Func != plan.PercentileDisc || other.Result.Type != types.Float8 {
+			return false
+		}
+		_, isConstant := other.Args[0].(plan.Const)
+		return isConstant && same(other.Order, c.Order) && same(other.Filter, c.Filter) && isPlain(c.Order[0].Expr) && isPlain(c.Filter)
+	}
+	if len(calls) > mostCalls || !isShared(c) {
+		return nil
+	}
+	shared, _ := partition(calls, isShared)
+	if len(shared) < 2 {
+		return nil
+	}
+	fractions := plan.Map(shared, func(other plan.AggregateCall) types.Value { return other.Args[0].(plan.Const).Value })
+	all := c
+	all.Args = []plan.Expr{plan.Const{Value: types.NewArray(fractions), Type: types.Float8Array}}
+	at := slices.IndexFunc(n.Calls, func(other plan.AggregateCall) bool {
+		return other.Func == c.Func && same(other.Args, all.Args) && same(other.Order, c.Order) && same(other.Filter, c.Filter)
+	})
+	if at < 0 {
+		all.Result = o.newColumn(types.Float8Array)
+		at, n.Calls = len(n.Calls), append(n.Calls, all)
+	}
+	position := slices.Index(fractions, c.Args[0].(plan.Const).Value) + 1
+	return call(builtin.SubscriptName, n.Calls[at].Result, plan.Const{Value: types.NewInt(int64(position)), Type: types.Int4})
 }
 
 // addCall adds to n the calls that c needs, and returns how its result follows from theirs.

@@ -82,8 +82,14 @@ type run struct {
 	perBlock uint64
 }
 
+// newRun copies a run, but takes the memory of a large one that fills it.
 func newRun(window scan.Window, from *run) *run {
-	r := &run{window: window, blocks: slices.Clone(from.blocks), payloads: slices.Clone(from.payloads), perBlock: 1}
+	r := &run{window: window, blocks: slices.Clone(from.blocks), payloads: from.payloads, perBlock: 1}
+	if cap(from.payloads) > mostRunBytes && cap(from.payloads) < len(from.payloads)+len(from.payloads)/8 {
+		from.payloads = nil
+	} else {
+		r.payloads = slices.Clone(r.payloads)
+	}
 	if n := len(r.blocks); n > 0 {
 		r.first = r.blocks[0].First
 		r.perBlock = uint64(r.blocks[n-1].Last-r.first)/uint64(n) + 1

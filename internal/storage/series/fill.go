@@ -91,6 +91,9 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	if kept != nil && kept.window.From <= whole.From && whole.From <= kept.window.To && kept.window.To < whole.To {
 		// A fast sensor's run gains a block every few seconds.
 		held := kept.from(whole.From)
+		if size := len(kept.payloads); size > mostRunBytes {
+			r.copied.payloads = make([]byte, 0, size+size/16)
+		}
 		for i := range held {
 			r.copied.add(held[i].In(kept.payloads))
 		}
@@ -103,7 +106,7 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	if fits {
 		r.caches.Blocks.put(set, slot, newRun(whole, &r.copied))
 	}
-	if r.copied.bytes() > mostRunBytes {
+	if r.copied.bytes() > mostRunBytes || cap(r.copied.payloads) > 2*mostRunBytes {
 		r.copied = run{}
 	}
 	return err

@@ -199,14 +199,16 @@ func (r *Reader) decode(b block.Block, i, j int) ([]int64, []float64) {
 // logged returns a slot's readings in the log and the window, in the reader's memory.
 func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
 	r.times, r.values = r.times[:0], r.values[:0]
-	for i := 0; window.To >= r.logFrom; i++ {
+	for i := 0; window.To >= r.logFrom; {
 		skipped := bytes.IndexByte(r.log.slots[i:], slot)
 		if skipped < 0 {
 			break
 		}
-		i += skipped
-		if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
-			r.times, r.values = append(r.times, p.time), append(r.values, p.value)
+		// A fast sensor's readings come many at a time.
+		for i += skipped; i < len(r.log.slots) && r.log.slots[i] == slot; i++ {
+			if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
+				r.times, r.values = append(r.times, p.time), append(r.values, p.value)
+			}
 		}
 	}
 	return r.times, r.values

@@ -5,15 +5,19 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
+
+// mostRepeatedRows bounds what a damaged count can make Decode allocate.
+const mostRepeatedRows = 1 << 20
 
 // Encode appends v's rows. The reader must know their kind and number.
 //
 // A flag says whether a byte for each row follows, which is 1 for NULL. Integers are
 // then differences from the row before, and floats their bits. Strings are all their
-// bytes, and then each one's length plus one, or 0 to repeat the row before.
+// bytes, and then each one's length plus one, or 0 and a count of rows that repeat the one before.
 func Encode(dst []byte, v *types.Vector) []byte {
 	dst = wire.AppendBool(dst, len(v.Nulls) != 0)
 	for _, null := range v.Nulls {
@@ -43,22 +47,28 @@ func Encode(dst []byte, v *types.Vector) []byte {
 
 func encodeStrings(dst []byte, values []string) []byte {
 	dst = wire.AppendFixed(dst, 0)
-	start, last := len(dst), ""
-	for _, value := range values {
-		if value != last {
-			dst, last = append(dst, value...), value
-		}
+	start := len(dst)
+	for rest := values; len(rest) > 0; rest = rest[equalStrings(rest):] {
+		dst = append(dst, rest[0]...)
 	}
 	binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))
-	last = ""
-	for _, value := range values {
-		if value == last {
-			dst = append(dst, 0)
-		} else {
-			dst, last = wire.AppendUint(dst, len(value)+1), value
+	for len(values) > 0 {
+		n := equalStrings(values)
+		if dst = wire.AppendUint(dst, len(values[0])+1); n > 1 {
+			dst = wire.AppendUint(append(dst, 0), n-1)
 		}
+		values = values[n:]
 	}
 	return dst
+}
+
+// equalStrings returns how many of the first values are equal.
+func equalStrings(values []string) int {
+	n := 1
+	for n < len(values) && values[n] == values[0] {
+		n += simd.RunLength(values[n:])
+	}
+	return n
 }
 
 // Decode sets v, which has its kind already, to the n rows that Encode wrote. They
@@ -70,7 +80,8 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 			v.Nulls = append(v.Nulls, null != 0)
 		}
 	}
-	if n > r.Len() {
+	// A batch of strings can take far less than a byte for each.
+	if n > r.Len() && (v.Kind != types.KindText || n > mostRepeatedRows) {
 		r.Fail()
 		return
 	}
@@ -100,12 +111,20 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 
 func decodeStrings(r *wire.Reader, values []string) {
 	text, last := string(r.Take(int(r.Fixed()))), ""
-	for i := range values {
-		if length := r.Uint(); length > uint64(len(text))+1 {
+	for i := 0; i < len(values); {
+		switch length := r.Uint(); {
+		case length > uint64(len(text))+1:
 			r.Fail()
-		} else if length > 0 {
+		case length > 0:
 			last, text = text[:length-1], text[length-1:]
+			values[i], i = last, i+1
+		default:
+			repeats := r.Uint()
+			if repeats == 0 || repeats > uint64(len(values)-i) {
+				r.Fail()
+				return
+			}
+			i = len(Extended(values[:i], i+int(repeats), last))
 		}
-		values[i] = last
 	}
 }

@@ -25,6 +25,11 @@ type Repeats struct {
 	rest int
 }
 
+// FindRuns is Find for runs alone.
+func (r *Repeats) FindRuns(keys []*types.Vector, n int) bool {
+	return n >= leastRun && r.findRuns(keys, -1, n) < 0
+}
+
 // Find reports whether enough of n rows repeat.
 func (r *Repeats) Find(keys []*types.Vector, n int) bool {
 	const manyRows = 128

@@ -8,6 +8,7 @@ package column
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"unsafe"
 
@@ -56,6 +57,20 @@ func FirstSet(flags []bool) int {
 		return i
 	}
 	return len(flags)
+}
+
+// SetFlags yields the positions of the flags that are set. It is quick where they are few.
+func SetFlags(flags []bool) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := 0; i < len(flags); i++ {
+			if !flags[i] {
+				i += FirstSet(flags[i:])
+			}
+			if i == len(flags) || !yield(i) {
+				return
+			}
+		}
+	}
 }
 
 // Unset returns those of some positions whose flags are not set, in the same memory.
