@@ -38,3 +38,6 @@ So 200,000 readings a second take five or more in a message, or a faster broker.
 ## Found by the tests
 
 Mosquitto sends a message once for each filter that it fits. The host subscribed to its `STATE` topic beside `spBv1.0/#`, and so answered a stale will twice.
+
+An independent reading found three more. JSON's `device` and `line` keys overrode the topic, so fifty devices that each said `"device": "ESP32"` became one: the topic now wins.
+A numeric `quality` beside other fields, such as a link's, was taken for a status. And the status that ends `STALE` had the metric's own time, which for an unchanged value is before the death.

@@ -36,7 +36,7 @@ type jsonFormat struct {
 
 // scope is what an object says of the readings in it, and hands down to those below.
 type scope struct {
-	names   [4]string
+	topicNames
 	quality string
 	// nanos is 0 until a key gives the time.
 	nanos int64
@@ -57,7 +57,7 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(m.payload, new(json.RawMessage))))
 		return
 	}
-	f.walk(m, out, gjson.ParseBytes(m.payload), scope{names: *f.topics.names(m.topic)})
+	f.walk(m, out, gjson.ParseBytes(m.payload), scope{topicNames: *f.topics.names(m.topic)})
 }
 
 func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
@@ -97,16 +97,20 @@ func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s s
 	}
 	isShort := has("v") && (has("t") || has("id")) && !has("value")
 	hasValue, outer, fields := isShort || has("value"), s.names, members[:0]
-	var hasTime bool
+	// What the topic names, a key of the same name does not: it may be a model or a voltage.
+	hasTime, namesAll := false, s.byWildcards && has("plant") && has("line") && has("device")
 	for _, each := range members {
 		if long, known := shortKeys[each.key]; known && (isShort || hasValue && long == "sensor" && (each.key != "id" || s.depth > 1)) && !has(long) {
 			each.role = long
 		}
 		isPlain := each.value.Type != gjson.JSON && each.value.Type != gjson.Null
 		switch part := slices.Index(naming.Parts[:], each.role); {
-		case isPlain && part >= 0:
+		case isPlain && part >= 0 && each.value.String() == outer[part]:
+		case isPlain && part == sensorName && (hasValue || each.value.Type == gjson.String):
+			s.names[part] = strings.TrimPrefix(outer[part]+"."+each.value.String(), ".")
+		case isPlain && part >= 0 && part != sensorName && (!s.isGiven[part] || namesAll) && each.value.Num == math.Trunc(each.value.Num):
 			s.names[part] = each.value.String()
-		case isPlain && each.role == "quality":
+		case isPlain && each.role == "quality" && (hasValue || each.value.Type != gjson.Number):
 			s.quality = each.value.String()
 		case isPlain && slices.Contains(timeKeys, each.role):
 			nanos, err := f.readTime(each.value)
@@ -119,9 +123,6 @@ func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s s
 		case each.value.Type != gjson.Null:
 			fields = append(fields, each)
 		}
-	}
-	if s.depth > 1 && outer[sensorName] != "" && s.names[sensorName] != outer[sensorName] {
-		s.names[sensorName] = outer[sensorName] + "." + s.names[sensorName]
 	}
 	for _, each := range fields {
 		if inner := s; each.value.Type == gjson.JSON {

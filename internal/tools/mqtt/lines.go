@@ -82,7 +82,7 @@ type lineFormat struct {
 }
 
 func (f *lineFormat) decode(m *message, out *batch) {
-	names := f.topics.names(m.topic)
+	names := &f.topics.names(m.topic).names
 	// Each message is cut by itself, so that a quote which one leaves open does not swallow the next.
 	for text := append(m.payload[:len(m.payload):len(m.payload)], '\n'); len(text) > 0; {
 		length, _ := lineproto.EntryLength(text)

@@ -145,7 +145,8 @@ func TestJSONAsGatewaysSendIt(t *testing.T) {
 		{"flat", `[{"time": 1710324003000, "temp": 24}, {"time": "1710324002000000", "temp": 23}, {"time": "2024-03-13 11:00:04", "temp": 25}]`},
 		{"nested", `{"ts": 1710324000000000000, "motor": {"rpm": 900, "bearing": {"value": 61, "quality": "Bad", "ts": 1710324001.25}}, "values": {"oil": 3}}`},
 		{"kepware", `{"timestamp": 1710324009000, "values": [{"id": "Ch1.Tag 1", "v": 5, "q": true, "t": 1710324000000}, {"id": "Ch1.Tag2", "v": 6, "q": false, "t": 1710324001000}]}`},
-		{"named", `{"device": "other", "sensor": "level", "value": 7, "ts": 1710324000}`},
+		{"named", `{"device": "ESP32", "line": 230.5, "plant": "p 1", "quality": 20, "ts": 1710324000}`},
+		{"named", `{"sensor": "level", "value": 7, "quality": 192, "ts": 1710324000}`},
 		{"named", `{"ts": 1710324000, "metrics": [{"name": "a", "value": 1}, {"name": "b", "value": 2}]}`},
 		{"bare/tank/level", `42`}, {"bare/tank/level", `43`}, {"bare/state", `"RUN"`}, {"bare/temp", `{"value": 1, "ts": 1710324000}`}, {"bare/temp", ``},
 	} {
@@ -155,9 +156,9 @@ func TestJSONAsGatewaysSendIt(t *testing.T) {
 		"p 1/l/flat flow rate,= 0 -100", `p 1/l/flat mode 0 E'a "b"\\`+"\nc'", "p 1/l/flat on 0 1", "p 1/l/flat serial 1.5 inexact:9007199254740993",
 		"p 1/l/flat temp 0 21.5", "p 1/l/flat temp 1.5 22", "p 1/l/flat temp 2 23", "p 1/l/flat temp 3 24", "p 1/l/flat temp 4 25",
 		"p 1/l/kepware Ch1.Tag 1 0 5", "p 1/l/kepware Ch1.Tag 1.quality 0 'true'", "p 1/l/kepware Ch1.Tag2 1 bad:6", "p 1/l/kepware Ch1.Tag2.quality 1 'false'",
-		"p 1/l/named a 0 1", "p 1/l/named b 0 2",
-		"p 1/l/nested motor.bearing 1.25 bad:61", "p 1/l/nested motor.bearing.quality 1.25 'Bad'", "p 1/l/nested motor.rpm 0 900", "p 1/l/nested oil 0 3", "p 1/l/other level 0 7")
-	if counts, err := r.stop(); err != nil || counts != (Counts{Messages: 12, Saved: 18, Rejected: 3}) {
+		"p 1/l/named a 0 1", "p 1/l/named b 0 2", "p 1/l/named device 0 'ESP32'", "p 1/l/named level 0 7", "p 1/l/named level.quality 0 '192'", "p 1/l/named line 0 230.5", "p 1/l/named quality 0 20",
+		"p 1/l/nested motor.bearing 1.25 bad:61", "p 1/l/nested motor.bearing.quality 1.25 'Bad'", "p 1/l/nested motor.rpm 0 900", "p 1/l/nested oil 0 3")
+	if counts, err := r.stop(); err != nil || counts != (Counts{Messages: 13, Saved: 21, Rejected: 3}) {
 		t.Errorf("got %+v, %v", counts, err)
 	}
 }
@@ -176,7 +177,7 @@ func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
 		client.Send("f/p/l/d", payload)
 	}
 	client.Send("f/d", `{"ts": 1710324000, "a": 3}`)
-	client.Send("f/p/l/d", `{"ts": 1710324001, "a": 4}`)
+	client.Send("f/x/y/z", `{"ts": 1710324001, "a": 4, "plant": "p", "line": "l", "device": "d"}`)
 	r.await(everything, "p/l/d a 0 2", "p/l/d a 1 4")
 	r.awaitRefused("retained", `f/p/l/d: the message is not JSON: unexpected end of JSON input | {"a": 1`, `\xFF\x00`, "{sensor} | 5", "--time-zone", "12345", "second time", "line break", "| [1, 2]", "nested", `"plant" is missing`)
 	if counts, err := r.stop(); err != nil || counts.Refused != 11 {

@@ -58,9 +58,9 @@ type edgeDevice struct {
 	key     []byte
 	keyErr  error
 	aliases map[uint64]string
-	// types has the data type of each metric that its birth named. isDead says that they have been marked as stale.
+	// types has the data type of each metric that its birth named. diedAt is when they were marked as stale, or 0.
 	types  map[string]uint64
-	isDead bool
+	diedAt int64
 }
 
 func newSparkplugHost(config *Config, publish func(*paho.Publish)) *sparkplugHost {
@@ -144,7 +144,9 @@ func (h *sparkplugHost) take(m *message, out *batch, group, kind, nodeID, device
 	case "NDATA", "DDATA":
 		c := metricContext{message: m, out: out, node: node, device: device, isBirth: strings.HasSuffix(kind, "BIRTH")}
 		isKnown = h.takeMetrics(&c, "", &metric{millis: p.millis}, p.metrics, 0) && device.aliases != nil
-		device.isDead = device.isDead && !c.isBirth
+		if c.isBirth {
+			device.diedAt = 0
+		}
 	case "DDEATH":
 		h.bury(out, node, device, cmp.Or(nanosOf(p.millis), m.arrived))
 	default:
@@ -237,18 +239,20 @@ func (h *sparkplugHost) takeValue(c *metricContext, name string, m *metric, data
 		status = "0 (Bad)"
 	case m.hasQuality:
 		status = strconv.Itoa(int(m.quality))
-	case c.isBirth && c.device.isDead:
-		status = "192"
 	}
 	hasValue := !m.isNull && m.value.id != 0
 	err := cmp.Or(c.device.keyErr, checkName(name))
 	if m.millis == 0 && c.retained {
 		err = errRetained
 	}
+	lines := h.destination(c.out, c.node, m.isHistorical)
+	if err == nil && c.isBirth && c.device.diedAt != 0 {
+		// The value may be older than the death, which it must still end.
+		h.setLines(c.node, lines, appendTime(appendStatus(append(*lines, c.device.key...), name, cmp.Or(status, "192")), max(c.device.diedAt+1000, nanosOf(m.millis))))
+	}
 	if err != nil || !hasValue && status == "" {
 		return err
 	}
-	lines := h.destination(c.out, c.node, m.isHistorical)
 	line := append(*lines, c.device.key...)
 	if hasValue {
 		line = appendTag(appendTag(line, "sensor", name), "quality", status)
@@ -271,11 +275,13 @@ func (h *sparkplugHost) bury(out *batch, node *edgeNode, device *edgeDevice, nan
 	lines := h.destination(out, node, false)
 	for name, dataType := range device.types {
 		const lastPlainType = 15
-		if !device.isDead && !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
+		if device.diedAt == 0 && !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
 			h.setLines(node, lines, appendTime(appendStatus(append(*lines, device.key...), name, "STALE"), nanos))
 		}
 	}
-	device.isDead, device.aliases = device.types != nil, nil
+	if device.aliases = nil; device.types != nil {
+		device.diedAt = cmp.Or(device.diedAt, nanos)
+	}
 }
 
 // destination returns the lines that a node's next value joins.

@@ -75,13 +75,13 @@ func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
 		{"NBIRTH/n", payloadOf(1, 254, bdSeq(1))}, {"DBIRTH/n/d", payloadOf(1, 255, integer("a", 1, 10), integer("b", 2, 20))}, {"DDATA/n/d", payloadOf(2, 0, aliased(1, -11))},
 		// After a rebirth the aliases are others, and the will of the old connection means nothing.
 		{"NBIRTH/n", payloadOf(3, 0, bdSeq(2))}, {"DBIRTH/n/d", payloadOf(3, 1, integer("a", 2, 12), integer("b", 1, 21))}, {"NDEATH/n", bdSeq(1)}, {"DDATA/n/d", payloadOf(4, 2, aliased(1, 22))},
-		{"DDEATH/n/d", payloadOf(5, 3)}, {"DBIRTH/n/d", payloadOf(6, 4, integer("a", 1, 13))}, {"NDEATH/n", bdSeq(2)},
+		{"DDEATH/n/d", payloadOf(5, 3)}, {"DBIRTH/n/d", payloadOf(6, 4, valueOf("a", 1, 3, number(metricInt, 12)+number(metricTime, 1710324003000)))}, {"NDEATH/n", bdSeq(2)},
 		{"NBIRTH/m", payloadOf(0, 0, bdSeq(0), integer("c", 1, 1))}, {"NDATA/m", payloadOf(1, 4, aliased(1, 2))},
 	} {
 		edge.Send("spBv1.0/g/"+m[0], m[1])
 	}
 	expect("spBv1.0/g/NCMD/m", "Node Control/Rebirth")
-	r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12", "g/n/d a 6 13", "g/n/d a.quality 5 'STALE'", "g/n/d a.quality 6 '192'", "g/n/d a.quality now 'STALE'",
+	r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12", "g/n/d a.quality 5 'STALE'", "g/n/d a.quality 5.000001 '192'", "g/n/d a.quality now 'STALE'",
 		"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 5 'STALE'")
 	r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages")
 

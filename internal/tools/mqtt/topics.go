@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,11 +22,11 @@ type topics struct {
 	// patterns holds that of each filter, or nil if it has no placeholders.
 	patterns []*naming.Pattern
 	defaults [4]string
-	known    map[string]*[4]string
+	known    map[string]*topicNames
 }
 
 func parseTopics(config *Config) (*topics, error) {
-	t := &topics{defaults: config.Names, known: map[string]*[4]string{}}
+	t := &topics{defaults: config.Names, known: map[string]*topicNames{}}
 	for _, topic := range config.Topics {
 		levels, shape := strings.Split(topic, "/"), strings.Split(topic, "/")
 		for i, level := range levels {
@@ -58,14 +59,21 @@ func parseTopics(config *Config) (*topics, error) {
 	return t, nil
 }
 
-// names returns those of a topic. What it does not give comes from the defaults, and may be empty.
-func (t *topics) names(topic string) *[4]string {
+// topicNames holds the names of a topic's readings. Those that the topic does not give are the defaults, and may be empty.
+type topicNames struct {
+	names [4]string
+	// isGiven marks those that it gives. byWildcards says that it does so with no placeholders.
+	isGiven     [4]bool
+	byWildcards bool
+}
+
+func (t *topics) names(topic string) *topicNames {
 	if names, known := t.known[topic]; known {
 		return names
 	} else if len(t.known) == knownTopics {
 		clear(t.known)
 	}
-	names, levels := t.defaults, strings.Split(topic, "/")
+	found, names, levels := new(topicNames), [4]string{}, strings.Split(topic, "/")
 	for i, filter := range t.filters {
 		open, fits := wildLevels(strings.Split(filter, "/"), levels)
 		if !fits {
@@ -79,20 +87,23 @@ func (t *topics) names(topic string) *[4]string {
 			}
 		} else {
 			// Wildcards stand for the names that no flag gives, if there are just as many. One more + is the sensor.
-			lacking := slices.DeleteFunc([]int{plantName, lineName, deviceName}, func(part int) bool { return names[part] != "" })
+			lacking := slices.DeleteFunc([]int{plantName, lineName, deviceName}, func(part int) bool { return t.defaults[part] != "" })
 			if strings.Count(filter, "+") == len(lacking)+1 {
 				lacking = append(lacking, sensorName)
 			}
 			for i := 0; i < len(open) && len(open) == len(lacking); i++ {
-				names[lacking[i]] = open[i]
+				names[lacking[i]], found.byWildcards = open[i], true
 			}
 		}
 		if fits {
 			break
 		}
 	}
-	t.known[topic] = &names
-	return &names
+	for part, name := range names {
+		found.names[part], found.isGiven[part] = cmp.Or(name, t.defaults[part]), name != ""
+	}
+	t.known[topic] = found
+	return found
 }
 
 // wildLevels returns the levels of a topic that stand under a filter's wildcards, if it fits the filter.
