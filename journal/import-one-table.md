@@ -34,7 +34,7 @@ The package has 2,440 lines.
 | 192 and 0 in one column of statuses | Take the codes for OPC DA's, as before; or 0 for good, as line protocol does | Refuse. The first is a second rule for quality, and the second saves -9999 as good where the release did not |
 | `Firmware,Time` with no heading for the date | Take the only column that looks like dates | Refuse. It cannot be told from `LogDay,Time` |
 | The decimal mark | Merge what each block saw, and judge at the end | The first MiB decides, and a number that it did not settle is refused. No state crosses blocks |
-| A zone in the heading, `Time (UTC+2)` | Written: use it, and refuse a flag that contradicts it | Removed again. It was 19 lines of a new guess, and Windows prints `(UTC+01:00)` for zones with summer time |
+| A zone in the heading, `Time (UTC+2)` | Use it; or ignore it, as the first landing did | Refuse a flag that contradicts it, and use only the flag. Windows prints `(UTC+01:00)` for zones with summer time, and an independent check of 216 odd files counted the silence as a wrong time |
 | `encoding/csv` | Kept at first | Replaced by 70 lines. It hides quotes and spaces, so the release split each row with text a second time |
 | One goroutine for all decoding | It would save about 100 lines | No: decoding takes 4 to 10 s of CPU for the files below |
 

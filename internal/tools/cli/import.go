@@ -17,12 +17,13 @@ import (
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
+	"shoal/internal/tools/naming"
 )
 
 type importFlags struct {
 	importer.Options
-	names                              map[string]*string
-	zone, decimal, precision, encoding string
+	names                                       map[string]*string
+	zone, decimal, precision, encoding, pattern string
 }
 
 func newImportCommand() *cobra.Command {
@@ -46,6 +47,7 @@ names the flag that settles it. It exits with 1 if anything was not saved.`,
 	for _, name := range []string{"plant", "line", "device", "sensor"} {
 		f.names[name] = flags.String(name, "", "the "+name+" of every row, if the file has no such column")
 	}
+	flags.StringVar(&f.pattern, "tag-pattern", "", "splits each sensor's name, as {plant}.{line}.{device}.{sensor} does BER.L3.PRESS01.TEMP.PV")
 	flags.StringToStringVar(&f.Constants, "set", map[string]string{}, "COLUMN=VALUE for another column that the file lacks")
 	flags.StringToStringVar(&f.Columns, "column", nil, "COLUMN=HEADING, where the file has another name for a column")
 	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
@@ -92,6 +94,11 @@ func (f *importFlags) parse() (err error) {
 		}
 	}
 	f.Decimal = map[string]byte{"point": '.', "comma": ','}[f.decimal]
+	if f.pattern != "" {
+		if f.TagPattern, err = naming.Parse(f.pattern); err != nil {
+			return fmt.Errorf("--tag-pattern: %w", err)
+		}
+	}
 	if f.zone != "" {
 		if f.Zone, err = importer.ParseZone(f.zone); err != nil {
 			return err

@@ -135,8 +135,8 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
 
 func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
-	if o := im.options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable {
-		return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --column, --sensor-columns, --time-columns and --ignore are only for CSV")
+	if o := im.options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable || o.TagPattern != nil {
+		return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --tag-pattern, --column and the other flags for columns are only for CSV and Parquet")
 	} else if len(o.Constants) > 0 {
 		im.note("line protocol names its own sensors, so --plant, --line, --device, --sensor and --set were not applied")
 	}

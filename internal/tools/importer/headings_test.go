@@ -26,7 +26,8 @@ func TestAnOffsetInTheFlagIsEastOfUTC(t *testing.T) {
 			cases = append(cases, reading{timed("2024-01-05 12:00:00"), "v " + hour + "=1", inZone(zone)})
 		}
 	}
-	expect(t, " HH24:MI", cases...)
+	const headed = "\"Date Time, GMT-05:00\",v\n2024-01-05 12:00,1\n"
+	expect(t, " HH24:MI", append(cases, reading{headed, "v 17:00=1", inZone("America/New_York")}, reading{headed, "!--time-zone GMT-05:00", nil})...)
 	for _, zone := range []string{"2", "02:00", "UTC2", "CET-1", "ABC+2", "+15", "+120", "Mars/Olympus"} {
 		if _, err := importer.ParseZone(zone); err == nil {
 			t.Errorf("%q was taken for a zone", zone)
@@ -110,6 +111,8 @@ func TestEveryPartOfATimeIsUsed(t *testing.T) {
 	const short = "Timestamp,ms,v\n2024-03-13 10:15:30,45,1\n"
 	expect(t, " HH24:MI:SS.MS", append(cases,
 		reading{short, "!--time-columns", nil},
+		reading{"Date,Time,A/P,v\n2024-03-13,02:15,P,1\n", "!is not a time", nil},
+		reading{"Time,f,Time.1,g\n2024-03-13 10:00,1,2024-03-13 10:01,2\n", "!--column ts=", nil},
 		reading{short, "v 10:15:30.045=1", timeIn("Timestamp", "ms")},
 		reading{short, "ms 10:15:30.000=45", sensors("ms")},
 		reading{"Date,Hour,Min,Max\n2024-03-13,10,15,30\n", "!--sensor-columns", nil},

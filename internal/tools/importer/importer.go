@@ -21,6 +21,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/naming"
 	"shoal/internal/values/quality"
 	"shoal/internal/values/types"
 )
@@ -37,6 +38,7 @@ type Options struct {
 	DateOrder, RepeatedHour, Epoch, Mixed        string
 	SkipBadRows, SingleHeader, Offsets, Backfill bool
 	HeaderLine, Streams                          int
+	TagPattern                                   *naming.Pattern
 	Zone                                         *types.Zone
 	QualityCodes                                 quality.Codes
 	Decimal                                      byte

@@ -24,12 +24,12 @@ var (
 	// sensorBesideValue names the sensor only in a file with a value column.
 	sensorBesideValue = []string{"name", "signal", "channel", "parameter", "variable", "point"}
 	// remarkHeading matches the plain heading of text that is about a row, and names nothing.
-	remarkHeading = regexp.MustCompile(`^(note|comment|remark|description|message|state|questionable|substituted|annotated|annotation)s?$`)
+	remarkHeading = regexp.MustCompile(`^(note|comment|remark|description|message|state|substituted|annotated|annotation)s?$`)
 	// identifierHeading matches a heading whose whole numbers may name things, and not measure them.
 	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
 		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)`)
 	// numberingHeading matches the plain heading of what numbers rows. What it keeps does so only if it counts them, before the time.
-	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
+	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel0|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
 		`(id|no|nr|n|nº|num|number|index|idx|seq|sequence|item|sn|sno|slno|entry|(?:sample|scan)(?:no|nr|number)?))$`)
 )
 
@@ -72,7 +72,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 		if l.names[i], err = s.locate(name, l.free, usualHeadings[i]...); err != nil {
 			return nil, err
 		}
-		if l.constants[i], l.wide = constant, l.take(l.names[i]) < 0 && !given; l.wide && i != sensorColumn {
+		if l.constants[i], l.wide = constant, l.take(l.names[i]) < 0 && !given; l.wide && i != sensorColumn && !s.TagPattern.Gives(i) {
 			return nil, fmt.Errorf("the file has no %[1]s column; give one %[1]s for all of it with --%[1]s, or name the column with --column %[1]s=Heading", name)
 		}
 	}
@@ -114,12 +114,14 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 		mayIdentify := heading == "" || identifierHeading.MatchString(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
 		isHarmless := chosen != nil || l.numbersRows(column) || l.mostly(column, isSurelyTime) && !allText
 		switch {
+		case areOpen && len(l.values) > 0 && column < len(l.header.cells)-1 && l.mostly(column, isSurelyTime) && l.hasClock(column):
+			err = fmt.Errorf("the column %[1]q may have the times of the sensors after it; import those with --column ts=%[1]q and --sensor-columns, or give --ignore %[1]q", heading)
 		case !isHarmless && areOpen && !mayIdentify && (allText || len(cells) == 0 || hasNumber || isOneOf(heading, "status state") || statusHeading.MatchString(heading)):
 			l.values = append(l.values, column)
 		case !isHarmless && l.wide && !areOpen && heading != "" && hasNumber:
 			err = fmt.Errorf("beside %q, the column %[2]q could name the sensor or be one; give --column sensor=%[2]q, --sensor-columns or --ignore %[2]q", l.headings[value], heading)
 		default:
-			l.leftOut[column], l.isSteady[column] = fmt.Sprintf("cells of the column %q", heading), !isHarmless && !remarkHeading.MatchString(plain(heading))
+			l.leftOut[column], l.isSteady[column] = fmt.Sprintf("cells of the column %q", heading), !isHarmless && (!remarkHeading.MatchString(plain(heading)) || l.mostly(column, isSurelyStatus))
 		}
 	}
 	if i := slices.IndexFunc(l.values, func(column int) bool { return slices.Index(l.headings, l.headings[column]) != column }); i >= 0 {
@@ -175,6 +177,8 @@ func isClassicGood(cell string) bool {
 	return ok && code < 1<<25 && (code&0xFFFC == 192 || code&0xFFFC == 216)
 }
 
+func isBadCode(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) }
+
 func isClassicBad(cell string) bool { return quality.DA.IsBad(cell) && !quality.Unstated.IsBad(cell) }
 
 // isSurelyStatus reports whether a cell is a quality that no measurement or state resembles.
@@ -206,7 +210,7 @@ func (l *layout) findStatuses(areOpen bool) error {
 			}
 			isPlain := strings.EqualFold(m[2], "status")
 			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && !slices.ContainsFunc(cells, isSurelyStatus)
-			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0)
+			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !slices.ContainsFunc(cells, isBadCode)))
 		}
 		if l.statuses = append(l.statuses, c); !c.isSensor {
 			l.take(column)

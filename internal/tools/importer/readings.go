@@ -29,8 +29,9 @@ type readingsDecoder struct {
 	textTable             string
 	// steadyTexts is shared, and holds the text that each sensor has in each steady column, by their cellKey.
 	steadyTexts *sync.Map
-	// isBad holds the statuses of the block so far, in the place of a plant.
+	// isBad holds the statuses of the block so far, in the place of a plant, and split its tags.
 	isBad map[cellKey]bool
+	split map[client.Sensor]client.Sensor
 }
 
 type cellKey struct {
@@ -49,7 +50,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	}
 	return im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
-		own.isBad = map[cellKey]bool{}
+		own.isBad, own.split = map[cellKey]bool{}, map[client.Sensor]client.Sensor{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 }
@@ -136,7 +137,7 @@ func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 		return nil
 	}
 	return ambiguous("the column %[1]q has both %[2]q and %[3]q, which may be different devices or sensors; "+
-		"give --column device=%[1]q, --column sensor=%[1]q or --ignore %[1]q, or list it among --sensor-columns", d.headings[key.column], earlier, text)
+		"give --column device=%[1]q, --column sensor=%[1]q, --column quality=%[1]q or --ignore %[1]q, or list it among --sensor-columns", d.headings[key.column], earlier, text)
 }
 
 // takeCell adds the reading in a column, and beside it the statuses that speak of it.
@@ -156,6 +157,14 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 		}
 	}
 	present, valueErr := d.readValue(b, r, column, to)
+	if tag := to.sensor; d.TagPattern != nil {
+		if to.sensor = d.split[tag]; to.sensor[0] == "" {
+			if to.sensor, _ = d.TagPattern.Split(tag[sensorColumn], tag); to.sensor == tag {
+				return ambiguous("the tag %q does not fit --tag-pattern; import such tags by themselves", tag[sensorColumn])
+			}
+			d.split[tag] = to.sensor
+		}
+	}
 	if err = cmp.Or(err, valueErr); err == nil && present {
 		err = d.add(b, to)
 	}

@@ -37,6 +37,9 @@ func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
 		reading{withStatuses("time,v,Güte", "Good", "Bad"), "v=1; v=bad", func(o *importer.Options) { o.Columns = map[string]string{"quality": "Güte"} }},
 		reading{"time,v,Status\n" + pastTheSample("%d,0,OK\n") + "1710324000,1,Bad\n", "!--column quality=", nil},
 		reading{"time,a,a Quality,b,b Quality\n1710324000,1,Good,2,Bad\n", "a=1; b=bad", nil},
+		reading{"time,a,a_status,b,b_status\n1710324000,1,192,-9999,24\n", "!--quality-codes", nil},
+		reading{withStatuses("time,Tag,value,State", "Good", "Bad"), "!--column quality=", nil},
+		reading{withStatuses("time,Tag,value,Questionable", "False", "True"), "!--ignore", nil},
 		reading{"time,a,Quality,b,Quality\n1710324000,1,Bad,2,Good\n", "a=bad; b=2", nil},
 	)...)
 }

@@ -46,8 +46,8 @@ func Parse(text string) (*Pattern, error) {
 	return p, err
 }
 
-// Gives reports whether the pattern has a placeholder for one of Parts.
-func (p *Pattern) Gives(part int) bool { return slices.Contains(p.parts, part) }
+// Gives reports whether the pattern, which may be nil, has a placeholder for one of Parts.
+func (p *Pattern) Gives(part int) bool { return p != nil && slices.Contains(p.parts, part) }
 
 // Split returns names with the parts that the pattern finds in a name. Those of a repeated placeholder are joined by slashes.
 func (p *Pattern) Split(name string, names [4]string) (_ [4]string, fits bool) {
