@@ -14,6 +14,8 @@ const (
 	// renewWithin is the margin at which it saves the next, and so the longest sync
 	// that readers do not notice.
 	renewWithin = time.Second
+	// Ceilings are multiples of ceilingStep, so that keepers whose disks stall together stop at the same one.
+	ceilingStep = ceilingAhead - renewWithin
 	// handoverTime is how long a keeper that is sealed, or new, counts as busy and not as missing.
 	handoverTime = 5 * time.Second
 )
@@ -146,7 +148,7 @@ func (c *Clock) tendKeeper() time.Duration {
 		deadline = k.baseAt
 		if c.now >= k.baseAt {
 			if counter := k.counter(c.now); k.wanted.ceiling.stamp <= counter+Ticks(renewWithin) {
-				k.wanted.ceiling.stamp = counter + Ticks(ceilingAhead)
+				k.wanted.ceiling.stamp = (counter + Ticks(ceilingAhead)) / Ticks(ceilingStep) * Ticks(ceilingStep)
 			}
 			deadline += time.Duration(k.wanted.ceiling.stamp-k.base)*Tick - renewWithin
 		}

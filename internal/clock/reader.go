@@ -301,13 +301,10 @@ func (c *Clock) settle() {
 	if round <= r.served {
 		return
 	}
-	var target value
 	for i, a := range answers {
 		r.quickest[i] = a.round >= round
-		if r.quickest[i] {
-			target.raise(a.value)
-		}
 	}
+	target := coverOfEarlierReads(answers, round, majority)
 	// Only a read needs the highest answer. Any other round can take what a majority holds.
 	if agreed && (held.covers(target) || held.version == target.version && !c.waiters.readsAwait(round)) {
 		c.serve(round, held)
@@ -325,6 +322,23 @@ func (c *Clock) settle() {
 	r.pushNow = !r.lastWasPush || r.sentAt < r.hurryUntil
 	if !r.pushNow {
 		r.needed = r.sent + 1
+	}
+}
+
+// coverOfEarlierReads returns a value that covers every read which ended before a round was sent. Each is held by a majority,
+// so by one of a majority's answers, by two if one more has answered, and so on. A keeper that is ahead of others whose
+// disks have stalled thus holds up no read.
+func coverOfEarlierReads(answers []answer, round uint64, majority int) value {
+	fresh := make([]answer, 0, MaxKeepers)
+	for _, a := range answers {
+		if a.round >= round {
+			fresh = append(fresh, a)
+		}
+	}
+	holders := len(fresh) + majority - len(answers)
+	return value{
+		topology.Stamp(nthHighest(fresh, holders, func(a answer) uint64 { return uint64(a.stamp) })),
+		nthHighest(fresh, holders, func(a answer) uint64 { return a.version }),
 	}
 }
 

@@ -51,6 +51,11 @@ func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err
 		x.unsentColumns = p.statement.columns
 	}
 	tag, err = x.run(p, args)
+	if lost := backend.IsSnapshotLost(err); lost && x.mayStartAgain(p) {
+		err = backend.ErrWrongGuess
+	} else if lost {
+		return "", errLostSnapshot()
+	}
 	// Any other error may be due to the guess.
 	if !errors.Is(err, backend.ErrWrongGuess) && !isClusterError(err) {
 		err = cmp.Or(x.confirm(), err)

@@ -19,7 +19,8 @@ import (
 // restartDeadline follows a wait for a lock.
 func (x *execution) restartDeadline() { x.inherited = -time.Since(x.started) }
 
-// runUnlocked runs a statement, and again with a new snapshot and plan whenever a lock has kept it from writing.
+// runUnlocked runs a statement, and again with a new snapshot and plan whenever a lock has kept it from writing,
+// or a query has lost its snapshot.
 func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, err error) {
 	columns, heldBytes := x.columns(p.statement), x.session.transaction.heldBytes
 	err = commit.AwaitLocks(x.ctx, func(again bool) error {
@@ -33,10 +34,37 @@ func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, er
 				return sqlstate.LostConflict()
 			}
 		}
-		tag, err = x.run(p, args)
+		t := &x.session.transaction
+		first := !t.queried
+		if tag, err = x.run(p, args); !backend.IsSnapshotLost(err) {
+			return err
+		}
+		if first && x.rows == 0 && t.snapshot.Catalog != nil {
+			// The transaction has seen nothing of the snapshot that this statement fixed.
+			t.held.drop()
+			t.snapshot, t.held, t.queried = backend.Snapshot{}, nil, false
+		}
+		switch {
+		case t.snapshot.Catalog != nil:
+		case x.mayStartAgain(p):
+			return commit.WaitError{Cause: err}
+		case !x.saved:
+			return errLostSnapshot()
+		}
 		return err
 	})
 	return tag, err
+}
+
+// errLostSnapshot has the code at which clients run a statement again.
+func errLostSnapshot() error {
+	return &sqlstate.Error{Code: sqlstate.Conflict, Message: backend.ErrSnapshotLost.Message, Hint: sqlstate.RetryHint}
+}
+
+// mayStartAgain reports whether a statement has had no effect, and has shown its client no row.
+func (x *execution) mayStartAgain(p *Prepared) bool {
+	_, diverted := x.sink.(divertedSink)
+	return p.statement.onlyReads && x.rows == 0 && !diverted
 }
 
 // admitWrite fails if another transaction has locked a table that the statement is about to write.

@@ -89,7 +89,7 @@ func (f *feed) started() bool { return f.head.Range != nil }
 
 // restartAt makes e the feed's only entry.
 func (f *feed) restartAt(e replica.Entry) {
-	e.Writes, e.Pieces = nil, nil
+	e.Writes, e.Pieces, e.OnlyCloses = nil, nil, false
 	f.head, f.base, f.recent, f.recentBytes, f.snapshot = e, entryID{e.Index, e.Term}, nil, 0, nil
 }
 
@@ -103,24 +103,53 @@ func (f *feed) isBehind(e replica.Entry) bool {
 	return replica.MayBeRecoveredBetween(f.head.Term, e.Term) || e.Index > f.head.Index && !replica.MayBeRecoveredBetween(e.Term, f.head.Term)
 }
 
+// isUndercutBy reports whether the next entry has a write under what the feed has closed. Only restarts
+// of most of the range's voters lead to that.
+func (f *feed) isUndercutBy(e *replica.Entry) bool {
+	return len(e.Writes) > 0 && e.Writes[0].Stamp <= f.head.Closed
+}
+
+// isAheadOf reports whether the feed has more entries than a subscriber, or has closed more.
+func (f *feed) isAheadOf(m *message) bool {
+	return f.head.Index > m.index || f.head.Index == m.index && f.head.Closed > topology.Stamp(m.number)
+}
+
+func (f *feed) closedMessage() message {
+	head := &f.head
+	return message{kind: kindClosed, rangeID: f.id, index: head.Index, term: head.Term, number: uint64(head.Closed), node: head.Leader, flag: head.Ahead}
+}
+
+// raiseClosed passes on that the head closes more than it did.
+func (h *Host) raiseClosed(f *feed, closed topology.Stamp) {
+	f.head.Closed = closed
+	for _, c := range f.children {
+		h.queue(c.node, f.closedMessage())
+	}
+	h.flushFor(f)
+}
+
+func (h *Host) flushFor(f *feed) {
+	if f.head.Ahead && f.depth() == 1 && len(h.below) > 0 && len(h.feeds) > fewFeeds {
+		h.flushTogether()
+	} else {
+		h.flushSoon()
+	}
+}
+
 // extend passes on the entry that follows the head.
 func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	if e.Range.Span != f.head.Range.Span || replica.MayBeRecoveredBetween(f.head.Term, e.Term) {
 		f.snapshot = nil
 	}
-	// No reader gains from an entry that closes nothing, so it can leave with the next tick's.
-	canWait := e.Ahead && e.Closed == f.head.Closed && e.Range == f.head.Range
-	e.Writes, e.Pieces = nil, nil
+	// No reader gains from an entry that closes nothing, so it can leave with the next mark.
+	canWait := e.Ahead && e.Closed <= f.head.Closed && e.Range == f.head.Range
+	e.Writes, e.Pieces, e.Closed = nil, nil, max(e.Closed, f.head.Closed)
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
 		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
 	}
-	switch {
-	case canWait:
-	case e.Ahead && f.depth() == 1 && len(h.below) > 0 && len(h.feeds) > fewFeeds:
-		h.flushTogether()
-	default:
-		h.flushSoon()
+	if !canWait {
+		h.flushFor(f)
 	}
 	for len(f.recent) > 0 && (f.recentBytes > maxKeptBytes || h.now-f.recent[0].at > h.config.Tuning.KeepEntries && !f.exporting) {
 		f.base, f.recentBytes = entryID{f.base.index + 1, f.recent[0].term}, f.recentBytes-len(f.recent[0].encoded)
@@ -134,6 +163,7 @@ func (h *Host) sendEntriesAfter(f *feed, c *child, index uint64) {
 	for _, kept := range f.recent[index-f.base.index:] {
 		h.send(c.node, message{kind: kindEntry, rangeID: f.id, payload: kept.encoded})
 	}
+	h.send(c.node, f.closedMessage())
 }
 
 func (f *feed) child(node topology.NodeID) *child {
@@ -294,7 +324,7 @@ func (f *feed) improvesOn(m *message) bool {
 	case f.follower == nil && m.demand.Stamp == 0:
 		return f.head.Index >= m.index
 	}
-	return f.head.Index > m.index && f.head.Closed >= m.demand.Stamp
+	return f.isAheadOf(m) && f.head.Closed >= m.demand.Stamp
 }
 
 // redirect sends a subscriber on if this node has followers enough, and reports whether it did.
@@ -307,7 +337,7 @@ func (h *Host) redirect(f *feed, m *message) bool {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A follower that has no feeder is level with all others while the range is quiet.
-	if len(others) == 0 && len(f.children) >= h.config.Tuning.FanOut && m.hops < maxHops && m.index < f.head.Index {
+	if len(others) == 0 && len(f.children) >= h.config.Tuning.FanOut && m.hops < maxHops && f.isAheadOf(m) {
 		for _, c := range f.children {
 			others = append(others, c.node)
 		}
@@ -360,7 +390,9 @@ func (h *Host) handleReport(f *feed, c *child, m *message) {
 	if h.now-c.heardAt >= reportInterval/2 {
 		lost, c.due, c.heardAt = lost || m.index < c.due, f.head.Index, h.now
 	}
-	switch {
+	switch closed := topology.Stamp(m.number); {
+	case m.index == f.head.Index && closed < min(m.demand.Stamp, f.head.Closed):
+		h.send(c.node, f.closedMessage())
 	case !lost || m.index >= f.head.Index:
 	case m.index >= f.base.index:
 		h.sendEntriesAfter(f, c, m.index)

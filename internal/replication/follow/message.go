@@ -11,7 +11,7 @@ type messageKind uint8
 
 // From a follower.
 const (
-	// kindSubscribe asks for the entries after index and term, of a feeder that has closed
+	// kindSubscribe asks for the entries after index and term, which closes number, of a feeder that has closed
 	// demand.Stamp. If that is not 0, only flag says that a snapshot will do instead. If index is 0,
 	// it asks for a snapshot of the span whose digest is number: demand.Reads is then
 	// how often a second the sender asks, and flag says that it has done so for a while. node is
@@ -20,7 +20,7 @@ const (
 	kindSubscribe messageKind = iota + 1
 	// kindStandby asks a voter to keep recent entries, in case the sender's feeder fails.
 	kindStandby
-	// kindReport brings the demand of the sender's subtree, whose last entry is index. flag says that
+	// kindReport brings the demand of the sender's subtree, whose last entry is index and closes number. flag says that
 	// a later one came out of turn.
 	kindReport
 	// kindPull says that the sender has index chunks of snapshot number. flag asks for the next again.
@@ -55,6 +55,8 @@ const (
 	// kindInvite asks the receiver, and all below it, to follow the range that payload describes. A root
 	// subscribes to node.
 	kindInvite
+	// kindClosed says that entry index of term closes number by now. node is the leader, and flag says that the range closes ahead.
+	kindClosed
 )
 
 type message struct {
@@ -107,6 +109,7 @@ func encodeEntry(e *replica.Entry, previous *topology.Range) []byte {
 	for _, v := range [...]uint64{e.Index, e.Term, uint64(e.Closed), uint64(e.Oldest), uint64(e.Leader)} {
 		dst = wire.AppendUint(dst, v)
 	}
+	dst = e.Uncertain.Append(dst)
 	var described []*topology.Range
 	if previous == nil || previous.Generation != e.Range.Generation {
 		described = append(append(described, e.Range), e.Pieces...)
@@ -127,7 +130,7 @@ func decodeEntry(data []byte, previous *topology.Range) (replica.Entry, error) {
 	in := wire.NewReader(data)
 	e := replica.Entry{
 		Ahead: in.Bool(), Index: in.Uint(), Term: in.Uint(), Closed: topology.Stamp(in.Uint()), Oldest: topology.Stamp(in.Uint()),
-		Leader: topology.NodeID(in.Uint()), Range: previous,
+		Leader: topology.NodeID(in.Uint()), Uncertain: replica.ReadUncertain(&in), Range: previous,
 	}
 	for i := range in.Count() {
 		if described := topology.ReadRange(&in); i == 0 {

@@ -16,7 +16,7 @@ func (h *Host) Committed(e replica.Entry) {
 		if f == nil || f.follower != nil || !f.started() {
 			return
 		}
-		if e.Index != f.head.Index+1 {
+		if e.Index != f.head.Index+1 || e.OnlyCloses || f.isUndercutBy(&e) {
 			h.catchUp(f, e)
 			return
 		}
@@ -37,7 +37,10 @@ func (h *Host) Committed(e replica.Entry) {
 // catchUp brings a feed to where its replica stands, if it has missed entries.
 func (h *Host) catchUp(f *feed, e replica.Entry) {
 	if f.started() && e.Index == f.head.Index {
-		f.head.Ahead, f.head.Leader = e.Ahead, e.Leader
+		if f.head.Ahead, f.head.Leader = e.Ahead, e.Leader; e.Closed > f.head.Closed {
+			h.raiseClosed(f, e.Closed)
+			h.admitWaiting(f)
+		}
 		return
 	}
 	h.dismissChildren(f)

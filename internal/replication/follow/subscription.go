@@ -140,7 +140,7 @@ func (h *Host) search(f *feed) {
 
 func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	c := f.follower
-	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term}
+	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term, number: uint64(f.head.Closed)}
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
@@ -211,6 +211,8 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		h.handleHistory(f, m)
 	case m.kind == kindEntry && fed:
 		h.handleEntry(f, m.payload)
+	case m.kind == kindClosed && fed:
+		h.handleClosed(f, m)
 	case m.kind == kindChunk && fed:
 		h.handleChunk(f, m)
 	case m.kind == kindOffer && searching && !fed:
@@ -251,23 +253,50 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 		h.giveUp(f, "the range was recovered, and may have lost entries that the copy has")
 		return
 	case e.Index > f.head.Index+1:
-		if h.now-c.reportedAt >= askInterval {
-			h.report(f, true)
-		}
+		h.reportGap(f)
+		return
+	case f.isUndercutBy(&e):
+		h.interests.postpone(f.id, h.now)
+		h.giveUp(f, "restarts have lost what the copy had closed")
 		return
 	}
 	merged := e.Range.Span.End > f.head.Range.Span.End
 	h.extend(f, e, encoded)
-	c.entryAt, c.queued, c.queuedBytes = h.now, append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
+	e.Closed = f.head.Closed
+	c.queued, c.queuedBytes = append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
 	if merged || c.queuedBytes > maxQueuedBytes {
 		h.interests.postpone(f.id, h.now)
 		h.giveUp(f, "the range merged, or is written too fast")
 		return
 	}
-	if e.Closed >= c.demand.Stamp {
+	h.noteProgress(f)
+}
+
+// handleClosed is handleEntry for a mark.
+func (h *Host) handleClosed(f *feed, m *message) {
+	switch closed := topology.Stamp(m.number); {
+	case m.index > f.head.Index:
+		h.reportGap(f)
+	case m.index == f.head.Index && m.term == f.head.Term && closed > f.head.Closed:
+		f.head.Ahead, f.head.Leader = m.flag, m.node
+		h.raiseClosed(f, closed)
+		f.follower.queued = append(f.follower.queued, queuedEntry{Entry: f.head})
+		h.noteProgress(f)
+	}
+}
+
+func (h *Host) reportGap(f *feed) {
+	if h.now-f.follower.reportedAt >= askInterval {
+		h.report(f, true)
+	}
+}
+
+func (h *Host) noteProgress(f *feed) {
+	c := f.follower
+	if f.head.Closed >= c.demand.Stamp {
 		c.lateSince = 0
 	}
-	c.searchSince = 0
+	c.entryAt, c.searchSince = h.now, 0
 	h.admitWaiting(f)
 	h.advance(f)
 }
@@ -290,7 +319,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 
 func (h *Host) report(f *feed, gap bool) {
 	c := f.follower
-	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, flag: gap, demand: c.demand})
+	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand})
 	c.demand, c.reportedAt = replica.Demand{Stamp: c.demand.Stamp}, h.now
 }
 

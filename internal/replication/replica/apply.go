@@ -5,17 +5,21 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/topology"
 )
 
 // applyJobBytes bounds the entries of one job, beyond the first. Their stamps close when it ends.
 const applyJobBytes = 256 << 10
 
-// writesEntry is an entry of writes on its way through a job.
+// writesEntry is any entry but a change to the range, on its way through a job.
 type writesEntry struct {
 	command
 	index, term uint64
-	// outcomes has one element for each write, once it is applied.
+	// above is the highest stamp that later entries close before this one, and the last of those is at through.
+	above   topology.Stamp
+	through uint64
+	// outcomes has one element for each write, once it is stamped.
 	outcomes []writeOutcome
 	// after is the range's stamps from then on.
 	after stamps
@@ -26,57 +30,63 @@ type writeOutcome struct {
 	result []byte
 }
 
-// stamps is what a range knows of the stamps that it may still give.
-type stamps struct{ closed, last topology.Stamp }
-
-// apply holds the rules that stamp writes and close stamps.
-func (s *stamps) apply(e *writesEntry, run func(topology.Stamp, []byte) []byte) {
-	e.outcomes = make([]writeOutcome, len(e.writes))
-	for i, w := range e.writes {
-		s.last = max(w.floor+1, s.last, s.closed+1)
-		e.outcomes[i] = writeOutcome{s.last, run(s.last, w.command)}
+func (e *writesEntry) applyTo(data statemachine.Range) {
+	for i := range e.outcomes {
+		e.outcomes[i].result = data.Apply(e.outcomes[i].stamp, e.writes[i].command)
 	}
-	s.closed = max(s.closed, e.close)
-	e.after = *s
 }
 
 // applyNow applies all that the replica knows to be committed, within this step.
 func (r *replica) applyNow() {
 	for r.condition == running && r.state.index < r.log.commit && !r.host.stopped {
 		r.advance()
+		r.applyCommitted()
 		r.finishJob()
 	}
 }
 
 // applyCommitted goes on through the log until it comes to writes, which it leaves to a job.
-// The replica must have none.
+// It does nothing while the replica has one.
 func (r *replica) applyCommitted() {
-	for r.condition == running && r.job == nil && r.state.index < r.applyTo && !r.host.stopped {
+	for r.condition == running && r.job == nil && r.state.index < r.log.commit && !r.host.stopped {
 		entries, writes := r.nextWrites()
 		switch {
 		case r.host.stopped:
 		case len(entries) == 0:
-			r.applyOtherEntry(r.log.entryAt(r.state.index + 1))
+			r.applyChange(r.log.entryAt(r.state.index + 1))
 		default:
 			r.applyWrites(entries, writes > 0)
 		}
 	}
 }
 
-// nextWrites returns the entries of writes that come next, and how many writes they hold.
+// nextWrites returns the entries that come before the next change, or as many as make a job, and how many writes they hold.
 func (r *replica) nextWrites() (entries []writesEntry, writes int) {
-	for index, size := r.state.index+1, 0; index <= r.applyTo; index++ {
+	for index, size, through := r.state.index+1, 0, uint64(0); index <= r.log.commit; index++ {
 		entry := r.log.entryAt(index)
-		data := entry.GetData()
-		size += len(data)
-		if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || commandKind(data[0]) != commandWrites ||
-			writes > 0 && size > applyJobBytes {
+		size += len(entry.GetData())
+		if kindOf(entry).isChange() || index > through && writes > 0 && size > applyJobBytes {
 			break
 		}
-		c := r.mustDecode(entry)
-		entries, writes = append(entries, writesEntry{command: c, index: index, term: entry.GetTerm()}), writes+len(c.writes)
+		e := r.readWrites(index, r.log.commit)
+		entries, writes, through = append(entries, e), writes+len(e.writes), max(through, e.through)
 	}
 	return entries, writes
+}
+
+// readWrites reads the entry at index, and what the entries up to last say of it.
+func (r *replica) readWrites(index, last uint64) writesEntry {
+	entry := r.log.entryAt(index)
+	e := writesEntry{index: index, term: entry.GetTerm(), through: index}
+	if kindOf(entry) != 0 {
+		e.command = r.mustDecode(entry)
+	}
+	for _, p := range r.log.postponements {
+		if p.after < index && index <= p.index && p.index <= last {
+			e.above, e.through = max(e.above, p.above), p.index
+		}
+	}
+	return e
 }
 
 // mustDecode stops the Host if the entry cannot be read.
@@ -90,40 +100,63 @@ func (r *replica) mustDecode(entry *raftpb.Entry) command {
 
 // applyWrites needs a job only if the entries touch the data. Those of a frozen range do nothing.
 func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
-	after, data, frozen := stamps{r.state.closed, r.state.last}, r.data, r.state.frozen
+	after, uncertain, data, frozen := stamps{r.state.closed, r.state.last}, r.state.uncertain, r.data, r.state.frozen
+	for i := 0; i < len(entries) && !frozen; i++ {
+		e := &entries[i]
+		after.give(e)
+		if uncertain = uncertain.with(e.uncertain); len(e.outcomes) > 0 && e.outcomes[0].stamp <= r.readers.marked {
+			// Its readers have missed the write, and the data's views and caches count on that not to change.
+			r.breakDown("restarts of other nodes have lost what it had closed")
+			return
+		}
+	}
 	work := func() {
-		for i := 0; i < len(entries) && !frozen; i++ {
-			after.apply(&entries[i], data.Apply)
+		for i := range entries {
+			entries[i].applyTo(data)
 		}
 	}
 	finish := func() {
+		term, opened := r.state.term, r.state.opened
+		r.state.uncertain = uncertain
 		for i := range entries {
 			r.finishWrites(&entries[i])
 		}
 		r.readers.publishClosed()
+		if (r.state.term != term || r.state.opened != opened) && len(r.changes) > 0 {
+			// A new leader may administer from here on.
+			r.host.post(r.tickChanges)
+		}
 	}
 	if touchesData && !frozen {
 		r.startJob(work, finish)
 		return
 	}
-	work()
 	finish()
 }
 
 // finishWrites answers an entry's proposals, if this node made it.
 func (r *replica) finishWrites(e *writesEntry) {
 	r.passEntry(e.index, e.term)
+	if e.kind == commandOpen {
+		r.state.opened = e.term
+	}
 	pending := r.writes.takePending(e.sequence)
 	if r.state.frozen {
 		r.host.failAll(pending.proposals, r.refuse(Frozen))
-	} else {
-		r.state.closed, r.state.last = e.after.closed, e.after.last
-		if len(e.writes) > 0 {
-			r.lastWrite = e.index
-		}
-		if len(pending.proposals) > 0 {
-			r.answers.hold(heldEntry{e.index, pending.deadline, pending.proposals, e.outcomes})
-		}
+		r.feedWrites(e)
+		return
+	}
+	r.state.closed, r.state.last = e.after.closed, e.after.last
+	if len(e.writes) > 0 {
+		r.lastWrite = e.through
+	}
+	switch {
+	case len(pending.proposals) == 0:
+	case r.state.uncertain.Contains(e.outcomes[0].stamp):
+		// Reads above that stamp may have missed the write. A repeat is answered with one that is sure.
+		r.host.failAll(pending.proposals, r.outcomeUnknown("restarts have lost what it had closed"))
+	default:
+		r.answers.hold(heldEntry{e.through, pending.deadline, pending.proposals, e.outcomes})
 	}
 	r.feedWrites(e)
 }
@@ -134,17 +167,9 @@ func (r *replica) passEntry(index, term uint64) {
 	r.writes.refuseOvertaken()
 }
 
-// applyOtherEntry applies a new leader's empty entry, or a change to the range itself.
-func (r *replica) applyOtherEntry(entry *raftpb.Entry) {
+// applyChange applies a change to the range itself.
+func (r *replica) applyChange(entry *raftpb.Entry) {
 	r.passEntry(entry.GetIndex(), entry.GetTerm())
-	if len(entry.GetData()) == 0 {
-		r.feedOther(nil)
-		// A new leader may administer from here on.
-		if r.usable() {
-			r.tickChanges()
-		}
-		return
-	}
 	c := r.mustDecode(entry)
 	if r.host.stopped {
 		return
@@ -160,8 +185,9 @@ func (r *replica) applyOtherEntry(entry *raftpb.Entry) {
 	if !took {
 		c.cuts = nil
 	}
-	r.feedOther(c.cuts)
+	r.feedChange(c.cuts)
 	r.changedAt = r.state.index
+	r.readers.publishClosed()
 	if proposed.applied != nil {
 		proposed.applied(took)
 	}
@@ -193,16 +219,4 @@ func (r *replica) applyAdministration(c *command) bool {
 		return r.applyMergeStep(c)
 	}
 	return true
-}
-
-// publishClosed lets readers see what has been applied.
-func (c *closer) publishClosed() {
-	r := c.replica
-	if r.local == nil || r.local.Closed() == r.state.closed {
-		return
-	}
-	r.local.closed.Store(uint64(r.state.closed))
-	c.unmetSince = c.replica.host.now
-	c.control.applied(c.replica.host.now, r.state.closed)
-	c.release(func(w waiter) bool { return w.stamp <= r.state.closed })
 }

@@ -15,7 +15,7 @@ func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
 	// Pieces also inherit the reader's demand, and may close its stamp anew. Nodes that have restarted know of no demand.
 	for _, restart := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 3)
-		promised, answered := c.clock()+100_000, false
+		promised, answered := c.leap(100_000), false
 		c.read(2, testKey(9), promised, func(result bool) { answered = result })
 		c.run(9 * time.Second)
 		if restart {
@@ -109,7 +109,7 @@ func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.mustChange(right, TransferLeader{2})
-	promised := c.clock() + 10_000
+	promised := c.leap(10_000)
 	c.read(3, testKey(6), promised, func(bool) {})
 	c.run(3 * 3 * time.Second)
 	c.mustChange(devices, Merge{})
@@ -273,6 +273,7 @@ func TestASlowDiskDoesNotKeepARangeFrozen(t *testing.T) {
 		right := c.split(devices, testKey(5))
 		c.settle()
 		c.keepReading(1, testKey(1), 10*time.Second)
+		c.writeSteadily(testKey(1), 10*time.Second)
 		c.node(3).diskDelay = 700 * time.Millisecond
 		c.run(warning)
 		c.node(1).host.StartChange(devices, Merge{}, func(error) {})

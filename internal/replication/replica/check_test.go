@@ -37,7 +37,7 @@ func (c *cluster) propose(node topology.NodeID, id topology.RangeID, key keys.Ke
 	c.nextValue++
 	w := &writeResult{record: record{Key: key, Value: c.nextValue}, floor: c.clock()}
 	c.history.writes = append(c.history.writes, w)
-	c.node(node).host.Propose(Proposal{Range: id, Floor: w.floor, Command: mustMarshal(w.record)}, func(stamp topology.Stamp, result []byte, err error) {
+	c.node(node).host.Propose(Proposal{Range: id, Floor: w.floor, Command: mustMarshal(w.record), Yields: true}, func(stamp topology.Stamp, result []byte, err error) {
 		if w.over {
 			c.t.Errorf("write %d was answered twice", w.Value)
 		}
@@ -203,11 +203,44 @@ func (c *cluster) check() {
 	}
 	final = sorted(final)
 	c.checkWrites(final)
+	c.checkReads(final)
+}
+
+// checkReads wants each read to have shown exactly the writes up to its stamp. Only a write that was not acknowledged
+// may have been missed, and then by all reads up to some stamp, none of which can be repeated.
+func (c *cluster) checkReads(final []record) {
+	c.t.Helper()
+	missedUpTo := map[record]topology.Stamp{}
 	for _, read := range c.history.reads {
-		if want := within(final, read.span, read.at); !slices.Equal(sorted(read.records), want) {
+		want := within(final, read.span, read.at)
+		if slices.Equal(sorted(read.records), want) {
+			continue
+		}
+		missed := slices.DeleteFunc(slices.Clone(want), func(r record) bool { return slices.Contains(read.records, r) })
+		if len(missed)+len(read.records) != len(want) || slices.ContainsFunc(missed, func(r record) bool { return !c.isLost(r.Key, read.at) }) {
 			c.t.Fatalf("a read of %s at %d saw %d writes, but %d have such stamps", read.span, read.at, len(read.records), len(want))
 		}
+		for _, r := range missed {
+			missedUpTo[r] = max(missedUpTo[r], read.at)
+		}
 	}
+	for _, read := range c.history.reads {
+		if i := slices.IndexFunc(read.records, func(r record) bool { return read.at <= missedUpTo[r] }); i >= 0 {
+			c.t.Fatalf("a read at %d saw %+v, and one at %d did not", read.at, read.records[i], missedUpTo[read.records[i]])
+		}
+	}
+	for _, w := range c.history.writes {
+		if w.applied && missedUpTo[w.record] != 0 {
+			c.t.Fatalf("%+v was acknowledged, and a read at %d missed it", w.record, missedUpTo[w.record])
+		}
+	}
+}
+
+// isLost reports whether every replica of a key refuses a stamp as uncertain.
+func (c *cluster) isLost(key keys.Key, at topology.Stamp) bool {
+	return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+		return n.host != nil && n.host.Lookup(key) != nil && !n.host.Lookup(key).IsUncertain(at)
+	})
 }
 
 func (c *cluster) checkWrites(final []record) {

@@ -50,7 +50,7 @@ func (c *checkpointer) save(r *replica) {
 	r.finishJob()
 	l, saved, alone := r.log, r.state, !r.saving
 	if alone {
-		l.sinceSave = mark{}
+		l.sinceSave = logPlace{}
 		if l.lastIndex() > saved.index {
 			h.disk.record(l, saved.index)
 		}

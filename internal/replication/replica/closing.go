@@ -12,9 +12,6 @@ const (
 	reportInterval = 8 * tickInterval
 	// parkTimeout bounds AwaitClosed.
 	parkTimeout = time.Second
-	// maxClosingAhead is how many entries may be unapplied before a leader stops
-	// making entries that only close.
-	maxClosingAhead = 64
 )
 
 // Demand is what readers have asked of a range since it was last passed on.
@@ -47,9 +44,9 @@ type closer struct {
 	control                leadControl
 	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
 	aheadUntil, stalledUntil time.Duration
-	// batched is what the leader has chosen, and it does not choose so before promptUntil.
-	batched     bool
-	promptUntil time.Duration
+	// marked is the highest stamp of the marks that count and whose entries are applied. unapplied holds the others that count.
+	marked    topology.Stamp
+	unapplied []mark
 }
 
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
@@ -91,11 +88,11 @@ func (c *closer) release(ready func(waiter) bool) {
 	})
 }
 
-// addDemand acts at once on a stamp that nobody has waited for, unless the entry that closes it
+// addDemand acts at once on a stamp that nobody has waited for, unless the mark that closes it
 // comes unasked.
 func (c *closer) addDemand(demand Demand) {
 	r := c.replica
-	unasked := demand.Stamp > max(c.demand.Stamp, r.state.closed)
+	unasked := demand.Stamp > max(c.demand.Stamp, r.closed())
 	if !c.unmet() {
 		c.unmetSince = c.replica.host.now
 	}
@@ -105,37 +102,39 @@ func (c *closer) addDemand(demand Demand) {
 	}
 	switch {
 	case r.leading != nil && c.demand.Stamp > r.leading.closing:
-		r.writes.proposeSoon()
+		r.markDirty()
 	case r.leading == nil && unasked && (!c.closesAhead() || c.replica.host.settings.Lead < tickInterval):
 		c.reportDemand()
 	}
 }
 
 // unmet reports whether some reader has waited for a stamp that is still not closed.
-func (c *closer) unmet() bool { return c.demand.Stamp > c.replica.state.closed }
+func (c *closer) unmet() bool { return c.demand.Stamp > c.replica.closed() }
 
 func (c *closer) reportDemand() {
 	r := c.replica
 	if r.leader != 0 {
-		report := message{kind: kindClose, number: uint64(c.demand.Stamp), index: c.demand.Reads, term: c.demand.Waits}
-		r.tellWhen(r.leader, report, c.unmet() || !c.isBatched())
+		report := message{kind: kindClose, number: uint64(c.demand.Stamp), index: c.demand.Reads, term: c.demand.Waits, flag: c.unmet()}
+		r.tellWhen(r.leader, report, report.flag)
 		c.demand, c.reportedAt = Demand{Stamp: c.demand.Stamp}, c.replica.host.now
 	}
 }
 
 func (c *closer) handleClose(m *message) {
 	r := c.replica
-	if r.state.members.withID(m.from) == nil {
+	from := r.state.members.withID(m.from)
+	if from == nil {
 		r.sendNews(m.node)
 	}
-	switch {
-	case r.leading != nil:
-		c.addDemand(Demand{Stamp: topology.Stamp(m.number), Reads: m.index, Waits: m.term})
-	case m.flag:
-		c.noteStall(c.replica.host.now - tickInterval)
-	default:
-		c.replica.host.frames.send(m.node, m.reply(kindNotLeader))
+	if r.leading == nil {
+		r.host.frames.send(m.node, m.reply(kindNotLeader))
+		return
 	}
+	stamp := topology.Stamp(m.number)
+	if m.flag && from != nil && stamp <= r.leading.counted.closed {
+		r.repeatMarks(from)
+	}
+	c.addDemand(Demand{Stamp: stamp, Reads: m.index, Waits: m.term})
 }
 
 // noteStall watches a range's members keenly, because readers have been waiting since the given time.
@@ -177,27 +176,10 @@ func (c *closer) warnVoters() {
 	}
 	for _, m := range r.state.members {
 		if m.Role.Votes() && m.Node != c.replica.host.node && m.Node != r.leader {
-			r.tell(m.Node, message{kind: kindClose, flag: true})
+			r.tell(m.Node, message{kind: kindWatchLeader})
 		}
 	}
 }
 
 // keen reports whether readers depend on a range's members from moment to moment.
 func (c *closer) keen() bool { return c.closesAhead() || c.replica.host.now < c.stalledUntil }
-
-// stampToClose returns what the leader's next entry closes, or 0. Only a tick closes ahead, and only
-// a waiting reader closes the present, so writes are pushed no further into the future than readers need.
-func (c *closer) stampToClose() topology.Stamp {
-	r, h := c.replica, c.replica.host
-	l := r.leading
-	switch {
-	case r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead:
-		return 0
-	case c.closesAhead() && (l.closeDue || c.demand.Stamp > l.closing):
-		l.closeDue = false
-		return max(h.config.Clock(), c.demand.Stamp) + topology.Stamp(c.lead()/h.config.ClockTick)
-	case c.demand.Stamp > l.closing:
-		return max(h.config.Clock(), c.demand.Stamp)
-	}
-	return 0
-}

@@ -30,6 +30,19 @@ func (c *cluster) keepReading(node topology.NodeID, key keys.Key, duration time.
 	return &longest
 }
 
+// writeSteadily sends the first range's leader a write every 10 ms, and returns them as they are made.
+func (c *cluster) writeSteadily(key keys.Key, duration time.Duration) *[]*writeResult {
+	var made []*writeResult
+	for at := time.Duration(0); at < duration; at += 10 * time.Millisecond {
+		c.after(at, func() {
+			if leader := c.leader(devices); leader != 0 {
+				made = append(made, c.propose(leader, devices, key))
+			}
+		})
+	}
+	return &made
+}
+
 // startLead reads a range for as long as it takes to close ahead.
 func (c *cluster) startLead(node topology.NodeID, key keys.Key) {
 	c.keepReading(node, key, time.Second)
@@ -169,7 +182,7 @@ func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
 		c.run(time.Second)
 		lead, limit := c.leadOf(), DefaultSettings().Lead
 		waits = c.node(2).host.waits - waits
-		if lead < short+3*delay && lead != limit || lead > min(short+12*delay, limit) || waits > 10 && lead != limit {
+		if lead < short+delay && lead != limit || lead > min(short+12*delay, limit) || waits > 10 && lead != limit {
 			t.Errorf("with a delay of %v the lead is %v, and %d reads waited in a second", delay, lead, waits)
 		}
 	}

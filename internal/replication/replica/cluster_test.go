@@ -13,18 +13,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/clock/clocktest"
 	"shoal/internal/storage/wal"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
-const testClockTick = time.Millisecond
-
 // cluster runs Hosts on one goroutine, with simulated time, network and disks.
 type cluster struct {
-	t      testing.TB
-	random *rand.Rand
-	now    time.Duration
+	t       testing.TB
+	random  *rand.Rand
+	now     time.Duration
+	keepers clocktest.Clock
+	// behind is how far the clients lag the keepers.
+	behind topology.Stamp
 	events eventQueue
 	serial int
 	nodes  []*testNode
@@ -40,8 +42,6 @@ type cluster struct {
 	// chaos is the share of frames that are lost, repeated and late, each.
 	chaos            float64
 	messages, frames int
-	// batch is Settings.Batch for the nodes that start.
-	batch bool
 
 	nextRange topology.RangeID
 	nextValue int
@@ -180,6 +180,7 @@ func newCluster(t testing.TB, seed uint64, nodes, voters int) *cluster {
 		cut: map[[2]topology.NodeID]bool{}, directory: map[topology.RangeID]*topology.Range{},
 		tuning: Tuning{CheckpointAge: 2 * time.Second, CheckpointBytes: 64 << 10, SegmentBytes: 8 << 10, RetainBytes: 1 << 20, HistoryBytesPerSecond: 1 << 10},
 	}
+	c.keepers.Now = func() time.Duration { return c.now }
 	for i := range nodes {
 		c.nodes = append(c.nodes, &testNode{id: topology.NodeID(i + 1), testDisk: emptyDisk()})
 	}
@@ -208,7 +209,14 @@ func (c *cluster) upTo(limit time.Duration) time.Duration {
 
 func (c *cluster) chance(share float64) bool { return share > 0 && c.random.Float64() < share }
 
-func (c *cluster) clock() topology.Stamp { return topology.Stamp(c.now / testClockTick) }
+func (c *cluster) clock() topology.Stamp { return c.keepers.Reached() - c.behind }
+
+// leap lets the hosts close that far ahead of the floors and stamps that clients use, and returns that stamp.
+func (c *cluster) leap(ticks topology.Stamp) topology.Stamp {
+	c.behind += ticks
+	c.keepers.Raise(c.keepers.Reached()+ticks, 0)
+	return c.keepers.Reached()
+}
 
 func (c *cluster) after(delay time.Duration, run func()) {
 	c.serial++
@@ -247,7 +255,7 @@ func (c *cluster) start(id topology.NodeID) {
 		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, TrustFiles: n.trustFiles,
 		Anchors:   c.openAnchors(n),
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: inode}, nil },
-		Scheduler: n.process, Network: n.process, Clock: c.clock, ClockTick: testClockTick, Seed: c.random.Uint64(), Tuning: c.tuning,
+		Scheduler: n.process, Network: n.process, Clock: &c.keepers, Seed: c.random.Uint64(), Tuning: c.tuning,
 		OnVerdict: func(epoch Epoch) { n.verdicts = append(n.verdicts, epoch) },
 		OnChange: func(u Update) {
 			if known := c.directory[u.Range.ID]; u.Leader == id && (known == nil || known.Generation < u.Range.Generation) {
@@ -258,7 +266,7 @@ func (c *cluster) start(id topology.NodeID) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n.host, host.settings.Batch = host, c.batch
+	n.host = host
 }
 
 // image returns what a node's disk would hold after a power cut.

@@ -24,7 +24,28 @@ const (
 	commandEndMerge
 	commandFreeze
 	commandThaw
+
+	commandPostpone commandKind = 32
+	commandOpen     commandKind = 33
 )
+
+// kindOf returns 0 for a new leader's empty entry.
+func kindOf(entry *raftpb.Entry) commandKind {
+	switch data := entry.GetData(); {
+	case entry.GetType() != raftpb.EntryNormal:
+		return commandMembers
+	case len(data) == 0:
+		return 0
+	default:
+		return commandKind(data[0])
+	}
+}
+
+// isChange reports whether a command is a change to the range itself.
+func (k commandKind) isChange() bool { return k >= commandMembers && k <= commandThaw }
+
+// postpones reports whether a command reaches back over earlier entries.
+func (k commandKind) postpones() bool { return k == commandPostpone || k == commandOpen }
 
 // command is the content of an entry. Each kind uses only some of the fields.
 type command struct {
@@ -35,6 +56,11 @@ type command struct {
 	// close is the stamp to close once the writes are stamped.
 	close  topology.Stamp
 	writes []write
+
+	// A postponement or an opening closes above for the entries between after and itself.
+	after     uint64
+	above     topology.Stamp
+	uncertain Uncertain
 
 	// generation is what the range's must be for the command to take effect.
 	generation uint64
@@ -70,6 +96,9 @@ func (c *command) append(dst []byte) []byte {
 		}
 		return dst
 	}
+	if c.kind.postpones() {
+		return c.uncertain.Append(wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, c.after), c.above), c.close))
+	}
 	dst = c.members.append(wire.AppendUint(dst, c.generation))
 	dst = wire.AppendUint(wire.AppendUint(dst, c.right.id), c.right.generation)
 	dst = wire.AppendUint(wire.AppendBool(dst, c.manual), len(c.cuts))
@@ -91,6 +120,10 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 	}
 	in := wire.NewReader(data)
 	c := command{kind: commandKind(in.Byte()), sequence: in.Uint()}
+	if c.kind.postpones() {
+		c.after, c.above, c.close, c.uncertain = in.Uint(), topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), ReadUncertain(&in)
+		return c, in.Err()
+	}
 	if c.kind > commandThaw {
 		return c, fmt.Errorf("this program does not know commands of kind %d; run a newer shoal", c.kind)
 	}

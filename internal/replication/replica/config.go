@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/clock"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/wal"
 	"shoal/internal/values/topology"
@@ -33,10 +34,9 @@ type Config struct {
 
 	Scheduler Scheduler
 	Network   Network
-	// Clock estimates the cluster clock without waiting. A wrong estimate costs
-	// time only. ClockTick is how long the clock takes to advance by one.
-	Clock     func() topology.Stamp
-	ClockTick time.Duration
+	Clock     Clock
+	// Cores is how many the node may use.
+	Cores int
 	// Seed must differ at every start.
 	Seed   uint64
 	Logger *slog.Logger
@@ -48,9 +48,6 @@ type Config struct {
 	OnChange func(Update)
 	// OnEntry gets, in order, the entries that a replica applies after Feed or Export.
 	OnEntry func(Entry)
-	// OnStamps reports the highest stamp that the node's replicas hold, just before the first verdict.
-	// The clock has reached it, or will within a lead.
-	OnStamps func(topology.Stamp)
 	// OnVerdict reports the node's epoch once the start-up checks are over, and
 	// again if later evidence shows that the disk has forgotten something. State
 	// that was saved under another epoch may be out of date.
@@ -95,6 +92,15 @@ type Scheduler interface {
 	Compute(work func())
 }
 
+// Clock is the node's clock.Clock.
+type Clock interface {
+	// Estimate may be wrong, which costs time only.
+	Estimate() topology.Stamp
+	Reached() topology.Stamp
+	ReadFunc(done func(clock.Reading, error))
+	Raise(stamp topology.Stamp, version uint64)
+}
+
 // Network carries frames to the Receive of other Hosts. It may lose, repeat and
 // reorder them. Its methods must not block, nor keep the frame.
 type Network interface {
@@ -107,11 +113,6 @@ type Network interface {
 type Settings struct {
 	// Lead is the furthest ahead of the clock that a range closes.
 	Lead time.Duration
-	// Batch lets ranges wait for the tick with their frames and syncs, at the price of a longer lead.
-	// Three nodes that all lead then send 6 frames a tick in place of 18, and each syncs once in place of three times. It is
-	// off in small clusters, since writes then take about 85 ms where 30 are promised. A node turns it on by itself once the
-	// cluster has more than hub.DirectLimit nodes. See journal/lead.md.
-	Batch bool
 	// KeepStamps is how long a snapshot stays readable.
 	KeepStamps time.Duration
 	// Held, unless it is 0, is a stamp that stays readable however old it is.

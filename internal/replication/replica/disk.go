@@ -42,10 +42,9 @@ type disk struct {
 	writing bool
 	started time.Duration
 	// reviews counts those that the write under way has outlasted.
-	reviews int
+	reviews   int
+	writeTime usualTime
 
-	// awaited says that the gathered records should not wait for a tick.
-	awaited bool
 	// gathering will be written at position next, and syncing is just before it.
 	gathering, syncing batch
 	next               wal.Position
@@ -53,7 +52,7 @@ type disk struct {
 	// total counts the bytes of all batches before next.
 	total int64
 
-	summary mark
+	summary logPlace
 	// keep is the oldest position that a restart needs.
 	// freed says that a checkpoint has raised it since the last summary.
 	keep  wal.Position
@@ -81,7 +80,10 @@ func (d *disk) syncingFor(now time.Duration) time.Duration {
 	return now - d.started
 }
 
-func (d *disk) end() mark { return mark{d.next, d.total, d.host.now} }
+// stalled reports whether the write under way has taken far longer than is usual here.
+func (d *disk) stalled() bool { return d.syncingFor(d.host.now) > tickInterval+4*d.writeTime.mean }
+
+func (d *disk) end() logPlace { return logPlace{d.next, d.total, d.host.now} }
 
 // record writes a range's Raft state, with its entries after index.
 func (d *disk) record(l *rangeLog, index uint64) {
@@ -111,12 +113,6 @@ func (d *disk) recordTombstone(id topology.RangeID, replica topology.ReplicaID) 
 
 // afterSync runs step once everything recorded so far is durable.
 func (d *disk) afterSync(step func()) {
-	d.awaited = len(d.gathering.records) > 0
-	d.afterBatchedSync(step)
-}
-
-// afterBatchedSync is afterSync for a step that can wait for the next tick's sync.
-func (d *disk) afterBatchedSync(step func()) {
 	switch {
 	case len(d.gathering.records) > 0:
 		d.gathering.then = append(d.gathering.then, step)
@@ -144,7 +140,7 @@ func (d *disk) recordSummary() {
 			if l.baseIndex > initialIndex {
 				l.trim(min(l.commit, from))
 			}
-			from, l.needed = l.baseIndex, mark{}
+			from, l.needed = l.baseIndex, logPlace{}
 		}
 		d.record(l, from)
 		if l.needed.position != 0 {
@@ -164,11 +160,11 @@ func (d *disk) review() {
 	}
 }
 
-// startWrite hands the gathered records to the disk, unless it is busy. It reports whether it did.
-func (d *disk) startWrite() bool {
+// startWrite hands the gathered records to the disk, unless it is busy.
+func (d *disk) startWrite() {
 	h := d.host
 	if len(d.gathering.records) == 0 || d.writing {
-		return false
+		return
 	}
 	if d.summary.position < d.next &&
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
@@ -176,7 +172,7 @@ func (d *disk) startWrite() bool {
 	}
 	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
-	d.writing, d.awaited, d.started, d.reviews = true, false, h.now, 0
+	d.writing, d.started, d.reviews = true, h.now, 0
 	d.next++
 	d.total += int64(len(d.syncing.records))
 
@@ -191,7 +187,6 @@ func (d *disk) startWrite() bool {
 			}
 		}
 	}, func() { d.finishWrite(err, keep) })
-	return true
 }
 
 func (d *disk) finishWrite(err error, keep wal.Position) {
@@ -204,7 +199,7 @@ func (d *disk) finishWrite(err error, keep wal.Position) {
 	}
 	written := d.syncing
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
-	h.frames.held = false
+	d.writeTime.add(h.now - d.started)
 	d.syncedKeep = keep
 	d.removeFiles()
 	h.liveness.lag.noteSync(h.now - d.started)
@@ -241,7 +236,7 @@ func (d *disk) removeFiles() {
 }
 
 func (d *disk) recordIdentity() {
-	d.gathering.records, d.awaited = d.host.identity.append(append(d.gathering.records, recordIdentity)), true
+	d.gathering.records = d.host.identity.append(append(d.gathering.records, recordIdentity))
 	d.host.flushSoon()
 }
 
@@ -269,7 +264,7 @@ func (d *disk) replayBatch(records []byte) error {
 			id := topology.RangeID(in.Uint())
 			if d.logs[id] == nil {
 				// Its entries may be anywhere in the files. The next checkpoint frees them.
-				d.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
+				d.logs[id] = &rangeLog{id: id, idle: true, needed: logPlace{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
 			}
 			d.logs[id].replayRecord(&in)
 		case recordDiverged:

@@ -40,7 +40,7 @@ func (r *replica) setLeader(leader topology.NodeID) {
 		return
 	}
 	hadLiveLeader := r.leader != 0 && h.liveness.live(r.leader)
-	r.leader, r.readers.batched = leader, false
+	r.leader = leader
 	switch {
 	case leader == h.node:
 		r.becomeLeader()

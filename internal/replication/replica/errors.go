@@ -34,21 +34,24 @@ const (
 	Busy
 	// Invalid means that the change makes no sense for the range.
 	Invalid
+	// SnapshotLost means that the write was worked out from a snapshot whose stamp is Uncertain.
+	SnapshotLost
 )
 
 func (r Reason) String() string {
 	return [...]string{
-		NotLeader:  "this node is not its leader",
-		NoReplica:  "this node has no replica of it",
-		WrongSpan:  "it no longer holds those keys",
-		Frozen:     "it is being merged",
-		NoMajority: "it has no majority",
-		Overloaded: "this node is overloaded",
-		TooLarge:   "the write is too large",
-		Stopped:    "this node has stopped",
-		Stale:      "it has changed meanwhile",
-		Busy:       "it is not ready for this change",
-		Invalid:    "the change is not valid",
+		NotLeader:    "this node is not its leader",
+		NoReplica:    "this node has no replica of it",
+		WrongSpan:    "it no longer holds those keys",
+		Frozen:       "it is being merged",
+		NoMajority:   "it has no majority",
+		Overloaded:   "this node is overloaded",
+		TooLarge:     "the write is too large",
+		Stopped:      "this node has stopped",
+		Stale:        "it has changed meanwhile",
+		Busy:         "it is not ready for this change",
+		Invalid:      "the change is not valid",
+		SnapshotLost: "restarts have lost the snapshot that the write is based on",
 	}[r]
 }
 
@@ -58,6 +61,8 @@ func (r Reason) code() sqlstate.Code {
 		return sqlstate.Overloaded
 	case TooLarge:
 		return sqlstate.PastLimit
+	case SnapshotLost:
+		return sqlstate.Conflict
 	case Stale, Busy:
 		return "55000" // object_not_in_prerequisite_state
 	case Invalid:

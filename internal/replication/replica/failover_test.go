@@ -153,6 +153,7 @@ func TestLeadershipLeavesASlowNode(t *testing.T) {
 		c := newCluster(t, 1, 3, 3)
 		c.canRead(2, testKey(1))
 		longest := c.keepReading(2, testKey(1), 12*time.Second)
+		c.writeSteadily(testKey(1), 12*time.Second)
 		c.run(time.Second)
 		slow(c.node(1))
 		c.await("leadership to leave", 2*time.Second, func() bool { return c.leader(devices) > 1 })

@@ -20,6 +20,9 @@ type Entry struct {
 
 	Index, Term    uint64
 	Closed, Oldest topology.Stamp
+	Uncertain      Uncertain
+	// OnlyCloses says that this is no new entry, but the last one again, with a higher Closed and no Writes.
+	OnlyCloses bool
 	// Leader is 0 if none is known, and Ahead says that the range closes ahead of the clock.
 	// They are hints.
 	Leader topology.NodeID
@@ -34,7 +37,10 @@ type StampedWrite struct {
 
 // FirstOf returns the entry with which the log of one of a split's Pieces begins.
 func (e *Entry) FirstOf(piece *topology.Range) Entry {
-	return Entry{Range: piece, Index: initialIndex, Term: initialTerm, Closed: e.Closed, Oldest: e.Oldest, Leader: e.Leader, Ahead: e.Ahead}
+	return Entry{
+		Range: piece, Index: initialIndex, Term: initialTerm, Closed: e.Closed, Oldest: e.Oldest, Uncertain: e.Uncertain,
+		Leader: e.Leader, Ahead: e.Ahead,
+	}
 }
 
 // Feed has a range's entries passed to Config.OnEntry. It calls done with the last that was applied
@@ -74,7 +80,10 @@ func (h *Host) export(id topology.RangeID, done func(last Entry, export statemac
 
 func (r *replica) lastEntry() Entry {
 	s := &r.state
-	return Entry{Range: s.desc, Index: s.index, Term: s.term, Closed: s.closed, Oldest: s.oldest, Leader: r.leader, Ahead: r.readers.closesAhead()}
+	return Entry{
+		Range: s.desc, Index: s.index, Term: s.term, Closed: r.closed(), Oldest: s.oldest, Uncertain: s.uncertain,
+		Leader: r.leader, Ahead: r.readers.closesAhead(),
+	}
 }
 
 func (r *replica) feeds() bool { return r.host.now < r.fedUntil && r.usable() }
@@ -91,8 +100,17 @@ func (r *replica) feedWrites(e *writesEntry) {
 	r.host.config.OnEntry(entry)
 }
 
-// feedOther is feedWrites for any other entry. If it was a split that took effect, cuts are its own.
-func (r *replica) feedOther(cuts []Cut) {
+// feedClosed passes on what a mark has closed.
+func (r *replica) feedClosed() {
+	if r.feeds() {
+		entry := r.lastEntry()
+		entry.OnlyCloses = true
+		r.host.config.OnEntry(entry)
+	}
+}
+
+// feedChange is feedWrites for a change to the range. If it was a split that took effect, cuts are its own.
+func (r *replica) feedChange(cuts []Cut) {
 	if !r.feeds() {
 		return
 	}

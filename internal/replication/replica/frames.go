@@ -10,8 +10,8 @@ const fullFrameBytes = 1 << 20
 type framer struct {
 	host    *Host
 	scratch []byte
-	// due says that batched messages leave as soon as frames are not held for a sync.
-	due, held bool
+	// due is set from a tick until its flush.
+	due bool
 }
 
 // send queues a message for a frame that leaves once the steps already posted have run.
@@ -31,6 +31,16 @@ func (f *framer) queue(node topology.NodeID, m message, prompt bool) {
 		f.sendFrame(p)
 	}
 	h.flushSoon()
+}
+
+// sendDue sends the frames that may not wait any longer. After a tick that is all of them.
+func (f *framer) sendDue() {
+	for _, p := range f.host.liveness.peers {
+		if p.prompt || p.owed || f.due && len(p.outbox) > 0 {
+			f.sendFrame(p)
+		}
+	}
+	f.due = false
 }
 
 func (f *framer) sendBulk(node topology.NodeID, m message) {
@@ -57,11 +67,11 @@ func (f *framer) headerFor(p *peer) header {
 	h := f.host
 	head := header{
 		own:  syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
-		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.current, allowed: h.liveness.silenceLimit(p),
+		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.previous, allowed: h.liveness.silenceLimit(p),
 		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
 			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
 			flagIf(h.now < p.keenUntil, flagKeen),
-		unreached: h.liveness.unreached,
+		unreached: h.liveness.unreached, stalled: h.disk.stalled(),
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset

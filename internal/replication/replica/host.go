@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// tickInterval paces the entries of ranges that close ahead, and heartbeats. A client that
-	// writes to such a range one statement at a time gets one through in each tick.
+	// tickInterval paces the marks of ranges that close ahead, and heartbeats.
 	tickInterval = 15 * time.Millisecond
 	// A Host that has had nothing to do for quickTicksFor ticks every idleTickInterval.
 	idleTickInterval = 250 * time.Millisecond
@@ -37,6 +36,7 @@ type Host struct {
 	proposedBytes atomic.Int64
 	failure       atomic.Pointer[error]
 	refusing      atomic.Bool
+	postponements atomic.Uint64
 
 	// The rest belongs to the scheduler's steps.
 	now      time.Duration
@@ -48,6 +48,7 @@ type Host struct {
 	replicas map[topology.RangeID]*replica
 	ordered  []*replica
 
+	clock    hostClock
 	disk     disk
 	locals   localIndex
 	frames   framer
@@ -67,15 +68,15 @@ type Host struct {
 	// dirty lists the replicas whose Raft group may have work.
 	dirty       []*replica
 	flushPosted bool
-	// ticked is set from a tick until its flush.
-	ticked    bool
-	flushStep func()
-	scratch   []byte
+	flushStep   func()
+	scratch     []byte
 	// loggedBytes is the sum over all replicas' pending entries.
 	loggedBytes int
 
 	// tickAt is when the next tick is due. Timers set for another time do nothing.
 	tickAt, reviewAt, busyUntil time.Duration
+	// wakeAt is the same for wakeLeadersAt.
+	wakeAt time.Duration
 
 	// led is of this tick so far, and ledBefore of the last.
 	led, ledBefore ledRanges
@@ -103,6 +104,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
 	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
+	h.clock = hostClock{Clock: config.Clock, host: h}
 	h.identity.host, h.locals.host, h.frames.host = h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
 	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
@@ -269,7 +271,7 @@ func (h *Host) addressee(m *message) *replica {
 	switch {
 	case r != nil && r.self == m.to && r.usable():
 		return r
-	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe:
+	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe && m.kind != kindMark:
 	case r == nil || r.self < m.to:
 		h.frames.send(m.node, m.reply(kindAbsent))
 	case r.self > m.to && m.to != 0:
@@ -319,6 +321,16 @@ func (r *replica) handle(m *message) {
 		r.handleRaft(m)
 	case kindClose:
 		r.readers.handleClose(m)
+	case kindWatchLeader:
+		r.readers.noteStall(r.host.now - tickInterval)
+	case kindMark, kindMarkCounts:
+		r.handleMark(m)
+	case kindMarkHeld:
+		r.handleMarkHeld(m)
+	case kindAskMemory:
+		r.answerMemory(m)
+	case kindMemory:
+		r.handleMemory(m)
 	case kindAbsent, kindLost:
 		r.handleMissing(m)
 	case kindNotLeader:
@@ -353,7 +365,8 @@ func (h *Host) flush() {
 		return
 	}
 	h.identity.verify()
-	h.sendDue()
+	h.disk.startWrite()
+	h.frames.sendDue()
 	h.flushPosted = false
 	if len(h.dirty) > 0 {
 		h.flushSoon()
@@ -394,6 +407,9 @@ func (h *Host) tick() {
 		if h.disk.review(); h.stopped {
 			return
 		}
+		if h.identity.verified && h.clock.first == 0 {
+			h.clock.read()
+		}
 		h.bulk.review()
 		h.trimmer.review()
 	}
@@ -410,8 +426,7 @@ func (h *Host) tick() {
 	h.receiver.tick()
 	h.history.tick()
 	h.shutdown.check()
-	// A sync that outlasts a tick holds no frames back.
-	h.ticked, h.frames.held = true, false
+	h.frames.due = true
 	h.flushSoon()
 }
 

@@ -17,11 +17,13 @@ type dataJob struct {
 	finish func()
 	// then holds the steps that wait for the job. They run even if the Host has stopped.
 	then []func()
+	// catchesUp says that the replica was far behind.
+	catchesUp bool
 }
 
 func (r *replica) startJob(work, finish func()) {
 	h := r.host
-	job := &dataJob{run: sync.OnceFunc(work), finish: finish}
+	job := &dataJob{run: sync.OnceFunc(work), finish: finish, catchesUp: r.isFarBehind()}
 	r.job = job
 	h.jobs++
 	h.scheduler.Compute(func() {
@@ -30,6 +32,9 @@ func (r *replica) startJob(work, finish func()) {
 			h.jobs--
 			if r.job == job {
 				r.finishJob()
+			}
+			if job.catchesUp {
+				h.passTurn()
 			}
 			for _, step := range job.then {
 				r.betweenJobs(step)
@@ -73,9 +78,40 @@ func (r *replica) startNextJob() {
 		r.forgetDue = false
 		data, oldest := r.data, r.state.oldest
 		r.startJob(func() { data.Forget(oldest) }, func() {})
+	case r.isFarBehind() && r.host.catchingUp() >= r.host.maxCatchingUp():
+		r.awaitsTurn = true
 	default:
 		r.applyCommitted()
 		r.confirmApplied()
+	}
+}
+
+// farBehind is the number of committed entries from which a replica's jobs take turns with those of others that are. A node
+// that returns would otherwise give all its cores to them, and finish none soon.
+const farBehind = 32
+
+func (r *replica) isFarBehind() bool {
+	return r.leading == nil && r.log.commit > r.state.index+farBehind && r.host.identity.verified
+}
+
+func (h *Host) maxCatchingUp() int { return max(2, h.config.Cores/4) }
+
+func (h *Host) catchingUp() (jobs int) {
+	for _, r := range h.ordered {
+		if r.job != nil && r.job.catchesUp {
+			jobs++
+		}
+	}
+	return jobs
+}
+
+// passTurn follows a job that caught up. Its own replica goes on first, if it is still behind.
+func (h *Host) passTurn() {
+	for _, r := range h.ordered {
+		if r.awaitsTurn {
+			r.awaitsTurn = false
+			r.markDirty()
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 // peers that are slow themselves.
 type lagMeter struct {
 	current time.Duration
-	// previous is the last window alone.
+	// previous is the last window alone. Peers are told that, so that of nodes which slow down together none seems the first.
 	previous time.Duration
 	// roundTrip and sync are the lowest of the window that ends at ends, or 0.
 	roundTrip, sync time.Duration
@@ -36,7 +36,12 @@ func lowest(known, sample time.Duration) time.Duration {
 
 func (m *lagMeter) noteRoundTrip(took time.Duration) { m.roundTrip = lowest(m.roundTrip, took) }
 
-func (m *lagMeter) noteSync(took time.Duration) { m.sync = lowest(m.sync, took) }
+// noteSync ends a slow spell at once. Otherwise nodes that recover together would take each other for slow.
+func (m *lagMeter) noteSync(took time.Duration) {
+	if m.sync = lowest(m.sync, took); m.roundTrip != 0 {
+		m.current = min(m.current, m.roundTrip+m.sync)
+	}
+}
 
 func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }
 
@@ -47,6 +52,23 @@ func (h *Host) unfitToLead(m *member) bool {
 	}
 	p := h.liveness.peer(m.Node)
 	return p.draining || slowerThan(p.lag, h.liveness.lag.current)
+}
+
+// disksStalled reports whether a range can commit nothing until some stalled disk returns. Nothing
+// that readers would have to wait for starts then.
+func (r *replica) disksStalled() bool {
+	h := r.host
+	stalled := func(m member) bool { return m.Role.Votes() && h.isStalled(m.Node) }
+	return slices.ContainsFunc(r.state.members, stalled) &&
+		!r.state.members.majority(func(m *member) bool { return h.liveness.live(m.Node) && !stalled(*m) })
+}
+
+func (h *Host) isStalled(node topology.NodeID) bool {
+	if node == h.node {
+		return h.disk.stalled()
+	}
+	p := h.liveness.peer(node)
+	return p.stalled && !p.suspect
 }
 
 func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"shoal/internal/values/topology"
+	"shoal/internal/clock"
 )
 
 const (
@@ -24,8 +24,10 @@ const (
 	closesPerTick = 32
 	slowMargin    = 20 * time.Millisecond
 	maxPeriod     = 3
-	// A range that has a short margin and waitedForWrites urgent writes a second closes at every tick.
-	waitedForWrites = 5
+	// A range that has a short margin and waitedForWrites urgent writes a second closes every quickInterval. A client
+	// that writes one statement at a time otherwise gets only one through in each tick.
+	waitedForWrites = 20
+	quickInterval   = tickInterval / 6
 
 	// The margin is reviewed after marginInterval and marginReads. It grows if more than one read in
 	// growAbove has waited, and shrinks if fewer than one in shrinkBelow have.
@@ -33,9 +35,6 @@ const (
 	marginReads            = 50
 	growAbove, shrinkBelow = 100, 400
 	minMargin              = 3 * time.Millisecond
-	// It is never under commitsInMargin times what an entry takes to commit: one may have to wait for
-	// the sync of the one before.
-	commitsInMargin = 2.5
 )
 
 // leadControl chooses a range's lead: none if it is seldom read, and otherwise the time until it
@@ -48,10 +47,8 @@ type leadControl struct {
 	// skips is how many ticks pass before the one that closes next.
 	skips  int
 	margin time.Duration
-	// commitTime is a moving average over entries that close. The one being timed closes timed, and
-	// was proposed at timedFrom.
-	commitTime, timedFrom time.Duration
-	timed                 topology.Stamp
+	// commitTime runs from proposing an entry to releasing it, and markTime from making a mark until it counts.
+	commitTime, markTime usualTime
 	// window is the demand since windowFrom.
 	window     Demand
 	windowFrom time.Duration
@@ -61,10 +58,9 @@ type leadControl struct {
 type ledRanges struct {
 	tick uint64
 	// reads counts what calls for a lead, and ahead the ranges that have one, whose margins are summed.
-	// Those that are batched count apart.
-	reads          float64
-	ahead, batched int
-	margins        time.Duration
+	reads   float64
+	ahead   int
+	margins time.Duration
 }
 
 // closesAhead is what the range's leader has decided, as far as this replica knows.
@@ -72,30 +68,35 @@ func (c *closer) closesAhead() bool { return c.replica.host.now < c.aheadUntil }
 
 // lead is how far ahead of the clock a range that closes ahead does so.
 func (c *closer) lead() time.Duration {
-	if c.batched {
-		return c.replica.host.settings.Lead
+	if c.control.isWaitedFor() {
+		// Writes do not wait for the next mark, so they need no part of this.
+		return min(quickInterval+max(c.control.margin, c.control.markAllowance()), c.replica.host.settings.Lead)
 	}
 	return min(time.Duration(1+c.control.skips)*tickInterval+c.control.currentMargin(), c.replica.host.settings.Lead)
 }
 
+// currentMargin leaves time for nearly every write to commit, and then for a mark to get round.
 func (c *leadControl) currentMargin() time.Duration {
-	return max(c.margin, minMargin, time.Duration(commitsInMargin*float64(c.commitTime)))
+	return max(c.margin, minMargin, c.commitTime.high()+c.markAllowance())
 }
 
-func (c *leadControl) proposed(now time.Duration, closes topology.Stamp) {
-	if c.timed == 0 {
-		c.timed, c.timedFrom = closes, now
-	}
+func (c *leadControl) isWaitedFor() bool {
+	return c.urgentWrites >= waitedForWrites && c.currentMargin() < slowMargin
 }
 
-func (c *leadControl) applied(now time.Duration, closed topology.Stamp) {
-	if c.timed == 0 || closed < c.timed {
-		return
-	}
-	// One stall says little about the next entry.
-	took := min(now-c.timedFrom, 2*c.commitTime+tickInterval)
-	c.commitTime, c.timed = c.commitTime+(took-c.commitTime)/8, 0
+func (c *leadControl) markAllowance() time.Duration { return c.markTime.high() + clock.Tick }
+
+// usualTime is a moving mean and deviation, as TCP keeps of round trips.
+type usualTime struct{ mean, deviation time.Duration }
+
+// add gives a stall little weight, since it says little about the next time.
+func (u *usualTime) add(took time.Duration) {
+	excess := min(took-u.mean, u.mean+tickInterval)
+	u.mean, u.deviation = u.mean+excess/8, u.deviation+(excess.Abs()-u.deviation)/8
 }
+
+// high is seldom exceeded.
+func (u *usualTime) high() time.Duration { return u.mean + 2*u.deviation }
 
 // reviewLead takes in a leader's demand at every tick.
 func (c *closer) reviewLead() {
@@ -108,21 +109,13 @@ func (c *closer) reviewLead() {
 	// Writes alone never start a lead, however many would share a tick.
 	surplus := control.reads - readsPerUrgentWrite*control.urgentWrites
 	saved := surplus + min(control.otherWrites, surplus)
-	if h.mayBatch() {
-		surplus, saved = saved, saved*batchedSaving
-	}
 	if surplus >= aheadSharedReads {
 		h.led.reads += saved
 		if max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
 			c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 		}
 	}
-	c.chooseBatching()
-	if c.batched {
-		c.replica.leading.closeDue = true
-		h.led.batched++
-	}
-	if c.batched || !c.closesAhead() {
+	if !c.closesAhead() {
 		control.window, control.windowFrom, control.margin, control.skips = Demand{}, h.now, 0, 0
 		return
 	}
@@ -146,7 +139,7 @@ func (c *closer) ticksToSkip() int {
 		period = max(period, 2, int((limit-margin)/tickInterval))
 	}
 	period = min(period, maxPeriod, int(limit*2/3/tickInterval))
-	if period <= 1 || c.control.urgentWrites >= waitedForWrites && c.control.currentMargin() < slowMargin {
+	if period <= 1 || c.control.isWaitedFor() {
 		return 0
 	}
 	return period - 1 - int(led.tick%uint64(period))

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -26,10 +27,10 @@ const (
 type leadership struct {
 	term      uint64
 	followers map[topology.ReplicaID]*follower
-	// closing is the highest stamp that a proposed entry closes.
-	closing topology.Stamp
-	// closeDue says that a tick has asked for the next entry to close ahead.
-	closeDue bool
+	marking
+	releasing
+	// opening is set until that entry is proposed.
+	opening *opening
 	// administering is set while a change to the range itself is in flight.
 	administering bool
 
@@ -53,6 +54,8 @@ type leadership struct {
 // follower is what a leader knows of another member.
 type follower struct {
 	match, applied uint64
+	// marked is the highest stamp of the marks that it holds.
+	marked topology.Stamp
 	// ready says that the member is taking entries as they come.
 	ready bool
 	// laps counts those in a row that it ended with all history, and less than a lap behind.
@@ -78,12 +81,23 @@ func (r *replica) becomeLeader() {
 	h := r.host
 	h.elections++
 	r.leading = &leadership{
-		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
+		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, releasing: releasing{proposed: r.log.lastIndex()},
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
-	r.election.campaigns, r.leading.closeDue, r.readers.control.timed = 0, true, 0
+	r.election.campaigns, r.leading.closeDue = 0, true
 	r.activate()
+	r.beginOpening()
 	r.writes.proposeSoon()
+}
+
+// advanceLeader follows each round of Raft's work.
+func (r *replica) advanceLeader() {
+	if r.leading.opening != nil {
+		r.pursueOpening()
+		return
+	}
+	r.postponePassed()
+	r.closeStamps()
 }
 
 func (r *replica) noteFollower(m *message) {
@@ -195,13 +209,18 @@ func (r *replica) tickLeader() {
 	h := r.host
 	l := r.leading
 	ahead, writing := r.readers.closesAhead(), r.writes.queued.bytes > 0 || len(r.writes.pending) > 0
-	if ahead || writing || r.readers.demand.Stamp > l.closing {
+	if waited := r.readers.demand.Stamp > max(l.closing, r.state.closed); ahead || writing || waited {
 		r.activate()
-		// Writes get the same stamp if they wait for the next entry that closes.
-		if !ahead || l.closeDue || r.readers.demand.Stamp > l.closing || r.writes.queued.bytes >= promptBytes {
+		// Writes get the same stamp if they wait for the tick that closes next.
+		if !ahead || l.closeDue || waited || r.writes.queued.bytes >= promptBytes {
 			r.writes.proposeSoon()
 		}
 	}
+	if l.opening != nil {
+		r.askMemories()
+		r.markDirty()
+	}
+	r.repeatLostMarks()
 	if h.now < r.activeUntil {
 		r.watchMembers()
 	}
@@ -274,7 +293,7 @@ func (r *replica) reviewFollowers() {
 func (r *replica) canLead(m *member) bool {
 	h := r.host
 	return m.Node != h.node && (m.Role == topology.Voter || m.Role == topology.IncomingVoter) && !m.leaving &&
-		r.caughtUp(m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.liveness.isFar(r, m.Node)
+		r.caughtUp(m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.isStalled(m.Node) && !h.liveness.isFar(r, m.Node)
 }
 
 // handOver transfers leadership to a member that suits, an incoming voter first.
@@ -296,12 +315,16 @@ func (r *replica) handOver(suits func(*member) bool) {
 	}
 }
 
-func (r *replica) transfer(to *member) {
-	if r.readers.closesAhead() {
-		// Readers need a longer lead to last through the handover.
-		r.readers.control.margin, r.leading.closeDue, r.writes.urgent = r.readers.control.currentMargin()+tickInterval/2, true, true
-		r.writes.proposeDue()
+// closeFurther lengthens the lead once, so that it lasts through a handover or a change to the range.
+func (r *replica) closeFurther() {
+	if l := r.leading; r.readers.closesAhead() {
+		l.closeTo = max(l.closeTo, r.host.clock.Estimate()+clock.Ticks(min(r.readers.lead()+tickInterval, r.host.settings.Lead)))
+		r.closeStamps()
 	}
+}
+
+func (r *replica) transfer(to *member) {
+	r.closeFurther()
 	r.leading.successor, r.leading.transferAt = to.Node, r.host.now
 	r.raft.TransferLeader(uint64(to.ID))
 	r.activate()

@@ -96,9 +96,9 @@ type peer struct {
 	// echoOffset turns this node's time into the echo for the peer.
 	echoOffset time.Duration
 	// roundTrips holds the newest few, or 0 where there have been fewer.
-	roundTrips [3]time.Duration
-	lag        time.Duration
-	draining   bool
+	roundTrips        [3]time.Duration
+	lag               time.Duration
+	draining, stalled bool
 	// unreached is from the peer's last frame.
 	unreached []topology.NodeID
 }
@@ -170,6 +170,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	}
 	p.heard, p.echoOffset = *l.now, head.sentAt-*l.now
 	p.lag, p.draining, p.unreached = head.lag, head.flags&flagDraining != 0, head.unreached
+	p.stalled = head.stalled
 	if head.echo != 0 && echoIsOurs {
 		l.lag.noteRoundTrip(*l.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}

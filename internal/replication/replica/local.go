@@ -19,10 +19,13 @@ type Local struct {
 	Data  statemachine.Range
 
 	closed, oldest atomic.Uint64
-	leader         atomic.Uint32
-	stranded       atomic.Bool
-	bereft         atomic.Bool
-	reads          atomic.Uint64
+	// uncertain is nil if no stamp is. It is stored before closed.
+	uncertain atomic.Pointer[Uncertain]
+	leader    atomic.Uint32
+	stranded  atomic.Bool
+	lagging   atomic.Bool
+	bereft    atomic.Bool
+	reads     atomic.Uint64
 	// pins is held for writing while retired is set or oldest is raised.
 	pins    sync.RWMutex
 	retired bool
@@ -39,6 +42,8 @@ const (
 	Behind
 	// TooOld means that the replica no longer keeps the stamps that the read needs.
 	TooOld
+	// Lost means that the stamp is Uncertain. A newer snapshot can be read.
+	Lost
 	// Gone means that the Local is retired, and must be looked up again.
 	Gone
 )
@@ -49,6 +54,9 @@ func (l *Local) Leader() topology.NodeID { return topology.NodeID(l.leader.Load(
 // Stranded reports whether the replica is no part of a majority: it lacks history, or has long
 // suspected most voters.
 func (l *Local) Stranded() bool { return l.stranded.Load() }
+
+// Lagging reports whether the range has closed far more than this replica has, so that another would answer sooner.
+func (l *Local) Lagging() bool { return l.lagging.Load() }
 
 // Bereft is as in RangeStatus.
 func (l *Local) Bereft() bool { return l.bereft.Load() }
@@ -74,11 +82,19 @@ func (l *Local) Pin(at topology.Stamp) Readability {
 		result = Behind
 	case at < l.Oldest():
 		result = TooOld
+	case l.IsUncertain(at):
+		result = Lost
 	default:
 		return Readable
 	}
 	l.pins.RUnlock()
 	return result
+}
+
+// IsUncertain reports whether a stamp is Lost.
+func (l *Local) IsUncertain(at topology.Stamp) bool {
+	uncertain := l.uncertain.Load()
+	return uncertain != nil && uncertain.Contains(at)
 }
 
 // Unpin ends a Pin that returned Readable.
@@ -95,6 +111,9 @@ func NewLocal(last Entry, data statemachine.Range) *Local {
 
 // Advance says that Data now holds every entry up to last.
 func (l *Local) Advance(last Entry) {
+	if known := l.uncertain.Load(); len(last.Uncertain) > 0 && (known == nil || !slices.Equal(*known, last.Uncertain)) {
+		l.uncertain.Store(new(last.Uncertain))
+	}
 	l.closed.Store(uint64(last.Closed))
 	l.leader.Store(uint32(last.Leader))
 }

@@ -14,7 +14,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/clock/clocktest"
 	"shoal/internal/storage/wal"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -22,7 +24,7 @@ import (
 // liveCluster runs Hosts on Loops, with real time and real files.
 type liveCluster struct {
 	t       testing.TB
-	started time.Time
+	keepers clocktest.Clock
 	hosts   []atomic.Pointer[Host]
 	frames  atomic.Int64
 	// filter, if set, says which frames arrive.
@@ -54,13 +56,13 @@ type onLoop struct{ *Loop }
 func (l onLoop) Go(work func()) { l.Post(work) }
 
 func newLiveCluster(t testing.TB, nodes int, adjust ...func(*Config)) *liveCluster {
-	c := &liveCluster{t: t, started: time.Now(), hosts: make([]atomic.Pointer[Host], nodes)}
+	c := &liveCluster{t: t, keepers: clocktest.Clock{Now: wait.Uptime}, hosts: make([]atomic.Pointer[Host], nodes)}
 	for i := range nodes {
 		id, loop := topology.NodeID(i+1), NewLoop()
 		config := Config{
 			Node: id, Store: &testStore{scheduler: onLoop{loop}, disk: map[topology.RangeID]savedRange{}},
 			FS: vfs.Default, Dir: filepath.Join(t.TempDir(), "log"), Identify: wal.IdentifyFile, Bootstrap: id == 1,
-			Scheduler: loop, Network: liveNetwork{c, id}, Clock: c.clock, ClockTick: testClockTick, Seed: rand.Uint64(),
+			Scheduler: loop, Network: liveNetwork{c, id}, Clock: &c.keepers, Seed: rand.Uint64(),
 		}
 		for _, change := range adjust {
 			change(&config)
@@ -83,7 +85,7 @@ func newLiveCluster(t testing.TB, nodes int, adjust ...func(*Config)) *liveClust
 func (c *liveCluster) host(id topology.NodeID) *Host { return c.hosts[id-1].Load() }
 
 func (c *liveCluster) clock() topology.Stamp {
-	return topology.Stamp(time.Since(c.started) / testClockTick)
+	return c.keepers.Reached()
 }
 
 // atLeader tries an operation on every node until one accepts it.

@@ -211,10 +211,6 @@ func (r *replica) applyMergeStep(c *command) bool {
 		s.frozen = true
 	case c.kind == commandThaw && c.generation == s.desc.Generation:
 		h.locals.republish(func() { s.frozen = false; s.nextGeneration() }, r)
-		if r.leading != nil {
-			// The entries that came between the freeze and the thaw closed nothing.
-			r.leading.closing = s.closed
-		}
 	default:
 		return false
 	}
@@ -239,6 +235,7 @@ func (h *Host) absorb(r, right *replica) {
 		s.closed = max(s.closed, right.state.closed)
 		s.last = max(s.last, right.state.last)
 		s.oldest = max(s.oldest, right.state.oldest)
+		s.uncertain = s.uncertain.with(right.state.uncertain)
 		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
 		s.leaps = s.leaps.with(right.state.leaps...)
 		// Until the store has saved the merge, a restart needs the right side's log.

@@ -11,7 +11,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-const frameVersion = 1
+const frameVersion = 2
 
 // header starts every frame. A frame with nothing after it is a heartbeat for
 // all the ranges that two nodes share.
@@ -27,6 +27,8 @@ type header struct {
 	lag          time.Duration
 	// allowed is how long the sender lets the receiver be silent.
 	allowed time.Duration
+	// stalled says that the sender's disk is.
+	stalled bool
 	// unreached are the nodes that share a range with the sender, and that it has lost touch with.
 	unreached []topology.NodeID
 }
@@ -57,7 +59,7 @@ type messageKind uint8
 
 const (
 	// kindRaft carries raft. From a leader, index is the entry that every member
-	// holds, flag says that the range closes ahead, and number is 1 if it is batched. From a follower,
+	// holds, and flag says that the range closes ahead. From a follower,
 	// index is the last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
 	// kindAbsent says that the sender has no sound data for the replica that was addressed.
@@ -72,8 +74,8 @@ const (
 	kindNotLeader
 	// kindNews has a newer state in payload, of this range or of one that took its keys.
 	kindNews
-	// kindClose brings the leader a Demand: stamp number, index reads and term waits. With flag, it
-	// tells another voter that the leader keeps readers waiting.
+	// kindClose brings the leader a Demand: stamp number, index reads and term waits. flag says
+	// that the sender has not closed that stamp.
 	kindClose
 	// kindOffer offers snapshot number, whose state is payload. flag says that the state
 	// is frozen for a merge that was aborted.
@@ -112,6 +114,20 @@ const (
 	kindLogCommit
 	// kindCommitLogged says that the sender has a commit index of index on disk.
 	kindCommitLogged
+	// kindWatchLeader tells another voter that the leader keeps readers waiting.
+	kindWatchLeader
+	// kindMark asks a voter to hold the mark of term and index that closes number. flag says that it then counts.
+	// A payload says that the range closes ahead.
+	kindMark
+	// kindMarkCounts is the same for a mark that a majority holds. It is not answered.
+	kindMarkCounts
+	// kindMarkHeld answers the mark of term that closes number. index is the last entry applied, and flag says
+	// that the sender has not heard of the mark's entry being committed.
+	kindMarkHeld
+	// kindAskMemory asks a voter for its memory, for the opening of term.
+	kindAskMemory
+	// kindMemory answers with the mark in payload, number as forgotten and index as commit.
+	kindMemory
 )
 
 // message goes from one replica of a range to another.
@@ -135,7 +151,7 @@ func (m *message) reply(kind messageKind) message {
 
 func (h *header) append(dst []byte) []byte {
 	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags|flagIf(len(h.unreached) > 0, flagUnreached)))))
-	dst = wire.AppendUint(dst, h.checked)
+	dst = wire.AppendBool(wire.AppendUint(dst, h.checked), h.stalled)
 	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
 		dst = wire.AppendInt(dst, d.Microseconds())
 	}
@@ -172,7 +188,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
 	head := header{
 		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
-		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
+		checked: runID(in.Uint()), stalled: in.Bool(), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
 	}
 	if head.flags&flagUnreached != 0 {
 		for node := in.Uint(); node != 0 && in.Err() == nil; node = in.Uint() {

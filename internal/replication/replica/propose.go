@@ -49,10 +49,18 @@ type Proposal struct {
 	Urgent bool
 	// Interim says that the writer will not wait for this write to be visible, so a lead costs it nothing.
 	Interim bool
+	// Yields lets marks pass the write if it is late. After restarts it may then be stamped below reads that missed it.
+	// So its stamp must count for nothing outside the range, other than through the answer. Readers wait for other writes.
+	Yields bool
+	// ReliesOn, unless it is nil, reports whether the command compares stamps with a snapshot that is lost.
+	// It is then refused.
+	ReliesOn func(command []byte, lost func(topology.Stamp) bool) bool
 }
 
 type proposal struct {
 	write
+	yields   bool
+	reliesOn func([]byte, func(topology.Stamp) bool) bool
 	deadline time.Duration
 	done     func(topology.Stamp, []byte, error)
 }
@@ -95,7 +103,9 @@ func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte
 	case h.proposedBytes.Add(w.cost()) > maxProposedBytes:
 		h.answer(&proposal{write: w, done: done}, 0, nil, &Refusal{Reason: Overloaded})
 	default:
-		h.postAlways(func() { h.enqueue(&p, proposal{write: w, deadline: h.now + proposalTimeout, done: done}) })
+		h.postAlways(func() {
+			h.enqueue(&p, proposal{write: w, yields: p.Yields, reliesOn: p.ReliesOn, deadline: h.now + proposalTimeout, done: done})
+		})
 	}
 }
 
@@ -143,9 +153,6 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	} else {
 		r.readers.control.otherWrites++
 	}
-	if r.writes.queued.bytes >= promptBytes {
-		r.readers.batched, r.readers.promptUntil = false, h.now+promptLinger
-	}
 	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < tickInterval || r.writes.queued.bytes >= promptBytes {
 		r.writes.proposeSoon()
 	}
@@ -181,31 +188,37 @@ func (w *proposer) proposeSoon() {
 
 func (w *proposer) canPropose() bool {
 	r := w.replica
-	return r.leading != nil && r.leading.successor == 0 && r.log.lastIndex()-r.state.index < maxUnapplied
+	l := r.leading
+	return l != nil && l.successor == 0 && r.isOpen() && !l.hasPassed() && r.log.lastIndex()-r.state.index < maxUnapplied
 }
 
-// proposeDue makes one entry of the queued writes and the stamp to close.
+// proposeDue makes one entry of the queued writes.
 func (w *proposer) proposeDue() {
 	r := w.replica
 	if !w.urgent || !w.canPropose() {
 		return
 	}
 	entry := w.takeWrites()
-	proposals := entry.proposals
+	proposals, l := entry.proposals, r.leading
 	w.urgent = len(proposals) > 0 && w.queued.bytes > 0
-	c := command{kind: commandWrites, close: r.readers.stampToClose(), writes: make([]write, len(proposals))}
-	if len(proposals) == 0 && c.close <= r.leading.closing {
+	if len(proposals) == 0 {
 		return
 	}
+	c := command{kind: commandWrites, writes: make([]write, len(proposals))}
+	floor, pinned := r.leastFloor(), never
 	for i := range proposals {
-		c.writes[i] = proposals[i].write
+		floor = max(floor, proposals[i].floor)
+		c.writes[i] = write{floor, proposals[i].command}
+		if !proposals[i].yields {
+			pinned = min(pinned, floor)
+		}
 	}
 	if !w.proposeEntry(&c, entry) {
-		w.replica.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
+		r.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
-	r.leading.closing = max(r.leading.closing, c.close)
-	r.readers.control.proposed(w.replica.host.now, c.close)
+	l.floor = floor
+	l.unreleased = append(l.unreleased, inFlight{first: l.proposed, last: l.proposed, floor: c.writes[0].floor, pinned: pinned, proposedAt: r.host.now})
 }
 
 // takeWrites takes the writes of the next entry from the queue. Small ones go first, and a range
@@ -218,28 +231,41 @@ func (w *proposer) takeWrites() (entry pendingEntry) {
 	fits := func(p proposal) bool {
 		return room && (entry.bytes == 0 || entry.bytes+len(p.command) <= maxEntryBytes)
 	}
-	for len(q.small) > 0 && fits(q.small[0]) {
-		entry.add(q.take(&q.small))
+	for len(q.small) > 0 && fits(q.small[0]) && w.mayStart(&q.small[0]) {
+		w.admit(&entry, q.take(&q.small))
 	}
-	for len(q.large) > 0 {
+	for len(q.large) > 0 && w.mayStart(&q.large[0]) {
 		ahead := largePending + entry.largeBytes
 		if ahead > 0 && (!fits(q.large[0]) || w.replica.readers.closesAhead() && ahead >= w.replica.bytesBeforeClosing()) {
 			break
 		}
-		entry.largeBytes += len(q.large[0].command)
-		entry.add(q.take(&q.large))
+		w.admit(&entry, q.take(&q.large))
 	}
 	return entry
+}
+
+// mayStart keeps a write that readers would wait for out of the log while that cannot be synced.
+func (w *proposer) mayStart(p *proposal) bool {
+	return p.yields || w.replica.id == topology.MetaRange || !w.replica.disksStalled()
+}
+
+// admit adds a write to an entry, or refuses it.
+func (w *proposer) admit(entry *pendingEntry, p proposal) {
+	r := w.replica
+	if uncertain := r.state.uncertain; p.reliesOn != nil && len(uncertain) > 0 && p.reliesOn(p.command, uncertain.Contains) {
+		r.host.answer(&p, 0, nil, r.refuse(SnapshotLost))
+		return
+	}
+	entry.proposals, entry.bytes = append(entry.proposals, p), entry.bytes+len(p.command)
+	if len(p.command) >= largeWriteBytes {
+		entry.largeBytes += len(p.command)
+	}
 }
 
 // bytesBeforeClosing bounds the large writes that a range which closes ahead has proposed and not applied,
 // beyond the first. Its readers' next stamp waits for them, which takes a part of the lead's margin.
 func (r *replica) bytesBeforeClosing() int {
 	return int(r.readers.control.currentMargin() * appliedPerMillisecond / time.Millisecond / 4)
-}
-
-func (e *pendingEntry) add(p proposal) {
-	e.proposals, e.bytes = append(e.proposals, p), e.bytes+len(p.command)
 }
 
 // proposeEntry reports whether Raft took the command.
@@ -258,6 +284,7 @@ func (w *proposer) proposeEntry(c *command, pending pendingEntry) bool {
 	if err != nil {
 		return false
 	}
+	r.leading.proposed++
 	if len(pending.proposals) > 0 || pending.applied != nil {
 		pending.term, pending.sequence, pending.deadline = r.leading.term, c.sequence, h.now+proposalTimeout
 		for i := range pending.proposals {
@@ -274,15 +301,22 @@ func (w *proposer) proposeEntry(c *command, pending pendingEntry) bool {
 // itself: it has applied all earlier ones, its predecessors' included.
 func (r *replica) canAdminister() bool {
 	l := r.leading
-	return l != nil && l.term == r.state.term && !l.administering && l.successor == 0
+	return l != nil && l.term == r.state.term && r.isOpen() && !l.administering && l.successor == 0 && !l.hasPassed() && !r.disksStalled()
 }
 
 // administer needs canAdminister. applied may be nil.
 func (w *proposer) administer(c *command, applied func(tookEffect bool)) bool {
-	r := w.replica
+	r, l := w.replica, w.replica.leading
 	r.activate()
-	r.leading.administering = w.proposeEntry(c, pendingEntry{applied: applied})
-	return r.leading.administering
+	if len(l.unreleased) == 0 {
+		r.closeFurther()
+	}
+	// The pieces of a split, a merged range and new voters know only the log.
+	if l.closing > r.state.closed && !w.proposeEntry(&command{kind: commandWrites, close: l.closing}, pendingEntry{}) {
+		return false
+	}
+	l.administering = w.proposeEntry(c, pendingEntry{applied: applied})
+	return l.administering
 }
 
 // takePending returns what waits for the entry that is being applied.

@@ -21,7 +21,7 @@ func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
 	*longest = 0
 	large, saved := append(mustMarshal(record{}), bytes.Repeat([]byte{' '}, maxEntryBytes)...), 0
 	for range writes {
-		c.node(leader).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large}, func(_ topology.Stamp, _ []byte, err error) {
+		c.node(leader).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large, Yields: true}, func(_ topology.Stamp, _ []byte, err error) {
 			saved++
 			if err != nil {
 				t.Error(err)
@@ -46,7 +46,7 @@ func TestSmallWritesPassAFloodOfLargeOnes(t *testing.T) {
 	}
 	large, saved, savedBefore := append(mustMarshal(record{}), bytes.Repeat([]byte{' '}, maxEntryBytes)...), 0, -1
 	for range 100 {
-		host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large}, func(topology.Stamp, []byte, error) { saved++ })
+		host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large, Yields: true}, func(topology.Stamp, []byte, error) { saved++ })
 	}
 	host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: mustMarshal(record{})}, func(_ topology.Stamp, _ []byte, err error) {
 		savedBefore = saved

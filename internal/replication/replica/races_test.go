@@ -60,13 +60,14 @@ func TestAPieceInheritsNothingThatWasClosedAfterItsSplit(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.isolate(3)
 	right := c.split(devices, testKey(5))
-	ahead := c.clock() + 10_000
+	ahead := c.leap(10_000)
 	c.read(1, testKey(1), ahead, func(bool) {})
 	c.run(roundInterval)
 	w := c.mustWrite(right, testKey(6))
 	c.lose = func(_, _ topology.NodeID, m message) bool { return m.rangeID == right && m.kind == kindRaft }
 	clear(c.cut)
-	c.await("node 3's left piece to catch up", 5*time.Second, func() bool { return c.replica(3, devices).state.closed >= ahead })
+	c.read(3, testKey(1), ahead, func(bool) {})
+	c.await("node 3's left piece to catch up", 5*time.Second, func() bool { return c.replica(3, devices).closed() >= ahead })
 	if _, got := c.tryRead(3, testKey(6), w.Stamp); got != Behind {
 		t.Fatalf("node 3's right piece is in state %d", got)
 	}

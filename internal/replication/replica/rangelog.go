@@ -31,7 +31,12 @@ type rangeLog struct {
 	// diverged is the durable form of replica.diverged.
 	diverged bool
 
+	// commit is the last entry that is known to be released.
 	term, vote, commit uint64
+	// termAtPosition is the write of this run that holds term, or 0.
+	termAtPosition wal.Position
+	// held is the newest mark that the replica has taken in this run.
+	held mark
 	// recordedCommit is commit as it was last written.
 	recordedCommit uint64
 	// entries follow the entry at baseIndex. Their slots are never overwritten,
@@ -39,16 +44,18 @@ type rangeLog struct {
 	baseIndex, baseTerm uint64
 	entries             []*raftpb.Entry
 	bytes               int64
+	// postponements lists those among the entries, openings included.
+	postponements []postponement
 
 	// needed is the oldest write to the node's log that a restart would replay for
 	// this range. sinceSave is the first one after the newest save began.
-	needed, sinceSave mark
+	needed, sinceSave logPlace
 	// idle means that no replica is applying and saving the entries.
 	idle bool
 }
 
-// mark is a place in the node's log. The zero mark is none.
-type mark struct {
+// logPlace is a place in the node's log. The zero value is none.
+type logPlace struct {
 	position wal.Position
 	bytes    int64
 	time     time.Duration
@@ -85,6 +92,14 @@ func (l *rangeLog) replaceAfter(index uint64, entries []*raftpb.Entry) {
 	if keep := index - l.baseIndex; keep < uint64(len(l.entries)) {
 		l.bytes -= entriesBytes(l.entries[keep:])
 		l.entries = slices.Clone(l.entries[:keep])
+		l.postponements = slices.DeleteFunc(l.postponements, func(p postponement) bool { return p.index > index })
+	}
+	for _, entry := range entries {
+		if kindOf(entry).postpones() {
+			// An entry that cannot be read stops the Host when it is applied.
+			c, _ := decodeCommand(entry)
+			l.postponements = append(l.postponements, postponement{c.after, entry.GetIndex(), c.above})
+		}
 	}
 	l.entries = append(l.entries, entries...)
 	l.bytes += entriesBytes(entries)
@@ -92,7 +107,7 @@ func (l *rangeLog) replaceAfter(index uint64, entries []*raftpb.Entry) {
 
 // restartAt empties the log, and makes it follow the given entry.
 func (l *rangeLog) restartAt(index, term uint64) {
-	l.baseIndex, l.baseTerm, l.entries, l.bytes = index, term, nil, 0
+	l.baseIndex, l.baseTerm, l.entries, l.bytes, l.postponements = index, term, nil, 0, nil
 }
 
 // trim drops the entries up to index from memory.
@@ -103,6 +118,7 @@ func (l *rangeLog) trim(index uint64) {
 	dropped, kept := l.entries[:index-l.baseIndex], l.entries[index-l.baseIndex:]
 	l.baseIndex, l.baseTerm = index, l.termAt(index)
 	l.bytes -= entriesBytes(dropped)
+	l.postponements = slices.DeleteFunc(l.postponements, func(p postponement) bool { return p.index <= index })
 	if len(kept) <= 8*len(dropped) {
 		kept = append(make([]*raftpb.Entry, 0, len(kept)+2), kept...)
 	}

@@ -172,6 +172,9 @@ func (r *replica) learnSplitsInto(ranges []*topology.Range) {
 // applySoundEntries commits and applies the log up to the first entry that is not sound. Such an
 // entry must never count as committed, since a restart would apply it.
 func (r *replica) applySoundEntries(others []*topology.Range) {
+	// No write may land under what its readers have seen. There is no other replica left to agree with.
+	r.finishJob()
+	r.state.closed = r.closed()
 	applyUpTo := func(index uint64) bool {
 		r.log.commit = max(r.log.commit, index)
 		r.restartRaft()
@@ -184,7 +187,7 @@ func (r *replica) applySoundEntries(others []*topology.Range) {
 		if len(entry.GetData()) == 0 {
 			continue
 		}
-		if c := r.mustDecode(entry); c.kind != commandWrites && (!applyUpTo(index-1) || !r.isSound(&c, others)) {
+		if c := r.mustDecode(entry); c.kind.isChange() && (!applyUpTo(index-1) || !r.isSound(&c, others)) {
 			return
 		}
 	}
@@ -213,19 +216,17 @@ func (r *replica) isSound(c *command, others []*topology.Range) bool {
 // Of the changes among those it heeds only which writes met a frozen range.
 func (r *replica) applyRemainingWrites() state {
 	s := r.state
-	after, generation := stamps{s.closed, s.last}, s.desc.Generation
+	after, generation := stamps{r.closed(), s.last}, s.desc.Generation
 	for ; s.index < r.log.lastIndex(); s.index++ {
-		entry := r.log.entryAt(s.index + 1)
-		if len(entry.GetData()) == 0 {
-			continue
-		}
-		switch c := r.mustDecode(entry); {
+		switch c := r.readWrites(s.index+1, r.log.lastIndex()); {
 		case c.kind == commandFreeze && c.generation >= generation:
 			s.frozen = true
 		case c.kind == commandThaw && c.generation >= generation:
 			s.frozen, generation = false, c.generation+1
 		case !s.frozen:
-			after.apply(&writesEntry{command: c}, r.data.Apply)
+			after.give(&c)
+			c.applyTo(r.data)
+			s.uncertain = s.uncertain.with(c.uncertain)
 		}
 	}
 	s.closed, s.last = after.closed, after.last

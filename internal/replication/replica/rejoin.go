@@ -107,10 +107,14 @@ func (r *replica) rejoinAdmits(m *raftpb.Message) bool {
 	case kind == raftpb.MsgTimeoutNow:
 		return r.maySupport(r.log.end())
 	case fromLeader(m):
-		// The leader may have been deposed with a vote that this replica has forgotten.
-		return (r.rejoin.waited || !r.mayHaveActedUnseen()) && m.GetTerm() >= r.longestHeard().term
+		return r.mayFollow(m.GetTerm())
 	}
 	return true
+}
+
+// mayFollow is false while a term's leader may have been deposed with a vote that this replica has forgotten.
+func (r *replica) mayFollow(term uint64) bool {
+	return r.rejoin == nil || (r.rejoin.waited || !r.mayHaveActedUnseen()) && term >= r.longestHeard().term
 }
 
 // tickRejoin asks the voters, and ends the check once the replica's own log is as long as theirs.
@@ -145,7 +149,7 @@ func (r *replica) tickRejoin() {
 func (r *replica) stopWaiting() {
 	r.rejoin.waited = true
 	if r.mayHaveActedUnseen() {
-		r.log.term, r.log.vote = r.log.term+termLeap, 0
+		r.log.term, r.log.vote, r.log.termAtPosition = r.log.term+termLeap, 0, r.host.disk.next
 		r.host.disk.record(r.log, r.log.lastIndex())
 		r.restartRaft()
 	}

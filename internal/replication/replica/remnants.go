@@ -8,8 +8,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// firstRemnantID is above the id of every range. A remnant draws its own, which only the store and a recovery see.
-const firstRemnantID topology.RangeID = 1 << 63
+// FirstRemnantID is above the id of every range. A remnant draws its own, which only the store and a recovery see.
+const FirstRemnantID topology.RangeID = 1 << 63
 
 // remnants holds what is left of replicas that missed a split, and that one of its pieces has replaced or removed.
 // The rest of their keys may have no other copy, so each stays until a newer replica of it answers. A remnant
@@ -22,7 +22,7 @@ type remnants struct {
 	held []*replica
 }
 
-func (r *replica) isRemnant() bool { return r.id >= firstRemnantID }
+func (r *replica) isRemnant() bool { return r.id >= FirstRemnantID }
 
 // add takes a replica that has a remnant's id, and is in no other list.
 func (rs *remnants) add(r *replica) {
@@ -59,7 +59,8 @@ func (r *replica) leavesRemnant(span keys.Span) bool {
 }
 
 // applyWritesBefore gives a stopped replica's data the committed writes that its log goes on with. An entry is
-// committed if the leader that made it went on to commit a split.
+// committed if the leader that made it went on to commit a split. If the log ends before a postponement of it, its
+// stamp is too low, which only a recovery sees.
 func (r *replica) applyWritesBefore(splits lineage) {
 	s, l := &r.state, r.log
 	committed := l.commit
@@ -70,14 +71,13 @@ func (r *replica) applyWritesBefore(splits lineage) {
 	}
 	for !s.frozen && s.index < min(committed, l.lastIndex()) && l.matches(s.index, s.term) {
 		entry := l.entryAt(s.index + 1)
-		if len(entry.GetData()) > 0 {
-			writes, after := writesEntry{command: r.mustDecode(entry)}, stamps{s.closed, s.last}
-			if writes.kind != commandWrites {
-				return
-			}
-			after.apply(&writes, r.data.Apply)
-			s.closed, s.last = after.closed, after.last
+		if kindOf(entry).isChange() {
+			return
 		}
+		writes, after := r.readWrites(s.index+1, min(committed, l.lastIndex())), stamps{s.closed, s.last}
+		after.give(&writes)
+		writes.applyTo(r.data)
+		s.closed, s.last, s.uncertain = after.closed, after.last, s.uncertain.with(writes.uncertain)
 		s.index, s.term = entry.GetIndex(), entry.GetTerm()
 	}
 }
@@ -95,7 +95,7 @@ func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
 	var parts []statemachine.Part
 	for _, part := range []keys.Span{{Start: own.Start, End: inside.Start}, inside, {Start: inside.End, End: own.End}} {
 		if s, desc := r.state, *r.state.desc; !part.Empty() {
-			desc.ID, desc.Span, desc.ManualStart = firstRemnantID|topology.RangeID(h.random.Uint64()), part, false
+			desc.ID, desc.Span, desc.ManualStart = FirstRemnantID|topology.RangeID(h.random.Uint64()), part, false
 			s.desc = &desc
 			states, parts = append(states, s), append(parts, s.part())
 		}

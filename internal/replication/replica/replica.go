@@ -50,11 +50,13 @@ type replica struct {
 	local *Local
 	dirty bool
 
-	// applyTo is the last entry that may be applied.
-	applyTo uint64
-	job     *dataJob
+	// released is log.commit, or will be once Raft has handed over the entries.
+	released uint64
+	job      *dataJob
 	// saveDue and forgetDue ask for those jobs next.
 	saveDue, forgetDue bool
+	// awaitsTurn says that it is far behind, and that other replicas are catching up first.
+	awaitsTurn bool
 
 	// leader is 0 if none is known. leading is set on the leader.
 	leader  topology.NodeID
@@ -105,8 +107,9 @@ type replica struct {
 	// haltedAs is the id that the replica had when it was halted, if it was.
 	haltedAs topology.ReplicaID
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
-	offerAt, pullAt time.Duration
-	pullSource      int
+	offerAt    map[topology.NodeID]time.Duration
+	pullAt     time.Duration
+	pullSource int
 }
 
 func byRangeID(a, b *replica) int { return cmp.Compare(a.id, b.id) }
@@ -149,7 +152,7 @@ func (r *replica) attachLog() {
 	l.commit = min(max(l.commit, r.state.index), l.lastIndex())
 	l.idle = false
 	if l.lastIndex() == r.state.index {
-		l.needed = mark{}
+		l.needed = logPlace{}
 	}
 	r.log, r.diverged = l, l.diverged
 }
@@ -198,7 +201,7 @@ func (r *replica) finishInstall() {
 // after a crash, whatever the old group had not yet handed over is lost.
 func (r *replica) restartRaft() {
 	r.finishJob()
-	r.applyTo = r.state.index
+	r.released = r.log.commit
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.self), Storage: raftStorage{r.log, r.state.members}, Applied: r.state.index,
 		// Only leaders are ticked, once for each round of heartbeats.
@@ -259,9 +262,13 @@ func (r *replica) advance() {
 	if node.HasReady() {
 		responses = r.takeReady()
 	}
+	r.log.commit = r.released
 	r.startNextJob()
 	if r.raft != node {
 		return
+	}
+	if r.leading != nil {
+		r.advanceLeader()
 	}
 	r.deliverAfterSync(responses)
 	r.answers.advance()
@@ -271,36 +278,37 @@ func (r *replica) advance() {
 // takeReady stores and sends what Raft has ready. It returns the messages that may have to wait for a sync.
 func (r *replica) takeReady() (responses []*raftpb.Message) {
 	ready := r.raft.Ready()
-	committedMore := ready.GetCommit() > r.log.commit
+	commit := r.log.commit
 	r.store(&ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
 	if ready.SoftState != nil || r.leader == 0 {
 		r.setLeader(r.nodeOf(topology.ReplicaID(r.raft.BasicStatus().Lead)))
+	}
+	if l := r.leading; l != nil {
+		l.committed = max(l.committed, ready.GetCommit())
+		r.releaseCommitted()
 	}
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			responses = append(responses, m.GetResponses()...)
 		case raftpb.MsgStorageApply:
-			r.applyTo = m.GetEntries()[len(m.GetEntries())-1].GetIndex()
+			// Entries are applied as they are released.
 		case raftpb.MsgVote:
 			responses = append(responses, m)
 		default:
-			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && r.readers.closesAhead() && r.leading != nil
-			if bare {
+			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && r.log.commit > commit
+			if l := r.leading; bare && l != nil && r.readers.closesAhead() && r.isOpen() && !l.administering {
 				m.Context = onlyCommits
 			}
-			// No reader gains from word of a commit that closes nothing.
-			if !bare || r.leading.closing > r.state.closed || r.leading.administering {
-				r.deliver(m)
-			}
+			r.deliver(m)
 		}
 	}
 	return r.dropSpareAnswer(responses)
 }
 
-// onlyCommits marks an append that brings nothing but a commit index, in a range whose next entry
-// comes soon. The answer to that one will do for both.
+// onlyCommits marks an append that brings nothing but a commit index, in a range whose next mark
+// comes soon. No reader gains from it before then, and it needs no answer.
 var onlyCommits = []byte{1}
 
 func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message {
@@ -319,8 +327,12 @@ func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message
 func (r *replica) store(ready *raft.Ready) {
 	l := r.log
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
-		l.term, l.vote, l.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+		if hard.GetTerm() != l.term {
+			l.termAtPosition = r.host.disk.next
+		}
+		l.term, l.vote = hard.GetTerm(), hard.GetVote()
 	}
+	l.commit = r.released
 	after := l.lastIndex()
 	if len(ready.Entries) > 0 {
 		after = ready.Entries[0].GetIndex() - 1
@@ -347,11 +359,8 @@ func (r *replica) deliverAfterSync(responses []*raftpb.Message) {
 	if len(held) == 0 {
 		return
 	}
-	node, await := r.raft, r.host.disk.afterSync
-	if r.readers.isBatched() {
-		await = r.host.disk.afterBatchedSync
-	}
-	await(func() {
+	node := r.raft
+	r.host.disk.afterSync(func() {
 		if r.raft == node {
 			for _, m := range held {
 				r.deliver(m)
@@ -375,15 +384,15 @@ func (r *replica) deliver(m *raftpb.Message) {
 		return
 	}
 	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
-	batched := r.readers.isBatched()
 	if fromLeader(m) {
 		out.index, out.flag = r.settled, r.readers.closesAhead()
-		if batched {
-			out.number = 1
+		commit := m.GetCommit()
+		if m.GetType() == raftpb.MsgApp {
+			commit = min(commit, m.GetIndex()+uint64(len(m.GetEntries())))
 		}
+		m.Commit = new(r.log.releasedUpTo(commit))
 	}
-	routine := fromLeader(m) || m.GetType() == raftpb.MsgAppResp && !m.GetReject() || m.GetType() == raftpb.MsgHeartbeatResp
-	r.host.frames.queue(node, out, !batched || !routine)
+	r.host.frames.queue(node, out, !bytes.Equal(m.GetContext(), onlyCommits))
 }
 
 func fromLeader(m *raftpb.Message) bool {
@@ -444,7 +453,6 @@ func (r *replica) handleRaft(m *message) {
 			return
 		}
 		r.activate()
-		r.skipCommitted(m.raft)
 	case kind == raftpb.MsgApp && bytes.Equal(m.raft.GetContext(), onlyCommits):
 		r.spareAnswer = m.raft.GetIndex()
 	case kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp:
@@ -453,15 +461,33 @@ func (r *replica) handleRaft(m *message) {
 			return
 		}
 	}
-	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
-		r.settled, r.readers.aheadUntil, r.election.auditAt = m.index, 0, h.now+auditInterval
-		r.readers.batched = m.number != 0
-		if m.flag {
-			// If this replica has to take over, it goes on closing without being asked.
-			r.readers.aheadUntil = h.now + quickTicksFor
+	if !fromLeader(m.raft) || m.raft.GetTerm() < r.log.term {
+		r.stepRaft(m.raft)
+		return
+	}
+	if r.raft.BasicStatus().GetCommit() > r.released {
+		// It has led, and what it committed without releasing is for the new leader to decide.
+		if r.advance(); r.condition != running {
+			return
+		}
+		if r.restartRaft(); !r.usable() {
+			return
 		}
 	}
+	r.settled = m.index
+	r.hearLeader(m.flag)
+	r.skipCommitted(m.raft)
 	r.stepRaft(m.raft)
+	r.released = r.raft.BasicStatus().GetCommit()
+}
+
+// hearLeader notes a message from the leader, which says whether the range closes ahead.
+func (r *replica) hearLeader(ahead bool) {
+	r.readers.aheadUntil, r.election.auditAt = 0, r.host.now+auditInterval
+	if ahead {
+		// If this replica has to take over, it goes on closing without being asked.
+		r.readers.aheadUntil = r.host.now + quickTicksFor
+	}
 }
 
 // skipCommitted leaves out the entries of an append that are committed here. Raft would ignore the others with

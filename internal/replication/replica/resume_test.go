@@ -40,3 +40,24 @@ func TestANodeThatResumesIsSentItsBacklogAtOnceAndAtMostTwice(t *testing.T) {
 		t.Errorf("%d entries were sent for a backlog of %d", sent, backlog)
 	}
 }
+
+func TestANodeThatResumesCatchesUpAFewRangesAtATimeAndSaysWhichLag(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	written := map[topology.RangeID]int{devices: 0}
+	for key := 8; key > 0; key-- {
+		written[c.split(devices, testKey(key))] = key
+	}
+	c.settle()
+	c.keepReading(2, testKey(0), 4*time.Second)
+	c.node(3).computeDelay = 20 * time.Millisecond
+	c.writeThroughPause(3*time.Second, written)
+	host, most, lagged := c.node(3).host, 0, false
+	c.reaches(time.Second, func() bool {
+		most, lagged = max(most, host.catchingUp()), lagged || host.Lookup(testKey(0)).Lagging()
+		return false
+	})
+	if most != 2 || !lagged || host.Lookup(testKey(0)).Lagging() {
+		t.Errorf("%d ranges caught up at once, and one that is read lagged: %t", most, lagged)
+	}
+	c.check()
+}

@@ -17,6 +17,9 @@ import (
 //   - So many voters hold it that no majority is without it, even if one of them forgets. That costs no message.
 //   - A majority has logged that it is committed. That takes a second round, and needs no leader.
 
+// spreadWait is how long the slower voters get before the second round starts.
+const spreadWait = tickInterval / 2
+
 // securer holds the answers to applied writes until they are secure, and helps other replicas with theirs.
 type securer struct {
 	replica *replica
@@ -44,20 +47,12 @@ type heldEntry struct {
 func (s *securer) hold(e heldEntry) {
 	r := s.replica
 	if len(s.held) == 0 {
-		s.askAt = r.host.now + s.patience()
+		s.askAt = r.host.now + spreadWait
 	}
 	s.held = append(s.held, e)
 	if s.release(); s.hasty && len(s.held) > 0 {
 		s.ask()
 	}
-}
-
-// patience is how long the slower voters get. Those of a batched range answer only at their ticks.
-func (s *securer) patience() time.Duration {
-	if s.replica.readers.isBatched() {
-		return 2 * tickInterval
-	}
-	return tickInterval / 2
 }
 
 // release answers the writes that are secure.
@@ -73,7 +68,7 @@ func (s *securer) release() {
 		default:
 			return
 		}
-		s.held, s.askAt = slices.Delete(s.held, 0, 1), r.host.now+s.patience()
+		s.held, s.askAt = slices.Delete(s.held, 0, 1), r.host.now+spreadWait
 		for i := range e.proposals {
 			r.host.answer(&e.proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
 		}
@@ -100,11 +95,7 @@ func (s *securer) isSpread(index uint64) bool {
 // ask starts the second round for all that is held.
 func (s *securer) ask() {
 	r, index := s.replica, s.held[len(s.held)-1].index
-	s.askAt = r.host.now + s.patience()
-	if r.leading != nil && r.readers.closesAhead() {
-		// The followers of such a range may not have been told of the commit.
-		r.heartbeat()
-	}
+	s.askAt = r.host.now + spreadWait
 	for _, m := range r.state.members {
 		switch {
 		case !m.Role.Votes() || s.logged[m.ID] >= index:

@@ -53,7 +53,7 @@ type outgoingSnapshot struct {
 func (snd *snapshotSender) offer(r *replica, to *member) {
 	h := snd.host
 	underWay := slices.ContainsFunc(snd.active, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
-	if underWay || !r.complete || h.now < r.offerAt || len(snd.active) >= maxSnapshots {
+	if underWay || !r.complete || h.now < r.offerAt[to.Node] || len(snd.active) >= maxSnapshots {
 		return
 	}
 	s := &outgoingSnapshot{r: r, number: h.random.Uint64(), to: to.Replica, heardAt: h.now}
@@ -99,7 +99,7 @@ func (snd *snapshotSender) handleReply(m *message) {
 	snd.end(s)
 	switch {
 	case m.kind != kindInstalled:
-		r.offerAt = h.now + offerBackoff
+		snd.backOff(s)
 	case r.leading == nil:
 		// The leader then looks for itself, without waiting for its next round.
 		r.tell(r.leader, message{kind: kindInstalled})
@@ -155,12 +155,20 @@ func (snd *snapshotSender) finishChunk(s *outgoingSnapshot, data []byte, err err
 		s.export.Close()
 	case err != nil && !errors.Is(err, io.EOF):
 		snd.host.logger.Warn("could not read a snapshot", "range", s.r.id, "error", err)
-		s.r.offerAt = snd.host.now + offerBackoff
+		snd.backOff(s)
 		snd.end(s)
 	default:
 		s.chunks, s.ended = append(s.chunks, data), err != nil
 		snd.serveChunk(s)
 	}
+}
+
+// backOff delays the next offer to one node only, so that one which always declines keeps no other waiting.
+func (snd *snapshotSender) backOff(s *outgoingSnapshot) {
+	if s.r.offerAt == nil {
+		s.r.offerAt = map[topology.NodeID]time.Duration{}
+	}
+	s.r.offerAt[s.to.Node] = snd.host.now + offerBackoff
 }
 
 func (snd *snapshotSender) end(s *outgoingSnapshot) {

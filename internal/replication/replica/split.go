@@ -47,7 +47,7 @@ func (c Split) plan(_ *Host, r *replica) (plan, *Refusal) {
 	return plan{command: split}, r.refuseWhileChanging()
 }
 
-// pieces returns the states after a split. Each inherits closed, last and oldest.
+// pieces returns the states after a split. Each inherits closed, last, oldest and uncertain.
 func (s *state) pieces(c *command) []state {
 	pieces := slices.Repeat([]state{*s}, len(c.cuts)+1)
 	descent := s.lineage.with(splitEntry{s.desc.ID, s.index, s.term})
@@ -60,7 +60,7 @@ func (s *state) pieces(c *command) []state {
 		}
 		if i > 0 {
 			desc.ID, desc.Span.Start, desc.ManualStart = c.cuts[i-1].ID, c.cuts[i-1].Key, c.manual
-			piece.index, piece.term, piece.leaps = initialIndex, initialTerm, nil
+			piece.index, piece.term, piece.opened, piece.leaps = initialIndex, initialTerm, 0, nil
 		}
 	}
 	return pieces
@@ -87,7 +87,7 @@ func (r *replica) applySplit(c *command) {
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])
 			child.readers.aheadUntil, child.readers.demand.Stamp = r.readers.aheadUntil, r.readers.demand.Stamp
-			child.readers.control = leadControl{margin: r.readers.control.margin, commitTime: r.readers.control.commitTime}
+			child.readers.control = leadControl{margin: r.readers.control.margin, commitTime: r.readers.control.commitTime, markTime: r.readers.control.markTime}
 			child.activeUntil, child.fedUntil = r.activeUntil, r.fedUntil
 			h.add(child)
 			child.launch()

@@ -10,7 +10,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-const stateVersion = 2
+// Version 2 had no opened and uncertain, and left out leaps if there were none.
+const stateVersion, oldestStateVersion = 3, 2
 
 // A new range's log starts after this entry, so that it has a term to match.
 const initialIndex, initialTerm = 1, 1
@@ -25,6 +26,9 @@ type state struct {
 	// index and term name the last entry applied.
 	index, term          uint64
 	closed, last, oldest topology.Stamp
+	// opened is the term of the last opening.
+	opened    uint64
+	uncertain Uncertain
 	// frozen is set on the right side of a merge, and merge on the left side.
 	frozen bool
 	merge  pendingMerge
@@ -166,16 +170,14 @@ func (s *state) encode() []byte {
 		dst = wire.AppendUint(dst, v)
 	}
 	dst = s.lineage.append(wire.AppendBool(dst, s.frozen))
-	if len(s.leaps) == 0 {
-		return dst
-	}
-	return s.leaps.append(dst)
+	return s.uncertain.Append(wire.AppendUint(s.leaps.append(dst), s.opened))
 }
 
 func decodeState(data []byte) (state, error) {
 	in := wire.NewReader(data)
-	if version := in.Byte(); version != stateVersion {
-		return state{}, fmt.Errorf("the replica state has format %d, and this program knows only format %d", version, stateVersion)
+	version := in.Byte()
+	if version < oldestStateVersion || version > stateVersion {
+		return state{}, fmt.Errorf("the replica state has format %d, and this program knows only formats %d to %d", version, oldestStateVersion, stateVersion)
 	}
 	s := state{
 		desc:        topology.ReadRange(&in),
@@ -192,6 +194,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if in.Len() > 0 {
 		s.leaps = readLineage(&in)
+	}
+	if version > oldestStateVersion {
+		s.opened, s.uncertain = in.Uint(), ReadUncertain(&in)
 	}
 	return s, in.Err()
 }

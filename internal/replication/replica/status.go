@@ -95,6 +95,9 @@ func (h *Host) Status(ctx context.Context) (Status, error) {
 	return wait.For(ctx, func(done func(Status, error)) { h.Inspect(func(s Status) { done(s, nil) }) })
 }
 
+// Postponements counts the times that late writes have given way to readers, in ranges that this node led.
+func (h *Host) Postponements() uint64 { return h.postponements.Load() }
+
 // Inspect is Status with a callback.
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
@@ -129,7 +132,7 @@ func (h *Host) Inspect(done func(Status)) {
 func (r *replica) status() RangeStatus {
 	status := RangeStatus{
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
-		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
+		Closed: r.closed(), Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
 		LastTerm: r.log.termAt(r.log.lastIndex()), Broken: r.condition == broken,
 		Lost: r.condition == broken || r.diverged || r.epoch != r.host.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {

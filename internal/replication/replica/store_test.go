@@ -34,8 +34,6 @@ func within(records []record, span keys.Span, at topology.Stamp) []record {
 	return slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !span.Contains(r.Key) || r.Stamp > at })
 }
 
-const never = ^topology.Stamp(0)
-
 type savedRange struct {
 	part    statemachine.Part
 	records []record

@@ -24,5 +24,5 @@ func TestAStampThatAFrozenRangeDroppedIsClosedAfterTheThaw(t *testing.T) {
 	c.read(leader, testKey(6), at, func(bool) {})
 	c.await("the freeze", time.Second, func() bool { return r.state.frozen })
 	c.await("the thaw", time.Second, func() bool { return !r.state.frozen })
-	c.await("the stamp to close", 10*tickInterval, func() bool { return r.state.closed >= at })
+	c.await("the stamp to close", 10*tickInterval, func() bool { return r.closed() >= at })
 }

@@ -56,7 +56,7 @@ type clockSample struct {
 // from the past, not counted back from the present, because the clock may run fast.
 func (t *trimmer) horizon() topology.Stamp {
 	h := t.host
-	t.pastClock = append(t.pastClock, clockSample{at: h.now, stamp: h.config.Clock()})
+	t.pastClock = append(t.pastClock, clockSample{at: h.now, stamp: h.clock.Estimate()})
 	oldEnough := func(sample clockSample) bool { return h.now-sample.at >= h.settings.KeepStamps+reviewInterval }
 	for len(t.pastClock) > 1 && oldEnough(t.pastClock[1]) {
 		t.pastClock = t.pastClock[1:]

@@ -82,9 +82,9 @@ func (id *diskIdentity) verify() {
 		return
 	}
 	id.verified, id.verifiedAt = true, h.now
-	if h.config.OnStamps != nil {
-		h.config.OnStamps(h.highestStamp())
-	}
+	// The clock has reached that stamp, or was about to.
+	h.clock.Raise(h.highestStamp(), 0)
+	h.clock.read()
 	id.reportVerdict()
 	h.locals.refresh()
 	for _, p := range h.liveness.peers {

@@ -230,6 +230,11 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	if local != nil {
 		_, isMember := local.Range.ReplicaOn(self)
 		spread, ready = spread && isMember && entry.Range != nil, local.Closed() >= j.query.Stamp
+		if !ready && local.Lagging() {
+			if other := j.cheapest(key, entry, self, spread, limit, now); other != 0 {
+				return other, false
+			}
+		}
 		// A copy that is late gets the next entry as soon as any other could answer.
 		if !spread && j.mayAsk(self, key, now) && (ready || entry.Range == nil || j.staysOn(local) || !a.peers.isAvoided(self, now)) {
 			best = self

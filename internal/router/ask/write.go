@@ -264,7 +264,7 @@ func (j *Write) answer(answered *call, body []byte) error {
 
 // isFinal reports whether a refusal will outlast the request, wherever it is tried.
 func isFinal(reason *sqlstate.Error) bool {
-	return reason.Code == sqlstate.PastLimit || reason.Code == pgerrcode.DiskFull || reason.Code == pgerrcode.OutOfMemory
+	return reason.Code == sqlstate.PastLimit || reason.Code == sqlstate.Conflict || reason.Code == pgerrcode.DiskFull || reason.Code == pgerrcode.OutOfMemory
 }
 
 // reachesPast reports whether hints show that span was cut by a split. Its leader

@@ -86,7 +86,10 @@ func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answe
 		answer(&protocol.WriteReply{Result: queued.Encode()})
 		return
 	}
-	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim}
+	proposal := replica.Proposal{
+		Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim,
+		Yields: command.Yields(allowed.command), ReliesOn: command.ReliesOn,
+	}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
@@ -107,7 +110,7 @@ func refuseWrite(m *protocol.WriteReply, refused *replica.Refusal) {
 	if refused.Range != nil {
 		m.Hints = append(m.Hints, protocol.Hint{Described: refused.Range, Leader: refused.Leader})
 	}
-	if reason := refused.Reason; reason == replica.NoMajority || reason == replica.Overloaded || reason == replica.TooLarge {
+	if reason := refused.Reason; reason == replica.NoMajority || reason == replica.Overloaded || reason == replica.TooLarge || reason == replica.SnapshotLost {
 		m.Reason = sqlstate.From(refused)
 	}
 }

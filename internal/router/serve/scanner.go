@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/replication/replica"
@@ -165,7 +166,7 @@ func (s *scanner) blameReplica(err error, at held) bool {
 		s.refuse(span, nil)
 	case errors.Is(err, storage.ErrTooOld):
 		s.refuse(span, sqlstate.Errorf(sqlstate.SnapshotTooOld, "the snapshot is too old to read %s", span))
-	case protocol.IsInternal(coded), strings.HasPrefix(coded.Code, systemClass):
+	case errors.Is(err, backend.ErrSnapshotLost), protocol.IsInternal(coded), strings.HasPrefix(coded.Code, systemClass):
 		s.refuse(span, coded)
 	default:
 		return false
@@ -205,6 +206,8 @@ func (srv *Server) openView(at held, asked *protocol.Query, decisions map[comman
 		return nil, errBehind
 	case replica.TooOld:
 		return nil, storage.ErrTooOld
+	case replica.Lost:
+		return nil, backend.ErrSnapshotLost
 	default:
 		return nil, storage.ErrRetired
 	}

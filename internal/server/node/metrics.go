@@ -64,6 +64,7 @@ func (n *Node) addMetrics() {
 	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })
 	counter("shoal_false_alarms_total", "Suspected peers that turned out to be alive.", func() uint64 { return n.status().FalseAlarms })
 	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits + n.followers.Stats().Waits })
+	counter("shoal_postponements_total", "Times that late writes gave way to readers.", func() uint64 { return n.host.Postponements() })
 	counter("shoal_follower_snapshots_total", "Copies of hot ranges that this node has loaded.", func() uint64 { return n.followers.Stats().Snapshots })
 	counter("shoal_follower_switches_total", "Times that a copy went on from another feeder.", func() uint64 { return n.followers.Stats().Switches })
 	counter("shoal_rejected_readings_total", "Readings that were kept in rejected readings, by any protocol.", func() uint64 { return n.router.RejectedReadings() })

@@ -8,7 +8,6 @@ import (
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
-	"shoal/internal/router/hub"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -42,17 +41,6 @@ func (n *Node) load() backend.NodeLoad {
 	return load
 }
 
-// isLarge reports whether a cluster has enough members for its ranges to be batched. A View also lists the nodes that have gone.
-func isLarge(view *meta.View) bool {
-	members := 0
-	for _, node := range view.Nodes {
-		if node.State != meta.Removed && !node.Displaced {
-			members++
-		}
-	}
-	return members > hub.DirectLimit
-}
-
 // followView keeps the node's parts in step with what the meta range says.
 func (n *Node) followView(ctx context.Context) {
 	var settings replica.Settings
@@ -61,7 +49,7 @@ func (n *Node) followView(ctx context.Context) {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
 		_, wanted.Held = n.keptSnapshots()
-		wanted.Lead, wanted.Batch = view.Catalog.Settings.Lead, isLarge(view)
+		wanted.Lead = view.Catalog.Settings.Lead
 		if wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)

@@ -38,7 +38,9 @@ type Cluster struct {
 	// These may be set while no statement runs. BeforeWrite is called at the start of
 	// each commit, write of readings or change to the catalog, and can fail it.
 	BeforeWrite func() error
-	Observe     func(monitor.Statement)
+	// BeforeRead is the same for each read.
+	BeforeRead func() error
+	Observe    func(monitor.Statement)
 
 	executor *exec.Executor
 	catalog  atomic.Pointer[catalog.Catalog]
@@ -119,6 +121,11 @@ func (c *Cluster) Snapshot(context.Context) (backend.Snapshot, error) {
 
 // Read implements backend.Reader. Ranges answer in reverse order unless the read is ordered.
 func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (stats backend.ReadStats, err error) {
+	if c.BeforeRead != nil {
+		if err := c.BeforeRead(); err != nil {
+			return stats, err
+		}
+	}
 	ranges := c.spans()
 	if !read.Ordered {
 		slices.Reverse(ranges)

@@ -93,7 +93,7 @@ func (c *cluster) try(key keys.Key, floor topology.Stamp, encoded []byte) (topol
 	}
 	ctx, cancel := context.WithTimeout(p.ctx, 3*time.Second)
 	defer cancel()
-	stamp, answer, err := p.host.Write(ctx, replica.Proposal{Range: described.ID, Floor: max(floor, c.clock()), Command: encoded, Urgent: true})
+	stamp, answer, err := p.host.Write(ctx, replica.Proposal{Range: described.ID, Floor: max(floor, c.clock()), Command: encoded, Urgent: true, Yields: command.Yields(encoded)})
 	if err != nil || p.dead() {
 		return 0, command.Result{}, false
 	}

@@ -20,6 +20,9 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	if stamp < r.last {
 		server.failf("node %d applies stamp %d after %d in range %d", server.node.id, stamp, r.last, r.id)
 	}
+	if stamp <= r.read {
+		r.failUnlessRemnant("node %d applies stamp %d in range %d, which it has read at %d", server.node.id, stamp, r.id, r.read)
+	}
 	r.last = stamp
 	var result command.Result
 	if kind, _ := command.KindOf(encoded); kind == command.Write {
@@ -57,8 +60,7 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 			if len(held.recent) > 0 && time <= held.recent[len(held.recent)-1].time {
 				result.Skipped = append(result.Skipped, position)
 			} else {
-				held.recent = append(slices.Clip(held.recent), reading{time, runs.Values[i], r.last})
-				r.store.server.cluster.noteStamp(int(runs.Values[i]), r.last)
+				held.recent = append(slices.Clip(held.recent), reading{time, runs.Values[i], r.noteStamp(int(runs.Values[i]), r.last)})
 			}
 			position++
 		}
@@ -260,7 +262,7 @@ func (r *storedRange) put(device keys.Key, table catalog.TableID, key string, ch
 	if table == listTable && len(chain.Versions) > 0 {
 		newest := chain.Versions[len(chain.Versions)-1]
 		ids := listOf(decodeRow(newest.Row))
-		r.store.server.cluster.noteStamp(ids[len(ids)-1], newest.Stamp)
+		r.noteStamp(ids[len(ids)-1], newest.Stamp)
 	}
 	chain.Prune(r.oldest)
 	held, stored := &r.contents[deviceNumber(device)], row{table, key, chain.Append(nil)}

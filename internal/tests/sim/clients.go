@@ -77,6 +77,9 @@ func (c *simulation) judge(err error) fate {
 	case errors.Is(err, errLost), sqlstate.Is(err, sqlstate.OutcomeUnknown):
 		return doubtful
 	}
+	if backend.IsSnapshotLost(err) {
+		c.report.LostReads++
+	}
 	expected := []sqlstate.Code{sqlstate.Unavailable, sqlstate.Overloaded, sqlstate.Conflict, sqlstate.SnapshotTooOld}
 	if !slices.Contains(expected, sqlstate.From(err).Code) {
 		c.failf("a client got an error that it cannot act on: %v", err)
@@ -105,19 +108,24 @@ func (c *simulation) notePromises(device int) {
 }
 
 // noteStamp records the stamp with which some replica applied a write. The first to
-// apply readings must stamp them above all that readers could have been promised.
-func (c *simulation) noteStamp(id int, stamp topology.Stamp) {
+// apply readings must stamp them above all that readers could have been promised, or
+// else the range must refuse those stamps from then on: see checkStamps.
+func (r *storedRange) noteStamp(id int, stamp topology.Stamp) (first topology.Stamp) {
+	c := r.store.server.cluster
 	op := c.record.operations[id]
 	if written := op.writes[0]; op.stamp == 0 && !written.isRow {
 		c.notePromises(written.device)
 		if stamp <= c.promised[written.device] {
-			c.failf("%v gets stamp %d, though %v were closed up to %d", op, stamp, written, c.promised[written.device])
+			op.closedOver = c.promised[written.device]
+			c.report.KeptStamps++
 		}
 	}
 	if op.stamp != 0 && op.stamp != stamp {
-		c.failf("%v is applied with stamp %d too", op, stamp)
+		r.failUnlessRemnant("%v is applied with stamp %d too", op, stamp)
+		return op.stamp
 	}
 	op.stamp = stamp
+	return stamp
 }
 
 // gateway is the only client that writes readings for its devices.

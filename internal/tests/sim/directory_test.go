@@ -35,14 +35,11 @@ func TestASlowRangeIsNotSaidToLackItsMajority(t *testing.T) {
 				s.expect("a first read", s.querying(gateway, 1, 1))
 				s.clients.sleep(3 * time.Second)
 				before(s, gateway)
-				setDelay := func(delay time.Duration) {
-					for _, id := range voters {
-						s.node(id).diskDelay = delay
-					}
-				}
-				setDelay(2500 * time.Millisecond)
+				s.delayReaders(1, 2500*time.Millisecond)
 				_, err := s.query(gateway, 1, 1)
-				setDelay(0)
+				for _, id := range voters {
+					s.node(id).diskDelay = 0
+				}
 				if err != nil && !sqlstate.Is(err, sqlstate.Overloaded) {
 					t.Errorf("a read of a range whose voters all answer ended with: %v", err)
 				}

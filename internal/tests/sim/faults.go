@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"shoal/internal/values/topology"
@@ -16,6 +17,7 @@ func allFaults() []fault {
 		(*simulation).isolate, (*simulation).cutOneWay, (*simulation).cutAtRandom, (*simulation).storm,
 		(*simulation).slowNetwork, (*simulation).slowDisk, (*simulation).skewTimer, (*simulation).stepWall,
 		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead, (*simulation).stopNode, (*simulation).failDisk,
+		(*simulation).stallDisks, (*simulation).killSome,
 	}
 }
 
@@ -106,6 +108,27 @@ func (c *simulation) killAll(*node) func() {
 			})
 		}
 	}
+}
+
+// killSome cuts the power of any subset of the nodes.
+func (c *simulation) killSome(*node) func() {
+	struck := slices.DeleteFunc(slices.Clone(c.nodes), func(*node) bool { return c.chance(0.5) })
+	for _, n := range struck {
+		c.crash(n, false)
+	}
+	return func() {
+		for _, n := range struck {
+			c.restart(n)
+		}
+	}
+}
+
+// stallDisks stops every disk at once, as when nodes share one.
+func (c *simulation) stallDisks(*node) func() {
+	length := pick(c.world, 30*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond, 1700*time.Millisecond)
+	c.logf("all disks stall for %v", length)
+	c.stalledUntil = max(c.stalledUntil, c.now+length)
+	return func() {}
 }
 
 func (c *simulation) pauseNode(victim *node) func() {

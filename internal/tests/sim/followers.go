@@ -73,6 +73,7 @@ func drawLead(w *world) time.Duration {
 func (c *simulation) countFollowing(s *server) {
 	if s.followers != nil {
 		stats := s.followers.Stats()
+		c.report.Postponements += int(s.host.Postponements())
 		c.report.Copies += int(stats.Snapshots)
 		c.report.FeederSwitches += int(stats.Switches)
 	}

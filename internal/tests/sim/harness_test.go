@@ -13,6 +13,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router"
 	"shoal/internal/router/directory"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -104,6 +105,17 @@ func (s *scene) bulkLoad(through topology.NodeID, device int) error {
 	})
 	s.conclude(ops[0], s.judge(err))
 	return err
+}
+
+// delayReaders slows the disks of a device's voters, and makes its readers wait for them. It logs a
+// command that changes nothing, and that no mark may pass.
+func (s *scene) delayReaders(device int, delay time.Duration) {
+	entry := s.rangeOf(device)
+	for _, id := range nodesOf(entry.Range, true) {
+		s.node(id).diskDelay = delay
+	}
+	idle := command.Change{Kind: command.Release, Request: command.Request{Anchor: deviceKey(device)}}
+	s.node(entry.Leader()).server.host.Propose(replica.Proposal{Range: entry.Range.ID, Command: idle.Encode(nil), Urgent: true}, func(topology.Stamp, []byte, error) {})
 }
 
 // traffic is an open stream of requests.

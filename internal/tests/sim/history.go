@@ -37,6 +37,8 @@ type operation struct {
 	// stamp is that of a read's snapshot, or the one with which replicas applied a
 	// write. It is 0 if there is none.
 	stamp topology.Stamp
+	// closedOver, unless it is 0, is a stamp at or above a write's that had been closed before the write was applied.
+	closedOver topology.Stamp
 	// catalog is that of a read's snapshot, or nil. announced is the record's when the operation began.
 	catalog   *catalog.Catalog
 	announced uint64
@@ -157,23 +159,44 @@ func (o observation) lengthIn(order []int) (int, bool) {
 
 // checkStamps returns an error unless every snapshot showed exactly the writes that
 // were stamped at or below it. It catches a broken rule before any client could.
-func (r *record) checkStamps(final *operation) error {
+//
+// After restarts a write may keep a stamp below snapshots that missed it. Then all up to the last of those
+// must have missed it, and isLost must hold for them: the range refuses them now.
+func (r *record) checkStamps(final *operation, isLost func(device int, at topology.Stamp) bool) error {
 	orders := map[object][]int{}
 	for _, whole := range final.found {
 		orders[whole.object] = whole.ids
 	}
-	for _, op := range r.operations {
-		for _, seen := range op.found {
-			length, _ := seen.lengthIn(orders[seen.object])
-			for position, id := range orders[seen.object] {
-				write := r.operations[id]
-				if op.stamp != 0 && (position < length) != (write.stamp <= op.stamp) {
-					return fmt.Errorf("%v found %v in %v, which is wrong for %v", op, seen.ids, seen.object, write)
+	each := func(visit func(read, write *operation, in object, shown bool)) {
+		for _, op := range r.operations {
+			for _, seen := range op.found {
+				length, _ := seen.lengthIn(orders[seen.object])
+				for position, id := range orders[seen.object] {
+					if op.stamp != 0 {
+						visit(op, r.operations[id], seen.object, position < length)
+					}
 				}
 			}
 		}
 	}
-	return nil
+	missedUpTo := map[*operation]topology.Stamp{}
+	each(func(read, write *operation, in object, shown bool) {
+		if !shown && write.stamp <= read.stamp && isLost(in.device, write.stamp) && isLost(in.device, read.stamp) {
+			missedUpTo[write] = max(missedUpTo[write], read.stamp)
+		}
+	})
+	var err error
+	each(func(read, write *operation, in object, shown bool) {
+		if err == nil && shown != (write.stamp <= read.stamp && missedUpTo[write] < read.stamp) {
+			err = fmt.Errorf("%v is wrong about %v in %v: shown is %t", read, write, in, shown)
+		}
+	})
+	for _, op := range r.operations {
+		if err == nil && op.closedOver != 0 && (!isLost(op.writes[0].device, op.stamp) || !isLost(op.writes[0].device, op.closedOver)) {
+			err = fmt.Errorf("%v was applied though %v were closed up to %d", op, op.writes[0], op.closedOver)
+		}
+	}
+	return err
 }
 
 // precedence is a graph of what must come before what. Its first vertices are the

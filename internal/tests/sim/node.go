@@ -110,11 +110,10 @@ func (s *server) open() (err error) {
 	s.host, err = replica.Open(replica.Config{
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Bootstrap: n.id == 1,
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
-		Scheduler: steps{s}, Clock: s.clock.Estimate, ClockTick: clock.Tick,
+		Scheduler: steps{s}, Clock: s.clock,
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		OnEntry:   func(entry replica.Entry) { s.followers.Committed(entry) },
-		OnStamps:  func(highest topology.Stamp) { s.clock.Raise(highest, 0) },
 		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
@@ -149,6 +148,9 @@ func (c *simulation) crash(n *node, noticed bool) {
 	}
 	c.logf("node %d crashes (noticed: %v)", n.id, noticed)
 	c.countFollowing(n.server)
+	for device := range deviceCount {
+		c.notePromises(device)
+	}
 	n.server.kill()
 	n.server.vanished = !noticed && c.chance(0.5)
 	for _, wake := range n.server.callers {
@@ -186,7 +188,7 @@ func (s *server) observe() {
 }
 
 func (s *server) diskLatency() time.Duration {
-	return s.between(100*time.Microsecond, time.Millisecond) + s.node.diskDelay
+	return s.between(100*time.Microsecond, time.Millisecond) + s.node.diskDelay + max(s.cluster.stalledUntil-s.now, 0)
 }
 
 // steps is the replica.Scheduler of a server.

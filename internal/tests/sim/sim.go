@@ -53,6 +53,9 @@ type Report struct {
 	Locked int
 	// Verdicts counts those that were asked for.
 	Verdicts int
+	// Postponements counts the times that late writes gave way, KeptStamps the writes that then kept their stamps because
+	// restarts had lost that, and LostReads the reads that were refused for it.
+	Postponements, KeptStamps, LostReads int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -145,6 +148,9 @@ type simulation struct {
 	busy, faults int
 	// No fault starts while calm or windingDown is set, and no change to a range while healing is.
 	calm, windingDown, healing bool
+
+	// No disk finishes anything before stalledUntil.
+	stalledUntil time.Duration
 
 	weather weather
 	cuts    map[link]int
@@ -362,11 +368,22 @@ func (c *simulation) audit() {
 	})
 	if err := c.record.check(final); err != nil {
 		c.failf("%v", err)
-	} else if err := c.record.checkStamps(final); err != nil {
+	} else if err := c.record.checkStamps(final, c.isLost); err != nil {
 		c.failf("%v", err)
 	} else if err := c.record.checkCatalogs(); err != nil {
 		c.failf("%v", err)
 	}
+}
+
+// isLost reports whether the replicas that have a device's last write refuse a stamp as uncertain.
+func (c *simulation) isLost(device int, at topology.Stamp) bool {
+	var newest *replica.Local
+	for _, s := range c.servers() {
+		if local := s.host.Lookup(deviceKey(device)); local != nil && (newest == nil || local.Closed() > newest.Closed()) {
+			newest = local
+		}
+	}
+	return newest != nil && newest.IsUncertain(at)
 }
 
 func (c *simulation) readEverything(s *server) (*operation, error) {

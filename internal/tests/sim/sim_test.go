@@ -55,7 +55,8 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("%d seeds: %+v", *seeds, total)
 	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
-		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses, total.Verdicts) < int(*seeds)/4 {
+		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses, total.Verdicts,
+		total.Postponements) < int(*seeds)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
 }
@@ -75,6 +76,9 @@ func (r *Report) add(other Report) {
 	r.HubReads += other.HubReads
 	r.WrongGuesses += other.WrongGuesses
 	r.Verdicts += other.Verdicts
+	r.Postponements += other.Postponements
+	r.KeptStamps += other.KeptStamps
+	r.LostReads += other.LostReads
 	r.Fingerprint ^= other.Fingerprint
 }
 

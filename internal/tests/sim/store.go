@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -38,8 +39,10 @@ type storedRange struct {
 	span     keys.Span
 	contents contents
 	// Stamps below oldest have been forgotten, and last is the newest applied.
-	oldest, last topology.Stamp
-	retired      bool
+	oldest, last         topology.Stamp
+	retired, leftRemnant bool
+	// read is the highest stamp that a view has been opened at.
+	read topology.Stamp
 }
 
 func (s *store) disk() *disk { return cmp.Or(s.scratch, s.server.node.disk) }
@@ -59,6 +62,16 @@ func (r *storedRange) use() {
 	if r.retired {
 		r.store.server.failf("node %d uses range %d after giving it up", r.store.server.node.id, r.id)
 	}
+}
+
+// failUnlessRemnant spares a replica that is about to become a remnant. It may lack a write's postponement, and nobody reads it again.
+func (r *storedRange) failUnlessRemnant(format string, args ...any) {
+	c := r.store.server.cluster
+	c.after(0, func() {
+		if !r.leftRemnant {
+			c.failf(format, args...)
+		}
+	})
 }
 
 func (r *storedRange) retire() {
@@ -140,6 +153,7 @@ func (r *storedRange) archive(device, sensor, count int) {
 
 func (r *storedRange) Split(parts []statemachine.Part, done func(error)) (children []statemachine.Range) {
 	r.retire()
+	r.leftRemnant = parts[0].ID >= replica.FirstRemnantID
 	var saved []savedRange
 	for _, part := range parts {
 		child := r.store.add(part.ID, part.Span, &r.contents)

@@ -27,6 +27,7 @@ func openView(data statemachine.Range, read storage.Read) (serve.View, error) {
 	r := data.(*storedRange)
 	r.use()
 	r.store.server.views++
+	r.read = max(r.read, read.Stamp)
 	if !r.History().Complete() {
 		r.store.server.cluster.report.RecentOnlyReads++
 	}

@@ -121,8 +121,8 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 			_, err := r.AwaitTurn(ctx, 500_000, time.Minute)
 			return err
 		})
+		s.delayReaders(1, 2500*time.Millisecond)
 		for _, id := range voters {
-			s.node(id).diskDelay = 2500 * time.Millisecond
 			s.after(1300*time.Millisecond, func() {
 				s.node(id).diskDelay = 0
 				s.after(3*time.Second, s.isolate(s.node(id)))
@@ -179,8 +179,8 @@ func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
 					s.expect("a first write", func() error { return s.write(gateway, 1) })
 					s.clients.sleep(3 * time.Second)
 					s.fillDoor(gateway, run.ahead)
+					s.after(run.slowAt, func() { s.delayReaders(1, 2500*ms) })
 					for _, id := range voters {
-						s.after(run.slowAt, func() { s.node(id).diskDelay = 2500 * ms })
 						s.after(2100*ms, func() {
 							s.node(id).diskDelay = 0
 							s.after(4*time.Second, s.isolate(s.node(id)))

@@ -1,0 +1,215 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// openingWait is how long a new leader waits for a live voter whose memory could make up for a restart.
+const openingWait = time.Second
+
+// opening is a new leader's search for its predecessors' marks. It ends with an entry that logs them.
+type opening struct {
+	since    time.Duration
+	memories map[topology.ReplicaID]memory
+}
+
+// memory is what a voter knows of a range's marks.
+type memory struct {
+	held mark
+	// forgotten is at or above every mark that the voter took before it last started.
+	forgotten topology.Stamp
+	// commit is the last entry that it knows to be released.
+	commit uint64
+}
+
+// isOpen reports whether the leader has applied all that its predecessors left, and its opening.
+func (r *replica) isOpen() bool {
+	return r.state.opened == r.leading.term || r.id == topology.MetaRange
+}
+
+// beginOpening holds back the entries that an earlier leader's marks may have passed. The meta range is not read
+// by stamps, and must work without the clock.
+func (r *replica) beginOpening() {
+	if r.id == topology.MetaRange {
+		return
+	}
+	l := r.leading
+	boundary, _ := r.lastBoundary()
+	l.opening = &opening{since: r.host.now, memories: map[topology.ReplicaID]memory{}}
+	l.unreleased = []inFlight{{first: max(boundary, r.log.commit) + 1, last: math.MaxUint64, floor: never, pinned: never, proposedAt: r.host.now}}
+	r.askMemories()
+}
+
+// lastBoundary returns the last entry that no mark can have passed: one that is applied, a change or an opening.
+// It also returns the term of the last opening.
+func (r *replica) lastBoundary() (index, opened uint64) {
+	index, opened = r.state.index, r.state.opened
+	for _, entry := range r.log.entries[index-r.log.baseIndex:] {
+		if kindOf(entry) == commandOpen {
+			index, opened = entry.GetIndex(), entry.GetTerm()
+		} else if kindOf(entry).isChange() {
+			index = entry.GetIndex()
+		}
+	}
+	return index, opened
+}
+
+func (r *replica) askMemories() {
+	l := r.leading
+	r.activate()
+	for _, m := range r.state.members {
+		if _, answered := l.opening.memories[m.ID]; m.Role.Votes() && !answered {
+			r.tell(m.Node, message{kind: kindAskMemory, term: l.term})
+		}
+	}
+}
+
+// answerMemory waits until the asker's term is on disk, so that the voter takes no older mark afterwards.
+func (r *replica) answerMemory(m *message) {
+	h, node, term := r.host, m.node, m.term
+	forgotten, known := h.clock.forgottenUpTo()
+	if !known || r.log.term < term {
+		return
+	}
+	answer := func() {
+		if l := r.log; r.usable() {
+			payload := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.held.term), l.held.index), l.held.closed)
+			r.tell(node, message{kind: kindMemory, term: term, index: l.commit, number: uint64(forgotten), payload: payload})
+		}
+	}
+	if h.disk.synced >= r.log.termAtPosition {
+		answer()
+	} else {
+		h.disk.afterSync(answer)
+	}
+}
+
+func (r *replica) handleMemory(m *message) {
+	in := wire.NewReader(m.payload)
+	held := mark{in.Uint(), in.Uint(), topology.Stamp(in.Uint())}
+	// A voter that knows of a later leader is of no use to this one.
+	if l := r.leading; l != nil && l.opening != nil && l.term == m.term && in.Err() == nil && held.term <= l.term && m.index <= r.log.lastIndex() {
+		l.opening.memories[m.from] = memory{held, topology.Stamp(m.number), m.index}
+		r.markDirty()
+	}
+}
+
+// lowestForgotten returns the lowest stamp above which some majority has forgotten no mark, if one has answered.
+func (r *replica) lowestForgotten() (lowest topology.Stamp, found bool) {
+	memories := r.leading.opening.memories
+	for _, candidate := range memories {
+		if (!found || candidate.forgotten < lowest) && r.state.members.majority(func(m *member) bool {
+			known, answered := memories[m.ID]
+			return answered && known.forgotten <= candidate.forgotten
+		}) {
+			lowest, found = candidate.forgotten, true
+		}
+	}
+	return lowest, found
+}
+
+// planOpening returns the entry that the answers so far call for, or nil.
+func (r *replica) planOpening() *command {
+	forgotten, found := r.lowestForgotten()
+	if !found {
+		return nil
+	}
+	after, opened := r.lastBoundary()
+	var newest mark
+	for _, known := range r.leading.opening.memories {
+		if after = max(after, known.commit); known.held.term >= opened {
+			newest = newest.newer(known.held)
+		}
+	}
+	c := &command{kind: commandOpen, after: max(after, newest.index, r.log.commit), above: newest.closed, close: forgotten}
+	for index := c.after + 1; index <= r.log.lastIndex() && !r.host.stopped; index++ {
+		if entry := r.log.entryAt(index); kindOf(entry) == commandWrites {
+			if writes := r.mustDecode(entry).writes; len(writes) > 0 {
+				// These keep their stamps, since they may have been applied. But a forgotten mark may have passed them.
+				if floor := max(writes[0].floor, newest.closed, r.state.closed); floor < forgotten {
+					c.uncertain = Uncertain{{floor, forgotten}}
+				}
+				break
+			}
+		}
+	}
+	return c
+}
+
+// pursueOpening proposes the opening once enough voters have answered.
+func (r *replica) pursueOpening() {
+	h, l := r.host, r.leading
+	c := r.planOpening()
+	if c == nil {
+		return
+	}
+	uncertain, reached := len(c.uncertain) > 0, h.clock.Reached()
+	awaited := slices.ContainsFunc(r.state.members, func(m member) bool {
+		_, answered := l.opening.memories[m.ID]
+		return m.Role.Votes() && !answered && r.responsive(&m) && !l.follower(m.ID).absent
+	})
+	switch {
+	case (uncertain || c.close > reached) && awaited && h.now < l.opening.since+openingWait:
+	case uncertain && reached <= c.close:
+		// Nobody may learn of a write while a replica that is cut off can still answer a fresh read without it.
+		h.clock.Raise(c.close+1, 0)
+		h.clock.read()
+	case r.writes.proposeEntry(c, pendingEntry{}):
+		if uncertain {
+			h.logger.Warn("restarts have lost what a range had closed, so the snapshots of that moment cannot read it", "range", r.id)
+		}
+		l.opening, l.unreleased[0].last, l.unreleased[0].proposedAt = nil, l.proposed, h.now
+	}
+}
+
+// hostClock is the cluster clock, as the steps use it.
+type hostClock struct {
+	Clock
+	host    *Host
+	reading bool
+	// nextAt is the earliest that a read can find a new value.
+	nextAt time.Duration
+	// first is the first value that was read in this run, or 0.
+	first topology.Stamp
+}
+
+// read starts a read unless one is under way. The leaders that wait for the clock go on once it has succeeded.
+func (c *hostClock) read() {
+	if c.reading {
+		return
+	}
+	if c.host.now < c.nextAt {
+		c.host.wakeLeadersAt(c.nextAt)
+		return
+	}
+	c.reading, c.nextAt = true, c.host.now+clock.Tick
+	c.ReadFunc(func(read clock.Reading, err error) {
+		c.host.post(func() {
+			if c.reading = false; err != nil {
+				return
+			}
+			if c.first == 0 {
+				c.first = max(read.Stamp, 1)
+			}
+			c.host.wakeLeaders()
+		})
+	})
+}
+
+// forgottenUpTo returns a stamp at or above every mark that this node's replicas took in earlier runs, once that is known.
+func (c *hostClock) forgottenUpTo() (stamp topology.Stamp, known bool) {
+	switch {
+	case c.host.identity.epochIsNew:
+		return 0, true
+	case c.first == 0:
+		c.read()
+		return 0, false
+	}
+	return c.first + markReach, true
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// cutInStall stalls the disks, so that marks pass the writes in flight. It then cuts some nodes off with their memory, and
+// restarts some others, around the moment at which the disks return.
+func (c *simulation) cutInStall(*node) func() {
+	length := c.between(10*time.Millisecond, 150*time.Millisecond)
+	c.logf("all disks stall for %v", length)
+	c.stalledUntil = max(c.stalledUntil, c.now+length)
+	c.faults++
+	c.after(length+c.between(-2*time.Millisecond, 3*time.Millisecond), func() {
+		c.faults--
+		lost := pick(c.world, c.nodes...)
+		c.inflict(pick[fault](c.world, (*simulation).isolate, (*simulation).isolate, (*simulation).pauseNode, (*simulation).killNode), lost,
+			c.between(0, pick(c.world, 100*time.Millisecond, time.Second)))
+		for _, n := range c.nodes {
+			if n != lost && !n.retired && c.chance(0.4) {
+				c.inflict((*simulation).killNode, n, c.between(0, 30*time.Millisecond))
+			}
+		}
+	})
+	return func() {}
+}
+
+// TestStalls is the random run, with faults that aim at the writes which marks have passed.
+func TestStalls(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newSimulation(seed, nil)
+			if *narrate {
+				c.trace = os.Stdout
+			}
+			c.setup = drawSetup(c.world)
+			c.setup.faults = []fault{(*simulation).cutInStall, (*simulation).cutInStall, (*simulation).stallDisks, pick(c.world, allFaults()...)}
+			c.setup.readPause, c.setup.writePause = pick(c.world, 3*time.Millisecond, 15*time.Millisecond), 10*time.Millisecond
+			c.setup.faultPause, c.setup.length = 400*time.Millisecond, 3*time.Second
+			if err := c.play(c.torment); err != nil {
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run TestStalls -seeds 1 -seed %d -narrate", seed, err, seed)
+			}
+			t.Logf("%d postponements, %d kept stamps, %d lost reads", c.report.Postponements, c.report.KeptStamps, c.report.LostReads)
+		})
+	}
+}
+
+// The longest stall outlasts the keepers' ceilings.
+func TestReadersDoNotNoticeThatAllDisksStall(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second} {
+		for _, pause := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+			t.Run(fmt.Sprintf("for %v, with a read every %v", stall, pause), func(t *testing.T) {
+				stage(t, 6, func(s *scene) {
+					s.splitAt(4)
+					s.place(1, 1, 2, 3)
+					s.place(4, 4, 5, 6)
+					s.keepDoing(2*time.Millisecond, func() {
+						if err := s.write(s.anyServer().node.id, 3, 4); err != nil && stall <= time.Second {
+							s.failf("a write failed: %v", err)
+						}
+					})
+					s.keepDoing(2*time.Millisecond, func() { _ = s.transact(s.anyServer(), 3) })
+					reads := s.startLoad(pause, func() error {
+						_, err := s.query(s.anyServer().node.id, 3, 4)
+						return err
+					})
+					for range 3 {
+						s.clients.sleep(time.Second)
+						s.stalledUntil = s.now + stall
+						s.clients.sleep(stall)
+					}
+					s.clients.sleep(time.Second)
+					if slowest := s.stop(reads, 1); slowest > 15*time.Millisecond {
+						t.Errorf("a read took %v", slowest)
+					}
+				})
+			})
+		}
+	}
+}
+
+// loseInStall reads device 1 while a mark has passed a write of it, and loses some of its voters 1, 2 and 3 as the
+// disks return. It reads a snapshot from before that, and the one from the stall, again afterwards.
+func (s *scene) loseInStall(after time.Duration, lose func() (restore func())) (older, during error) {
+	const gateway = 4
+	s.place(1, 1, 2, 3)
+	server := s.node(gateway).server
+	reader := func() func() error {
+		op, snapshot, err := s.takeSnapshot(server)
+		if err != nil {
+			s.failf("%v", err)
+		}
+		read := func() error {
+			_, err := s.read(server, op, &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}}, question{page: deviceCount})
+			return err
+		}
+		s.expect("a read", read)
+		return read
+	}
+	s.expect("a first write", func() error { return s.write(gateway, 1) })
+	s.clients.sleep(100 * time.Millisecond)
+	readOlder := reader()
+	s.stalledUntil = s.now + 100*time.Millisecond
+	s.clients.Go(func() { _ = s.write(gateway, 1) })
+	s.clients.sleep(50 * time.Millisecond)
+	readDuring := reader()
+	s.clients.sleep(s.stalledUntil + after - s.now)
+	restore := lose()
+	for s.write(gateway, 1) != nil {
+		s.clients.sleep(100 * time.Millisecond)
+	}
+	restore()
+	s.clients.sleep(2 * time.Second)
+	return readOlder(), readDuring()
+}
+
+func TestSnapshotsKeepTheirAnswersOrFailWhicheverVotersLosePower(t *testing.T) {
+	lost := 0
+	for subset := range 8 {
+		for _, cutOff := range []topology.NodeID{0, 1, 2} {
+			for after := time.Duration(0); after < 2*time.Millisecond; after += 400 * time.Microsecond {
+				stage(t, 7, func(s *scene) {
+					struck := slices.DeleteFunc(slices.Clone(s.nodes[:3]), func(n *node) bool { return subset>>(n.id-1)&1 == 0 })
+					older, during := s.loseInStall(after, func() func() {
+						for _, n := range struck {
+							s.crash(n, false)
+							s.after(20*time.Millisecond, func() { s.restart(n) })
+						}
+						if cutOff == 0 {
+							return func() {}
+						}
+						return s.isolate(s.node(cutOff))
+					})
+					faults := len(struck) + min(int(cutOff), 1)
+					if backend.IsSnapshotLost(during) && faults > 1 {
+						during, lost = nil, lost+1
+					}
+					if older != nil || during != nil {
+						t.Errorf("nodes %03b restart and %d is cut off after %v: the reads gave %v and %v", subset, cutOff, after, older, during)
+					}
+				}, func(s *setup) { s.keepers = 5 })
+			}
+		}
+	}
+	if lost == 0 {
+		t.Error("no snapshot was lost, so the test missed its moment")
+	}
+}
