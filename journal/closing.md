@@ -35,25 +35,25 @@ A *boundary* is a change to the range, or a new leader's opening.
 | --- | --- | --- |
 | 1 | **Stamp.** A write gets `max(floor + 1, last, closed + 1)`, where `closed` is raised only by the log, postponements included. The leader raises each floor to the highest stamp that it has marked | A write lands under a mark |
 | 2 | **Release.** A committed entry is applied only once the leader has released it. It does so if none of its marks has passed the entry's stamp, or once a postponement above all those marks is committed. A mark's index is the last released entry | A write that readers have passed is applied under them |
-| 3 | **Whole steps.** The commit index that a leader sends or saves is at most what it has released, and never lies between a postponement and its index. Those entries are applied in one job. So every commit index, applied index, checkpoint and snapshot is a point that no later entry reaches back over | A lagging replica applies a write before it has the postponement |
-| 4 | **Majority.** A mark counts once a majority of voters hold it in memory. A voter takes marks only from the leader of its current term. A replica or follower answers at `T` once it has applied the index of a counting mark with `closed >= T` | A deposed leader goes on closing |
+| 3 | **Whole steps.** The commit index that a leader saves, or puts in any one message, is at most what it has released, and never lies between a postponement or an opening and its index. Those entries are applied in one job. A deposed leader forgets what it had committed and not released. So every commit index, applied index, checkpoint and snapshot is a point that no later entry reaches back over | A lagging replica applies a write before it has the postponement |
+| 4 | **Majority.** A mark counts once a majority of voters hold it in memory. A voter takes marks only from the leader of its current term, and only if it may follow that leader after a restart. The leader says whether the two of them are a majority. A replica or follower answers at `T` once it has applied the index of a counting mark with `closed >= T` | A deposed leader goes on closing |
 | 5 | **Opening.** A new leader first asks a majority for their newest marks. They answer once its term is on their disks. Its first command, the *opening*, logs the newest as a postponement. Until that is committed it marks nothing, proposes nothing else, and releases only up to the last boundary | The new leader applies a write that readers have passed, or stamps under a mark |
 | 6 | **Old marks.** An opening ignores marks from before the last opening in its log | A mark that never counted moves a write that the leader in between has released |
 | 7 | **Bound.** A mark is at most 500 ticks above a value that its leader has read from the clock | Rule 8 has nothing to stand on |
 | 8 | **Restart.** A node that has restarted reads the clock, and answers rule 5 with that value plus 500: it may have forgotten marks up to there. The opening closes up to the lowest such bound that a majority are within | A write is stamped under a forgotten mark |
-| 9 | **Push.** Before that opening is proposed, the clock is pushed to its bound | A write that was passed is acknowledged while a cut-off replica can still answer without it |
-| 10 | **Uncertain stamps.** If unreleased writes lie under that bound, they keep their stamps, since they may have been applied. The opening then makes the stamps from the first of them to the bound unreadable in this range (`72000`). Pieces inherit those, and a merge takes both sides' | A snapshot changes its answer |
+| 9 | **Push.** If rule 10 applies, the clock is pushed past the bound before the opening is proposed | A write that was passed is acknowledged while a cut-off replica can still answer without it |
+| 10 | **Uncertain stamps.** If unreleased writes lie under that bound, they keep their stamps, since they may have been applied. The opening then makes the stamps from the first of them to the bound unreadable in this range (`72000`). Pieces inherit those, and a merge takes both sides'. The last eight runs are kept apart. Such a write is answered as unknown, so that a repeat gets a stamp that is sure | A snapshot changes its answer |
 | 11 | **No write under a reader.** A replica or follower that has shown a stamp as closed, and is then to apply a write at or below it, drops its data and takes a snapshot | Storage's caches and open views assume that a closed stamp never changes |
 | 12 | **Log before going on.** Once a mark has passed a write, the leader's next entry is the postponement | A command that was worked out from a read without that write outlives the mark |
 | 13 | **No command from an uncertain read.** A command that compares stamps with its snapshot (`Seen`, `Checked`) is refused if that is uncertain | It takes the write that it missed for one that it saw |
-| 14 | **Pinned commands.** Only kinds that are known to be safe give way: readings, and row commands other than a `Decide` that makes a record ready. No mark passes any other | A ready record's stamp leaves its range: the commit could lie under a read that found no record |
-| 15 | **Changes.** A change to the range is preceded by an entry that logs the leader's marks, and no mark is made until it is applied, nor while the range is frozen. So marks never cross a split, a merge or a change of voters | A piece, a merged range or a new majority does not know a mark |
+| 14 | **Pinned commands.** Only kinds that are known to be safe give way: readings, and row commands other than a `Decide` that makes a record ready or committed. No mark passes any other | A ready record's stamp leaves its range: the commit could lie under a read that found no record |
+| 15 | **Changes.** A change to the range is preceded by an entry that logs the leader's marks, and no mark is made until it is applied, nor while the range is frozen, where an opening changes no stamp. So marks never cross a split, a merge or a change of voters | A piece, a merged range or a new majority does not know a mark |
 
 Three more rules only save time.
 
 | | Rule |
 | --- | --- |
-| 16 | A write is stamped far enough ahead for a usual commit, and is passed only when it is several milliseconds late and a reader needs that. Each further postponement doubles the allowance, so writes get through on any disk |
+| 16 | A write is stamped far enough ahead for a usual commit, and is passed only when readers need that, at first in small steps. Each further postponement is given two to four times as long, so writes get through on any disk |
 | 17 | Pinned commands, changes and hand-overs do not start while a majority's disks are stalled. So only one that is in flight as a stall begins can hold up readers |
 | 18 | Keepers' ceilings are multiples of 500 ticks, and a read that hears more than a majority takes the lowest value that can still cover every earlier read. When all disks stall for over a second, the clock stands still, readers go on at that stamp, and writers wait |
 
@@ -76,8 +76,8 @@ No timer or wall clock takes part in any of these.
 | All disks stall | Writes in flight are passed, and marks go on. When the disks return, one more entry postpones them. Past the keepers' ceilings, rule 18 applies |
 | A failover | The survivors remember, so nothing is uncertain, and open snapshots keep their answers. Writes wait for the election, one round of messages and one sync. They wait for no ceiling |
 | One restart during a partition | A holds a mark with B and is cut off, B restarts, and B and C elect. If writes were in flight, rule 10 refuses the stamps from those until 500 ticks after B's start. When A returns, rule 11 rebuilds it if it had passed one of them |
-| A leader restarts at once | The opening waits briefly for the third voter, so two that remember make a majority |
-| A power cut of all nodes | As one restart during a partition. A statement that has shown nothing yet starts again at a newer stamp |
+| A leader restarts at once | The opening waits up to 1 s for a third voter that is up, so two that remember make a majority |
+| A power cut of all nodes | As one restart during a partition. A query that has shown nothing yet starts again at a newer stamp, also as the first of its transaction |
 | Open snapshots and backups | They keep their answers, unless their stamp is uncertain, and then fail with `72000`. Older ones are not affected |
 | Old disks | A replica on a disk that forgot neither votes nor takes marks. One that was rolled back unnoticed has restarted, and its bound comes from the clock, not from its disk |
 | Splits, merges, moves | Rule 15. A piece's first leader opens as any other |
@@ -87,3 +87,46 @@ No timer or wall clock takes part in any of these.
 | The anchor, and the second round of `secure.go` | Both stay as they are. They delay only the answer to a write, since readers wait for no sync |
 | Large clusters | Only writes are synced. With three voters, a follower knows that it and the leader are a majority, so a mark is one message each way, in frames that the nodes exchange anyway |
 | The meta range | It is not read by stamps and makes no marks, so it needs no opening and no clock |
+
+## Attacks
+
+The rules were attacked on paper before they were built, and the code again afterwards. The core held.
+
+| Attack | Answer |
+| --- | --- |
+| A lagging copy gets a write before it learns that the stamp is uncertain | An opening is a whole step too (3), and followers get the uncertain stamps with the step's first entry |
+| A voter whose machine was rolled back has forgotten its *term*, and gives a deposed leader its majority | Marks pass the same check as appends (4) |
+| A deposed leader's Raft has committed more than it released. Followers cut a commit index down to their own log | Both are in rule 3 |
+| An opening in a frozen range makes the merged replicas differ | It changes nothing there (15) |
+| A snapshot or a rebuild loses marks with no restart | They are kept with the replica's log, which outlives both |
+| A passed `Resolve` keeps its stamp, and `Release` takes that for its floor | Its answer is "unknown" (10). Any new commit reads the clock, which rule 9 has pushed |
+| A `Decide` that commits gives its stamp to intents that a split has moved away | It is pinned (14). This was a real hole in the first code |
+| Uncertain stamps are pruned, and a `Seen` of an hour ago passes | They are never pruned, only joined |
+| An estimate, a guess or a write's own stamp is no value that was read | Rule 7 uses only a finished read. A mark beyond it waits for one |
+| A follower judges the majority by stale members | The leader judges (4) |
+| Rule 11 costs a voter | It keeps its log, history and votes, and the majority that answered the opening is never affected |
+| A recovery applies a tail whose marks are lost | It stamps that above all that the survivor has shown |
+| An idle range's last write seems unreleased, which makes old snapshots uncertain | Commits are logged after a tick, and the opening takes the highest that any voter knows |
+| The push is repeated for each node of a power cut | It is made only where writes were in flight. It can still add up to 500 ticks for each node that starts later than another's push |
+| One fault makes stamps uncertain | Not while two voters remember. A test tries every subset of voters, with and without a partition |
+| A machine is restored with its memory, and has synced nothing since | It forgets marks unnoticed. That matters only if the leader is lost within one lead of the restore. Not covered |
+| Rule 18's median hides no forgetful keeper | Nor did the usual round, which asks a bare majority |
+
+## What building it found
+
+- I expected the rules to fail first. But the first 3,000 seeds found only that a *remnant* applies the tail of its log without postponements that it never got. Only a recovery reads a remnant, and archived blocks hold no stamps, so the simulation now excuses exactly that.
+- One member that declined each snapshot kept another from ever being offered one, because the pause between offers was kept for the range. Marks made that certain, where it had been rare. It is now kept for each node.
+- Disks that all slowed down together cost ranges their leaders: each node's measure of itself ran ahead of its peers' reports. An election needs syncs, so readers then waited after all.
+- Under real faults, the independent check found no wrong answer, but too many `72000`s. Joining runs that were within 30 s killed the snapshots between them. A `REPEATABLE READ` that began during the outage died in its first query, and now starts again.
+- Batching's flag was never encoded, so the followers of a batched range had always answered at once. Batching is gone: it saved the syncs of closing, and there are none.
+
+## Tests that changed
+
+| Test | Change |
+| --- | --- |
+| The checks that a snapshot shows exactly its writes, in `sim` and `replica` | A write may be missed by *all* reads up to some stamp, if the range now refuses them. The check for cycles is unchanged. New: no replica applies a write at or below a stamp that it has been read at |
+| `sim`: two tests of queued backlogs, and one of the directory, that slowed a range's readers by its disks | A pinned command is now in flight as the disks slow. Their limits are the same |
+| `replica`: three tests that closed 10 to 100 s ahead of the clock | The hosts' clock leaps, and the clients' floors stay behind |
+| `replica`: `TestLeadershipLeavesASlowNode`, `TestASlowDiskDoesNotKeepARangeFrozen` | They also write, since reads no longer touch a disk |
+| `replica`: `TestTheLeadFollowsWhatReadersNeedUpToItsLimit`, `TestAFloodOfWritesWaitsOutsideTheLog` | The lead must grow by one delay, not three. The flood's writes yield, as readings do |
+| `TestBatching`, `replica/batching_test.go`, `TestNodesThatHaveGoneDoNotMakeAClusterLarge` | Gone with batching |

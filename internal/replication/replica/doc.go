@@ -16,13 +16,15 @@
 //	                members that are catching up
 //
 // A replica is one range's Raft group and data. Its elector campaigns, its proposer makes
-// entries of writes, and its closer gets stamps closed for readers.
+// entries of writes, and its closer gets stamps closed for readers. Its leader does that with marks
+// (marks.go), postpones the writes that those pass (release.go), and first takes over its predecessors' (opening.go).
+// journal/closing.md has the rules.
 //
 // # Invariants
 //
-//   - A write is stamped max(floor+1, last, closed+1) when its entry is applied, and
-//     only an applied entry raises closed. So a replica with closed >= T holds every
-//     write to its span that will ever be stamped at or below T.
+//   - A write is stamped max(floor+1, last, closed+1), from the committed log alone. A replica that
+//     has closed T, by its log or by a mark, holds every write to its span that any replica will show at T.
+//   - No replica applies a write at or below a stamp that it has closed.
 //   - No vote or acknowledgement leaves a node before the log has synced it.
 //   - A replica that lacks history helps to commit nothing. So the newest committed
 //     entry is always on a majority that holds everything, and whoever else needs a

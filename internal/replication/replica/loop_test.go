@@ -84,10 +84,6 @@ func newLiveCluster(t testing.TB, nodes int, adjust ...func(*Config)) *liveClust
 
 func (c *liveCluster) host(id topology.NodeID) *Host { return c.hosts[id-1].Load() }
 
-func (c *liveCluster) clock() topology.Stamp {
-	return c.keepers.Reached()
-}
-
 // atLeader tries an operation on every node until one accepts it.
 func (c *liveCluster) atLeader(operation func(*Host) error) {
 	c.t.Helper()
