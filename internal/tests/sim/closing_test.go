@@ -115,7 +115,7 @@ func (s *scene) loseInStall(after time.Duration, lose func() (restore func())) (
 	readDuring := reader()
 	s.clients.sleep(s.stalledUntil + after - s.now)
 	restore := lose()
-	for s.write(gateway, 1) != nil {
+	for s.write(gateway, 2) != nil {
 		s.clients.sleep(100 * time.Millisecond)
 	}
 	restore()
