@@ -112,6 +112,20 @@ const (
 
 var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 
+func roleOf(key []byte) tagRole {
+	switch string(key) {
+	case "plant":
+		return plantTag
+	case "line":
+		return lineTag
+	case "device":
+		return deviceTag
+	case "sensor":
+		return sensorTag
+	}
+	return otherTag
+}
+
 // Decode decodes body. The batch is valid until the next call.
 func (d *Decoder) Decode(body []byte, rules Rules) *Batch {
 	d.begin(len(body), rules)
@@ -243,12 +257,9 @@ func (d *Decoder) decodeTags() error {
 		if len(d.tags) == maxTags {
 			return fmt.Errorf("the line has over %d tags", maxTags)
 		}
-		role := plantTag
-		if d.rules.Tags != nil {
-			role = sensorTag
-		}
-		for role < otherTag && roleKeys[role] != string(key) {
-			role++
+		role := roleOf(key)
+		if d.rules.Tags != nil && role != sensorTag {
+			role = otherTag
 		}
 		d.tags = append(d.tags, tag{key, value, role})
 	}

@@ -2,8 +2,10 @@ package lineproto
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -205,13 +207,29 @@ func TestWholeEntriesNeverEndInAString(t *testing.T) {
 
 func BenchmarkDecode(b *testing.B) {
 	var body []byte
-	for i := range 260 {
-		body = fmt.Appendf(body, "readings,plant=p01,line=l3,device=d%04d,sensor=vibration value=%.3f 1767607200123000000\n", i, float64(i)/7)
+	// It is too long for a processor to learn its branches.
+	const lines = 20_000
+	random, sensors := rand.New(rand.NewPCG(1, 2)), []string{"vibration", "temperature", "rpm", "current", "pressure", "running"}
+	for i := range lines {
+		body = fmt.Appendf(body, "readings,plant=p01,line=l3,device=d%04d,sensor=%s value=%.*f %d\n",
+			i*3/4%10_000, sensors[random.IntN(len(sensors))], random.IntN(4), random.ExpFloat64()*50, 1767607200_000_000_000+random.Int64N(1000)*1e6)
 	}
 	decoder, tables := new(Decoder), testCatalog()
 	b.ReportAllocs()
 	for b.Loop() {
 		decoder.Decode(body, Rules{Tables: tables, Precision: 1, Now: testNow})
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/260, "ns/line")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/lines, "ns/line")
+}
+
+func FuzzDigits(f *testing.F) {
+	for _, text := range []string{"1767607200123456789", "9223372036854775808", "00000000", "1234567/", "123456:8", "12345678\xff", "\xb0\xb0\xb0\xb0\xb0\xb0\xb0\xb0", "99999999999999999999"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		want, err := strconv.ParseUint(text, 10, 63)
+		if got := digitsOf([]byte(text)); got > 0 && (err != nil || got != int64(want)) || got < 0 && err == nil && len(text) <= 19 {
+			t.Errorf("%q gave %d", text, got)
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package lineproto
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -82,14 +83,24 @@ func (t *timestamps) parse(text []byte) (micros int64, _ error) {
 // digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other
 // text, or a number that is too large, it returns one below zero.
 func digitsOf(text []byte) (number int64) {
+	if len(text) > 19 {
+		return -1
+	}
+	for ; len(text) >= 8; text = text[8:] {
+		word := binary.LittleEndian.Uint64(text) ^ ones*'0'
+		if (word|(word+ones*(0x7F-9)))&highBits != 0 {
+			return -1
+		}
+		// Neighbouring digits join in pairs, the pairs in fours, and those in one number.
+		word = (word*10 + word>>8) & 0x00FF00FF00FF00FF
+		word = (word*100 + word>>16) & 0x0000FFFF0000FFFF
+		number = number*1e8 + int64(uint32(word*10000+word>>32))
+	}
 	for _, c := range text {
 		if c-'0' > 9 {
 			return -1
 		}
 		number = number*10 + int64(c-'0')
-	}
-	if len(text) > 19 {
-		return -1
 	}
 	return number
 }

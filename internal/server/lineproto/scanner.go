@@ -90,9 +90,26 @@ var stopsName = func() (stops [256]bool) {
 
 const measurementSeparators, tagSeparators = ", ", ", ="
 
+// Each byte of a word is tested at once. A borrow can set only bits above the first that is rightly set.
+const ones, highBits = 0x0101010101010101, 0x8080808080808080
+
+func below(word uint64, c byte) uint64 { return (word - ones*uint64(c)) &^ word & highBits }
+func equal(word uint64, c byte) uint64 { return below(word^ones*uint64(c), 1) }
+
 // name returns the text up to a line break, or to one of the separators that no backslash escapes.
 func (s *scanner) name(separators string) []byte {
 	rest, length, plain := s.text[s.at:], 0, true
+	for ; length+8 <= len(rest); length += 8 {
+		word := binary.LittleEndian.Uint64(rest[length:])
+		if stops := below(word, ','+1) | equal(word, '=') | equal(word, '\\') | word&highBits; stops != 0 {
+			length += bits.TrailingZeros64(stops) / 8
+			if c := rest[length]; c == ',' || c == ' ' || c == '=' && len(separators) == len(tagSeparators) {
+				s.at, s.ended = s.at+length+1, c
+				return rest[:length]
+			}
+			break
+		}
+	}
 	for ; length < len(rest); length++ {
 		c := rest[length]
 		if !stopsName[c] {
@@ -218,13 +235,17 @@ func (s *scanner) field() (key, value []byte, err error) {
 
 // word returns the text up to a comma, a blank or a line break.
 func (s *scanner) word() []byte {
-	rest := s.text[s.at:]
-	for i, c := range rest {
-		if c <= ' ' || c == ',' {
-			return s.take(i)
+	rest, length := s.text[s.at:], 0
+	for ; length+8 <= len(rest); length += 8 {
+		word := binary.LittleEndian.Uint64(rest[length:])
+		if stops := below(word, ' '+1) | equal(word, ','); stops != 0 {
+			return s.take(length + bits.TrailingZeros64(stops)/8)
 		}
 	}
-	return s.take(len(rest))
+	for length < len(rest) && rest[length] > ' ' && rest[length] != ',' {
+		length++
+	}
+	return s.take(length)
 }
 
 // timestamp returns one that is empty if the entry has none, and moves past the entry's end.
