@@ -59,12 +59,17 @@ func (s scale) measure(sorted []backend.Reading) (length, size int) {
 
 // fitsOneChunk reports whether the readings would make one chunk on either scale, even if they were of one device.
 func fitsOneChunk(readings []backend.Reading) bool {
+	return len(readings) <= backend.AtomicReadings && weighsUnder(readings, chunkBytes)
+}
+
+// weighsUnder reports whether the readings weigh less than a limit on either scale, in any order.
+func weighsUnder(readings []backend.Reading, limit int) bool {
 	size := 0
-	for i := 0; i < len(readings) && size < chunkBytes; i++ {
+	for i := 0; i < len(readings) && size < limit; i++ {
 		text, _ := readings[i].Text()
 		size += readingBytes + 2*len(readings[i].Device) + len(readings[i].Sensor) + len(text)
 	}
-	return len(readings) <= backend.AtomicReadings && size < chunkBytes
+	return size < limit
 }
 
 // deviceLength returns how many of some sorted readings are of the first one's device.

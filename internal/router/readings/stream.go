@@ -137,7 +137,8 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
-	if !fitsOneChunk(readings) {
+	small := weighsUnder(readings, commandBytes)
+	if !small && !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
 		if readings, err = s.saveLongDevices(ctx, snapshot.Stamp, readings); err != nil {
 			return nil, err
@@ -146,8 +147,10 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for hold := s.window(snapshot.Catalog); len(readings) > 0; hold = 0 {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}}
-		wave.readings, readings = asSaved.firstChunks(readings)
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}, small: small}
+		if wave.readings, readings = readings, nil; !small {
+			wave.readings, readings = asSaved.firstChunks(wave.readings)
+		}
 		job := s.job(&wave, snapshot.Stamp)
 		job.Hold = hold
 		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
@@ -248,6 +251,8 @@ type appends struct {
 	terms    command.Terms
 	scale    scale
 	readings []backend.Reading
+	// small says that all of them would fit one command, so that none need be weighed.
+	small bool
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
@@ -274,6 +279,9 @@ func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) 
 // leading returns the readings of one command, from the start of a span.
 func (a *appends) leading(within keys.Span) []backend.Reading {
 	rest := readingsFrom(a.readings, within.Start)
+	if a.small {
+		return rest[:len(rest)-len(readingsFrom(rest, within.End))]
+	}
 	count := 0
 	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
 		length, size := a.scale.measure(rest[count:])
