@@ -56,7 +56,7 @@ func (x *execution) audit(err error) {
 	}
 	// Anyone can be denied, or change their own password, as often as they like.
 	if denied || !x.role.Writes() {
-		x.config().Audit.Attempt(x.ctx, entry)
+		x.config().Audit.Attempt(entry)
 		return
 	}
 	s.transaction.audited = s.transaction.audited || err == nil && s.transaction.HasWork()

@@ -153,7 +153,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 }
 
 func (a *api) audit(r *http.Request, action audit.Action, name string) {
-	a.Audit.Attempt(r.Context(), audit.Entry{Action: action, Name: name, Client: r.RemoteAddr, Text: r.Pattern})
+	a.Audit.Attempt(audit.Entry{Action: action, Name: name, Client: r.RemoteAddr, Text: r.Pattern, EachRequest: action == audit.Login})
 }
 
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old

@@ -138,7 +138,7 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, bool, error) {
 }
 
 func (c *connection) audit(action audit.Action, user string) {
-	c.server.config.Audit.Attempt(c.statement, audit.Entry{Action: action, Name: user, Client: c.raw.RemoteAddr().String(), Text: "SQL"})
+	c.server.config.Audit.Attempt(audit.Entry{Action: action, Name: user, Client: c.raw.RemoteAddr().String(), Text: "SQL"})
 }
 
 // converse runs SCRAM up to its last message, which it returns if the client has proved its password.

@@ -43,23 +43,31 @@ const (
 	recordWait = 250 * time.Millisecond
 	// In each period, a node keeps maxRepeats attempts of one kind from one name and host, and maxAttempts in all of each action.
 	period                  = time.Hour
-	maxRepeats, maxAttempts = 10, 5000
+	maxRepeats, maxAttempts = 10, 1000
+	// attemptGap is the least time between two batches of attempts, so that a fleet which connects does not flood the meta range.
+	attemptGap = 2 * time.Second
 )
 
 // Log is one node's way to the audit log.
 type Log struct {
 	// Record adds events to the cluster's logs. It goes on trying after its context has ended.
 	Record func(ctx context.Context, events ...backend.Event)
+	// Now returns cluster time in Unix microseconds, or 0 if the node has none yet.
+	Now func() int64
 
 	mu      sync.Mutex
 	since   time.Time
 	repeats map[attempt]int
 	totals  map[Action]int
+	// pending waits for the next batch, which leaves attemptGap after sent.
+	pending []backend.Event
+	sent    time.Time
 }
 
 type attempt struct {
-	action     Action
-	name, host string
+	action      Action
+	name, host  string
+	eachRequest bool
 }
 
 // Entry is what someone did. Its text has no password.
@@ -67,6 +75,8 @@ type Entry struct {
 	Action             Action
 	Name, Client, Text string
 	Err                error
+	// EachRequest marks a login that its protocol repeats with every request. One in a period is enough.
+	EachRequest bool
 }
 
 // Change keeps an entry. Unless the change failed, it waits a little for that, so that what is acknowledged is in the log.
@@ -76,42 +86,56 @@ func (l *Log) Change(ctx context.Context, e Entry) {
 		wait = 0
 	}
 	if l != nil {
-		l.record(context.WithoutCancel(ctx), wait, backend.AuditedChanges, e)
+		l.record(context.WithoutCancel(ctx), wait, l.event(backend.AuditedChanges, e))
 	}
 }
 
 // Attempt keeps a login or a denial in the background, unless the node has lately had many like it.
-func (l *Log) Attempt(ctx context.Context, e Entry) {
-	if l != nil && l.admit(e) {
-		l.record(ctx, 0, backend.AuditedAttempts, e)
+func (l *Log) Attempt(e Entry) {
+	if l == nil {
+		return
 	}
-}
-
-func (l *Log) admit(e Entry) bool {
 	host, _, _ := net.SplitHostPort(e.Client)
-	key := attempt{e.Action, e.Name[:min(len(e.Name), maxNameBytes)], host}
+	key := attempt{e.Action, e.Name[:min(len(e.Name), maxNameBytes)], host, e.EachRequest}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now := time.Now(); now.Sub(l.since) >= period {
 		l.since, l.repeats, l.totals = now, map[attempt]int{}, map[Action]int{}
 	}
-	if l.repeats[key] == maxRepeats || l.totals[e.Action] == maxAttempts {
-		return false
+	if repeats := l.repeats[key]; repeats == maxRepeats || repeats > 0 && e.EachRequest || l.totals[e.Action] == maxAttempts {
+		return
 	}
 	key.name = strings.Clone(key.name)
 	l.repeats[key]++
 	l.totals[e.Action]++
-	return true
+	if l.pending = append(l.pending, l.event(backend.AuditedAttempts, e)); len(l.pending) == 1 {
+		time.AfterFunc(attemptGap-min(time.Since(l.sent), attemptGap), l.sendPending)
+	}
 }
 
-func (l *Log) record(ctx context.Context, wait time.Duration, log backend.Log, e Entry) {
+func (l *Log) sendPending() {
+	l.mu.Lock()
+	batch := l.pending
+	l.pending, l.sent = nil, time.Now()
+	l.mu.Unlock()
+	l.record(context.Background(), 0, batch...)
+}
+
+func (l *Log) event(log backend.Log, e Entry) backend.Event {
 	event := backend.Event{Log: log, Kind: string(e.Action), User: clip(e.Name, maxNameBytes), Client: e.Client, Text: clip(e.Text, maxTextBytes)}
 	if e.Err != nil {
 		event.Reason = sqlstate.From(e.Err).Code
 	}
+	if now := l.Now(); now != 0 {
+		event.At = time.UnixMicro(now).UTC()
+	}
+	return event
+}
+
+func (l *Log) record(ctx context.Context, wait time.Duration, events ...backend.Event) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	l.Record(ctx, event)
+	l.Record(ctx, events...)
 }
 
 // clip returns a copy of a client's text that is short, and that SQL can hold.
