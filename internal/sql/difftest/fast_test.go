@@ -47,7 +47,8 @@ func fastQuery(r *rand.Rand) query {
 	figure := func() string {
 		filter := pick(r, []string{"", "", " FILTER (WHERE " + test() + ")"})
 		return pick(r, []string{"count(*)", "count(" + number() + ")", "sum(" + number() + ")", "avg(" + number() + ")", "min(" + number() + ")", "max(" + number() + ")",
-			"var_pop(" + number() + ")", "count(DISTINCT " + number() + ")", "sum((" + test() + ")::int)", "max(ts)", "covar_pop(" + number() + ", " + seconds + ")",
+			"var_pop(" + number() + ")", "count(DISTINCT " + number() + ")", "sum((" + test() + ")::int)", "max(ts)", "sum(" + seconds + ")",
+			"covar_pop(" + number() + ", " + seconds + ")",
 			"regr_slope(value, (" + seconds + ") / 60)", "percentile_disc(0.9) WITHIN GROUP (ORDER BY " + number() + " DESC)",
 			"percentile_cont(0.37) WITHIN GROUP (ORDER BY least(value, 99) + 0)", "percentile_disc(ARRAY[0.9, 0.1, 0.5, 0.5]) WITHIN GROUP (ORDER BY value)"}) + filter
 	}

@@ -26,6 +26,7 @@ type grouper struct {
 }
 
 func (b builder) aggregate(n *plan.Aggregate) operator {
+	n = sharingCommon(n)
 	input, keys := b.operator(n.Input), exprsOf(n.Groups)
 	g := &grouper{x: b.x, outputs: newOutputs(n.Output()), input: input, keys: b.operands(keys, input), groups: tableFor(keys), heads: vectorsFor(keys)}
 	for i := range keys {

@@ -42,9 +42,7 @@ func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall
 		spec.Descending = c.Order[0].Descending
 		c.Args, c.Order = append([]plan.Expr{c.Order[0].Expr}, c.Args...), nil
 	}
-	if c.Origin == 0 && c.Func.AddsFloats(c.Result.Type) {
-		c.Args = plan.Map(c.Args, dividingAsFloats)
-	}
+	c.Args = quickArgs(c)
 	spec.Args = plan.Map(c.Args, plan.Expr.ResultType)
 	call := &aggregateCall{x: b.x, state: aggregate.New(spec), args: b.operands(c.Args, from), order: b.sortKeys(c.Order, from)}
 	if c.Filter != nil {

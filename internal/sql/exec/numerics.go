@@ -47,8 +47,15 @@ func epochDifference(later, earlier *plan.Call) *plan.Call {
 	return resolved(builtin.SecondsBetweenName, later.Args[1], earlier.Args[1])
 }
 
-// dividingAsFloats is for what is added up as floats, whose last digits may differ anyway. It divides an epoch by a
-// constant after it has become a float.
+// quickArgs returns arguments that give a call the same result, but for digits that can differ anyway.
+func quickArgs(c plan.AggregateCall) []plan.Expr {
+	if c.Origin == 0 && c.Func.AddsFloats(c.Result.Type) {
+		return plan.Map(c.Args, dividingAsFloats)
+	}
+	return c.Args
+}
+
+// dividingAsFloats divides an epoch by a constant after it has become a float.
 func dividingAsFloats(e plan.Expr) plan.Expr {
 	const largest = 1e12
 	quotient, ok := isCall(numericIn(e), "/")

@@ -120,6 +120,25 @@ type exactTotal struct {
 
 func (t *exactTotal) value() (types.Decimal, error) { return t.rest.Add(types.NewDecimal(t.whole, 0)) }
 
+// addSmall adds numerics if they have one scale, and all sums have few digits.
+func (t *exactTotal) addSmall(values []types.Value) (done bool) {
+	sum, scale := int64(0), values[0].Numeric().Scale()
+	for i := range values {
+		d := values[i].Numeric()
+		coefficient, small := d.Small()
+		next, ok := types.AddInts(sum, coefficient)
+		if sum = next; !small || !ok || d.Scale() != scale {
+			return false
+		}
+	}
+	rest, err := t.rest.Add(types.NewDecimal(sum, scale))
+	if err != nil || types.NewNumeric(rest).Expansion()+types.NewNumeric(t.rest).Expansion() > 0 {
+		return false
+	}
+	t.count, t.rest = t.count+int64(len(values)), rest
+	return true
+}
+
 // exactSum adds integers or numerics.
 type exactSum struct {
 	states[exactTotal]
@@ -157,10 +176,10 @@ func (s *exactSum) Add(groups []int32, args []*types.Vector) (err error) {
 }
 
 func (s *exactSum) addRun(group int32, args []*types.Vector, from, to int) bool {
-	if args[0].Kind != types.KindInt || len(args) > 1 {
-		return false
-	}
 	total := &s.states[group]
+	if len(args) > 1 || args[0].Kind != types.KindInt {
+		return len(args) == 1 && total.addSmall(args[0].Values[from:to])
+	}
 	whole := total.whole
 	for _, value := range args[0].Ints[from:to] {
 		var ok bool
