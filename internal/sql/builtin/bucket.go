@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -139,16 +138,22 @@ func gridKernel(gridOf gridFunc) vectorFunc {
 		if err != nil {
 			return false, nil
 		}
-		origin, width, ok := g.fixed(slices.Min(args[1].Ints), slices.Max(args[1].Ints))
-		for i, times := 0, args[1].Ints[:len(out.Ints)]; ok && i < len(times); {
+		times := args[1].Ints[:len(out.Ints)]
+		origin, width, ok := g.fixed(times[0], times[0])
+		lowest, highest := times[0], times[0]
+		for i := 0; ok && i < len(times); {
 			start, _ := bucketStart(times[i], origin, width)
 			_, err := types.CheckTimestamp(start)
-			ok = err == nil
+			end, fits := types.AddInts(start, width)
+			ok, lowest, highest = err == nil && fits && types.IsFinite(times[i]), min(lowest, start), max(highest, end)
 			// Neighbouring rows mostly share a bucket.
 			starts := out.Ints[:len(times)]
-			for starts[i], i = start, i+1; i < len(times) && times[i] >= start && uint64(times[i]-start) < uint64(width); i++ {
+			for starts[i], i = start, i+1; i < len(times) && times[i] >= start && times[i] < end; i++ {
 				starts[i] = start
 			}
+		}
+		if ok {
+			_, _, ok = g.fixed(lowest, highest)
 		}
 		return ok, nil
 	}

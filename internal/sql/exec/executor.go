@@ -35,7 +35,7 @@ type Executor struct {
 // fragment has a pool of idle fragmentTrees.
 type fragment struct {
 	plan plan.Fragment
-	idle sync.Pool
+	idle treePool[fragmentTree]
 	// merger returns what newMerger does.
 	merger func() *fragment
 }
@@ -79,8 +79,8 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 // fillPage runs a fragment on at most so many devices, and says how many it came to.
 func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte, mostDevices int) (result []byte, resume keys.Key, devices int, err error) {
 	user := cpu.From(ctx).User()
-	tree, ok := f.idle.Get().(*fragmentTree)
-	if !ok || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
+	tree := f.idle.get()
+	if tree == nil || !tree.resume(e.Memory.Reserve(memory.Queries, user)) {
 		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, user), f.plan); err != nil {
 			return nil, keys.Max, 0, err
 		}
@@ -110,9 +110,7 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 	}
 	clear(state.tables)
 	state.views, state.batch, state.out, tree.ctx, tree.task = nil, nil, nil, nil, nil
-	if tree.reusable() {
-		f.idle.Put(tree)
-	}
+	f.idle.put(tree, &tree.meter)
 	return result, resume, devices, err
 }
 

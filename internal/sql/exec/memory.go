@@ -5,12 +5,8 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-const (
-	// DefaultMemoryLimit is the bytes that a statement may hold on any one node.
-	DefaultMemoryLimit = 512 << 20
-	// smallTreeBytes is the most that a tree may hold and go back to its pool.
-	smallTreeBytes = 4 << 20
-)
+// DefaultMemoryLimit is the bytes that a statement may hold on any one node.
+const DefaultMemoryLimit = 512 << 20
 
 // meter tracks the memory of one tree of operators.
 type meter struct {
@@ -42,9 +38,6 @@ func (m *meter) grow(a *account, bytes int) error {
 	// A slice has room to spare, and is held twice while it grows.
 	return m.operators.Grow(int64(more + more/2))
 }
-
-// reusable reports whether the tree is small enough to keep.
-func (m *meter) reusable() bool { return m.held <= min(smallTreeBytes, m.limit) }
 
 // resume reserves what a tree from a pool has kept, and reports whether there was room. If not, a new tree may need less.
 func (m *meter) resume(operators memory.Reservation) bool {

@@ -80,7 +80,7 @@ type Query struct {
 // program is an optimized plan with pools of idle queryTrees, for whole runs and for those in parts.
 type program struct {
 	plan              plan.Node
-	idle, idleInParts sync.Pool
+	idle, idleInParts treePool[queryTree]
 }
 
 // Compile optimizes a logical plan.
@@ -166,16 +166,14 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 	if env.InParts {
 		idle = &p.idleInParts
 	}
-	tree, ok := idle.Get().(*queryTree)
-	if !ok || !tree.resume(env.Memory.Reserve(memory.Queries)) {
+	tree := idle.get()
+	if tree == nil || !tree.resume(env.Memory.Reserve(memory.Queries)) {
 		if tree, err = newQueryTree(ctx, env, p.plan, nil); err != nil {
 			return err
 		}
 	}
 	err = tree.run(ctx, env, emit)
-	if tree.reusable() {
-		idle.Put(tree)
-	}
+	idle.put(tree, &tree.meter)
 	return err
 }
 

@@ -5,12 +5,13 @@ import "unsafe"
 // Word is the types of eight bytes that Choose moves.
 type Word interface{ int64 | float64 }
 
-func words[T Word](list []T) []int64 {
+// Words returns the bits of a list, in the same memory.
+func Words[T Word](list []T) []int64 {
 	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(list))), len(list))
 }
 
 // Choose sets dst[i] to a[i] where flags[i] is set, and elsewhere to b[i].
-func Choose[T Word](dst []T, flags []int64, a, b []T) { choose(words(dst), flags, words(a), words(b)) }
+func Choose[T Word](dst []T, flags []int64, a, b []T) { choose(Words(dst), flags, Words(a), Words(b)) }
 
 func choose(dst, flags, a, b []int64) {
 	done, flags, aMask, bMask := wide(len(dst)), flags[:len(dst)], mask(a, len(dst)), mask(b, len(dst))

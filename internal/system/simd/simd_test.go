@@ -41,7 +41,7 @@ func everything(seed uint64) (results []string) {
 	}
 	for accepted := range Outcomes(8) {
 		note("CompareFloats", CompareFloats(flags, a, b, accepted), flags)
-		CompareInts(flags, words(a), words(b), accepted)
+		CompareInts(flags, Words(a), Words(b), accepted)
 		Choose(dst, flags, b, c)
 		note("CompareInts", true, flags, dst, Count(flags), Positions(make([]int32, n), flags), RunLength(flags))
 	}

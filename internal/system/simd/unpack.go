@@ -27,12 +27,12 @@ func (p Packed) UnpackTimes(dst []int64, first int, unit uint32) int {
 
 // UnpackDecimals divides each number, which must be within 2^51 of zero.
 func (p Packed) UnpackDecimals(dst []float64, first int, divisor float64) int {
-	return p.unpack(words(dst), first, unpackDivided, math.Float64bits(divisor))
+	return p.unpack(Words(dst), first, unpackDivided, math.Float64bits(divisor))
 }
 
 // UnpackBits takes each number, shifted left, as the bits of a float.
 func (p Packed) UnpackBits(dst []float64, first int, shift uint8) int {
-	return p.unpack(words(dst), first, unpackShifted, uint64(shift))
+	return p.unpack(Words(dst), first, unpackShifted, uint64(shift))
 }
 
 // What the assembly does with its argument.

@@ -82,21 +82,35 @@ type collection struct {
 // collector is array_agg and the ordered-set aggregates.
 type collector struct {
 	states[collection]
-	spec  Spec
-	pace  column.Pace
-	bytes int
-	spare []float64
+	spec   Spec
+	pace   column.Pace
+	bytes  int
+	spares [][]float64
 }
 
 func (c *collector) Resize(n int) {
-	// The first group, which is often the only one, keeps its memory.
 	if n == 0 && len(c.states) > 0 {
-		c.spare, c.bytes = c.states[0].floats[:0], 0
+		c.keepSpares()
 	}
+	old := len(c.states)
 	c.states.Resize(n)
-	if n > 0 && c.spare != nil {
-		c.states[0].floats, c.spare = c.spare, nil
+	for group := old; group < min(n, len(c.spares)); group++ {
+		c.states[group].floats, c.spares[group] = c.spares[group], nil
 	}
+}
+
+// keepSpares leaves the first groups' memory for the next run, as far as that is not much more than they have used.
+func (c *collector) keepSpares() {
+	const mostSpares = 1024
+	clear(c.spares)
+	room := 2 * c.bytes
+	c.spares, c.bytes = c.spares[:0], 0
+	for i := range min(len(c.states), mostSpares) {
+		if room -= 8 * cap(c.states[i].floats); room >= 0 {
+			c.spares = append(c.spares, c.states[i].floats[:0])
+		}
+	}
+	clear(c.states)
 }
 
 func (c *collector) addRun(group int32, args []*types.Vector, from, to int) bool {

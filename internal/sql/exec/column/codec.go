@@ -31,7 +31,11 @@ func Encode(dst []byte, v *types.Vector) []byte {
 		}
 	case types.LayoutFloats:
 		start := len(dst)
-		dst = slices.Grow(dst, 8*len(v.Floats))[:start+8*len(v.Floats)]
+		if start+8*len(v.Floats) > cap(dst) {
+			// Appending would grow a long page by only a quarter.
+			dst = slices.Grow(dst, max(8*len(v.Floats), start))
+		}
+		dst = dst[:start+8*len(v.Floats)]
 		for i, value := range v.Floats {
 			binary.LittleEndian.PutUint64(dst[start+8*i:], math.Float64bits(value))
 		}

@@ -1,8 +1,6 @@
 package column
 
 import (
-	"math"
-
 	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
@@ -18,12 +16,16 @@ type Repeats struct {
 	Heads, Ends, Of []int32
 	// keyEnds holds where each column's own run ends.
 	keyEnds []int
-	// recent holds, by the hash of a number, the head that last had it, and words each head's number.
-	recent []int32
-	words  []uint64
+	// recent holds, by the hash of a number, the head that last had it. Those count on from call to call, and seen is the last.
+	recent *[1 << recentBits]recentHead
+	seen   uint64
 	// rest counts the calls that will not look for scattered repeats, since there were few.
 	rest int
 }
+
+const recentBits = 10
+
+type recentHead struct{ word, head uint64 }
 
 // FindRuns is Find for runs alone.
 func (r *Repeats) FindRuns(keys []*types.Vector, n int) bool {
@@ -84,28 +86,29 @@ func (r *Repeats) findRuns(keys []*types.Vector, except, n int) (busiest int) {
 
 // findScattered finds the repeats of one column of numbers, within each run of the others.
 func (r *Repeats) findScattered(key *types.Vector, n int) {
-	const slotBits, golden = 11, 0x9e3779b97f4a7c15
-	r.recent, r.Of, r.Heads, r.words = Resized(r.recent, 1<<slotBits), Resized(r.Of, n), Resized(r.Heads, n), Resized(r.words, n)
-	recent, of, words, ints, floats := (*[1 << slotBits]int32)(r.recent), r.Of, r.words, key.Ints, key.Floats
-	var row, heads int32
+	const golden = 0x9e3779b97f4a7c15
+	if r.recent == nil {
+		r.recent = new([1 << recentBits]recentHead)
+	}
+	words := key.Ints
+	if len(words) == 0 {
+		words = simd.Words(key.Floats)
+	}
+	r.Of, r.Heads = Resized(r.Of, n), r.Heads[:0]
+	recent, origin, row := r.recent, r.seen+1, 0
 	for _, end := range r.Ends {
-		for first := heads; row < end; row++ {
-			var word uint64
-			if len(ints) > 0 {
-				word = uint64(ints[row])
-			} else {
-				word = math.Float64bits(floats[row])
+		words, of, first := words[:end], r.Of[:end], r.seen+1
+		for ; row < len(words); row++ {
+			word := uint64(words[row])
+			slot := &recent[(word^word>>32)*golden>>(64-recentBits)]
+			if slot.word != word || slot.head < first {
+				r.seen++
+				*slot, r.Heads = recentHead{word, r.seen}, append(r.Heads, int32(row))
 			}
-			slot := &recent[(word^word>>32)*golden>>(64-slotBits)]
-			head := *slot
-			if head < first || head >= heads || words[head] != word {
-				head, *slot, words[heads], r.Heads[heads] = heads, heads, word, row
-				heads++
-			}
-			of[row] = head
+			of[row] = int32(slot.head - origin)
 		}
 	}
-	r.Heads, r.Ends = r.Heads[:heads], r.Ends[:0]
+	r.Ends = r.Ends[:0]
 }
 
 func runLength(v *types.Vector, from, to int) int {
