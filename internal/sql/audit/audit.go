@@ -44,8 +44,8 @@ const (
 	// In each period, a node keeps maxRepeats attempts of one kind from one name and host, and maxAttempts in all of each action.
 	period                  = time.Hour
 	maxRepeats, maxAttempts = 10, 1000
-	// attemptGap is the least time between two batches of attempts, so that a fleet which connects does not flood the meta range.
-	attemptGap = 2 * time.Second
+	// After attemptBurst batches of attempts, a node sends one in each attemptGap, so that a fleet which connects does not flood the meta range.
+	attemptGap, attemptBurst = 2 * time.Second, 10
 )
 
 // Log is one node's way to the audit log.
@@ -59,9 +59,9 @@ type Log struct {
 	since   time.Time
 	repeats map[attempt]int
 	totals  map[Action]int
-	// pending waits for the next batch, which leaves attemptGap after sent.
-	pending []backend.Event
-	sent    time.Time
+	// pending waits for the next batch. paidUntil is when all batches so far would have left, at one in each attemptGap.
+	pending   []backend.Event
+	paidUntil time.Time
 }
 
 type attempt struct {
@@ -109,14 +109,16 @@ func (l *Log) Attempt(e Entry) {
 	l.repeats[key]++
 	l.totals[e.Action]++
 	if l.pending = append(l.pending, l.event(backend.AuditedAttempts, e)); len(l.pending) == 1 {
-		time.AfterFunc(attemptGap-min(time.Since(l.sent), attemptGap), l.sendPending)
+		owed := max(time.Until(l.paidUntil), 0)
+		l.paidUntil = time.Now().Add(owed + attemptGap)
+		time.AfterFunc(owed-attemptBurst*attemptGap, l.sendPending)
 	}
 }
 
 func (l *Log) sendPending() {
 	l.mu.Lock()
 	batch := l.pending
-	l.pending, l.sent = nil, time.Now()
+	l.pending = nil
 	l.mu.Unlock()
 	l.record(context.Background(), 0, batch...)
 }

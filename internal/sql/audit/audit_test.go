@@ -24,7 +24,7 @@ func TestAFleetThatConnectsMakesFewBatches(t *testing.T) {
 		for range batches {
 			entries += <-sizes
 		}
-		if batches > 3 || entries != 200+maxAttempts {
+		if batches > attemptBurst+3 || entries != 200+maxAttempts {
 			t.Errorf("%d entries came in %d batches", entries, batches)
 		}
 	})
