@@ -156,6 +156,9 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 
 // checkSyntax parses the later statements of a text, so that none runs if one is malformed, and counts them.
 func (s *Session) checkSyntax(text string, from int) (count int, _ error) {
+	if parse.SkipEmpty(text, from) == len(text) {
+		return 0, nil
+	}
 	var source parse.Statement
 	var held memory.Reservation
 	defer held.Release()

@@ -47,7 +47,7 @@ type Reader interface {
 	// Read runs a fragment at replicas, and hands each partial result to consume on
 	// the calling goroutine. If it returns nil, the results covered every key of
 	// the spans exactly once. An error from consume ends the read and is returned.
-	// The result is valid only during that call.
+	// The result is valid only during that call, and nothing of read is kept after this one.
 	Read(ctx context.Context, read *Read, consume func(result []byte) error) (ReadStats, error)
 }
 

@@ -151,14 +151,17 @@ func (c *connection) sendDescription(columns []sql.Column, f formats) {
 		c.send(&pgproto3.NoData{})
 		return
 	}
-	fields := make([]pgproto3.FieldDescription, len(columns))
+	// It is written in place, as a row is.
+	message := len(c.out) + 1
+	out := binary.BigEndian.AppendUint16(append(c.out, 'T', 0, 0, 0, 0), uint16(len(columns)))
 	for i, column := range columns {
-		fields[i] = pgproto3.FieldDescription{
-			Name: []byte(column.Name), DataTypeOID: uint32(column.Type), DataTypeSize: column.Type.Size(),
-			TypeModifier: -1, Format: f.of(i),
-		}
+		// It comes from no table's column, and its type has no modifier.
+		out = binary.BigEndian.AppendUint32(append(append(out, column.Name...), 0, 0, 0, 0, 0, 0, 0), uint32(column.Type))
+		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(out, uint16(column.Type.Size())), math.MaxUint32)
+		out = binary.BigEndian.AppendUint16(out, uint16(f.of(i)))
 	}
-	c.send(&pgproto3.RowDescription{Fields: fields})
+	binary.BigEndian.PutUint32(out[message:], uint32(len(out)-message))
+	c.out = out
 }
 
 // errorField keeps a NUL in the input that an error quotes from ending the field early, and other bytes from failing the client's decoder.

@@ -27,8 +27,6 @@ type Conn struct {
 	intake        *Intake
 	fd            int32
 	local, remote net.Addr
-	// watched says that the watcher has been told of fd.
-	watched bool
 	// brimming says that the last read filled its buffer, so that more has probably arrived.
 	brimming bool
 	woken    chan struct{}
@@ -39,6 +37,9 @@ type Conn struct {
 	// being used once it is closed.
 	mu     sync.Mutex
 	closed bool
+	// watched is what the watcher has last been told, and waiting says that the connection waits for that.
+	watched interest
+	waiting bool
 	// inputEnded says that this side has shut down reading, which the socket reports as a hang-up.
 	inputEnded bool
 	// onInput is set from Rest until it is called. arrived[taken:] is what was read meanwhile, and rested says that Read has yet to report that.
@@ -111,7 +112,7 @@ func (c *Conn) Rest(resume func()) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.onInput, c.into = resume, nil
-	return c.watchLocked(true)
+	return c.watchLocked(forInput)
 }
 
 func (c *Conn) resume() {
@@ -171,7 +172,11 @@ func (c *Conn) await(into []byte) error {
 	c.StepAside()
 	c.mu.Lock()
 	c.into = into
-	err := c.watchLocked(into != nil)
+	wanted := forInput
+	if into == nil {
+		wanted = forRoom
+	}
+	err := c.watchLocked(wanted)
 	c.mu.Unlock()
 	if err == nil {
 		<-c.woken
@@ -179,19 +184,27 @@ func (c *Conn) await(into []byte) error {
 	return err
 }
 
-func (c *Conn) watchLocked(forInput bool) error {
-	err := c.intake.watcher.watchOnce(c.fd, forInput, c.watched)
+func (c *Conn) watchLocked(wanted interest) error {
+	err := c.intake.watcher.watch(c.fd, c.watched, wanted)
 	if err == nil {
-		c.watched = true
+		c.watched, c.waiting = wanted, true
 		c.intake.engaged.Add(-1)
 	}
 	return err
 }
 
-// fill is the Intake's part of await and Rest.
-func (c *Conn) fill(b *batch, late bool) {
+// fill is the Intake's part of await and Rest. It reports whether the connection was waiting.
+func (c *Conn) fill(b *batch, late bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.waiting {
+		// Input has come for a connection that is busy. If this fails, the next beat tries again.
+		if !c.closed && c.intake.watcher.watch(c.fd, c.watched, forNothing) == nil {
+			c.watched = forNothing
+		}
+		return false
+	}
+	c.waiting = false
 	c.intake.engaged.Add(1)
 	switch scratch := c.intake.scratch[:]; {
 	case c.onInput != nil:
@@ -200,16 +213,17 @@ func (c *Conn) fill(b *batch, late bool) {
 	case c.into != nil:
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
 	default:
-		return
+		return true
 	}
 	c.batch, c.unread = b, 0
 	if !late {
-		return
+		return true
 	}
 	// The kernel counts in its own ticks, so a shorter time may be none at all.
 	if info, err := unix.GetsockoptTCPInfo(int(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && time.Duration(info.Last_data_recv)*time.Millisecond > longGap {
 		c.unread = time.Duration(info.Last_data_recv) * time.Millisecond
 	}
+	return true
 }
 
 // EndInput makes Read return io.EOF in place of waiting. Any goroutine may call it.

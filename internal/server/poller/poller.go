@@ -128,6 +128,9 @@ func (in *Intake) run() {
 		}
 		now := time.Now()
 		next := in.take(ready, now, now.Sub(last) >= longGap)
+		if len(next.conns) == 0 {
+			continue
+		}
 		last = now
 		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load()))
 		beat.Reset(in.config.Beat())
@@ -152,9 +155,7 @@ func (in *Intake) take(ready []int32, now time.Time, late bool) *batch {
 		taken.conns[i] = in.conns[fd]
 	}
 	in.mu.Unlock()
-	for _, c := range taken.conns {
-		c.fill(taken, late || len(ready) == maxBatch)
-	}
+	taken.conns = slices.DeleteFunc(taken.conns, func(c *Conn) bool { return c == nil || !c.fill(taken, late || len(ready) == maxBatch) })
 	return taken
 }
 

@@ -164,3 +164,34 @@ func TestEndingInputIsNotTheClientsHangUp(t *testing.T) {
 		t.Error("a broken stream does not")
 	}
 }
+
+func TestABusyConnectionIsLeftAloneAndMissesNothing(t *testing.T) {
+	var batches atomic.Int64
+	in := start(t, new(atomic.Uint64), true)
+	prefetch := in.config.Prefetch
+	in.mu.Lock()
+	in.config.Prefetch = func(ready func()) backend.SnapshotFunc { batches.Add(1); return prefetch(ready) }
+	in.mu.Unlock()
+	client, server := connect(t, in)
+	expect := func(want string, wantErr error) {
+		t.Helper()
+		got := make([]byte, 16)
+		if n, err := server.Read(got); string(got[:n]) != want || !errors.Is(err, wantErr) {
+			t.Fatalf("got %q and %v, want %q and %v", got[:n], err, want, wantErr)
+		}
+	}
+	for i, text := range []string{"first", "second", "third"} {
+		if _, err := client.Write([]byte(text)); err != nil {
+			t.Fatal(err)
+		}
+		if text == "third" {
+			client.Close()
+		}
+		time.Sleep(20 * time.Millisecond)
+		if got := batches.Load(); got != int64(i) {
+			t.Fatalf("%d snapshots were asked for by %d reads", got, i)
+		}
+		expect(text, nil)
+	}
+	expect("", io.EOF)
+}

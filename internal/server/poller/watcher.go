@@ -36,7 +36,7 @@ func newWatcher() (*watcher, error) {
 		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), unix.Close(sockets))
 	}
 	// Go polls only files that do not block.
-	err = errors.Join(unix.SetNonblock(bell, true), control(bell, unix.EPOLL_CTL_ADD, int32(sockets), 0))
+	err = errors.Join(unix.SetNonblock(bell, true), control(bell, unix.EPOLL_CTL_ADD, int32(sockets), forNothing))
 	w := &watcher{sockets: sockets, bell: os.NewFile(uintptr(bell), "epoll")}
 	if err == nil {
 		w.ringing, err = w.bell.SyscallConn()
@@ -48,16 +48,27 @@ func newWatcher() (*watcher, error) {
 	return w, nil
 }
 
-// watchOnce has next report a socket, once, when it can be read or else written.
-func (w *watcher) watchOnce(fd int32, read, again bool) error {
-	operation, events := unix.EPOLL_CTL_ADD, uint32(unix.EPOLLOUT)
-	if again {
-		operation = unix.EPOLL_CTL_MOD
+// interest is what a socket is watched for.
+type interest uint32
+
+const (
+	unwatched interest = 0
+	// Input is reported for as long as there is any, so a client that takes turns with the node costs no call.
+	forInput interest = unix.EPOLLIN
+	forRoom  interest = unix.EPOLLOUT | unix.EPOLLONESHOT
+	// A hang-up is reported whatever the interest, but then only once.
+	forNothing interest = unix.EPOLLONESHOT
+)
+
+// watch changes what next reports a socket for.
+func (w *watcher) watch(fd int32, from, to interest) error {
+	switch {
+	case from == unwatched:
+		return control(w.sockets, unix.EPOLL_CTL_ADD, fd, to)
+	case from == forInput && to == forInput:
+		return nil
 	}
-	if read {
-		events = unix.EPOLLIN
-	}
-	return control(w.sockets, operation, fd, events)
+	return control(w.sockets, unix.EPOLL_CTL_MOD, fd, to)
 }
 
 // next returns at least one socket, or false once the watcher has been stopped. The
@@ -67,12 +78,12 @@ func (w *watcher) next() (ready []int32, open bool) {
 	err := w.ringing.Read(func(bell uintptr) (found bool) {
 		found = w.poll()
 		if !found && !armed {
-			w.setBell(bell, unix.EPOLLIN)
+			w.setBell(bell, forInput|unix.EPOLLONESHOT)
 			// A socket that became ready just before does not always ring it.
 			armed, found = true, w.poll()
 		}
 		if found && armed {
-			w.setBell(bell, 0)
+			w.setBell(bell, forNothing)
 		}
 		return found
 	})
@@ -92,7 +103,7 @@ func (w *watcher) poll() bool {
 	return n > 0
 }
 
-func (w *watcher) setBell(bell uintptr, events uint32) {
+func (w *watcher) setBell(bell uintptr, events interest) {
 	if err := control(int(bell), unix.EPOLL_CTL_MOD, int32(w.sockets), events); err != nil {
 		panic("BUG: the bell has lost its member: " + err.Error())
 	}
@@ -105,9 +116,9 @@ func (w *watcher) close() {
 	_ = unix.Close(w.sockets)
 }
 
-// control sets the events for which fd is reported, once.
-func control(set, operation int, fd int32, events uint32) error {
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(set, operation, int(fd), &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: fd}))
+// control sets the events for which fd is reported.
+func control(set, operation int, fd int32, events interest) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(set, operation, int(fd), &unix.EpollEvent{Events: uint32(events), Fd: fd}))
 }
 
 // duplicate returns a descriptor of the socket that Go's poller does not know.

@@ -60,7 +60,9 @@ type recorder struct {
 }
 
 func (r *recorder) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
-	r.reads = append(r.reads, read)
+	kept := *read
+	kept.Spans, kept.Args = slices.Clone(read.Spans), slices.Clone(read.Args)
+	r.reads = append(r.reads, &kept)
 	return r.Reader.Read(ctx, read, func(result []byte) error {
 		r.sizes = append(r.sizes, len(result))
 		return consume(result)

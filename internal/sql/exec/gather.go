@@ -138,7 +138,7 @@ type gather struct {
 	table, encoded []byte
 	consume        func([]byte) error
 	// read is that of the current run.
-	read *backend.Read
+	read backend.Read
 	next sink
 	// asked and rounds are totals for EXPLAIN ANALYZE.
 	asked  backend.ReadStats
@@ -162,17 +162,17 @@ func (b builder) gather(n *plan.Gather) operator {
 }
 
 func (g *gather) run(next sink) (err error) {
-	// The router may keep a read for a request that lost a race, so it is not reused.
-	read := &backend.Read{Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
+	read := &g.read
+	defer func() { g.read = backend.Read{Spans: read.Spans[:0]} }()
+	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
 	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
 		return err
 	}
 	if read.Args, err = g.encodeArgs(); err != nil {
 		return err
 	}
-	g.read, g.next = read, next
+	g.next = next
 	stats, err := g.ask(read, g.consume)
-	g.read = nil
 	g.rounds++
 	g.asked.Ranges += stats.Ranges
 	g.asked.Nodes = max(g.asked.Nodes, stats.Nodes)
@@ -221,7 +221,7 @@ func (g *gather) consumePages(result []byte) error {
 // fetch pushes the rest of a device's rows, a page at a time.
 func (g *gather) fetch(rest remainder) error {
 	for more := true; more; g.rounds++ {
-		read := *g.read
+		read := g.read
 		read.Spans, read.Heavy = []keys.Span{keys.Point(rest.device)}, true
 		read.Args = append(rest.from.append(nil), read.Args[1:]...)
 		more = false
@@ -261,7 +261,7 @@ func (g *gather) aim(read *backend.Read) error {
 		return err
 	}
 	var fixed int
-	read.Spans, fixed = spansOf(boxes)
+	read.Spans, fixed = spansOf(read.Spans, boxes)
 	if len(read.Spans) == 0 && g.node.Fragment.Single {
 		// A name is NULL, or not allowed. The fragment must still run, where it finds no device.
 		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}
@@ -311,10 +311,10 @@ func (g *gather) encodeArgs() ([]byte, error) {
 	if len(g.encoded) > maxPageBytes {
 		return nil, errLargeArgs()
 	}
-	if err := g.x.charge(&g.argsHeld, 2*len(g.encoded)); err != nil {
+	if err := g.x.charge(&g.argsHeld, cap(g.encoded)); err != nil {
 		return nil, err
 	}
-	return slices.Clone(g.encoded), nil
+	return g.encoded, nil
 }
 
 func errLargeArgs() error {

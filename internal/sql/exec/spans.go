@@ -310,8 +310,8 @@ func (k keySpace) compared(op plan.CompareOp, value types.Value) nameRange {
 
 // spansOf returns disjoint spans in key order that hold the boxes, and the fewest
 // leading names that any box fixes.
-func spansOf(boxes []box) (spans []keys.Span, fixed int) {
-	fixed = plan.KeyParts
+func spansOf(scratch []keys.Span, boxes []box) (spans []keys.Span, fixed int) {
+	spans, fixed = scratch[:0], plan.KeyParts
 	for len(boxes) > 0 {
 		listed := 1
 		for listed < len(boxes) && boxes[0].isPointBeside(&boxes[listed]) {
