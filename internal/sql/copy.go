@@ -59,11 +59,13 @@ func (p *planner) planCopyOut(node *pg.CopyStmt) error {
 	layout, err := copyformat.NewLayout(node, plan.Map(p.columns, func(c Column) catalog.Column { return catalog.Column{Name: c.Name, Type: c.Type} }))
 	query := p.run
 	p.columns, p.run = nil, func(x *execution) (string, error) {
-		output, err := x.sink.CopyOut(layout.Format == copyformat.Binary, len(layout.Columns))
+		output, err := x.sink.CopyOut(layout.Format == copyformat.Binary || layout.Format == copyformat.Parquet, len(layout.Columns))
 		if err != nil {
 			return "", err
 		}
-		encoder, err := copyformat.NewEncoder(output, layout, x.env.Zone)
+		held := x.session.Reserve(memory.Statements)
+		defer held.Release()
+		encoder, err := copyformat.NewWriter(output, layout, x.env.Zone, &held)
 		if err != nil {
 			return "", err
 		}

@@ -1,4 +1,4 @@
-// Package copyformat reads and writes the text, CSV and binary formats of COPY.
+// Package copyformat reads and writes the text, CSV and binary formats of COPY, and writes Parquet.
 //
 // A Decoder tells a malformed line, after which it can go on, from a broken
 // stream. It holds at most one record and one chunk of input in memory. A Decoder
@@ -25,6 +25,8 @@ const (
 	Text   Format = "text"
 	CSV    Format = "csv"
 	Binary Format = "binary"
+	// Parquet is only written.
+	Parquet Format = "parquet"
 )
 
 const binarySignature = "PGCOPY\n\xff\r\n\x00"
@@ -72,6 +74,15 @@ func NewLayout(node *pg.CopyStmt, columns []catalog.Column) (*Layout, error) {
 	case CSV:
 		l.delimiter, l.quote, l.null = ',', '"', ""
 	case Text, Binary:
+	case Parquet:
+		if node.IsFrom {
+			err := sqlstate.NotSupported("COPY FROM in Parquet")
+			err.Hint = "Use shoal import."
+			return nil, err
+		} else if len(options) > 1 {
+			return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "COPY in Parquet takes no other option")
+		}
+		return l, l.checkParquet()
 	default:
 		return nil, invalid("COPY format %q not recognized", l.Format)
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
@@ -18,6 +21,7 @@ import (
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
 	"shoal/internal/tools/naming"
+	"shoal/internal/tools/parquetcsv"
 )
 
 type importFlags struct {
@@ -30,8 +34,8 @@ func newImportCommand() *cobra.Command {
 	f := importFlags{names: map[string]*string{}}
 	command := &cobra.Command{
 		Use:   "import FILE...",
-		Short: "Load CSV and line protocol files",
-		Long: `Loads CSV and line protocol files, gzipped or not. The file - is standard input.
+		Short: "Load CSV, Parquet and line protocol files",
+		Long: `Loads Parquet, CSV and line protocol files, the last two gzipped or not. The file - is standard input.
 
 A CSV file of readings is either long, with a sensor and a value column, or has one
 column for each sensor. If a file can be read in two ways, nothing is saved, and the message
@@ -123,7 +127,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 		return err
 	}
 	for i := 0; i < len(paths) && err == nil; i++ {
-		err = importFile(ctx, loader, paths[i])
+		err = importFile(ctx, loader, paths[i], f.Ignore)
 	}
 	if err == nil {
 		bar := newProgressBar("saving", -1, false)
@@ -158,7 +162,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 const someRejected = "some readings were late, in conflict, in the future, expired, marked as bad or not exact; " +
 	"they are kept in %s, with the reasons; --backfill saves late ones"
 
-func importFile(ctx context.Context, loader *importer.Importer, path string) error {
+func importFile(ctx context.Context, loader *importer.Importer, path string, ignored []string) error {
 	file, size := os.Stdin, int64(-1)
 	if path != "-" {
 		var err error
@@ -167,10 +171,30 @@ func importFile(ctx context.Context, loader *importer.Importer, path string) err
 		}
 		defer file.Close()
 	}
-	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 		size = info.Size()
+	}
+	content := bufio.NewReader(file)
+	var text io.Reader = content
+	if start, _ := content.Peek(len(parquetcsv.Magic) + 1); bytes.HasPrefix(start, []byte(parquetcsv.Magic)) && !unicode.IsPrint(rune(start[len(start)-1])) {
+		reader, writer := io.Pipe()
+		defer reader.Close()
+		go func(size int64) { writer.CloseWithError(copyParquet(writer, file, content, size, ignored)) }(size)
+		text, size = reader, -1
 	}
 	bar := newProgressBar(path, size, true)
 	defer bar.Close()
-	return loader.Load(ctx, path, io.TeeReader(file, bar))
+	return loader.Load(ctx, path, io.TeeReader(text, bar))
+}
+
+// copyParquet writes a file as CSV. Parquet is read from its end, so a pipe, whose size is -1, is first held in memory.
+func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, ignored []string) error {
+	if size < 0 {
+		all, err := io.ReadAll(content)
+		if err != nil {
+			return err
+		}
+		file, size = bytes.NewReader(all), int64(len(all))
+	}
+	return parquetcsv.Copy(output, file, size, ignored)
 }

@@ -27,11 +27,10 @@ type readingsDecoder struct {
 	texts                 map[string]bool
 	allText, hasTextTable bool
 	textTable             string
-	// steadyTexts is shared, and holds the text that each sensor has in each steady column, by their cellKey.
-	steadyTexts *sync.Map
-	// isBad holds the statuses of the block so far, in the place of a plant, and split its tags.
+	// shared is one for all blocks. It holds the text that each sensor has in each steady column, by their cellKey, and the names in each tag.
+	shared *sync.Map
+	// isBad holds the statuses of the block so far, in the place of a plant.
 	isBad map[cellKey]bool
-	split map[client.Sensor]client.Sensor
 }
 
 type cellKey struct {
@@ -40,7 +39,7 @@ type cellKey struct {
 }
 
 func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) (err error) {
-	d := readingsDecoder{allText: im.has(client.TextTable, s.Table), codes: cmp.Or(s.QualityCodes, client.QualityCodes(im.definitions, s.Table)), steadyTexts: new(sync.Map)}
+	d := readingsDecoder{allText: im.has(client.TextTable, s.Table), codes: cmp.Or(s.QualityCodes, client.QualityCodes(im.definitions, s.Table)), shared: new(sync.Map)}
 	d.textTable = map[bool]string{false: catalog.TextPrefix}[d.allText] + s.Table
 	d.hasTextTable = im.has(client.TextTable, d.textTable)
 	if d.layout, err = newLayout(s, d.allText); err != nil {
@@ -50,7 +49,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	}
 	return im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
-		own.isBad, own.split = map[cellKey]bool{}, map[client.Sensor]client.Sensor{}
+		own.isBad = map[cellKey]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 }
@@ -125,13 +124,15 @@ func (d *readingsDecoder) takeRow(b *block, r *row) error {
 	return err
 }
 
+// cloned returns names that do not keep their block's text in memory.
+func cloned(names client.Sensor) client.Sensor {
+	return client.Sensor{strings.Clone(names[0]), strings.Clone(names[1]), strings.Clone(names[2]), strings.Clone(names[3])}
+}
+
 func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
-	earlier, seen := d.steadyTexts.Load(key)
+	earlier, seen := d.shared.Load(key)
 	if !seen {
-		for i, name := range key.Sensor {
-			key.Sensor[i] = strings.Clone(name)
-		}
-		earlier, _ = d.steadyTexts.LoadOrStore(key, strings.Clone(text))
+		earlier, _ = d.shared.LoadOrStore(cellKey{key.column, cloned(key.Sensor)}, strings.Clone(text))
 	}
 	if earlier == text {
 		return nil
@@ -158,12 +159,16 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 	}
 	present, valueErr := d.readValue(b, r, column, to)
 	if tag := to.sensor; d.TagPattern != nil {
-		if to.sensor = d.split[tag]; to.sensor[0] == "" {
-			if to.sensor, _ = d.TagPattern.Split(tag[sensorColumn], tag); to.sensor == tag {
+		names, known := d.shared.Load(tag)
+		if !known {
+			tag = cloned(tag)
+			split, fits := d.TagPattern.Split(tag[sensorColumn], tag)
+			if names = split; !fits {
 				return ambiguous("the tag %q does not fit --tag-pattern; import such tags by themselves", tag[sensorColumn])
 			}
-			d.split[tag] = to.sensor
+			d.shared.Store(tag, split)
 		}
+		to.sensor = names.([4]string)
 	}
 	if err = cmp.Or(err, valueErr); err == nil && present {
 		err = d.add(b, to)

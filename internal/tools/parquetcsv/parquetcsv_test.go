@@ -1,0 +1,54 @@
+package parquetcsv
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+// The files were written by pyarrow, with made-up values.
+func read(t *testing.T, name string) []byte {
+	t.Helper()
+	data, err := os.ReadFile("testdata/" + name + ".parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func convert(data []byte, ignored ...string) (string, error) {
+	var text strings.Builder
+	err := Copy(&text, bytes.NewReader(data), int64(len(data)), ignored)
+	return text.String(), err
+}
+
+func TestEveryTypeKeepsItsValue(t *testing.T) {
+	for name, want := range map[string]string{
+		"types": `zoned,naive,day,clock,f32,f64,i8,u32,u64,on,price,"a,b",motor.rpm,wave,none
+2024-03-13 10:00:00.123456789Z,2024-03-13 10:00:00,2024-03-13,10:00:00,21.3,1e+22,-5,4000000000,18446744073709551615,true,-12.5," x ""y""",900,,
+,1969-12-31 23:59:59.5,,,NaN,1710324000.5,,0,1,false,100,"",,,
+`,
+		"pandas": "BER.L3.PRESS01.TEMP,BER.L3.OVEN.TEMP,timestamp\n20.5,181.25,2024-03-13 10:00:00Z\n,182,2024-03-13 10:01:00Z\n",
+		"spark":  "ts\n2024-03-13T10:00:00Z\n",
+	} {
+		if got, err := convert(read(t, name), "wave"); got != want || err != nil {
+			t.Errorf("%s: got\n%s%v", name, got, err)
+		}
+	}
+}
+
+func TestWhatCannotBeReadNamesItsCause(t *testing.T) {
+	data := read(t, "types")
+	if _, err := convert(data); !strings.Contains(fmt.Sprint(err), `--ignore "wave"`) {
+		t.Errorf("a list gave %v", err)
+	}
+	if _, err := convert(data[:len(data)-100], "wave"); !strings.Contains(fmt.Sprint(err), "cut short") {
+		t.Errorf("a part gave %v", err)
+	}
+	clear(data[len(Magic):200])
+	if _, err := convert(data, "wave"); !strings.Contains(fmt.Sprint(err), "damaged") {
+		t.Errorf("zeros gave %v", err)
+	}
+}
