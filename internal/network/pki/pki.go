@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,38 +53,28 @@ type Keys struct {
 	// Admin is zero if the folder has no admin.json. Only founding a cluster needs it.
 	Admin Credentials
 
-	dir       string
-	authority *x509.CertPool
-	node      tls.Certificate
-	server    tls.Certificate
-	expiry    Expiry
+	dir string
+	// current holds what new connections use. lastRead describes the files as they were last read.
+	current  atomic.Pointer[certificates]
+	lastRead string
+}
+
+// certificates are those of a folder at one moment. chain is that of node.
+type certificates struct {
+	authority    *x509.CertPool
+	node, server tls.Certificate
+	chain        []*x509.Certificate
+	expiry       Expiry
 }
 
 // Load reads a keys folder.
 func Load(dir string) (*Keys, error) {
-	authority, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	k := &Keys{dir: dir, lastRead: describeFiles(dir)}
+	loaded, err := loadCertificates(dir)
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder of another node", err)
-	}
-	k := &Keys{dir: dir, authority: x509.NewCertPool()}
-	if !k.authority.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, authorityFile))
-	}
-	if k.node, err = loadPair(dir, nodeCertFile, nodeKeyFile); err != nil {
 		return nil, err
 	}
-	if err := k.checkNodeCertificate(); err != nil {
-		return nil, fmt.Errorf("%s cannot prove membership of the cluster: %w", filepath.Join(dir, nodeCertFile), err)
-	}
-	k.server = k.node
-	if exists(filepath.Join(dir, serverCertFile)) {
-		if k.server, err = loadPair(dir, serverCertFile, serverKeyFile); err != nil {
-			return nil, err
-		}
-	}
-	if k.server.Leaf.NotAfter.Before(k.expiry.At) {
-		k.expiry = Expiry{filepath.Join(dir, serverCertFile), k.server.Leaf.NotAfter}
-	}
+	k.current.Store(loaded)
 	admin, err := os.ReadFile(filepath.Join(dir, adminFile))
 	if err == nil {
 		err = json.Unmarshal(admin, &k.Admin)
@@ -92,6 +83,33 @@ func Load(dir string) (*Keys, error) {
 		return nil, fmt.Errorf("cannot read %s: %w", filepath.Join(dir, adminFile), err)
 	}
 	return k, nil
+}
+
+func loadCertificates(dir string) (*certificates, error) {
+	authority, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder of another node", err)
+	}
+	c := &certificates{authority: x509.NewCertPool()}
+	if !c.authority.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, authorityFile))
+	}
+	if c.node, err = loadPair(dir, nodeCertFile, nodeKeyFile); err != nil {
+		return nil, err
+	}
+	if err := c.checkNodeCertificate(dir); err != nil {
+		return nil, fmt.Errorf("%s cannot prove membership of the cluster: %w", filepath.Join(dir, nodeCertFile), err)
+	}
+	c.server = c.node
+	if exists(filepath.Join(dir, serverCertFile)) {
+		if c.server, err = loadPair(dir, serverCertFile, serverKeyFile); err != nil {
+			return nil, err
+		}
+	}
+	if c.server.Leaf.NotAfter.Before(c.expiry.At) {
+		c.expiry = Expiry{filepath.Join(dir, serverCertFile), c.server.Leaf.NotAfter}
+	}
+	return c, nil
 }
 
 func exists(path string) bool {
@@ -107,16 +125,15 @@ func loadPair(dir, certFile, keyFile string) (tls.Certificate, error) {
 	return pair, nil
 }
 
-func (k *Keys) checkNodeCertificate() error {
-	var chain []*x509.Certificate
-	for _, encoded := range k.node.Certificate {
+func (c *certificates) checkNodeCertificate(dir string) error {
+	for _, encoded := range c.node.Certificate {
 		certificate, err := x509.ParseCertificate(encoded)
 		if err != nil {
 			return err
 		}
-		chain = append(chain, certificate)
+		c.chain = append(c.chain, certificate)
 	}
-	verified, err := k.verify(chain)
+	verified, err := c.verify(c.chain)
 	if err != nil {
 		return err
 	}
@@ -127,9 +144,9 @@ func (k *Keys) checkNodeCertificate() error {
 		firsts = append(firsts, slices.MinFunc(each, byEnd))
 	}
 	first := slices.MaxFunc(firsts, byEnd)
-	k.expiry = Expiry{filepath.Join(k.dir, authorityFile), first.NotAfter}
-	if slices.ContainsFunc(chain, first.Equal) {
-		k.expiry.File = filepath.Join(k.dir, nodeCertFile)
+	c.expiry = Expiry{filepath.Join(dir, authorityFile), first.NotAfter}
+	if slices.ContainsFunc(c.chain, first.Equal) {
+		c.expiry.File = filepath.Join(dir, nodeCertFile)
 	}
 	return nil
 }
@@ -150,15 +167,15 @@ var remedies = map[string]string{
 func (e Expiry) Remedy() string { return remedies[filepath.Base(e.File)] }
 
 // Expiry returns that of the certificate which expires first.
-func (k *Keys) Expiry() Expiry { return k.expiry }
+func (k *Keys) Expiry() Expiry { return k.current.Load().expiry }
 
 // verify checks who signed a chain. It ignores host names: every node has the same
 // rights, and says which one it is after the handshake.
-func (k *Keys) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) {
+func (c *certificates) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
 		return nil, errors.New("the peer sent no certificate")
 	}
-	options := x509.VerifyOptions{Roots: k.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{Roots: c.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -168,12 +185,13 @@ func (k *Keys) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) 
 // PeerTLS returns the configuration for both ends of a connection between nodes.
 func (k *Keys) PeerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{k.node},
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, // VerifyConnection checks the chain.
+		MinVersion:           tls.VersionTLS13,
+		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.current.Load().node, nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.current.Load().node, nil },
+		ClientAuth:           tls.RequireAnyClientCert,
+		InsecureSkipVerify:   true, // VerifyConnection checks the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if _, err := k.verify(state.PeerCertificates); err != nil {
+			if _, err := k.current.Load().verify(state.PeerCertificates); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil
@@ -185,5 +203,5 @@ func (k *Keys) PeerTLS() *tls.Config {
 
 // ServerTLS returns the configuration of the SQL and HTTP ports.
 func (k *Keys) ServerTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{k.server}}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.current.Load().server, nil }}
 }

@@ -36,7 +36,7 @@ func TestInitMakesPrivateKeysOnce(t *testing.T) {
 	dir := t.TempDir()
 	keys := mustInit(t, dir, "db1.example", "192.0.2.7")
 	for _, host := range []string{"localhost", "127.0.0.1", "db1.example", "192.0.2.7"} {
-		if _, err := keys.server.Leaf.Verify(x509.VerifyOptions{Roots: keys.authority, DNSName: host}); err != nil {
+		if _, err := keys.current.Load().server.Leaf.Verify(x509.VerifyOptions{Roots: keys.current.Load().authority, DNSName: host}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -76,10 +76,11 @@ func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
 	copyFile(t, filepath.Join(public, nodeCertFile), filepath.Join(dir, serverCertFile))
 	copyFile(t, filepath.Join(public, nodeKeyFile), filepath.Join(dir, serverKeyFile))
 	keys := mustInit(t, dir)
-	if !keys.node.Leaf.Equal(issued.node.Leaf) || !keys.ServerTLS().Certificates[0].Leaf.Equal(publicKeys.node.Leaf) || keys.Admin.Password == "" {
+	served, _ := keys.ServerTLS().GetCertificate(nil)
+	if !keys.current.Load().node.Leaf.Equal(issued.current.Load().node.Leaf) || !served.Leaf.Equal(publicKeys.current.Load().node.Leaf) || keys.Admin.Password == "" {
 		t.Error("Init did not keep the certificates and add credentials")
 	}
-	if err := keys.PeerTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{publicKeys.node.Leaf}}); err == nil {
+	if err := keys.PeerTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{publicKeys.current.Load().node.Leaf}}); err == nil {
 		t.Error("a certificate of another authority proves membership")
 	}
 

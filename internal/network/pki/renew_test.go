@@ -61,7 +61,7 @@ func TestCertifyFindsItsAuthorityAmongSeveral(t *testing.T) {
 	mustInit(t, old)
 	nextKeys := mustInit(t, next)
 	setAuthorities(t, next, mustRead(t, old, authorityFile), mustRead(t, next, authorityFile))
-	if _, err := nextKeys.verify([]*x509.Certificate{mustCertify(t, next).node.Leaf}); err != nil {
+	if _, err := nextKeys.current.Load().verify([]*x509.Certificate{mustCertify(t, next).current.Load().node.Leaf}); err != nil {
 		t.Error(err)
 	}
 }
@@ -69,10 +69,10 @@ func TestCertifyFindsItsAuthorityAmongSeveral(t *testing.T) {
 func TestCertifyKeepsTheServerCertificate(t *testing.T) {
 	dir, public := t.TempDir(), t.TempDir()
 	mustInit(t, dir)
-	want := mustInit(t, public).node.Leaf
+	want := mustInit(t, public).current.Load().node.Leaf
 	copyFile(t, filepath.Join(public, nodeCertFile), filepath.Join(dir, serverCertFile))
 	copyFile(t, filepath.Join(public, nodeKeyFile), filepath.Join(dir, serverKeyFile))
-	if !mustCertify(t, dir).server.Leaf.Equal(want) {
+	if !mustCertify(t, dir).current.Load().server.Leaf.Equal(want) {
 		t.Error("after a renewal, clients are shown another certificate")
 	}
 }

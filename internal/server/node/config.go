@@ -41,6 +41,8 @@ type Config struct {
 	// or founds one if there is no Join.
 	Dir     string
 	KeysDir string
+	// Reload, which may be nil, asks for the certificates to be read again. They are also read when their files change.
+	Reload <-chan os.Signal
 	// Listen may use port 0.
 	Listen Addresses
 	// Advertise is where others reach the node. An address that is left empty is the one

@@ -128,24 +128,39 @@ func (n *Node) certificateLife() time.Duration { return n.keys.Expiry().At.Sub(n
 
 func (n *Node) checkCertificate() error {
 	if expiry := n.keys.Expiry(); n.certificateLife() < 0 {
-		return fmt.Errorf("the certificate %s expired at %s, so new connections fail; %s, and restart the node",
+		return fmt.Errorf("the certificate %s expired at %s, so new connections fail; %s",
 			expiry.File, expiry.At.Format(time.RFC3339), expiry.Remedy())
 	}
 	return nil
 }
 
+// watchCertificate takes new certificates from the keys folder, and warns of those that expire.
 func (n *Node) watchCertificate(ctx context.Context) {
-	for {
-		pause, life := time.Hour, n.certificateLife()
-		if err := n.checkCertificate(); err != nil {
-			n.log.Error(err.Error())
-			pause = time.Minute
-		} else if life < certificateNotice {
-			n.log.Warn("a certificate expires soon; "+n.keys.Expiry().Remedy(), "file", n.keys.Expiry().File, "at", n.keys.Expiry().At)
-			pause = min(pause, life+time.Second)
+	const lookEvery = 2 * time.Second
+	for nextNotice, asked := time.Now(), false; ; {
+		if asked || n.keys.HaveChanged() {
+			if err := n.keys.Reload(); err != nil {
+				n.log.Warn("the keys folder has changed, but the old certificates stay in use", "error", err)
+			} else {
+				n.log.Info("reloaded the certificates", "first_expiry", n.keys.Expiry().At)
+				nextNotice = time.Now()
+			}
 		}
-		if !wait.Sleep(ctx, pause) {
+		switch life, err := n.certificateLife(), n.checkCertificate(); {
+		case time.Now().Before(nextNotice):
+		case err != nil:
+			n.log.Error(err.Error())
+			nextNotice = time.Now().Add(time.Minute)
+		case life < certificateNotice:
+			n.log.Warn("a certificate expires soon; "+n.keys.Expiry().Remedy(), "file", n.keys.Expiry().File, "at", n.keys.Expiry().At)
+			nextNotice = time.Now().Add(min(time.Hour, life))
+		}
+		select {
+		case <-ctx.Done():
 			return
+		case _, asked = <-n.config.Reload:
+		case <-time.After(lookEvery):
+			asked = false
 		}
 	}
 }

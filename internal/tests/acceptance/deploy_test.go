@@ -1,13 +1,14 @@
 package acceptance
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -35,10 +36,6 @@ func mustShoal(t *testing.T, args ...string) string {
 
 // TestDeploymentAsDocumented follows docs/operate/deploy.md, with a loopback address for each machine.
 func TestDeploymentAsDocumented(t *testing.T) {
-	// Under nohup the nodes would ignore SIGHUP too, unless this process handles it.
-	if signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-	}
 	dir, network := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
 	path := func(name string) string { return filepath.Join(dir, name) }
 	hosts := []string{network + "1", network + "2", network + "3"}
@@ -89,9 +86,28 @@ func TestDeploymentAsDocumented(t *testing.T) {
 		return connection.QueryRow(t.Context(), "SELECT 1 FROM shoal.nodes WHERE state = 'live' HAVING count(*) = 3").Scan(new(int))
 	})
 
+	// A certificate for a further name is served with no restart, and SIGHUP stops nothing.
+	mustShoal(t, "certify", "--keys", path("keys"), "--hosts", hosts[2]+",db3.example", "--out", path("renewed"))
+	for _, name := range []string{"node.crt", "node.key"} {
+		check(t, os.Rename(path("renewed/"+name), path("late/"+name)))
+	}
 	check(t, nodes[0].Process.Signal(syscall.SIGHUP))
-	if err := nodes[0].Wait(); err != nil {
-		t.Errorf("SIGHUP did not stop the node cleanly: %v", err)
+	authority, err := os.ReadFile(path("keys/ca.crt"))
+	check(t, err)
+	trusted := x509.NewCertPool()
+	trusted.AppendCertsFromPEM(authority)
+	for host, name := range map[string]string{hosts[2]: "db3.example", hosts[0]: hosts[0]} {
+		eventually(t, func() error {
+			connection, err := tls.Dial("tcp", host+":7401", &tls.Config{RootCAs: trusted, ServerName: name})
+			if err == nil {
+				err = connection.Close()
+			}
+			return err
+		})
+	}
+
+	if err := stop(nodes[0]); err != nil {
+		t.Errorf("the node did not stop cleanly: %v", err)
 	}
 	check(t, os.RemoveAll(path(hosts[0])))
 	refuseToFound("keys")

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -31,6 +34,7 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node --keys DIR --dir DIR",
 		Short: "Run one node",
 		Long: `Runs one node until SIGINT or SIGTERM, when it hands over its work and stops.
+It reloads its certificates when their files change, and at SIGHUP.
 
 With an empty data folder, the node joins the cluster through any of the --join
 addresses. Without --join it founds the cluster, which a keys folder allows once.`,
@@ -109,6 +113,9 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 			return err
 		}
 	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	o.config.Reload = hangups
 	err := node.Run(command.Context(), o.config)
 	log.Flush()
 	if errors.Is(err, node.ErrRemoved) {

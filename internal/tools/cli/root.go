@@ -18,12 +18,13 @@ import (
 // Run runs a command line, and returns the exit code.
 func Run(args []string) int {
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // Under nohup it stays ignored.
+	root := newRootCommand()
+	// Under nohup, SIGHUP stays ignored. A node takes it for a request to reload.
+	if command, _, _ := root.Find(args); !signal.Ignored(syscall.SIGHUP) && command.Name() != "node" {
 		signals = append(signals, syscall.SIGHUP)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
-	root := newRootCommand()
 	root.SetArgs(args)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "shoal:", err)
