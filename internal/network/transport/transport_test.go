@@ -222,8 +222,10 @@ func TestDiallerMustProveItselfToo(t *testing.T) {
 	n := newNetwork(t)
 	server := n.start(2)
 	for name, change := range map[string]func(*Transport){
-		"no certificate":      func(t *Transport) { t.config.TLS.GetClientCertificate = nil },
-		"foreign certificate": func(c *Transport) { c.config.TLS.GetClientCertificate = newNetwork(t).keys.PeerTLS().GetClientCertificate },
+		"no certificate": func(t *Transport) { t.config.TLS.GetClientCertificate = nil },
+		"foreign certificate": func(c *Transport) {
+			c.config.TLS.GetClientCertificate = newNetwork(t).keys.PeerTLS().GetClientCertificate
+		},
 	} {
 		if _, err := n.start(1, change).CallAddress(t.Context(), server.config.Address, kindEcho, nil); !errors.Is(err, ErrNotSent) {
 			t.Errorf("%s: got %v", name, err)
