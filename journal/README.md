@@ -97,6 +97,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
 - [Writes that keep everything: times, statuses, odd bytes and refused lines](writes-that-keep-everything.md)
 - [A window for overlapping writes](reorder-window.md)
+- [Where a flood's time goes, and why moving rejected readings is slow](ingest-profile.md)
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)
