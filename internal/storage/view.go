@@ -332,6 +332,19 @@ func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window
 	return b.readPlain(table, sensor, device, window, backward, visit)
 }
 
+var _ scan.ValueBatch = (*batch)(nil)
+
+func (b *batch) Values(table catalog.TableID, sensor int, device int32, window scan.Window, visit func([]int64, []float64) bool) error {
+	if column, err := b.correctedColumn(table, sensor, window); err != nil || column != nil {
+		return b.Readings(table, sensor, device, window, false, visit)
+	}
+	reader, err := b.read(table, sensor, window)
+	if err != nil {
+		return err
+	}
+	return reader.Values(b.slot(device), window, visit)
+}
+
 // The plain reads take a column as it is stored, without its corrections.
 
 func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {

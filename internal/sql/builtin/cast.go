@@ -289,6 +289,9 @@ func castNumber(f *Function) {
 			}
 			return checkedFloat(to, d.Float(), 0, 0, d.Sign() == 0)
 		})
+		if to == types.Float8 {
+			f.tryFirst(smallNumericsToFloats)
+		}
 	default:
 		f.Identity = from.Kind() == types.KindInt && to != types.OID && from.Size() < to.Size()
 		lift1(f, func(_ *Env, n int64) (int64, error) { return types.CheckInt(to, n) })

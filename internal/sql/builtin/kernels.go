@@ -153,6 +153,24 @@ func floatsToInts(t types.Type) kernel {
 	}
 }
 
+func smallNumericsToFloats(args []*types.Vector, out *types.Vector) bool {
+	const largest, mostScale = 1 << 53, 15
+	values := args[0].Values
+	scale := values[len(values)-1].Numeric().Scale()
+	if len(values) == 1 || scale > mostScale {
+		return false
+	}
+	for i := range values {
+		d := values[i].Numeric()
+		coefficient, small := d.Small()
+		if (!small || d.Scale() != scale || coefficient >= largest || coefficient <= -largest) && !out.IsNull(i) {
+			return false
+		}
+		out.Floats[i] = float64(coefficient)
+	}
+	return simd.Apply(simd.Divide, out.Floats, out.Floats, []float64{math.Pow10(scale)})
+}
+
 // addingSmallNumerics adds or subtracts numerics that each have one scale, and few digits.
 //
 //go:noinline

@@ -63,6 +63,7 @@ func kernelFunctions(t *testing.T) (all []*Function) {
 		add(Cast(float, other, Explicit))
 		add(Cast(other, float, Explicit))
 	}
+	add(Cast(types.Numeric, float, Explicit))
 	add(ResolveOperator("-", ts, ts))
 	add(Resolve(SecondsBetweenName, []types.Type{ts, ts}))
 	add(Resolve("greatest", []types.Type{float, float}))

@@ -169,7 +169,8 @@ func (b *bounds) flagRanks(values []float64) {
 	}
 }
 
-// keep returns those that pass of readings within the window. They are valid until the next call.
+// keep returns those that pass of readings within the window. They are valid until the next call. times may be empty, unless
+// the bounds have curves.
 func (b *bounds) keep(times []int64, values []float64) ([]int64, []float64, error) {
 	if !b.testsReadings() {
 		return times, values, nil
@@ -177,7 +178,14 @@ func (b *bounds) keep(times []int64, values []float64) ([]int64, []float64, erro
 	b.flags, b.positions = column.Resized(b.flags, len(values)), column.Resized(b.positions, len(values))
 	b.flagRanks(values)
 	passing := simd.Positions(b.positions, b.flags)
-	b.keptTimes, b.keptValues = column.Gathered(b.keptTimes, times, passing), column.Gathered(b.keptValues, values, passing)
+	b.keptValues = column.Gathered(b.keptValues, values, passing)
+	if len(times) == 0 {
+		if len(b.excluded) > 0 {
+			b.keptValues = slices.DeleteFunc(b.keptValues, func(value float64) bool { return slices.Contains(b.excluded, rank(value)) })
+		}
+		return nil, b.keptValues, nil
+	}
+	b.keptTimes = column.Gathered(b.keptTimes, times, passing)
 	keptTimes, keptValues, n := b.keptTimes, b.keptValues, len(passing)
 	if len(b.excluded)+len(b.unsure) == 0 {
 		return keptTimes[:n], keptValues[:n], nil

@@ -21,6 +21,8 @@ type readingScan struct {
 	where    predicate
 	limit    operand
 	backward bool
+	// timed says that times are needed. Otherwise times is empty, and so is that column.
+	timed    bool
 	extremes [1]scan.Summary
 	// At most one contest is set, for a sort whose first key is that column.
 	byTime, byValue *contest
@@ -31,6 +33,8 @@ type readingScan struct {
 	// it was cut short, which it is at ahead rows.
 	times  []int64
 	values []float64
+	// last is the time at which it stopped.
+	last   int64
 	ahead  int
 	paused bool
 	err    error
@@ -38,6 +42,7 @@ type readingScan struct {
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s.timed = n.Backward || s.bounds.hasCurves() || b.x.replica.driver == plan.Node(n)
 	s.where, s.visit = b.predicate(n.Where, s), s.addRun
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
@@ -53,6 +58,7 @@ func (b builder) readingScan(n *plan.ReadingScan) operator {
 }
 
 func (s *readingScan) column(c plan.Column) *types.Vector {
+	s.timed = s.timed || c.ID == s.node.Time.ID
 	return sources{&s.own, s.seriesScan}.column(c)
 }
 
@@ -115,16 +121,16 @@ func (s *readingScan) read(device, sensor int32) error {
 	s.err = nil
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
 		s.paused, s.times, s.values = false, s.times[:0], s.values[:0]
-		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil || s.err != nil {
+		if err := s.readings(sensor, device, window, s.backward, s.timed, s.visit); err != nil || s.err != nil {
 			return cmp.Or(err, s.err)
 		}
 		if err := s.pushRead(device, sensor); err != nil || !s.paused {
 			return err
 		}
-		if last := s.times[len(s.times)-1]; s.backward {
-			window.To = last - 1
+		if s.backward {
+			window.To = s.last - 1
 		} else {
-			window.From = last + 1
+			window.From = s.last + 1
 		}
 		// Each visit starts with a seek.
 		const mostAhead = 8 * batchRows
@@ -136,10 +142,13 @@ func (s *readingScan) read(device, sensor int32) error {
 // pushRead adds what a visit has read to the batch, and pushes that whenever it is full.
 func (s *readingScan) pushRead(device, sensor int32) error {
 	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
-	for from, to := 0, 0; from < len(s.times); from = to {
-		to = min(from+batchRows-len(s.owners), len(s.times))
-		allTimes.Ints, allValues.Floats = append(allTimes.Ints, s.times[from:to]...), append(allValues.Floats, s.values[from:to]...)
-		s.owners = column.Extended(s.owners, len(allTimes.Ints), device)
+	next := position{key: s.names.vectors[0].Strings[sensor], inSensor: true}
+	for from, to := 0, 0; from < len(s.values); from = to {
+		to = min(from+batchRows-len(s.owners), len(s.values))
+		if s.timed {
+			allTimes.Ints, next.time = append(allTimes.Ints, s.times[from:to]...), s.times[to-1]+1
+		}
+		allValues.Floats, s.owners = append(allValues.Floats, s.values[from:to]...), column.Extended(s.owners, len(s.owners)+to-from, device)
 		s.labelRows(sensor)
 		if allValues.Kind == types.KindText {
 			if err := s.decodeTexts(allValues, sensor); err != nil {
@@ -149,7 +158,7 @@ func (s *readingScan) pushRead(device, sensor int32) error {
 		if len(s.owners) < batchRows && !s.countsAfterFilter() {
 			break
 		}
-		passed, err := s.flush(position{key: s.names.vectors[0].Strings[sensor], inSensor: true, time: s.times[to-1] + 1})
+		passed, err := s.flush(next)
 		if err != nil {
 			return err
 		}
@@ -163,28 +172,33 @@ func (s *readingScan) pushRead(device, sensor int32) error {
 func (s *readingScan) addRun(times []int64, values []float64) bool {
 	// A filter may pass none of a long history.
 	s.err = s.x.pace(len(times) / 16)
-	if s.err != nil {
-		return false
+	if s.err != nil || len(times) == 0 {
+		return s.err == nil
+	}
+	if s.last = times[len(times)-1]; s.backward {
+		s.last = times[0]
+	} else if !s.timed {
+		times = nil
 	}
 	times, values, s.err = s.bounds.keep(times, values)
 	if s.err != nil {
 		return false
 	}
-	if n := int(min(s.left, int64(len(times)))); !s.countsAfterFilter() {
+	if n := int(min(s.left, int64(len(values)))); !s.countsAfterFilter() {
 		s.left -= int64(n)
 		if s.backward {
 			times, values = times[len(times)-n:], values[len(values)-n:]
 		} else {
-			times, values = times[:n], values[:n]
+			times, values = times[:min(n, len(times))], values[:n]
 		}
 	}
-	old := len(s.times)
+	old := len(s.values)
 	s.times, s.values = append(s.times, times...), append(s.values, values...)
 	if s.backward {
 		slices.Reverse(s.times[old:])
 		slices.Reverse(s.values[old:])
 	}
-	s.paused = len(times) > 0 && (len(s.owners)+len(s.times) >= s.ahead || s.countsAfterFilter())
+	s.paused = len(values) > 0 && (len(s.owners)+len(s.values) >= s.ahead || s.countsAfterFilter())
 	return !s.paused && s.left > 0
 }
 

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/aggregate"
 	"shoal/internal/sql/plan"
@@ -59,8 +61,10 @@ func (set *statSet) checkedNeed() scan.Need {
 // refiner narrows summaries to the readings that pass some bounds. It reads the readings only
 // where the extremes leave that open.
 type refiner struct {
-	scan    *seriesScan
-	set     *statSet
+	scan *seriesScan
+	set  *statSet
+	// timed says that the set needs times.
+	timed   bool
 	summary [1]scan.Summary
 	visit   func(times []int64, values []float64) bool
 	err     error
@@ -69,6 +73,9 @@ type refiner struct {
 func newRefiner(s *seriesScan) *refiner {
 	r := &refiner{scan: s}
 	r.visit = func(times []int64, values []float64) bool {
+		if !r.timed {
+			times = nil
+		}
 		for _, filter := range r.set.filters {
 			times, values, r.err = filter.keep(times, values)
 			if r.err != nil {
@@ -76,9 +83,11 @@ func newRefiner(s *seriesScan) *refiner {
 			}
 		}
 		if r.set.need&^scan.NeedCount == 0 {
-			r.summary[0].Count += int64(len(times))
+			r.summary[0].Count += int64(len(values))
 		} else if len(times) > 0 {
 			block.AddReadings(&r.summary[0], times, values, r.set.checkedNeed())
+		} else if len(values) > 0 {
+			block.AddValues(&r.summary[0], values, r.set.checkedNeed())
 		}
 		return r.set.need != 0 || r.summary[0].Count == 0
 	}
@@ -109,7 +118,8 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 	}
 	r.set, r.summary[0], r.err = set, (scan.Summary{}), nil
 	if least != nonePass {
-		if err := batch.Readings(r.scan.table, int(sensor), device, cut, false, r.visit); err != nil {
+		r.timed = set.need&(scan.NeedEnds|scan.NeedLast) != 0 || slices.ContainsFunc(set.filters, (*bounds).hasCurves)
+		if err := r.scan.readings(sensor, device, cut, false, r.timed, r.visit); err != nil {
 			return err
 		}
 	}

@@ -133,6 +133,14 @@ func (s *seriesScan) labelRows(sensor int32) {
 	}
 }
 
+// readings is scan.Batch.Readings. Unless timed is set, only the last time of each run need be right.
+func (s *seriesScan) readings(sensor, device int32, window scan.Window, backward, timed bool, visit func([]int64, []float64) bool) error {
+	if batch, ok := s.x.replica.batch.(scan.ValueBatch); ok && !backward && !timed {
+		return batch.Values(s.table, int(sensor), device, window, visit)
+	}
+	return s.x.replica.batch.Readings(s.table, int(sensor), device, window, backward, visit)
+}
+
 // eachSeries calls read for each sensor of each device, in key order.
 func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
 	for _, device := range s.devices {

@@ -190,8 +190,15 @@ func (r *Reader) storedBlocks(slot Slot, window scan.Window, backward bool, visi
 
 // decode returns a block's readings from position i up to j, in the reader's memory.
 func (r *Reader) decode(b block.Block, i, j int) ([]int64, []float64) {
+	times, values := r.decodeValues(b, i, j)
+	b.DecodeTimes(i, times)
+	return times, values
+}
+
+// decodeValues is decode, except that it sets only the last of the times.
+func (r *Reader) decodeValues(b block.Block, i, j int) ([]int64, []float64) {
 	r.times, r.values = slices.Grow(r.times[:0], j-i)[:j-i], slices.Grow(r.values[:0], j-i)[:j-i]
-	b.DecodeTimes(i, r.times)
+	r.times[j-i-1] = b.Time(j - 1)
 	b.DecodeValues(i, r.values)
 	return r.times, r.values
 }
@@ -216,6 +223,15 @@ func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
 
 // Readings is scan.Batch.Readings for one slot.
 func (r *Reader) Readings(slot Slot, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	return r.runs(slot, window, backward, visit, r.decode)
+}
+
+// Values is scan.ValueBatch.Values for one slot.
+func (r *Reader) Values(slot Slot, window scan.Window, visit func([]int64, []float64) bool) error {
+	return r.runs(slot, window, false, visit, r.decodeValues)
+}
+
+func (r *Reader) runs(slot Slot, window scan.Window, backward bool, visit func([]int64, []float64) bool, decode func(block.Block, int, int) ([]int64, []float64)) error {
 	visitLog := func() bool {
 		times, values := r.logged(slot, window)
 		return len(times) == 0 || visit(times, values)
@@ -224,7 +240,7 @@ func (r *Reader) Readings(slot Slot, window scan.Window, backward bool, visit fu
 		return nil
 	}
 	more, err := r.blocks(slot, window, backward, func(b block.Block, i, j int) bool {
-		return visit(r.decode(b, i, j))
+		return visit(decode(b, i, j))
 	})
 	if more && !backward {
 		visitLog()

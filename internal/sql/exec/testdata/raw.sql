@@ -65,7 +65,7 @@ SELECT avg(power(value - 50, 4)) / power(avg(power(value - 50, 2)), 2), stddev(a
 SELECT exp(avg(ln(value))) FROM {readings}
 
 -- fit by device
-SELECT device, regr_slope(value, extract(epoch FROM ts - timestamptz '2026-01-01 00:00:00+00')), corr(value, extract(epoch FROM ts)) FROM {readings} GROUP BY 1 ORDER BY 1
+SELECT device, regr_slope(value, extract(epoch FROM ts - timestamptz '2026-01-01 00:00:00+00')), corr(value, extract(epoch FROM ts) - 1767225600) FROM {readings} GROUP BY 1 ORDER BY 1
 
 -- farthest
 SELECT abs(value - 50) FROM {readings} ORDER BY 1 DESC LIMIT 10
