@@ -88,6 +88,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Default ids](sequences.md)
 - [Sharing a join's right side](shared-joins.md)
 - [What a small query costs](fixed-cost.md)
+- [One loop for a line](fusion.md)
+- [Single readings, four at a time](raw-readings.md)
 - [A shorter path for local reads](local-reads.md)
 - [Buckets when the clocks change](buckets.md)
 

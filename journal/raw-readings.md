@@ -1,0 +1,79 @@
+# Single readings, four at a time
+
+## The problem
+
+Summaries hide what a reading costs. Condition monitoring asks for RMS, fits, histograms, percentiles and differences over sensors that report 10 to 100
+times a second, and each of those took 9 to 110 ns a reading. One such hot spot overloaded six nodes. The target was twice DuckDB's speed on one thread.
+
+The operators already passed vectors. The time went to what they did with them: three indirect calls for each row of a function, a `numeric` for each epoch, a hash
+for each row of a key that changes once in a thousand, copies in the window, and a frame that was summed anew for each row.
+
+## The roofline
+
+A reading is about 2.5 bytes, so memory is no limit. It must be unpacked and, to come back bit for bit, divided by a power of ten. AVX2 divides four floats in about five
+cycles, which is 0.35 ns a reading here. Each further step over a vector in the first cache is 0.1 to 0.2 ns. So a query of three steps has a floor near 0.8 ns, and
+one with a scattered write for each reading, such as a histogram, near 1.5. These are reasoned from the instructions' throughput.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Compile each expression to one loop | Reasoned: Go has no JIT, and closures are not inlined |
+| Go's `simd/archsimd` | Needs `GOEXPERIMENT`, so a plain `go build` would be slow |
+| AVX-512 | Reasoned: the small machines that Shoal is for often lack it |
+| Compute on the packed integers | Reasoned: exact only for sums and thresholds, which summaries already answer |
+| **A few AVX2 loops, each with a plain Go twin, under the same operators** | Built |
+
+A kernel covers only ordinary arguments. On a NaN, an overflow or an underflow it declines, and the function's one definition runs the batch again. So errors stay PostgreSQL's.
+The twins add in the same four lanes and never fuse a product, so an answer does not depend on the processor.
+
+Summing in lanes makes the digits depend on where batches end, and batches used to end with blocks, which replicas cut differently. A page that is fetched again from another replica relies on
+equal rows. So a scan now fills each batch to exactly 1,024 rows. Calls that two uses of a view must agree on still add one by one.
+
+## What each step gave
+
+`BenchmarkRaw` over one sensor, in ns a reading. The cores were shared with other work, so a figure can be off by half. Each line is the kind that the step was for, just before and just after it.
+
+| Step | Kind | Before | After |
+| --- | --- | --- | --- |
+| Kernels for unpacking, arithmetic and sums, which went in together | RMS about a set point | 21 | 3.4 |
+| Powers of 2 to 4 as products, in the order of `math.Pow` | Third moment | 65 | 3.2 |
+| An epoch that is cast to a float is never a `numeric`; moments of a run at once | Fit | 42 | 3.2 |
+| Regressions are split into parts, where they fetched every row | Fit over 100 sensors | 120 | 2.6 |
+| A run of equal keys is hashed once | RMS by second | 61 | 7.5 |
+| Scattered repeats of a number are found in a table of 1,024 | Histogram | 10.6 | 7.7 |
+| `AND`, `OR` and `CASE` work out cheap operands for all rows, and choose afterwards | `CASE` | 25 | 3.5 |
+| The same with NULLs, and `greatest` too | Increase of a line's counters | 44 | 12 |
+| Selection with sampled pivots and no branch | Percentile | 29 | 2.9 |
+| Top-N compares a batch with its cutoff at once | Ten farthest | 18 | 2.6 |
+| A window does not sort or copy rows that are in order | Lag | 132 | 54 |
+| Lag and lead hold a batch, and not the partition | Lag | 54 | 6.3 |
+| Frames slide on two stacks, with nothing subtracted | Mean of 100 rows | 441 | 49 |
+| A logarithm of our own, for single values too | Logarithm | 8.9 | 4.7 |
+| A join looks up a run once, and tests pairs in place | A limit from a joined table | 31 | 12 |
+| Common floats are computed once | Kurtosis over 100 sensors | 8.8 | 5.6 |
+| Large trees are kept weakly; percentiles share their values | Three percentiles | 30 | 4.2 |
+| Times are not decoded unless they are used | `FILTER` | 1.4 | 1.0 |
+
+A fast sensor has only 2.7 minutes in memory. Keeping more blocks there would change a rule that replicas must agree on, and would cost memory for sensors that nobody reads. So the
+cache of archived blocks now takes up to two hours of such a sensor, and a run that has gained a block is extended, where it was read again.
+
+## Wrong guesses
+
+- I expected the kernels to be most of the work. The largest ratios came from hashing less, and from not allocating: a tree that held over 4 MiB was dropped after each run, and growing its vectors again took five times the query.
+- Sharing three percentiles' values gained nothing by itself, for that same reason.
+- A kernel that was a closure ran at a third of the speed of its body. The compiler inlines the closure's maker, and then inlines nothing into the copy. `//go:noinline` on the maker cures it.
+- Shifting a regression's values to an origin turned an infinite input into an infinite covariance, where PostgreSQL has NaN. `TestQueriesOfFastSensorsMatchPostgres` found it in its first run.
+- DuckDB and Shoal differ from the sixth digit on `corr(value, extract(epoch FROM ts))` over 29 seconds. The benchmark now subtracts a start from the epoch.
+
+## One deliberate difference
+
+`extract(epoch FROM ts) / 3600` is a `numeric` that is rounded to 16 digits or more, and then to a float. As the direct argument of a sum, mean, variance or regression of floats it is divided as a float, which can
+differ in the last place. Such an aggregate's last digits differ from run to run anyway. Everywhere else the result has the same bits.
+
+## What is left
+
+- `count(DISTINCT value)` is three cache misses a reading, as in DuckDB.
+- A percentile over several devices sends every value to the receiving node, which is most of its cost.
+- Frames hold their whole input. Streaming them as lag does would make a variance's digits depend on where a batch ends.
+- Division of numerics, and `round(value::numeric, 1)`, still go a row at a time.
