@@ -129,6 +129,7 @@ func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
 	}
 	if touchesData && !frozen {
 		r.startJob(work, finish)
+		r.job.catchesUp = r.isFarBehind()
 		return
 	}
 	finish()

@@ -17,13 +17,13 @@ type dataJob struct {
 	finish func()
 	// then holds the steps that wait for the job. They run even if the Host has stopped.
 	then []func()
-	// catchesUp says that the replica was far behind.
+	// catchesUp says that it applies writes to a replica that is far behind.
 	catchesUp bool
 }
 
 func (r *replica) startJob(work, finish func()) {
 	h := r.host
-	job := &dataJob{run: sync.OnceFunc(work), finish: finish, catchesUp: r.isFarBehind()}
+	job := &dataJob{run: sync.OnceFunc(work), finish: finish}
 	r.job = job
 	h.jobs++
 	h.scheduler.Compute(func() {
