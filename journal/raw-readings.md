@@ -58,6 +58,11 @@ equal rows. So a scan now fills each batch to exactly 1,024 rows. Calls that two
 A fast sensor has only 2.7 minutes in memory. Keeping more blocks there would change a rule that replicas must agree on, and would cost memory for sensors that nobody reads. So the
 cache of archived blocks now takes up to two hours of such a sensor, and a run that has gained a block is extended, where it was read again.
 
+## The result
+
+Of 29 kinds over one sensor and over 100, 52 of the 58 cases are at least twice as fast as DuckDB 1.5.1 on one thread. Two are slower: `count(DISTINCT value)`, at 1.0 and 0.8 times its speed.
+[performance.md](../docs/reference/performance.md#single-readings) has the figures. The benchmark takes DuckDB's fastest run and Shoal's mean, which favours DuckDB on busy cores.
+
 ## Wrong guesses
 
 - I expected the kernels to be most of the work. The largest ratios came from hashing less, and from not allocating: a tree that held over 4 MiB was dropped after each run, and growing its vectors again took five times the query.
