@@ -104,6 +104,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)
 - [A subscriber that acknowledges after the save](mqtt.md)
+- [Parquet, in as CSV and out through COPY](parquet.md)
 - [Holding backlogs at the door](doors.md)
 - [What made `untidy` slow](bursts.md)
 - [Telegraf, run for real](telegraf.md)

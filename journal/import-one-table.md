@@ -24,7 +24,7 @@ were saved with wrong times and exit 0, because the first column that looked lik
 3. **Everything is read once, before anything is sent.** Readings are held by sensor, and spill to a compressed file past 128 MiB. That replaced batches, the
    second reading of long files, the undoing of a refused file, and hours that stayed open across batches. Any number of files now sort together.
 
-The package has 2,440 lines.
+The package has 2,451 lines, with the splitting of tags that came after it.
 
 ## Options that were weighed
 

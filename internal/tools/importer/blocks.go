@@ -86,9 +86,9 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 	scanner := bufio.NewScanner(text)
 	scanner.Buffer(make([]byte, blockBytes), blockBytes)
 	scanner.Split(func(data []byte, atEOF bool) (end int, token []byte, _ error) {
-		if end = len(data); end == 0 || !atEOF && end < blockBytes {
-			return 0, nil, nil
-		} else if !atEOF {
+		if atEOF {
+			end = len(data)
+		} else if len(data) == blockBytes {
 			end = cut(data)
 		}
 		return end, append(token, data[:end]...), nil

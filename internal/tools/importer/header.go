@@ -126,16 +126,14 @@ func aboveTimes(rows []*row, timeHeading string) *candidate {
 			return isWeak && !slices.ContainsFunc(below, func(r *row) bool { return looksLikeTime(r.cell(column)) })
 		})
 	}
-	if len(columns) == 0 && startsWithDigit(header.cells[0]) {
-		return nil
-	} else if len(columns) == 0 {
+	if len(columns) == 0 {
 		c.score, columns = 1, []int{0}
 	}
 	for _, r := range below {
 		// R writes a name before each row, and no heading for it.
 		shift := max(len(r.cells)-len(header.cells), 0)
 		for _, column := range columns {
-			if cell := r.cell(column + shift); looksLikeTime(cell) && shift < c.score || c.score == 2 && shift == 0 && (isClock(cell) || looksNumeric(cell)) {
+			if cell := r.cell(column + shift); looksLikeTime(cell) && shift < c.score && (c.score == 2 || !startsWithDigit(header.cells[0])) || c.score == 2 && shift == 0 && (isClock(cell) || looksNumeric(cell)) {
 				c.time, c.data = column, r
 				return c
 			}

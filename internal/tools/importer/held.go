@@ -112,9 +112,8 @@ func (s *series) add(when moment, value []byte) {
 		s.hours[len(s.hours)-1].after = when.at
 	}
 	if when.repeat != 0 && !inSameHour {
-		s.hours = append(s.hours, &repeatedHour{repeat: when.repeat, before: s.last.at})
-	}
-	if when.repeat != 0 {
+		s.hours = append(s.hours, &repeatedHour{repeat: when.repeat, before: s.last.at, readings: []record{{when.at, string(value)}}})
+	} else if when.repeat != 0 {
 		s.hours[len(s.hours)-1].readings = append(s.hours[len(s.hours)-1].readings, record{when.at, string(value)})
 	} else {
 		s.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(s.data, uint64(when.at)), uint64(len(value))), value...)

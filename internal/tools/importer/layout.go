@@ -13,14 +13,11 @@ import (
 	"shoal/internal/values/quality"
 )
 
-// The positions of a series table's columns after plant, line and device.
-const sensorColumn, timeColumn, valueColumn = 3, 4, 5
+// The positions of a series table's columns after plant, line and device, and what --column calls that of the statuses.
+const sensorColumn, timeColumn, valueColumn, statusName = 3, 4, 5, "quality"
 
 var (
-	usualHeadings = [valueColumn + 1][]string{
-		sensorColumn: {"sensor", "field", "tag", "tag name", "metric", "sensor name", "sensor id", "tag id"},
-		valueColumn:  {"value", "reading"},
-	}
+	usualHeadings = map[int][]string{sensorColumn: {"sensor", "field", "tag", "tag name", "metric", "sensor name", "sensor id", "tag id"}, valueColumn: {"value", "reading"}}
 	// sensorBesideValue names the sensor only in a file with a value column.
 	sensorBesideValue = []string{"name", "signal", "channel", "parameter", "variable", "point"}
 	// remarkHeading matches the plain heading of text that is about a row, and names nothing.
@@ -28,6 +25,8 @@ var (
 	// identifierHeading matches a heading whose whole numbers may name things, and not measure them.
 	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
 		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)`)
+	// statusHeading keeps the sensor that a heading such as "Flow Quality" speaks of, if any.
+	statusHeading = regexp.MustCompile(`(?i)^(.*?)[ ._:(\[-]*(?:(?:opc|data|tag|value)[ _]?)?(quality|qualität|status[ _]?code|status)(?:[ _]?(?:code|detail|flag|text))?[)\]]?$`)
 	// numberingHeading matches the plain heading of what numbers rows. What it keeps does so only if it counts them, before the time.
 	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel0|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
 		`(id|no|nr|n|nº|num|number|index|idx|seq|sequence|item|sn|sno|slno|entry|(?:sample|scan)(?:no|nr|number)?))$`)
@@ -39,7 +38,7 @@ type layout struct {
 	*sheet
 	// free holds the headings of the columns that have no use yet, and that no flag lists.
 	free   []string
-	isUsed []bool
+	isUsed map[int]bool
 	// names holds the column of each of a sensor's names, or -1 for one in constants.
 	names     [4]int
 	constants client.Sensor
@@ -53,8 +52,7 @@ type layout struct {
 }
 
 func newLayout(s *sheet, allText bool) (*layout, error) {
-	l := &layout{sheet: s, free: slices.Clone(s.headings), isUsed: make([]bool, len(s.headings))}
-	l.leftOut, l.isSteady = make([]string, len(s.headings)), make([]bool, len(s.headings))
+	l := &layout{sheet: s, free: slices.Clone(s.headings), isUsed: map[int]bool{}, leftOut: make([]string, len(s.headings)), isSteady: make([]bool, len(s.headings))}
 	chosen, _ := s.findAll(s.SensorColumns...)
 	// Columns that flags name come first, then the time, whose day may be headed "Tag".
 	flagged, err := s.findAll(slices.Concat(s.SensorColumns, s.Ignore, slices.Collect(maps.Values(s.Columns)))...)
@@ -89,7 +87,7 @@ func (l *layout) take(column int) int {
 
 // unused returns the columns that have no use yet, and pass a test.
 func (l *layout) unused(test func(column int) bool) []int {
-	return where(len(l.isUsed), func(column int) bool { return !l.isUsed[column] && test(column) })
+	return where(len(l.free), func(column int) bool { return !l.isUsed[column] && test(column) })
 }
 
 func (l *layout) findValues(chosen []int, allText bool) error {
@@ -156,12 +154,6 @@ func (l *layout) identity(r *row) client.Sensor {
 	return sensor
 }
 
-// statusName is what --column calls the column of the statuses.
-const statusName = "quality"
-
-// statusHeading keeps the sensor that a heading such as "Flow Quality" speaks of, if any.
-var statusHeading = regexp.MustCompile(`(?i)^(.*?)[ ._:(\[-]*(?:(?:opc|data|tag|value)[ _]?)?(quality|qualität|status[ _]?code|status)(?:[ _]?(?:code|detail|flag|text))?[)\]]?$`)
-
 // statusColumn is headed as a quality. Package quality has the rule that judges its cells.
 type statusColumn struct {
 	// owner is the one column that it speaks of, or -1 for all.
@@ -176,8 +168,6 @@ func isClassicGood(cell string) bool {
 	code, ok := quality.Code(cell)
 	return ok && code < 1<<25 && (code&0xFFFC == 192 || code&0xFFFC == 216)
 }
-
-func isBadCode(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) }
 
 func isClassicBad(cell string) bool { return quality.DA.IsBad(cell) && !quality.Unstated.IsBad(cell) }
 
@@ -208,9 +198,10 @@ func (l *layout) findStatuses(areOpen bool) error {
 			} else if len(matches(l.headings, heading)) > 1 {
 				c.owner = column - 1
 			}
+			hasBadCode := slices.ContainsFunc(cells, func(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) })
 			isPlain := strings.EqualFold(m[2], "status")
 			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && !slices.ContainsFunc(cells, isSurelyStatus)
-			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !slices.ContainsFunc(cells, isBadCode)))
+			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !hasBadCode))
 		}
 		if l.statuses = append(l.statuses, c); !c.isSensor {
 			l.take(column)

@@ -23,7 +23,7 @@ type readingsDecoder struct {
 	times   timeReader
 	numbers numberReader
 	codes   quality.Codes
-	// texts holds the sensors that have words and no number in the sample. With allText, every value is text.
+	// texts says which sensors have words and no number in the sample. With allText, every value is text.
 	texts                 map[string]bool
 	allText, hasTextTable bool
 	textTable             string
@@ -84,11 +84,9 @@ func (d *readingsDecoder) learn() error {
 	return err
 }
 
+// sensorName returns that of the reading in a column. A wide sheet's rows give none.
 func (d *readingsDecoder) sensorName(identity client.Sensor, column int) string {
-	if d.wide {
-		return d.headings[column]
-	}
-	return identity[sensorColumn]
+	return cmp.Or(identity[sensorColumn], d.headings[column])
 }
 
 // takeRow fails only if the row has no time, or refuses the file. What else is wrong with it, it reports.
@@ -158,15 +156,13 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 		}
 	}
 	present, valueErr := d.readValue(b, r, column, to)
-	if tag := to.sensor; d.TagPattern != nil {
-		names, known := d.shared.Load(tag)
-		if !known {
-			tag = cloned(tag)
-			split, fits := d.TagPattern.Split(tag[sensorColumn], tag)
-			if names = split; !fits {
-				return ambiguous("the tag %q does not fit --tag-pattern; import such tags by themselves", tag[sensorColumn])
+	if d.TagPattern != nil {
+		names, fits := d.shared.Load(to.sensor)
+		if !fits {
+			if names, fits = d.TagPattern.Split(strings.Clone(to.sensor[sensorColumn]), cloned(to.sensor)); !fits {
+				return ambiguous("the tag %q does not fit --tag-pattern; import such tags by themselves", to.sensor[sensorColumn])
 			}
-			d.shared.Store(tag, split)
+			d.shared.Store(cloned(to.sensor), names)
 		}
 		to.sensor = names.([4]string)
 	}
@@ -185,9 +181,8 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 	cell, name := r.cell(column), to.sensor[sensorColumn]
 	switch ofWords := d.texts[name]; {
 	case d.allText || ofWords && (d.Mixed == "text" || !looksNumeric(cell)):
-		to.Text, present = d.text(r, column)
-		to.IsText = true
-		return present, nil
+		to.Text, to.IsText = d.text(r, column)
+		return to.IsText, nil
 	case cell == "":
 		return false, nil
 	case isMissing(cell):
@@ -202,8 +197,8 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 	case err == nil && !d.numbers.isExact(cell, to.number):
 		to.Detail = backend.Detail{IsText: true, Text: cell, Reject: backend.RejectedInexact}
 	case err != nil && isWord(cell) && (d.Mixed == "split" || to.Reject != ""):
-		to.Text, _ = d.text(r, column)
-		to.IsText, err = true, nil
+		to.Text, to.IsText = d.text(r, column)
+		return true, nil
 	case err != nil && isWord(cell):
 		err = fmt.Errorf("%w; --mixed-sensors split saves words as text", err)
 	}
@@ -216,14 +211,13 @@ func (d *readingsDecoder) add(b *block, to *reading) error {
 			return fmt.Errorf("%.100q holds a NUL byte, is longer than %d bytes, or is not UTF-8 and needs the file's --encoding", text, backend.MaxTextBytes)
 		}
 	}
-	if to.IsText && !d.hasTextTable {
+	if err := keys.CheckNames(to.sensor[:]...); err != nil {
+		return err
+	} else if to.IsText && !d.hasTextTable {
 		return fmt.Errorf("%q can only be kept as text, and %s has no companion for text", to.Text, d.Table)
 	} else if to.IsText {
 		to.table = d.textTable
 	}
-	err := keys.CheckNames(to.sensor[:]...)
-	if err == nil {
-		b.addReading(to)
-	}
-	return err
+	b.addReading(to)
+	return nil
 }

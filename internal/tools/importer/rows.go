@@ -18,9 +18,6 @@ import (
 	"shoal/internal/values/types"
 )
 
-// Rows are saved in one transaction up to either limit.
-const rowsPerStatement, bytesPerStatement, mostRefusedRows = 5000, 4 << 20, 20
-
 // field makes the values of one column of a table that holds no readings.
 type field struct {
 	name, constant string

@@ -17,8 +17,8 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// sendBytes is how much of the readings goes into one statement.
-const sendBytes = 16 << 20
+// One statement takes up to sendBytes of readings, or rows up to either limit.
+const sendBytes, rowsPerStatement, bytesPerStatement, mostRefusedRows = 16 << 20, 5000, 4 << 20, 20
 
 // Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
 // It sends nothing if a time in a repeated hour is ambiguous.

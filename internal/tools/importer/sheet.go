@@ -272,7 +272,12 @@ func (r *row) split(text string, delimiter byte) {
 			at++
 		}
 		if r.err == nil && at < len(text) && text[at] == '"' {
-			if closed = closingQuote(text, at+1); closed == len(text) {
+			for closed = at + 1; closed < len(text) && (text[closed] != '"' || strings.HasPrefix(text[closed:], `""`)); closed++ {
+				if text[closed] == '"' {
+					closed++
+				}
+			}
+			if closed == len(text) {
 				r.err, closed = errOpenQuote, -1
 			} else if after := strings.TrimLeft(text[closed+1:], " \r"); after != "" && after[0] != delimiter && after[0] != '\n' {
 				r.err, closed = errors.New("a quoted cell goes on after its closing quote"), -1
@@ -288,15 +293,6 @@ func (r *row) split(text string, delimiter byte) {
 	for r.end = min(at, len(text)); len(r.cells) > 0 && r.cells[len(r.cells)-1] == ""; {
 		r.cells = r.cells[:len(r.cells)-1]
 	}
-}
-
-func closingQuote(text string, at int) int {
-	for ; at < len(text) && (text[at] != '"' || strings.HasPrefix(text[at:], `""`)); at++ {
-		if text[at] == '"' {
-			at++
-		}
-	}
-	return at
 }
 
 func unquote(written string) (text string, quoted bool) {
@@ -317,15 +313,15 @@ func (r *row) cell(column int) string {
 // wholeRows returns the length of the whole rows at the start of text. Only a quoted cell can hold a line break.
 func (s *sheet) wholeRows(text []byte) int {
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
-	// A line that ends inside a cell has an odd number of quotes, or follows one that has.
-	end := 0
+	// Lines before the first with an odd number of quotes cannot end inside a cell.
+	start := 0
 	for line := range bytes.Lines(text) {
 		if bytes.Count(line, []byte(`"`))%2 == 1 {
 			break
 		}
-		end += len(line)
+		start += len(line)
 	}
-	start := end
+	end := start
 	for r := range splitRows(string(text[start:]), s.delimiter, 0) {
 		if errors.Is(r.err, errOpenQuote) && end > 0 {
 			break

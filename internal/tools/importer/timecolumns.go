@@ -174,12 +174,11 @@ func (l *layout) findClock(named []int) error {
 			return nil
 		}
 	}
-	for isAfterPart := len(l.when) == hourPart; next < len(timeParts); next, isAfterPart = next+1, true {
+	for isAfterPart := len(l.when) == hourPart; next < len(timeParts); next++ {
 		column := l.findPart(next)
 		if column < 0 && next == milliPart {
-			next, column = next+1, l.findPart(next+1)
-		}
-		if column < 0 || l.TimeColumns != nil && !slices.Contains(named, column) {
+			continue
+		} else if column < 0 || l.TimeColumns != nil && !slices.Contains(named, column) {
 			break
 		}
 		switch isShort := l.TimeColumns == nil && isOneOf(l.free[column], timeParts[next].short); {
@@ -190,6 +189,7 @@ func (l *layout) findClock(named []int) error {
 		case next == hourPart && slices.Contains(l.cells(column), "24"):
 			return fmt.Errorf("%q runs to 24, so it may count the hours that have ended; number them from 0, or name the sensors with --sensor-columns", l.free[column])
 		}
+		isAfterPart = true
 		if l.addPiece(column, timeParts[next].format); next == hourPart && l.findPart(next+1) < 0 {
 			l.when[len(l.when)-1].format += ":00"
 		} else if next == milliPart {

@@ -174,6 +174,7 @@ type timeReader struct {
 	lastText, lastDate, lastZoneName string
 	last                             moment
 	lastDay, lastLength              int64
+	lastErr                          error
 	lastZone                         *types.Zone
 }
 
@@ -217,16 +218,14 @@ func (r *timeReader) isCount(text string) bool {
 
 func (r *timeReader) read(text string) (read moment, err error) {
 	if text == r.lastText && text != "" {
-		return r.last, nil
+		return r.last, r.lastErr
 	}
 	if r.isCount(text) {
 		read.at, err = r.count(text)
 	} else {
 		read, err = r.parse(text)
 	}
-	if err == nil {
-		r.lastText, r.last = text, read
-	}
+	r.lastText, r.last, r.lastErr = text, read, err
 	return read, err
 }
 
