@@ -111,6 +111,7 @@ func TestEveryPartOfATimeIsUsed(t *testing.T) {
 	const short = "Timestamp,ms,v\n2024-03-13 10:15:30,45,1\n"
 	expect(t, " HH24:MI:SS.MS", append(cases,
 		reading{short, "!--time-columns", nil},
+		reading{"Date,Time,Half,v\n2024-03-13,02:15,nachm.,1\n", "!is not a time", nil},
 		reading{"Date,Time,A/P,v\n2024-03-13,02:15,P,1\n", "!is not a time", nil},
 		reading{"Time,f,Time.1,g\n2024-03-13 10:00,1,2024-03-13 10:01,2\n", "!--column ts=", nil},
 		reading{short, "v 10:15:30.045=1", timeIn("Timestamp", "ms")},

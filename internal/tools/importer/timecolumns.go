@@ -36,7 +36,7 @@ var (
 	aroundTimeWord = regexp.MustCompile(`(?i)\(.*\)|\[.*\]|[ ,_]*(utc|gmt) ?([-+][\d:]+)?$|[ _](local|[mun]?s)$|^(local|utc|gmt|unix|log|sample|reading|record|measurement|event|source|system)`)
 	zoneInHeading  = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:utc|gmt)(?: ?[-+] ?\d\d?(?::?\d\d)?)?)(?:$|[^a-z ])`)
 	zoneCell       = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)$`)
-	meridiemCell   = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
+	meridiemCell   = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
 	// dayZero matches the dates that spreadsheets, databases and data frames put before a time of day, and midnight what they put after a date.
 	dayZero  = regexp.MustCompile(`^(1899\D12\D3[01]|(1900|1904|1970|0001)\D0?1\D0?[01]|(12\D3[01]|3[01]\D12)\D1899|0?[01]\D0?[01]\D(1900|1904|1970))[ T]+`)
 	midnight = regexp.MustCompile(`(?i)[ T]+(0?0:00(:00(\.0+)?)?|12:00(:00)? ?am)$`)
