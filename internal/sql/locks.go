@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,16 +15,12 @@ import (
 	"shoal/internal/values/types"
 )
 
-// restartDeadline follows a wait for a lock.
-func (x *execution) restartDeadline() { x.inherited = -time.Since(x.started) }
-
 // runUnlocked runs a statement, and again with a new snapshot and plan whenever a lock has kept it from writing,
 // or a query has lost its snapshot.
 func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, err error) {
 	columns, heldBytes := x.columns(p.statement), x.session.transaction.heldBytes
 	err = commit.AwaitLocks(x.ctx, func(again bool) error {
 		if again {
-			x.restartDeadline()
 			x.snapshot.Catalog, x.session.recent, x.allotments, x.rows = nil, sharedSnapshot{}, nil, 0
 			if err := cmp.Or(x.plan(p), x.session.charge(heldBytes-x.session.transaction.heldBytes)); err != nil {
 				return err
@@ -132,12 +127,7 @@ func (x *execution) lockAsFor(u *truncation) (err error) {
 func (x *execution) lock(edit catalog.Draft) error {
 	t := &x.session.transaction
 	fixed := t.snapshot.Catalog != nil
-	err := x.session.engine.committer.Lock(x.ctx, &t.Work, edit, fixed, func(again bool, change func(*catalog.Catalog) error) error {
-		if again {
-			x.restartDeadline()
-		}
-		return x.ChangeCatalog(change)
-	})
+	err := x.session.engine.committer.Lock(x.ctx, &t.Work, edit, fixed, x.ChangeCatalog)
 	if err != nil || fixed {
 		return err
 	}

@@ -47,13 +47,13 @@ func AwaitLocks(ctx context.Context, work func(again bool) error) error {
 }
 
 // Lock locks the tables that an edit removes, and claims all that it changes. Another may have replaced the tables
-// first, unless the transaction's snapshot is fixed. change stores an edit of the catalog, and is told if it has had to wait.
-func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed bool, change func(again bool, edit func(*catalog.Catalog) error) error) error {
+// first, unless the transaction's snapshot is fixed. change stores an edit of the catalog.
+func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed bool, change func(edit func(*catalog.Catalog) error) error) error {
 	removed := edit.Removed()
 	backend.TimesheetOf(ctx).ExpectManySteps()
 	var locked []*catalog.Table
-	err := AwaitLocks(ctx, func(again bool) error {
-		return change(again, func(c *catalog.Catalog) error {
+	err := AwaitLocks(ctx, func(bool) error {
+		return change(func(c *catalog.Catalog) error {
 			if err := CheckUnclaimed(c, t.Pending.Holder(), edit); err != nil {
 				return err
 			}
