@@ -36,3 +36,6 @@ One map for all blocks brought it to 8 to 10.
 
 A wrong guess: a third of the export's CPU is the copying of the library's values, and it looked like stalls on stores that had just been made. Setting their levels in a pass of
 its own moved that time and saved none, so it was taken out again. The figures above for 8 million are with that pass; without it one run took 4.6 s.
+
+An independent check found what reading as CSV had cost: a double 1.234 beside a string `1,5` was saved as 1234, since the strings decided the file's decimal mark.
+A Parquet file's mark is now a point or the user's, and its typed numbers are written with that one. INT96 times, which name no zone, now need `--time-zone`.

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,7 +128,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 		return err
 	}
 	for i := 0; i < len(paths) && err == nil; i++ {
-		err = importFile(ctx, loader, paths[i], f.Ignore)
+		err = importFile(ctx, loader, paths[i])
 	}
 	if err == nil {
 		bar := newProgressBar("saving", -1, false)
@@ -162,7 +163,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 const someRejected = "some readings were late, in conflict, in the future, expired, marked as bad or not exact; " +
 	"they are kept in %s, with the reasons; --backfill saves late ones"
 
-func importFile(ctx context.Context, loader *importer.Importer, path string, ignored []string) error {
+func importFile(ctx context.Context, loader *importer.Importer, path string) error {
 	file, size := os.Stdin, int64(-1)
 	if path != "-" {
 		var err error
@@ -179,7 +180,12 @@ func importFile(ctx context.Context, loader *importer.Importer, path string, ign
 	if start, _ := content.Peek(len(parquetcsv.Magic) + 1); bytes.HasPrefix(start, []byte(parquetcsv.Magic)) && !unicode.IsPrint(rune(start[len(start)-1])) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
-		go func(size int64) { writer.CloseWithError(copyParquet(writer, file, content, size, ignored)) }(size)
+		// Its numbers have types, so their mark must not be guessed from its strings.
+		defer func(given byte) { loader.Options.Decimal = given }(loader.Options.Decimal)
+		loader.Options.Decimal = cmp.Or(loader.Options.Decimal, '.')
+		go func(size int64, o importer.Options) {
+			writer.CloseWithError(copyParquet(writer, file, content, size, &o))
+		}(size, loader.Options)
 		text, size = reader, -1
 	}
 	bar := newProgressBar(path, size, true)
@@ -188,7 +194,7 @@ func importFile(ctx context.Context, loader *importer.Importer, path string, ign
 }
 
 // copyParquet writes a file as CSV. Parquet is read from its end, so a pipe, whose size is -1, is first held in memory.
-func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, ignored []string) error {
+func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, o *importer.Options) error {
 	if size < 0 {
 		all, err := io.ReadAll(content)
 		if err != nil {
@@ -196,5 +202,5 @@ func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int
 		}
 		file, size = bytes.NewReader(all), int64(len(all))
 	}
-	return parquetcsv.Copy(output, file, size, ignored)
+	return parquetcsv.Copy(output, file, size, o.Decimal, o.Ignore)
 }

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,6 +57,24 @@ func TestAParquetExportIsImportedAsItWas(t *testing.T) {
 	} {
 		if _, err := connection.PgConn().CopyTo(t.Context(), new(bytes.Buffer), statement); client.Code(err) != code || code == "" && err != nil {
 			t.Errorf("%s gave %v", statement, err)
+		}
+	}
+}
+
+func TestParquetsNumbersAreNotReadInTheDialectOfItsStrings(t *testing.T) {
+	cluster, path := nodetest.Start(t, 1), filepath.Join(t.TempDir(), "mixed")
+	connection := cluster.Connect(0)
+	var file bytes.Buffer
+	_, err := connection.PgConn().CopyTo(t.Context(), &file, "COPY (SELECT now() AS ts, 1.234::float8 AS a, 2.345 AS b, '1,5' AS c) TO STDOUT (FORMAT parquet)")
+	if err = errors.Join(err, os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for mark, want := range map[string]string{"": "1.234 2.345", "comma": "1.234 2.345 1.5"} {
+		output, importErr := exec.Command(clitest.Program(t), "import", "--url", cluster.SQLURL(0), "--plant=p", "--line=l", "--device=d"+mark, "--decimal="+mark, path).CombinedOutput()
+		var got string
+		err := connection.QueryRow(t.Context(), "SELECT string_agg(value::text, ' ' ORDER BY sensor) FROM readings WHERE device = $1", "d"+mark).Scan(&got)
+		if got != want || (importErr == nil) != (mark == "comma") {
+			t.Errorf("with the mark %q: %s, %v: %s", mark, got, err, output)
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, cut func([]b
 var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
 
 func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
-	if o := im.options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable || o.TagPattern != nil {
+	if o := im.Options; len(o.Columns)+len(o.SensorColumns)+len(o.TimeColumns)+len(o.Ignore) > 0 || o.Table != DefaultTable || o.TagPattern != nil {
 		return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --tag-pattern, --column and the other flags for columns are only for CSV and Parquet")
 	} else if len(o.Constants) > 0 {
 		im.note("line protocol names its own sensors, so --plant, --line, --device, --sensor and --set were not applied")
@@ -145,7 +145,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
 		switch definition.Kind {
 		case client.SeriesTable:
-			table.Kind, table.QualityCodes = catalog.SeriesTable, cmp.Or(im.options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
+			table.Kind, table.QualityCodes = catalog.SeriesTable, cmp.Or(im.Options.QualityCodes, client.QualityCodes(im.definitions, table.Name))
 		case client.TextTable:
 			table.Kind, table.Columns = catalog.SeriesTable, []catalog.Column{catalog.ValueColumn: {Type: types.Text}}
 			tables.Tables[strings.TrimPrefix(table.Name, catalog.TextPrefix)].Text = table.ID
@@ -156,7 +156,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 	}
 	now := time.Now().UnixMicro()
 	return im.loadBlocks(ctx, text, lineproto.WholeEntries, mostBlocks, func(b *block) {
-		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.options.Precision, Now: now})
+		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.Options.Precision, Now: now})
 		for _, bad := range batch.FirstMalformed {
 			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
 		}

@@ -70,7 +70,7 @@ func isAmbiguous(err error) bool { return errors.As(err, new(ambiguity)) }
 // Importer loads files.
 type Importer struct {
 	target      client.Target
-	options     Options
+	Options     Options // These may change between files.
 	definitions []client.Definition
 	file        string
 	// What is loaded waits in series. Past heldBytes, they move it to the spool, which is a temporary file with no name.
@@ -85,7 +85,7 @@ type Importer struct {
 
 // New connects to a cluster. The importer must be closed.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, series: map[string]*series{}, heldBytes: 128 << 20, report: Report{RejectedIn: map[string]int{}}}
+	im := &Importer{target: target, Options: options, series: map[string]*series{}, heldBytes: 128 << 20, report: Report{RejectedIn: map[string]int{}}}
 	return im, target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err
@@ -101,7 +101,7 @@ func (im *Importer) Close() Report {
 // Load reads and checks one file, which may be gzipped. After an error, nothing may be saved.
 func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
 	im.file = name
-	text, sample, err := openText(file, im.options.Encoding)
+	text, sample, err := openText(file, im.Options.Encoding)
 	switch {
 	case err != nil:
 		err = fmt.Errorf("the file cannot be read: %w", err)

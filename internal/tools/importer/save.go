@@ -27,13 +27,13 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 	keys := slices.Sorted(maps.Keys(im.series))
 	for _, key := range keys {
 		for _, hour := range im.series[key].hours {
-			if err := hour.settle(im.options.RepeatedHour); err != nil {
+			if err := hour.settle(im.Options.RepeatedHour); err != nil {
 				return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
 			}
 		}
 	}
 	var sending errgroup.Group
-	for nth, streams := 0, max(im.options.Streams, 1); nth < streams; nth++ {
+	for nth, streams := 0, max(im.Options.Streams, 1); nth < streams; nth++ {
 		s := &sender{Importer: im, nth: nth, progress: progress}
 		sending.Go(func() error {
 			for i, key := range keys {
@@ -115,7 +115,7 @@ func (s *sender) send(ctx context.Context) error {
 				unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])
 		}
 		if err == nil && len(s.sound) > 0 {
-			rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.options.Backfill)
+			rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.Options.Backfill)
 		}
 		return err
 	})

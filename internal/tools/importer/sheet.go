@@ -38,7 +38,7 @@ type sheet struct {
 }
 
 func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) error {
-	o := &im.options
+	o := &im.Options
 	var columns []pgconn.FieldDescription
 	if !utf8.ValidString(sample) {
 		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")

@@ -25,8 +25,8 @@ const Magic = "PAR1"
 // appender appends a value that is not null.
 type appender func(dst []byte, value parquet.Value) []byte
 
-// Copy writes a file as CSV. The columns that ignored names stay empty, and so may be of any type.
-func Copy(output io.Writer, input io.ReaderAt, size int64, ignored []string) (err error) {
+// Copy writes a file as CSV, whose reader must be told the decimal mark. The columns that ignored names stay empty, and so may be of any type.
+func Copy(output io.Writer, input io.ReaderAt, size int64, decimal byte, ignored []string) (err error) {
 	defer func() {
 		// The library trusts the sizes in a file.
 		if cause := recover(); cause != nil {
@@ -53,6 +53,9 @@ func Copy(output io.Writer, input io.ReaderAt, size int64, ignored []string) (er
 			return fmt.Errorf("the column %[1]q has the type %[2]v, which cannot be imported; give --ignore %[1]q", name, leaf.Node.Type())
 		case name == "__index_level_0__" && strings.HasPrefix(leaf.Node.Type().String(), "TIMESTAMP"):
 			name = "timestamp" // That is how pandas saves an index with no name.
+		}
+		if kind := leaf.Node.Type().Kind(); write != nil && decimal == ',' && (kind == parquet.Float || kind == parquet.Double || strings.HasPrefix(leaf.Node.Type().String(), "DECIMAL")) {
+			write = withComma(write)
 		}
 		if strings.ContainsAny(name, ",;|\t\"\r\n") {
 			name = string(appendQuoted(nil, []byte(name)))
@@ -98,6 +101,12 @@ func copyRows(out *bufio.Writer, group parquet.RowGroup, appenders []appender) e
 		}
 	}
 	return nil
+}
+
+func withComma(write appender) appender {
+	return func(dst []byte, v parquet.Value) []byte {
+		return appendQuoted(dst, bytes.Replace(write(nil, v), []byte("."), []byte(","), 1))
+	}
 }
 
 func appendQuoted(dst, text []byte) []byte {
@@ -148,11 +157,11 @@ func appenderOf(t parquet.Type) appender {
 		parquet.Float:     func(dst []byte, v parquet.Value) []byte { return appendFloat(dst, float64(v.Float()), 32) },
 		parquet.Double:    func(dst []byte, v parquet.Value) []byte { return appendFloat(dst, v.Double(), 64) },
 		parquet.ByteArray: func(dst []byte, v parquet.Value) []byte { return appendQuoted(dst, v.ByteArray()) },
-		// Spark and Impala write times so: the nanoseconds of a day in UTC, and its Julian number.
+		// Spark and Impala write times so: the nanoseconds of a day, and its Julian number. Nothing says in which zone.
 		parquet.Int96: func(dst []byte, v parquet.Value) []byte {
 			const julian1970 = 2_440_588
 			parts := v.Int96()
-			return time.Unix((int64(parts[2])-julian1970)*86400, int64(parts[1])<<32|int64(parts[0])).UTC().AppendFormat(dst, time.RFC3339Nano)
+			return time.Unix((int64(parts[2])-julian1970)*86400, int64(parts[1])<<32|int64(parts[0])).UTC().AppendFormat(dst, "2006-01-02 15:04:05.999999999")
 		},
 	}[t.Kind()]
 }

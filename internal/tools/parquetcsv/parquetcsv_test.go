@@ -20,7 +20,7 @@ func read(t *testing.T, name string) []byte {
 
 func convert(data []byte, ignored ...string) (string, error) {
 	var text strings.Builder
-	err := Copy(&text, bytes.NewReader(data), int64(len(data)), ignored)
+	err := Copy(&text, bytes.NewReader(data), int64(len(data)), '.', ignored)
 	return text.String(), err
 }
 
@@ -31,7 +31,7 @@ func TestEveryTypeKeepsItsValue(t *testing.T) {
 ,1969-12-31 23:59:59.5,,,NaN,1710324000.5,,0,1,false,100,"",,,
 `,
 		"pandas": "BER.L3.PRESS01.TEMP,BER.L3.OVEN.TEMP,timestamp\n20.5,181.25,2024-03-13 10:00:00Z\n,182,2024-03-13 10:01:00Z\n",
-		"spark":  "ts\n2024-03-13T10:00:00Z\n",
+		"spark":  "ts\n2024-03-13 10:00:00\n",
 	} {
 		if got, err := convert(read(t, name), "wave"); got != want || err != nil {
 			t.Errorf("%s: got\n%s%v", name, got, err)
