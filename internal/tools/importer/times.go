@@ -173,7 +173,7 @@ type timeReader struct {
 	// Rows often repeat the time of the one before, and nearly always its date and its zone.
 	lastText, lastDate, lastZoneName string
 	last                             moment
-	lastDay, lastLength              int64
+	lastDay, lastLength, lastEnd     int64
 	lastErr                          error
 	lastZone                         *types.Zone
 }
@@ -269,11 +269,12 @@ func (r *timeReader) parse(text string) (moment, error) {
 		return moment{}, err
 	}
 	at, err := zone.FromLocal(wall)
-	// As a span, "08:00:00-09:00" would last so long. Those of a file are equal, where its offsets are.
-	length, lastLength := at-wall-clock.Int(), r.lastLength
-	r.lastLength = length
+	// As a span, "08:00:00-09:00" would last so long. Those of a file are equally long, or each starts as the last one ends.
+	length := at - wall - clock.Int()
+	follows := w.zone != lastZone && r.lastLength > 0 && (length == r.lastLength || clock.Int() == r.lastEnd)
+	r.lastLength, r.lastEnd = length, at-wall
 	switch earlier := wall - zone.Offset(at-types.Day); {
-	case strings.HasPrefix(w.zone, "-") && !r.Offsets && length > 0 && (strings.Count(w.clock, ":") < 2 && !strings.Contains(text, "T") || length == lastLength && w.zone != lastZone):
+	case strings.HasPrefix(w.zone, "-") && !r.Offsets && length > 0 && (strings.Count(w.clock, ":") < 2 && !strings.Contains(text, "T") || follows):
 		err = ambiguous("%q is not a time, but may be a span; keep only its start or its end, or give --offsets if it ends with its offset from UTC", text)
 	case r.asWritten:
 		return moment{at: wall}, nil
