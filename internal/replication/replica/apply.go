@@ -149,7 +149,7 @@ func (r *replica) finishWrites(e *writesEntry) {
 	}
 	r.state.closed, r.state.last = e.after.closed, e.after.last
 	if len(e.writes) > 0 {
-		r.lastWrite = e.through
+		r.lastWrite, r.lastWriteAt = e.through, r.host.now
 	}
 	switch {
 	case len(pending.proposals) == 0:

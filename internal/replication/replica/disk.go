@@ -170,6 +170,11 @@ func (d *disk) startWrite() {
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
 		d.recordSummary()
 	}
+	for _, r := range h.ordered {
+		if r.usable() {
+			r.recordLastCommit()
+		}
+	}
 	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
 	d.writing, d.started, d.reviews = true, h.now, 0

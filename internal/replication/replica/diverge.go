@@ -43,13 +43,14 @@ func (h *Host) learnLeaps(other *state, on topology.NodeID) {
 	}
 }
 
-// recordLastCommit logs that the newest write is committed, once a tick has brought no entry to say so.
-// Readers may have seen it, even if it never became secure.
+// commitLoggedWithin is how long a commit index waits for a write of the log to go with.
+const commitLoggedWithin = 4 * tickInterval
+
+// recordLastCommit logs that the newest write is committed. Readers may have seen it, even if it never became secure.
 func (r *replica) recordLastCommit() {
-	if r.lastWrite > r.log.recordedCommit && r.lastWrite == r.tickedWrite {
+	if r.lastWrite > r.log.recordedCommit {
 		r.host.disk.record(r.log, r.log.lastIndex())
 	}
-	r.tickedWrite = r.lastWrite
 }
 
 // conflictsWith reports whether an append comes from a leader that lacks committed entries.

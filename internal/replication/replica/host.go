@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/storage/wal"
 	"shoal/internal/values/topology"
 )
@@ -376,7 +377,7 @@ func (h *Host) flush() {
 // tickQuickly keeps the ticks quick for a while.
 func (h *Host) tickQuickly() {
 	h.busyUntil = h.now + quickTicksFor
-	if h.tickAt > h.now+tickInterval {
+	if h.tickAt > h.now+tickInterval*9/8 {
 		h.scheduleTick(h.now + tickInterval)
 	}
 }
@@ -395,7 +396,7 @@ func (h *Host) tick() {
 	next := h.now + idleTickInterval
 	switch {
 	case h.now < h.busyUntil:
-		next = h.now + tickInterval - min(late, tickInterval/2)
+		next = h.now + tickInterval - min(late, tickInterval/2) - h.beatError(late)
 	case len(h.ordered)+len(h.liveness.peers) == 0:
 		// A spare node has nothing to time, and wakes with its other periodic jobs.
 		next = (h.now + reviewInterval).Truncate(reviewInterval)
@@ -428,6 +429,20 @@ func (h *Host) tick() {
 	h.shutdown.check()
 	h.frames.due = true
 	h.flushSoon()
+}
+
+// beatError returns a part of how late this tick is on the cluster clock. All nodes thus come to tick together, so
+// that a voter's one sync serves the appends of all its leaders, and a frame carries answers with them.
+func (h *Host) beatError(late time.Duration) time.Duration {
+	now := h.clock.Estimate()
+	if now == 0 || late > tickInterval/4 {
+		return 0
+	}
+	phase := time.Duration(now%clock.Ticks(tickInterval))*clock.Tick + clock.Tick/2 - late
+	if phase > tickInterval/2 {
+		phase -= tickInterval
+	}
+	return phase / 8
 }
 
 func (h *Host) add(r *replica) {

@@ -264,8 +264,10 @@ func (w *proposer) admit(entry *pendingEntry, p proposal) {
 
 // bytesBeforeClosing bounds the large writes that a range which closes ahead has proposed and not applied,
 // beyond the first. Its readers' next stamp waits for them, which takes a part of the lead's margin.
+// A slow disk needs more of them in flight.
 func (r *replica) bytesBeforeClosing() int {
-	return int(r.readers.control.currentMargin() * appliedPerMillisecond / time.Millisecond / 4)
+	control := &r.readers.control
+	return int(max(control.currentMargin(), control.commitTime.mean*5/2) * appliedPerMillisecond / time.Millisecond / 4)
 }
 
 // proposeEntry reports whether Raft took the command.

@@ -80,8 +80,9 @@ type replica struct {
 	// diverged says that the range has lost committed entries that this replica holds. divergedMembers have said that of themselves.
 	diverged        bool
 	divergedMembers []topology.ReplicaID
-	// lastWrite is the index of the newest applied entry that has writes, and tickedWrite what that was at the last tick.
-	lastWrite, tickedWrite uint64
+	// lastWrite is the index of the newest entry that has writes, and was applied at lastWriteAt.
+	lastWrite   uint64
+	lastWriteAt time.Duration
 
 	election elector
 	writes   proposer
@@ -515,7 +516,9 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickRejoin()
-	r.recordLastCommit()
+	if h.now >= r.lastWriteAt+commitLoggedWithin {
+		r.recordLastCommit()
+	}
 	if r.local != nil {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
 		r.local.bereft.Store(h.history.askedAll(r))
