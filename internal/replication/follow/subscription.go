@@ -23,7 +23,7 @@ const (
 	maxDoublings = 7
 	calmFor      = 5 * time.Second
 	// A search while entries still come counts for slowFeederDoublings more.
-	slowFeederDoublings = 2
+	slowFeederDoublings = 4
 	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond

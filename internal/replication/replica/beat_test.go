@@ -30,3 +30,19 @@ func TestNodesComeToTickTogetherAndShareTheirSyncs(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAWriteToAnUnreadRangeTakesAnAppendAndAnAnswer(t *testing.T) {
+	const writes = 200
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.run(100 * time.Millisecond)
+	frames, synced := c.frames, c.node(2).host.disk.synced
+	for range writes {
+		c.mustWrite(devices, testKey(1))
+		c.run(2 * tickInterval)
+	}
+	frames, syncs := c.frames-frames, int(c.node(2).host.disk.synced-synced)
+	if t.Logf("%d writes took %d frames, and %d syncs on a follower", writes, frames, syncs); frames > 7*writes || syncs > writes+10 {
+		t.Fail()
+	}
+}

@@ -131,8 +131,10 @@ func (c *closer) handleClose(m *message) {
 		return
 	}
 	stamp := topology.Stamp(m.number)
-	if m.flag && from != nil && stamp <= r.leading.counted.closed {
+	if m.flag && from != nil && stamp <= r.closed() {
+		// What closes it was lost, or is a commit that waits for company.
 		r.repeatMarks(from)
+		r.host.liveness.peer(m.node).prompt = true
 	}
 	c.addDemand(Demand{Stamp: stamp, Reads: m.index, Waits: m.term})
 }

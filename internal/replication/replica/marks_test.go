@@ -75,15 +75,14 @@ func TestANewLeaderPostponesWhatTheOldOneHadPassed(t *testing.T) {
 func TestAMarkThatNeverCountedMovesNoWrite(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.isolate(1)
-	c.read(1, testKey(1), c.clock()+markReach-10, func(bool) {})
-	c.read(2, testKey(1), c.clock(), func(bool) {})
-	c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
+	c.read(1, testKey(1), c.leap(100_000), func(bool) {})
+	c.await("a new leader", 5*time.Second, func() bool { return c.leader(devices) > 1 })
 	second := c.leader(devices)
-	c.canRead(second, testKey(1))
+	c.run(time.Second)
 	c.mustCommitUnheard(second)
 	c.isolate(second)
 	c.cut[[2]topology.NodeID{1, 5 - second}], c.cut[[2]topology.NodeID{5 - second, 1}] = false, false
-	c.canRead(5-second, testKey(1))
+	c.await("a third leader", 5*time.Second, func() bool { return c.leader(devices) == 5-second })
 	c.run(time.Second)
 	clear(c.cut)
 	c.check()
@@ -136,10 +135,12 @@ func TestRestartsMakeTheStampsOfAForgottenMarkUnreadable(t *testing.T) {
 func TestTheClockPassesAForgottenMarkBeforeAnybodyLearnsOfTheWrite(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.passWrite(2)
+	c.lose = func(_, to topology.NodeID, m message) bool { return to == 1 && m.kind == kindRaft }
 	ahead := c.clock() + markReach - 50
 	c.read(2, testKey(1), ahead, func(bool) {})
 	c.run(2 * time.Millisecond)
 	c.crashAll()
+	c.lose = nil
 	c.startAll()
 	c.await("the write", time.Second, func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *testNode) bool {

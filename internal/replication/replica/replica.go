@@ -299,7 +299,7 @@ func (r *replica) takeReady() (responses []*raftpb.Message) {
 			responses = append(responses, m)
 		default:
 			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && r.log.commit > commit
-			if l := r.leading; bare && l != nil && r.readers.closesAhead() && r.isOpen() && !l.administering {
+			if l := r.leading; bare && l != nil && r.id != topology.MetaRange && r.isOpen() && !l.administering {
 				m.Context = onlyCommits
 			}
 			r.deliver(m)
@@ -308,8 +308,8 @@ func (r *replica) takeReady() (responses []*raftpb.Message) {
 	return r.dropSpareAnswer(responses)
 }
 
-// onlyCommits marks an append that brings nothing but a commit index, in a range whose next mark
-// comes soon. No reader gains from it before then, and it needs no answer.
+// onlyCommits marks an append that brings nothing but a commit index. No reader gains from it before
+// the next mark, so it waits for another message or the tick, and needs no answer.
 var onlyCommits = []byte{1}
 
 func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message {

@@ -155,3 +155,38 @@ func TestSnapshotsKeepTheirAnswersOrFailWhicheverVotersLosePower(t *testing.T) {
 		t.Error("no snapshot was lost, so the test missed its moment")
 	}
 }
+
+// The follower keeps the mark, and is fed again by a voter that has restarted, before that applies the write.
+func TestAFollowerThatHasPassedAWriteWhichKeepsItsStampLoadsAgain(t *testing.T) {
+	const follower = 4
+	stage(t, 9, func(s *scene) {
+		voters := s.others(s.keepers.Keepers[0])
+		voters = slices.DeleteFunc(voters, func(id topology.NodeID) bool { return id == follower })[:3]
+		s.place(1, voters...)
+		s.keepDoing(time.Millisecond, func() { _, _ = s.query(follower, 1, 1) })
+		s.clients.sleep(2 * time.Second)
+		copies := s.node(follower).server.followers
+		loaded := copies.Stats().Snapshots
+		s.stalledUntil = s.now + 100*time.Millisecond
+		s.clients.Go(func() { _ = s.write(follower, 1) })
+		s.clients.sleep(50 * time.Millisecond)
+		part := s.cut(func(from, to topology.NodeID) bool {
+			return slices.Contains(voters, from) && slices.Contains(voters, to)
+		})
+		s.clients.sleep(55 * time.Millisecond)
+		for _, id := range voters {
+			s.crash(s.node(id), false)
+			s.restart(s.node(id))
+		}
+		// It would give up on voters that are still starting.
+		resume := s.pauseNode(s.node(follower))
+		s.clients.sleep(time.Second)
+		resume()
+		s.clients.sleep(3 * time.Second)
+		part()
+		s.clients.sleep(3 * time.Second)
+		if loaded == 0 || s.report.KeptStamps == 0 || copies.Stats().Snapshots == loaded {
+			t.Errorf("%d writes kept their stamps, and the follower loaded %d copies before and %d in all", s.report.KeptStamps, loaded, copies.Stats().Snapshots)
+		}
+	}, func(s *setup) { s.keepers = 1 })
+}
