@@ -33,7 +33,7 @@ A *boundary* is a change to the range, or a new leader's opening.
 
 | | Rule | Without it |
 | --- | --- | --- |
-| 1 | **Stamp.** A write gets `max(floor + 1, last, closed + 1)`, where `closed` is raised only by the log, postponements included. The leader raises each floor to the highest stamp that it has marked | A write lands under a mark |
+| 1 | **Stamp.** A write gets `max(floor + 1, last, closed + 1)`, where `closed` is raised only by the log, postponements included. The leader raises each floor to the highest stamp that it has marked | A write lands under a mark. Raising the floors only saves time: rule 2 would postpone such a write |
 | 2 | **Release.** A committed entry is applied only once the leader has released it. It does so if none of its marks has passed the entry's stamp, or once a postponement above all those marks is committed. A mark's index is the last released entry | A write that readers have passed is applied under them |
 | 3 | **Whole steps.** The commit index that a leader saves, or puts in any one message, is at most what it has released, and never lies between a postponement or an opening and its index. Those entries are applied in one job. A deposed leader forgets what it had committed and not released. So every commit index, applied index, checkpoint and snapshot is a point that no later entry reaches back over | A lagging replica applies a write before it has the postponement |
 | 4 | **Majority.** A mark counts once a majority of voters hold it in memory. A voter takes marks only from the leader of its current term, and only if it may follow that leader after a restart. The leader says whether the two of them are a majority. A replica or follower answers at `T` once it has applied the index of a counting mark with `closed >= T` | A deposed leader goes on closing |
@@ -119,6 +119,56 @@ The rules were attacked on paper before they were built, and the code again afte
 - Disks that all slowed down together cost ranges their leaders: each node's measure of itself ran ahead of its peers' reports. An election needs syncs, so readers then waited after all.
 - Under real faults, the independent check found no wrong answer, but too many `72000`s. Joining runs that were within 30 s killed the snapshots between them. A `REPEATABLE READ` that began during the outage died in its first query, and now starts again.
 - Batching's flag was never encoded, so the followers of a batched range had always answered at once. Batching is gone: it saved the syncs of closing, and there are none.
+
+## Results
+
+Six nodes on an idle 32-core EPYC with a real disk, full `veltra`, three runs of each in turn (`scripts/bench-event calm`). "After" also has the common tick, below.
+The host kept the first run before waiting for CPU, so it is left out.
+
+| | Before, `964a771b` | After |
+| --- | --- | --- |
+| Query p99, ms | 8.5, 8.8 | 7.7, 7.8, 8.3 |
+| The store's cores | 10.3, 10.3 | 9.3, 9.4, 9.5 |
+| Write p99, ms | 28, 29 | 30, 30, 32 |
+| One client's changes a second on the hot line | 58, 64 | 79, 82, 83 |
+| 200 nodes, which fill the machine: query p50, ms | 92, 96 | 104, 105, 160 |
+| The same: write p99, and cores | 385, 397 on 23.7 | 418, 446, 602 on 24.0 |
+
+`scripts/bench-event disk-stall`, one run each on 16 cores, gave these p99s in the worst 10 s:
+
+| | Calm | Stalls of 300 ms | Stalls of 1 s |
+| --- | --- | --- | --- |
+| `aa28e93` | 8.7 | 350 | 1,065 |
+| Marks | 5.0 | 4.5 | 5.6 |
+
+**The write's wait did not get shorter,** which I had expected. A write waits for the tick, then for a margin that covers its commit, and for two rounds of the clock. Marks take nothing out of that sum; they only make a short margin harmless to readers.
+A tick of 10 ms gave a write p50 of 14 where 15 ms gave 17, and 14,600 Raft frames a second where it gave 10,400, in single runs on a busy machine. Its p99 was 25, since one write in 100 is postponed. A p99 of 15 needs a tick of about 5 ms, and so three times the frames and syncs. I kept the cores.
+Only a range whose clients wait for each change closes more often.
+
+**At 200 nodes nothing was gained, and perhaps a little lost.** That machine is full with either, and not from closing.
+
+What each smaller change gained by itself, in the simulation of the replica host:
+
+| Change | Before | After |
+| --- | --- | --- |
+| All nodes tick at the same stamp. Five nodes that all lead: syncs a tick, and frames from each to each | 5.0 and 5.0 | 2.5 and 5.7 |
+| A commit waits for the next frame, and its index for the next sync. One write to a range that is not read: frames, and a follower's syncs | 7.8 and 2 | 6.1 and 1 |
+| A member that resumes is probed once in 75 ms, and takes an append that starts below its commit index. Entries sent for a backlog of 199 | 779, the useful ones after 100 ms | At most 398, within 30 ms |
+
+The limit on ranges that catch up at once, reading past a replica that lags, and deleting log files in the background were not measured by themselves.
+Copies now get their marks at different times from different voters, so in a slow network more of them changed feeders: 31 times where it had been 22. A longer pause after leaving a feeder that is only slow brought that to 19.
+
+## Dropping each rule
+
+`internal/tests/sim/remove-safeguards 300 closing` takes out one rule at a time.
+
+| Caught by | Rules |
+| --- | --- |
+| A random seed of the whole cluster, below 100 | 2, 3, 4, 5, 8, 10, 15 |
+| A scripted case of the whole cluster | 11, for replicas and for followers |
+| A scripted case of the replica host, and no seed below 300 | 6, 7, 9, 12, 13, 14 |
+
+The last six need a coincidence that the random run seldom makes, or commands that its model lacks, such as `Seen`. The tests of 12 and 14 check the rule itself, and not a wrong answer.
 
 ## Tests that changed
 

@@ -15,6 +15,13 @@ func (c *cluster) delayDisks(delay time.Duration) {
 	}
 }
 
+func (c *cluster) restartAllAtOnce() {
+	for _, n := range c.nodes {
+		c.crash(n.id)
+	}
+	c.startAll()
+}
+
 // passWrite has a read pass a write of node 1, and returns as that write's sync ends on every voter. Node 1 hears of none of them.
 func (c *cluster) passWrite(readers ...topology.NodeID) (_ *writeResult, readAt topology.Stamp) {
 	c.t.Helper()
@@ -139,9 +146,8 @@ func TestTheClockPassesAForgottenMarkBeforeAnybodyLearnsOfTheWrite(t *testing.T)
 	ahead := c.clock() + markReach - 50
 	c.read(2, testKey(1), ahead, func(bool) {})
 	c.run(2 * time.Millisecond)
-	c.crashAll()
+	c.restartAllAtOnce()
 	c.lose = nil
-	c.startAll()
 	c.await("the write", time.Second, func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *testNode) bool {
 			r := c.replica(n.id, devices)
