@@ -93,7 +93,7 @@ func (s *Scheduler) SpareCores() int {
 
 // Expect puts a paused task in the tier that it would reach with so much work.
 func (t *Task) Expect(work time.Duration) {
-	for work >= tiers[t.tier].until {
+	for t.expected = work; work >= tiers[t.tier].until; {
 		t.tier++
 	}
 }

@@ -36,10 +36,8 @@ const (
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
 	crowdPerCore = 16
-	// A core that was offered and is back only after takenFor was wanted. The query then rests for restRatio times as long,
-	// up to maxRest. In all it gives way for at most politeRatio times its work.
-	takenFor, maxRest      = 50 * time.Microsecond, 8 * time.Millisecond
-	restRatio, politeRatio = 4, 4
+	// Within a moderate or dear flow, a task lets cheaper ones pass for giveWayRatio times its cost, up to maxGiveWay.
+	giveWayRatio, maxGiveWay = 8, 500 * time.Millisecond
 	// maxMarking is how long the collector keeps tasks waiting.
 	maxMarking = 500 * time.Millisecond
 )
@@ -77,7 +75,7 @@ type flowID struct {
 	claims bool
 }
 
-// flow is the tasks of one user and tier that wait for a turn, oldest first.
+// flow is the tasks of one user and tier that wait for a turn, in the order of their due.
 type flow struct {
 	flowID
 	// served is the flow's work over its weight. The flow with the least goes next.
@@ -112,6 +110,8 @@ type Scheduler struct {
 	// reader is the user of the last scan, and sharedAt when that last changed.
 	reader   string
 	sharedAt time.Duration
+	// excess is the costly queries' recent work beyond freeCores, as of excessAt.
+	excess, excessAt time.Duration
 	// markingSince is when the collector was first seen marking, or 0.
 	markingSince time.Duration
 }
@@ -150,7 +150,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	inTheWay := next > cheap || t.since-s.sharedAt < activeFor
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
-	polite := (t.Reads || t.key != 0) && !indivisible && t.worked >= t.politeAt && t.since-s.scannedAt < activeFor && (next >= dear || next == moderate && s.waiting > 0)
+	polite := s.shouldStandBackLocked(t, worked)
 	if poll {
 		s.unpolled = 0
 	}
@@ -168,16 +168,6 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 		s.runtime.Yield()
 	}
 	return true
-}
-
-// standBack keeps a costly query from filling a machine that others need, such as the node's own threads for Raft and cheap
-// queries. The kernel would make those wait for milliseconds. So the query offers its core, and rests if that was taken.
-func (s *Scheduler) standBack(t *Task) {
-	if lost := s.runtime.OfferCore(); lost >= takenFor {
-		rest := min(restRatio*lost, maxRest)
-		s.runtime.Sleep(rest)
-		t.politeAt = t.worked + (lost+rest)/politeRatio
-	}
 }
 
 // awaitLocked gives up the lock while it waits.
@@ -245,7 +235,8 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 	case wanted.tier == cheap:
 		return s.short < s.cores
 	case wanted.tier == moderate:
-		return len(s.running)-s.long < s.cores
+		// Cheap tasks may always fill their own places, so these get their share by weight beside those.
+		return len(s.running)-s.long < s.cores || len(s.running)-s.long-s.short < s.cores/3
 	}
 	return s.long < s.longCores && len(s.running) < s.cores
 }
@@ -293,7 +284,15 @@ func (s *Scheduler) enqueueLocked(t *Task) {
 	if len(f.waiting) == 0 {
 		f.served = max(f.served, s.served)
 	}
-	f.waiting = append(f.waiting, t)
+	t.due = t.since
+	if t.tier == moderate || t.tier == dear {
+		t.due += min(giveWayRatio*max(t.worked, t.expected), maxGiveWay)
+	}
+	place := len(f.waiting)
+	for place > 0 && t.tier != cheap && f.waiting[place-1].due > t.due {
+		place--
+	}
+	f.waiting = slices.Insert(f.waiting, place, t)
 	s.waiting, t.queued = s.waiting+1, true
 }
 

@@ -285,7 +285,7 @@ func BenchmarkYield(b *testing.B) {
 }
 
 func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
-	const work = 100 * time.Millisecond
+	const work = 600 * time.Millisecond
 	for name, test := range map[string]struct {
 		othersWant  time.Duration
 		cheapScans  bool
@@ -293,8 +293,8 @@ func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
 	}{
 		"an idle machine":      {0, true, work, work},
 		"no cheap scans":       {time.Millisecond, false, work, work},
-		"a full machine":       {time.Millisecond, true, 3 * work, (politeRatio + 2) * work},
-		"a machine with a hog": {20 * time.Millisecond, true, 3 * work, (politeRatio + 2) * work},
+		"a full machine":       {time.Millisecond, true, 4 * work / 3, politeRatio * work},
+		"a machine with a hog": {20 * time.Millisecond, true, 4 * work / 3, politeRatio * work},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
@@ -303,6 +303,11 @@ func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
 				s := New(2, runtime)
 				if test.cheapScans {
 					finish(s.Start(ctx, "panel"), step)
+				}
+				brief := s.Start(ctx, "panel")
+				brief.Reset(ctx, s, "panel", CheapWork)
+				if brief.Reads = true; finish(brief, 2*DearWork) > 2*DearWork {
+					t.Error("a little costly work stood back")
 				}
 				scan := s.Start(ctx, "report")
 				scan.Reads = true
@@ -313,4 +318,19 @@ func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATaskThatHasJustLeftItsTierPassesDearerOnesInTheNext(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		s := New(1, newRuntime())
+		for range 50 {
+			report := s.Start(ctx, "grafana")
+			report.Expect(DearWork - 1)
+			tasks.Go(func() { finish(report, DearWork) })
+		}
+		time.Sleep(time.Millisecond)
+		if took := finish(s.Start(ctx, "grafana"), 2*CheapWork); took > 4*CheapWork {
+			t.Errorf("it took %v", took)
+		}
+	})
 }

@@ -22,7 +22,9 @@ type Task struct {
 
 	scheduler *Scheduler
 	user      string
-	key       CostKey
+	// key and expected are what is known of its like.
+	key      CostKey
+	expected time.Duration
 	// worked is the work up to since. The clock runs if active is set.
 	worked, since time.Duration
 	// turnEnd is the value of worked at which the task must ask for a turn, and turnStart that at
@@ -40,7 +42,7 @@ type Task struct {
 
 	// Scheduler.mu guards changes of these.
 	tier                tier
-	seatedAt            time.Duration
+	seatedAt, due       time.Duration
 	queued, indivisible bool
 	signal              Signal
 }
