@@ -50,6 +50,9 @@ here are from the time of each decision. Packages have the names that they had t
 
 - [Access: a role for gateways, limits to plants, and an audit log](access.md)
 - [One scheduler, by measured cost](scheduler.md)
+- [Costly queries, bursts and backlogs](sharing.md)
+- [As few threads as keep queues short](threads.md)
+- [Saying where a slow statement waited](slow-statements.md)
 - [What stalls a small query on two cores](stalls.md)
 - [One memory budget, and a reserve of disk](memory-budget.md)
 - [Huge pages after all](huge-pages.md)
