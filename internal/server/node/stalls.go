@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/hub"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 )
@@ -86,8 +87,8 @@ func (n *Node) watchStalls(ctx context.Context) {
 			}
 		}
 		if now-measuredAt >= idleWatch/2 {
-			// Wake-ups are most of what an idle node costs.
-			if period, measuredAt = idleWatch, now; n.balancer.Load().CPUMillisPerSecond >= busyMillis {
+			// Wake-ups are most of what an idle node costs, and hundreds may share a machine.
+			if period, measuredAt = idleWatch, now; n.balancer.Load().CPUMillisPerSecond >= busyMillis || len(n.meta.View().Nodes) <= hub.DirectLimit {
 				period = busyWatch
 			}
 		}
@@ -98,8 +99,8 @@ func (n *Node) watchStalls(ctx context.Context) {
 	}
 }
 
-// busyMillis is the CPU in a second from which a node watches closely.
-const busyMillis = 50
+// busyMillis is the CPU in a second from which a node of a large cluster watches closely.
+const busyMillis = 100
 
 func (n *Node) stallEvent(kind, format string, length time.Duration, detail string) backend.Event {
 	return backend.Event{

@@ -55,7 +55,7 @@ const collectorThreads = 2
 func Collect() {
 	threads.Lock()
 	defer threads.Unlock()
-	if threads.limit > 0 {
+	if threads.limit >= leastThreads {
 		setThreadsLocked(threads.limit + collectorThreads)
 	}
 	runtime.GC()
