@@ -91,9 +91,9 @@ func (s *Scheduler) SpareCores() int {
 	return s.longCores - (len(s.running) - s.short) - s.waiting
 }
 
-// Expect puts a paused task in the tier that it would reach with so much work.
+// Expect puts a paused task in the tier that it would reach with so much work. Only its own work makes it dearest.
 func (t *Task) Expect(work time.Duration) {
-	for t.expected = work; work >= tiers[t.tier].until; {
+	for t.expected = work; work >= tiers[t.tier].until && t.tier < dear; {
 		t.tier++
 	}
 }

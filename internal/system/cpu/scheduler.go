@@ -36,8 +36,8 @@ const (
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
 	crowdPerCore = 16
-	// Within a moderate or dear flow, a task lets cheaper ones pass for giveWayRatio times its cost, up to maxGiveWay.
-	giveWayRatio, maxGiveWay = 8, 500 * time.Millisecond
+	// Within a moderate flow, a task lets cheaper ones pass at each turn for giveWayRatio times its cost, up to maxGiveWay.
+	giveWayRatio, maxGiveWay = 8, 40 * time.Millisecond
 	// maxMarking is how long the collector keeps tasks waiting.
 	maxMarking = 500 * time.Millisecond
 )
@@ -112,6 +112,8 @@ type Scheduler struct {
 	sharedAt time.Duration
 	// excess is the costly queries' recent work beyond freeCores, as of excessAt.
 	excess, excessAt time.Duration
+	// credit is for how long they may stand back.
+	credit time.Duration
 	// markingSince is when the collector was first seen marking, or 0.
 	markingSince time.Duration
 }
@@ -130,7 +132,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
 	if next == cheap && t.worked == 0 {
-		s.scannedAt = t.since
+		s.scannedAt, s.credit = t.since, min(s.credit+creditPerScan, maxCredit)
 	}
 	if t.Reads && t.user != s.reader {
 		s.reader, s.sharedAt = t.user, t.since
@@ -285,11 +287,11 @@ func (s *Scheduler) enqueueLocked(t *Task) {
 		f.served = max(f.served, s.served)
 	}
 	t.due = t.since
-	if t.tier == moderate || t.tier == dear {
+	if t.tier == moderate {
 		t.due += min(giveWayRatio*max(t.worked, t.expected), maxGiveWay)
 	}
 	place := len(f.waiting)
-	for place > 0 && t.tier != cheap && f.waiting[place-1].due > t.due {
+	for place > 0 && t.tier == moderate && f.waiting[place-1].due > t.due {
 		place--
 	}
 	f.waiting = slices.Insert(f.waiting, place, t)

@@ -284,36 +284,34 @@ func BenchmarkYield(b *testing.B) {
 	}
 }
 
-func TestACostlyScanStandsBackOnlyOnAFullMachineBesideCheapOnes(t *testing.T) {
-	const work = 600 * time.Millisecond
+func TestACostlyScanStandsBackOnlyOnAFullMachineBesideManyCheapOnes(t *testing.T) {
+	const long = time.Second
 	for name, test := range map[string]struct {
-		othersWant  time.Duration
-		cheapScans  bool
-		least, most time.Duration
+		work, othersWant, betweenCheap time.Duration
+		// least and most are times its work.
+		least, most float64
 	}{
-		"an idle machine":      {0, true, work, work},
-		"no cheap scans":       {time.Millisecond, false, work, work},
-		"a full machine":       {time.Millisecond, true, 4 * work / 3, politeRatio * work},
-		"a machine with a hog": {20 * time.Millisecond, true, 4 * work / 3, politeRatio * work},
+		"an idle machine":      {long, 0, time.Millisecond, 1, 1},
+		"few cheap scans":      {long, time.Millisecond, 50 * time.Millisecond, 1, 1.1},
+		"a little work":        {freeBurst, time.Millisecond, time.Millisecond, 1, 1},
+		"a full machine":       {long, time.Millisecond, time.Millisecond, 1.4, politeRatio + 1},
+		"a machine with a hog": {long, 20 * time.Millisecond, time.Millisecond, 1.4, politeRatio + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+			simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 				runtime := newRuntime()
 				runtime.othersWant = test.othersWant
 				s := New(2, runtime)
-				if test.cheapScans {
-					finish(s.Start(ctx, "panel"), step)
-				}
-				brief := s.Start(ctx, "panel")
-				brief.Reset(ctx, s, "panel", CheapWork)
-				if brief.Reads = true; finish(brief, 2*DearWork) > 2*DearWork {
-					t.Error("a little costly work stood back")
-				}
+				tasks.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(test.betweenCheap) {
+						finish(s.Start(ctx, "panel"), step)
+					}
+				})
 				scan := s.Start(ctx, "report")
 				scan.Reads = true
-				scan.Expect(work)
-				if took := finish(scan, work); took < test.least || took > test.most {
-					t.Errorf("it took %v", took)
+				scan.Expect(test.work)
+				if ratio := float64(finish(scan, test.work)) / float64(test.work); ratio < test.least || ratio > test.most {
+					t.Errorf("it took %.2f times its work", ratio)
 				}
 			})
 		})

@@ -10,6 +10,8 @@ const (
 	// up to maxRest. In all it gives way for at most politeRatio times its work.
 	takenFor, maxRest      = 50 * time.Microsecond, 8 * time.Millisecond
 	restRatio, politeRatio = 4, 4
+	// Each cheap scan pays for creditPerScan of that, so a node with few of them does not slow its costly ones.
+	creditPerScan, maxCredit = 2 * time.Millisecond, 200 * time.Millisecond
 	// None stands back until together they have worked for freeBurst more than freeCores would.
 	freeCores, freeBurst = 0.6, 100 * time.Millisecond
 )
@@ -21,7 +23,7 @@ func (s *Scheduler) shouldStandBackLocked(t *Task, worked time.Duration) bool {
 	}
 	drained := time.Duration(freeCores * float64(max(t.since-s.excessAt, 0)))
 	s.excess, s.excessAt = min(max(s.excess-drained, 0)+min(worked, 2*turnLength), 2*freeBurst), max(s.excessAt, t.since)
-	return s.excess > freeBurst && t.worked >= t.politeAt && t.since-s.scannedAt < activeFor
+	return s.excess > freeBurst && t.worked >= t.politeAt && s.credit > 0
 }
 
 func (s *Scheduler) standBack(t *Task) {
@@ -33,5 +35,8 @@ func (s *Scheduler) standBack(t *Task) {
 			s.runtime.Sleep(rest)
 		}
 		t.politeAt = t.worked + (lost+rest)/politeRatio
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.credit -= lost + rest
 	}
 }

@@ -66,7 +66,9 @@ func (s *Scheduler) Start(ctx context.Context, user string) *Task {
 // new or paused.
 func (t *Task) Reset(ctx context.Context, s *Scheduler, user string, worked time.Duration) {
 	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, signal: t.signal}
-	t.Expect(worked)
+	for worked >= tiers[t.tier].until {
+		t.tier++
+	}
 }
 
 // Fork returns a paused task with t's user and cost so far, for another goroutine.
