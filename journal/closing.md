@@ -180,3 +180,10 @@ The last six need a coincidence that the random run seldom makes, or commands th
 | `replica`: `TestLeadershipLeavesASlowNode`, `TestASlowDiskDoesNotKeepARangeFrozen` | They also write, since reads no longer touch a disk |
 | `replica`: `TestTheLeadFollowsWhatReadersNeedUpToItsLimit`, `TestAFloodOfWritesWaitsOutsideTheLog` | The lead must grow by one delay, not three. The flood's writes yield, as readings do |
 | `TestBatching`, `replica/batching_test.go`, `TestNodesThatHaveGoneDoNotMakeAClusterLarge` | Gone with batching |
+
+## What is left
+
+- Readers still wait for a disk if it stalls during an election, a change to the range or a pinned command. Commits across ranges pin one `Decide` each. That could yield too, if the coordinator took the stamp of the *answer* and `PendingFloor` left a margin.
+- A busy pair of nodes exchanges about five frames a tick each way: append, answer to a mark, answer to the append, commit with a mark, and its answer. Letting the answers to marks wait 1 ms for company should leave three, at 1 ms more margin.
+- The log writes zeros ahead of batches of up to 32 KiB, so it writes most bytes twice. With half the syncs, that may no longer repay itself.
+- The clock's rounds still have their own messages.

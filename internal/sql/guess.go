@@ -54,7 +54,7 @@ func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err
 	if lost := backend.IsSnapshotLost(err); lost && x.mayStartAgain(p) {
 		err = backend.ErrWrongGuess
 	} else if lost {
-		return "", errLostSnapshot()
+		return "", new(*backend.ErrRunAgain)
 	}
 	// Any other error may be due to the guess.
 	if !errors.Is(err, backend.ErrWrongGuess) && !isClusterError(err) {

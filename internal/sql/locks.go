@@ -44,16 +44,11 @@ func (x *execution) runUnlocked(p *Prepared, args []types.Value) (tag string, er
 		case x.mayStartAgain(p):
 			return commit.WaitError{Cause: err}
 		case !x.saved:
-			return errLostSnapshot()
+			return new(*backend.ErrRunAgain)
 		}
 		return err
 	})
 	return tag, err
-}
-
-// errLostSnapshot has the code at which clients run a statement again.
-func errLostSnapshot() error {
-	return &sqlstate.Error{Code: sqlstate.Conflict, Message: backend.ErrSnapshotLost.Message, Hint: sqlstate.RetryHint}
 }
 
 // mayStartAgain reports whether a statement has had no effect, and has shown its client no row.

@@ -9,6 +9,9 @@ var ErrSnapshotLost = &sqlstate.Error{
 	Hint:    "Start the transaction again.",
 }
 
+// ErrRunAgain stands for ErrSnapshotLost where the client chose no snapshot, and need only repeat its request.
+var ErrRunAgain = &sqlstate.Error{Code: sqlstate.Conflict, Message: ErrSnapshotLost.Message, Hint: sqlstate.RetryHint}
+
 // IsSnapshotLost reports whether err is ErrSnapshotLost, here or on another node.
 func IsSnapshotLost(err error) bool {
 	return sqlstate.Is(err, ErrSnapshotLost.Code) && sqlstate.From(err).Message == ErrSnapshotLost.Message
