@@ -69,9 +69,7 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 		_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error {
 			return readVerdicts(served.Result, verdicts[first:first+len(readings)])
 		})
-		if backend.IsSnapshotLost(err) {
-			return nil, new(*backend.ErrRunAgain)
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		first += len(readings)
