@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -220,10 +221,18 @@ func (c *Conn) fill(b *batch, late bool) bool {
 		return true
 	}
 	// The kernel counts in its own ticks, so a shorter time may be none at all.
-	if info, err := unix.GetsockoptTCPInfo(int(c.fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && time.Duration(info.Last_data_recv)*time.Millisecond > longGap {
-		c.unread = time.Duration(info.Last_data_recv) * time.Millisecond
+	if waited := sinceInput(c.fd); waited > longGap {
+		c.unread = waited
 	}
 	return true
+}
+
+// sinceInput returns how long ago a socket last got data, or 0. An ordinary call would wake the runtime's monitor thread.
+func sinceInput(fd int32) time.Duration {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 // EndInput makes Read return io.EOF in place of waiting. Any goroutine may call it.
