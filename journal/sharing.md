@@ -58,8 +58,16 @@ It took 1.3 s at 0.4 of the load, 3.3 s at 0.5, and 8.2 s with the full load on 
 
 ## 200 nodes
 
-A run of 200 nodes had become slower. On 32 idle cores, the threads, the remembered costs and standing back, the watch for pauses, and the runners were each switched within three runs, and none showed once the load was steady.
-With all of them on, p99 was 33, 50 and 20. `aa28e93` had 31 and 32, and one run that collapsed. With all off, the first seconds were still slower than its: quiet nodes took 47 ms a second against 41, and there were 27 to 40 hubs against 25. I did not find why.
+At `92d8292d`, 200 nodes on 32 cores were slower than `aa28e93`, in three alternating runs with a jump every 20 s. The first pair had a host that was short of CPU.
+
+| | Median | p99 | Cores |
+| --- | --- | --- | --- |
+| `aa28e93` | 63, 28, 19 | 3,359, 424, 155 | 22.5 to 22.8 |
+| `92d8292d` | 3,719, 106, 146 | Timeouts, 3,162, 1,909 | 23.3 to 24.0 |
+
+I suspected the threads, the remembered costs with standing back, the watch for pauses, and the runners, and switched each within three runs with no jumps. None showed once the load was steady: with all on, p99 was 33, 50 and 20, against 31, 32 and one collapse.
+With all off, the first seconds were still slow, and quiet nodes took 47 ms a second against 41. That was the `getsockopt` for [slow statements](slow-statements.md), which I had not thought to switch. A quiet node makes it for many queries, and as an ordinary system call it woke the runtime's monitor.
+As a raw call, a quiet node at 100 queries a second makes 411 switches a second, where it made 679, and `aa28e93` 387. Their profiles then agree. I did not run the 200 nodes again.
 
 ## A learner that a flood outruns
 

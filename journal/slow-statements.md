@@ -28,6 +28,8 @@ A log line used to be written by whoever logged it, so a stalled disk could stop
 
 In two profiles of a fifth of `veltra`, with 2,200 to 3,500 samples each, all the counting of statements was 0.23 and 0.26% of a node's CPU, part of which was there before. The timer for pauses was 0.18 and 0.23%. It does not grow with the load.
 
+Those were busy nodes, and hid a real cost on [quiet ones](sharing.md#200-nodes), which is now gone.
+
 ## What it found at once
 
 | Seen | The view said |
