@@ -60,8 +60,16 @@ cache of archived blocks now takes up to two hours of such a sensor, and a run t
 
 ## The result
 
-Of 29 kinds over one sensor and over 100, 52 of the 58 cases are at least twice as fast as DuckDB 1.5.1 on one thread. Two are slower: `count(DISTINCT value)`, at 1.0 and 0.8 times its speed.
+Of 29 kinds over one sensor and over 100, 52 of the 58 cases are at least twice as fast as DuckDB 1.5.1 on one thread. One kind is slower: `count(DISTINCT value)`, at 0.98 and 0.83 times its speed.
 [performance.md](../docs/reference/performance.md#single-readings) has the figures. The benchmark takes DuckDB's fastest run and Shoal's mean, which favours DuckDB on busy cores.
+
+On a cluster the gain is much smaller, since ingest and each query's fixed cost remain. This is `--workload condition --scale 0.2 --query-rate 500 --duration 20s` on three nodes that share two busy
+cores with the generator, alternating, with seeds 1 to 3. No answer was wrong or failed. The two builds also differ in all the other work between them.
+
+| Build | p50, ms | p99, ms | Cores |
+| --- | --- | --- | --- |
+| `aa28e93` | 5.7, 6.4, 7.2 | 48, 93, 121 | 0.90, 0.88, 0.77 |
+| `c5c678d` | 3.2, 3.5, 3.2 | 22, 73, 17 | 0.72, 0.72, 0.68 |
 
 ## Wrong guesses
 
@@ -82,3 +90,4 @@ differ in the last place. Such an aggregate's last digits differ from run to run
 - A percentile over several devices sends every value to the receiving node, which is most of its cost.
 - Frames hold their whole input. Streaming them as lag does would make a variance's digits depend on where a batch ends.
 - Division of numerics, and `round(value::numeric, 1)`, still go a row at a time.
+- Text readings that are cast to floats take about 120 ns each: half for the casts, and half for the blocks' dictionaries.
