@@ -47,7 +47,7 @@ The list is from the README, and from `promises`, `writing`, `sql`, `operations`
 | 36 | The released version's data opens whole, after a kill too | The released `shoal torture --cluster`, recording across the upgrade |
 | 37 | `58000` needs evidence that most voters or keepers are missing. Busy nodes and elections give `53000` | The times and nodes of `58000`, beside the list of faults; `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` |
 | 38 | A statement's `now()` is no earlier than its arrival, through a hub too, so `ts <= now()` misses nothing acknowledged | A reading stamped by one node is read with `now()` through another |
-| 39 | Above 16 nodes, batched frames and syncs, and copies that come down the hubs' tree, change no answer and lose no write | The record on over 16 nodes; `sim` `TestBatching` |
+| 39 | Above 16 nodes, copies that come down the hubs' tree change no answer and lose no write | The record on over 16 nodes |
 | 40 | A packed binary `COPY` stands for its rows, is counted in its tag, and may be sent again | Packed batches, counted and summed through every node |
 | 41 | The pages of a join fit together at one snapshot, in a cursor too | Joins of several pages, checked row by row while both tables change |
 | 42 | A long `IN` list means what a short one does | Lists of over 3,000 numbers |
@@ -113,6 +113,79 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - The dashboards' checker raised one false alarm ([answer-checker.md](answer-checker.md)).
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
+
+## The check of 0.4.0
+
+A model that wrote none of the product's code made these runs, on one 32-core machine whose other cores were overloaded by other work. The standard runs are those of
+[an earlier check](#the-check-of-the-fixes-after-8c18952), unchanged. **The clusters kept their folders on tmpfs**, so only the stalls that the checker caused made anyone wait for a disk.
+Every run that was begun is listed.
+
+### What 0.4.0 adds to the promises
+
+| # | Promise | Checked by |
+| --- | --- | --- |
+| 43 | The four promises hold while all disks stall, and when voters then lose the marks that they held in memory | The run `marks`: every sync takes 0.3 to 2.4 s, voters are killed meanwhile, or two restart while the third is cut off |
+| 44 | No row is acknowledged between a `TRUNCATE`, `DROP` or `RENAME` and its `COMMIT` and then lost. A reload appears whole, and gets past busy writers | The run `new` |
+| 45 | A `COMMIT` that reports an ordinary error has saved nothing | `new`: a row beside a late reading |
+| 46 | Every status is kept beside its reading, and no bad reading counts | `new` |
+| 47 | Under a `reorder_window`, each reading is saved or rejected as its reply says, and none appears out of order | `new` |
+| 48 | A message with a timestamp and QoS 1 is never lost or doubled when `shoal mqtt` or a node is killed | `new`, with Mosquitto, and a kill of the command every 3 s |
+| 49 | Every replica has the same data | `new`, `marks` and `veltra` end by reading all of it through each node, from its own replicas alone |
+| 50 | Folders and backups of all three releases open whole | Each is stopped, killed under writes, and killed six more times while it first starts |
+| 51 | Incremental checkpoints give every bit back | Odd values and times, deletions and backfills, and then a kill of all nodes |
+| 52 | Kernels and fused fragments change no answer | Random queries beside 0.3.0 and PostgreSQL 15, each five times, while the data changes and ranges split |
+| 53 | `RENAME`, `DROP COLUMN`, `CREATE TABLE AS` and `COMMENT` mean what they do in PostgreSQL, also after a restore | Random transactions on both |
+| 54 | A user who is limited to plants sees and changes no other | 35 shapes of query on 18 nodes, every system view, and each way of writing |
+| 55 | An import is right, or is refused with its cause | 216 CSV and 26 Parquet files of kinds that its tests did not have |
+| 56 | A node that its own data has filled comes back | After a `TRUNCATE`, a `DELETE` and a retention |
+
+The new loads can fail: on 0.3.0 they found rows lost beside a reload, and commits that had saved after `23000`.
+
+### At `e363b7a8`
+
+The seed was 65881. **No run had a wrong answer or a lost write. Four of twelve failed.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `first` | 6 | **Failed**: two `INSERT`s were refused after 3.05 s. Each had waited for the lock of a `DROP` that met the same outage, and then got a new deadline. Fixed in `390ed886` |
+| `hubs` | 6 | **Failed**: 15 scans of text readings had no reply in 5 s. They queued or stood back for up to 4.6 s. Changed in `be0a248c` |
+| `marks` | 8 | **Failed**: four young snapshots ended with `72000` after most voters restarted. The promise now allows that, and the checker does not |
+| `shoal torture` | 8 | **Failed**: one such `72000` in each of `repair` and `random`. The other twelve scenarios passed |
+| `later`; `bench`; `new` | 6; 8; 6 | Passed: 268,394, 208,481 and 267,760 writes |
+| `veltra`: the full load on six nodes, under 18 faults | 16 | Passed, and the replicas agreed |
+| `starved`; `starved-hubs`; `naps`; `zombies` | 2 | Passed. Five late replies in `zombies` were not judged |
+| Nine upgrades | | All whole |
+
+### Earlier runs, as changes landed
+
+All were starved of CPU, so their deadlines were not judged.
+
+| Code | Seed | Run | Result |
+| --- | --- | --- | --- |
+| 0.3.0 | 3 | The new loads and faults | **Failed**, as it should |
+| `5f6d3605` | 11 | Reloads under 22 faults | **Failed** 11 times, by the checker's mistake: it wanted a table that is dropped and made again to appear at once with the commit's rows, and the promise is that it appears after them. It still demands that of `TRUNCATE` |
+| `827552a9` | 11 | The same, with that corrected | Passed |
+| Closing, before it landed | 21 | 24 stalls and restarts | **Failed**: 61 plain statements and 14 young snapshots got `72000` |
+| An older build of that, by mistake | 22 | 14 faults, with old disks | **Failed**: 43 statements got `72000` |
+| Closing, after its fixes | 22 | The same, with held snapshots | **Failed**: four streamed queries got `72000`, which is now `40001`. Four snapshots under 30 s old got it too. That remains, and [the promise](../docs/reference/promises.md) now says so |
+| `4f298d1e` | 31, 32 | `reorder_window` of 1 s under 16 faults; of 150 ms on every table, beside corrections, under 15 | Both passed |
+| `5674a2d3` | 41 | MQTT under 10 faults | **Failed** for a wrong flag, which kept the replicas from being compared. No message was lost or doubled in 27 kills |
+| `92d8292d` | | The cases of the known bugs | 118 of 119 were right. One could not tell, as at 0.3.0 |
+| Several, from `2c6a8c6f` on | | Five upgrades, and two that a mistake in the script ended | All five were whole |
+
+No run had a wrong answer or a lost write on the code of 0.4.0. These were found by reading, or by trying inputs:
+
+| Found | Then |
+| --- | --- |
+| Ten holes in the [rules for closing](closing.md), before they were built. The worst: a copy that lags could apply a write before it learned that its stamp was uncertain, and a voter that was rolled back could give a deposed leader its majority | Built in |
+| The decision to commit could be passed by a mark, though a split takes its stamp out of the range | Fixed before it landed |
+| Thirteen in the [design of segments](segments.md). The worst: a holder that returns after it was replaced deletes the last copy | Not built yet |
+| A `REPEATABLE READ` could truncate a table that it had read, if it had locked it under a savepoint before | Fixed |
+| Imports ignored a zone in a heading, a second column of times, and statuses under other headings. Parquet's 1.234 became 1234 beside a text with a decimal comma | Fixed |
+| Keys of an MQTT message outweighed its topic, which merged devices | Fixed |
+
+The random queries differed from both oracles 12 times in about 19,000, each in the last digits of a sum that cancels or of a regression.
+Every fault test that was changed or removed was read. Those of closing now let reads miss a write that was never acknowledged, if the range refuses those stamps afterwards. That is the design, and no limit was loosened.
 
 ## The check at `6c7d241`
 
