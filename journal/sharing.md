@@ -29,6 +29,10 @@ A first tier of 0.5 ms in place of 2 gained nothing under `condition` at 40,000 
 
 As first merged, any costly query stood back beside any cheap one. On a full machine, wall time makes ordinary wide queries look dear, and they queued for up to a second behind each other's rests.
 With 18 nodes on six cores, the independent check then found scans that waited over 5 s, for the sake of a few queries a second. Now only dear tasks rest, only once costly work keeps taking most of a core, and only for 2 ms for each cheap scan.
+A task that has just left the first tier also passes dearer ones in the second.
+
+The figure of 12 is from before those limits, and the final rule has not been measured on a cluster. Two steps on the way were, at half the load while the host was very busy: 19 to 32 in most seconds with 155 in the first, and then 50 to 153.
+The second run stayed slow after the costly queries had ended, so it may show the host more than the rule.
 
 ## Gateways that flush together
 
