@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"io"
 	"log"
 	"net/http"
@@ -20,13 +21,14 @@ func TestUntrustedHTTPPortIsReportedAtOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
-	server.TLS, server.Config.ErrorLog = keys.ServerTLS(), log.New(io.Discard, "", 0)
-	server.StartTLS()
+	// StartTLS would add a certificate of its own.
+	server.Listener, server.Config.ErrorLog = tls.NewListener(server.Listener, keys.ServerTLS()), log.New(io.Discard, "", 0)
+	server.Start()
 	defer server.Close()
 	// The SQL port is never dialled.
 	url, ca := "postgres://admin@127.0.0.1/shoal?sslmode=require", filepath.Join(dir, "ca.crt")
 	check := func(url, ca string) error {
-		return CheckCertificates(t.Context(), Target{Nodes: []Node{{SQLURL: url, HTTPURL: server.URL}}, CAFile: ca})
+		return CheckCertificates(t.Context(), Target{Nodes: []Node{{SQLURL: url, HTTPURL: "https://" + server.Listener.Addr().String()}}, CAFile: ca})
 	}
 	if err := check(url, ""); err == nil || !strings.Contains(err.Error(), "--ca") {
 		t.Errorf("with no authority: %v", err)
