@@ -179,6 +179,7 @@ The last six need a coincidence that the random run seldom makes, or commands th
 | `replica`: three tests that closed 10 to 100 s ahead of the clock | The hosts' clock leaps, and the clients' floors stay behind |
 | `replica`: `TestLeadershipLeavesASlowNode`, `TestASlowDiskDoesNotKeepARangeFrozen` | They also write, since reads no longer touch a disk |
 | `replica`: `TestTheLeadFollowsWhatReadersNeedUpToItsLimit`, `TestAFloodOfWritesWaitsOutsideTheLog` | The lead must grow by one delay, not three. The flood's writes yield, as readings do |
+| `shoal torture`: a snapshot lasts 30 s | A transaction or cursor may lose it by rule 10, with that message, if a node was started again from 15 s before it began, in a scenario that may cost a majority. A plain statement never may |
 | `TestBatching`, `replica/batching_test.go`, `TestNodesThatHaveGoneDoNotMakeAClusterLarge` | Gone with batching |
 
 ## What is left

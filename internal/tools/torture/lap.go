@@ -71,6 +71,8 @@ type lap struct {
 	backlogEnd int64
 	// correcting is shared by deletions and backfills. A backup takes it, as they would fail it.
 	correcting sync.RWMutex
+	// telling is the same for stories, which drop tables.
+	telling sync.RWMutex
 	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
 	troubleGoesOn bool
 	// audited is the node whose replicas are being read back, if any. No client runs meanwhile.

@@ -101,6 +101,9 @@ func (n *node) start() {
 	if !n.stopped.Load() {
 		return
 	}
+	if !n.arena.majorityKept.Load() {
+		n.arena.restarted.Store(new(time.Now()))
+	}
 	if err := n.arena.cluster.Restart(n.index); err != nil {
 		n.arena.violated("%v did not start: %v", n, err)
 		return

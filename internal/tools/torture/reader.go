@@ -72,8 +72,8 @@ func (l *lap) sql(k look) string {
 }
 
 // see runs a look. A sensor without a row is an empty list; marks always have one.
-func (l *lap) see(ctx context.Context, s session, k look) ([]history.Sight, error) {
-	result, err := s.run(ctx, l.sql(k))
+func (l *lap) see(ctx context.Context, s session, k look, expected ...string) ([]history.Sight, error) {
+	result, err := s.run(ctx, l.sql(k), expected...)
 	if client.Code(err) == pgerrcode.StatementCompletionUnknown {
 		l.violated("%v answered a read with %v", s.node, err)
 	}
@@ -137,9 +137,11 @@ func (l *lap) read(ctx context.Context, n *node, looks ...look) error {
 		if _, err := s.run(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
 			return err
 		}
+		began := time.Now()
 		for _, k := range looks {
-			sights, err := l.see(ctx, s, k)
+			sights, err := l.see(ctx, s, k, pgerrcode.SnapshotTooOld)
 			if err != nil {
+				s.judgeSnapshot(began, err)
 				return err
 			}
 			operation.Saw = append(operation.Saw, sights...)

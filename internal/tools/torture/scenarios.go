@@ -335,13 +335,17 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 }
 
 // backUp starts again if it is told that a story's table was dropped under it, or that readings
-// were corrected meanwhile. After the latter it holds corrections back.
+// were corrected meanwhile. After the latter it holds corrections back, and stories after three of the former.
 func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operation, err error) {
-	overtaken := false
+	overtaken, drops := false, 0
 	gaveUp := eventually(ctx, "back up between two drops of a table", func() error {
 		if overtaken {
 			l.correcting.Lock()
 			defer l.correcting.Unlock()
+		}
+		if drops >= 3 {
+			l.telling.Lock()
+			defer l.telling.Unlock()
 		}
 		operation = history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
 		err = l.command(ctx, "backup", "--cluster", l.dir, dir)
@@ -352,6 +356,7 @@ func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operati
 			return errors.Join(err, os.RemoveAll(dir))
 		}
 		if err != nil && strings.Contains(err.Error(), "torture_story") {
+			drops++
 			return errors.Join(err, os.RemoveAll(dir))
 		}
 		return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/torture/history"
@@ -23,6 +24,9 @@ const silenceFactor = 5
 
 // snapshotLife is how long a snapshot is promised to last.
 const snapshotLife = 30 * time.Second
+
+// rejoining is how long after its start a node may first take part. A bare majority waits 10 s.
+const rejoining = 15 * time.Second
 
 // session is a connection on which every reply is held to what errors promise.
 type session struct {
@@ -62,6 +66,18 @@ func (n *node) expectDocumented(err error, what string, expected ...string) {
 	}
 }
 
+// judgeSnapshot checks that a snapshot has not ended early, unless restarts that may have cost a range its majority are named as the cause.
+func (s session) judgeSnapshot(began time.Time, err error) {
+	a, age := s.node.arena, time.Since(began)
+	switch restarted := a.restarted.Load(); {
+	case client.Code(err) != pgerrcode.SnapshotTooOld || age >= snapshotLife:
+	case restarted != nil && began.Sub(*restarted) < rejoining && strings.Contains(err.Error(), backend.ErrSnapshotLost.Message):
+		a.tally.add("snapshots lost to restarts")
+	default:
+		a.violated("%v lost a snapshot after only %v: %v", s.node, age, err)
+	}
+}
+
 func (s session) copy(ctx context.Context, table, csv string) error {
 	_, err := s.conn.CopyFrom(ctx, strings.NewReader(csv), "COPY "+table+" FROM STDIN (FORMAT csv)")
 	return err
@@ -81,10 +97,8 @@ func (s session) list(ctx context.Context, sql string) ([][]string, error) {
 	var rows [][]string
 	for {
 		result, err := s.run(ctx, fmt.Sprintf("FETCH %d FROM listing -- %s", rowsPerFetch, sql), pgerrcode.SnapshotTooOld)
-		if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife {
-			s.node.arena.violated("%v lost a cursor's snapshot after only %v: %v", s.node, age, err)
-		}
 		if err != nil {
+			s.judgeSnapshot(began, err)
 			return nil, err
 		}
 		rows = append(rows, result.Rows...)

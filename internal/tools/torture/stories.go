@@ -40,6 +40,8 @@ const (
 )
 
 func (l *lap) tellStory(ctx context.Context, stories ...func(*story, context.Context)) {
+	l.telling.RLock()
+	defer l.telling.RUnlock()
 	id := l.lastID.Add(1)
 	s := &story{lap: l, name: l.table(fmt.Sprint("story", id))}
 	stories[id%int64(len(stories))](s, ctx)

@@ -201,10 +201,8 @@ func (l *lap) readHeld(ctx context.Context) {
 		switch {
 		case err == nil && age > snapshotLife:
 			l.tally.add("surveys of old snapshots")
-		case client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife:
-			l.violated("%v lost a transaction's snapshot after only %v: %v", h.node, age, err)
-			fallthrough
 		case client.Code(err) == pgerrcode.SnapshotTooOld:
+			h.judgeSnapshot(h.began, err)
 			h.end(ctx)
 		case err != nil:
 			if _, err := h.run(ctx, "ROLLBACK TO ready"); err != nil {
