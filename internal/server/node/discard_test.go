@@ -19,10 +19,20 @@ import (
 type filledDisk struct {
 	*vfs.MemFS
 	full, emptied atomic.Bool
+	room          atomic.Int64
 }
 
-// fill leaves that much for the node's ranges, were it to delete its replicas. A tenth of a disk is always kept free.
+// fill leaves that much for the node's ranges, were it to delete its replicas.
 func (d *filledDisk) fill(room int64) {
+	d.room.Store(room)
+	d.full.Store(true)
+}
+
+// GetDiskUsage measures each time, since a node deletes files after it has started. A tenth of a disk is always kept free.
+func (d *filledDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if !d.full.Load() {
+		return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30}, nil
+	}
 	var held func(path string) int64
 	held = func(path string) (bytes int64) {
 		if info, err := d.Stat(path); err == nil && !info.IsDir() {
@@ -34,14 +44,12 @@ func (d *filledDisk) fill(room int64) {
 		}
 		return bytes
 	}
-	d.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: uint64(10 * (held("node/data") + held("node/log") - room))})
-	d.full.Store(true)
+	return vfs.DiskUsage{TotalBytes: uint64(10 * (held("node/data") + held("node/log") - d.room.Load()))}, nil
 }
 
 func (d *filledDisk) inject(op errorfs.Op) error {
 	switch {
 	case op.Kind == errorfs.OpRename && op.Path == "node/data":
-		d.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
 		d.emptied.Store(true)
 		d.full.Store(false)
 	case d.full.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt):
