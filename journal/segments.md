@@ -1,6 +1,6 @@
 # Sealed segments
 
-This is the design. [What is built](#what-is-built) says how far the code is.
+Most of this is built, as [attempts/segments.patch](attempts/segments.patch), and none of it is in the program yet. [The state of the patch](#the-state-of-the-patch) says what is missing, in order.
 
 ## The problem
 
@@ -26,120 +26,89 @@ Pebble then holds only rows. A range's state is rows, memory and a list of names
 
 ## The file
 
-A segment is immutable, and holds one table's readings for a span of devices. Its id is a *deadline* stamp and 64 random bits.
+`internal/storage/segment`. The patch's `docs/internals/formats/segments.md` has the bytes.
 
 | Part | Holds |
 | --- | --- |
-| Frames | The file is cut into frames of 16 KiB. Each ends with a CRC-32C of its bytes, its number and the id. So any range of bytes can be checked by whoever holds, caches or copies it, with no knowledge of the rest, and a misplaced frame is caught |
-| Run | One sensor name of up to 128 neighbouring devices. A run's chunks lie by hour, and within an hour by device. So an hour of a run is one read |
+| Frames | 4 KiB each, with a CRC-32C of the bytes, their place and the file's random id. Whoever holds, caches or copies some can check them alone, and copies that are all damaged mend each other |
+| Run | One sensor name of up to 128 neighbouring devices. Its chunks lie by hour, and within an hour by device. So an hour of a run is one read |
 | Chunk | Up to 1,024 readings of one sensor. It ends on the hour once it has 128, and at midnight UTC once it has 16 |
-| Chunk table | For each run: its devices, and each chunk's size and summary (count, sum, spread, extremes, ends). These are the hourly summaries |
-| Day table | The same summaries, merged by device and UTC day. All of a sensor name's day tables lie together, near the end |
-| Index | Each run's sensor, first and last device, times and places. It is the file's last bytes |
+| Chunk table, day table | For each run, by columns: each chunk's summary, and the same merged by device and UTC day |
+| Index | Each run's sensor, devices, times and places. It is the file's last bytes |
 
-Times, values and the tables' columns all go through one integer codec: a predictor, and residuals in fixed-width or Rice codes.
-A segment is at most about 256 MiB or 65,536 runs. Past that the writer starts another, at a device.
+Blocks' own packing would take 2.2 bytes a reading of `veltra` (arithmetic), as a straight line does not follow its drift for long. So chunks choose among five predictors, three of which are smoothers, and
+store the misses in Rice codes. That gives up random access. A reader therefore decodes a chunk only as far as the window's end.
+
+| Bytes a reading, all included | Pebble | Segment |
+| --- | --- | --- |
+| `veltra`: a day; two hours; 15 minutes. Its entropy is 1.73 | 2.5 | 1.90; 1.92; 2.08 |
+| Three decimals with noise of ±0.5, and 20 ms of jitter | 2.4 | 2.09 |
+| A constant; `float32` noise; full precision around 50, and around 0 | 1.1; 3.9; 7.7; 9.5 | 0.78; 3.13; 6.80; 8.87 |
+| SKAB; NAB | 2.4; 4.9 | 1.84; 4.77 |
+
+Writing takes 41 to 49 ns a reading, of which choosing the predictor is over a third, and reading it back to verify it 21 to 24.
 
 ## Names
 
-A range lists its segments. An entry has the id, the size, the table, the times, its **span** (the file's, clipped to the range's), its **bin** (where
-the copies are) and **through** (the stamp of the view that it was written from). The list is replicated state. It has a key of its own, which a save writes only if it has changed.
-
-- A split gives each piece the entries that overlap it, clipped. A merge joins the lists. Neither reads or writes a file, and a move copies none.
-- An entry that is replaced or has expired is first **retired**, with the stamp of that command. Readers take only live entries, and the retired ones keep their files for views that are open and backups that are running.
+`internal/storage/sealed`. A range's header lists its segments. An entry has the id, size, table, times, its **span** (the file's, clipped to the range's), its **bin** (where the copies should be) and its **deadline**,
+the highest stamp at which a command can first name it. A split gives each piece the entries that overlap it, and a merge joins the lists. Neither touches a file, and a move copies none.
+An entry that is replaced is first **retired**, which keeps its file for snapshots and backups that are in use.
 
 | Command | Does | Changes nothing if |
 | --- | --- | --- |
-| `Cut` (24) | Notes `S`, the stamp below its own. Replicas keep the stamps of readings above `S` until the seal, whatever their oldest readable stamp. A later cut replaces it | |
-| `Seal` (25) | Adds entries with through = `S`. Sets each sensor's **sealed time** to that of its newest reading at `S` | The pending cut is not `S`, the span is not the range's, or its stamp is above the ids' deadline |
-| `Replace` (26) | Retires some entries and adds others that have the same readings, less those deleted. With nothing to add, it is expiry | An input is not live with exactly that span, or the deadline has passed |
-| `Forget` (27) | Drops retired entries and spent tombstones below a stamp | |
-| `Evict` (28) | Moves idle sensors from memory to [the list on disk](#the-sensor-list) | |
-| `Adopt` (29) | Starts the [migration](#migration) | It has run |
+| `Cut` (24) | Notes a span and `S`, the stamp below its own. Replicas keep the stamps above `S` until the seal. A later cut replaces it, and a merge or a split inside it cancels it | |
+| `Seal` (25) | Adds entries. Sets each sensor's **sealed time** to cover its readings at `S` | The cut is another, a file is named already, or the stamp is above a deadline |
+| `Replace` (26) | Retires entries, adds others, and drops those retired long ago. With nothing to add, it is expiry | An input is not live exactly as given, or the stamp is above a deadline |
 
-A split, a merge or the drop of a table cancels the pending cut. Each command is harmless when repeated.
+A command that gives up expired or deleted readings says so, and older snapshots of that table then fail with `72000`, as they do after a purge. The leader gives up only what no promised snapshot shows.
 
 ## Sealing
 
-The range's leader seals every 15 minutes, or sooner at 32 MiB of unsealed readings or 64 layers on one sensor. A range with under 256 KiB waits up to a day.
+`internal/storage/seal_*.go` and `internal/control/segments/sealer.go`. The leader seals every 15 minutes, each range at its own period. It does so sooner once blocks stay in memory only for want of a seal.
 
 1. It commits `Cut`.
-2. It opens an ordinary view at `S`, and writes each sensor's readings after its sealed time, with corrections applied. It sums a hash of each sensor's name and readings.
-3. It asks the other voters for the same digest of their own views. It needs a majority, itself included, and no voter that differs. A difference is an alert, and the
-   voter in the minority is rebuilt. The digest is checked once more by reading the finished file, so neither one replica's memory nor the encoder can spoil everyone's copy.
-4. It sends the file to the three nodes of a bin. Each checks the frames, syncs the file, renames it, syncs the folder and answers with its disk's epoch.
+2. It opens an ordinary view at `S`, and writes each column's readings after their sealed times. It reads the finished file back, and compares a digest and every summary.
+3. The other voters make the same digest from their own views. It covers what `S` shows above the leader's cutoffs, so it does not depend on what each has purged. A majority must agree, and none differ.
+4. The three nodes of a bin fetch the file and sync it. Another machine stands in for one that is down or full. Two do only while no third machine works, when the log has only two as well.
 5. It commits `Seal`.
 
-A block leaves memory at a fold, once it is old as today **and** ends at or before its sensor's sealed time. Readers take memory for all times after the last block that has left, and segments up to it,
-as they do now. A reader below `S` already hides a sensor's newer readings by a time limit, wherever they lie. So a seal changes no answer at any stamp, and waits for no snapshot.
-A reader loads the list after the column, and the applier publishes it before any block goes.
+A block leaves memory at a fold, once it is old as today **and** ends by its sensor's sealed time. Readers take memory for all times after the last block that has left, and segments up to it.
+A reader below `S` already hides a sensor's newer readings by a time limit, wherever they lie. So a seal changes no answer at any stamp, and waits for no snapshot.
+A reader takes the newest list, after the column. A view of a range that has since split follows it to its successor for that.
 
-If no bin has three live nodes with room, sealing waits. Once a range has four times its usual unsealed bytes it seals to two nodes, if the cluster has no third that works: its log has only two then either.
-When unsealed readings reach their share of memory, backlogs wait and then writes are refused with `53200`. Nothing unsealed is ever dropped.
-
-## Merging
-
-The leader merges four or more neighbouring segments of about one size, and a finished day into one segment for each line or 256 MiB. Slow ranges merge longer stretches, up to a sixteenth of the retention.
-Outputs never cross such a stretch, so expiry drops whole files. A reading is written about three times: 15 minutes, 2 to 4 hours, a day.
-Late readings make small segments that overlap an old day. They are merged with each other first, and with the day once they are an eighth of it, or it has tombstones.
-A merge checks that counts and digests of its inputs and outputs agree. Its inputs are checksummed and the same for all, so it asks no voter.
-
-## Placement, repair and deletion
-
-The meta range maps **bins** to three nodes each, in different zones and machines. There are about five bins a node, so a node is in 16. They share few distinct triples: a repair or a new bin
-prefers a triple that exists. A sealer takes the bin that shares most nodes with its voters, among those whose disks are not fuller than the mean by a tenth. So a range that has not moved reads its own disk.
-Repair, draining and evening out disks all change only that map. No range's state knows a node.
-
-One job, the **census**, drives both repair and deletion. The meta leader runs it every five minutes, and at once when a bin changes.
-
-1. It takes a snapshot `T`, and reads every range's entries, live and retired, through the router. So each key is answered once, by a replica that has closed `T`.
-2. It sends each node the ids of its bins, `T`, and the spans that did not answer.
-3. The node fetches what it lacks or has found damaged, from the bin's other nodes, the newest first. Whatever those hold for the silent spans it fetches too.
-4. The node deletes a file only if it is not listed, its deadline is below `T`, and its span met no silent one. No command can name it after that, so no timer is trusted.
-   It waits an hour more, unless its disk is short, for the sake of `shoal recover`. After a recovery, unlisted files from before it are set aside and never deleted.
-5. A node leaves a bin only once all the others have answered a census with nothing lacking, at a `T` above the deadline of any file sent under the old map.
-
-A dead node is replaced in its bins after ten minutes, by different nodes for different bins. Each new holder pulls from two sources. A node with an emptied or old disk needs nothing special: it lacks files, and fetches them.
-Each node scrubs its files once a month. A file that no holder has is listed in `shoal.segments` with an alert, and reads that need it fail with `58030` until an operator gives it up by a `Replace`.
-
-## Reads
-
-A reader finds the entries of its table, devices and window, and in each file the runs of its sensor. It uses day rows where they fit its buckets, then chunk rows, and decodes chunks only at edges.
-Segments of one sensor overlap in time only after corrections. Summaries then just add up, and raw reads merge by time.
-
-Frames come from the local file, or else from a holder by a ranged request, hedged to a second holder. A read of many devices first asks for all its ranges of all its files at once. Indexes and tables are cached decoded, and
-remote frames as they are. Followers read in the same way, so they pull nothing. Any replica can answer any window, and `ErrHistoryMissing` goes.
-
-## Corrections
-
-Layers become a matter of memory only. A seal writes a corrected sensor's readings as the view shows them, merged and without the deleted. Applying it empties the sealed part of all that sensor's layers, layer 0 included,
-and frees the empty ones. That ends the limit of 1,023 backfills. It also hides the stamps of late readings, so such a seal waits until no promised snapshot is below `S`. If memory cannot wait, older snapshots of that table fail with `72000`, as after a purge today.
-
-A deletion gains exact windows for sealed readings, beside its tombstones on layers. They apply to a segment if their stamp is above its through, and at or below the reader's. That is right only if no late reading got into
-the window since the deletion was read, so a deletion is refused and read again if the sensor has had a correction since, as a backfill is today. A tombstone remembers its snapshot, so a repeat is known. It is spent once no live segment below its stamp overlaps it.
-
-**Stored late readings** are backfills by any writer. A layer lasts one seal, so their number stays small.
-
-## The sensor list
-
-A sensor that is wholly sealed and has been silent for a day is evicted to a hidden row: its newest time and value. A write that finds no column looks there, as it does for deleted sensors today, so the order needs no segment.
-Each group keeps the newest evicted time for each table. A read that reaches back to it loads the group's rows through the row cache, and sees those sensors as columns with nothing in memory. Expiry deletes the rows.
-
-## What rests on it
-
-| Feature | How |
-| --- | --- |
-| Roll-ups | While the readings exist, a roll-up is a query on their summaries, so it is exact, fresh and follows corrections. Before they are hidden, the leader writes its buckets to a segment of the view's own table, with tables and no chunks, and commits that with a **frozen time**. Expiry waits for it. Below it, corrections are refused |
-| Backups | At one snapshot: each range's rows, its unsealed readings as one more segment, and its entries. Files that the destination has are skipped by id. A lease in the meta range holds `Forget` back. Only finished days stay the same from night to night, so the second backup of a live cluster also sends one day |
-| The bucket | A bin whose holder is a prefix. The file is uploaded, read back, and moved by a `Replace`. The census then drops the local copies. It deletes objects only under the cluster's own prefix, and a restore copies what it names |
+Segments hold columns as memory does: a further layer is a series of its own, tombstones lie over both, and texts are codes. So no rule of corrections changes.
 
 ## Migration
 
-Old replicas archive at different moments, so they first need one boundary. Applying `Adopt` folds every column by the old rule, which depends only on the readings, and ends archiving to Pebble. It adds a **legacy entry** for each
-table and partition, whose holders are the voters of that moment. From then on nothing pulls blocks, and a replica that moves leaves its old blocks to the census. One isolated reader serves those entries, locally or for a peer.
+**A sensor's first seal takes all its history, through the same view.** The state lists the spans that are sealed, and the rest go on archiving to Pebble. The leader migrates a few groups at a time.
+The save after such a seal deletes the span's blocks. Three rules make that safe:
 
-The leader then replaces them by segments, a partition and a line at a time, newest first. So the extra disk is one file a range. It reads the union of all holders' blocks, which have the same keys everywhere, and checks it
-against the old rollups' counts. It waits for a silent holder until that is declared dead. A hole in the union becomes an entry with no file, which fails the reads that meet it. A kill at any step leaves an unnamed file or a legacy entry, and both are handled above.
+- A cut stops archiving in its span. The first seal needs a second cut at a higher stamp, so that Pebble has no reading above `S`.
+- Every voter must give the digest, and one with a hole or a doubt gives none.
+- A replica serves no pull of a span that it has sealed to a peer that has not.
+
+The pulls and the audit stay, for what is not yet migrated. A range that is wholly sealed uses neither, nor do its read replicas.
+
+## Merging
+
+`sealed/merge.go` is a pure function of a table's entries. Eight segments of about one size are merged. A UTC day that has ended is merged into **final** ones, a line at a time. Days that are small together are joined by fours.
+A short retention halves the day until it is a sixteenth of that, so expiry drops whole files. Late readings are cut out by day, and merged into a final segment once they are an eighth of it.
+A segment with deleted readings is written again without them. In the model's test a line keeps one file a day and under 20 more, and a byte is written about three times.
+
+## Placement, repair and deletion
+
+`internal/control/segments`. The catalog maps bins to three nodes each, in different zones and machines. There are five bins a node. On 12 nodes they share at most 16 sets of three, and a lost node's files go from at least four
+nodes to three. A sealer takes the bin that shares most nodes with its voters. The map says only where files should be: no deletion rests on it.
+
+One job, the **census**, drives repair and deletion. The meta leader runs it every five minutes, and sooner when nodes change or files lack copies.
+
+1. It reads the clock: `T`. Each node reports the files that it holds. It also commits an empty `Replace` above `T` in each range that it leads, and then reports what those name.
+2. A file that is named is fetched by its bin's nodes that lack it, from whoever has it. So is one that a silent range may name.
+3. A file is deleted everywhere only if nothing names it, its deadline is at most `T`, and ranges have answered for all its span. No command can name it after that, so no timer is trusted.
+   A node with room waits an hour more, for the sake of `shoal recover`.
+4. A copy outside the bin is deleted only if all the bin's nodes have reported theirs sound. A node obeys only the newest census that it has reported to, so two cannot each delete what the other counted on.
+
+A dead node's bins go to others after ten minutes, and a displaced or draining one's at once. A drain ends only once the node holds nothing that is needed. A node is not ready until it has its bins' files, and a new one until all repairs have ended.
 
 ## Crash points
 
@@ -147,38 +116,92 @@ against the old rollups' counts. It waits for a silent holder until that is decl
 | --- | --- |
 | The leader, between `Cut` and `Seal` | The next one cuts again. The file is never named, and goes after its deadline |
 | A holder, before its sync | It has not answered. It deletes drafts at its start |
-| A holder's disk is lost or rolled back after it answered | Two copies are left, and the census repairs. An answer from an ended epoch does not count |
+| A holder's disk is lost or rolled back | It reports fewer files, and the census repairs |
 | `Seal` is delayed, by a paused leader, until the census has deleted the file | Its stamp is above that `T`, so above the deadline |
-| `Seal` is committed and its answer lost | The leader never deletes a file itself. It sees the entry, or the census removes the file |
-| A replica, after `Seal` and before its save | Its checkpoint has the readings, and the log has the command |
+| `Seal` is committed and its answer lost | The leader deletes no file that it has proposed |
+| A replica, after `Seal` and before its save | Its checkpoint and Pebble have the readings, and the log has the command |
 | A split or merge during a seal or a merge of files | The command changes nothing |
-| A replica that lags reads a file that has been deleted | It has closed no fresh stamp. An old snapshot gets `72000` |
-| A census from a deposed meta leader | What it lists was true at `T`, and a file that was unnamed past its deadline stays so. A node ignores one with an older map than it knows |
-| All holders of a bin are down | Reads that need it fail by name. Writes, recent reads and other bins go on |
+| All of a bin's nodes are replaced, and one returns | Its files are named, so it is a source |
+| The meta range loses the map | Files carry their bins in their names, and the census makes those again |
+| No holder answers | Reads that need the file fail with `58000`, and name it. Writes and recent reads go on |
 | A range loses its majority | Its span is silent, so its files are kept and repaired |
 
-## Rooflines
+## Rooflines and measurements
 
-Veltra has 500,000 readings a second, and a line has 1,500 devices, each with 750 readings an hour of a sensor name. The disk is taken at 0.2 ms and 1 GB/s.
+A line has 1,500 devices, each with 750 readings an hour of a sensor name. The figures are medians of `BenchmarkDays` and `BenchmarkMonths` in the `segment` package, on one core of a busy host.
+Cold means nothing in the process or in the machine's page cache. Its disk is virtual and quick, so a real one will add to them.
 
-| Measure | Limit | Design | Target |
-| --- | --- | --- | --- |
-| Bytes a reading | Entropy: 5.4 bits of jitter and 8.5 of noise, 1.73 bytes | 6 + 8.9 bits, and 0.4 of summaries: 1.9 | 2.0 |
-| A cold line-hour, anywhere in the day | 2.1 MB, 2 ms | Two hours read (4.3 MB and 0.7 of tables), 1.7 million readings decoded at 6 ns: 16 ms | 30 ms |
-| A cold line-day | | 24 rows a device, and the same edges: 20 ms | 100 ms |
-| 13 months by day | 590,000 summaries of 25 bytes: 15 MB | 395 files of two reads each, side by side, and 40 ns a row: 0.1 s. Days of another zone need the 14 million hourly rows: 0.9 s | 1 s |
-| Disk writes for history, three copies | 2.9 MB/s | Three passes: 9 MB/s | |
-| CPU for sealing and merging | | Three passes at 30 ns: 0.05 cores for the fleet | |
-| A lost node's voters | 0.9 GB of memory, and rows | As for a cluster with no history | 2 minutes |
-| Repair on 12 nodes in 3 zones | The lost node's zone has 3 nodes left to write | 3 × 200 MiB/s. 8 TB take 4 hours | 480 MiB/s |
-| Entries | | 420 a line, of 100 bytes. A census of ten fleets is 1.3 million ids, 30 MB | |
+| Measure | Limit | I expected | Measured | Target |
+| --- | --- | --- | --- | --- |
+| A cold line-hour, anywhere in the day | 2.1 MB, 2 ms | 16 ms | 32 ms, and 22 warm. It was 44 while whole chunks were decoded, and summed through memory | 30 ms |
+| A cold line-day | The same edges | 20 ms | 60 ms, before that change | 100 ms |
+| The same in buckets of five minutes | 27 million readings | | 420 ms, before it too | |
+| 13 months of a line by day | 590,000 summaries: 15 MB | 0.1 s | 0.28 s | 1 s |
+| Disk writes for history, three copies | 2.9 MB/s | 9 MB/s | Not measured | |
+| Repair on 12 nodes in 3 zones | The lost node's zone has 3 nodes left to write | 3 × 200 MiB/s | Not measured | 480 MiB/s |
 
-## Known weak spots
+Decoding, not the disk, is most of a line-hour. Its 36 reads also follow each other, which costs the 10 ms between cold and warm. Reading a line's runs ahead, and the vector kernels for the low bits, are the next steps.
+
+Through SQL, four nodes held two lines for 27 hours (304 million readings), written by `aa28e93`. The patched program was killed five times as it migrated, and finished within about half a minute of its last start. Counts and sums were the same.
+These are both lines at once, after a restart with the files evicted, three sensor names each, with a load average over 100:
+
+| ms | `aa28e93` | Segments |
+| --- | --- | --- |
+| An hour, by device | 100 to 156 | 74 to 87 |
+| 24 hours, by device | 576 to 789 | 56 to 65 |
+| 24 hours, by five minutes | 512 to 866 | 421 to 654 |
+
+## What the first design got wrong
+
+It was attacked on paper before any of it was built.
+
+| First design | Fault | Now |
+| --- | --- | --- |
+| A seal writes corrected sensors merged, and frees their layers | A `DELETE` read before a seal and applied after it brought readings back, a deleted tail lost the next write, and repeats lost their guard | Layers are sealed as they are. Merging them is a step of its own |
+| Each node gets the ids of its bins, and deletes the rest | If all three holders were replaced, one that returned deleted the last copy | The census sees what nodes hold |
+| The deadline is part of the id and the checksums | A restore would have to write every file again | It is only in the file's name |
+| An `Adopt` command, and entries for old blocks with a reader for peers | Old blocks had no repair for days | The first seal is the migration, and the pulls stay until then |
+| A voter whose digest differs is rebuilt | Honest voters expire at their own moments, and two can share a hole | The cutoffs travel with the request. A difference only stops the seal |
+| Nothing made readiness wait for files | `shoal torture --scenario empty-disk` emptied three disks in turn, and lost segments. I had been warned, and had put it off | Readiness counts files |
+| The length of a stretch follows the number of files | Merges changed that number, and never ended | Final segments are never cut |
+| An increment's recovery archives by the usual rule | A cut suspends the rule | Increments say how many blocks stay |
+
+## What rests on it
+
+| Feature | How |
+| --- | --- |
+| Merging layers, and stored late readings | A `Replace` moves a sensor's sealed further layers to one **settled** layer, which exists only in segments and so needs no order. Like a `Reclaim`, it acts only if the sensor has had no correction since it was read, and counts as one. A `Delete` that was read before it must be refused and read again. The freed layers are used again, which ends the limit of 1,023 |
+| The sensor list | A command evicts a sensor that is wholly sealed and long silent to a hidden row, with its newest time and value. A write that finds no column looks there, as it does for deleted sensors. A read that reaches back to a group's newest evicted time sees those rows as columns with nothing in memory |
+| Roll-ups | While the readings exist, a roll-up is a query on their summaries, which may read past the hidden cutoff. Before they are freed, the leader writes its buckets to a segment of the view's own table, and commits that with a **frozen time**. Writes and corrections below it must be refused, also a silent sensor's ordinary backlog |
+| Backups | At one snapshot `T`: each range's rows, its entries that were live at `T`, and what the view shows after their sealed times as one more segment. So entries need the stamp of their cut, and the simplest way is for the backup to be a cut itself. Files are skipped by id, never by stamp. A lease holds back the dropping of retired entries. A restore gives new deadlines, and must clear the catalog's bins |
+| The bucket | A bin whose holder is a prefix, as one more `Source`. The census deletes objects only under the cluster's own prefix |
+
+## The state of the patch
+
+Its first line names its base commit. It has the format, the three commands, reads, merges, migration, placement, repair, deletion, scrubbing, draining and readiness, all switched on.
+
+| Tested by | Result |
+| --- | --- |
+| Every random history of `internal/storage`, run again with cuts, seals, merges and deletions of files at random moments, on two replicas that crash, split and take snapshots | Passes 40 seeds of each. Seven rules were broken in turn, and each made it fail |
+| A seeded simulation of overlapping censuses; models of the format and of merges; a failure and a power cut at each step of a copy | Pass. Four rules of the census were broken in turn, and each made it fail |
+| Real nodes: every disk's segments lost in turn, all lost, a drain. The suites of `node`, `acceptance`, `backup` and `recovery` | Pass. Three files of `durability` make holes in Pebble, and now switch sealing off. `TestANodeThatItsOwnDataHasFilled...` failed in one run of three, and I have not found why |
+| `shoal torture`, built with seals every 2 s and blocks of 16 readings | `kill-all`, `old-disk`, `old-volume`, `backup`, `repair` and `random` pass. `empty-disk` failed, and passes since readiness counts files. `catch-up` and `lost-majority` failed, on a host with a load average of 130: each had a plain query end with `72000` for a lost snapshot, and the first had three refusals for want of the clock at just over 3 s. None names a segment, but the cause is not known, and `lost-majority` passed once without the patch |
+
+It must not land before these are done:
+
+1. **Backpressure.** Nothing slows writers when seals fall behind or cannot be placed, so memory only grows. Backlogs should wait, and live writes get `53200` last. Sealing beside a flood has not been measured.
+2. **`shoal recover`.** It must give up lost segments, by a `Replace` with nothing to add. After a recovery, unnamed files from before it must be set aside and not deleted. A revived replica may name files that are gone.
+3. **Operators.** `shoal.segments`, metrics and alerts for files that are short or lost, for digests that differ and for overdue bytes. `Service.Findings` has the counts. Docs, sizing and the changelog.
+4. **A full disk.** Dropping a table frees its files only after a census, which needs the ranges to commit. The discarding of a full node's replicas leaves `segments/` alone, and does not count it.
+5. **Tests.** The power-cut harness and the simulation's model store know no seal. `shoal torture` needs a way to seal often without a special build. Folders of the two older releases have not been migrated, nor one with a hole.
+6. **Reads.** A stalled local disk is not hedged, and a read holds its turn on a core while it waits for a holder. Remote frames are not cached, and a miss asks every node. `shift-review` from cold has not been measured.
+7. **The balancer** should stop cutting and weighing by history, and bins should even out disks. Repair has no limit but its share of CPU.
+8. New ranges should start as sealed, and the pulls, holes and doubts should move to one package for old folders.
+
+Known weak spots of the design:
 
 - Text dictionaries stay rows, so a sensor whose texts never repeat still makes its voters grow with history.
-- Reads of history need a live holder as well as the range's majority. Three nodes that fail in three zones are likelier to share a bin than a range.
-- Sealing is new work that writes depend on. If it stops, 0.6 MB a second stays in each of six nodes' memory, so an operator has an hour or two.
-
-## What is built
-
-Nothing yet.
+- The hour for which unnamed files are kept doubled the disk of the small migration above. It is bounded by an hour's merges, and a full disk ends it.
+- A census moves every id through the meta leader: about 5 million at ten fleets. A digest for each bin would spare that.
+- The list of entries is written with every save, and each seek passes over a table's entries. Both are small at 420 a line.
+- A new node that waits hours for a repair is also kept from clients, since one address answers both questions.

@@ -70,6 +70,21 @@ It was right that a restart must fold them, and I guessed 3.5 µs a sensor for t
 So a node with 1.2 million sensors needs 6 s more CPU to start, spread over its cores by range. The first version put all the readings in one log, sorted that by stamp and folded it. Decoding straight into each slot's place,
 and sorting by counting, took loading from 8.5 to 6.5 times the old figure. Encoding the blocks is now the largest part. `maxGrowth` trades the two: at 1.5, writes would be about 9 bytes and loading about 3.5 µs (arithmetic).
 
+On a cluster it gains less. `scripts/bench-event disk-writes` runs full `veltra` on six nodes and 32 cores, for 80 s that start a minute after the preload. Runs alternated, and the first of `aa28e93` timed out on a starved host.
+
+| MB/s | `aa28e93` | `74a494ab` |
+| --- | --- | --- |
+| Checkpoints | 118, 115 | 38, 32, 41 |
+| Pebble's files | 41, 42 | 37, 39, 41 |
+| The log's files | 15, 16 | 15, 15, 15 |
+| All that the disk took | 230, 224 | 135, 139, 151 |
+
+So the target of 30 in all is missed by far. Three things are left:
+
+- I expected 9 for checkpoints, and a run at 0.4 of the load had 4.2. The likely cause is the 9 to 14 splits and merges of each run, whose new ranges are saved whole, but I have not verified that. Ranges would have to share files to spare it.
+- Pebble writes ten times what it archives. [Segments](segments.md) end that.
+- About 50 is in no file's growth. It should be the log's: the zeros ahead of it, and the pages that each sync writes again. `74a494ab` is from before nodes shared a tick, which halves the syncs.
+
 The simulation's store is a model, and its contract is unchanged. The power-cut harness loads increments in a usual run. `TestRandomHistoriesWithManySaves` makes long chains of them.
 I broke six things in turn, and the tests caught five. The sixth, the archiving rule of further layers, only keeps blocks in memory until the next fold.
 
