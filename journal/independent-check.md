@@ -141,6 +141,27 @@ Every run that was begun is listed.
 
 The new loads can fail: on 0.3.0 they found rows lost beside a reload, and commits that had saved after `23000`.
 
+### At `7a0b2749`, after the last fixes
+
+The seed was 6274. **No run had a wrong answer, a lost write or a late refusal that was judged. Four of eleven failed, all for one cause:**
+a snapshot under 30 s old ended with `72000` after voters had restarted. That is [rule 10](closing.md), and the promise now allows it. The checker holds Shoal to the old promise, and was not loosened.
+Five of the ten were statements of a transfer. A quarter of those run under `REPEATABLE READ`, and the record does not prove that these did.
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `first`; `later`; `new`; `marks` | 6 | **Failed**: 2, 2, 1 and 5 such errors, among about 900,000 writes and 343,000 answers |
+| `hubs`; `bench` | 6 | Passed: 234,358 and 190,973 writes |
+| `starved`; `starved-hubs`; `naps`; `zombies` | 2 | Passed. One late reply in `zombies` was not judged |
+| `veltra`: the full load on six nodes, under 20 faults | 16, with the load's generator | Passed: 3.8 million answers were checked, 162 million readings audited, and the replicas agreed |
+| `shoal torture`, one scenario at a time | 4 or 5 | All 14 passed. It now allows that `72000` near a restart, in a transaction or a cursor |
+| The cases of the known bugs | 7 | 118 of 119 were right. One could not tell, as at 0.3.0 |
+| Nine upgrades | 2 | All whole |
+
+`veltra` is not judged on speed, and its machine was crowded: the worst second under one kill or pause had a p99 of 22 to 108 ms. About 25,000 attempts at a query got `58000`, the first of them for the clock.
+The likely cause is the faults in which every sync takes up to 2.4 s, but that was not traced.
+
+Not checked: real disks, real power cuts, separate machines, more than 18 nodes, Sparkplug, and the console. The checks of promises 51 to 56 were made as each change landed, and not again at this commit.
+
 ### At `e363b7a8`
 
 The seed was 65881. **No run had a wrong answer or a lost write. Four of twelve failed.**
@@ -186,6 +207,7 @@ No run had a wrong answer or a lost write on the code of 0.4.0. These were found
 
 The random queries differed from both oracles 12 times in about 19,000, each in the last digits of a sum that cancels or of a regression.
 Every fault test that was changed or removed was read. Those of closing now let reads miss a write that was never acknowledged, if the range refuses those stamps afterwards. That is the design, and no limit was loosened.
+The backup scenario now holds its own drops back after three have overtaken it, and checks what it did.
 
 ## The check at `6c7d241`
 
