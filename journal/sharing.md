@@ -71,7 +71,8 @@ At `92d8292d`, 200 nodes on 32 cores were slower than `aa28e93`, in three altern
 
 I suspected the threads, the remembered costs with standing back, the watch for pauses, and the runners, and switched each within three runs with no jumps. None showed once the load was steady: with all on, p99 was 33, 50 and 20, against 31, 32 and one collapse.
 With all off, the first seconds were still slow, and quiet nodes took 47 ms a second against 41. That was the `getsockopt` for [slow statements](slow-statements.md), which I had not thought to switch. A quiet node makes it for many queries, and as an ordinary system call it woke the runtime's monitor.
-As a raw call, a quiet node at 100 queries a second makes 411 switches a second, where it made 679, and `aa28e93` 387. Their profiles then agree. I did not run the 200 nodes again.
+As a raw call, a quiet node at 100 queries a second makes 411 switches a second, where it made 679, and `aa28e93` 387. Their profiles then agree.
+At `416552ec`, the one pair of runs whose host had CPU to spare gave a median of 13 against 21, and a p99 of 129 against 202. In two other pairs both builds collapsed.
 
 ## A learner that a flood outruns
 
