@@ -27,6 +27,10 @@ further code, which is what stops grades `A` and `B` from merging in silence. Ke
 At 300,000 readings a second on three nodes, a tag `quality=Good` on every line took the nodes from 15.8 to 21.2 s of CPU in 6 s (one run; 0.3.0 took 14.4 either way).
 A string field `Quality`, which always was a text sensor, took 24.8 against 23.5.
 
+At first a line with no tag agreed with any, so it merged in silence with its tagged twin. Now a repeat is also checked for having a status, which costs untagged repeats a second read.
+A good value that follows a bad one of the same time is saved, and its status is a `conflict`, with a 400. Holding the value back too needs a pass over every tagged command on every replica,
+and would reject the older values in a Sparkplug birth, so it was not built.
+
 With no codes stated, a number is bad only if it is so in one system and means nothing in the others: OPC DA's 4 to 35, and Sparkplug's 500.
 The cookbook's time in state reads the `bad` rows of `rejected_readings`. That works alike for tags, fields and CSV, and needs no rule in SQL.
 

@@ -25,7 +25,7 @@ func (hollow) WriteReadings(context.Context, []backend.Reading, backend.WriteOpt
 	return nil, nil
 }
 
-func (h hollow) StreamReadings(backend.Turn) backend.ReadingStream { return h }
+func (h hollow) StreamReadings(backend.WriteOptions) backend.ReadingStream { return h }
 
 func (hollow) Write(context.Context, []backend.Reading) ([]backend.Rejection, error) { return nil, nil }
 

@@ -81,7 +81,7 @@ type Writer interface {
 	// error it is safe to send them all again.
 	WriteReadings(ctx context.Context, readings []Reading, options WriteOptions) ([]Rejection, error)
 	// StreamReadings starts a bulk load, which waits out the lead only at its end.
-	StreamReadings(turn Turn) ReadingStream
+	StreamReadings(options WriteOptions) ReadingStream
 	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
 	// as its mutation expects. The caller must await the stamp before it reports success.
 	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)

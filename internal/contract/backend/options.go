@@ -11,6 +11,8 @@ type WriteOptions struct {
 	Snapshot *Snapshot
 	// Turn spares the first batch its wait for room.
 	Turn Turn
+	// WithStatuses says that each reading which has a status comes with it, under the same Line.
+	WithStatuses bool
 }
 
 // Turn is a request's place among those that a node lets in at a time. The zero value is none.

@@ -1,5 +1,7 @@
 package backend
 
+import "cmp"
+
 // MaxListedLines is how many bad lines or rows a reply names. The rest are only counted.
 const MaxListedLines = 10
 
@@ -13,7 +15,7 @@ func (rejection Rejection) Explain() string {
 	case RejectedLate:
 		return "late: the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and for old data use a backfill"
 	case RejectedConflict:
-		return "conflict: the sensor has another value at the same time"
+		return "conflict: " + cmp.Or(rejection.Why, "the sensor has another value at the same time")
 	case RejectedExpired:
 		return "expired: the time is older than the table's retention keeps"
 	case RejectedNoRoom:
@@ -34,6 +36,9 @@ const (
 	TextTooLong    = "the string is longer than 64 KiB"
 	TextUnstorable = "the string has a NUL, or is not UTF-8"
 )
+
+// OneHasStatus is why a reading is in conflict with an equal one.
+const OneHasStatus = "the sensor has the same value at the same time, but only one of them has a quality tag"
 
 // badNumber is shared by the numbers that their sender marked as bad.
 var badNumber = &Detail{Reject: RejectedBad}

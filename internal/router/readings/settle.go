@@ -34,9 +34,9 @@ const (
 	amongOthers
 )
 
-// settle appends to rejected the skipped readings that are not repeats. A sensor had
+// settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
-func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) (repeats []backend.Reading, _ []rejectedReading, _ error) {
 	slices.SortFunc(skipped, compareForAppend)
 	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
 	for i, v := range verdicts {
@@ -45,9 +45,11 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedLate})
 		case otherValue:
 			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedConflict})
+		case sameValue:
+			repeats = append(repeats, skipped[i])
 		}
 	}
-	return rejected, err
+	return repeats, rejected, err
 }
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.

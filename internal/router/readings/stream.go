@@ -35,8 +35,8 @@ func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading, 
 }
 
 // StreamReadings starts a bulk load, as backend.Writer describes.
-func (w *Writer) StreamReadings(turn backend.Turn) backend.ReadingStream {
-	return &readingStream{writer: w, options: backend.WriteOptions{Turn: turn}, large: true, bulk: true}
+func (w *Writer) StreamReadings(options backend.WriteOptions) backend.ReadingStream {
+	return &readingStream{writer: w, options: options, large: true, bulk: true}
 }
 
 // readingStream saves batches of readings one after another.
@@ -146,10 +146,10 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	var skipped []backend.Reading
 	var refused []backend.Rejection
-	for hold := s.window(snapshot.Catalog); len(readings) > 0; hold = 0 {
+	for rest, hold := readings, s.window(snapshot.Catalog); len(rest) > 0; hold = 0 {
 		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}, small: small}
-		if wave.readings, readings = readings, nil; !small {
-			wave.readings, readings = asSaved.firstChunks(wave.readings)
+		if wave.readings, rest = rest, nil; !small {
+			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
 		job := s.job(&wave, snapshot.Stamp)
 		job.Hold = hold
@@ -162,7 +162,12 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		return nil, errRefusedInDoubt
 	}
 	if len(skipped) > 0 {
-		if rejected, err = s.settle(ctx, skipped, rejected); err != nil {
+		var repeats []backend.Reading
+		repeats, rejected, err = s.settle(ctx, skipped, rejected)
+		if err == nil && s.options.WithStatuses {
+			rejected, err = s.checkStatuses(ctx, snapshot.Catalog, readings, skipped, repeats, rejected)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -65,11 +65,11 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
 	var refused []lineproto.BadLine
-	untimedBefore := p.Untimed
+	untimedBefore, options := p.Untimed, backend.WriteOptions{Turn: p.Turn, WithStatuses: true}
 	for piece := range decoder.Pieces(p.Task, text, p.Rules) {
 		var rejections []backend.Rejection
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
-			stream = s.Writer.StreamReadings(p.Turn)
+			stream = s.Writer.StreamReadings(options)
 		}
 		p.Untimed = untimedBefore + piece.Untimed
 		switch {
@@ -78,7 +78,6 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 		case stream != nil:
 			rejections, err = stream.Write(ctx, piece.Readings)
 		case len(piece.Readings) > 0:
-			options := backend.WriteOptions{Turn: p.Turn}
 			if p.IsFresh() {
 				options.Snapshot = &p.Snapshot
 			}

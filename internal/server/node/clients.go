@@ -40,8 +40,8 @@ func (w countingWriter) WriteReadings(ctx context.Context, readings []backend.Re
 	return rejections, err
 }
 
-func (w countingWriter) StreamReadings(turn backend.Turn) backend.ReadingStream {
-	return countingStream{w.Writer.StreamReadings(turn), w.monitor}
+func (w countingWriter) StreamReadings(options backend.WriteOptions) backend.ReadingStream {
+	return countingStream{w.Writer.StreamReadings(options), w.monitor}
 }
 
 func (w countingWriter) BackfillReadings(since topology.Stamp) backend.ReadingStream {

@@ -17,7 +17,7 @@ func (l *Loader) openStream() backend.ReadingStream {
 	if l.Backfills {
 		return l.Writer.BackfillReadings(0)
 	}
-	return l.Writer.StreamReadings(backend.Turn{})
+	return l.Writer.StreamReadings(backend.WriteOptions{})
 }
 
 func (l *Loader) yield() error { return cpu.Yield(l.ctx) }

@@ -236,7 +236,7 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading, _
 }
 
 // StreamReadings implements backend.Writer.
-func (c *Cluster) StreamReadings(backend.Turn) backend.ReadingStream { return stream{c} }
+func (c *Cluster) StreamReadings(backend.WriteOptions) backend.ReadingStream { return stream{c} }
 
 // DeleteReadings implements backend.Corrector, and refuses.
 func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure) error {

@@ -99,7 +99,7 @@ func (s *scene) write(through topology.NodeID, devices ...int) error {
 func (s *scene) bulkLoad(through topology.NodeID, device int) error {
 	ops, readings := s.newRequest([]int{device})
 	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
-		stream := r.StreamReadings(backend.Turn{})
+		stream := r.StreamReadings(backend.WriteOptions{})
 		_, err := stream.Write(ctx, readings)
 		return errors.Join(err, stream.Finish(ctx))
 	})

@@ -129,7 +129,7 @@ func TestALaterBatchBringsNoDeletedReadingsBack(t *testing.T) {
 				send := func(time int64) error {
 					return s.call(s.node(4).server, func(ctx context.Context, r *router.Router) error {
 						if stream == nil && kind == "writes" {
-							stream = r.StreamReadings(backend.Turn{})
+							stream = r.StreamReadings(backend.WriteOptions{})
 						} else if stream == nil {
 							stream = r.BackfillReadings(0)
 						}

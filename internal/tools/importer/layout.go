@@ -162,6 +162,8 @@ type statusColumn struct {
 	isSensor, mayBeOther bool
 	// These say that the sample has a good code of OPC DA, such as 192, and one that is bad only there, such as 0.
 	hasClassicGood, hasClassicBad bool
+	// hasStates says that it has a word such as Running, beside which Fault may be a machine's state.
+	hasStates bool
 }
 
 func isClassicGood(cell string) bool {
@@ -173,7 +175,11 @@ func isClassicBad(cell string) bool { return quality.DA.IsBad(cell) && !quality.
 
 // isSurelyStatus reports whether a cell is a quality that no measurement or state resembles.
 func isSurelyStatus(cell string) bool {
-	return quality.Known(cell) && !strings.EqualFold(cell, "ok") && !strings.EqualFold(cell, "false") && (!looksNumeric(cell) || quality.UA.IsBad(cell) && len(cell) >= 10)
+	return quality.Known(cell) && !mayBeState(cell) && (!looksNumeric(cell) || quality.UA.IsBad(cell) && len(cell) >= 10)
+}
+
+func mayBeState(cell string) bool {
+	return slices.Contains([]string{"ok", "false", "error", "fault"}, strings.ToLower(cell))
 }
 
 // isMeasurement reports whether a cell is a number, and none of the codes that OPC and Sparkplug define.
@@ -199,6 +205,7 @@ func (l *layout) findStatuses(areOpen bool) error {
 				c.owner = column - 1
 			}
 			hasBadCode := slices.ContainsFunc(cells, func(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) })
+			c.hasStates = slices.ContainsFunc(cells, func(cell string) bool { return !quality.Known(cell) || strings.EqualFold(cell, "false") })
 			isPlain := strings.EqualFold(m[2], "status")
 			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && !slices.ContainsFunc(cells, isSurelyStatus)
 			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !hasBadCode))
@@ -216,6 +223,10 @@ func (c *statusColumn) judge(heading, cell string, codes quality.Codes) (bad boo
 	case c.isSensor && (isSurelyStatus(cell) || c.hasClassicBad && isClassicGood(cell)), !c.isSensor && c.mayBeOther && isFraction(cell) && isMeasurement(cell):
 		return false, ambiguous("the column %[1]q has both qualities and other values, such as %[2]q; give --column quality=%[1]q or --quality-codes, or name the sensors with --sensor-columns", heading, cell)
 	case c.isSensor || codes != quality.Unstated:
+	case c.mayBeOther && mayBeState(cell):
+		if c.hasStates && codes.IsBad(cell) {
+			return false, ambiguous("the column %[1]q has %[2]s, which may be a machine's state or a bad quality; give --column quality=%[1]q, or leave it out with --ignore", heading, cell)
+		}
 	case c.hasClassicGood && isClassicBad(cell), c.hasClassicBad && isClassicGood(cell), c.mayBeOther && !c.hasClassicGood && codes.IsBad(cell) && !isSurelyStatus(cell):
 		return false, ambiguous("the column %q has %s, and its codes may be OPC DA's, in which 0 to 63 are bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", heading, cell)
 	}

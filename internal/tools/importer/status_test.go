@@ -22,7 +22,7 @@ func withStatuses(header string, statuses ...string) string {
 func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
 	var cases []reading
 	for _, header := range []string{"Timestamp,Tag,Value,Status", "time,Tag,value,quality", "time,Tag,value,OPCQuality", "time,v,Status", "time,v,Quality", "time,v,StatusCode", "time,v,v.Quality", "time,v,v_status"} {
-		for _, pair := range [][2]string{{"Good", "Bad"}, {"192", "24"}, {"0", "2156658688"}, {"0x0", "0x80310000"}, {"0", "-2138308608"}, {"Uncertain", "STALE"}, {"192 (Good)", "0 (Bad)"}} {
+		for _, pair := range [][2]string{{"Good", "Bad"}, {"Good", "Fault"}, {"192", "24"}, {"0", "2156658688"}, {"0x0", "0x80310000"}, {"0", "-2138308608"}, {"Uncertain", "STALE"}, {"192 (Good)", "0 (Bad)"}} {
 			cases = append(cases, reading{withStatuses(header, pair[0], pair[1]), "v=1; v=bad", nil})
 		}
 		cases = append(cases, reading{withStatuses(header, "192", "0"), "!--quality-codes", nil}, reading{withStatuses(header, "192", "0"), "v=1; v=bad", classic})
@@ -33,6 +33,9 @@ func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
 		reading{withStatuses("time,v,quality", "24", "17"), "!--sensor-columns", nil},
 		reading{withStatuses("time,v,quality", "24", "97"), "quality=24; quality=97; v=1; v=1", nil},
 		reading{withStatuses("time,v,Status", "RUN", "STOP"), "Status='RUN'; Status='STOP'; v=1; v=1", nil},
+		reading{withStatuses("time,v,Status", "RUN", "Fault"), "Status='RUN'; Status='Fault'; v=1; v=1", nil},
+		reading{withStatuses("time,Tag,value,Status", "RUN", "Fault"), "!a machine's state", nil},
+		reading{withStatuses("time,Tag,value,Status", "OK", "Error"), "v=1; v=bad", nil},
 		reading{withStatuses("time,v,Status", "1", "4"), "Status=1; Status=4; v=1; v=1", nil},
 		reading{withStatuses("time,v,Güte", "Good", "Bad"), "v=1; v=bad", func(o *importer.Options) { o.Columns = map[string]string{"quality": "Güte"} }},
 		reading{"time,v,Status\n" + pastTheSample("%d,0,OK\n") + "1710324000,1,Bad\n", "!--column quality=", nil},

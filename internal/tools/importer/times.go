@@ -256,7 +256,8 @@ func (r *timeReader) parse(text string) (moment, error) {
 	if !ok || err != nil {
 		return moment{}, errNoTime(text)
 	}
-	if w.date != r.lastDate {
+	sameDay := w.date == r.lastDate
+	if !sameDay {
 		day, err := r.readDay(text, w.date)
 		if err != nil {
 			return moment{}, err
@@ -269,9 +270,11 @@ func (r *timeReader) parse(text string) (moment, error) {
 		return moment{}, err
 	}
 	at, err := zone.FromLocal(wall)
-	// As a span, "08:00:00-09:00" would last so long. Those of a file are equally long, or each starts as the last one ends.
+	// As a span, "08:00:00-09:00" would last so long. Those of a file are equally long, or each starts as the last one ends,
+	// or they are too short for any change of clocks to look so.
 	length := at - wall - clock.Int()
-	follows := w.zone != lastZone && r.lastLength > 0 && (length == r.lastLength || clock.Int() == r.lastEnd)
+	areShort := max(length, r.lastLength) <= 2*types.Hour && (sameDay || (at-wall-r.lastEnd)%types.Hour != 0)
+	follows := w.zone != lastZone && r.lastLength > 0 && (length == r.lastLength || clock.Int() == r.lastEnd || areShort)
 	r.lastLength, r.lastEnd = length, at-wall
 	switch earlier := wall - zone.Offset(at-types.Day); {
 	case strings.HasPrefix(w.zone, "-") && !r.Offsets && length > 0 && (strings.Count(w.clock, ":") < 2 && !strings.Contains(text, "T") || follows):

@@ -18,7 +18,7 @@ var (
 	// Telegraf sends, and an OPC UA status code whose top bit is set.
 	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|statuscodes?([._]|::)|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
 	// troubleName matches the names of OPC DA's bad codes, and the words that Sparkplug and other protocols have for them.
-	troubleName = regexp.MustCompile(`(?i)^(false|stale|invalid|not.?connected|out.?of.?service|last.?known(.?value)?|config(uration)?.?error|(comm|device|sensor).?fail(ure)?|i.?o.?timeout)$`)
+	troubleName = regexp.MustCompile(`(?i)^(false|stale|invalid|error|fault|not.?connected|out.?of.?service|last.?known(.?value)?|config(uration)?.?error|(comm|device|sensor).?fail(ure)?|i.?o.?timeout)$`)
 	// badPart matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
 	badPart = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
 	// goodStart matches a quality that starts by saying that it is not bad.
