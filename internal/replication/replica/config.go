@@ -25,6 +25,8 @@ type Config struct {
 	Identify wal.IdentifyFunc
 	// Anchors is empty if the node keeps none.
 	Anchors Anchors
+	// Shared may be nil. The node then forgets its marks whenever its process ends.
+	Shared SharedMemory
 	// TrustFiles is the operator's word that the folder was moved or copied whole
 	// while the node was stopped, and is not an older copy.
 	TrustFiles bool
@@ -65,6 +67,14 @@ type Anchors struct {
 	Found [][]byte
 	// Kept are written after each sync of the log, before anything in it is acknowledged. Their owner closes them.
 	Kept []*wal.Anchor
+}
+
+// SharedMemory outlasts a process, but not its machine. It is an shm.Segment.
+type SharedMemory interface {
+	// Bytes has at least 128, aligned to eight, and is valid until Grow succeeds.
+	Bytes() []byte
+	// Grow doubles the memory, with zeros.
+	Grow() error
 }
 
 // Update is a range as one of its replicas now sees it.

@@ -109,6 +109,11 @@ func (d *disk) recordTombstone(id topology.RangeID, replica topology.ReplicaID) 
 	tombstone := &rangeLog{id: id, replica: replica, removed: true}
 	d.logs[id] = tombstone
 	d.record(tombstone, 0)
+	d.afterSync(func() {
+		if d.logs[id] == tombstone {
+			d.host.held.drop(id)
+		}
+	})
 }
 
 // afterSync runs step once everything recorded so far is durable.

@@ -51,6 +51,7 @@ type Host struct {
 
 	clock    hostClock
 	disk     disk
+	held     heldMarks
 	locals   localIndex
 	frames   framer
 	identity diskIdentity
@@ -106,7 +107,7 @@ func Open(config Config) (*Host, error) {
 	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
 	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
 	h.clock = hostClock{Clock: config.Clock, host: h}
-	h.identity.host, h.locals.host, h.frames.host = h, h, h
+	h.identity.host, h.locals.host, h.frames.host, h.held.host = h, h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
 	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
 	h.locals.table.Store(&localTable{})
@@ -408,7 +409,7 @@ func (h *Host) tick() {
 		if h.disk.review(); h.stopped {
 			return
 		}
-		if h.identity.verified && h.clock.first == 0 {
+		if h.identity.verified && h.held.forgotten == never {
 			h.clock.read()
 		}
 		h.bulk.review()

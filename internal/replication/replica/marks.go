@@ -97,7 +97,8 @@ func (r *replica) closeStamps() {
 func (r *replica) makeMark(closed topology.Stamp) {
 	l := r.leading
 	made := mark{l.term, r.log.commit, closed}
-	r.log.held, l.closing, l.uncounted = made, closed, addBounded(l.uncounted, timedMark{made, r.host.now})
+	r.host.held.hold(r.id, made, true)
+	l.closing, l.uncounted = closed, addBounded(l.uncounted, timedMark{made, r.host.now})
 	for i := range r.state.members {
 		r.offerMark(&r.state.members[i], made)
 	}
@@ -135,8 +136,8 @@ func (r *replica) repeatMarks(to *member) {
 	if l.counted.closed > r.state.closed {
 		r.sendMark(to, kindMarkCounts, l.counted)
 	}
-	if newest := r.log.held; len(l.uncounted) > 0 && newest.closed > r.state.closed {
-		r.offerMark(to, newest)
+	if last := len(l.uncounted) - 1; last >= 0 && l.uncounted[last].closed > r.state.closed {
+		r.offerMark(to, l.uncounted[last].mark)
 	}
 }
 
@@ -187,7 +188,7 @@ func (r *replica) handleMark(m *message) {
 		return
 	}
 	taken := mark{m.term, m.index, topology.Stamp(m.number)}
-	r.log.held = r.log.held.newer(taken)
+	r.host.held.hold(r.id, taken, false)
 	r.hearLeader(len(m.payload) > 0)
 	r.activate()
 	if m.kind == kindMarkCounts || m.flag && r.counts() {

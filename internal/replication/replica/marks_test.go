@@ -139,6 +139,21 @@ func TestRestartsMakeTheStampsOfAForgottenMarkUnreadable(t *testing.T) {
 	}
 }
 
+func TestALeaderThatRemembersMakesUpForAllOtherVoters(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	_, readAt := c.passWrite(2)
+	c.crash(2)
+	c.crash(3)
+	c.await("the leader to step down", 10*time.Second, func() bool { return c.leader(devices) == 0 })
+	c.start(2)
+	c.start(3)
+	c.mustWrite(devices, testKey(2))
+	if _, result := c.tryRead(c.leader(devices), testKey(1), readAt); result != Readable {
+		t.Errorf("the old snapshot is in state %d", result)
+	}
+	c.check()
+}
+
 func TestTheClockPassesAForgottenMarkBeforeAnybodyLearnsOfTheWrite(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.passWrite(2)

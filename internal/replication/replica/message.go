@@ -126,7 +126,7 @@ const (
 	kindMarkHeld
 	// kindAskMemory asks a voter for its memory, for the opening of term.
 	kindAskMemory
-	// kindMemory answers with the mark in payload, number as forgotten and index as commit.
+	// kindMemory answers with the mark in payload, number as forgotten, flag as own and index as commit.
 	kindMemory
 )
 

@@ -22,8 +22,10 @@ type opening struct {
 // memory is what a voter knows of a range's marks.
 type memory struct {
 	held mark
-	// forgotten is at or above every mark that the voter took before it last started.
+	// forgotten is at or above every mark that the voter has taken and lost.
 	forgotten topology.Stamp
+	// own says that the voter made held, which is thus the last mark of its term.
+	own bool
 	// commit is the last entry that it knows to be released.
 	commit uint64
 }
@@ -73,14 +75,14 @@ func (r *replica) askMemories() {
 // answerMemory waits until the asker's term is on disk, so that the voter takes no older mark afterwards.
 func (r *replica) answerMemory(m *message) {
 	h, node, term := r.host, m.node, m.term
-	forgotten, known := h.clock.forgottenUpTo()
+	forgotten, known := h.held.forgottenUpTo()
 	if !known || r.log.term < term {
 		return
 	}
 	answer := func() {
-		if l := r.log; r.usable() {
-			payload := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.held.term), l.held.index), l.held.closed)
-			r.tell(node, message{kind: kindMemory, term: term, index: l.commit, number: uint64(forgotten), payload: payload})
+		if held := h.held.byRange[r.id]; r.usable() {
+			payload := wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, held.term), held.index), held.closed)
+			r.tell(node, message{kind: kindMemory, term: term, index: r.log.commit, number: uint64(forgotten), flag: held.own, payload: payload})
 		}
 	}
 	if h.disk.synced >= r.log.termAtPosition {
@@ -95,7 +97,7 @@ func (r *replica) handleMemory(m *message) {
 	held := mark{in.Uint(), in.Uint(), topology.Stamp(in.Uint())}
 	// A voter that knows of a later leader is of no use to this one.
 	if l := r.leading; l != nil && l.opening != nil && l.term == m.term && in.Err() == nil && held.term <= l.term && m.index <= r.log.lastIndex() {
-		l.opening.memories[m.from] = memory{held, topology.Stamp(m.number), m.index}
+		l.opening.memories[m.from] = memory{held, topology.Stamp(m.number), m.flag, m.index}
 		r.markDirty()
 	}
 }
@@ -125,6 +127,10 @@ func (r *replica) planOpening() *command {
 	for _, known := range r.leading.opening.memories {
 		if after = max(after, known.commit); known.held.term >= opened {
 			newest = newest.newer(known.held)
+		}
+		if known.own && known.held.term == opened {
+			// Nobody else has made marks since the last opening.
+			forgotten = 0
 		}
 	}
 	c := &command{kind: commandOpen, after: max(after, newest.index, r.log.commit), above: newest.closed, close: forgotten}
@@ -175,8 +181,6 @@ type hostClock struct {
 	reading bool
 	// nextAt is the earliest that a read can find a new value.
 	nextAt time.Duration
-	// first is the first value that was read in this run, or 0.
-	first topology.Stamp
 }
 
 // read starts a read unless one is under way. The leaders that wait for the clock go on once it has succeeded.
@@ -194,22 +198,8 @@ func (c *hostClock) read() {
 			if c.reading = false; err != nil {
 				return
 			}
-			if c.first == 0 {
-				c.first = max(read.Stamp, 1)
-			}
+			c.host.held.bound(read.Stamp + markReach)
 			c.host.wakeLeaders()
 		})
 	})
-}
-
-// forgottenUpTo returns a stamp at or above every mark that this node's replicas took in earlier runs, once that is known.
-func (c *hostClock) forgottenUpTo() (stamp topology.Stamp, known bool) {
-	switch {
-	case c.host.identity.epochIsNew:
-		return 0, true
-	case c.first == 0:
-		c.read()
-		return 0, false
-	}
-	return c.first + markReach, true
 }

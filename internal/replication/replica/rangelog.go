@@ -35,8 +35,6 @@ type rangeLog struct {
 	term, vote, commit uint64
 	// termAtPosition is the write of this run that holds term, or 0.
 	termAtPosition wal.Position
-	// held is the newest mark that the replica has taken in this run.
-	held mark
 	// recordedCommit is commit as it was last written.
 	recordedCommit uint64
 	// entries follow the entry at baseIndex. Their slots are never overwritten,

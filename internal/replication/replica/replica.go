@@ -140,6 +140,9 @@ func (r *replica) isOnlyVoter() bool {
 // conflict with it, and so were never committed.
 func (r *replica) attachLog() {
 	l := r.host.disk.logs[r.id]
+	if l != nil && l.replica != r.self {
+		r.host.held.drop(r.id)
+	}
 	if l == nil || l.replica != r.self {
 		l = &rangeLog{id: r.id, replica: r.self}
 		r.host.disk.logs[r.id] = l

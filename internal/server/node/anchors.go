@@ -14,6 +14,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage/wal"
 	"shoal/internal/system/durable"
+	"shoal/internal/system/shm"
 )
 
 // anchorsName is the folder, beside a data folder, that holds anchors by default.
@@ -151,4 +152,18 @@ func volumeOf(path string) volume {
 func isOwnFolder(dir string) bool {
 	var stat unix.Stat_t
 	return unix.Lstat(dir, &stat) == nil && int(stat.Uid) == os.Geteuid()
+}
+
+// openSharedMemory returns nil if the node has none.
+func (n *Node) openSharedMemory() replica.SharedMemory {
+	if n.config.FS != vfs.Default {
+		return nil
+	}
+	segment, err := shm.Open(shm.Root, n.config.Dir)
+	if err != nil {
+		n.log.Warn("there is no shared memory, so restarts of this node may end open snapshots", "error", err)
+		return nil
+	}
+	n.closers = append(n.closers, segment.Close)
+	return segment
 }

@@ -182,7 +182,7 @@ func (n *Node) startReplicas() (err error) {
 	tuning.CheckpointBytes = max(tuning.CheckpointBytes, n.config.memory.Share(5, 1<<30))
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
-		Anchors: anchors, TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
+		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		OnChange:  n.rangeChanged,

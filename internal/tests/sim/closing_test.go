@@ -14,7 +14,16 @@ import (
 
 // cutInStall stalls the disks, so that marks pass the writes in flight. It then cuts some nodes off with their memory, and
 // restarts some others, around the moment at which the disks return.
-func (c *simulation) cutInStall(*node) func() {
+func (c *simulation) cutInStall(*node) func() { return c.restartInStall((*simulation).killNode) }
+
+// killInStall is cutInStall for restarts that may keep their shared memory.
+func (c *simulation) killInStall(*node) func() {
+	return c.restartInStall(func(c *simulation, n *node) func() {
+		return pick[fault](c.world, (*simulation).killNode, (*simulation).killProcesses, (*simulation).killProcesses)(c, n)
+	})
+}
+
+func (c *simulation) restartInStall(kill fault) func() {
 	length := c.between(10*time.Millisecond, 150*time.Millisecond)
 	c.logf("all disks stall for %v", length)
 	c.stalledUntil = max(c.stalledUntil, c.now+length)
@@ -26,7 +35,7 @@ func (c *simulation) cutInStall(*node) func() {
 			c.between(0, pick(c.world, 100*time.Millisecond, time.Second)))
 		for _, n := range c.nodes {
 			if n != lost && !n.retired && c.chance(0.4) {
-				c.inflict((*simulation).killNode, n, c.between(0, 30*time.Millisecond))
+				c.inflict(kill, n, c.between(0, 30*time.Millisecond))
 			}
 		}
 	})
@@ -34,7 +43,11 @@ func (c *simulation) cutInStall(*node) func() {
 }
 
 // TestStalls is the random run, with faults that aim at the writes which marks have passed.
-func TestStalls(t *testing.T) {
+func TestStalls(t *testing.T) { playStalls(t, (*simulation).cutInStall) }
+
+func TestStallsWithKilledProcesses(t *testing.T) { playStalls(t, (*simulation).killInStall) }
+
+func playStalls(t *testing.T, aimed fault) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -43,11 +56,11 @@ func TestStalls(t *testing.T) {
 				c.trace = os.Stdout
 			}
 			c.setup = drawSetup(c.world)
-			c.setup.faults = []fault{(*simulation).cutInStall, (*simulation).cutInStall, (*simulation).stallDisks, pick(c.world, allFaults()...)}
+			c.setup.faults = []fault{aimed, aimed, (*simulation).stallDisks, pick(c.world, allFaults()...)}
 			c.setup.readPause, c.setup.writePause = pick(c.world, 3*time.Millisecond, 15*time.Millisecond), 10*time.Millisecond
 			c.setup.faultPause, c.setup.length = 400*time.Millisecond, 3*time.Second
 			if err := c.play(c.torment); err != nil {
-				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run TestStalls -seeds 1 -seed %d -narrate", seed, err, seed)
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run %s -seeds 1 -seed %d -narrate", seed, err, t.Name(), seed)
 			}
 			t.Logf("%d postponements, %d kept stamps, %d lost reads", c.report.Postponements, c.report.KeptStamps, c.report.LostReads)
 		})
@@ -124,7 +137,18 @@ func (s *scene) loseInStall(after time.Duration, lose func() (restore func())) (
 }
 
 func TestSnapshotsKeepTheirAnswersOrFailWhicheverVotersLosePower(t *testing.T) {
-	lost := 0
+	if restartEachSubset(t, (*simulation).crash) == 0 {
+		t.Error("no snapshot was lost, so the test missed its moment")
+	}
+}
+
+func TestSnapshotsKeepTheirAnswersWhicheverVotersAreKilled(t *testing.T) {
+	if lost := restartEachSubset(t, (*simulation).endProcess); lost > 0 {
+		t.Errorf("%d snapshots were lost", lost)
+	}
+}
+
+func restartEachSubset(t *testing.T, end func(_ *simulation, _ *node, noticed bool)) (lost int) {
 	for subset := range 8 {
 		for _, cutOff := range []topology.NodeID{0, 1, 2} {
 			for after := time.Duration(0); after < 2*time.Millisecond; after += 400 * time.Microsecond {
@@ -132,7 +156,7 @@ func TestSnapshotsKeepTheirAnswersOrFailWhicheverVotersLosePower(t *testing.T) {
 					struck := slices.DeleteFunc(slices.Clone(s.nodes[:3]), func(n *node) bool { return subset>>(n.id-1)&1 == 0 })
 					older, during := s.loseInStall(after, func() func() {
 						for _, n := range struck {
-							s.crash(n, false)
+							end(s.simulation, n, false)
 							s.after(20*time.Millisecond, func() { s.restart(n) })
 						}
 						if cutOff == 0 {
@@ -151,9 +175,7 @@ func TestSnapshotsKeepTheirAnswersOrFailWhicheverVotersLosePower(t *testing.T) {
 			}
 		}
 	}
-	if lost == 0 {
-		t.Error("no snapshot was lost, so the test missed its moment")
-	}
+	return lost
 }
 
 // The follower keeps the mark, and is fed again by a voter that has restarted, before that applies the write.

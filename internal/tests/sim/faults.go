@@ -61,6 +61,19 @@ func (c *simulation) killNode(victim *node) func() {
 	return func() { c.restart(victim) }
 }
 
+// killProcesses spares the machines of the victim and of any others.
+func (c *simulation) killProcesses(victim *node) func() {
+	struck := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n != victim && c.chance(0.4) })
+	for _, n := range struck {
+		c.endProcess(n, true)
+	}
+	return func() {
+		for _, n := range struck {
+			c.restart(n)
+		}
+	}
+}
+
 // stopNode shuts a node down as SIGTERM does, and kills it if that is not over in time.
 func (c *simulation) stopNode(victim *node) func() {
 	s := victim.server
@@ -86,7 +99,7 @@ func (c *simulation) failDisk(victim *node) func() {
 
 func (s *server) exit() {
 	if !s.dead {
-		s.cluster.crash(s.node, true)
+		s.cluster.endProcess(s.node, true)
 	}
 }
 

@@ -30,6 +30,8 @@ import (
 type node struct {
 	id   topology.NodeID
 	disk *disk
+	// shared is lost with the power.
+	shared *sharedMemory
 	// server is nil while the node is down. refuses then says whether its peers can tell.
 	server  *server
 	refuses bool
@@ -67,6 +69,16 @@ func (d *disk) clone() *disk {
 	return &cloned
 }
 
+// sharedMemory is a replica.SharedMemory that starts with room for one range.
+type sharedMemory []byte
+
+func (m *sharedMemory) Bytes() []byte { return *m }
+
+func (m *sharedMemory) Grow() error {
+	*m = append(*m, make([]byte, len(*m))...)
+	return nil
+}
+
 // server is one run of a node: the real clock, replica host, directory and router.
 type server struct {
 	*process
@@ -93,7 +105,9 @@ type server struct {
 
 func (c *simulation) start(n *node) {
 	s := &server{process: newProcess(c.world), cluster: c, node: n, started: c.now}
-	n.server = s
+	if n.server = s; n.shared == nil {
+		n.shared = new(make(sharedMemory, 128))
+	}
 	c.logf("node %d starts", n.id)
 	if err := s.open(); err != nil {
 		c.failf("node %d does not start: %v", n.id, err)
@@ -108,7 +122,7 @@ func (s *server) open() (err error) {
 	}
 	s.directory = directory.New(metaRange{c})
 	s.host, err = replica.Open(replica.Config{
-		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Bootstrap: n.id == 1,
+		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Shared: n.shared, Bootstrap: n.id == 1,
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
 		Scheduler: steps{s}, Clock: s.clock,
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
@@ -143,6 +157,12 @@ func (s *server) scheduler() tasks { return tasks{s.process} }
 
 // crash cuts a node's power. If noticed is set, its peers see their connections close.
 func (c *simulation) crash(n *node, noticed bool) {
+	c.endProcess(n, noticed)
+	n.shared = nil
+}
+
+// endProcess loses all that crash does, but for the shared memory.
+func (c *simulation) endProcess(n *node, noticed bool) {
 	if n.server == nil {
 		return
 	}

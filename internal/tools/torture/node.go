@@ -30,6 +30,8 @@ type node struct {
 	claim sync.Mutex
 	// stopped says that the process was killed and not yet started again.
 	stopped atomic.Bool
+	// restored says that the next start is on an old disk.
+	restored atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
 	mayEnd           atomic.Bool
 	paused, troubled spell
@@ -101,8 +103,8 @@ func (n *node) start() {
 	if !n.stopped.Load() {
 		return
 	}
-	if !n.arena.majorityKept.Load() {
-		n.arena.restarted.Store(new(time.Now()))
+	if n.restored.Swap(false) && !n.arena.majorityKept.Load() {
+		n.arena.rolledBack.Store(new(time.Now()))
 	}
 	if err := n.arena.cluster.Restart(n.index); err != nil {
 		n.arena.violated("%v did not start: %v", n, err)
@@ -147,7 +149,10 @@ func (n *node) copyDisk() {
 }
 
 // restoreDisk puts the copy in place of a stopped node's folder.
-func (n *node) restoreDisk() { n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir())) }
+func (n *node) restoreDisk() {
+	n.restored.Store(true)
+	n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir()))
+}
 
 // loseAnchor deletes the anchor that a stopped node keeps outside its folder.
 func (n *node) loseAnchor() {

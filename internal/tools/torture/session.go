@@ -66,12 +66,13 @@ func (n *node) expectDocumented(err error, what string, expected ...string) {
 	}
 }
 
-// judgeSnapshot checks that a snapshot has not ended early, unless restarts that may have cost a range its majority are named as the cause.
+// judgeSnapshot checks that a snapshot has not ended early. No machine loses its power here, so only a node
+// that starts on an old disk forgets its marks, and that matters only while another voter is missing.
 func (s session) judgeSnapshot(began time.Time, err error) {
 	a, age := s.node.arena, time.Since(began)
-	switch restarted := a.restarted.Load(); {
+	switch rolledBack := a.rolledBack.Load(); {
 	case client.Code(err) != pgerrcode.SnapshotTooOld || age >= snapshotLife:
-	case restarted != nil && began.Sub(*restarted) < rejoining && strings.Contains(err.Error(), backend.ErrSnapshotLost.Message):
+	case rolledBack != nil && began.Sub(*rolledBack) < rejoining && strings.Contains(err.Error(), backend.ErrSnapshotLost.Message):
 		a.tally.add("snapshots lost to restarts")
 	default:
 		a.violated("%v lost a snapshot after only %v: %v", s.node, age, err)

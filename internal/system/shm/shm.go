@@ -1,0 +1,104 @@
+// Package shm gives a data folder some memory that outlasts its process, though not its machine. Unlike a
+// mapped file in the folder, storing to it never waits for a disk.
+package shm
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Root is where Linux keeps shared memory.
+const Root = "/dev/shm"
+
+// Segment belongs to one goroutine at a time.
+type Segment struct {
+	file *os.File
+	data []byte
+}
+
+// Open returns the segment of a folder as its last user left it. It deletes those of folders that no longer exist.
+func Open(root, folder string) (*Segment, error) {
+	folder, err := filepath.Abs(folder)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := privateDir(root)
+	if err != nil {
+		return nil, err
+	}
+	removeOrphans(dir)
+	file, err := os.OpenFile(filepath.Join(dir, url.PathEscape(folder)), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	s := &Segment{file: file}
+	if err := s.attach(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
+	}
+	return s, nil
+}
+
+func privateDir(root string) (string, error) {
+	dir := filepath.Join(root, fmt.Sprint("shoal-", os.Geteuid()))
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return "", err
+	}
+	var info unix.Stat_t
+	if err := unix.Lstat(dir, &info); err != nil || int(info.Uid) != os.Geteuid() || info.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+		return "", errors.Join(fmt.Errorf("%s is not a folder of this user alone", dir), err)
+	}
+	return dir, nil
+}
+
+// removeOrphans only saves space, so it ignores failures.
+func removeOrphans(dir string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		folder, _ := url.PathUnescape(entry.Name())
+		if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
+}
+
+func (s *Segment) attach() error {
+	if err := unix.Flock(int(s.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return err
+	}
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	return s.resize(max(int(info.Size()), os.Getpagesize()))
+}
+
+// Bytes is valid until Grow or Close.
+func (s *Segment) Bytes() []byte { return s.data }
+
+// Grow doubles the segment, with zeros. If it fails, nothing has changed.
+func (s *Segment) Grow() error { return s.resize(2 * len(s.data)) }
+
+func (s *Segment) resize(size int) error {
+	// A store to a page for which there is no room would end the process.
+	if err := unix.Fallocate(int(s.file.Fd()), 0, 0, int64(size)); err != nil {
+		return err
+	}
+	data, err := unix.Mmap(int(s.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	if s.data != nil {
+		_ = unix.Munmap(s.data) // It fails only for what is not mapped.
+	}
+	s.data = data
+	return nil
+}
+
+// Close leaves the bytes for the folder's next user.
+func (s *Segment) Close() error { return errors.Join(unix.Munmap(s.data), s.file.Close()) }

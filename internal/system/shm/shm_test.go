@@ -1,0 +1,47 @@
+package shm
+
+import (
+	"os"
+	"testing"
+)
+
+func TestASegmentLastsAsLongAsItsFolderAndHasOneUser(t *testing.T) {
+	root, folder := t.TempDir(), t.TempDir()
+	use := func(folder string, work func(*Segment)) {
+		s, err := Open(root, folder)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		work(s)
+	}
+	use(folder, func(s *Segment) {
+		s.Bytes()[0] = 1
+		if err := s.Grow(); err != nil {
+			t.Fatal(err)
+		}
+		s.Bytes()[os.Getpagesize()] = 2
+		if _, err := Open(root, folder); err == nil {
+			t.Error("a second user opened the segment")
+		}
+	})
+	use(folder, func(s *Segment) {
+		if s.Bytes()[0] != 1 || s.Bytes()[os.Getpagesize()] != 2 {
+			t.Error("the bytes were lost")
+		}
+	})
+	if err := os.Remove(folder); err != nil {
+		t.Fatal(err)
+	}
+	use(t.TempDir(), func(*Segment) {})
+	if dir, _ := privateDir(root); len(must(os.ReadDir(dir))) != 1 {
+		t.Error("the segment outlasted its folder")
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
