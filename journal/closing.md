@@ -182,6 +182,24 @@ The last six need a coincidence that the random run seldom makes, or commands th
 | `shoal torture`: a snapshot lasts 30 s | A transaction or cursor may lose it by rule 10, with that message, if a node was started again from 15 s before it began, in a scenario that may cost a majority. A plain statement never may |
 | `TestBatching`, `replica/batching_test.go`, `TestNodesThatHaveGoneDoNotMakeAClusterLarge` | Gone with batching |
 
+## Marks that outlast a process
+
+Rule 10 failed four of eleven runs of the independent check, always after processes had been killed. Their machines had lost nothing.
+
+| Option | Verdict |
+| --- | --- |
+| Show a write only once a majority has logged its commit, so that any other can be postponed | A second sync in every write's wait |
+| A logged ceiling for marks | Narrows the window, and brings the disk back into the readers' path |
+| Let a snapshot that has not read the range yet see the write | Another may have missed it, and the two then disagree on the order |
+| A mapped file in the data folder | A store to a clean page waits for a frozen file system |
+| **Shared memory**, named after the folder, and valid only for the run that the disk knows as its last | Chosen. A mark costs five stores more |
+
+Rule 8 thus applies only after a reboot, on an old disk, or in a container with a new `/dev/shm`. The bound of an earlier loss is kept there too.
+Even then nothing is uncertain if the leader of the last opened term answers from the same run, since it made every mark since. That covers a power cut of all the other voters.
+In the scripted case of every subset of voters, with and without a partition, kills now lose no snapshot. `shoal torture` allows a lost snapshot only within 15 s of a start on an old disk, while another voter may be missing.
+
+One case is weaker. A folder that has run on another machine meanwhile, and is then started from its old copy on the first, trusts that machine's marks unless a peer exposes it. That is the known limit of a machine restored with its memory.
+
 ## What is left
 
 - Readers still wait for a disk if it stalls during an election, a change to the range or a pinned command. Commits across ranges pin one `Decide` each. That could yield too, if the coordinator took the stamp of the *answer* and `PendingFloor` left a margin.

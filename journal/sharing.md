@@ -76,4 +76,4 @@ At `416552ec`, the one pair of runs whose host had CPU to spare gave a median of
 
 ## A learner that a flood outruns
 
-[Holding large writes](attempts/learner-pace.patch) until such a learner gains on the log did not end a simulated move within 40 s, although it applied three times as many entries. With little log retained, the learner is sent one snapshot after another, and the rule never starts. It was not merged.
+The first try held large writes only once the learner had lost ground for two laps. It did not end a simulated move within 40 s: the backlog of those four seconds took the learner a minute. Large writes now wait from the start, whenever a learner lacks more entries than it applies in half a second. Before it has its snapshot, they wait once the entries that it will need fill a quarter of the retained log. One may still start every 250 ms.

@@ -42,6 +42,8 @@ type leadership struct {
 	// appliedAtLap is from the last lap, which ended at lapAt-lapInterval.
 	lapAt        time.Duration
 	appliedAtLap uint64
+	// largeAt is when the last large write started.
+	largeAt time.Duration
 
 	// successor is the node that leadership is being handed to, since transferAt.
 	successor  topology.NodeID
@@ -60,6 +62,8 @@ type follower struct {
 	ready bool
 	// laps counts those in a row that it ended with all history, and less than a lap behind.
 	laps int
+	// It applied gained entries in the last lap, up to appliedAtLap.
+	gained, appliedAtLap uint64
 	// partial says that the member has reported a lack of history.
 	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
@@ -191,7 +195,9 @@ func (r *replica) keepsPace(m *member) bool {
 func (r *replica) endLap() {
 	l := r.leading
 	for _, m := range r.state.members {
-		if f := l.follower(m.ID); r.responsive(&m) && f.applied >= max(l.appliedAtLap, 1) && !f.partial && !f.absent {
+		f := l.follower(m.ID)
+		f.gained, f.appliedAtLap = f.applied-min(f.appliedAtLap, f.applied), f.applied
+		if r.responsive(&m) && f.applied >= max(l.appliedAtLap, 1) && !f.partial && !f.absent {
 			f.laps++
 		} else {
 			f.laps = 0

@@ -236,7 +236,7 @@ func (w *proposer) takeWrites() (entry pendingEntry) {
 	}
 	for len(q.large) > 0 && w.mayStart(&q.large[0]) {
 		ahead := largePending + entry.largeBytes
-		if ahead > 0 && (!fits(q.large[0]) || w.replica.readers.closesAhead() && ahead >= w.replica.bytesBeforeClosing()) {
+		if ahead > 0 && (!fits(q.large[0]) || w.replica.readers.closesAhead() && ahead >= w.replica.bytesBeforeClosing()) || !w.replica.admitsLarge() {
 			break
 		}
 		w.admit(&entry, q.take(&q.large))
