@@ -1,0 +1,82 @@
+package objects
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// newClient returns one that tries each request once, and fails it if no byte moves for stall.
+func newClient(env Env, stall func() time.Duration) (*minio.Core, error) {
+	endpoint, err := url.Parse(cmp.Or(env.get("AWS_ENDPOINT_URL_S3"), env.get("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("AWS_ENDPOINT_URL must be http:// or https:// and a host, with no path")
+	}
+	keys, err := findCredentials(env)
+	if err != nil {
+		return nil, err
+	}
+	transport, err := minio.DefaultTransport(true)
+	if err != nil {
+		return nil, err
+	}
+	if bundle := env.get("AWS_CA_BUNDLE"); bundle != "" {
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+		if text, err := os.ReadFile(bundle); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {
+			return nil, errors.Join(errors.New("AWS_CA_BUNDLE has no certificate"), err)
+		}
+	}
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{Timeout: stall()}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return impatient{connection, stall()}, nil
+	}
+	return minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: keys, Secure: endpoint.Scheme == "https", Transport: transport, MaxRetries: 1,
+		Region: cmp.Or(env.get("AWS_REGION"), env.get("AWS_DEFAULT_REGION")),
+	})
+}
+
+// findCredentials asks the machine's metadata service only if it is told to.
+func findCredentials(env Env) (*credentials.Credentials, error) {
+	if id, secret := env.get("AWS_ACCESS_KEY_ID"), env.get("AWS_SECRET_ACCESS_KEY"); id != "" && secret != "" {
+		return credentials.NewStaticV4(id, secret, env.get("AWS_SESSION_TOKEN")), nil
+	}
+	if env.get("AWS_WEB_IDENTITY_TOKEN_FILE")+env.get("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI")+env.get("AWS_CONTAINER_CREDENTIALS_FULL_URI") != "" ||
+		env.get("AWS_EC2_METADATA_DISABLED") == "false" {
+		return credentials.NewIAM(""), nil
+	}
+	file := cmp.Or(env.get("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join("/", env.get("HOME"), ".aws", "credentials"))
+	if _, err := os.Stat(file); err == nil {
+		return credentials.NewFileAWSCredentials(file, cmp.Or(env.get("AWS_PROFILE"), "default")), nil
+	}
+	return nil, errors.New("there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_EC2_METADATA_DISABLED=false for the machine's role")
+}
+
+// impatient is a connection on which a call fails once neither direction has moved for stall.
+type impatient struct {
+	net.Conn
+	stall time.Duration
+}
+
+func (c impatient) Read(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.stall)) // It fails only if the read does too.
+	return c.Conn.Read(data)
+}
+
+func (c impatient) Write(data []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.stall)) // It fails only if the write does too.
+	return c.Conn.Write(data)
+}

@@ -1,0 +1,74 @@
+// Package objects keeps named, immutable objects in a folder or an S3 bucket.
+//
+// A name has parts between slashes. An object appears whole or not at all, and is durable once Put has returned nil.
+// A missing one gives fs.ErrNotExist. Calls try again by themselves after a failure that may pass, until their context ends or
+// they have got nowhere for a while. Any goroutine may use a Store.
+package objects
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+)
+
+// Store is a folder, or a prefix of a bucket.
+type Store interface {
+	// Put takes the place of any object of that name. One that fails may still take effect later.
+	Put(ctx context.Context, name string, data io.ReaderAt, size int64) error
+	// Get reads an object from an offset on. It ends after length bytes, unless that is negative, or with the object.
+	// The offset must be 0 or lie within it.
+	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	// List returns the objects directly under dir, which may be "", in order of name.
+	List(ctx context.Context, dir string) ([]Info, error)
+	// Delete succeeds if there is no such object.
+	Delete(ctx context.Context, name string) error
+	// String returns the address.
+	String() string
+}
+
+// Info describes an object. Its name is the whole one, and its time is by the store's clock.
+type Info struct {
+	Name     string
+	Bytes    int64
+	Modified time.Time
+}
+
+// Env looks up AWS_* variables. The nil Env is the process's environment.
+type Env func(name string) string
+
+func (e Env) get(name string) string {
+	if e == nil {
+		return os.Getenv(name)
+	}
+	return e(name)
+}
+
+// Open returns the store at a path or at s3://bucket/prefix, without touching it.
+func Open(address string, env Env) (Store, error) {
+	switch first, _, _ := strings.Cut(address, "/"); {
+	case strings.EqualFold(first, "s3:"):
+		return openBucket(address, env)
+	case address == "" || strings.Contains(first, ":"):
+		return nil, fmt.Errorf("%q is neither a local folder nor s3://bucket/prefix; for a folder of that name, write ./%[1]s", address)
+	}
+	return folder(address), nil
+}
+
+// Write puts a small object.
+func Write(ctx context.Context, s Store, name string, data []byte) error {
+	return s.Put(ctx, name, bytes.NewReader(data), int64(len(data)))
+}
+
+// Read gets all of a small object.
+func Read(ctx context.Context, s Store, name string) ([]byte, error) {
+	body, err := s.Get(ctx, name, 0, -1)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
