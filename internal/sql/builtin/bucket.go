@@ -13,6 +13,14 @@ import (
 // the following one, or NULL if the type has none.
 const NextBucketName = "next bucket"
 
+// These are for the optimizer, which finds that some arithmetic on a time is constant within their buckets.
+const (
+	// ClockBinName is time_bucket in the session's zone.
+	ClockBinName = "clock bin"
+	// EpochBinName is date_bin from 1970 on, and leaves earlier times as they are.
+	EpochBinName = "epoch bin"
+)
+
 func bucketFunctions() []*definition {
 	all := []*definition{
 		try2("date_trunc(text, interval) interval", func(field string, d types.Duration) (types.Duration, error) {
@@ -28,6 +36,16 @@ func bucketFunctions() []*definition {
 				return 0, err
 			}
 			return truncate(field, types.Timestamptz, micros, zone)
+		}),
+		bucketing(ClockBinName+"(interval, timestamptz) timestamptz", func(env *Env, args []types.Value) (grid, error) {
+			g, err := newGrid(args[0].Interval())
+			g.zone = env.Zone
+			return g, err
+		}).stableFor(types.Timestamptz),
+		bucketing(EpochBinName+"(interval, timestamptz, timestamptz) timestamptz", func(env *Env, args []types.Value) (grid, error) {
+			g, err := dateBins(env, args)
+			g.since1970 = true
+			return g, err
 		}),
 	}
 	for _, d := range timeBucket("(bucket_width interval, ts timestamptz, timezone text, origin timestamptz=null, offset interval=null) timestamptz", zonedBuckets) {

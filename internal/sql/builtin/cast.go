@@ -280,6 +280,9 @@ func castNumber(f *Function) {
 		lift1(f, func(_ *Env, x float64) (float64, error) { return checkedFloat(to, x, x, x, x == 0) })
 	case [2]types.Kind{types.KindFloat, types.KindNumeric}:
 		lift1(f, func(_ *Env, x float64) (types.Decimal, error) { return types.DecimalFromFloat(x, from), nil })
+		if from == types.Float8 {
+			f.tryFirst(shortFloatsToNumerics)
+		}
 	case [2]types.Kind{types.KindNumeric, types.KindInt}:
 		lift1(f, func(_ *Env, d types.Decimal) (int64, error) { return d.Int(to) })
 	case [2]types.Kind{types.KindNumeric, types.KindFloat}:

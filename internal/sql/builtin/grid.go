@@ -31,6 +31,8 @@ type grid struct {
 	origin         int64
 	offset         types.Duration
 	zone           *types.Zone
+	// since1970 makes each earlier microsecond a bucket, and 1970 an edge.
+	since1970 bool
 }
 
 func errEmptyBucket() error { return invalidParameter("period must be greater than 0") }
@@ -100,6 +102,11 @@ func (g grid) mark(local int64) (int64, error) {
 
 // start returns the start of the bucket that holds an instant.
 func (g grid) start(instant int64) (int64, error) {
+	if g.since1970 {
+		g.since1970 = false
+		start, err := g.start(max(instant, 0))
+		return min(instant, max(start, 0)), err
+	}
 	if !types.IsFinite(instant) {
 		return instant, nil
 	}
@@ -157,6 +164,9 @@ func (g grid) end(instant int64) (int64, error) {
 
 // cells is Function.Grid for g.
 func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
+	if g.since1970 && at < 0 {
+		return 0, 1, -1, true
+	}
 	zoneOffset, until := g.zone.Period(at)
 	if edge, skipped := g.edgeOfSkippedMark(at); skipped && edge > at {
 		until = min(until, edge-1)

@@ -153,6 +153,30 @@ func floatsToInts(t types.Type) kernel {
 	}
 }
 
+// shortFloatsToNumerics tries the most decimals that it has seen so far, as a sensor's readings mostly have the same.
+func shortFloatsToNumerics(args []*types.Vector, out *types.Vector) bool {
+	const mostScale, largest = 6, 1e15
+	scale, power, results := 0, 1.0, out.Values
+	if len(args[0].Floats) != len(results) {
+		return false
+	}
+	for i, x := range args[0].Floats {
+		whole := math.RoundToEven(x * power)
+		if math.Abs(whole) < largest && whole/power == x {
+			results[i] = types.NewNumeric(types.NewDecimal(int64(whole), scale).Shortest())
+			continue
+		}
+		d := types.DecimalFromFloat(x, types.Float8)
+		if _, small := d.Small(); !small {
+			return false
+		}
+		if results[i] = types.NewNumeric(d); d.Scale() <= mostScale {
+			scale, power = d.Scale(), math.Pow10(d.Scale())
+		}
+	}
+	return true
+}
+
 func smallNumericsToFloats(args []*types.Vector, out *types.Vector) bool {
 	const largest, mostScale = 1 << 53, 15
 	values := args[0].Values

@@ -121,6 +121,9 @@ func fitNumeric(_ types.Type, v types.Value, precision, scale int64) (types.Valu
 	if err != nil || d.IsNaN() {
 		return v, err
 	}
+	if coefficient, small := d.Small(); small && scale >= 0 && math.Abs(float64(coefficient)) < math.Pow10(int(min(precision, 15))) {
+		return types.NewNumeric(d), nil
+	}
 	if leading, err := d.Round(int(scale-precision), types.TowardsZero); err != nil || leading.Sign() != 0 {
 		overflow := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "numeric field overflow")
 		overflow.Detail = "The value has more digits before the point than the type's precision and scale allow."

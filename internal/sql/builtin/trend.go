@@ -34,7 +34,7 @@ func (f *Function) CanFollow(position int) bool {
 		return false
 	case isCalendar(moving):
 		return named("+", "-") || named(CastName) && isCalendar(f.Result) || named("age") && len(f.Args) == 2 ||
-			position == 1 && named("extract", "date_part", "timezone", "date_trunc", "date_bin", "time_bucket")
+			position == 1 && named("extract", "date_part", "timezone", "date_trunc", "date_bin", "time_bucket", ClockBinName, EpochBinName)
 	case moving == types.Interval:
 		return named("extract", "date_part")
 	case isNumber(moving) && isNumber(f.Result):

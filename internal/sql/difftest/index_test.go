@@ -69,12 +69,13 @@ func (l *busyLine) query() query {
 	where := fmt.Sprintf("plant = 'p' AND line = 'l' AND ts >= '%s'", from.Format(time.RFC3339Nano)) +
 		pick(r, []string{"", " AND ts <= '" + to.Format(time.RFC3339Nano) + "'", " AND ts < '" + to.Format(time.RFC3339Nano) + "'"}) +
 		pick(r, []string{"", " AND sensor = 'slow'", " AND sensor = 'slow'", " AND sensor = 'fast'"}) +
-		pick(r, []string{"", "", "", " AND device BETWEEN 'd020' AND 'd140'", " AND device LIKE '%7'"})
+		pick(r, []string{"", "", "", " AND device BETWEEN 'd020' AND 'd140'", " AND device LIKE '%7'"}) +
+		pick(r, []string{"", "", "", "", " AND value > -200", " AND value BETWEEN -95 AND 895", " AND value > 880 AND value <> 890", " AND abs(value - 400) > 497"})
 	joined := pick(r, []string{"", "", "JOIN equipment e USING (plant, line, device)", "LEFT JOIN equipment e USING (plant, line, device)",
 		"JOIN equipment e USING (plant, line, device) LEFT JOIN work_orders w USING (plant, line, device)"})
 	bucket := fmt.Sprintf("date_bin('%s', ts, '%s')", pick(r, []string{"12 seconds", "45 seconds", "1 second", "7 minutes", fmt.Sprint(1+r.IntN(99_999), " ms")}),
 		pick(r, []string{"2000-01-03Z", "2024-04-01 00:00:01.5Z"}))
-	groups := []string{"line", "line", "device", "sensor", bucket, bucket, bucket}
+	groups := []string{"line", "line", "device", "sensor", bucket, bucket, bucket, "device, date_bin('5 minutes', ts, '2000-01-03Z')"}
 	if joined != "" {
 		groups = append(groups, "model", "model, "+bucket, "model, vendor")
 	}
@@ -84,7 +85,9 @@ func (l *busyLine) query() query {
 		orders += " (SELECT FROM work_orders o WHERE (o.plant, o.line, o.device) = (r.plant, r.line, r.device) AND o.status = 'open')"
 	}
 	figures := pick(r, []string{"count(*)", "count(*), sum(value)", "avg(value), min(value), max(value)", "stddev_pop(value), count(*)",
-		"max(ts), last(value, ts)", "min(ts), first(value, ts), last(value, ts), var_samp(value), max(value)"})
+		"max(ts), last(value, ts)", "min(ts), first(value, ts), last(value, ts), var_samp(value), max(value)",
+		"count(*) FILTER (WHERE value > 890), avg(value) FILTER (WHERE value < 899), count(DISTINCT device)", "count(DISTINCT device), max(value)",
+		"stddev(value) FILTER (WHERE ts > '" + from.Add(to.Sub(from)/2).Truncate(time.Microsecond).Format(time.RFC3339Nano) + "'), max(ts) FILTER (WHERE value > 850)"})
 	if r.IntN(3) == 0 {
 		return l.rollUp(where, orders)
 	}

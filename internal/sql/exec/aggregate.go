@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"slices"
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -21,6 +22,10 @@ type grouper struct {
 	// heads holds the keys of the rows that are no repeats.
 	repeats column.Repeats
 	heads   []*types.Vector
+	// apart says that each row is a group by itself. Their keys are then only stored, and stored counts them.
+	apart   bool
+	stored  int
+	numbers []int32
 	// whole is the grouping of rows that have no keys: a group and an end.
 	whole [2]int32
 }
@@ -32,6 +37,9 @@ func (b builder) aggregate(n *plan.Aggregate) operator {
 	for i := range keys {
 		g.vectors[i] = &g.groups.Keys[i]
 	}
+	if device, ok := plan.OneRowEach(n.Input, keys); ok && len(keys) > 0 {
+		g.apart = b.x.replica.single || slices.Contains(keys, plan.Expr(device))
+	}
 	g.calls = plan.Map(n.Calls, func(c plan.AggregateCall) *aggregateCall { return b.aggregateCall(c, input) })
 	return g
 }
@@ -40,11 +48,15 @@ func (g *grouper) count() int {
 	if len(g.keys.list) == 0 {
 		return 1
 	}
-	return g.groups.Len()
+	return g.groups.Len() + g.stored
 }
 
 func (g *grouper) run(next sink) error {
-	g.groups.Reset()
+	if g.stored = 0; g.apart {
+		truncate(g.vectors[:len(g.keys.list)])
+	} else if len(g.keys.list) > 0 {
+		g.groups.Reset()
+	}
 	for _, call := range g.calls {
 		call.reset()
 	}
@@ -74,6 +86,11 @@ func (g *grouper) group(r rows) (grouping, error) {
 	}
 	if err := g.x.paceKeys(keys...); err != nil {
 		return grouping{}, err
+	}
+	if g.apart {
+		appendAll(g.vectors[:len(keys)], keys, nil)
+		g.numbers, g.stored = column.Consecutive(g.numbers, g.stored, g.stored+r.n), g.stored+r.n
+		return grouping{numbers: g.numbers}, nil
 	}
 	repeats := g.repeats.Find(keys, r.n)
 	if repeats {

@@ -27,6 +27,14 @@ type batchClasses struct {
 	packedKeys string
 }
 
+// setApart makes each device a class by itself.
+func (c *batchClasses) setApart() {
+	c.Of, c.firsts, c.Count = column.Resized(c.Of, len(c.Devices)), append(c.firsts[:0], c.Devices...), len(c.Devices)
+	for i := range c.Of {
+		c.Of[i] = uint8(i)
+	}
+}
+
 // classKey is a class's rows, as appendKey writes them.
 type classKey struct {
 	hash uint64
@@ -77,10 +85,7 @@ func (c *classifier) classify(out *batchClasses, devices []int32) {
 	}
 	out.Of, out.firsts, out.keys = column.Extended(out.Of[:0], len(out.Devices), 0), append(out.firsts[:0], out.Devices[:min(1, len(out.Devices))]...), out.keys[:0]
 	if out.Count = len(out.firsts); slices.ContainsFunc(c.joins, (*join).setsAllApart) {
-		for i := range out.Of {
-			out.Of[i] = uint8(i)
-		}
-		out.firsts, out.Count = append(out.firsts[:0], out.Devices...), len(out.Devices)
+		out.setApart()
 		return
 	}
 	for _, j := range c.joins {

@@ -30,9 +30,9 @@ type fusion struct {
 	sensors []string
 	// sides follows joins.
 	sides []lineSide
-	// cells has a row of width for each class, which are the buckets from grid.Start on. None starts before from.
-	cells tally.Table
-	need  scan.Need
+	// sets follows the scan's. Each has a row of width cells for each class, which are the buckets from grid.Start on.
+	// None starts before from.
+	sets  []lineCells
 	grid  scan.Buckets
 	from  int64
 	width int
@@ -48,6 +48,11 @@ const (
 	// No line's summaries that are below ordinarySum add up to an overflow.
 	ordinarySum = 1e100
 )
+
+type lineCells struct {
+	tally.Table
+	need scan.Need
+}
 
 // lineClass is one sensor of the devices of a class.
 type lineClass struct {
@@ -65,7 +70,7 @@ type lineSide struct {
 // reset forgets the line.
 func (f *fusion) reset() {
 	if f.slots == nil {
-		f.slots = make([]int32, 128)
+		f.slots, f.sets = make([]int32, 128), make([]lineCells, len(f.scan.sets))
 		f.sides = plan.Map(f.joins, func(j *join) lineSide {
 			return lineSide{vectors: plan.Map(j.stored.vectors, func(v *types.Vector) types.Vector { return types.Vector{Kind: v.Kind} })}
 		})
@@ -99,8 +104,11 @@ func areOrdinary(summaries []scan.Summary) bool {
 func (f *fusion) fit(buckets scan.Buckets, count int) (first int, fits bool) {
 	from := f.scan.cells.from
 	if f.width == 0 {
-		f.need, f.grid, f.from, f.width = f.scan.need, buckets, from, count
-		f.cells.Reset(0, f.need)
+		f.grid, f.from, f.width = buckets, from, count
+		for i, set := range f.scan.sets {
+			f.sets[i].need = set.need
+			f.sets[i].Reset(0, set.need)
+		}
 		if window := f.scan.bounds.window; buckets.Width > 0 && uint64(window.To-buckets.Start)/uint64(buckets.Width) >= uint64(count) {
 			// The readings of other batches may go on a little longer.
 			f.width += 2
@@ -117,15 +125,15 @@ func (f *fusion) fit(buckets scan.Buckets, count int) (first int, fits bool) {
 }
 
 // take adds the summaries of each bucket and class of the batch, or reports that they do not fit.
-func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) (taken bool, _ error) {
-	classes, name := f.scan.classes, f.scan.names.vectors[0].Strings[sensor]
-	if len(classes.keys) == 0 || !areOrdinary(cells) {
+func (f *fusion) take(sensor int32, buckets scan.Buckets) (taken bool, _ error) {
+	if f == nil || len(f.scan.classes.keys) == 0 || slices.ContainsFunc(f.scan.sets, func(set *statSet) bool { return !areOrdinary(set.cells) }) {
 		return false, nil
 	}
+	classes, name, cells := f.scan.classes, f.scan.names.vectors[0].Strings[sensor], f.scan.sets[0].cells
 	count, known := len(cells)/classes.Count, len(f.classes)
 	first, fits := f.fit(buckets, count)
 	position := slices.Index(f.sensors, name)
-	if !fits || (known+classes.Count)*f.width > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
+	if !fits || (known+classes.Count)*f.width*len(f.sets) > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
 		return false, nil
 	}
 	if position < 0 {
@@ -136,8 +144,10 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) 
 			continue
 		}
 		class := f.number(lineClass{key, int32(position)})
-		for bucket := range count {
-			f.cells.AddSummary(int(class)*f.width+first+bucket, &cells[bucket*classes.Count+own])
+		for i, set := range f.scan.sets {
+			for bucket := range count {
+				f.sets[i].AddSummary(int(class)*f.width+first+bucket, &set.cells[bucket*classes.Count+own])
+			}
 		}
 		if f.scan.counted != nil {
 			f.devices[class] += f.scan.present[own]
@@ -145,7 +155,7 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets, cells []scan.Summary) 
 	}
 	for _, class := range f.classes[known:] {
 		const cellBytes, classBytes = 160, 128
-		f.bytes += classBytes + cellBytes*f.width + 4*len(class.rows)
+		f.bytes += classBytes + cellBytes*f.width*len(f.sets) + 4*len(class.rows)
 	}
 	return true, f.x.charge(&f.held, f.bytes)
 }
@@ -166,7 +176,9 @@ func (f *fusion) number(class lineClass) int32 {
 	}
 	f.classes, f.devices = append(f.classes, class), append(f.devices, 0)
 	*slot = int32(len(f.classes))
-	f.cells.Extend(len(f.classes)*f.width, f.need)
+	for i := range f.sets {
+		f.sets[i].Extend(len(f.classes)*f.width, f.sets[i].need)
+	}
 	if 2*len(f.classes) > len(f.slots) {
 		f.slots = make([]int32, 4*len(f.slots))
 		for i, known := range f.classes {
@@ -214,16 +226,19 @@ func (j *join) showLine(side *lineSide) {
 // pushCells is the scan's run while the line is drained.
 func (f *fusion) pushCells(next sink) error {
 	s := f.scan
-	s.next, s.summaries = next, column.Resized(s.summaries, len(f.classes)*f.width)
-	f.cells.Summaries(s.summaries)
+	for i, set := range s.sets {
+		set.cells = column.Resized(set.cells, len(f.classes)*f.width)
+		f.sets[i].Summaries(set.cells)
+	}
 	s.clearRows()
-	found := s.summaries[:0]
+	s.next, s.kept = next, s.kept[:0]
 	for class := range f.classes {
-		for bucket, cell := range s.summaries[class*f.width:][:f.width] {
-			if cell.Count == 0 {
+		for bucket := range f.width {
+			cell := class*f.width + bucket
+			if s.sets[0].cells[cell].Count == 0 {
 				continue
 			}
-			found, s.owners = append(found, cell), append(s.owners, int32(class))
+			s.kept, s.owners = append(s.kept, int32(cell)), append(s.owners, int32(class))
 			if s.function != nil {
 				times := s.times.vectors[0]
 				times.Ints = append(times.Ints, max(f.grid.Start+int64(bucket)*f.grid.Width, f.from))
@@ -235,14 +250,13 @@ func (f *fusion) pushCells(next sink) error {
 		if s.sensor != nil {
 			s.sensor.Strings = column.Extended(s.sensor.Strings, len(s.owners), f.sensors[f.classes[class].sensor])
 		}
-		if len(found) >= batchRows || class == len(f.classes)-1 {
-			if err := s.sets[0].append(found, false); err != nil {
+		if len(s.kept) >= batchRows || class == len(f.classes)-1 {
+			if err := s.appendKept(false); err != nil {
 				return err
 			}
 			if err := s.flush(); err != nil {
 				return err
 			}
-			found = found[:0]
 		}
 	}
 	return nil

@@ -38,6 +38,7 @@ type join struct {
 	own chains
 
 	devices *deviceJoin
+	named   *namedDevices
 
 	// leftPairs and rightPairs hold the columns of the pairs in leftRows and rightRows.
 	// positions numbers the left rows within the current batch.
@@ -111,6 +112,9 @@ func (b builder) join(n *plan.Join) operator {
 	} else if n.Devices != nil {
 		j.devices.shared = newSharedSide(n)
 	}
+	if n.Devices == nil && j.reusable && j.needsMatch() {
+		j.named = newNamedDevices(n.Left, leftKeys)
+	}
 	j.stored = b.store(j.right)
 	j.leftPairs.from, j.rightPairs.from = j.left, &j.stored
 	j.residual = b.predicate(plan.Conjoin(residual...), sources{&j.leftPairs, &j.rightPairs})
@@ -141,6 +145,9 @@ func (j *join) run(next sink) error {
 	}
 	if j.stored.n == 0 && j.needsMatch() {
 		return nil
+	}
+	if j.named != nil {
+		return j.runOnNamed()
 	}
 	if j.kind != plan.FullJoin {
 		return j.left.run(j)

@@ -12,8 +12,19 @@ import (
 // mostCells bounds the buckets times the classes of one read. Past it most would be empty.
 const mostCells = 1 << 14
 
+// manyDevices are quicker to read into buckets together, from the index by time, than one by one.
+const manyDevices = 16
+
 func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
-	s.classes = s.fusion.narrow(s.classes, s.devices)
+	if s.fusion != nil {
+		s.classes = s.fusion.narrow(s.classes, s.devices)
+	} else {
+		if s.classes == nil {
+			s.classes = new(batchClasses)
+		}
+		s.classes.Devices = s.devices
+		s.classes.setApart()
+	}
 	for i := range s.sensors.n {
 		var err error
 		if sensor := s.sensors.at(i); s.function == nil {
@@ -70,41 +81,73 @@ func (s *summaryScan) bucketsOf(window scan.Window) (_ scan.Buckets, count int) 
 
 // readCells adds a row for each bucket of each class that has readings in it.
 func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan.Window, buckets scan.Buckets, count int) error {
-	firsts := s.classes.firsts
-	s.summaries = column.Resized(s.summaries, count*len(firsts))
-	cells, found := s.summaries, 0
-	classes := s.classes.Classes
+	firsts, classes := s.classes.firsts, s.classes.Classes
 	if s.counted != nil {
 		s.present = column.Resized(s.present, len(firsts))
 		classes.Present = s.present
 	}
-	if err := batch.SummarizeClasses(s.table, int(sensor), classes, window, buckets, s.need, cells); err != nil {
+	for _, set := range s.sets {
+		set.cells = column.Resized(set.cells, count*len(firsts))
+		var err error
+		if s.refines() {
+			err = s.refiner.refineCells(batch, set, sensor, classes, window, buckets)
+		} else {
+			err = batch.SummarizeClasses(s.table, int(sensor), classes, window, buckets, s.need, set.cells)
+		}
+		if err != nil {
+			return err
+		}
+		classes.Present = nil
+	}
+	cells := s.sets[0].cells
+	if err := s.x.charge(&s.held, summaryBytes*len(cells)*len(s.sets)); err != nil {
 		return err
 	}
-	if taken, err := s.fusion.take(sensor, buckets, cells); taken || err != nil {
+	if taken, err := s.fusion.take(sensor, buckets); taken || err != nil {
 		return err
 	}
-	if s.needsExtremes(cells) {
+	if !s.refines() && s.needsExtremes(cells) {
 		return s.readCells(batch, sensor, window, buckets, count)
 	}
+	s.kept = s.kept[:0]
 	for bucket := range count {
 		for class, owner := range firsts {
 			if cell := bucket*len(firsts) + class; cells[cell].Count != 0 {
 				if s.counted != nil {
 					s.counted.Ints = append(s.counted.Ints, s.present[class])
 				}
-				s.owners = append(s.owners, owner)
-				if found < cell {
-					cells[found] = cells[cell]
-				}
-				found++
+				s.owners, s.kept = append(s.owners, owner), append(s.kept, int32(cell))
 			}
 		}
 		if s.function != nil {
 			times := s.times.vectors[0]
 			times.Ints = column.Extended(times.Ints, len(s.owners), max(buckets.Start+int64(bucket)*buckets.Width, s.cells.from))
 		}
+		if len(s.owners) >= batchRows || bucket == count-1 {
+			if err := s.appendKept(s.final); err != nil {
+				return err
+			}
+			if err := s.finishRows(sensor); err != nil {
+				return err
+			}
+		}
 	}
-	_, err := s.add(cells[:found], sensor)
-	return err
+	return nil
+}
+
+// appendKept gives the stats a row for each of the cells in s.kept, and empties that. It overwrites earlier cells.
+func (s *summaryScan) appendKept(final bool) error {
+	kept := s.kept
+	s.kept = s.kept[:0]
+	for i := 0; i < len(s.sets) && len(kept) > 0; i++ {
+		cells := s.sets[i].cells
+		found := cells[kept[0] : kept[len(kept)-1]+1]
+		if len(found) > len(kept) {
+			found = column.Gathered(found, cells, kept)
+		}
+		if err := s.sets[i].append(found, final); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -22,8 +22,8 @@ type readingScan struct {
 	limit    operand
 	backward bool
 	// timed says that times are needed. Otherwise times is empty, and so is that column.
-	timed    bool
-	extremes [1]scan.Summary
+	timed bool
+	sieve *sieve
 	// At most one contest is set, for a sort whose first key is that column.
 	byTime, byValue *contest
 	// wanted is the limit, and left what remains of it for the current sensor.
@@ -43,7 +43,7 @@ type readingScan struct {
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.timed = n.Backward || s.bounds.hasCurves() || b.x.replica.driver == plan.Node(n)
-	s.where, s.visit = b.predicate(n.Where, s), s.addRun
+	s.where, s.sieve, s.visit = b.predicate(n.Where, s), b.sieve(n), s.addRun
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
 		case n.Time:
@@ -72,7 +72,7 @@ func (s *readingScan) run(next sink) error {
 	}
 	s.own.truncate()
 	s.ahead = batchRows
-	if err := s.eachSeries(s.read); err != nil {
+	if err := s.readSifted(); err != nil {
 		return err
 	}
 	_, err = s.flush(position{key: scan.AfterKeys})
@@ -82,25 +82,6 @@ func (s *readingScan) run(next sink) error {
 // countsAfterFilter reports whether rows count towards the limit only once they are pushed.
 func (s *readingScan) countsAfterFilter() bool {
 	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
-}
-
-// canPass reports whether a sensor's extremes leave room for a reading that is wanted.
-func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, error) {
-	cutoff, contends := s.byValue.cutoff()
-	if !contends && len(s.bounds.values) == 0 {
-		return true, nil
-	}
-	s.one[0] = device
-	err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], window, scan.NeedExtremes, s.extremes[:])
-	if err != nil || s.bounds.judge(&s.extremes[0]) == nonePass {
-		return false, err
-	}
-	if !contends {
-		return true, nil
-	}
-	ranks := scan.Window{From: rank(s.extremes[0].Min), To: rank(s.extremes[0].Max)}
-	narrowTo(&ranks, s.byValue.accepts(), rank(cutoff.Float()))
-	return ranks.From <= ranks.To, nil
 }
 
 func (s *readingScan) read(device, sensor int32) error {
@@ -114,9 +95,6 @@ func (s *readingScan) read(device, sensor int32) error {
 	}
 	if cutoff, contends := s.byTime.cutoff(); contends {
 		narrowTo(&window, s.byTime.accepts(), cutoff.Int())
-	}
-	if ok, err := s.canPass(device, sensor, window); !ok {
-		return err
 	}
 	s.err = nil
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {

@@ -1,12 +1,15 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/aggregate"
+	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/tally"
 	"shoal/internal/values/types"
 )
 
@@ -19,6 +22,25 @@ type statSet struct {
 	vectors []*types.Vector
 	// open says that the filters can pass something in the current run.
 	open bool
+	// cells holds the summary of each bucket of each class, in a read by class.
+	cells []scan.Summary
+}
+
+// cut returns the part of a window that the set covers, which may be empty.
+func (set *statSet) cut(window scan.Window) scan.Window {
+	if !set.open {
+		return scan.Window{From: latest, To: earliest}
+	}
+	own := set.filters[len(set.filters)-1].window
+	return scan.Window{From: max(window.From, own.From), To: min(window.To, own.To)}
+}
+
+func (set *statSet) judge(s *scan.Summary) verdict {
+	least := allPass
+	for _, filter := range set.filters {
+		least = min(least, filter.judge(s))
+	}
+	return least
 }
 
 func needFor(kind plan.StatKind) scan.Need {
@@ -68,6 +90,15 @@ type refiner struct {
 	summary [1]scan.Summary
 	visit   func(times []int64, values []float64) bool
 	err     error
+
+	// ofDevices holds a summary for each device, and passing the devices whose readings all pass.
+	ofDevices []scan.Summary
+	passing   scan.Classes
+	// While buckets has a width, readings go to their class's cells instead of to summary.
+	buckets scan.Buckets
+	class   int32
+	cells   tally.Table
+	placed  []int32
 }
 
 func newRefiner(s *seriesScan) *refiner {
@@ -81,6 +112,10 @@ func newRefiner(s *seriesScan) *refiner {
 			if r.err != nil {
 				return false
 			}
+		}
+		if r.buckets.Width > 0 {
+			r.addToCells(times, values)
+			return true
 		}
 		if r.set.need&^scan.NeedCount == 0 {
 			r.summary[0].Count += int64(len(values))
@@ -96,9 +131,8 @@ func newRefiner(s *seriesScan) *refiner {
 
 // refine narrows s, which is of all a sensor's readings in a window, to what a set covers.
 func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, window scan.Window) error {
-	batch, own := r.scan.x.replica.batch, set.filters[len(set.filters)-1].window
-	cut := scan.Window{From: max(window.From, own.From), To: min(window.To, own.To)}
-	if !set.open || cut.From > cut.To {
+	batch, cut := r.scan.x.replica.batch, set.cut(window)
+	if cut.From > cut.To {
 		*s = scan.Summary{}
 		return nil
 	}
@@ -109,14 +143,11 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 		}
 		*s = r.summary[0]
 	}
-	least := allPass
-	for _, filter := range set.filters {
-		least = min(least, filter.judge(s))
-	}
+	least := set.judge(s)
 	if least == allPass || least == somePass && set.need == 0 {
 		return nil
 	}
-	r.set, r.summary[0], r.err = set, (scan.Summary{}), nil
+	r.set, r.summary[0], r.buckets, r.err = set, scan.Summary{}, scan.Buckets{}, nil
 	if least != nonePass {
 		r.timed = set.need&(scan.NeedEnds|scan.NeedLast) != 0 || slices.ContainsFunc(set.filters, (*bounds).hasCurves)
 		if err := r.scan.readings(sensor, device, cut, false, r.timed, r.visit); err != nil {
@@ -126,6 +157,76 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 	*s = r.summary[0]
 	return r.err
 }
+
+// summarize returns a summary for each device, which is valid until the next call.
+func (r *refiner) summarize(need scan.Need, sensor int32, devices []int32, window scan.Window) ([]scan.Summary, error) {
+	r.ofDevices = column.Resized(r.ofDevices, len(devices))
+	return r.ofDevices, r.scan.x.replica.batch.Summarize(r.scan.table, int(sensor), devices, window, need, r.ofDevices)
+}
+
+// refineCells is scan.ClassBatch.SummarizeClasses, into a set's cells, for the readings that it covers.
+func (r *refiner) refineCells(batch scan.ClassBatch, set *statSet, sensor int32, classes scan.Classes, window scan.Window, buckets scan.Buckets) error {
+	cells, need := set.cells, set.cellNeed()
+	clear(cells)
+	clear(classes.Present)
+	if window = set.cut(window); window.From > window.To {
+		return nil
+	}
+	judging := need | set.judging()
+	if buckets.Width > 0 {
+		skipped := int64(uint64(window.From-buckets.Start) / uint64(buckets.Width))
+		cells, buckets.Start, judging = cells[int(skipped)*classes.Count:], buckets.Start+skipped*buckets.Width, scan.NeedExtremes
+	}
+	if !slices.ContainsFunc(set.filters, (*bounds).testsReadings) {
+		return batch.SummarizeClasses(r.scan.table, int(sensor), classes, window, buckets, need, cells)
+	}
+	summaries, err := r.summarize(judging, sensor, classes.Devices, window)
+	r.cells.Reset(len(cells), need)
+	r.passing = scan.Classes{Devices: r.passing.Devices[:0], Of: r.passing.Of[:0], Count: classes.Count}
+	for i := 0; i < len(summaries) && err == nil; i++ {
+		switch device, class, s := classes.Devices[i], classes.Of[i], &summaries[i]; {
+		case buckets.Width == 0:
+			err = r.refine(s, set, device, sensor, window)
+			r.cells.AddSummary(int(class), s)
+			if classes.Present != nil {
+				classes.Present[class] += min(s.Count, 1)
+			}
+		case set.judge(s) == allPass:
+			r.passing.Devices, r.passing.Of = append(r.passing.Devices, device), append(r.passing.Of, class)
+		case set.judge(s) != nonePass:
+			r.set, r.buckets, r.class, r.timed, r.err = set, buckets, int32(class), true, nil
+			if err = r.scan.readings(sensor, device, window, false, true, r.visit); err == nil {
+				err = cmp.Or(r.err, r.scan.x.pace(int(s.Count)))
+			}
+		}
+	}
+	if err == nil && len(r.passing.Devices) > 0 {
+		err = batch.SummarizeClasses(r.scan.table, int(sensor), r.passing, window, buckets, need, cells)
+		for i := range cells {
+			r.cells.AddSummary(i, &cells[i])
+		}
+	}
+	r.cells.Summaries(cells)
+	return err
+}
+
+// addToCells adds readings, oldest first, to the buckets of r.class.
+func (r *refiner) addToCells(times []int64, values []float64) {
+	r.placed = column.Resized(r.placed, len(times))
+	var cell int32
+	width, start := uint64(r.buckets.Width), uint64(0)
+	for i, time := range times {
+		if elapsed := uint64(time - r.buckets.Start); elapsed-start >= width {
+			bucket := elapsed / width
+			cell, start = int32(bucket)*int32(r.passing.Count), bucket*width
+		}
+		r.placed[i] = cell + r.class
+	}
+	r.cells.AddReadings(r.placed, times, values)
+}
+
+// cellNeed is what the set's cells keep in a scan that refines.
+func (set *statSet) cellNeed() scan.Need { return set.checkedNeed() | scan.NeedCount }
 
 // judging returns what a summary must have for the set's filters to judge it.
 func (set *statSet) judging() scan.Need {

@@ -11,6 +11,9 @@ import (
 	"shoal/internal/values/types"
 )
 
+// summaryBytes is what a summary takes, with its row.
+const summaryBytes = 72
+
 type summaryScan struct {
 	*seriesScan
 	// final is the plan's Final.
@@ -23,6 +26,8 @@ type summaryScan struct {
 	refiner *refiner
 	classes *batchClasses
 	present []int64
+	// kept lists the sets' cells that are to become rows.
+	kept []int32
 	// fusion is nil unless the scan merges devices. counted is its DevicesStat, or nil.
 	fusion  *fusion
 	counted *types.Vector
@@ -111,7 +116,7 @@ func (s *summaryScan) run(next sink) error {
 		s.cells = s.cellsFrom(s.bounds.window.From)
 	}
 	switch batch, merges := s.x.replica.batch.(scan.ClassBatch); {
-	case merges && s.node.MergesDevices && !s.bounds.testsReadings():
+	case merges && (s.node.MergesDevices || s.function != nil && len(s.devices) >= manyDevices):
 		err = s.readMerged(batch)
 	case s.function != nil:
 		err = s.eachSeries(s.readSeries)
@@ -200,7 +205,6 @@ func (s *summaryScan) readSeries(device, sensor int32) error {
 		times.Ints = times.Ints[:len(times.Ints)-len(s.summaries)]
 		return s.readSeries(device, sensor)
 	}
-	const summaryBytes = 72
 	if err := s.x.charge(&s.held, summaryBytes*len(s.summaries)); err != nil {
 		return err
 	}
@@ -209,14 +213,24 @@ func (s *summaryScan) readSeries(device, sensor int32) error {
 	return err
 }
 
+// refines reports whether some stats leave out readings that are in the scan's window.
+func (s *summaryScan) refines() bool { return s.bounds.testsReadings() || len(s.sets) > 1 }
+
 // add completes the rows whose owners were just added, and returns how many it keeps.
 func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err error) {
-	if s.bounds.testsReadings() || len(s.sets) > 1 {
+	if s.refines() {
 		kept, err = s.addRefined(summaries, sensor)
 	} else {
-		kept = len(summaries)
-		err = s.sets[0].append(summaries, s.final)
+		kept, err = len(summaries), s.sets[0].append(summaries, s.final)
 	}
+	if err != nil {
+		return 0, err
+	}
+	return kept, s.finishRows(sensor)
+}
+
+// finishRows completes the rows whose stats were just added.
+func (s *summaryScan) finishRows(sensor int32) (err error) {
 	for _, v := range s.stats.vectors {
 		if v.Kind == types.KindText && err == nil {
 			err = s.decodeTexts(v, sensor)
@@ -224,17 +238,25 @@ func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err
 	}
 	s.labelRows(sensor)
 	if err != nil || len(s.owners) < batchRows {
-		return kept, err
+		return err
 	}
-	return kept, s.flush()
+	return s.flush()
 }
 
 func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept int, _ error) {
 	first, starts := len(s.owners)-len(summaries), s.times.vectors
 	for i, set := range s.sets {
 		s.refined = s.refined[:0]
-		for position, summary := range summaries {
-			row, window := first+position, s.bounds.window
+		unrefined, window := summaries, s.bounds.window
+		if cut := set.cut(window); s.function == nil && cut != window && cut.From <= cut.To && len(summaries) > 0 {
+			var err error
+			if unrefined, err = s.refiner.summarize(set.checkedNeed()|set.judging(), sensor, s.owners[first:][:len(summaries)], cut); err != nil {
+				return 0, err
+			}
+			window = cut
+		}
+		for position, summary := range unrefined {
+			row := first + position
 			if s.function != nil {
 				window = scan.Window{From: summary.FirstTime, To: summary.LastTime}
 			}

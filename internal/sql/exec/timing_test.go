@@ -80,12 +80,21 @@ const formSchema = `CREATE TABLE models (model text PRIMARY KEY, limit_value flo
 	INSERT INTO models SELECT 'model-' || n, 0.99 FROM generate_series(0, 11) n;
 	CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
 	INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
+	CREATE TABLE limits (sensor text PRIMARY KEY, low float8, high float8);
+	INSERT INTO limits VALUES ('temperature', 0, 77), ('vibration', 0, 4.4), ('pressure', 0.001, 8.2);
+	CREATE TABLE setpoints (plant text, line text, device text, sensor text, unit text, high float8, PRIMARY KEY (plant, line, device, sensor));
+	INSERT INTO setpoints SELECT 'p01', 'l3', 'd' || to_char(n, 'FM0000'), sensor, left(sensor, 1), high - n % 7 * 0.1 FROM generate_series(0, 1499) n, limits;
+	CREATE TABLE assets (plant text, line text, device text, zone int, rated float8, PRIMARY KEY (plant, line, device));
+	INSERT INTO assets SELECT 'p01', 'l3', 'd' || to_char(n, 'FM0000'), n / 200, 20 + n % 10 FROM generate_series(0, 1499) n;
+	CREATE TABLE zones (id int PRIMARY KEY, name text);
+	INSERT INTO zones SELECT n, 'zone ' || n FROM generate_series(0, 20) n;
 	CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`
 
 // eachForm visits the forms and their spellings.
 func eachForm(b *testing.B, visit func(name, query string)) {
 	eachQuery(b, "testdata/forms.sql", visit)
 	eachQuery(b, "testdata/spellings.sql", visit)
+	eachQuery(b, "testdata/dashboards.sql", visit)
 }
 
 // eachQuery visits the queries in a file.

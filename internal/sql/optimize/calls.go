@@ -67,6 +67,10 @@ func (o *optimizer) sharePercentile(n *plan.Aggregate, c plan.AggregateCall, cal
 // addCall adds to n the calls that c needs, and returns how its result follows from theirs.
 func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 	c = simplifyCall(c)
+	if or, ok := c.Filter.(*plan.Or); ok && c.Func == plan.Count && len(c.Args) == 0 && len(or.Args) == 2 && threshold(or.Args[0]) != nil && threshold(or.Args[1]) != nil {
+		count := func(filter plan.Expr) plan.Expr { return callMaker{o, n, filter}.add(plan.Count, types.Int8) }
+		return operator("+", count(or.Args[0]), operator("-", count(or.Args[1]), count(plan.Conjoin(or.Args...))))
+	}
 	if len(c.Args) == 1 && c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && isPlain(c.Args[0]) && isPlain(c.Filter) {
 		maker := callMaker{o, n, c.Filter}
 		if result := maker.fromExtreme(c); result != nil {
@@ -76,6 +80,11 @@ func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 			return result
 		}
 		switch arg := c.Args[0].(type) {
+		case plan.Const:
+			if c.Func == plan.Sum && c.Result.Type == types.Int8 && isNumber(arg, 1) {
+				rows := maker.add(plan.Count, types.Int8)
+				return onlyIfGreater(rows, bigint(0), rows)
+			}
 		case *plan.Coalesce:
 			if isNeverNull(arg.Args[0], n.Input) {
 				c.Args = arg.Args[:1]
@@ -295,12 +304,28 @@ func simplifyCall(c plan.AggregateCall) plan.AggregateCall {
 	if choice, ok := c.Args[0].(*plan.Case); ok && len(choice.Whens) == 1 {
 		if otherwise, ok := choice.Else.(plan.Const); ok && otherwise.Value.IsNull() {
 			c.Args, c.Filter = []plan.Expr{choice.Whens[0].Result}, plan.Conjoin(c.Filter, choice.Whens[0].Condition)
+		} else if kept := keptByNullIf(choice); kept != nil {
+			c.Args, c.Filter = []plan.Expr{choice.Else}, plan.Conjoin(c.Filter, kept)
 		}
 	}
 	if constant, ok := c.Args[0].(plan.Const); ok && c.Func == plan.Count && !c.Distinct && !constant.Value.IsNull() {
 		c.Args = nil
 	}
 	return c
+}
+
+// keptByNullIf returns x <> k if a CASE is nullif(x, k) for a column and a constant, and otherwise nil.
+func keptByNullIf(choice *plan.Case) plan.Expr {
+	test, ok := choice.Whens[0].Condition.(*plan.Compare)
+	result, isConstant := choice.Whens[0].Result.(plan.Const)
+	x, isColumn := choice.Else.(plan.Column)
+	if !ok || !isConstant || !isColumn || !result.Value.IsNull() || test.Left != plan.Expr(x) {
+		return nil
+	}
+	if k, _ := test.Right.(plan.Const); k.Value.IsNull() {
+		return nil
+	}
+	return negate(test)
 }
 
 func ignoresDuplicates(f plan.AggregateFunc) bool {

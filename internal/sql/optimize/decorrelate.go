@@ -142,15 +142,21 @@ func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 		return false
 	}
 	bounds := func(c plan.Column, accept func(plan.CompareOp) bool) bool {
-		return slices.ContainsFunc(conditions, func(e plan.Expr) bool {
+		isBound := func(e plan.Expr) bool {
 			compare := comparisonOn(e, c, scan.Columns)
 			return compare != nil && accept(compare.Op) && uses(compare.Right, other.Output()...)
+		}
+		return slices.ContainsFunc(conditions, func(e plan.Expr) bool {
+			either, ok := e.(*plan.Or)
+			return isBound(e) || ok && c == scan.Columns[catalog.ValueColumn] && all(either.Args, isBound)
 		})
 	}
 	device, fewRows := scan.Columns[catalog.DeviceColumn], !returnsReadings(other)
 	tied := bounds(device, func(op plan.CompareOp) bool { return op == plan.Equal })
 	// Readings are matched with other readings at equal times faster by hashing.
 	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal || fewRows }) {
+		// A small table of limits may have a row for each sensor's name.
+		tied = tied || !contains(other, readsDevices) && bounds(scan.Columns[catalog.SensorColumn], func(op plan.CompareOp) bool { return op == plan.Equal })
 		return tied && bounds(scan.Columns[catalog.ValueColumn], func(plan.CompareOp) bool { return fewRows })
 	}
 	return tied || isOneRow(other) || readsOnly(other, pins(plan.Conjoin(facts(series)...), device, scan.Columns))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
 )
 
 // joinAggregates computes a correlated aggregate for all outer rows at once, by grouping on
@@ -21,6 +22,9 @@ func (o *optimizer) joinAggregates(n plan.Node) plan.Node {
 				return r.InExpr(e)
 			}
 			item, _ := subquery.Input.(*plan.Project)
+			if _, isEnd := item.Input.(*plan.Limit); isEnd && !isStrict(item.Columns[0].Expr, item.Input.Output()) {
+				return e
+			}
 			join, counts := o.groupJoin(input, item.Input, withInputs(n, input))
 			if join == nil {
 				return e
@@ -44,6 +48,9 @@ func (o *optimizer) joinLateralAggregate(n *plan.Join) plan.Node {
 	if join == nil {
 		return n
 	}
+	if _, isEnd := n.Right.(*plan.Limit); isEnd {
+		join.(*plan.Join).Kind = n.Kind
+	}
 	return filtered(redefined(join, n.Output(), counts), plan.Conjuncts(n.On))
 }
 
@@ -56,9 +63,12 @@ func redefined(n plan.Node, columns []plan.Column, computed []plan.Projection) p
 }
 
 // groupJoin returns outer with the columns of a subquery, except for its counts, which have
-// yet to be computed. It returns nil unless the subquery is an aggregate with no groups that
-// depends on outer only through equalities. user is outer, or the node above it.
+// yet to be computed. It returns nil unless the subquery is an aggregate with no groups, or a device's newest
+// or oldest reading, and depends on outer only through equalities. user is outer, or the node above it.
 func (o *optimizer) groupJoin(outer, subquery, user plan.Node) (join plan.Node, counts []plan.Projection) {
+	if limit, ok := subquery.(*plan.Limit); ok && isWide(outer) && !contains(outer, readsSeries) {
+		return joinEnds(outer, limit), nil
+	}
 	aggregate, ok := subquery.(*plan.Aggregate)
 	if !ok || len(aggregate.Groups) > 0 || !isWide(outer) {
 		return nil, nil
@@ -87,6 +97,30 @@ func (o *optimizer) groupJoin(outer, subquery, user plan.Node) (join plan.Node, 
 		}
 	}
 	return &plan.Join{Kind: plan.LeftJoin, Left: outer, Right: grouped, On: plan.Conjoin(conditions...)}, counts
+}
+
+// joinEnds returns outer with the newest or oldest reading of each row's device, or nil if a limit asks for something else.
+func joinEnds(outer plan.Node, limit *plan.Limit) plan.Node {
+	sort, ok := limit.Input.(*plan.Sort)
+	if !ok || limit.Offset != nil || !isNumber(limit.Count, 1) || len(sort.Keys) > 1 {
+		return nil
+	}
+	input, conditions := pullConditions(sort.Input, outer.Output())
+	scan := seriesBelow(input)
+	if traits := plan.NodeTraits(input); scan == nil || len(traits.Free) > 0 || traits.Volatile || failsOnSomeRows(input) ||
+		!isColumn(sort.Keys[0].Expr, scan.Columns[catalog.TimeColumn]) || len(conditions) != plan.KeyParts {
+		return nil
+	}
+	key := plan.Map(scan.Columns[:plan.KeyParts], func(c plan.Column) plan.Expr { return c })
+	if !contains(outer, func(n plan.Node) bool {
+		rows, _ := n.(*plan.Scan)
+		return readsDevices(n) && all([]int{plan.PlantPart, plan.LinePart, plan.DevicePart}, func(part int) bool {
+			return indexOf(pins(plan.Conjoin(conditions...), scan.Columns[part], scan.Columns), plan.Expr(rows.Columns[rows.Table.PrimaryKey[part]])) >= 0
+		})
+	}) {
+		return nil
+	}
+	return &plan.Join{Kind: plan.LeftJoin, Left: outer, Right: &plan.DistinctOn{Input: input, Keys: key, Order: sort.Keys}, On: plan.Conjoin(conditions...)}
 }
 
 // isWide reports whether n has rows for all the devices that it reads, in no order. For a
@@ -129,46 +163,4 @@ func failsOnSomeRows(n plan.Node) (fails bool) {
 		}
 	}}.WalkNode(n)
 	return fails
-}
-
-// findUnmatched turns a left join of which only the unmatched rows are kept into an anti join.
-func findUnmatched(n plan.Node) plan.Node {
-	filter, ok := n.(*plan.Filter)
-	if !ok {
-		return n
-	}
-	join, ok := filter.Input.(*plan.Join)
-	if !ok || join.Kind != plan.LeftJoin || join.Lateral {
-		return n
-	}
-	tests, rest := partition(plan.Conjuncts(filter.Where), func(e plan.Expr) bool {
-		test, ok := e.(*plan.IsNull)
-		return ok && isNeverNull(test.Arg, join.Right)
-	})
-	if len(tests) == 0 {
-		return n
-	}
-	nulls := plan.Map(join.Right.Output(), func(c plan.Column) plan.Projection {
-		return plan.Projection{ID: c.ID, Expr: plan.Const{Type: c.Type}}
-	})
-	anti := &plan.Join{Kind: plan.AntiJoin, Left: join.Left, Right: join.Right, On: join.On}
-	return filtered(redefined(anti, n.Output(), nulls), rest)
-}
-
-// isNeverNull reports whether e is a column of n that is known to have no NULLs.
-func isNeverNull(e plan.Expr, n plan.Node) bool {
-	c, ok := e.(plan.Column)
-	if !ok || !plan.Has(n.Output(), c.ID) {
-		return false
-	}
-	switch n := n.(type) {
-	case *plan.Scan:
-		return readsSeries(n) || slices.ContainsFunc(n.Table.PrimaryKey, func(i int) bool { return n.Columns[i].ID == c.ID })
-	case *plan.Join:
-		return n.Kind != plan.FullJoin && isNeverNull(c, n.Left) || n.Kind == plan.InnerJoin && isNeverNull(c, n.Right)
-	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort, *plan.Limit:
-		return !plan.Has(plan.Defined(n), c.ID) && isNeverNull(c, plan.Inputs(n)[0])
-	default:
-		return false
-	}
 }

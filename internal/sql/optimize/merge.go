@@ -163,13 +163,13 @@ func merging(n plan.Node) (plan.Node, perDevice) {
 }
 
 func mergingScan(n *plan.SummaryScan) (plan.Node, perDevice) {
-	if n.AnyDevice || n.Values != nil || n.Devices.Only != nil || plan.NodeTraits(n).HasSubquery {
+	if n.AnyDevice || n.Devices.Only != nil || plan.NodeTraits(n).HasSubquery {
 		return nil, nil
 	}
 	own := perDevice{n.Devices.Key[plan.DevicePart].ID: deviceName, n.Devices.Number.ID: deviceName}
 	for _, stat := range n.Stats {
 		// Each device has codes of its own for its texts.
-		if stat.Filter.Times != nil || stat.Filter.Values != nil || stat.Column.Type.Kind() == types.KindText {
+		if stat.Column.Type.Kind() == types.KindText {
 			return nil, nil
 		}
 		own[stat.Column.ID] = stat.Kind

@@ -61,7 +61,7 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 func (o *optimizer) plan(root plan.Node) plan.Node {
 	root = o.everywhere(root, o.simplifyNode)
 	root = flatten(o.everywhere(root, o.ignorePadding))
-	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropSorts(n))) })
+	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropNullTests(dropSorts(n)))) })
 	root = o.everywhere(root, o.simplifyAggregate)
 	root = o.everywhere(flatten(root), decorrelate)
 	root = o.everywhere(prune(o.push(root, nil)), o.narrowWith)

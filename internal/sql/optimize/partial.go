@@ -92,7 +92,11 @@ func (o *optimizer) groupDistinct(n *plan.Aggregate) (lower, upper *plan.Aggrega
 	lower, upper = o.splitAggregate(&plan.Aggregate{Input: n.Input, Groups: n.Groups, Calls: others})
 	arg := o.group(lower, distinct[0].Args[0])
 	for _, c := range distinct {
-		upper.Calls = append(upper.Calls, plan.AggregateCall{Result: c.Result, Func: c.Func, Args: []plan.Expr{arg}})
+		call := plan.AggregateCall{Result: c.Result, Func: c.Func, Args: []plan.Expr{arg}}
+		if c.Func == plan.Count && isNeverNull(arg, n.Input) {
+			call.Args = nil
+		}
+		upper.Calls = append(upper.Calls, call)
 	}
 	return lower, upper
 }

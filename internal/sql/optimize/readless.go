@@ -104,6 +104,8 @@ type path struct {
 	scan *plan.ReadingScan
 	// used holds the columns that the filters and joins use.
 	used []plan.Column
+	// timed holds their conditions that use the scan's times, if such are allowed.
+	timed []plan.Expr
 	// nullable says that an outer join can put NULLs in place of the scan's columns.
 	nullable bool
 	// rebuild returns the top node, with another in place of the scan.
@@ -116,14 +118,23 @@ func (p *path) varies(exprs ...plan.Expr) bool {
 	return traits.Volatile || traits.Uses(p.scan.Time, p.scan.Value)
 }
 
-func pathsFrom(n plan.Node) (paths []path) {
-	extend := func(input plan.Node, tests plan.Traits, nullable bool, rebuild func(plan.Node) plan.Node) {
-		for _, p := range pathsFrom(input) {
-			if !tests.Volatile && !tests.Uses(p.scan.Time, p.scan.Value) {
-				paths = append(paths, path{p.scan, slices.Concat(p.used, tests.Free), p.nullable || nullable, func(scan plan.Node) plan.Node {
-					return rebuild(p.rebuild(scan))
-				}})
+func pathsFrom(n plan.Node) []path {
+	return slices.DeleteFunc(timedPathsFrom(n), func(p path) bool { return len(p.timed) > 0 })
+}
+
+// timedPathsFrom is pathsFrom, with the paths whose conditions use times too.
+func timedPathsFrom(n plan.Node) (paths []path) {
+	// beside is a relation that may use the input's columns.
+	extend := func(input plan.Node, condition plan.Expr, beside plan.Traits, nullable bool, rebuild func(plan.Node) plan.Node) {
+		tests := plan.ExprTraits(condition)
+		for _, p := range timedPathsFrom(input) {
+			if tests.Volatile || tests.Uses(p.scan.Value) || beside.Volatile || beside.Uses(p.scan.Time, p.scan.Value) {
+				continue
 			}
+			timed, _ := partition(plan.Conjuncts(condition), func(e plan.Expr) bool { return uses(e, p.scan.Time) })
+			paths = append(paths, path{p.scan, slices.Concat(p.used, tests.Free, beside.Free), slices.Concat(p.timed, timed), p.nullable || nullable, func(scan plan.Node) plan.Node {
+				return rebuild(p.rebuild(scan))
+			}})
 		}
 	}
 	switch n := n.(type) {
@@ -132,7 +143,7 @@ func pathsFrom(n plan.Node) (paths []path) {
 			return []path{{scan: n, rebuild: func(scan plan.Node) plan.Node { return scan }}}
 		}
 	case *plan.Filter:
-		extend(n.Input, plan.ExprTraits(n.Where), false, func(input plan.Node) plan.Node { return &plan.Filter{Input: input, Where: n.Where} })
+		extend(n.Input, n.Where, plan.Traits{}, false, func(input plan.Node) plan.Node { return &plan.Filter{Input: input, Where: n.Where} })
 	case *plan.Join:
 		if n.Kind == plan.FullJoin {
 			return nil
@@ -140,9 +151,9 @@ func pathsFrom(n plan.Node) (paths []path) {
 		join := func(left, right plan.Node) plan.Node {
 			return &plan.Join{Kind: n.Kind, Left: left, Right: right, On: n.On, Lateral: n.Lateral}
 		}
-		extend(n.Left, plan.NodeTraits(join(&plan.Values{}, n.Right)), false, func(left plan.Node) plan.Node { return join(left, n.Right) })
+		extend(n.Left, n.On, plan.NodeTraits(n.Right), false, func(left plan.Node) plan.Node { return join(left, n.Right) })
 		if n.Kind == plan.InnerJoin || n.Kind == plan.LeftJoin {
-			extend(n.Right, plan.ExprTraits(n.On), n.Kind == plan.LeftJoin, func(right plan.Node) plan.Node { return join(n.Left, right) })
+			extend(n.Right, n.On, plan.Traits{}, n.Kind == plan.LeftJoin, func(right plan.Node) plan.Node { return join(n.Left, right) })
 		}
 	}
 	return paths

@@ -84,10 +84,8 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 	names, others := partition(n.Groups, func(p plan.Projection) bool { return r.partOf(p.Expr) >= 0 })
 	grouped := r.with(&plan.Aggregate{Input: r.node, Groups: append([]plan.Projection{passThrough(r.device)}, others...), Calls: n.Calls})
 	columns := plan.Map(grouped.node.Output()[1:], passThrough)
-	if isOneRowEach(r.node, projected(others)) && all(n.Calls, returnsItsOnlyRow) {
-		scan := *r.node.(*plan.SummaryScan)
-		scan.Final = true
-		grouped, columns = r.with(&scan), slices.Clone(others)
+	if final := withFinalSums(r.node); final != nil && isOneRowEach(r.node, projected(others)) && all(n.Calls, returnsItsOnlyRow) {
+		grouped, columns = r.with(final), slices.Clone(others)
 		for _, call := range n.Calls {
 			columns = append(columns, plan.Projection{ID: call.Result.ID, Expr: call.Args[0]})
 		}
@@ -104,11 +102,23 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 
 // isOneRowEach reports whether n has at most one row for a device and values of the keys.
 func isOneRowEach(n plan.Node, keys []plan.Expr) bool {
-	scan, ok := n.(*plan.SummaryScan)
-	if !ok || scan.Rounding != nil {
-		return false
+	_, ok := plan.OneRowEach(n, keys)
+	return ok
+}
+
+// withFinalSums returns n with a scan that fails on an overflow, or nil unless n has all the rows that this scan returns.
+func withFinalSums(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.SummaryScan:
+		scan := *n
+		scan.Final = true
+		return &scan
+	case *plan.Join:
+		if left := withFinalSums(n.Left); left != nil && n.Devices != nil && !n.Devices.LeftFirst && n.On == nil && n.Kind != plan.AntiJoin && cost(n.Right) == 0 {
+			return withInputs(n, left, n.Right)
+		}
 	}
-	return len(pins(scan.Sensors, scan.Sensor, scan.Output())) > 0 || indexOf(keys, plan.Expr(scan.Sensor)) >= 0
+	return nil
 }
 
 // returnsItsOnlyRow reports whether a call on one row of a summary is its first argument.

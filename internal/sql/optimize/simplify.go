@@ -45,6 +45,9 @@ func (o *optimizer) simplify(e plan.Expr) plan.Expr {
 	o.effort.Step(1)
 	switch e := (plan.Rewriter{Expr: o.simplify}).InExpr(e).(type) {
 	case *plan.Call:
+		if bin := asDateBin(e); bin != plan.Expr(e) {
+			return bin
+		}
 		return o.fold(e)
 	case *plan.Compare:
 		e.Left, e.Right = unlabelled(e.Left), unlabelled(e.Right)

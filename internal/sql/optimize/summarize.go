@@ -17,7 +17,7 @@ func (o *optimizer) reduceAggregate(n *plan.Aggregate) plan.Node {
 	if lower, upper := o.groupEpochBuckets(n); lower != nil {
 		return withInputs(upper, o.reduceAggregate(lower))
 	}
-	for _, p := range pathsFrom(n.Input) {
+	for _, p := range timedPathsFrom(n.Input) {
 		if reduced := o.aggregateEarly(n, p); reduced != nil {
 			return reduced
 		}
@@ -38,14 +38,18 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 		upper.Calls = append(upper.Calls, merge)
 	}
 	varying, _ := partition(projected(n.Groups), func(e plan.Expr) bool { return p.varies(e) })
-	if summary := summarize(p.scan, varying, early.calls); summary != nil {
+	if summary := summarize(p.scan, slices.Concat(varying, p.timed), early.calls); summary != nil {
+		if used := slices.Concat(p.used, plan.ExprTraits(plan.Exprs(upper)...).Free); p.nullable && !plan.Has(used, p.scan.Devices.Key[plan.DevicePart].ID) {
+			upper.Input = p.rebuild(o.mergeSummaries(summary, p.scan.Where, early.calls, used))
+			return upper
+		}
 		// With no Stats, no call counts rows.
 		summary.AnyDevice = len(summary.Stats) == 0 && summary.Rounding == nil && n.Input == plan.Node(p.scan) &&
 			!plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Devices.Key[plan.DevicePart])
 		upper.Input = p.rebuild(filtered(summary, plan.Conjuncts(p.scan.Where)))
 		return o.labelBucketsLast(upper, summary)
 	}
-	if n.Input == plan.Node(p.scan) || !all(early.calls, p.isHarmless) || !all(varying, p.ignoresContent) {
+	if n.Input == plan.Node(p.scan) || len(p.timed) > 0 || !all(early.calls, p.isHarmless) || !all(varying, p.ignoresContent) {
 		return nil
 	}
 	lower := &plan.Aggregate{Input: p.scan, Groups: plan.Map(p.scan.Devices.Key[:], passThrough), Calls: early.calls}
@@ -62,6 +66,24 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 	}
 	upper.Input = p.rebuild(lower)
 	return upper
+}
+
+// mergeSummaries returns the columns of a scan of summaries, with one row for all devices that agree in the used ones.
+// An outer join that has them on its right runs at the receiving node, which would otherwise get a row for each device.
+func (o *optimizer) mergeSummaries(summary *plan.SummaryScan, where plan.Expr, calls []plan.AggregateCall, used []plan.Column) plan.Node {
+	scan := &plan.ReadingScan{Series: summary.Series}
+	parts := &partials{o: o, notNull: scan.Output()}
+	merged := &plan.Aggregate{Calls: plan.Map(calls, parts.split)}
+	lower := summarize(scan, nil, parts.calls)
+	lower.Rounding = summary.Rounding
+	merged.Input = filtered(lower, plan.Conjuncts(where))
+	for _, c := range scan.Output() {
+		// With no group at all, there would be a row for no readings.
+		if plan.Has(used, c.ID) || c == scan.Devices.Key[plan.PlantPart] {
+			merged.Groups = append(merged.Groups, passThrough(c))
+		}
+	}
+	return merged
 }
 
 // labelBucketsLast handles groups that are computed from the times of many devices' buckets,

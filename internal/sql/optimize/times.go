@@ -94,10 +94,10 @@ func switchedBound(bound *plan.Compare, switches []plan.Expr) plan.Expr {
 // rounder finds one rounding of a scan's times within whose buckets some expressions are constant.
 type rounder struct {
 	scan *plan.ReadingScan
-	// call is the rounding, once there is one. If unit is not 0, it is to that unit on the wall
+	// call is the rounding, once there is one. If unit is not 0, it is to so many microseconds, or to a day or more, on the wall
 	// clock of zone, which is nil for the session's.
 	call plan.Expr
-	unit types.Unit
+	unit int64
 	zone plan.Expr
 }
 
@@ -110,7 +110,7 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 		return true
 	case unit != 0 && (r.call == nil || r.unit != 0 && same(zone, r.zone)):
 		// Weeks and months do not nest, so nothing longer than a day serves two expressions.
-		unit = min(unit, types.Days)
+		unit = gcd(min(unit, types.Day), min(r.unit, types.Day))
 		if r.call == nil || unit < r.unit && !same(r.call, e) {
 			r.call, r.unit, r.zone = truncation(unit, zone, r.scan.Time), unit, zone
 		}
@@ -127,13 +127,53 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 	return ok
 }
 
-// clockUnit returns the finest unit of the wall clock that e reads from the scan's times, or 0.
-func (r *rounder) clockUnit(e plan.Expr) (unit types.Unit, zone plan.Expr) {
-	call, ok := e.(*plan.Call)
-	if !ok || len(call.Args) == 0 {
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// lengthOf returns a unit's microseconds. For one that is longer than a day, that is just some larger number.
+func lengthOf(unit types.Unit) int64 {
+	if unit >= types.Days {
+		return types.Day + int64(unit-types.Days)
+	}
+	return unit.Length().Micros
+}
+
+// fieldSteps returns x and n if e is floor(x / n) or the like, for a field of the clock that has a whole number of such steps.
+func fieldSteps(e plan.Expr) (field *plan.Call, n int64) {
+	quotient := slices.Concat(callArgs(e, "floor"), callArgs(e, "trunc"))
+	if e.ResultType().Kind() == types.KindInt {
+		quotient = []plan.Expr{e}
+	}
+	if len(quotient) != 1 || len(callArgs(quotient[0], "/")) != 2 {
+		return nil, 0
+	}
+	operands := callArgs(quotient[0], "/")
+	inner := slices.Concat(callArgs(operands[0], builtin.CastName), operands)[0]
+	field, ok := inner.(*plan.Call)
+	if !ok || fieldUnit(field) < types.Seconds || fieldUnit(field) > types.Hours || fieldUnit(field) == types.Seconds && inner != operands[0] {
+		return nil, 0
+	}
+	divisor, count := microseconds(operands[1]), lengthOf(fieldUnit(field)+1)/lengthOf(fieldUnit(field))
+	if divisor <= 0 || divisor%types.Second != 0 {
+		return nil, 0
+	}
+	return field, gcd(divisor/types.Second, count)
+}
+
+// clockUnit returns the length of the finest unit of the wall clock that e reads from the scan's times, or 0.
+func (r *rounder) clockUnit(e plan.Expr) (length int64, zone plan.Expr) {
+	call, steps := fieldSteps(e)
+	if call == nil {
+		call, _ = e.(*plan.Call)
+	}
+	if call == nil || len(call.Args) == 0 {
 		return 0, nil
 	}
-	time := call.Args[len(call.Args)-1]
+	time, unit := call.Args[len(call.Args)-1], fieldUnit(call)
 	switch name := call.Func.Name; {
 	case call.Type == types.Date && name == builtin.CastName:
 		unit = types.Days
@@ -141,18 +181,19 @@ func (r *rounder) clockUnit(e plan.Expr) (unit types.Unit, zone plan.Expr) {
 		time, unit = call.Args[0], templateUnit(textOf(call.Args[1]))
 	case name == "date_trunc":
 		unit = types.UnitNamed(textOf(call.Args[0]))
-	default:
-		unit = fieldUnit(call)
+	case unit == types.Seconds && steps == 0:
+		// The field has a fraction.
+		return 0, nil
 	}
 	if args := callArgs(time, "timezone"); args != nil && args[0].ResultType() == types.Text && plan.ExprTraits(args[0]).Constant() {
 		zone, time = args[0], args[1]
 	} else if args := callArgs(time, builtin.CastName); args != nil && time.ResultType() == types.Timestamp {
 		time = args[0]
 	}
-	if unit < types.Minutes || !isColumn(time, r.scan.Time) {
+	if unit < types.Seconds || !isColumn(time, r.scan.Time) {
 		return 0, nil
 	}
-	return unit, zone
+	return lengthOf(unit) * max(steps, 1), zone
 }
 
 // fieldUnit returns the unit of the field that a call extracts, or 0.
@@ -167,13 +208,15 @@ func fieldUnit(call *plan.Call) types.Unit {
 	return types.UnitNamed(field)
 }
 
-var plainTemplate = regexp.MustCompile(`^(YYYY|Month|Mon|MM|DD|Day|Dy|HH24|MI|"T"|[^A-Za-z"\\])+$`)
+var plainTemplate = regexp.MustCompile(`^(YYYY|Month|Mon|MM|DD|Day|Dy|HH24|MI|SS|"T"|[^A-Za-z"\\])+$`)
 
 // templateUnit returns the finest unit that a template of to_char shows, or 0.
 func templateUnit(template string) types.Unit {
 	switch {
 	case !plainTemplate.MatchString(template):
 		return 0
+	case strings.Contains(template, "SS"):
+		return types.Seconds
 	case strings.Contains(template, "MI"):
 		return types.Minutes
 	case strings.Contains(template, "HH"):
@@ -182,12 +225,14 @@ func templateUnit(template string) types.Unit {
 	return types.Days
 }
 
-func truncation(unit types.Unit, zone, time plan.Expr) plan.Expr {
+func truncation(unit int64, zone, time plan.Expr) plan.Expr {
 	if zone != nil {
-		return call("time_bucket", plan.Const{Value: types.NewInterval(unit.Length()), Type: types.Interval}, time, zone)
+		return call("time_bucket", intervalOf(unit), time, zone)
 	}
-	name := map[types.Unit]string{types.Minutes: "minute", types.Hours: "hour", types.Days: "day"}[unit]
-	return call("date_trunc", plan.Const{Value: types.NewText(name), Type: types.Text}, time)
+	if name, ok := map[int64]string{types.Minute: "minute", types.Hour: "hour", types.Day: "day"}[unit]; ok {
+		return call("date_trunc", plan.Const{Value: types.NewText(name), Type: types.Text}, time)
+	}
+	return call(builtin.ClockBinName, intervalOf(unit), time)
 }
 
 // isRounding reports whether e rounds a scan's times down, by arguments that are known

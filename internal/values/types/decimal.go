@@ -62,6 +62,14 @@ func (d Decimal) Scale() int { return int(d.scale) }
 // Small returns d's coefficient, if d is finite and that fits an int64.
 func (d Decimal) Small() (coefficient int64, ok bool) { return d.small, d.form == formSmall }
 
+// Shortest returns a small d with no zeros at the end of its decimals, and any other as it is.
+func (d Decimal) Shortest() Decimal {
+	for d.form == formSmall && d.scale > 0 && d.small%10 == 0 {
+		d.small, d.scale = d.small/10, d.scale-1
+	}
+	return d
+}
+
 // IsNaN reports whether d is NaN.
 func (d Decimal) IsNaN() bool { return d.form == formNaN }
 

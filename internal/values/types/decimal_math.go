@@ -212,6 +212,15 @@ func (d Decimal) Modulo(divisor Decimal) (Decimal, error) {
 // Round returns d with the given number of decimals. A negative number rounds to
 // tens, hundreds and so on.
 func (d Decimal) Round(decimals int, rounding Rounding) (Decimal, error) {
+	if dropped := d.Scale() - decimals; decimals >= 0 && dropped > 0 && dropped < len(powersOfTen) && d.form == formSmall {
+		if quotient, ok := divideSmall(d.small, 1, powersOfTen[dropped], rounding); ok {
+			return NewDecimal(quotient, decimals), nil
+		}
+	} else if dropped <= 0 && decimals <= maxDecimalScale {
+		if coefficient, ok := d.smallAt(decimals); ok {
+			return NewDecimal(coefficient, decimals), nil
+		}
+	}
 	if decimals >= 0 {
 		return d.DivideAt(NewDecimal(1, 0), min(decimals, maxDecimalScale), rounding)
 	}

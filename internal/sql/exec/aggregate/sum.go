@@ -120,18 +120,27 @@ type exactTotal struct {
 
 func (t *exactTotal) value() (types.Decimal, error) { return t.rest.Add(types.NewDecimal(t.whole, 0)) }
 
-// addSmall adds numerics if they have one scale, and all sums have few digits.
+// addSmall adds numerics if they and all sums have few digits.
 func (t *exactTotal) addSmall(values []types.Value) (done bool) {
-	sum, scale := int64(0), values[0].Numeric().Scale()
+	var byScale [20]int64
+	most := 0
 	for i := range values {
 		d := values[i].Numeric()
 		coefficient, small := d.Small()
-		next, ok := types.AddInts(sum, coefficient)
-		if sum = next; !small || !ok || d.Scale() != scale {
+		if !small || d.Scale() >= len(byScale) {
 			return false
 		}
+		if byScale[d.Scale()], small = types.AddInts(byScale[d.Scale()], coefficient); !small {
+			return false
+		}
+		most = max(most, d.Scale())
 	}
-	rest, err := t.rest.Add(types.NewDecimal(sum, scale))
+	rest, err := t.rest, error(nil)
+	for scale := most; scale >= 0 && err == nil; scale-- {
+		if scale == most || byScale[scale] != 0 {
+			rest, err = rest.Add(types.NewDecimal(byScale[scale], scale))
+		}
+	}
 	if err != nil || types.NewNumeric(rest).Expansion()+types.NewNumeric(t.rest).Expansion() > 0 {
 		return false
 	}

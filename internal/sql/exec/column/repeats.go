@@ -1,6 +1,8 @@
 package column
 
 import (
+	"unsafe"
+
 	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 )
@@ -19,6 +21,7 @@ type Repeats struct {
 	// recent holds, by the hash of a number, the head that last had it. Those count on from call to call, and seen is the last.
 	recent *[1 << recentBits]recentHead
 	seen   uint64
+	words  []int64
 	// rest counts the calls that will not look for scattered repeats, since there were few.
 	rest int
 }
@@ -46,10 +49,11 @@ func (r *Repeats) Find(keys []*types.Vector, n int) bool {
 		r.rest--
 		return false
 	}
-	if key := keys[busiest]; len(key.Nulls) > 0 || len(key.Ints)+len(key.Floats) == 0 || r.findRuns(keys, busiest, n) >= 0 {
+	words := r.wordsOf(keys[busiest])
+	if len(words) == 0 || r.findRuns(keys, busiest, n) >= 0 {
 		return false
 	}
-	r.findScattered(keys[busiest], n)
+	r.findScattered(words, n)
 	if 2*len(r.Heads) > n {
 		r.rest = 16
 	}
@@ -84,15 +88,44 @@ func (r *Repeats) findRuns(keys []*types.Vector, except, n int) (busiest int) {
 	return -1
 }
 
-// findScattered finds the repeats of one column of numbers, within each run of the others.
-func (r *Repeats) findScattered(key *types.Vector, n int) {
+// wordsOf returns a number for each row, which is the same only for equal rows. It may return none.
+func (r *Repeats) wordsOf(key *types.Vector) []int64 {
+	// Neither a short coefficient nor an address uses the bits from topBits on.
+	const topBits = 48
+	switch {
+	case len(key.Nulls) > 0:
+		return nil
+	case key.Kind == types.KindFloat:
+		return simd.Words(key.Floats)
+	case key.Kind != types.KindNumeric && key.Kind != types.KindText:
+		return key.Ints
+	}
+	var low, high uint64
+	r.words = Resized(r.words, key.Len())
+	for i := range key.Values {
+		d := key.Values[i].Numeric()
+		coefficient, small := d.Small()
+		if !small {
+			return nil
+		}
+		biased := uint64(coefficient + 1<<(topBits-1))
+		r.words[i], low = int64(biased|uint64(d.Scale())<<topBits), low|biased
+	}
+	for i, text := range key.Strings {
+		address := uint64(uintptr(unsafe.Pointer(unsafe.StringData(text))))
+		r.words[i], low, high = int64(address|uint64(len(text))<<topBits), low|address, high|uint64(len(text))
+	}
+	if low>>topBits != 0 || high>>(64-topBits) != 0 {
+		return nil
+	}
+	return r.words
+}
+
+// findScattered finds the repeats of one column, within each run of the others.
+func (r *Repeats) findScattered(words []int64, n int) {
 	const golden = 0x9e3779b97f4a7c15
 	if r.recent == nil {
 		r.recent = new([1 << recentBits]recentHead)
-	}
-	words := key.Ints
-	if len(words) == 0 {
-		words = simd.Words(key.Floats)
 	}
 	r.Of, r.Heads = Resized(r.Of, n), r.Heads[:0]
 	recent, origin, row := r.recent, r.seen+1, 0

@@ -221,3 +221,28 @@ SELECT device, min(timestamptz '2025-01-01' - ts), max(timestamptz '2024-03-31' 
 SELECT e.device, (SELECT bool_or(value > length(e.device)) FROM readings r WHERE r.device = e.device), (SELECT max(e.installed_at - ts) FROM readings r WHERE r.device = e.device) FROM equipment e
 SELECT to_char(ts, 'YYYY-MM-DD HH24'), sensor, extract(dow FROM ts), count(*), min(value), max(ts) FROM readings WHERE plant = 'p01' GROUP BY 1, 2, 3
 SELECT date_trunc('day', ts) + floor(extract(hour FROM ts) / 6) * interval '6 hours', model, count(*), count(ts), max(value), min(ts) FROM equipment LEFT JOIN readings USING (plant, line, device) GROUP BY 1, 2
+
+-- Buckets as BI tools spell them.
+SELECT date_trunc('minute', ts) + interval '30 seconds' * floor(extract(second FROM ts) / 30), count(*), max(value) FROM readings WHERE plant = 'p01' GROUP BY 1
+SELECT floor(date_part('second', ts) / 7), extract(minute FROM ts)::int / 25, trunc(extract(hour FROM ts) / 5), count(*) FROM readings GROUP BY 1, 2, 3
+SELECT ts::date, floor(extract(hour FROM ts AT TIME ZONE 'Europe/Berlin') / 6), count(*) FROM meters GROUP BY 1, 2
+SELECT (ts AT TIME ZONE 'Europe/Berlin')::date, extract(hour FROM ts AT TIME ZONE 'Europe/Berlin')::int / 2, count(*) FROM readings GROUP BY 1, 2
+SELECT to_char(ts, 'HH24:MI:SS'), date_trunc('second', ts), count(*) FROM readings WHERE line = 'l1' GROUP BY 1, 2
+SELECT (extract(epoch FROM ts) * 1000)::bigint / 60000 * 60000, count(*) FROM readings GROUP BY 1
+SELECT extract(epoch FROM ts)::int - extract(epoch FROM ts)::int % 900, count(*) FROM readings GROUP BY 1
+SELECT to_timestamp(floor(extract(epoch FROM ts) / 7200) * 7200), floor(extract(epoch FROM ts) / 1800.0) * 1800.0, count(*) FROM readings GROUP BY 1, 2
+SELECT extract(epoch FROM t)::bigint / 2 * 2, count(*), min(t) FROM generate_series(timestamptz '1969-12-31 23:59:53Z', '1970-01-01 00:00:07Z', '250 ms') t GROUP BY 1
+SELECT round(extract(epoch FROM t) / 3), count(*), min(t) FROM generate_series(timestamptz '1969-12-31 23:59:53Z', '1970-01-01 00:00:07Z', '250 ms') t GROUP BY 1
+SELECT floor(trunc(extract(epoch FROM t)) / 3), count(*), min(t) FROM generate_series(timestamptz '1969-12-31 23:59:53Z', '1970-01-01 00:00:07Z', '250 ms') t GROUP BY 1
+SELECT extract(epoch FROM t) - extract(epoch FROM t) % 1.5, count(*) FROM generate_series(timestamptz '1969-12-31 23:59:53Z', '1970-01-01 00:00:07Z', '250 ms') t GROUP BY 1
+SELECT floor(extract(epoch FROM t) / 0.50) * 0.500, count(*) FROM generate_series(timestamptz '1969-12-31 23:59:53Z', '1970-01-01 00:00:07Z', '100 ms') t GROUP BY 1
+SELECT floor(extract(epoch FROM t) / 5) * 5, min(to_timestamp(floor(extract(epoch FROM t) / 5) * 5)) FROM (VALUES (timestamptz 'infinity'), ('-infinity'), (NULL)) v (t) GROUP BY 1
+
+-- Joins on buckets, on names that may be NULL, and to limits.
+SELECT g, count(*), count(value), max(value), round(stddev(value)::numeric, 6) FROM generate_series(timestamptz '2024-03-28Z', '2024-04-02Z', '1 hour') g LEFT JOIN readings r ON date_trunc('hour', ts) = g AND plant = 'p01' AND sensor = 'vibration' GROUP BY 1
+SELECT g, sensor, count(*), min(value) FROM generate_series(timestamptz '2024-03-28Z', '2024-04-02Z', '12 hours') g LEFT JOIN readings r ON ts >= g AND ts < g + interval '12 hours' AND plant = 'p01' GROUP BY 1, 2
+SELECT e.model, count(*) FROM readings r LEFT JOIN equipment e ON (r.plant = e.plant OR r.plant IS NULL AND e.plant IS NULL) AND r.line IS NOT DISTINCT FROM e.line AND (r.device = e.device OR r.device IS NULL AND e.device IS NULL) WHERE r.ts IS NOT NULL GROUP BY 1
+SELECT a.device, b.device FROM equipment a JOIN equipment b ON a.model = b.model OR a.model IS NULL AND b.model IS NULL WHERE a.line = 'l1'
+SELECT device, sensor, count(*) FROM readings JOIN (VALUES ('vibration', 1, 7), ('temperature', NULL, 80)) l (sensor, low, high) USING (sensor) WHERE value < low OR value > high GROUP BY 1, 2
+SELECT device, sensor, count(*) FROM readings WHERE sensor = 'vibration' AND abs(value - 4) > 3 OR value * 1.8 + 32 > 190 OR value * 'Infinity' < 0 GROUP BY 1, 2
+SELECT device, (SELECT value FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND sensor = 'parts' ORDER BY ts DESC LIMIT 1), (SELECT 1 FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND sensor = 'parts' ORDER BY ts LIMIT 1) FROM equipment e
