@@ -67,6 +67,8 @@ type lap struct {
 	bulks []int64
 	// columnsSent belongs to the client that adds columns.
 	columnsSent int
+	// logged belongs to the client that fills the logs.
+	logged map[string]logged
 	// backlogEnd, in Unix microseconds, belongs to the client that sends backlogs.
 	backlogEnd int64
 	// correcting is shared by deletions and backfills. A backup takes it, as they would fail it.
@@ -163,6 +165,7 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofQuality) })
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofOverlap) })
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofRetention, (*story).ofLateCommit) })
+	start(1, time.Second, l.fillLogs)
 	start(2, 200*time.Millisecond, l.writeWanderer)
 	start(1, 100*time.Millisecond, l.readWanderer)
 	start(2, 200*time.Millisecond, l.takeSerial)
@@ -180,7 +183,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	a.past.laps++
 	ending, end := context.WithCancel(ctx)
 	defer end()
-	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
+	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending, logged: map[string]logged{}}
 	if err := errors.Join(l.createOwnTables(ctx), l.insertMarks(ctx), l.insertWanderer(ctx), l.writeExpiring(ctx)); err != nil {
 		return err
 	}

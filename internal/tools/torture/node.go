@@ -30,6 +30,8 @@ type node struct {
 	claim sync.Mutex
 	// stopped says that the process was killed and not yet started again.
 	stopped atomic.Bool
+	// starts counts those after the first.
+	starts atomic.Int64
 	// restored says that the next start is on an old disk.
 	restored atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
@@ -103,6 +105,7 @@ func (n *node) start() {
 	if !n.stopped.Load() {
 		return
 	}
+	n.starts.Add(1)
 	if n.restored.Swap(false) && !n.arena.majorityKept.Load() {
 		n.arena.rolledBack.Store(new(time.Now()))
 	}

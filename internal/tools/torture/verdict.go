@@ -2,6 +2,7 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ func (l *lap) check(ctx context.Context) error {
 	if err := l.auditReplicas(ctx); err != nil {
 		return err
 	}
-	if err := l.audit(ctx); err != nil {
+	if err := errors.Join(l.audit(ctx), l.auditLogs(ctx)); err != nil {
 		return err
 	}
 	for _, operation := range l.record.Operations {
