@@ -13,7 +13,7 @@ A reading is named by its sensor and time, so a message that comes again is harm
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |
-| Which Paho | `paho.mqtt.golang` speaks 3.1.1, `paho.golang` only 5 | 5. Only there can a client widen its window. Mosquitto's default of 20 messages, each waiting for a save of 10 ms or more, would allow 2,000 a second at most (not run). A broker that lacks MQTT 5 needs a bridge |
+| Which Paho | `paho.mqtt.golang` speaks 3.1.1, `paho.golang` only 5 | 5. Only there can a client widen its window. Mosquitto's default of 20 messages, each waiting for a save of 10 ms or more, would allow 2,000 a second at most (not run). A broker that turns MQTT 5 away, or hangs up, is asked again in 3.1.1, through the other library |
 | Acknowledgements | Paho's manual mode | By its source, it searches all messages in flight twice for each one, and writes each acknowledgement by itself. A session whose `Ack` does nothing, and one write for a batch, take 15 lines |
 | Lanes by device | Several posts in flight | Not built: one post carries a million readings a second, and acknowledgements would wait for the slowest lane anyway |
 | No timestamp | Let the cluster stamp it | The subscriber stamps it. A post can then be sent again after a 503, and a burst of one sensor keeps distinct times |
@@ -41,3 +41,14 @@ Mosquitto sends a message once for each filter that it fits. The host subscribed
 
 An independent reading found three more. JSON's `device` and `line` keys overrode the topic, so fifty devices that each said `"device": "ESP32"` became one: the topic now wins.
 A numeric `quality` beside other fields, such as a link's, was taken for a status. And the status that ends `STALE` had the metric's own time, which for an unchanged value is before the death.
+
+## MQTT 3.1.1
+
+Node-RED's own broker, Aedes 1.2, has no MQTT 5. Against it, 6,000 of 6,000 messages were saved once, with the subscriber killed and started again among them.
+The tests put a front before Mosquitto that turns MQTT 5 away, in either of two ways.
+
+JSON with ten readings in a message, on 8 cores: 415,000, 417,000 and 424,000 readings a second with a window of 20,000 messages, and 320,000 with Mosquitto's default of 20 (one run).
+I had expected 20,000 from that default. But the benchmark's disks are memory and nobody reads its ranges, so a save takes under a millisecond. With a lead of 20 ms, the window would be the limit.
+
+`TestMessagesWaitForASubscriberABrokerAndAClusterThatWereAway` once lacked the 18 messages of the post during which its only node crashed. `nodetest.Crash` copies the disk and then stops the node,
+and a lone node needs no peer to acknowledge in between. The test now lets those messages be saved before the crash. The acceptance test kills a node under posts.

@@ -33,7 +33,7 @@ func newMQTTCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "mqtt",
 		Short: "Subscribe to an MQTT broker, and save its messages",
-		Long: `Subscribes to an MQTT 5 broker, and saves its JSON, line protocol or Sparkplug B messages
+		Long: `Subscribes to an MQTT 5 or 3.1.1 broker, and saves its JSON, line protocol or Sparkplug B messages
 until it is stopped. It acknowledges a message only once that is saved. What it cannot
 read is in shoal.refused_lines.`,
 		Example: `  shoal mqtt --cluster ./cluster --broker mqtt://localhost --topic 'plants/{plant}/{line}/{device}' --format json

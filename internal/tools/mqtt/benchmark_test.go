@@ -54,17 +54,24 @@ func encoded(format string, device, nth, readings int, millis int64) (topic, pay
 func BenchmarkSubscriber(b *testing.B) {
 	for _, format := range []string{"json", "line", "sparkplug"} {
 		for _, perMessage := range []int{1, 10, 100} {
-			b.Run(fmt.Sprint(format, "/", perMessage), func(b *testing.B) { benchmarkSubscriber(b, format, perMessage) })
+			b.Run(fmt.Sprint(format, "/", perMessage), func(b *testing.B) { benchmarkSubscriber(b, format, perMessage, 0) })
 		}
+	}
+	for _, window := range []int{20, 20_000} {
+		b.Run(fmt.Sprint("3.1.1/json/10/window=", window), func(b *testing.B) { benchmarkSubscriber(b, "json", 10, window) })
 	}
 }
 
-func benchmarkSubscriber(b *testing.B, format string, perMessage int) {
-	broker, cluster := mqtttest.Start(b, "persistence false"), nodetest.Start(b, 3)
+// oldWindow, unless it is 0, is that of a broker that lacks MQTT 5.
+func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int) {
+	broker, cluster := mqtttest.Start(b, "persistence false", fmt.Sprint("max_inflight_messages ", max(oldWindow, 20))), nodetest.Start(b, 3)
 	subscribed := make(chan struct{})
 	ready := sync.OnceFunc(func() { close(subscribed) })
 	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, Topics: []string{"f/#", "spBv1.0/#"}, Format: format, Table: "readings", Precision: 1, HostID: "h",
 		Cluster: Cluster{URLs: []string{cluster.HTTPURL(0)}, Token: cluster.Keys.Admin.Token}, Log: slog.New(slog.NewTextHandler(writerFunc(func([]byte) { ready() }), nil))}
+	if oldWindow != 0 {
+		config.Broker.Host = broker.Old("")
+	}
 	if format != "sparkplug" {
 		config.Topics = config.Topics[:1]
 	}

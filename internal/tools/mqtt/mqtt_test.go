@@ -42,6 +42,18 @@ func newRig(t *testing.T, format string, topics ...string) *rig {
 	return r
 }
 
+// inEachVersion also runs a test with brokers that lack MQTT 5.
+func inEachVersion(t *testing.T, format, topic string, test func(*testing.T, *rig)) {
+	t.Run("5", func(t *testing.T) { test(t, newRig(t, format, topic)) })
+	for name, answer := range map[string]string{"3.1.1, which it says": "\x20\x02\x00\x01", "3.1.1, and it hangs up": ""} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, format, topic)
+			r.config.Broker.Host = r.broker.Old(answer)
+			test(t, r)
+		})
+	}
+}
+
 type writerFunc func([]byte)
 
 func (w writerFunc) Write(line []byte) (int, error) {
@@ -198,41 +210,45 @@ func TestLineProtocolGetsWhatItLacksFromItsTopic(t *testing.T) {
 }
 
 func TestMessagesWaitForASubscriberABrokerAndAClusterThatWereAway(t *testing.T) {
-	r := newRig(t, "json", "+/+/+")
-	client, sent := r.mustStart(), 0
-	send := func() {
-		for range 300 {
-			sent++
-			client.Send("p/l/d", fmt.Sprintf(`{"ts": %d, "v": %d}`, 1710324000+sent, sent))
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		client, sent := r.mustStart(), 0
+		send := func() {
+			for range 300 {
+				sent++
+				client.Send("p/l/d", fmt.Sprintf(`{"ts": %d, "v": %d}`, 1710324000+sent, sent))
+			}
 		}
-	}
-	send()
-	if _, err := r.stop(); err != nil {
-		t.Fatal(err)
-	}
-	send()
-	r.mustStart()
-	r.cluster.Crash(0)
-	send()
-	r.broker.Stop()
-	r.broker.Restart()
-	client = r.broker.Connect(nil)
-	send()
-	r.cluster.Restart(0)
-	r.await("SELECT count(*) || ' ' || sum(value) || ' ' || (SELECT count(*) FROM rejected_readings) FROM readings", fmt.Sprint(sent, sent*(sent+1)/2, 0))
+		send()
+		if _, err := r.stop(); err != nil {
+			t.Fatal(err)
+		}
+		send()
+		r.mustStart()
+		// A lone node goes on answering for a moment after Crash has copied its disk.
+		r.await("SELECT count(*)::text FROM readings", fmt.Sprint(sent))
+		r.cluster.Crash(0)
+		send()
+		r.broker.Stop()
+		r.broker.Restart()
+		client = r.broker.Connect(nil)
+		send()
+		r.cluster.Restart(0)
+		r.await("SELECT count(*) || ' ' || sum(value) || ' ' || (SELECT count(*) FROM rejected_readings) FROM readings", fmt.Sprint(sent, sent*(sent+1)/2, 0))
+	})
 }
 
 func TestNothingIsAcknowledgedThatNoTableTakes(t *testing.T) {
-	r := newRig(t, "json", "+/+/+")
-	r.config.Table = "power"
-	r.mustStart().Send("p/l/d", `{"ts": 1710324000, "v": 1}`)
-	r.await("SELECT count(*)::text FROM shoal.refused_lines", "1")
-	if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), `no table named "power"`) {
-		t.Fatal(err)
-	}
-	r.rows("CREATE TABLE power (LIKE readings INCLUDING ALL)")
-	r.mustStart()
-	r.await("SELECT value::text FROM power", "1")
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		r.config.Table = "power"
+		r.mustStart().Send("p/l/d", `{"ts": 1710324000, "v": 1}`)
+		r.await("SELECT count(*)::text FROM shoal.refused_lines", "1")
+		if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), `no table named "power"`) {
+			t.Fatal(err)
+		}
+		r.rows("CREATE TABLE power (LIKE readings INCLUDING ALL)")
+		r.mustStart()
+		r.await("SELECT value::text FROM power", "1")
+	})
 }
 
 func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {

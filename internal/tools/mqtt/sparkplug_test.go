@@ -59,41 +59,42 @@ func TestSparkplugsTypesAndQualities(t *testing.T) {
 }
 
 func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
-	r := newRig(t, "sparkplug", "spBv1.0/#")
-	edge := r.broker.Connect(nil, "spBv1.0/STATE/scada", "spBv1.0/g/NCMD/+")
-	expect := func(topic, part string) {
-		t.Helper()
-		if got := <-edge.Received; got.Topic != topic || !strings.Contains(string(got.Payload), part) {
-			t.Fatalf("got %s %q, want %s with %q", got.Topic, got.Payload, topic, part)
+	inEachVersion(t, "sparkplug", "spBv1.0/#", func(t *testing.T, r *rig) {
+		edge := r.broker.Connect(nil, "spBv1.0/STATE/scada", "spBv1.0/g/NCMD/+")
+		expect := func(topic, part string) {
+			t.Helper()
+			if got := <-edge.Received; got.Topic != topic || !strings.Contains(string(got.Payload), part) {
+				t.Fatalf("got %s %q, want %s with %q", got.Topic, got.Payload, topic, part)
+			}
 		}
-	}
-	r.mustStart()
-	expect("spBv1.0/STATE/scada", `"online":true`)
-	edge.Send("spBv1.0/g/DDATA/n/d", payloadOf(0, 17, aliased(1, 5)))
-	expect("spBv1.0/g/NCMD/n", "Node Control/Rebirth")
-	for _, m := range [][2]string{
-		{"NBIRTH/n", payloadOf(1, 254, bdSeq(1))}, {"DBIRTH/n/d", payloadOf(1, 255, integer("a", 1, 10), integer("b", 2, 20))}, {"DDATA/n/d", payloadOf(2, 0, aliased(1, -11))},
-		// After a rebirth the aliases are others, and the will of the old connection means nothing.
-		{"NBIRTH/n", payloadOf(3, 0, bdSeq(2))}, {"DBIRTH/n/d", payloadOf(3, 1, integer("a", 2, 12), integer("b", 1, 21))}, {"NDEATH/n", bdSeq(1)}, {"DDATA/n/d", payloadOf(4, 2, aliased(1, 22))},
-		{"DDEATH/n/d", payloadOf(5, 3)}, {"DBIRTH/n/d", payloadOf(6, 4, valueOf("a", 1, 3, number(metricInt, 12)+number(metricTime, 1710324003000)))}, {"NDEATH/n", bdSeq(2)},
-		{"NBIRTH/m", payloadOf(0, 0, bdSeq(0), integer("c", 1, 1))}, {"NDATA/m", payloadOf(1, 4, aliased(1, 2))},
-	} {
-		edge.Send("spBv1.0/g/"+m[0], m[1])
-	}
-	expect("spBv1.0/g/NCMD/m", "Node Control/Rebirth")
-	r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12", "g/n/d a.quality 5 'STALE'", "g/n/d a.quality 5.000001 '192'", "g/n/d a.quality now 'STALE'",
-		"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 5 'STALE'")
-	r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages")
+		r.mustStart()
+		expect("spBv1.0/STATE/scada", `"online":true`)
+		edge.Send("spBv1.0/g/DDATA/n/d", payloadOf(0, 17, aliased(1, 5)))
+		expect("spBv1.0/g/NCMD/n", "Node Control/Rebirth")
+		for _, m := range [][2]string{
+			{"NBIRTH/n", payloadOf(1, 254, bdSeq(1))}, {"DBIRTH/n/d", payloadOf(1, 255, integer("a", 1, 10), integer("b", 2, 20))}, {"DDATA/n/d", payloadOf(2, 0, aliased(1, -11))},
+			// After a rebirth the aliases are others, and the will of the old connection means nothing.
+			{"NBIRTH/n", payloadOf(3, 0, bdSeq(2))}, {"DBIRTH/n/d", payloadOf(3, 1, integer("a", 2, 12), integer("b", 1, 21))}, {"NDEATH/n", bdSeq(1)}, {"DDATA/n/d", payloadOf(4, 2, aliased(1, 22))},
+			{"DDEATH/n/d", payloadOf(5, 3)}, {"DBIRTH/n/d", payloadOf(6, 4, valueOf("a", 1, 3, number(metricInt, 12)+number(metricTime, 1710324003000)))}, {"NDEATH/n", bdSeq(2)},
+			{"NBIRTH/m", payloadOf(0, 0, bdSeq(0), integer("c", 1, 1))}, {"NDATA/m", payloadOf(1, 4, aliased(1, 2))},
+		} {
+			edge.Send("spBv1.0/g/"+m[0], m[1])
+		}
+		expect("spBv1.0/g/NCMD/m", "Node Control/Rebirth")
+		r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12", "g/n/d a.quality 5 'STALE'", "g/n/d a.quality 5.000001 '192'", "g/n/d a.quality now 'STALE'",
+			"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 5 'STALE'")
+		r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages")
 
-	if _, err := edge.Publish(t.Context(), &paho.Publish{Topic: "spBv1.0/STATE/scada", Payload: []byte(`{"online":false,"timestamp":1}`), QoS: 1, Retain: true}); err != nil {
-		t.Fatal(err)
-	}
-	expect("spBv1.0/STATE/scada", `"timestamp":1}`)
-	expect("spBv1.0/STATE/scada", `"online":true`)
-	if counts, err := r.stop(); err != nil || counts.Missed != 3 || counts.Refused != 1 {
-		t.Errorf("got %+v, %v", counts, err)
-	}
-	expect("spBv1.0/STATE/scada", `"online":false`)
+		if _, err := edge.Publish(t.Context(), &paho.Publish{Topic: "spBv1.0/STATE/scada", Payload: []byte(`{"online":false,"timestamp":1}`), QoS: 1, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+		expect("spBv1.0/STATE/scada", `"timestamp":1}`)
+		expect("spBv1.0/STATE/scada", `"online":true`)
+		if counts, err := r.stop(); err != nil || counts.Missed != 3 || counts.Refused != 1 {
+			t.Errorf("got %+v, %v", counts, err)
+		}
+		expect("spBv1.0/STATE/scada", `"online":false`)
+	})
 }
 
 func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {

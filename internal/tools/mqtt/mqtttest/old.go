@@ -1,0 +1,41 @@
+package mqtttest
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"strings"
+)
+
+// Old returns the address of a front for the broker that speaks only MQTT 3.1.1. It gives a client of MQTT 5 an answer, which may be empty, and hangs up.
+func (b *Broker) Old(answer string) string {
+	host, _, _ := net.SplitHostPort(b.Address)
+	listener, err := net.Listen("tcp", host+":0")
+	b.check(err)
+	b.t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			go b.relayOld(client, answer)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (b *Broker) relayOld(client net.Conn, answer string) {
+	defer client.Close()
+	in := bufio.NewReader(client)
+	if head, _ := in.Peek(12); !strings.Contains(string(head), "MQTT\x04") {
+		_, _ = io.WriteString(client, answer)
+		return
+	}
+	broker, err := net.Dial("tcp", b.Address)
+	if err != nil {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(broker, in)
+		_ = broker.(*net.TCPConn).CloseWrite()
+	}()
+	_, _ = io.Copy(client, broker)
+	_ = broker.Close()
+}

@@ -1,0 +1,83 @@
+package mqtt
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+	"github.com/eclipse/paho.golang/paho/session/state"
+)
+
+const (
+	// sessionSecs is how long the broker is asked to keep messages for a subscriber that is away.
+	sessionSecs = 30 * 24 * 3600
+	// window is how many messages the broker may send before the first is acknowledged. It must cover a post's time.
+	window = 20_000
+)
+
+// version5 is MQTT 5.
+type version5 struct {
+	client *paho.Client
+	socket *socket
+}
+
+// unacknowledged is Paho's session, but leaves acknowledgements to the connection. Paho's own way of doing so searches
+// all messages in flight for each one, and writes each acknowledgement by itself: see journal/mqtt.md.
+type unacknowledged struct{ *state.State }
+
+func (unacknowledged) Ack(*packets.Publish) error { return nil }
+
+func (*version5) version() string { return "5" }
+
+func (v *version5) greet(ctx context.Context, c *connection, config *Config) error {
+	v.socket, v.client = c.socket, paho.NewClient(paho.ClientConfig{
+		Conn: c.socket, Session: unacknowledged{state.NewInMemory()},
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(got paho.PublishReceived) (bool, error) {
+			c.queue.add(&message{topic: got.Packet.Topic, payload: got.Packet.Payload, retained: got.Packet.Retain}, got.Packet.PacketID)
+			return true, nil
+		}},
+		OnClientError:      c.breakOff,
+		OnServerDisconnect: func(d *paho.Disconnect) { c.lose(fmt.Errorf("the broker closed it: %s", d.Packet().Reason())) },
+	})
+	user := config.Broker.User
+	password, hasPassword := user.Password()
+	request := &paho.Connect{ClientID: config.ClientID, KeepAlive: keepAliveSecs, Username: user.Username(), UsernameFlag: user != nil, Password: []byte(password), PasswordFlag: hasPassword,
+		Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(sessionSecs)), ReceiveMaximum: new(uint16(window))}}
+	if c.host != nil {
+		// Sparkplug forbids a session that outlives its connection.
+		request.CleanStart, request.Properties.SessionExpiryInterval = true, nil
+		request.WillMessage = &paho.WillMessage{Topic: c.host.stateTopic, Payload: c.host.state(false), QoS: 1, Retain: true}
+	}
+	reply, err := v.client.Connect(ctx, request)
+	if err != nil && reply != nil && reply.ReasonCode > packets.ConnackUnsupportedProtocolVersion {
+		return refusal{fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())}
+	} else if err != nil {
+		return fmt.Errorf("%w; %w", err, errNoSession)
+	}
+	go func() {
+		<-v.client.Done()
+		c.end()
+	}()
+	return nil
+}
+
+func (v *version5) subscribe(filters []string) error {
+	request := &paho.Subscribe{}
+	for _, filter := range filters {
+		// Retained messages come only with a subscription that is new.
+		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: filter, QoS: 1, RetainHandling: 1})
+	}
+	reply, err := v.client.Subscribe(context.Background(), request)
+	if err != nil && reply != nil {
+		return refusal{fmt.Errorf("the broker refuses the subscription to %q: %w", filters, err)}
+	}
+	return err
+}
+
+func (v *version5) publish(p *paho.Publish) { _, _ = v.client.Publish(context.Background(), p) }
+
+func (v *version5) goodbye() error {
+	_, err := (&packets.Disconnect{ReasonCode: packets.DisconnectDisconnectWithWillMessage, Properties: &packets.Properties{}}).WriteTo(v.socket)
+	return err
+}
