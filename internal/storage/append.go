@@ -13,9 +13,9 @@ import (
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -327,7 +327,7 @@ func (a *appender) leaveGroup() {
 // publishColumn returns by how many bytes a column of the current group has grown.
 func (a *appender) publishColumn(open *group.OpenColumn) int {
 	g := a.group
-	a.archiver.target = target{g.Line, g.Current(), open.Table, open.Sensor}
+	a.archiver.target, a.archiver.sealed = target{g.Line, g.Current(), open.Table, open.Sensor}, a.r.sealed
 	if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
 		a.r.swollen[open.Column] = columnOwner{g, open.Table}
 	}
@@ -339,17 +339,24 @@ func (a *appender) publishColumn(open *group.OpenColumn) int {
 type archiver struct {
 	store *Store
 	target
+	sealed *sealed.State
 
 	job        *job
 	written    *atomic.Bool
 	key, value []byte
 }
 
-// KeepsRecent implements series.Archive.
-func (a *archiver) KeepsRecent() bool { return keepsRecent(a.table) }
+// KeepsRecent implements series.Archive. Further layers hold old readings, which dashboards seldom ask for.
+func (a *archiver) KeepsRecent() bool { return !keyspace.IsLayerTable(a.table) }
 
-// keepsRecent is false for further layers. They hold old readings, which dashboards seldom ask for.
-func keepsRecent(table catalog.TableID) bool { return !keyspace.IsLayerTable(table) }
+// Takes implements series.Archive.
+func (a *archiver) Takes(slot series.Slot) bool {
+	if a.sealed == nil {
+		return true
+	}
+	device := a.line.Device(a.layout.NameOf(slot))
+	return !a.sealed.Holds(device) && !a.sealed.Cut.Span.Contains(device)
+}
 
 // Add implements series.Archive.
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
@@ -378,5 +385,5 @@ func (a *archiver) flush() {
 	if a.job != nil {
 		a.store.writer.add(a.job)
 	}
-	a.job, a.target = nil, target{}
+	a.job, a.target, a.sealed = nil, target{}, nil
 }

@@ -151,7 +151,7 @@ func (f *checkpointWriter) writeChunk(chunk []byte) chunkPlace {
 
 func (f *checkpointWriter) writeWhole(position int) (saved savedGroup) {
 	start := f.next.offset
-	for encoder, more := (imageEncoder{groups: f.image.groups[position:][:1], oldest: f.image.oldest}), true; more; {
+	for encoder, more := (imageEncoder{groups: f.image.groups[position:][:1], oldest: f.image.keepFrom()}), true; more; {
 		f.pace(f.task)
 		f.buffer, more = encoder.appendRecords(startChunk(f.buffer), chunkBytes)
 		saved.chunks = append(saved.chunks, f.writeChunk(f.buffer))
@@ -171,7 +171,7 @@ func (f *checkpointWriter) writeIncrements(g *groupImage, old savedGroup) savedG
 	for i, column := range g.columns {
 		f.pace(f.task)
 		if saved.progress[i] = column.Progress(); !slices.Equal(saved.progress[i], old.progress[i]) {
-			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.progress[i], f.image.oldest)
+			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.progress[i], f.image.keepFrom())
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordIncrement), i), f.increment)
 		}
 		if len(chunk) >= chunkBytes || i == len(g.columns)-1 && len(chunk) > chunkHeaderLength {

@@ -41,6 +41,8 @@ const (
 	recordPart
 	// recordIncrement adds readings to a column of the last group.
 	recordIncrement
+	// recordSealed holds the sealed times of the last column.
+	recordSealed
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
@@ -91,6 +93,9 @@ func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bo
 			t := &g.layout.Tables()[e.table]
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.ID), t.Sensors[e.sensor])
 			chunk = g.columns[e.column].Append(chunk, e.oldest)
+			if times := g.columns[e.column].AppendSealed(nil); times != nil {
+				chunk = wire.AppendBytes(append(chunk, recordSealed), times)
+			}
 			e.sensor, e.column = e.sensor+1, e.column+1
 		}
 	}
@@ -135,6 +140,10 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		if column := d.writer.Read(in, g.Line.Phase(sensor)); column != nil {
 			d.columns = append(d.columns, decodedColumn{table: table, sensor: sensor, column: column})
 		}
+	case kind == recordSealed && len(d.columns) > 0:
+		if d.columns[len(d.columns)-1].column.ReadSealed(in.Bytes()) != nil {
+			in.Fail()
+		}
 	case kind == recordIncrement:
 		if position := in.Uint(); position < uint64(len(d.columns)) {
 			d.columns[position].increments = append(d.columns[position].increments, slices.Clone(in.Bytes()))
@@ -164,7 +173,7 @@ func (d *imageDecoder) readGroup(in *wire.Reader) {
 func (d *imageDecoder) endGroup() {
 	for _, c := range d.columns {
 		if len(c.increments) > 0 && d.err == nil {
-			c.column, d.err = d.writer.Extend(c.column, c.increments, d.oldest, keepsRecent(c.table))
+			c.column, d.err = d.writer.Extend(c.column, c.increments, d.oldest)
 		}
 		if d.err == nil {
 			d.groups[len(d.groups)-1].AddColumn(c.table, c.sensor, c.column)

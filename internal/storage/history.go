@@ -16,6 +16,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -178,6 +179,7 @@ func (h *history) Want() []byte {
 		until = math.MaxInt64
 	}
 	want := wire.AppendInt(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), until)
+	want = h.owner.Sealed().Copy().Spans.Append(want)
 	var stop, listed []byte
 	// A volatile range has next to nothing before heldFrom.
 	if !s.options.Volatile {
@@ -295,7 +297,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	volatile := in.Bool()
-	task, g, until, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), in.Bytes()
+	task, g, until, peerSealed, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), &sealed.State{Spans: keyspace.ReadRuns(&in)}, in.Bytes()
 	// Keys only stop being lost, so those from before the blocks are read are enough.
 	own := h.lastGap()
 	// A volatile range would not find the hole in what it got.
@@ -327,6 +329,12 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Sealed blocks are deleted, so the peer must first apply that seal.
+	for _, own := range h.owner.sealedSince(g.span) {
+		if !peerSealed.Covers(own) {
+			return nil, scan.ErrHistoryMissing
+		}
+	}
 	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
 	return finishChunk(append(own.appendLoss(piece), blocks...)), nil
 }
@@ -344,7 +352,8 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 	}
 	var w series.Writer
 	var leaving []series.Snapshot
-	archive := archiver{store: r.store}
+	// A cut does not hold back the blocks that the peer's source had archived before it.
+	archive := archiver{store: r.store, sealed: &sealed.State{Spans: r.Sealed().Copy().Spans}}
 	for _, e := range r.published.Load().groups {
 		for _, t := range e.Layout.Load().Tables() {
 			for i, column := range t.Columns {

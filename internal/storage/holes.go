@@ -204,7 +204,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 	for device, name := range b.Devices() {
 		slot := b.slot(int32(device))
 		archived, any := snapshot.Archived(slot)
-		if !any || archived < a.since {
+		if !any || archived < a.since || a.view.history.owner.newestSealed(column.line.Device(name)).Holds(column.line.Device(name)) {
 			continue
 		}
 		raise(a.newest, column.table, archived)
@@ -339,16 +339,8 @@ func endedDead(rollups []countedRollup, b block.Block, dead corrections.DeadTime
 
 // deadIn returns the times that are deleted from a device's column, which may be a further layer.
 func (b *batch) deadIn(column target, slot series.Slot) (corrections.DeadTimes, error) {
-	sensor, layer := column.sensor, 0
-	if keyspace.IsLayerTable(column.table) {
-		sensor, layer = corrections.ParseLayerName(sensor)
-	}
-	all, err := b.correctionsOf(keyspace.LayerOwner(column.table))
-	if all == nil || err != nil {
-		return nil, err
-	}
-	s, err := b.correctionsIn(all.Column(sensor), all.Table, sensor, slot)
-	if s == nil || layer >= len(s.AllDead) {
+	s, layer, err := b.layerCorrections(column, slot)
+	if s == nil {
 		return nil, err
 	}
 	return s.AllDead[layer], nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/storage/group"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
 )
 
@@ -14,14 +15,14 @@ const nothingMissed = math.MaxInt64
 // missedSince returns a time before which no block ends that the arriving groups have
 // archived and the held ones have not. It reads only memory, so a replica that was away
 // for minutes need not compare a month of keys with its peer.
-func missedSince(arriving, held group.Index) int64 {
+func missedSince(arriving, held group.Index, state *sealed.State) int64 {
 	since := int64(nothingMissed)
 	var known []heldDevice
 	for _, e := range arriving {
 		l := e.Current()
 		known = known[:0]
 		for _, name := range l.Names {
-			var device heldDevice
+			device := heldDevice{sealed: state.Holds(e.Line.Device(name))}
 			if g := held.Holding(e.Line.Device(name)); g != nil {
 				device.layout = g.Current()
 				position, _ := slices.BinarySearch(device.layout.Names, name)
@@ -42,6 +43,8 @@ func missedSince(arriving, held group.Index) int64 {
 type heldDevice struct {
 	layout *group.Layout
 	slot   series.Slot
+	// sealed says that the arriving replica needs none of its blocks.
+	sealed bool
 }
 
 // columnMissedSince is missedSince for one column. slots and known are by device.
@@ -51,7 +54,7 @@ func columnMissedSince(t *group.Table, sensor int, slots []series.Slot, known []
 	var held *series.Column
 	for i, device := range known {
 		archived, found := arriving.Archived(slots[i])
-		if !found {
+		if !found || device.sealed {
 			continue
 		}
 		if device.layout != in {

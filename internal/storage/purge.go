@@ -110,7 +110,8 @@ func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, 
 		due = max(due, s.Deleted)
 	}
 	mark.through, mark.settled = max(mark.through, due), mark.settled && s.Deleted <= p.through
-	if due <= done {
+	// A merge frees what is sealed.
+	if device := own.line.Device(own.layout.NameOf(slot)); due <= done || p.view.history.owner.newestSealed(device).Holds(device) {
 		return cpu.Yield(ctx)
 	}
 	store := p.view.store

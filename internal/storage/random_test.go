@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -82,20 +84,27 @@ func (w *world) appendSteadily(span keys.Span) {
 	w.append(span, readings)
 }
 
+// runHistories runs each seed twice: with history in Pebble, and with seals that move it to segments.
 func runHistories(t *testing.T, step func(*world)) {
-	for seed := range uint64(*seeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range uint64(2 * *seeds) {
+		seed, seals := run/2, run%2 == 1
+		t.Run(fmt.Sprint(seed, map[bool]string{true: "-sealed"}[seals]), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
 			defer w.close()
-			for range 300 {
-				step(w)
+			for i := range 300 {
+				if step(w); seals && uint64(i) >= seed%3*60 {
+					w.sealingStep()
+				}
 			}
 			for _, n := range w.nodes {
 				w.crash(n)
 				for _, r := range n.ranges {
 					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Known: w.known})))
 				}
+			}
+			if seals && w.sealing.done[command.Seal] == 0 {
+				t.Error("nothing was sealed")
 			}
 		})
 	}
@@ -136,6 +145,7 @@ type world struct {
 	purged      topology.Stamp
 	// rejectedBefore is the cutoff of rejected readings.
 	rejectedBefore int64
+	sealing        sealingWorld
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -146,15 +156,20 @@ func newWorld(t *testing.T, seed uint64) *world {
 			w.devices = append(w.devices, keys.Device("p", fmt.Sprint("l", line), fmt.Sprint("d", device)))
 		}
 	}
+	w.sealing = sealingWorld{folder: must(segment.OpenFolder(vfs.NewMem(), "segments")), done: map[command.Kind]int{}}
 	for range 2 {
 		n := &node{fs: vfs.NewCrashableMem()}
-		n.store = must(openOn(n.fs, "data"))
+		n.store = w.open(n.fs)
 		check(t, await(func(done func(error)) {
 			n.ranges = []*Range{n.store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything, State: w.state()}, done).(*Range)}
 		}))
 		w.nodes = append(w.nodes, n)
 	}
 	return w
+}
+
+func (w *world) open(fs vfs.FS) *Store {
+	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder}))
 }
 
 func (w *world) close() {
@@ -434,7 +449,7 @@ func (w *world) merge() {
 func (w *world) crash(n *node) {
 	crashed := n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: w.random.IntN(2) * 50, RNG: rand.New(rand.NewPCG(w.random.Uint64(), 0))})
 	n.close()
-	n.fs, n.store, n.ranges = crashed, must(openOn(crashed, "data")), nil
+	n.fs, n.store, n.ranges = crashed, w.open(crashed), nil
 	applied := map[*Range]uint64{}
 	for _, recovered := range must(n.store.Recover()) {
 		n.ranges = append(n.ranges, recovered.Data.(*Range))

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -32,6 +33,8 @@ type Range struct {
 	span      keys.Span
 	published atomic.Pointer[contents]
 	history   history
+	// successors holds the ranges that have taken this one's groups.
+	successors atomic.Pointer[[]*Range]
 	// damage, if set, is why the range could not be loaded. It can then only be replaced or dropped.
 	damage error
 	// floor is header.oldest for readers. It and retired are guarded by the lock of
@@ -90,7 +93,11 @@ type header struct {
 	tables, dropped []catalog.TableID
 	freed           freeings
 	gate            rowtxn.Gate
+	sealed          *sealed.State
 }
+
+// keepFrom returns the lowest stamp that the range must tell from later ones.
+func (h *header) keepFrom() topology.Stamp { return h.sealed.KeepFrom(h.oldest) }
 
 // contents is what readers see of a range. It is immutable.
 type contents struct {
@@ -98,6 +105,7 @@ type contents struct {
 	rows            rows.Layers
 	tables, dropped []catalog.TableID
 	freed           freeings
+	sealed          *sealed.State
 	// corrected says that some table has had a deletion or a backfill.
 	corrected bool
 	// change is the number of the last change that it includes.
@@ -107,9 +115,10 @@ type contents struct {
 }
 
 func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups group.Index) *Range {
+	h.sealed = h.sealed.Within(span)
 	r := &Range{
-		store: s, id: id, span: span, header: h, groups: groups, floor: h.oldest,
-		horizon: min(h.oldest, s.pins.lowestStamp(span)), memoryChange: s.nextChange(), swollen: map[*series.Column]columnOwner{},
+		store: s, id: id, span: span, header: h, groups: groups, floor: h.keepFrom(),
+		horizon: min(h.keepFrom(), s.pins.lowestStamp(span)), memoryChange: s.nextChange(), swollen: map[*series.Column]columnOwner{},
 	}
 	r.history.owner = r
 	r.publishedAppends.Store(h.appends)
@@ -122,7 +131,7 @@ func (r *Range) publish() {
 	r.groupsShared, r.hiddenChanged = true, false
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
-		tables: r.tables, dropped: r.dropped, freed: r.freed, oldest: r.oldest, change: r.store.change.Load(),
+		tables: r.tables, dropped: r.dropped, freed: r.freed, sealed: r.sealed, oldest: r.oldest, change: r.store.change.Load(),
 		corrected: slices.ContainsFunc(r.tables, keyspace.IsLayerTable),
 	})
 }
@@ -168,6 +177,8 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applyDeletion(stamp, encoded)
 	case command.Reclaim:
 		return r.appender.applyReclamation(stamp, encoded)
+	case command.Cut, command.Seal, command.Replace:
+		return r.appender.applySealing(stamp, encoded)
 	case command.Reject:
 		return r.applyRejection(stamp, encoded)
 	case command.Stage, command.Reveal:
@@ -223,8 +234,8 @@ func union[T comparable](list []T, items ...T) []T {
 // that have reached the disk, and of devices that hold nothing.
 func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
-	r.store.pins.raiseFloor(r, r.oldest)
-	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
+	r.store.pins.raiseFloor(r, r.keepFrom())
+	r.horizon = min(r.keepFrom(), r.store.pins.lowestStamp(r.span))
 	r.beginChange()
 	defer r.endChange()
 	r.shed()
@@ -293,6 +304,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 		tables:  union(r.tables, right.tables...),
 		freed:   union(r.freed, right.freed...),
 		gate:    r.gate.Merged(right.gate),
+		sealed:  r.sealed.Join(right.sealed),
 	}, slices.Concat(r.groups, right.groups))
 	merged.inherit(r)
 	merged.inherit(right)
@@ -348,6 +360,11 @@ func (r *Range) discard(j *job) []gap {
 
 // inherit takes from a retired range what the disk may not have yet.
 func (r *Range) inherit(from *Range) {
+	successors := []*Range{r}
+	if others := from.successors.Load(); others != nil {
+		successors = append(successors, *others...)
+	}
+	from.successors.Store(&successors)
 	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
 	r.intents.Inherit(&from.intents, r.span)
@@ -377,6 +394,10 @@ func (r *Range) dropTable(table catalog.TableID) {
 		return other == table || keyspace.IsPackMarker(other) && (other == keyspace.PackMarker(table) || other == keyspace.GuardMarker(table))
 	})
 	r.intents.DropTable(table)
+	if r.sealed != nil {
+		r.sealed = r.sealed.Copy()
+		r.sealed.Entries = slices.DeleteFunc(slices.Clone(r.sealed.Entries), func(e sealed.Entry) bool { return keyspace.LayerOwner(e.Table) == table })
+	}
 	r.unswept, r.memoryChange = true, r.store.nextChange()
 	r.publish()
 	// Every range is told of every drop.

@@ -84,7 +84,7 @@ func (s *Store) loadGroups(record *savedRange) error {
 	case err != nil:
 		return err
 	case record.file != 0:
-		record.groups, record.files, err = s.readCheckpoint(record.file, record.oldest)
+		record.groups, record.files, err = s.readCheckpoint(record.file, record.keepFrom())
 	}
 	if errors.Is(err, ErrDamaged) || isMalformed(err) {
 		record.damage = err

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -198,8 +199,11 @@ func (s *Store) deleteRows(from keyspace.Shelf, span keys.Span) error {
 		s.db.DeleteRuns(keyspace.ShelfPrefix(keyspace.KindUnsettled, from), keyspace.RowPrefixLength, span))
 }
 
-// deleteTables deletes a range's data of its dropped tables.
+// deleteTables deletes a range's data of its dropped tables, and the blocks that it has sealed.
 func (s *Store) deleteTables(h header, span keys.Span) (err error) {
+	for _, own := range h.sealed.Copy().Spans {
+		err = errors.Join(err, s.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, own))
+	}
 	for _, table := range h.dropped {
 		err = errors.Join(err,
 			s.db.DeleteRuns(keyspace.AppendTablePrefix(nil, table), keyspace.BlockPrefixLength, span),
@@ -221,14 +225,14 @@ func (m *image) appendRecord(dst []byte, file uint64) []byte {
 func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
 	dst = h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped))
-	return h.gate.Append(dst)
+	return h.sealed.Append(h.gate.Append(dst))
 }
 
 func readHeader(in *wire.Reader) header {
 	return header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
 		shelves: readList[keyspace.Shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
-		freed: readFreeings(in), gate: rowtxn.ReadGate(in),
+		freed: readFreeings(in), gate: rowtxn.ReadGate(in), sealed: sealed.ReadState(in),
 	}
 }
 

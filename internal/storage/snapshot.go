@@ -43,7 +43,7 @@ type keyRun struct{ from, end []byte }
 func (r *Range) Export() statemachine.Export {
 	s := r.store
 	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), image: r.image(nil), overlay: r.rows.Layers().Overlay()}
-	e.encoder = imageEncoder{groups: e.image.groups, oldest: e.image.oldest}
+	e.encoder = imageEncoder{groups: e.image.groups, oldest: e.image.keepFrom()}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
 			from, end := keyspace.Bounds(keyspace.RowPrefix(shelf, table), r.span)
@@ -226,19 +226,22 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 			since = min(since, g.since)
 		}
 	}
-	since = min(since, missedSince(groups, held))
+	since = min(since, missedSince(groups, held, m.header.sealed))
+	if m.header.sealed.Covers(m.span) {
+		since = nothingMissed
+	}
 	for _, e := range groups {
 		e.Shelf = m.shelf
 	}
 	m.header.shelves = []keyspace.Shelf{m.shelf}
 	r := s.newRange(m.id, m.span, m.header, groups)
-	r.intents, r.unswept = m.intents, len(r.dropped) > 0
+	r.intents, r.unswept = m.intents, len(r.dropped) > 0 || r.sealed != nil
 	r.publish()
 	var missing []gap
 	if since != nothingMissed {
 		missing = []gap{{span: m.span, appends: r.appends, since: since}}
 	}
-	r.history.begin(j, missing, missing == nil && len(replaces) == 0)
+	r.history.begin(j, missing, missing == nil && len(replaces) == 0 || r.sealed.Covers(m.span))
 	r.capture(j, state)
 	s.writer.add(j)
 	return r

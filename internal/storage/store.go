@@ -35,6 +35,7 @@ import (
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/segment"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
@@ -66,6 +67,8 @@ type Options struct {
 	// NeedsSave, if set, is called on any goroutine for a range that should be saved soon: its last save has
 	// been damaged since, its rows have outgrown memory, or it has freed many. It must not block.
 	NeedsSave func(topology.RangeID)
+	// Segments has the files that ranges name.
+	Segments segment.Source
 	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It
 	// syncs nothing, and its saves write only rows.
 	Volatile bool
@@ -83,14 +86,15 @@ func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10,
 
 // Store is a node's statemachine.Store.
 type Store struct {
-	options   Options
-	db        *disk.DB
-	closing   chan struct{}
-	scrubbing sync.WaitGroup
-	writer    writer
-	pins      pins
-	rowCache  rows.Budget
-	caches    series.Caches
+	options      Options
+	db           *disk.DB
+	closing      chan struct{}
+	scrubbing    sync.WaitGroup
+	writer       writer
+	pins         pins
+	rowCache     rows.Budget
+	caches       series.Caches
+	segmentCache segment.Cache
 	// corrections counts what readers have decoded of them.
 	corrections corrections.Budget
 	// lastID is the highest number that a shelf or checkpoint file has.
@@ -119,6 +123,7 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
+	options.Memory.AddCache(&s.segmentCache, seriesCacheBytes(options.Memory)/2)
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
 	s.corrections.MostEach = correctionsBytes / correctionsShare
 	options.Memory.AddCache(&s.corrections, correctionsBytes)

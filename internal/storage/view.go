@@ -35,6 +35,8 @@ type Read struct {
 	Known map[command.RequestID]command.Decision
 	// Task, if set, yields between archived blocks, of which one read may need any number.
 	Task *cpu.Task
+	// sealing admits the stamp of the range's cut, however old that is.
+	sealing bool
 }
 
 // View is a scan.View of one range. It stays right while the range is written, saved,
@@ -68,9 +70,10 @@ type View struct {
 
 // scratch is the memory of one call of Batches.
 type scratch struct {
-	batch  batch
-	reader series.Reader
-	wanted []series.Slot
+	batch    batch
+	reader   series.Reader
+	segments segmentCursor
+	wanted   []series.Slot
 	// Visits of rows nest, so several of spareRows may be in use.
 	spareRows []*scan.Rows
 }
@@ -101,7 +104,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	// The range may have moved on since the pin was opened.
-	if read.Stamp < v.contents.oldest {
+	if read.Stamp < v.contents.oldest && !read.sealing {
 		v.Close()
 		return nil, ErrTooOld
 	}
@@ -153,8 +156,10 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 	outer := v.scratch
 	v.scratch = scratches.Get().(*scratch)
 	b := &v.batch
+	v.segments.blockCursor = &v.blocks
 	defer func() {
 		v.reader.Release()
+		v.segments.release()
 		*b = batch{}
 		scratches.Put(v.scratch)
 		v.scratch = outer
@@ -298,7 +303,7 @@ func (b *batch) read(table catalog.TableID, sensor int, window scan.Window) (*se
 	}
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.Line, b.layout, table, t.Sensors[sensor]}
-	v.reader.Reset(t.Columns[sensor], v.stamp, &v.blocks, &v.store.caches)
+	v.reader.Reset(t.Columns[sensor], v.stamp, &v.segments, &v.store.caches)
 	return &v.reader, v.checkUnexpired(table)
 }
 

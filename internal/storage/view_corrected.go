@@ -173,3 +173,20 @@ func (b *batch) correctedSensor(table catalog.TableID, sensor int, device int32,
 	}
 	return b.layersOf(column, table, sensor, device, window)
 }
+
+// layerCorrections returns those of a device's column, which may be a further layer, or nil.
+func (b *batch) layerCorrections(column target, slot series.Slot) (_ *corrections.Sensor, layer int, _ error) {
+	sensor := column.sensor
+	if keyspace.IsLayerTable(column.table) {
+		sensor, layer = corrections.ParseLayerName(sensor)
+	}
+	all, err := b.correctionsOf(keyspace.LayerOwner(column.table))
+	if all == nil || err != nil {
+		return nil, 0, err
+	}
+	s, err := b.correctionsIn(all.Column(sensor), all.Table, sensor, slot)
+	if s == nil || layer >= len(s.AllDead) {
+		return nil, 0, err
+	}
+	return s, layer, nil
+}

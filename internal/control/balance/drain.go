@@ -47,7 +47,7 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 			_, holds := r.Range.ReplicaOn(id)
 			return holds
 		}) {
-			if err = checkCurrent(ranges); err == nil {
+			if err = checkCurrent(ranges); err == nil && (b.Relieved == nil || b.Relieved(ctx, id)) {
 				return b.Meta.SetNodeState(ctx, id, meta.Removed)
 			}
 		} else {

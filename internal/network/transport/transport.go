@@ -43,6 +43,7 @@ const (
 	MetaKinds
 	GossipKinds
 	RecoveryKinds
+	SegmentKinds
 )
 
 // Bulk is added to a kind when sending, to select the lane for large transfers. That

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/control/gossip"
+	"shoal/internal/control/segments"
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage/wal"
 	"shoal/internal/system/cpu"
@@ -70,8 +71,9 @@ type Config struct {
 	FS       vfs.FS
 	Identify wal.IdentifyFunc
 	// Faults is nil outside of fault tests.
-	Faults *fault.Injector
-	Tuning replica.Tuning
+	Faults   *fault.Injector
+	Tuning   replica.Tuning
+	Segments segments.Tuning
 
 	// All of a node's parts share these. withDefaults makes them anew for each start.
 	scheduler   *cpu.Scheduler

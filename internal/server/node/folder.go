@@ -29,7 +29,9 @@ const (
 	logName    = "log"
 	anchorName = "anchor"
 	dataName   = "data"
-	copiesName = "copies"
+	// segmentsName is apart from dataName, as a node holds segments for ranges that it has no replica of.
+	segmentsName = "segments"
+	copiesName   = "copies"
 	// damagedName holds the entries that have been set aside.
 	damagedName = "damaged"
 	probeName   = "probe"

@@ -39,6 +39,9 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := n.checkRebuilt(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
+	if err := n.segments.Ready(ctx, n.isNew); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(electionGrace); ; {
 		status, err := n.host.Status(ctx)
 		if err != nil {

@@ -28,7 +28,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_lead_seconds", "The longest lead among the ranges that this node leads.", func() float64 { return longestLead(n.status()).Seconds() })
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
 	gauge("shoal_index_bytes", "The memory that indexes of busy sensors take.", func() float64 { return float64(n.store.Indexes().Bytes()) })
-	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
+	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes() + n.segments.Bytes()) })
 	n.addMemoryMetrics()
 	gauge("shoal_disk_full", "1 while this node's disk has no room for new data.", func() float64 {
 		if n.ownShortage().Disk {

@@ -22,6 +22,7 @@ import (
 	"shoal/internal/control/balance"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
+	"shoal/internal/control/segments"
 	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/follow"
@@ -60,13 +61,16 @@ type Node struct {
 
 	peerPort, sqlPort, httpPort *port
 
-	transport  *transport.Transport
-	clock      *clock.System
-	meta       *meta.Client
-	metaStore  *meta.Store
-	gossip     *gossip.Gossip
-	directory  *directory.Directory
-	store      *storage.Store
+	transport *transport.Transport
+	clock     *clock.System
+	meta      *meta.Client
+	metaStore *meta.Store
+	gossip    *gossip.Gossip
+	directory *directory.Directory
+	store     *storage.Store
+	segments  *segments.Service
+	// isNew says that the node joined at this start.
+	isNew      bool
 	host       *replica.Host
 	followers  *follow.Host
 	router     *router.Router

@@ -17,7 +17,7 @@ const othersBits = 0o077
 // are left alone, as a new mode would make them look restored.
 func keepPrivate(dir string, log *slog.Logger) {
 	syscall.Umask(othersBits)
-	for _, name := range []string{identityName, viewName, metaName, logName, dataName, copiesName, damagedName} {
+	for _, name := range []string{identityName, viewName, metaName, logName, dataName, segmentsName, copiesName, damagedName} {
 		for _, path := range []string{filepath.Join(dir, name), filepath.Join(dir, name+".new")} {
 			info, err := os.Stat(path)
 			if err != nil || info.Mode()&othersBits == 0 {

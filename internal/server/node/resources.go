@@ -69,7 +69,7 @@ func (n *Node) fill() (float64, backend.Room) {
 		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
 	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
-		data := float64(n.store.DiskBytes())
+		data := float64(n.store.DiskBytes() + n.segments.Bytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
 		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage)) / 5 * 4

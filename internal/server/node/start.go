@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/control/recovery"
+	"shoal/internal/control/segments"
 	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
@@ -31,6 +33,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/spool"
 	"shoal/internal/storage"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/lobby"
@@ -50,7 +53,7 @@ func (n *Node) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.log = n.log.With("node", n.ID())
+	n.log, n.isNew = n.log.With("node", n.ID()), isNew
 	if err := n.startMembership(isNew); err != nil {
 		return err
 	}
@@ -67,6 +70,14 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.startRouting(meter)
+	n.segments.Serve(segments.Replicas{
+		Host: n.host,
+		Stamp: func(ctx context.Context) (topology.Stamp, error) {
+			snapshot, err := n.router.Snapshot(ctx)
+			return snapshot.Stamp, err
+		},
+		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
+	})
 	n.startEngine()
 	recovery.Serve(n.transport, n.host, n.meta, n.engine)
 	hubs := n.newHubChooser()
@@ -152,9 +163,17 @@ func (n *Node) startReplicas() (err error) {
 	if err != nil {
 		return err
 	}
+	held, err := segment.OpenFolder(n.folder.fs, n.folder.path(segmentsName))
+	if err != nil {
+		return err
+	}
+	n.segments = segments.New(segments.Config{
+		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: n.gossip.Members, CPU: n.config.scheduler, Log: n.log,
+		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()),
+	})
 	var opened atomic.Pointer[replica.Host]
 	n.store, err = storage.Open(storage.Options{
-		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log,
+		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Segments: n.segments,
 		Failed: func(err error) {
 			n.fail(err)
 			if host := opened.Load(); host != nil {
@@ -237,7 +256,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
+		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() }, Relieved: n.segments.Relieved, Fill: n.fill, Log: n.log,
 	})
 	n.background(n.healthy, room.run, n.tendReserve)
 }

@@ -131,11 +131,13 @@ func readHighBits(in *wire.Reader, batch []int64, width uint8) {
 			copy(padded[:], rest)
 			word = binary.LittleEndian.Uint64(padded[:])
 		}
-		for ; word != 0 && i < len(batch); word, i = word&(word-1), i+1 {
+		some := batch[i:min(i+bits.OnesCount64(word), len(batch))]
+		for k := range some {
 			position := at + bits.TrailingZeros64(word)
-			batch[i] |= int64(position-end) << (width & 63)
-			end = position + 1
+			some[k] |= int64(position-end) << (width & 63)
+			word, end = word&(word-1), position+1
 		}
+		i += len(some)
 	}
 	in.Take((end + 7) / 8)
 }
@@ -208,4 +210,24 @@ func allMultiples(lengths []int64, unit int64) bool {
 		}
 	}
 	return true
+}
+
+// ToTicks divides some lengths of time by their TimeUnit, and returns that.
+func ToTicks(lengths []int64) (unit int64) {
+	switch unit = TimeUnit(lengths); unit {
+	case 1e3:
+		divide(lengths, 1e3)
+	case 1e4:
+		divide(lengths, 1e4)
+	case 1e6:
+		divide(lengths, 1e6)
+	}
+	return unit
+}
+
+// divide is inlined, as allMultiples is.
+func divide(lengths []int64, unit int64) {
+	for i := range lengths {
+		lengths[i] /= unit
+	}
 }

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -52,5 +53,24 @@ func TestNoiseTakesLittleMoreThanItsEntropy(t *testing.T) {
 	const entropy = 8.69
 	if bits := float64(8*len(AppendNumbers(nil, numbers))) / float64(len(numbers)); bits > entropy+0.3 {
 		t.Errorf("a number takes %.2f bits", bits)
+	}
+}
+
+func TestTrendsComeBack(t *testing.T) {
+	random, used := rand.New(rand.NewPCG(7, 8)), map[byte]bool{}
+	for range 5000 {
+		numbers, wave, length := append(randomNumbers(random), 0), float64(uint64(1)<<random.IntN(63)), 1+1000*random.Float64()
+		for i := range numbers {
+			numbers[i] += int64(wave * math.Sin(float64(i)/length))
+		}
+		encoded, got := AppendTrend(nil, slices.Clone(numbers)), make([]int64, len(numbers))
+		in := wire.NewReader(encoded)
+		if ReadTrend(&in, got); in.Err() != nil || in.Len() > 0 || !slices.Equal(got, numbers) {
+			t.Fatalf("%v came back as %v: %v", numbers, got, in.Err())
+		}
+		used[encoded[0]] = true
+	}
+	if len(used) != predictors {
+		t.Errorf("only the predictors %v were used", used)
 	}
 }

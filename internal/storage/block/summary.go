@@ -145,10 +145,11 @@ func AddReadings(s *scan.Summary, times []int64, values []float64, need scan.Nee
 
 // AddValues is AddReadings for a summary whose ends do not matter.
 func AddValues(s *scan.Summary, values []float64, need scan.Need) {
-	part := scan.Summary{Count: int64(len(values)), Min: values[0], Max: values[0]}
+	var total float64
 	for _, value := range values {
-		part.Sum += value
+		total += value
 	}
+	part := scan.Summary{Count: int64(len(values)), Sum: total, Min: values[0], Max: values[0]}
 	if need&scan.NeedExtremes != 0 {
 		for _, value := range values[1:] {
 			part.Min, part.Max = lesser(part.Min, value), greater(part.Max, value)

@@ -127,6 +127,16 @@ func (c *Row) Dead(layer int, stamp topology.Stamp) DeadTimes {
 	return all.Joined()
 }
 
+// NewestThrough returns a stamp at or above those of the deletions that Dead counts, or 0 if it counts none.
+func (c *Row) NewestThrough(layer int, stamp topology.Stamp) (newest topology.Stamp) {
+	for _, t := range c.Layers[layer] {
+		if t.Stamp <= stamp {
+			newest = max(newest, t.Stamp)
+		}
+	}
+	return newest
+}
+
 // DeletedSince returns times that include all that were deleted after a stamp, from any layer. They are the
 // same on every replica, since none joins the tombstones of the last command.DeletionMemory stamps.
 func (c *Row) DeletedSince(since topology.Stamp) (all DeadTimes) {

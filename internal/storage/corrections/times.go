@@ -2,6 +2,7 @@ package corrections
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -81,4 +82,21 @@ func (d DeadTimes) NextLive(rest *scan.Window, backward bool) (live scan.Window,
 func (d DeadTimes) Touches(w scan.Window) bool {
 	i := d.firstReaching(w.From)
 	return w.From <= w.To && i < len(d) && d[i].From <= w.To
+}
+
+// Outside yields the stretches of some readings that are not dead.
+func (d DeadTimes) Outside(times []int64, values []float64) iter.Seq2[[]int64, []float64] {
+	return func(yield func([]int64, []float64) bool) {
+		for i := d.firstReaching(times[0]); len(times) > 0; i++ {
+			live, dead := len(times), len(times)
+			if i < len(d) {
+				live = sort.Search(len(times), func(k int) bool { return times[k] >= d[i].From })
+				dead = sort.Search(len(times), func(k int) bool { return times[k] > d[i].To })
+			}
+			if live > 0 && !yield(times[:live], values[:live]) {
+				return
+			}
+			times, values = times[dead:], values[dead:]
+		}
+	}
 }

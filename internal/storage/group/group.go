@@ -242,13 +242,18 @@ func (g *Group) DeviceRows(table catalog.TableID, first, last string) (from, end
 	return g.Line.AppendDevice(prefix, first), keyspace.AppendBound(prefix, g.Line.Device(last).Next())
 }
 
-// ForgetRollups is series.Column.ForgetRollups for all the columns. Under one layout columns only gain readings, so
-// it publishes another.
+// ForgetRollups is series.Column.ForgetRollups for all the columns.
 func (g *Group) ForgetRollups() {
-	for _, t := range g.edit().Tables() {
+	for _, t := range g.Current().Tables() {
 		for _, column := range t.Columns {
 			column.ForgetRollups()
 		}
 	}
+	g.Renew()
+}
+
+// Renew publishes another layout. Under one layout columns only gain readings, so it must follow any other change to them.
+func (g *Group) Renew() {
+	g.edit()
 	g.Publish()
 }

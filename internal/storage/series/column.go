@@ -46,6 +46,8 @@ type Column struct {
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
+	// sealed is replaced, not changed.
+	sealed Progress
 	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
 	cached atomic.Pointer[runSet]
 	// index belongs to the readers. It is nil until they have built a page of it.
@@ -57,6 +59,8 @@ type Column struct {
 // version is a tile with the log that follows it.
 type version struct {
 	tile
+	// sealed holds each slot's sealed time.
+	sealed Progress
 	// log has its full capacity, of which length entries are filled.
 	log    log
 	length atomic.Int32
@@ -162,8 +166,8 @@ func NewColumn(phase uint8) *Column {
 }
 
 // restore makes a column from a tile and the log that follows it.
-func restore(phase uint8, t tile, tail log) *Column {
-	c := &Column{phase: phase}
+func restore(phase uint8, t tile, tail log, sealed Progress) *Column {
+	c := &Column{phase: phase, sealed: sealed}
 	for slot := range Slot(len(t.archived)) {
 		if blocks := t.blocksOf(slot); len(blocks) > 0 {
 			c.advance(slot, blocks[len(blocks)-1].Last)
@@ -229,6 +233,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 func (c *Column) share(v *version) {
 	const storedHeaderBytes, rollupBytes = 24, 56
 	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
+	v.sealed = c.sealed
 	c.shared.Store(v)
 }
 

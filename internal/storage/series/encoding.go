@@ -84,5 +84,5 @@ func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
 	if in.Err() != nil {
 		return nil
 	}
-	return restore(phase, w.next.finish(nil, stamps), tail)
+	return restore(phase, w.next.finish(nil, stamps), tail, nil)
 }

@@ -30,6 +30,8 @@ type Archive interface {
 	// KeepsRecent is false for a column whose blocks are archived as soon as they have ended.
 	// It must be the same on every replica.
 	KeepsRecent() bool
+	// Takes is false for a slot whose blocks wait to be sealed, and are then dropped.
+	Takes(slot Slot) bool
 	// Add starts to store a block, which is valid only during the call. The flag is
 	// set once History yields this block and all that were added before it.
 	Add(slot Slot, b block.Block) *atomic.Bool
@@ -80,7 +82,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 		v.fill(c.log.stamps)
 		return false
 	}
-	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
+	t := w.fold(&v.tile, c.log, c.phase, c.sealed, oldest, archive)
 	swollen = t.leaving != nil && (len(c.log.slots) > 2*c.capacity || !archive.KeepsRecent())
 	stretch := c.nextStretch()
 	if !archive.KeepsRecent() && len(c.log.slots)-int(v.length.Load()) > logPerSensor*c.sensors {
@@ -142,7 +144,7 @@ func (w *Writer) shed(t *tile) tile {
 // Flush archives the blocks that a fold of a column with that phase would. Any goroutine
 // may call it, with a Writer of its own.
 func (w *Writer) Flush(s Snapshot, phase uint8, archive Archive) {
-	w.fold(&s.tile, s.log.prefix(s.filled), phase, ^topology.Stamp(0), archive)
+	w.fold(&s.tile, s.log.prefix(s.filled), phase, s.sealed, ^topology.Stamp(0), archive)
 }
 
 // Selected is a slot to copy, unless it has no reading from Since on.
@@ -161,13 +163,19 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 		to[slot] = absent
 	}
 	w.next.reset()
+	var sealed Progress
 	for i, selected := range from {
 		slot := selected.Slot
+		if c.sealed != nil {
+			sealed = append(sealed, never)
+		}
 		if !c.Has(slot, selected.Since) {
 			w.next.endSlot(never, scan.Summary{})
 			continue
 		}
-		to[slot] = Slot(i)
+		if to[slot] = Slot(i); sealed != nil {
+			sealed[i] = c.sealed.of(slot)
+		}
 		w.next.copyBlocks(&v.tile, v.blocksOf(slot))
 		w.next.endSlot(v.archivedOf(slot), v.rollupOf(slot))
 	}
@@ -190,7 +198,7 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 	if len(w.next.blocks) == 0 && len(tail.slots) == 0 {
 		return nil
 	}
-	return restore(c.phase, w.next.finish(v.leaving, kept), tail)
+	return restore(c.phase, w.next.finish(v.leaving, kept), tail, sealed)
 }
 
 // staying returns a slot's blocks that have not gone to the archive.
@@ -203,18 +211,22 @@ func (t *tile) staying(slot Slot) []block.Header {
 }
 
 // fold returns a tile that holds the readings of both old and tail.
-func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, archive Archive) tile {
+func (w *Writer) fold(old *tile, tail log, phase uint8, sealed Progress, oldest topology.Stamp, archive Archive) tile {
 	for i, stamp := range tail.stamps {
 		if stamp > oldest {
 			w.marks.add(mark{stamp, tail.slots[i], tail.points[i].time})
 		}
 	}
 	starts, used := w.groupBySlot(tail)
-	return w.foldSlots(old, used, func(slot Slot) []point { return w.grouped[starts[slot]:starts[slot+1]] }, phase, oldest, archive)
+	return w.foldSlots(old, used, func(slot Slot) []point { return w.grouped[starts[slot]:starts[slot+1]] }, phase, oldest,
+		func(slot Slot, blocks []block.Header) *atomic.Bool {
+			return w.endSlot(old, slot, blocks[:leavers(blocks, old.archivedOf(slot), slot, sealed, archive)], sealed, archive)
+		})
 }
 
 // foldSlots is fold for readings that are grouped by slot, and whose marks have been added. No slot from used on has any.
-func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phase uint8, oldest topology.Stamp, archive Archive) tile {
+// end ends a slot, given its blocks in the next tile.
+func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phase uint8, oldest topology.Stamp, end func(Slot, []block.Header) *atomic.Bool) tile {
 	leaving := old.leaving
 	if leaving != nil && leaving.Load() {
 		leaving = nil
@@ -235,21 +247,34 @@ func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phas
 			}
 			w.extend(old, blocks, fresh, least)
 		}
-		leaving = cmp.Or(w.endSlot(old, slot, w.next.blocks[first:], archive), leaving)
+		leaving = cmp.Or(end(slot, w.next.blocks[first:]), leaving)
 	}
 	return w.next.finish(leaving, w.marks.finish(slices.Clone(after(old.marks, oldest))))
 }
 
-// endSlot archives those of a slot's blocks in the next tile that have grown old, and
-// ends the slot. It returns the archive's flag if there were any.
-func (w *Writer) endSlot(old *tile, slot Slot, blocks []block.Header, archive Archive) (written *atomic.Bool) {
-	archived, rollup := old.archivedOf(slot), old.rollupOf(slot)
-	for ; len(blocks) > 1; blocks = blocks[1:] {
-		b := w.next.block(&blocks[0])
-		if len(blocks) <= recentBlocks && uint64(blocks[len(blocks)-1].Last-b.Last) <= recentSpan && archive.KeepsRecent() {
+// leavers returns how many of a slot's first blocks have left memory or are to.
+func leavers(blocks []block.Header, archived int64, slot Slot, sealed Progress, archive Archive) (count int) {
+	for ; count < len(blocks)-1; count++ {
+		last := blocks[count].Last
+		recent := len(blocks)-count <= recentBlocks && uint64(blocks[len(blocks)-1].Last-last) <= recentSpan && archive.KeepsRecent()
+		if recent || last > archived && last > sealed.of(slot) && !archive.Takes(slot) {
 			break
 		}
+	}
+	return count
+}
+
+// endSlot archives some of a slot's first blocks in the next tile, unless they are sealed, and
+// ends the slot. It returns the archive's flag if there were any.
+func (w *Writer) endSlot(old *tile, slot Slot, leaving []block.Header, sealed Progress, archive Archive) (written *atomic.Bool) {
+	archived, rollup := old.archivedOf(slot), old.rollupOf(slot)
+	for i := range leaving {
+		b := w.next.block(&leaving[i])
 		if b.Last <= archived {
+			continue
+		}
+		if b.Last <= sealed.of(slot) {
+			archived, rollup = b.Last, scan.Summary{}
 			continue
 		}
 		archived, written = b.Last, archive.Add(slot, b)

@@ -289,6 +289,14 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	if f.need&^needTotals == 0 {
 		manyReadings = 7
 	}
+	if r.sealed.of(slot) != never {
+		var err error
+		if window, err = r.readSealed(slot, window, f.buckets, addRollup, func(times []int64, values []float64) {
+			f.addRun(class, times, values)
+		}); err != nil {
+			return err
+		}
+	}
 	return r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
 		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(f.buckets.Width)/manyReadings {
 			cells, times, values := r.scratch(j - i)

@@ -8,9 +8,12 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// An increment holds the readings that a column has gained since an earlier snapshot. A column's blocks, and
-// which of them it has archived, follow from the readings that it has folded. So the earlier snapshot and its
+// An increment holds the readings that a column has gained since an earlier snapshot. A column's blocks
+// follow from the readings that it has folded. So the earlier snapshot and its
 // increments give the column as it was, and no block need be stored twice.
+
+// mostReadings bounds those of one slot in an increment.
+const mostReadings = 1 << 18
 
 // Progress is the time of each slot's newest reading in a snapshot.
 type Progress []int64
@@ -41,10 +44,10 @@ func (p Progress) of(slot Slot) int64 {
 	return p[slot]
 }
 
-// Continues reports whether all the readings after an earlier snapshot of the column are still in memory.
+// Continues reports whether all the readings after an earlier snapshot of the column are still in memory, and few enough.
 func (s Snapshot) Continues(earlier Progress) bool {
 	for slot, archived := range s.archived {
-		if archived > earlier.of(Slot(slot)) {
+		if archived > earlier.of(Slot(slot)) || len(s.blocksOf(Slot(slot))) > mostReadings/block.MaxCount/8 {
 			return false
 		}
 	}
@@ -60,8 +63,9 @@ type Incrementer struct {
 
 // increment is the parts of one, in memory that is reused.
 type increment struct {
-	// These are by slot. logged counts a slot's newest readings that are in the log, of this increment or not.
-	counts, logged []int64
+	// These are by slot. logged counts a slot's newest readings that are in the log, of this increment or not,
+	// and staying its blocks that have not left memory.
+	counts, logged, staying []int64
 	// These have an element for each slot that has readings here.
 	firstTimes, periods, scales, firstValues []int64
 	// These have one for each of such a slot's further readings.
@@ -101,7 +105,7 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 		}
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, len(x.counts)), len(x.stamps)), uint64(unit))
-	for _, list := range [...][]int64{x.counts, x.logged, x.stamps, x.firstTimes, x.periods, x.scales, x.firstValues} {
+	for _, list := range [...][]int64{x.counts, x.logged, x.staying, x.stamps, x.firstTimes, x.periods, x.scales, x.firstValues} {
 		dst = block.AppendDifferences(dst, list)
 	}
 	return block.AppendNumbers(block.AppendNumbers(block.AppendNumbers(dst, x.gaps), x.changes), x.ranks)
@@ -110,7 +114,7 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
 	x := &w.increment
 	starts, used := w.groupBySlot(s.log.prefix(s.filled))
-	x.counts, x.logged, x.times, x.values = x.counts[:0], x.logged[:0], x.times[:0], x.values[:0]
+	x.counts, x.logged, x.staying, x.times, x.values = x.counts[:0], x.logged[:0], x.staying[:0], x.times[:0], x.values[:0]
 	for slot := range Slot(max(used, len(s.archived))) {
 		known, blocks := earlier.of(slot), s.blocksOf(slot)
 		for i := range blocks {
@@ -129,7 +133,7 @@ func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
 				x.times, x.values = append(x.times, p.time), append(x.values, p.value)
 			}
 		}
-		x.starts[slot+1] = len(x.times)
+		x.starts[slot+1], x.staying = len(x.times), append(x.staying, int64(len(s.staying(slot))))
 		x.counts, x.logged = append(x.counts, int64(len(x.times)-x.starts[slot])), append(x.logged, int64(len(logged)))
 	}
 }

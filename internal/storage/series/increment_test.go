@@ -16,8 +16,11 @@ import (
 // slowArchive keeps archived blocks in the tile until its flag is set.
 type slowArchive struct {
 	filledArchive
-	written *atomic.Bool
+	keepsRecent bool
+	written     *atomic.Bool
 }
+
+func (a slowArchive) KeepsRecent() bool { return a.keepsRecent }
 
 func (a slowArchive) Add(Slot, block.Block) *atomic.Bool { return a.written }
 
@@ -51,7 +54,7 @@ func TestASnapshotAndItsIncrementsGiveTheColumnBack(t *testing.T) {
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var w Incrementer
-		phase, archive := uint8(random.Uint32()), slowArchive{seed%5 > 0, new(atomic.Bool)}
+		phase, archive := uint8(random.Uint32()), slowArchive{keepsRecent: seed%5 > 0, written: new(atomic.Bool)}
 		column, newest, period := NewColumn(phase), make([]int64, 1+random.IntN(6)), int64(1e3)<<random.IntN(16)
 		var whole []byte
 		var increments [][]byte
@@ -85,7 +88,7 @@ func TestASnapshotAndItsIncrementsGiveTheColumnBack(t *testing.T) {
 			}
 			increments, progress = append(increments, w.AppendIncrement(nil, s, progress, oldest)), s.Progress()
 			in := wire.NewReader(whole)
-			restored, err := w.Extend(w.Read(&in, phase), increments, oldest, archive.KeepsRecent())
+			restored, err := w.Extend(w.Read(&in, phase), increments, oldest)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -22,6 +22,9 @@ type History interface {
 	// Rollups appends a slot's rollups that lie wholly in the window, oldest first. Each
 	// takes up where the one before it ends.
 	Rollups(slot Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error)
+	// Pieces visits a sealed slot's readings in the window, oldest first, with summaries in place of some that lie in one bucket.
+	// For any other slot it does nothing.
+	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
 	// Slots returns how many slots it can seek. The column may have gained more since.
 	Slots() int
 	// HeldFrom returns the time before which Seek fails.
@@ -35,6 +38,7 @@ type Reader struct {
 	caches  *Caches
 	column  *Column
 	tile    *tile
+	sealed  Progress
 	// wide says that the call under way reads many slots. coming holds those that its pass over the
 	// blocks has yet to read, in the window of passing.
 	wide    bool
@@ -72,7 +76,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 	if topology.Stamp(s.lastStamp.Load()) > stamp {
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
-	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
+	r.history, r.tile, r.sealed, r.log = history, &s.tile, s.sealed, s.log.prefix(visible)
 	r.caches, r.column, r.wide, r.coming = caches, c, false, nil
 	r.limited, r.logFrom, r.logTo = s.lastMark > stamp, s.earliest.Load(), never
 	if visible > 0 {
@@ -92,6 +96,9 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 		}
 	}
 }
+
+// Wide reports whether the call under way reads many slots.
+func (r *Reader) Wide() bool { return r.wide }
 
 // Release lets go of the column's memory.
 func (r *Reader) Release() { r.history, r.caches, r.column, r.tile, r.log = nil, nil, nil, nil, log{} }

@@ -29,8 +29,7 @@ type stampedReading struct {
 }
 
 // Extend returns the column that an earlier one and its increments stand for, for readers at or above oldest.
-// keepsRecent is that of its Archive, which has every block that the result counts as archived.
-func (w *Incrementer) Extend(c *Column, increments [][]byte, oldest topology.Stamp, keepsRecent bool) (*Column, error) {
+func (w *Incrementer) Extend(c *Column, increments [][]byte, oldest topology.Stamp) (*Column, error) {
 	x, r := &w.increment, &w.restorer
 	var starts [slots + 1]int32
 	for _, slot := range c.log.slots {
@@ -74,14 +73,19 @@ func (w *Incrementer) Extend(c *Column, increments [][]byte, oldest topology.Sta
 	for used > 0 && ends[used-1] == starts[used-1] {
 		used--
 	}
-	t := w.foldSlots(&c.shared.Load().tile, used, func(slot Slot) []point { return r.points[starts[slot]:ends[slot]] }, c.phase, oldest, filledArchive(keepsRecent))
-	return restore(c.phase, w.shed(&t), tail), nil
+	old := &c.shared.Load().tile
+	if len(old.archived) > len(x.staying) {
+		return nil, wire.ErrMalformed
+	}
+	t := w.foldSlots(old, used, func(slot Slot) []point { return r.points[starts[slot]:ends[slot]] }, c.phase, oldest,
+		func(slot Slot, blocks []block.Header) *atomic.Bool {
+			return w.endSlot(old, slot, blocks[:max(len(blocks)-int(max(x.staying[slot], 1)), 0)], c.sealed, filledArchive{})
+		})
+	return restore(c.phase, w.shed(&t), tail, c.sealed), nil
 }
 
 // readCounts reads the start of an increment. counts is empty if in fails.
 func (x *increment) readCounts(in *wire.Reader) (total, present int, stamps uint64, unit int64) {
-	// No slot holds as many readings.
-	const mostReadings = 1 << 18
 	used, stamps, unit := in.Uint(), in.Uint(), int64(in.Uint())
 	x.counts = readList(in, x.counts, int(min(used, slots)), block.ReadDifferences)
 	for _, count := range x.counts {
@@ -103,7 +107,8 @@ func readList(in *wire.Reader, list []int64, n int, read func(*wire.Reader, []in
 // add reads an increment, with the memory of x.
 func (r *restorer) add(x *increment, in *wire.Reader, oldest topology.Stamp) {
 	total, present, stamps, unit := x.readCounts(in)
-	x.logged, x.stamps = readList(in, x.logged, len(x.counts), block.ReadDifferences), readList(in, x.stamps, int(stamps), block.ReadDifferences)
+	x.logged, x.staying = readList(in, x.logged, len(x.counts), block.ReadDifferences), readList(in, x.staying, len(x.counts), block.ReadDifferences)
+	x.stamps = readList(in, x.stamps, int(stamps), block.ReadDifferences)
 	for _, list := range [...]*[]int64{&x.firstTimes, &x.periods, &x.scales, &x.firstValues} {
 		*list = readList(in, *list, present, block.ReadDifferences)
 	}
@@ -189,9 +194,10 @@ func (r *restorer) divide(ends *[slots]int32, marks *marksBuilder) (tail log) {
 	return tail
 }
 
-// filledArchive is an Archive that has every block already. Its value is KeepsRecent.
-type filledArchive bool
+// filledArchive is an Archive that has every block already.
+type filledArchive struct{}
 
-func (a filledArchive) KeepsRecent() bool                       { return bool(a) }
+func (filledArchive) KeepsRecent() bool                         { return true }
+func (filledArchive) Takes(Slot) bool                           { return true }
 func (filledArchive) Add(Slot, block.Block) *atomic.Bool        { return nil }
 func (filledArchive) AddRollup(Slot, block.Block, scan.Summary) {}

@@ -15,6 +15,8 @@ type rollupArchive struct{ rollups []scan.Summary }
 
 func (*rollupArchive) Add(Slot, block.Block) *atomic.Bool { return new(atomic.Bool) }
 
+func (*rollupArchive) Takes(Slot) bool { return true }
+
 func (*rollupArchive) KeepsRecent() bool { return true }
 
 func (a *rollupArchive) AddRollup(_ Slot, b block.Block, s scan.Summary) {

@@ -57,6 +57,14 @@ func (r *Reader) summarizeTile(slot Slot, window scan.Window, need scan.Need, s 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
 	always := func(*scan.Summary) bool { return true }
 	addRollup := func(rollup *scan.Summary) { block.Merge(s, rollup, need) }
+	if r.sealed.of(slot) != never {
+		var err error
+		if window, err = r.readSealed(slot, window, scan.Buckets{}, addRollup, func(times []int64, values []float64) {
+			block.AddReadings(s, times, values, need)
+		}); err != nil {
+			return err
+		}
+	}
 	return r.pieces(slot, window, always, addRollup, func(b block.Block, i, j int) bool {
 		b.AddTo(s, i, j, need)
 		return true
@@ -92,6 +100,14 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 	}
 	if !suitsRollups(origin, width) {
 		inOneBucket = nil
+	}
+	if r.sealed.of(slot) != never {
+		var err error
+		if window, err = r.readSealed(slot, window, scan.Buckets{Start: origin, Width: width}, addRollup, func(times []int64, values []float64) {
+			buckets.add(times, values, visit)
+		}); err != nil {
+			return err
+		}
 	}
 	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
 		// Finding a bucket's end costs about as much as decoding fewReadings.

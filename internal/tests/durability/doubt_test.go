@@ -37,7 +37,10 @@ func awaitCount(c *nodetest.Cluster, slot int, right func(count int) bool) {
 
 // startWithoutTheHolder returns an upgraded cluster whose first two nodes lack a block that only the third has, which is down.
 func startWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cluster {
-	c := nodetest.Start(t, 3, func(config *server.Config) { config.DeadAfter = deadAfter })
+	c := nodetest.Start(t, 3, func(config *server.Config) {
+		// The holes are made in Pebble, so nothing may be sealed.
+		config.DeadAfter, config.Segments.Step = deadAfter, time.Hour
+	})
 	connection := c.Connect(0)
 	for _, statement := range []string{
 		"INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(1500000000 + 5 * i), i FROM generate_series(1, 5000) i",

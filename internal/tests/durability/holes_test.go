@@ -10,12 +10,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/control/recovery"
 	"shoal/internal/network/transport"
+	server "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 )
 
@@ -49,7 +51,7 @@ func TestReplicasWithHolesAreRebuiltFromTheirPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := nodetest.Start(t, 3)
+			c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step = time.Hour })
 			ask := func(slot int, query string, want int) {
 				t.Helper()
 				connection := c.Connect(slot)

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	server "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/values/sqlstate"
 )
@@ -16,7 +18,7 @@ import (
 func TestReadingsThatOnlyASilentVoterMayHaveAreRefusedAsUnavailable(t *testing.T) {
 	t.Parallel()
 	const scan = "SELECT count(*) FROM readings WHERE value + 0 * random() >= 0"
-	c := nodetest.Start(t, 3)
+	c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step = time.Hour })
 	expectAll := func(slot int) {
 		t.Helper()
 		var count int

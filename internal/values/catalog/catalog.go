@@ -34,6 +34,8 @@ type Catalog struct {
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
+	// Bins has the nodes that should hold each bin of sealed segments. It is replaced, not changed.
+	Bins [][]topology.NodeID `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
 	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.

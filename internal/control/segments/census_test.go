@@ -1,0 +1,267 @@
+package segments
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+func someMembers(count int) []Member {
+	members := make([]Member, count)
+	for i := range members {
+		members[i] = Member{Node: topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i), Zone: fmt.Sprint(i % 3)}, Up: true}
+	}
+	return members
+}
+
+func TestBinsSpanZonesShareFewSetsAndSpreadARepair(t *testing.T) {
+	members := someMembers(12)
+	bins := Bins{}.Tend(members, 0)
+	sets, load := map[string]bool{}, map[topology.NodeID]int{}
+	for _, own := range bins {
+		zones := map[topology.NodeID]bool{}
+		for _, id := range own {
+			zones[(id-1)%3] = true
+			load[id]++
+		}
+		if sets[fmt.Sprint(own)] = true; len(zones) != 3 {
+			t.Fatalf("a bin has the nodes %v", own)
+		}
+	}
+	if loads := slices.Collect(maps.Values(load)); len(sets) > 16 || slices.Min(loads) != slices.Max(loads) {
+		t.Errorf("the bins have %d sets of nodes, and the nodes %v bins", len(sets), loads)
+	}
+	members[0].Up, members[0].Going = false, true
+	sources, targets := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
+	for bin, own := range bins.Tend(members, 0) {
+		for _, id := range own {
+			switch had := slices.Contains(bins[bin], id); {
+			case id == 1 || !had && !slices.Contains(bins[bin], 1):
+				t.Fatalf("the bin of %v went to %v", bins[bin], own)
+			case !had:
+				targets[id] = true
+			case slices.Contains(bins[bin], 1):
+				sources[id] = true
+			}
+		}
+	}
+	if len(targets) != 3 || len(sources) < 4 {
+		t.Errorf("a lost node's files go from %v to %v", sources, targets)
+	}
+}
+
+func TestAFileIsPlacedOnThreeMachinesWhileThreeWork(t *testing.T) {
+	for _, test := range []struct{ nodes, down, want int }{{1, 0, 1}, {3, 0, 3}, {3, 1, 2}, {3, 2, 0}, {4, 1, 3}, {6, 3, 3}} {
+		members := someMembers(test.nodes)
+		bins := Bins{}.Tend(members, 0)
+		for i := range test.down {
+			members[i].Up = false
+		}
+		_, holders := bins.Place(members, []topology.NodeID{1, 2, 3}[:min(test.nodes, 3)], 7)
+		if len(holders) != test.want || len(holders) > 0 && int(holders[0]) <= test.down {
+			t.Errorf("%+v: the holders are %v", test, holders)
+		}
+	}
+}
+
+// simulation runs censuses that overlap each other, seals, expiry and faults. Every step of each may come at any time.
+type simulation struct {
+	t       *testing.T
+	random  *rand.Rand
+	stamp   topology.Stamp
+	members []Member
+	bins    Bins
+	disks   map[topology.NodeID]map[segment.ID]Copy
+	fences  map[topology.NodeID]*fence
+	// named is by range, and silent marks those with no majority.
+	named  [4]map[segment.ID]segment.File
+	silent [4]bool
+	// faults holds when each file lost copies.
+	faults map[segment.ID][]topology.Stamp
+	later  []func()
+}
+
+func spanOf(first, last int) keys.Span {
+	return keys.Span{Start: keys.Device("p", fmt.Sprint(first), ""), End: keys.Device("p", fmt.Sprint(last+1), "")}
+}
+
+func (s *simulation) soon(step func()) { s.later = append(s.later, step) }
+
+func (s *simulation) up(id topology.NodeID) bool { return s.members[id-1].Up }
+
+func (s *simulation) copies(id segment.ID) (count int) {
+	for _, disk := range s.disks {
+		if c, held := disk[id]; held && !c.Damaged {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *simulation) isNamed(id segment.ID) bool {
+	return slices.ContainsFunc(s.named[:], func(named map[segment.ID]segment.File) bool { _, found := named[id]; return found })
+}
+
+// seal names a file in some neighbouring ranges at once, as a seal and then a split would.
+func (s *simulation) seal() {
+	first := s.random.IntN(len(s.named))
+	last := first + s.random.IntN(len(s.named)-first)
+	bin, holders := s.bins.Place(s.members, []topology.NodeID{1, 2, 3}, s.random.Uint64())
+	file := segment.File{Ref: segment.Ref{Bytes: 1, Bin: bin}, Deadline: s.stamp + topology.Stamp(s.random.IntN(200))}
+	binary.BigEndian.PutUint64(file.ID[:], s.random.Uint64())
+	for _, node := range holders {
+		s.disks[node][file.ID] = Copy{segment.Copy{File: file}, spanOf(first, last)}
+	}
+	s.soon(func() {
+		for i := first; i <= last && s.stamp <= file.Deadline && len(holders) > 0; i++ {
+			s.named[i][file.ID] = file
+		}
+	})
+}
+
+func (s *simulation) census() {
+	stamp, waiting := s.stamp, len(s.members)
+	var reports []Report
+	s.bins = s.bins.Tend(s.members, 0)
+	bins := s.bins
+	for _, m := range s.members {
+		s.soon(func() {
+			if s.up(m.ID) && s.fences[m.ID].report(stamp) {
+				report := Report{Node: m.ID, Copies: slices.Collect(maps.Values(s.disks[m.ID]))}
+				for i, named := range s.named {
+					if !s.silent[i] && (i+int(m.ID))%3 == 0 {
+						report.Spans, report.Named = report.Spans.Union(keyspace.Runs{spanOf(i, i)}), slices.AppendSeq(report.Named, maps.Values(named))
+					}
+				}
+				reports = append(reports, report)
+			}
+			if waiting--; waiting == 0 {
+				findings := Judge(stamp, bins, reports)
+				for _, report := range reports {
+					s.soon(func() { s.obey(report.Node, stamp, findings.Orders[report.Node]) })
+				}
+			}
+		})
+	}
+}
+
+func (s *simulation) obey(node topology.NodeID, stamp topology.Stamp, orders *Orders) {
+	for _, id := range slices.Concat(orders.Unnamed, orders.Surplus) {
+		s.soon(func() {
+			_ = s.fences[node].obey(stamp, func() error {
+				before := s.copies(id)
+				delete(s.disks[node], id)
+				if after := s.copies(id); s.isNamed(id) && after < before && after < wantedCopies-s.lostSince(id, stamp) {
+					s.t.Fatalf("node %d deleted a named file, and %d copies are left", node, after)
+				}
+				return nil
+			})
+		})
+	}
+	for _, transfer := range orders.Fetch {
+		s.soon(func() {
+			for _, source := range transfer.Sources {
+				if c, held := s.disks[source][transfer.File.ID]; held && !c.Damaged && s.up(source) && s.up(node) {
+					s.disks[node][c.ID] = c
+				}
+			}
+		})
+	}
+}
+
+// lostSince counts the copies that faults have taken after a census began. The one deleted may have relied on those.
+func (s *simulation) lostSince(id segment.ID, stamp topology.Stamp) (count int) {
+	for _, at := range s.faults[id] {
+		if at >= stamp {
+			count++
+		}
+	}
+	return count
+}
+
+// fault never takes a named file's last two copies.
+func (s *simulation) fault() {
+	m := &s.members[s.random.IntN(len(s.members))]
+	switch roll := s.random.IntN(10); {
+	case roll < 5:
+		m.Up, m.Going = s.random.IntN(3) > 0, s.random.IntN(4) == 0
+	case roll < 7:
+		s.silent[s.random.IntN(len(s.silent))] = s.random.IntN(3) == 0
+	default:
+		for _, c := range slices.SortedFunc(maps.Values(s.disks[m.ID]), func(a, b Copy) int { return slices.Compare(a.ID[:], b.ID[:]) }) {
+			if s.copies(c.ID) < wantedCopies || s.lostSince(c.ID, s.stamp-min(s.stamp, 2000)) > 0 {
+				continue
+			}
+			c.Damaged, s.faults[c.ID] = true, append(s.faults[c.ID], s.stamp)
+			if s.disks[m.ID][c.ID] = c; roll == 9 {
+				delete(s.disks[m.ID], c.ID)
+			}
+		}
+	}
+}
+
+func (s *simulation) runOne() {
+	i := s.random.IntN(len(s.later))
+	step := s.later[i]
+	s.later = slices.Delete(s.later, i, i+1)
+	s.stamp++
+	step()
+}
+
+func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing.T) {
+	for seed := range uint64(200) {
+		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), members: someMembers(4 + int(seed%6))}
+		s.disks, s.fences, s.faults = map[topology.NodeID]map[segment.ID]Copy{}, map[topology.NodeID]*fence{}, map[segment.ID][]topology.Stamp{}
+		for _, m := range s.members {
+			s.disks[m.ID], s.fences[m.ID] = map[segment.ID]Copy{}, new(fence)
+		}
+		for i := range s.named {
+			s.named[i] = map[segment.ID]segment.File{}
+		}
+		s.bins = s.bins.Tend(s.members, 0)
+		for range 4000 {
+			s.stamp++
+			switch roll := s.random.IntN(200); {
+			case roll < 4:
+				s.seal()
+			case roll < 7:
+				s.census()
+			case roll < 12:
+				s.fault()
+			case roll < 14:
+				below := byte(s.random.IntN(100))
+				maps.DeleteFunc(s.named[s.random.IntN(len(s.named))], func(id segment.ID, _ segment.File) bool { return id[0] < below })
+			case len(s.later) > 0:
+				s.runOne()
+			}
+		}
+		s.members, s.silent, s.stamp = someMembers(len(s.members)), [4]bool{}, s.stamp+200
+		for range 4 {
+			for s.census(); len(s.later) > 0; {
+				s.runOne()
+			}
+		}
+		for node, disk := range s.disks {
+			for id, c := range disk {
+				if !s.isNamed(id) || c.Damaged || !slices.Contains(s.bins.of(c.Bin), node) {
+					t.Fatalf("seed %d: node %d still has %+v", seed, node, c)
+				}
+			}
+		}
+		for _, named := range s.named {
+			for id := range named {
+				if count := s.copies(id); count != wantedCopies {
+					t.Fatalf("seed %d: a file has %d copies", seed, count)
+				}
+			}
+		}
+	}
+}

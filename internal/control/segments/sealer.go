@@ -1,0 +1,294 @@
+package segments
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/clock"
+	"shoal/internal/network/transport"
+	"shoal/internal/storage"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// sealRanges seals the led ranges as they come due, the fullest first, until ctx ends.
+func (s *Service) sealRanges(ctx context.Context) {
+	// A range with a part in overdueShare of SealBytes is sealed as many times sooner. One with under a part in slowShare waits slowAge times as long.
+	const overdueShare, slowShare, slowAge, atOnce = 32, 128, 96, 2
+	type dueRange struct {
+		led
+		span   keys.Span
+		bytes  int64
+		urgent bool
+	}
+	tuning := s.config.Tuning
+	// since holds when each range was first seen with something unsealed.
+	since := map[topology.RangeID]time.Time{}
+	for wait.Tick(ctx, tuning.Step) {
+		var due []dueRange
+		seen := map[topology.RangeID]time.Time{}
+		for _, r := range s.ledRanges(ctx) {
+			if span, bytes := r.data.NextToMigrate(tuning.SealBytes); !span.Empty() {
+				due = append(due, dueRange{r, span, bytes, false})
+				continue
+			}
+			bytes, overdue := r.data.UnsealedBytes()
+			age, first := tuning.SealAge, cmp.Or(since[r.ID], time.Now())
+			switch {
+			case overdue >= tuning.SealBytes:
+				age = 0
+			case overdue >= tuning.SealBytes/overdueShare:
+				age /= overdueShare
+			case bytes < tuning.SealBytes/slowShare:
+				age *= slowAge
+			}
+			// Each range has its own period, so that ranges born together drift apart.
+			if age -= age / 64 * time.Duration(r.ID*7%16); bytes > 0 && time.Since(first) >= age {
+				due = append(due, dueRange{r, r.Span, bytes, overdue >= 2*tuning.SealBytes})
+			} else if bytes > 0 {
+				seen[r.ID] = first
+			}
+		}
+		slices.SortFunc(due, func(a, b dueRange) int { return cmp.Compare(b.bytes, a.bytes) })
+		var sealing errgroup.Group
+		sealing.SetLimit(atOnce)
+		for _, r := range due {
+			sealing.Go(func() error {
+				s.note(ctx, "sealing", r.ID, s.seal(ctx, r.led, r.span, r.bytes, r.urgent))
+				return nil
+			})
+		}
+		_ = sealing.Wait() // None fails.
+		since = seen
+	}
+}
+
+func (s *Service) note(ctx context.Context, what string, id topology.RangeID, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoEffect) && (len(s.bins()) > 0 || !errors.Is(err, errNoHolders)) && !errors.Is(err, storage.ErrRetired) {
+		s.config.Log.Info(what+" is put off", "range", id, "error", err)
+	}
+}
+
+func (r led) voters() (nodes []topology.NodeID) {
+	for _, member := range r.Replicas {
+		if member.Role.Votes() {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+var errNoHolders = errors.New("too few nodes can take a segment")
+
+// seal seals a span that has about some bytes unsealed.
+func (s *Service) seal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
+	if _, holders := s.bins().Place(*s.members.Load(), r.voters(), 0); holders == nil {
+		return errNoHolders
+	}
+	if !r.data.Sealed().Covers(span) && slices.ContainsFunc(r.voters(), func(node topology.NodeID) bool { m, _ := find(*s.members.Load(), node); return !m.Up }) {
+		return errNoEffect
+	}
+	var terms storage.SealTerms
+	// A span's first seal needs a second cut, at a higher stamp.
+	for floor, tries := topology.Stamp(0), 0; tries == 0 || terms.Cut.Span != span; tries++ {
+		stamp, err := s.replicas.Stamp(ctx)
+		if err == nil {
+			err = s.propose(ctx, r.ID, max(stamp, floor), &command.Sealing{Kind: command.Cut, Span: span})
+		}
+		if err != nil {
+			return err
+		}
+		if terms, err = r.data.SealTerms(); err != nil && tries > 0 {
+			return err
+		}
+		floor = r.data.Sealed().Copy().Cut.Since
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	voters := slices.DeleteFunc(r.voters(), func(node topology.NodeID) bool { return node == s.config.Node })
+	votes := make(chan vote, len(voters))
+	for _, node := range voters {
+		go func() {
+			digest, err := transport.CallValue[segment.Digest](ctx, s.config.Transport, node, kindDigest, digestRequest{r.ID, terms, urgent})
+			votes <- vote{node, digest, err}
+		}()
+	}
+	task := s.task(ctx, urgent)
+	output := &output{Service: s, r: r, task: task, bytes: bytes}
+	seal, digest, err := r.data.WriteUnsealed(task, terms, s.unusedThrough(), output)
+	if task.Pause(); err == nil {
+		// Raft makes the voters' memory the same. Their history in Pebble may differ, so all must vouch for that.
+		needed := (len(voters) + 1) / 2
+		if !r.data.Sealed().Covers(span) {
+			needed = len(voters)
+		}
+		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, s.lifetime(bytes))
+	}
+	if err != nil {
+		return err
+	}
+	return s.propose(ctx, r.ID, terms.Cut.Stamp, seal)
+}
+
+// task takes what clients leave, unless a backlog is outrunning the seals. It then competes as a user does.
+func (s *Service) task(ctx context.Context, urgent bool) *cpu.Task {
+	if urgent {
+		return s.config.CPU.Start(ctx, "")
+	}
+	return s.config.CPU.Background(ctx)
+}
+
+type vote struct {
+	node   topology.NodeID
+	digest segment.Digest
+	err    error
+}
+
+// awaitAgreement returns nil if enough other voters have found a digest, and none another. It waits a little for the rest.
+func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own segment.Digest, votes chan vote, lacking int, patience time.Duration) error {
+	failures, limit := error(nil), time.NewTimer(patience/2)
+	defer limit.Stop()
+	for waiting := cap(votes); waiting > 0; waiting-- {
+		select {
+		case v := <-votes:
+			if v.err == nil && v.digest != own {
+				s.config.Log.Error("the voters of a range have different readings, so it is not sealed", "range", id, "other", v.node, "own_count", own.Readings, "other_count", v.digest.Readings)
+				return errNoEffect
+			}
+			if failures = errors.Join(failures, v.err); v.err == nil {
+				if lacking--; lacking == 0 {
+					limit.Reset(s.config.Tuning.Step)
+				}
+			}
+		case <-limit.C:
+			waiting = 0
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if lacking > 0 {
+		return fmt.Errorf("too few voters have compared their readings: %w", cmp.Or(failures, context.DeadlineExceeded))
+	}
+	return nil
+}
+
+type digestRequest struct {
+	Range  topology.RangeID
+	Terms  storage.SealTerms
+	Urgent bool
+}
+
+func (s *Service) serveDigest(ctx context.Context, request digestRequest) (segment.Digest, error) {
+	const pause = 20 * time.Millisecond
+	for start := time.Now(); time.Since(start) < callTimeout; wait.Tick(ctx, pause) {
+		local := s.replicas.Host.LookupID(request.Range)
+		if local == nil {
+			break
+		}
+		if data, ok := local.Data.(*storage.Range); ok && data.Sealed().Copy().Cut.Stamp >= request.Terms.Cut.Stamp {
+			task := s.task(ctx, request.Urgent)
+			defer task.Pause()
+			return data.DigestUnsealed(task, request.Terms)
+		}
+	}
+	return segment.Digest{}, storage.ErrCutAgain
+}
+
+// lifetime is how long the files of a step can be named after they are written. A busy node writes a megabyte a second or more.
+func (s *Service) lifetime(bytes int64) time.Duration {
+	return s.config.Tuning.Lifetime + time.Duration(bytes>>20)*time.Second
+}
+
+// output is the storage.Output of one step, which writes about some bytes.
+type output struct {
+	*Service
+	r     led
+	task  *cpu.Task
+	bytes int64
+}
+
+func (o *output) NewDraft() (*segment.Draft, error) { return o.config.Folder.NewDraft() }
+
+// Keep leaves the node's own copy to the census, if it is not wanted here.
+func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.Info) (segment.File, error) {
+	o.task.Pause()
+	lifetime := o.lifetime(o.bytes)
+	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	defer cancel()
+	bin, holders := o.bins().Place(*o.members.Load(), o.r.voters(), rand.Uint64())
+	stamp, err := o.replicas.Stamp(ctx)
+	if holders == nil || err != nil {
+		return segment.File{}, errors.Join(cmp.Or(err, errNoHolders), draft.Discard())
+	}
+	file := segment.File{Ref: info.Ref, Deadline: stamp + topology.Stamp(lifetime/clock.Tick)}
+	file.Bin = bin
+	if err := draft.Keep(file); err != nil {
+		return file, err
+	}
+	copying, ctx := errgroup.WithContext(ctx)
+	for _, node := range holders {
+		copying.Go(func() error {
+			_, err := transport.WhileAnswering(ctx, func(context.Context) bool {
+				m, _ := find(*o.members.Load(), node)
+				return m.Up
+			}, func(ctx context.Context) (struct{}, error) {
+				return transport.CallValue[struct{}](ctx, o.config.Transport, node, kindFetch, Transfer{file, []topology.NodeID{o.config.Node}})
+			})
+			return err
+		})
+	}
+	if err := copying.Wait(); err != nil {
+		// No command has named it, and none will.
+		return file, errors.Join(err, o.config.Folder.Remove(file.ID))
+	}
+	return file, nil
+}
+
+// mergeRanges takes the steps that the led ranges' segments call for, until ctx ends.
+func (s *Service) mergeRanges(ctx context.Context) {
+	const steps = 10
+	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
+		for busy := true; busy && ctx.Err() == nil; {
+			busy = false
+			for _, r := range s.ledRanges(ctx) {
+				merged, err := s.merge(ctx, r)
+				busy = busy || merged && err == nil
+				s.note(ctx, "merging", r.ID, err)
+			}
+		}
+	}
+}
+
+func (s *Service) merge(ctx context.Context, r led) (due bool, _ error) {
+	task, through, retentions := s.config.CPU.Background(ctx), s.unusedThrough(), s.config.Meta.Catalog().Retentions
+	defer task.Pause()
+	next, err := r.data.NextMerge(through, func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	if len(next.Inputs) == 0 || err != nil {
+		return false, err
+	}
+	output := &output{Service: s, r: r, task: task}
+	for _, e := range next.Inputs {
+		output.bytes += e.Bytes
+	}
+	replace, err := r.data.WriteMerged(task, next, through, output)
+	if task.Pause(); err != nil {
+		return true, err
+	}
+	stamp, err := s.replicas.Stamp(ctx)
+	if err != nil {
+		return true, err
+	}
+	return true, s.propose(ctx, r.ID, stamp, replace)
+}

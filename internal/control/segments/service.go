@@ -1,0 +1,203 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/gossip"
+	"shoal/internal/control/meta"
+	"shoal/internal/network/transport"
+	"shoal/internal/replication/replica"
+	"shoal/internal/storage"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	kindFrames = transport.SegmentKinds + iota
+	kindFetch
+	kindDigest
+	kindReport
+	kindOrders
+	kindNeeded
+	kindCensus
+)
+
+// Tuning says when things are due. Only tests change it.
+type Tuning struct {
+	// Step is how often a node looks at its ranges.
+	Step time.Duration
+	// A range is sealed once it has had unsealed readings for SealAge, or SealBytes stay in memory only for want of that.
+	SealAge   time.Duration
+	SealBytes int64
+	// CensusEvery is the longest time between two.
+	CensusEvery time.Duration
+	// ReplaceAfter is how long a node is dead before its bins go to others.
+	ReplaceAfter time.Duration
+	// KeepUnnamed is how long a node with room keeps a file that nothing names, and Lifetime how long a small new one can still be named.
+	KeepUnnamed, Lifetime time.Duration
+}
+
+// DefaultTuning returns the Tuning of real clusters.
+func DefaultTuning() Tuning {
+	return Tuning{
+		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20,
+		CensusEvery: 5 * time.Minute, ReplaceAfter: 10 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
+	}
+}
+
+// Config is what a Service needs of its node.
+type Config struct {
+	Node      topology.NodeID
+	Folder    *segment.Folder
+	Transport *transport.Transport
+	Meta      *meta.Client
+	Members   func() []gossip.Member
+	CPU       *cpu.Scheduler
+	Log       *slog.Logger
+	Tuning    Tuning
+}
+
+// Replicas is what a Service needs of the parts that start after the store, which reads through it.
+type Replicas struct {
+	Host *replica.Host
+	// Stamp reads the clock.
+	Stamp func(context.Context) (topology.Stamp, error)
+	// Kept returns how long a snapshot may be in use.
+	Kept func() time.Duration
+}
+
+// Service is a node's share in all of it. It is the store's segment.Source. Any goroutine may call it.
+type Service struct {
+	config   Config
+	replicas Replicas
+	members  atomic.Pointer[[]Member]
+	fence    fence
+	// repairs has room for one signal.
+	repairs chan struct{}
+	// counting is held for a census, and guards when the last one began.
+	counting  sync.Mutex
+	countedAt time.Time
+	// ready says that Ready has returned nil.
+	ready atomic.Bool
+	// findings is that of the last census that this node took.
+	findings atomic.Pointer[Findings]
+
+	mu           sync.Mutex
+	toFetch      []Transfer
+	unnamedSince map[segment.ID]time.Time
+	spans        map[segment.ID]keys.Span
+	// through is a stamp that no snapshot in use is below.
+	through topology.Stamp
+}
+
+// New returns a Service that can only read, until Serve is called.
+func New(config Config) *Service {
+	s := &Service{config: config, repairs: make(chan struct{}, 1)}
+	s.noteMembers()
+	return s
+}
+
+// Serve must come before the transport listens.
+func (s *Service) Serve(replicas Replicas) {
+	s.replicas = replicas
+	t := s.config.Transport
+	transport.ServeValues(t, kindFrames, s.serveFrames)
+	transport.ServeValues(t, kindFetch, s.fetch)
+	transport.ServeValues(t, kindDigest, s.serveDigest)
+	transport.ServeValues(t, kindReport, s.report)
+	transport.ServeValues(t, kindOrders, s.obey)
+	transport.ServeValues(t, kindNeeded, s.countNeeded)
+	transport.ServeValues(t, kindCensus, s.serveCensus)
+}
+
+// Run does the node's part until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, part := range [...]func(context.Context){s.repair, s.scrub, s.takeCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
+		running.Go(func() { part(ctx) })
+	}
+	for wait.Tick(ctx, s.config.Tuning.Step) {
+		s.noteMembers()
+	}
+	running.Wait()
+}
+
+func (s *Service) bins() Bins { return s.config.Meta.Catalog().Bins }
+
+func (s *Service) noteMembers() {
+	var members []Member
+	for _, m := range s.config.Members() {
+		if m.State != backend.NodeRemoved {
+			recorded, _ := s.config.Meta.View().Node(m.ID)
+			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead && m.DownFor >= s.config.Tuning.ReplaceAfter
+			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull})
+		}
+	}
+	s.members.Store(&members)
+}
+
+// followSnapshots keeps through up to date.
+func (s *Service) followSnapshots(ctx context.Context) {
+	for ctx.Err() == nil {
+		stamp, err := s.replicas.Stamp(ctx)
+		for since := time.Now(); time.Since(since) < s.replicas.Kept() && wait.Tick(ctx, s.config.Tuning.Step); {
+		}
+		if err == nil && ctx.Err() == nil {
+			s.mu.Lock()
+			s.through = stamp
+			s.mu.Unlock()
+		}
+	}
+}
+
+func (s *Service) unusedThrough() topology.Stamp {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.through
+}
+
+// led is a range of data that the node leads.
+type led struct {
+	*topology.Range
+	data *storage.Range
+}
+
+func (s *Service) ledRanges(ctx context.Context) (all []led) {
+	status, _ := s.replicas.Host.Status(ctx) // A host that has stopped leads nothing.
+	for _, r := range status.Ranges {
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == s.config.Node {
+			all = append(all, led{r.Range, data})
+		}
+	}
+	return all
+}
+
+// callTimeout bounds a call that moves no file.
+const callTimeout = 10 * time.Second
+
+var errNoEffect = errors.New("the range has changed meanwhile")
+
+// propose returns nil once the node's own replica has applied a command, with a stamp above floor.
+func (s *Service) propose(ctx context.Context, id topology.RangeID, floor topology.Stamp, c *command.Sealing) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, encoded, err := s.replicas.Host.Write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c.Encode(nil), Span: c.Span})
+	if err != nil {
+		return err
+	}
+	result, err := command.DecodeResult(encoded)
+	if err == nil && result.Status != command.Done {
+		err = errNoEffect
+	}
+	return err
+}

@@ -1,0 +1,136 @@
+package storage
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// A seal changes no answer. Readers take memory for the times after a sensor's last block that has left it, and the
+// newest list of segments for the rest. A reader below the cut hides newer readings by a time limit, wherever they lie.
+//
+// A sensor's first seal takes all its history, from Pebble too, which then gives that up. So sealing is also the migration.
+
+// applySealing carries out a Cut, a Seal or a Replace.
+func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	c, err := command.DecodeSealing(encoded)
+	r := a.r
+	switch {
+	case err != nil:
+		return command.Result{}, err
+	case c.Span.Empty() || !r.span.Covers(c.Span):
+		return status(command.OutOfSpan), nil
+	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool { return stamp > e.Deadline }):
+		return status(command.Expired), nil
+	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool {
+		named := slices.ContainsFunc(r.sealed.Copy().Entries, func(own sealed.Entry) bool { return own.ID == e.ID })
+		return named || !c.Span.Covers(e.Span) || !slices.Contains(r.tables, e.Table)
+	}):
+		return status(command.Conflicted), nil
+	}
+	next := r.sealed.Copy()
+	switch c.Kind {
+	case command.Cut:
+		if next.Cut.Span != c.Span {
+			next.Cut = sealed.Cut{Span: c.Span, Since: stamp}
+		}
+		next.Cut.Stamp = stamp - 1
+	case command.Seal:
+		if next.Cut.Span != c.Span || next.Cut.Stamp != c.Stamp || !canSeal(next) {
+			return status(command.Conflicted), nil
+		}
+		r.unswept = r.unswept || !next.Covers(c.Span)
+		next = next.Change(c.Added, stamp, func(*sealed.Entry) bool { return false })
+		next.Cut, next.Spans = sealed.Cut{}, next.Spans.Union(keyspace.Runs{c.Span})
+	default:
+		if slices.ContainsFunc(c.Retired, func(e sealed.Entry) bool { return e.Retired != 0 || !slices.Contains(next.Entries, e) }) {
+			return status(command.Conflicted), nil
+		}
+		next = next.Change(c.Added, stamp, func(e *sealed.Entry) bool { return slices.Contains(c.Retired, *e) })
+		next.Entries = slices.DeleteFunc(next.Entries, func(e sealed.Entry) bool { return e.Retired != 0 && e.Retired <= c.Stamp })
+	}
+	for _, o := range c.Omitted {
+		r.noteOmitted(o, stamp)
+	}
+	// Readers must find the segments before any block goes.
+	r.sealed = next
+	r.publish()
+	if c.Kind == command.Seal {
+		a.sealColumns(c.Span, c.Stamp)
+	}
+	if r.unswept && r.store.options.NeedsSave != nil {
+		r.store.options.NeedsSave(r.id)
+	}
+	return status(command.Done), nil
+}
+
+// canSeal is false while Pebble may have blocks of the cut's span with readings above its stamp, which no segment would get.
+func canSeal(s *sealed.State) bool { return s.Covers(s.Cut.Span) || s.Cut.Since <= s.Cut.Stamp }
+
+// noteOmitted makes the views fail that would miss what is given up.
+func (r *Range) noteOmitted(o command.Omission, stamp topology.Stamp) {
+	if o.Before != math.MinInt64 {
+		r.noteFreed(freeing{o.Table, o.Before, stamp})
+		r.store.noteExpired(o.Table, o.Before)
+	}
+	if o.Deleted != 0 {
+		r.noteFreed(freeing{o.Table, allTimes, o.Deleted})
+		r.store.noteExpired(keyspace.LayerTable(o.Table), int64(o.Deleted))
+	}
+}
+
+func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
+	r := a.r
+	defer a.archiver.flush()
+	r.memoryChange = r.store.nextChange()
+	for _, e := range r.groups.Overlapping(span) {
+		l, risen := e.Current(), false
+		among := l.Slots[l.Below(e.Line, span.Start):l.Below(e.Line, span.End)]
+		for _, t := range l.Tables() {
+			for i, column := range t.Columns {
+				a.pacer.Step()
+				before := column.Bytes()
+				a.archiver.target, a.archiver.sealed = target{e.Line, l, t.ID, t.Sensors[i]}, r.sealed
+				risen = a.writer.Seal(column, among, stamp, r.horizon, &a.archiver) || risen
+				e.Bytes.Add(int64(column.Bytes() - before))
+			}
+		}
+		if risen {
+			e.Renew()
+		}
+	}
+}
+
+// newestSealed returns the state that goes with a device's columns, however they have changed since the range was retired.
+func (r *Range) newestSealed(device keys.Key) *sealed.State {
+	for {
+		successors := r.successors.Load()
+		if successors == nil {
+			return r.published.Load().sealed
+		}
+		i := slices.IndexFunc(*successors, func(next *Range) bool { return next.span.Contains(device) })
+		if i < 0 {
+			return r.published.Load().sealed
+		}
+		r = (*successors)[i]
+	}
+}
+
+// Sealed returns what the range knows of its segments. Any goroutine may call it.
+func (r *Range) Sealed() *sealed.State { return r.published.Load().sealed }
+
+// sealedSince returns the keys of a span that the range has sealed, or its successors have.
+func (r *Range) sealedSince(span keys.Span) keyspace.Runs {
+	all := r.Sealed().Copy().Spans.Intersect(keyspace.Runs{span})
+	if successors := r.successors.Load(); successors != nil {
+		for _, next := range *successors {
+			all = all.Union(next.sealedSince(span))
+		}
+	}
+	return all
+}

@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/topology"
+)
+
+// folderOutput keeps segments in one folder.
+type folderOutput struct {
+	*segment.Folder
+	deadline topology.Stamp
+}
+
+func (o folderOutput) Keep(_ context.Context, draft *segment.Draft, info segment.Info) (segment.File, error) {
+	file := segment.File{Ref: info.Ref, Deadline: o.deadline}
+	return file, draft.Keep(file)
+}
+
+// sealingWorld stands for the leaders that seal, and for the holders of their files.
+type sealingWorld struct {
+	folder *segment.Folder
+	// written holds commands whose files are kept. Each may be proposed at any later time, and again.
+	written []*command.Sealing
+	done    map[command.Kind]int
+}
+
+func (w *world) proposeSealing(c *command.Sealing) {
+	if w.propose(entry{stamp: w.stamp + 1, key: c.Span.Start, command: c.Encode(nil)}).Status != command.Done {
+		return
+	}
+	w.sealing.done[c.Kind]++
+	for _, o := range c.Omitted {
+		if w.purged = max(w.purged, o.Deleted); o.Before != math.MinInt64 {
+			w.stamp++
+			w.purged = w.stamp
+		}
+	}
+	for i, r := range w.nodes[0].ranges {
+		if other := w.nodes[1].ranges[i]; !reflect.DeepEqual(r.sealed.Append(nil), other.sealed.Append(nil)) {
+			w.t.Fatalf("the replicas name %+v and %+v", r.sealed, other.sealed)
+		}
+	}
+}
+
+// sealingStep takes a step of a seal or of a merge, on any replica.
+func (w *world) sealingStep() {
+	s, n := &w.sealing, w.random.IntN(2)
+	i := w.random.IntN(len(w.nodes[n].ranges))
+	r, peer := w.nodes[n].ranges[i], w.nodes[1-n].ranges[i]
+	output, purged := folderOutput{s.folder, w.stamp + 1 + topology.Stamp(w.random.IntN(40))}, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(40)))
+	switch roll := w.random.IntN(100); {
+	case roll < 20:
+		span := r.sealed.Copy().Cut.Span
+		if span.Empty() || w.random.IntN(5) == 0 {
+			span = w.somePart(r.span)
+		}
+		w.stamp += topology.Stamp(w.random.IntN(2))
+		w.proposeSealing(&command.Sealing{Kind: command.Cut, Span: span})
+	case roll < 45:
+		terms, err := r.SealTerms()
+		if err != nil {
+			return
+		}
+		seal, digest, err := r.WriteUnsealed(w.t.Context(), terms, purged, output)
+		other, otherErr := peer.DigestUnsealed(w.t.Context(), terms)
+		if err = errors.Join(err, otherErr); errors.Is(err, ErrTooOld) && (terms.Cut.Stamp < w.purged || w.cutoff != math.MinInt64) {
+			return
+		}
+		if check(w.t, err); digest != other {
+			w.t.Fatalf("the replicas' digests are %v and %v", digest, other)
+		}
+		if s.written = append(s.written, seal); w.random.IntN(2) == 0 {
+			w.proposeSealing(seal)
+		}
+	case roll < 65 && len(s.written) > 0:
+		w.proposeSealing(s.written[len(s.written)-1-w.random.IntN(min(len(s.written), 3))])
+	case roll < 75 && len(r.sealed.Copy().Entries) > 0:
+		inputs := slices.DeleteFunc(r.sealed.Live(pick(w.random, r.sealed.Entries).Table, r.span, nil), func(sealed.Entry) bool { return w.random.IntN(3) == 0 })
+		if len(inputs) == 0 {
+			return
+		}
+		at := epoch + w.random.Int64N(5000*second)
+		replace := must(r.WriteMerged(w.t.Context(), sealed.Merge{Inputs: inputs, Pieces: []scan.Window{{From: math.MinInt64, To: at}, {From: at + 1, To: math.MaxInt64}}}, purged, output))
+		replace.Stamp = purged
+		s.written = append(s.written, replace)
+	case roll < 78 && w.cutoff != math.MinInt64:
+		check(w.t, r.store.Expire(w.t.Context(), readingsTable, w.cutoff))
+	case roll < 90:
+		w.deleteUnnamed()
+	}
+}
+
+// deleteUnnamed deletes the files that no range names, and no command can.
+func (w *world) deleteUnnamed() {
+	named := map[segment.ID]bool{}
+	for _, r := range w.nodes[0].ranges {
+		for _, e := range r.sealed.Copy().Entries {
+			named[e.ID] = named[e.ID] || e.Retired == 0
+		}
+	}
+	for _, held := range w.sealing.folder.List() {
+		if !named[held.ID] && held.Deadline <= w.stamp {
+			check(w.t, w.sealing.folder.Remove(held.ID))
+		}
+	}
+}

@@ -1,0 +1,356 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// ErrCutAgain means that a range has no cut that can be sealed.
+var ErrCutAgain = errors.New("the range needs a new cut")
+
+// A segment takes no further sensor once it has maxSegmentBytes or maxSegmentRuns. A merge also ends one with a line, from leastLineBytes on.
+const maxSegmentBytes, maxSegmentRuns, leastLineBytes = 512 << 20, 1 << 16, 32 << 20
+
+// Output takes the segments that a range writes.
+type Output interface {
+	// NewDraft starts a file.
+	NewDraft() (*segment.Draft, error)
+	// Keep ends the draft of a segment that has been verified. It returns once the file's holders have synced it.
+	Keep(ctx context.Context, draft *segment.Draft, info segment.Info) (segment.File, error)
+}
+
+// segmentsWriter writes one table's readings to as many segments as they need.
+type segmentsWriter struct {
+	ctx    context.Context
+	output Output
+	// like has what the entries share.
+	like    sealed.Entry
+	entries []sealed.Entry
+
+	draft  *segment.Draft
+	writer *segment.Writer
+	sensor string
+	device keys.Key
+}
+
+func (w *segmentsWriter) add(sensor string, device keys.Key, times []int64, values []float64) (err error) {
+	if w.writer != nil && (sensor != w.sensor || device != w.device) && (w.writer.Bytes() >= maxSegmentBytes || w.writer.Runs() >= maxSegmentRuns) {
+		if err := w.finish(); err != nil {
+			return err
+		}
+	}
+	if w.writer == nil {
+		if w.draft, err = w.output.NewDraft(); err != nil {
+			return err
+		}
+		w.writer = segment.NewWriter(w.draft, segment.NewID())
+	}
+	w.sensor, w.device = sensor, device
+	return cmp.Or(w.writer.Add(sensor, device, times, values), cpu.Yield(w.ctx))
+}
+
+func (w *segmentsWriter) finish() error {
+	if w.writer == nil {
+		return nil
+	}
+	info, err := w.writer.Finish()
+	if err == nil {
+		err = segment.Verify(w.draft, info, func() error { return cpu.Yield(w.ctx) })
+	}
+	if err != nil {
+		return err
+	}
+	e := w.like
+	e.Span, e.Window, w.writer = info.Span, info.Window, nil
+	e.File, err = w.output.Keep(w.ctx, w.draft, info)
+	w.entries = append(w.entries, e)
+	return err
+}
+
+// abandon is for a writer that may not have finished.
+func (w *segmentsWriter) abandon() {
+	if w.writer != nil {
+		_ = w.draft.Discard() // A start deletes it.
+	}
+}
+
+// SealTerms are what voters must share to find the same digest.
+type SealTerms struct {
+	Cut sealed.Cut
+	// Before holds, by table, the time below which readings are left out.
+	Before map[catalog.TableID]int64
+}
+
+// SealTerms returns those of the range's cut. Any goroutine may call it.
+func (r *Range) SealTerms() (SealTerms, error) {
+	contents := r.published.Load()
+	if s := contents.sealed; s == nil || s.Cut.Span.Empty() || !canSeal(s) {
+		return SealTerms{}, ErrCutAgain
+	}
+	terms := SealTerms{contents.sealed.Cut, map[catalog.TableID]int64{}}
+	for table, time := range *r.store.expired.Load() {
+		if table < keyspace.LayerBit && slices.Contains(contents.tables, table) {
+			terms.Before[table] = time
+		}
+	}
+	return terms, nil
+}
+
+// unsealed reads the readings that a cut is of, in their layers.
+type unsealed struct {
+	terms SealTerms
+	// Readings that were deleted at or below purged are left out, and omitted notes that.
+	purged  topology.Stamp
+	omitted omissions
+	// digest is of those that the cut's stamp shows, so it is the same whatever each replica has purged.
+	digest segment.Digest
+	visit  func(table catalog.TableID, sensor string, device keys.Key, times []int64, values []float64) error
+}
+
+type omissions map[catalog.TableID]command.Omission
+
+func (all omissions) note(table catalog.TableID, before int64, deleted topology.Stamp) {
+	table = keyspace.LayerOwner(table)
+	old, found := all[table]
+	if !found {
+		old.Before = math.MinInt64
+	}
+	all[table] = command.Omission{Table: table, Before: max(old.Before, before), Deleted: max(old.Deleted, deleted)}
+}
+
+func (all omissions) list() []command.Omission {
+	return slices.SortedFunc(maps.Values(all), func(a, b command.Omission) int { return cmp.Compare(a.Table, b.Table) })
+}
+
+func (u *unsealed) read(ctx context.Context, r *Range) error {
+	// Even an excused doubt: a silent voter may have blocks that this replica lacks.
+	if !r.Sealed().Covers(u.terms.Cut.Span) && r.history.Holed() {
+		return scan.ErrHistoryMissing
+	}
+	v, err := r.Open(Read{Span: u.terms.Cut.Span, Stamp: u.terms.Cut.Stamp, sealing: true})
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	if s := v.contents.sealed; s == nil || s.Cut != u.terms.Cut {
+		return ErrCutAgain
+	}
+	var batches []batch
+	if err := v.Batches(func(visited scan.Batch) error {
+		batches = append(batches, *visited.(*batch))
+		return nil
+	}); err != nil {
+		return err
+	}
+	// Batches can be read only during a visit. They go a line at a time, so that each of its sensor names lies together.
+	return v.Batches(func(scan.Batch) (err error) {
+		for len(batches) > 0 && err == nil {
+			n := 1
+			for n < len(batches) && batches[n].group.Line.Prefix == batches[0].group.Line.Prefix {
+				n++
+			}
+			err, batches = u.readLine(ctx, batches[:n]), batches[n:]
+		}
+		return err
+	})
+}
+
+func (u *unsealed) readLine(ctx context.Context, line []batch) error {
+	for _, table := range line[0].view.contents.tables {
+		var sensors []string
+		for i := range line {
+			sensors = append(sensors, line[i].Sensors(table)...)
+		}
+		slices.Sort(sensors)
+		for _, sensor := range slices.Compact(sensors) {
+			for i := range line {
+				if err := cmp.Or(u.readColumn(&line[i], table, sensor), cpu.Yield(ctx)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (u *unsealed) readColumn(b *batch, table catalog.TableID, sensor string) error {
+	position, found := slices.BinarySearch(b.Sensors(table), sensor)
+	if !found {
+		return nil
+	}
+	snapshot, column := b.layout.Table(table).Columns[position].Snapshot(), target{b.group.Line, b.layout, table, sensor}
+	before, expires := u.terms.Before[keyspace.LayerOwner(table)]
+	for device, name := range b.Devices() {
+		slot, key := b.slot(int32(device)), b.group.Line.Device(name)
+		window := scan.Window{From: snapshot.Sealed(slot) + 1, To: math.MaxInt64}
+		if expires && before > window.From {
+			window.From = before
+			u.omitted.note(table, before, 0)
+		}
+		row, layer, err := b.layerCorrections(column, slot)
+		if err != nil {
+			return err
+		}
+		var hidden, purged corrections.DeadTimes
+		if row != nil {
+			hidden, purged = row.Dead(layer, u.terms.Cut.Stamp), row.Dead(layer, u.purged)
+			u.omitted.note(table, math.MinInt64, row.NewestThrough(layer, u.purged))
+		}
+		readErr := b.readPlain(table, position, int32(device), window, false, func(times []int64, values []float64) bool {
+			for times, values := range hidden.Outside(times, values) {
+				u.digest.Add(fmt.Sprint(table, sensor), key, times, values)
+			}
+			for times, values := range purged.Outside(times, values) {
+				if u.visit != nil && err == nil {
+					err = u.visit(table, sensor, key, times, values)
+				}
+			}
+			return err == nil
+		})
+		if err = cmp.Or(err, readErr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DigestUnsealed is a voter's share in a seal. Any goroutine may call it.
+func (r *Range) DigestUnsealed(ctx context.Context, terms SealTerms) (segment.Digest, error) {
+	u := unsealed{terms: terms, omitted: omissions{}}
+	err := u.read(ctx, r)
+	return u.digest, err
+}
+
+// WriteUnsealed writes the readings of a cut, less those that were deleted at or below purged. It returns the Seal to
+// propose once the voters have found the same digest. Any goroutine may call it.
+func (r *Range) WriteUnsealed(ctx context.Context, terms SealTerms, purged topology.Stamp, output Output) (*command.Sealing, segment.Digest, error) {
+	writers := map[catalog.TableID]*segmentsWriter{}
+	u := unsealed{terms: terms, purged: min(purged, terms.Cut.Stamp), omitted: omissions{}}
+	u.visit = func(table catalog.TableID, sensor string, device keys.Key, times []int64, values []float64) error {
+		if writers[table] == nil {
+			writers[table] = &segmentsWriter{ctx: ctx, output: output, like: sealed.Entry{Table: table, Purged: u.purged}}
+		}
+		return writers[table].add(sensor, device, times, values)
+	}
+	err := u.read(ctx, r)
+	seal := &command.Sealing{Kind: command.Seal, Span: terms.Cut.Span, Stamp: terms.Cut.Stamp, Omitted: u.omitted.list()}
+	for _, table := range slices.Sorted(maps.Keys(writers)) {
+		w := writers[table]
+		if err == nil {
+			err = w.finish()
+		}
+		w.abandon()
+		seal.Added = append(seal.Added, w.entries...)
+	}
+	return seal, u.digest, err
+}
+
+// WriteMerged writes the outputs of a merge, which lack the readings that have expired or were deleted at or below purged. It returns
+// the Replace to propose. Any goroutine may call it.
+func (r *Range) WriteMerged(ctx context.Context, m sealed.Merge, purged topology.Stamp, output Output) (*command.Sealing, error) {
+	inputs := m.Inputs
+	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	table, omitted, all := inputs[0].Table, omissions{}, segment.Scan{Files: r.store.segments(), Span: r.span}
+	before := r.store.expired.Load().of(keyspace.LayerOwner(table))
+	for _, e := range inputs {
+		if all.Parts = append(all.Parts, e.Part()); e.Window.From < before {
+			omitted.note(table, before, 0)
+		}
+	}
+	dead := map[layerID]corrections.DeadTimes{}
+	err = eachCorrectedLayer(v, table, func(id layerID, row *corrections.Row, layer int) {
+		dead[id] = row.Dead(layer, purged)
+		omitted.note(table, math.MinInt64, row.NewestThrough(layer, purged))
+	})
+	if err != nil {
+		return nil, err
+	}
+	all.Deleted = func(sensor string, device keys.Key) (func(int) []scan.Window, error) {
+		if own := dead[layerID{sensor, device}]; own != nil {
+			return func(int) []scan.Window { return own }, nil
+		}
+		return nil, nil
+	}
+	w := segmentsWriter{ctx: ctx, output: output, like: sealed.Entry{Table: table, Purged: purged}}
+	defer w.abandon()
+	for _, piece := range m.Pieces {
+		all.Window = scan.Window{From: max(piece.From, before), To: piece.To}
+		// A line at a time, so that a reader of one opens few files.
+		for _, all.Span = range lineSpans(v.contents.groups, r.span) {
+			err := all.Each(w.add)
+			if err == nil && w.writer != nil && w.writer.Bytes() >= leastLineBytes {
+				err = w.finish()
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if err := w.finish(); err != nil {
+			return nil, err
+		}
+	}
+	for i := range w.entries {
+		e := &w.entries[i]
+		e.Final = m.Final.From <= e.Window.From && e.Window.To <= m.Final.To
+	}
+	return &command.Sealing{Kind: command.Replace, Span: r.span, Retired: inputs, Added: w.entries, Omitted: omitted.list()}, nil
+}
+
+// layerID names one of a table's columns, and a device.
+type layerID struct {
+	sensor string
+	device keys.Key
+}
+
+// lineSpans tiles a span, with a cut where each line starts.
+func lineSpans(groups group.Index, span keys.Span) []keys.Span {
+	spans := []keys.Span{span}
+	for _, e := range groups {
+		if last, start := &spans[len(spans)-1], keys.Key(e.Line.Prefix); start > last.Start && start < span.End {
+			last.End = start
+			spans = append(spans, keys.Span{Start: start, End: span.End})
+		}
+	}
+	return spans
+}
+
+// eachCorrectedLayer visits the corrections of a table's columns.
+func eachCorrectedLayer(v *View, table catalog.TableID, visit func(id layerID, row *corrections.Row, layer int)) error {
+	owner := keyspace.LayerOwner(table)
+	if !slices.Contains(v.contents.tables, keyspace.LayerTable(owner)) {
+		return nil
+	}
+	return v.Batches(func(visited scan.Batch) error {
+		b := visited.(*batch)
+		return b.eachCorrected(owner, func(device int, sensor string, encoded []byte) error {
+			row, err := corrections.Decode(encoded)
+			for layer := 0; err == nil && layer < len(row.Layers); layer++ {
+				if own, name := corrections.LayerColumn(owner, sensor, layer); own == table {
+					visit(layerID{name, b.group.Line.Device(b.layout.Names[device])}, row, layer)
+				}
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,104 @@
+package segment
+
+import (
+	"container/list"
+	"sync"
+)
+
+// Cache keeps the decoded indexes and tables that were used last. Segments never change, so nothing in it goes
+// stale. It implements memory.Cache. Any goroutine may use it, and the zero Cache keeps nothing.
+type Cache struct {
+	mu          sync.Mutex
+	limit, held int64
+	entries     map[cacheKey]*list.Element
+	// byUse has the newest first.
+	byUse list.List
+}
+
+// cacheKey has the offset of a table, or indexOffset.
+type cacheKey struct {
+	id     ID
+	offset int64
+}
+
+const indexOffset = -1
+
+type cacheEntry struct {
+	key   cacheKey
+	value any
+	bytes int64
+}
+
+// cached returns what the cache has under a key, or else what load makes. Readers that miss at once all load.
+func cached[T interface{ bytes() int64 }](c *Cache, key cacheKey, load func() (T, error)) (T, error) {
+	const entryBytes = 200
+	c.mu.Lock()
+	if element := c.entries[key]; element != nil {
+		defer c.mu.Unlock()
+		c.byUse.MoveToFront(element)
+		return element.Value.(cacheEntry).value.(T), nil
+	}
+	c.mu.Unlock()
+	value, err := load()
+	if err != nil {
+		return value, err
+	}
+	entry := cacheEntry{key, value, entryBytes + value.bytes()}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries == nil {
+		c.entries = map[cacheKey]*list.Element{}
+	}
+	if c.entries[key] == nil {
+		c.entries[key], c.held = c.byUse.PushFront(entry), c.held+entry.bytes
+		c.trim()
+	}
+	return value, nil
+}
+
+func (c *Cache) trim() {
+	for c.held > c.limit {
+		oldest := c.byUse.Remove(c.byUse.Back()).(cacheEntry)
+		delete(c.entries, oldest.key)
+		c.held -= oldest.bytes
+	}
+}
+
+// Bytes implements memory.Cache.
+func (c *Cache) Bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.held
+}
+
+// SetLimit implements memory.Cache.
+func (c *Cache) SetLimit(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limit = bytes
+	c.trim()
+}
+
+// Files is where readers find segments.
+type Files struct {
+	Source Source
+	Cache  *Cache
+}
+
+func (f Files) index(ref Ref) (*index, error) {
+	return cached(f.Cache, cacheKey{ref.ID, indexOffset}, func() (*index, error) { return readIndex(f.Source, ref) })
+}
+
+func (f Files) table(ref Ref, at extent) (*table, error) {
+	return cached(f.Cache, cacheKey{ref.ID, at.offset}, func() (*table, error) {
+		encoded, _, err := read(f.Source, ref, at, nil)
+		if err != nil {
+			return nil, err
+		}
+		t, err := readTable(encoded)
+		if err != nil {
+			return nil, errMalformed(ref)
+		}
+		return t, nil
+	})
+}

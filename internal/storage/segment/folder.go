@@ -1,0 +1,273 @@
+package segment
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
+	"shoal/internal/values/topology"
+)
+
+// File is a segment as a cluster holds it. The file's name has all of this but the size, so a folder says by itself what it has.
+type File struct {
+	Ref
+	// Deadline is the highest stamp at which a command can first name the file.
+	Deadline topology.Stamp
+}
+
+const nameFormat, draftSuffix = "%08x-%016x-%s", ".draft"
+
+func (f File) name() string { return fmt.Sprintf(nameFormat, uint32(f.Bin), uint64(f.Deadline), f.ID) }
+
+func parseName(name string) (f File, ok bool) {
+	var id string
+	_, _ = fmt.Sscanf(name, nameFormat, &f.Bin, &f.Deadline, &id) // The comparison below tells.
+	decoded, _ := hex.DecodeString(id)
+	copy(f.ID[:], decoded)
+	return f, f.name() == name
+}
+
+// ErrAbsent means that a folder has no copy of a segment.
+var ErrAbsent = errors.New("no copy of the segment is here")
+
+// Copy is a file in a folder. A damaged one still serves its other frames, which may be the last that are sound.
+type Copy struct {
+	File
+	Damaged bool
+}
+
+// Folder is the segments that a node holds. It is a Source. Any goroutine may use it.
+type Folder struct {
+	disk   vfs.FS
+	dir    string
+	drafts atomic.Uint64
+	bytes  atomic.Int64
+
+	// changing is held while a name changes on disk, and mu only while copies is used.
+	changing sync.Mutex
+	mu       sync.Mutex
+	copies   map[ID]Copy
+}
+
+// OpenFolder makes a folder if there is none, and deletes its drafts. It leaves alone what is not a segment.
+func OpenFolder(disk vfs.FS, dir string) (*Folder, error) {
+	if err := errors.Join(disk.MkdirAll(dir, 0o700), durable.SyncDir(disk, disk.PathDir(dir))); err != nil {
+		return nil, err
+	}
+	names, err := disk.List(dir)
+	f := &Folder{disk: disk, dir: dir, copies: map[ID]Copy{}}
+	for i := 0; i < len(names) && err == nil; i++ {
+		path := disk.PathJoin(dir, names[i])
+		if file, ok := parseName(names[i]); ok {
+			var info vfs.FileInfo
+			if info, err = disk.Stat(path); err == nil {
+				file.Bytes = info.Size()
+				f.copies[file.ID] = Copy{File: file}
+				f.bytes.Add(file.Bytes)
+			}
+		} else if strings.HasSuffix(path, draftSuffix) {
+			err = disk.Remove(path)
+		}
+	}
+	// A name that an earlier process gave and did not sync must not count as held until it is.
+	return f, errors.Join(err, durable.SyncDir(disk, dir))
+}
+
+func (f *Folder) path(file File) string { return f.disk.PathJoin(f.dir, file.name()) }
+
+// List returns the copies, in no order. Each is synced.
+func (f *Folder) List() []Copy {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Collect(maps.Values(f.copies))
+}
+
+// Bytes returns the size of all the copies.
+func (f *Folder) Bytes() int64 { return f.bytes.Load() }
+
+// Find returns the copy of a segment, if there is one.
+func (f *Folder) Find(id ID) (Copy, bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	c, found := f.copies[id]
+	return c, found
+}
+
+// ReadFrames implements Source. It marks a copy that it finds damaged.
+func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	c, found := f.Find(ref.ID)
+	if !found {
+		return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
+	}
+	err := readFrames(f.disk, f.path(c.File), ref, frames, offset)
+	if errors.Is(err, ErrDamaged) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if c, found = f.copies[ref.ID]; !found {
+			return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
+		}
+		f.copies[ref.ID] = Copy{c.File, true}
+	}
+	return err
+}
+
+// readFrames opens the file each time, which costs less than one frame's decoding, and needs no bound on open files.
+func readFrames(disk vfs.FS, path string, ref Ref, frames []byte, offset int64) error {
+	file, err := durable.Open(disk, path, ErrDamaged)
+	if err == nil {
+		defer file.Close() // It was only read.
+		var n int
+		if n, err = file.ReadAt(frames, offset); n == len(frames) {
+			return ref.CheckFrames(frames, offset)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path)
+	}
+	return err
+}
+
+// Draft is a file that is being written. It is a Source of that one segment, and must end with Keep or Discard.
+type Draft struct {
+	folder *Folder
+	path   string
+	file   vfs.File
+}
+
+// NewDraft starts a file.
+func (f *Folder) NewDraft() (*Draft, error) {
+	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
+	const syncBytes = 1 << 20
+	path := f.disk.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
+	file, err := f.disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{f, path, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})}, nil
+}
+
+func (d *Draft) Write(data []byte) (int, error) { return d.file.Write(data) }
+
+// ReadFrames implements Source.
+func (d *Draft) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	return readFrames(d.folder.disk, d.path, ref, frames, offset)
+}
+
+// Discard deletes the draft.
+func (d *Draft) Discard() error { return errors.Join(d.file.Close(), d.folder.disk.Remove(d.path)) }
+
+// Keep makes the draft the folder's copy of a file, in place of any other. It is durable once that has returned nil.
+func (d *Draft) Keep(file File) error {
+	f := d.folder
+	if err := errors.Join(d.file.Sync(), d.file.Close()); err != nil {
+		return errors.Join(err, f.disk.Remove(d.path))
+	}
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	old, replaces := f.Find(file.ID)
+	if err := f.disk.Rename(d.path, f.path(file)); err != nil {
+		return errors.Join(err, f.disk.Remove(d.path))
+	}
+	if err := durable.SyncDir(f.disk, f.dir); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	f.copies[file.ID] = Copy{File: file}
+	f.mu.Unlock()
+	f.bytes.Add(file.Bytes - old.Bytes)
+	if replaces && old.name() != file.name() {
+		return f.disk.Remove(f.path(old.File))
+	}
+	return nil
+}
+
+// transferBytes is how much of a file is copied or scrubbed at once.
+const transferBytes = 256 * FrameBytes
+
+// eachTransfer reads a whole segment.
+func eachTransfer(source Source, ref Ref, visit func(frames []byte) error) error {
+	buffer := make([]byte, min(transferBytes, ref.Bytes))
+	for offset := int64(0); offset < ref.Bytes; offset += transferBytes {
+		frames := buffer[:min(transferBytes, ref.Bytes-offset)]
+		if err := source.ReadFrames(ref, frames, offset); err != nil {
+			return err
+		}
+		if err := visit(frames); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Fetch copies a file from a source. pace is told of each piece, and stops it with an error.
+func (f *Folder) Fetch(file File, source Source, pace func(bytes int) error) error {
+	draft, err := f.NewDraft()
+	if err != nil {
+		return err
+	}
+	err = eachTransfer(source, file.Ref, func(frames []byte) error {
+		_, err := draft.Write(frames)
+		return errors.Join(err, pace(len(frames)))
+	})
+	if err != nil {
+		return errors.Join(err, draft.Discard())
+	}
+	return draft.Keep(file)
+}
+
+// Scrub reads a copy, and so marks it if it is damaged.
+func (f *Folder) Scrub(ref Ref, pace func(bytes int) error) error {
+	return eachTransfer(f, ref, func(frames []byte) error { return pace(len(frames)) })
+}
+
+// Remove deletes a copy, if there is one.
+func (f *Folder) Remove(id ID) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	f.mu.Lock()
+	c, found := f.copies[id]
+	delete(f.copies, id)
+	f.mu.Unlock()
+	if !found {
+		return nil
+	}
+	f.bytes.Add(-c.Bytes)
+	if err := f.disk.Remove(f.path(c.File)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(f.disk, f.dir)
+}
+
+// Sources is a Source that takes each frame from the first of several that has it sound.
+type Sources []Source
+
+// ReadFrames implements Source.
+func (all Sources) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	failures := []error{}
+	for _, source := range all {
+		err := source.ReadFrames(ref, frames, offset)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	err := fmt.Errorf("no holder can give segment %s: %w", ref.ID, errors.Join(append(failures, ErrAbsent)[:max(len(failures), 1)]...))
+	if half := len(frames) / (2 * FrameBytes) * FrameBytes; errors.Is(err, ErrDamaged) && len(frames) > FrameBytes {
+		// The copies may be damaged in different frames.
+		half = max(half, FrameBytes)
+		if err = all.ReadFrames(ref, frames[:half], offset); err == nil {
+			err = all.ReadFrames(ref, frames[half:], offset+int64(half))
+		}
+	}
+	return err
+}

@@ -1,0 +1,92 @@
+package segment
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func unpacedBytes(int) error { return nil }
+
+func someSegment(t *testing.T) (*memory, Info, File) {
+	source, _ := newFiles()
+	all := steady(1_500_000)
+	info := source.write(t, func(w *Writer) error { return w.Add("s", deviceA, all.times, all.values) })
+	return source, info, File{Ref{info.ID, info.Bytes, 7}, 1 << 40}
+}
+
+func openFolder(t testing.TB, disk vfs.FS, dir string) *Folder {
+	f, err := OpenFolder(disk, dir)
+	check(t, err)
+	return f
+}
+
+func TestACopyIsWholeOrAbsentAfterAFailureAndAPowerCutAtAnyStep(t *testing.T) {
+	source, info, file := someSegment(t)
+	for step := 0; ; step++ {
+		disk, left := vfs.NewCrashableMem(), -1
+		folder := openFolder(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if left--; left == -1 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "segments")
+		left = step
+		err := folder.Fetch(file, source, unpacedBytes)
+		if listed := len(folder.List()) > 0; listed != (err == nil) {
+			t.Fatalf("at step %d the error is %v, and the folder has %v", step, err, folder.List())
+		}
+		for _, percent := range []int{0, 50, 100} {
+			after := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, uint64(step)))})
+			found := openFolder(t, after, "segments")
+			names, _ := after.List("segments")
+			if len(names) > 0 || err == nil {
+				if !slices.Equal(found.List(), []Copy{{File: file}}) || len(names) != 1 {
+					t.Fatalf("at step %d the folder has %v", step, names)
+				}
+				check(t, found.Scrub(info.Ref, unpacedBytes))
+			}
+		}
+		if left >= 0 {
+			return
+		}
+	}
+}
+
+func TestCopiesThatAreAllDamagedMendEachOther(t *testing.T) {
+	source, info, file := someSegment(t)
+	var holders Sources
+	for frame := range int64(3) {
+		disk := vfs.NewMem()
+		folder := openFolder(t, disk, "segments")
+		check(t, folder.Fetch(file, source, unpacedBytes))
+		opened, err := disk.OpenReadWrite(folder.path(file), vfs.WriteCategoryUnspecified)
+		check(t, err)
+		_, err = opened.WriteAt([]byte("damage"), frame*FrameBytes+9)
+		check(t, errors.Join(err, opened.Close()))
+		if err := folder.Scrub(info.Ref, unpacedBytes); !errors.Is(err, ErrDamaged) || !folder.List()[0].Damaged {
+			t.Fatalf("the scrub gives %v, and the folder has %v", err, folder.List())
+		}
+		holders = append(holders, folder)
+	}
+	first := holders[0].(*Folder)
+	if err := first.Fetch(file, holders[:1], unpacedBytes); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("a copy of a damaged copy gives %v", err)
+	}
+	check(t, first.Fetch(file, holders, unpacedBytes))
+	check(t, Verify(first, info, unpaced))
+	if first.List()[0].Damaged {
+		t.Error("the new copy counts as damaged")
+	}
+	check(t, first.Remove(info.ID))
+	for _, none := range []Sources{holders[:1], nil} {
+		if err := Verify(none, info, unpaced); !errors.Is(err, ErrAbsent) {
+			t.Errorf("a missing segment gives %v", err)
+		}
+	}
+}

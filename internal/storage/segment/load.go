@@ -1,0 +1,156 @@
+package segment
+
+import (
+	"slices"
+	"sync"
+
+	"shoal/internal/values/keys"
+)
+
+// openPart is a part, with what has been loaded of the run that was read last.
+type openPart struct {
+	Part
+	index *index
+	// run is the first of the sensor that ends at or after the devices from from on, or nil.
+	run          *run
+	from         keys.Key
+	chunks, days *table
+	// position is that of the last device that was found in the run.
+	position int
+}
+
+func (p *openPart) isAt(device keys.Key) bool {
+	return p.index != nil && p.from <= device && (p.run == nil || device <= p.run.last)
+}
+
+// has reports whether the run may have readings for a query. The part must be at its device.
+func (p *openPart) has(q *Query) bool {
+	return p.run != nil && p.run.first <= q.Device && overlap(p.run.window, q.Window)
+}
+
+// isLoaded reports whether a query can start on the part without reading.
+func (p *openPart) isLoaded(q *Query) bool {
+	switch {
+	case !p.isAt(q.Device):
+		return false
+	case !p.has(q):
+		return true
+	case q.suitsDays(p.run):
+		return p.days != nil
+	}
+	return p.chunks != nil
+}
+
+// rows returns the query's device's chunks or, if coarse is set and they suit it, its days.
+func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []row, _ level, err error) {
+	if !p.isAt(q.Device) {
+		if p.index == nil {
+			if p.index, err = files.index(p.Ref); err != nil {
+				return nil, 0, err
+			}
+		}
+		p.run, p.from, p.chunks, p.days, p.position = nil, q.Device, nil, nil, 0
+		if runs := p.index.from(sensor, q.Device); len(runs) > 0 {
+			p.run, p.from = &runs[0], min(q.Device, runs[0].first)
+		}
+	}
+	if !p.has(q) {
+		return nil, 0, nil
+	}
+	held, at, level := &p.chunks, p.run.chunks, chunkLevel
+	if coarse && q.suitsDays(p.run) {
+		held, at, level = &p.days, p.run.days, dayLevel
+	}
+	if *held == nil {
+		if *held, err = files.table(p.Ref, at); err != nil {
+			return nil, 0, err
+		}
+	}
+	t, found := *held, true
+	if next := p.position + 1; next < len(t.devices) && t.devices[next] == q.Device {
+		p.position = next
+	} else if p.position >= len(t.devices) || t.devices[p.position] != q.Device {
+		p.position, found = slices.BinarySearch(t.devices, q.Device)
+	}
+	if !found {
+		return nil, 0, nil
+	}
+	return t.rows[t.starts[p.position]:t.starts[p.position+1]], level, nil
+}
+
+// loadAhead loads the last few parts of some items side by side. It takes more each time, as a query that has gone
+// far will likely go on. A part that fails does so again once it is needed.
+func (r *Reader) loadAhead(pending []item) {
+	const mostAhead, growth = 32, 4
+	var loading sync.WaitGroup
+	count := r.ahead
+	r.ahead = min(growth*count, mostAhead)
+	for i, started := len(pending)-1, 0; i >= 0 && started < count && count > 1; i-- {
+		if p := &r.parts[pending[i].part]; pending[i].level == partLevel && !p.isLoaded(&r.query) {
+			loading.Go(func() { _, _, _ = p.rows(r.files, r.sensor, &r.query, true) })
+			started++
+		}
+	}
+	loading.Wait()
+}
+
+// maxPageBytes bounds the pages that a wide reader holds. Past that it reads single chunks.
+const maxPageBytes = 32 << 20
+
+// pages holds the hours of runs that a wide reader has needed a chunk of, since the next devices will need theirs.
+type pages struct {
+	wide  bool
+	held  map[pageKey]page
+	bytes int64
+	// spare is memory for pages, and single that of the last chunk that was read alone.
+	spare  [][]byte
+	single []byte
+}
+
+type pageKey struct {
+	part *openPart
+	run  *run
+	page int32
+}
+
+type page struct{ data, memory []byte }
+
+// chunk returns the bytes of one of a part's current run. They are valid until the next call.
+func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err error) {
+	key, whole := pageKey{p, p.run, r.page}, extent{p.chunks.pages[r.page], p.chunks.pages[r.page+1] - p.chunks.pages[r.page]}
+	held, found := s.held[key]
+	if !found && s.wide {
+		s.drop(func(old pageKey) bool { return old.run != old.part.run })
+	}
+	if !found && (!s.wide || s.bytes+whole.size > maxPageBytes) {
+		data, s.single, err = read(source, p.Ref, extent{p.run.start + r.offset, int64(r.size)}, s.single)
+		return data, err
+	}
+	if !found {
+		if n := len(s.spare); n > 0 {
+			held.memory, s.spare = s.spare[n-1], s.spare[:n-1]
+		}
+		if held.data, held.memory, err = read(source, p.Ref, extent{p.run.start + whole.offset, whole.size}, held.memory); err != nil {
+			return nil, err
+		}
+		if s.held == nil {
+			s.held = map[pageKey]page{}
+		}
+		s.held[key], s.bytes = held, s.bytes+whole.size
+	}
+	return held.data[r.offset-whole.offset:][:r.size], nil
+}
+
+func (s *pages) drop(test func(pageKey) bool) {
+	const mostSpares = 32
+	for key, held := range s.held {
+		if test(key) {
+			delete(s.held, key)
+			if s.bytes -= int64(len(held.data)); len(s.spare) < mostSpares && cap(held.memory) <= maxPageBytes/mostSpares {
+				s.spare = append(s.spare, held.memory)
+			}
+		}
+	}
+}
+
+func (s *pages) release() { s.drop(func(pageKey) bool { return true }) }

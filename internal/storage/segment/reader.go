@@ -1,0 +1,251 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/keys"
+)
+
+// Part is the readings that a segment has of a span. Window covers them.
+type Part struct {
+	Ref
+	Span   keys.Span
+	Window scan.Window
+}
+
+// Query asks for one device's readings in a window.
+type Query struct {
+	Device   keys.Key
+	Window   scan.Window
+	Backward bool
+	// Summaries lets a summary stand for readings that lie in one bucket. Buckets start at Origin + n*Width. If Width is 0, there is one.
+	Summaries     bool
+	Origin, Width int64
+	// Deleted, if set, returns the times to leave out of the part at a position, as windows in order that do not overlap.
+	Deleted func(part int) []scan.Window
+}
+
+func (q *Query) inOneBucket(w scan.Window) bool {
+	return q.Width == 0 || uint64(w.To-w.From) < uint64(q.Width-((w.From%q.Width-q.Origin%q.Width)%q.Width+q.Width)%q.Width)
+}
+
+// suitsDays reports whether most days lie in one bucket, and the window has room for one.
+func (q *Query) suitsDays(r *run) bool {
+	covers := uint64(q.Window.To-q.Window.From) >= uint64(day) || q.Window.From <= r.window.From && r.window.To <= q.Window.To
+	return q.Summaries && r.days.size > 0 && covers && (q.Width == 0 || q.Width%day == 0 && q.Origin%day == 0 || q.Width >= 5*day)
+}
+
+// Piece is some readings, oldest first, or else their Summary. It is empty after the last.
+type Piece struct {
+	Summary *scan.Summary
+	Times   []int64
+	Values  []float64
+}
+
+// Done reports whether the piece is empty.
+func (p Piece) Done() bool { return p.Summary == nil && len(p.Times) == 0 }
+
+// Reader reads one sensor name from some parts, a device at a time, and is quickest if those rise. The parts may
+// overlap in time. If several have a reading of the same sensor and time, any one of those is read.
+// It belongs to one goroutine, and the zero Reader is ready for Reset.
+type Reader struct {
+	files  Files
+	sensor string
+	parts  []openPart
+	pages  pages
+
+	query Query
+	// pending is what remains to be read, with the next last.
+	pending, cluster []item
+	// ahead is how many parts are loaded at once, when one is needed.
+	ahead  int
+	coder  chunkCoder
+	merged readings
+}
+
+// item is a part, or one of its days or chunks.
+type item struct {
+	scan.Window
+	row   *row
+	part  int32
+	level level
+}
+
+type level uint8
+
+const (
+	chunkLevel level = iota
+	dayLevel
+	partLevel
+)
+
+// Reset points the reader at a sensor name. wide says that many neighbouring devices will be read in about the same window.
+func (r *Reader) Reset(files Files, sensor string, parts []Part, wide bool) {
+	r.Release()
+	r.files, r.sensor, r.pages.wide = files, sensor, wide
+	for _, part := range parts {
+		r.parts = append(r.parts, openPart{Part: part})
+	}
+}
+
+// Release lets go of the tables that the reader holds.
+func (r *Reader) Release() {
+	clear(r.parts)
+	clear(r.pending[:cap(r.pending)])
+	clear(r.cluster[:cap(r.cluster)])
+	r.parts, r.pending, r.query, r.files = r.parts[:0], r.pending[:0], Query{}, Files{}
+	r.pages.release()
+}
+
+func overlap(a, b scan.Window) bool { return a.From <= b.To && b.From <= a.To }
+
+// Seek starts a query. It reads nothing.
+func (r *Reader) Seek(q Query) {
+	r.query, r.pending, r.cluster, r.ahead = q, r.pending[:0], r.cluster[:0], 1
+	for i := range r.parts {
+		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
+			r.cluster = append(r.cluster, item{Window: p.Window, part: int32(i), level: partLevel})
+		}
+	}
+	r.push(r.cluster)
+}
+
+// push adds some items that come before all those that are pending.
+func (r *Reader) push(items []item) {
+	order := func(a, b item) int { return cmp.Compare(a.From, b.From) }
+	if r.query.Backward {
+		slices.Reverse(items)
+		order = func(a, b item) int { return cmp.Compare(b.To, a.To) }
+	}
+	if !slices.IsSortedFunc(items, order) {
+		slices.SortFunc(items, order)
+	}
+	slices.Reverse(items)
+	r.pending = append(r.pending, items...)
+}
+
+// Next returns the query's next piece, which is valid until the next call. Pieces never overlap, and come oldest
+// first, or newest first if the query is backward.
+func (r *Reader) Next() (Piece, error) {
+	for len(r.pending) > 0 {
+		// The next items are those that overlap each other.
+		first := len(r.pending) - 1
+		covered, top := r.pending[first].Window, r.pending[first].level
+		for ; first > 0 && overlap(covered, r.pending[first-1].Window); first-- {
+			widen(&covered, r.pending[first-1].From, r.pending[first-1].To)
+			top = max(top, r.pending[first-1].level)
+		}
+		next := r.pending[first:]
+		if len(next) == 1 && r.summarizes(&next[0]) {
+			r.pending = r.pending[:first]
+			return Piece{Summary: &next[0].row.Summary}, nil
+		}
+		if top == chunkLevel {
+			r.pending = r.pending[:first]
+			if piece, err := r.decode(next); err != nil || !piece.Done() {
+				return piece, err
+			}
+		} else if err := r.expand(first, top); err != nil {
+			return Piece{}, err
+		}
+	}
+	return Piece{}, nil
+}
+
+func (r *Reader) summarizes(x *item) bool {
+	q := &r.query
+	return q.Summaries && x.row != nil && q.Window.From <= x.From && x.To <= q.Window.To && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
+}
+
+func (r *Reader) deletedIn(x *item) []scan.Window {
+	if r.query.Deleted == nil {
+		return nil
+	}
+	deleted := r.query.Deleted(int(x.part))
+	deleted = deleted[sort.Search(len(deleted), func(i int) bool { return deleted[i].To >= x.From }):]
+	return deleted[:sort.Search(len(deleted), func(i int) bool { return deleted[i].From > x.To })]
+}
+
+// expand replaces the items of one level, among those that are pending from a position on, with their rows.
+func (r *Reader) expand(first int, top level) error {
+	r.cluster = r.cluster[:0]
+	for i := len(r.pending) - 1; i >= first; i-- {
+		x := r.pending[i]
+		if x.level != top {
+			r.cluster = append(r.cluster, x)
+			continue
+		}
+		p := &r.parts[x.part]
+		if top == partLevel && !p.isLoaded(&r.query) {
+			r.loadAhead(r.pending[:i+1])
+		}
+		rows, level, err := p.rows(r.files, r.sensor, &r.query, top == partLevel)
+		if err != nil {
+			return err
+		}
+		within := scan.Window{From: max(x.From, r.query.Window.From), To: min(x.To, r.query.Window.To)}
+		for k := sort.Search(len(rows), func(k int) bool { return rows[k].LastTime >= within.From }); k < len(rows) && rows[k].FirstTime <= within.To; k++ {
+			r.cluster = append(r.cluster, item{scan.Window{From: rows[k].FirstTime, To: rows[k].LastTime}, &rows[k], x.part, level})
+		}
+	}
+	r.pending = r.pending[:first]
+	r.push(r.cluster)
+	return nil
+}
+
+// readings are sorted by time.
+type readings struct {
+	times  []int64
+	values []float64
+}
+
+func (s *readings) Len() int           { return len(s.times) }
+func (s *readings) Less(i, j int) bool { return s.times[i] < s.times[j] }
+func (s *readings) Swap(i, j int) {
+	s.times[i], s.times[j], s.values[i], s.values[j] = s.times[j], s.times[i], s.values[j], s.values[i]
+}
+
+func (s *readings) dropRepeats() {
+	n := min(len(s.times), 1)
+	for i, time := range s.times {
+		if time != s.times[n-1] {
+			s.times[n], s.values[n], n = time, s.values[i], n+1
+		}
+	}
+	s.times, s.values = s.times[:n], s.values[:n]
+}
+
+// cut removes the readings in a window, from a position on.
+func (s *readings) cut(start int, w scan.Window) {
+	i, _ := slices.BinarySearch(s.times[start:], w.From)
+	j := sort.Search(len(s.times)-start, func(k int) bool { return s.times[start+k] > w.To })
+	s.times, s.values = slices.Delete(s.times, start+i, start+j), slices.Delete(s.values, start+i, start+j)
+}
+
+// decode returns the wanted readings of some chunks that overlap.
+func (r *Reader) decode(chunks []item) (Piece, error) {
+	all := &r.merged
+	all.times, all.values = all.times[:0], all.values[:0]
+	for i := range chunks {
+		x, start := &chunks[i], len(all.times)
+		p := &r.parts[x.part]
+		chunk, err := r.pages.chunk(r.files.Source, p, x.row)
+		if err != nil {
+			return Piece{}, err
+		}
+		if r.coder.read(all, chunk, &x.row.Summary, r.query.Window) != nil {
+			return Piece{}, errMalformed(p.Ref)
+		}
+		for _, deleted := range r.deletedIn(x) {
+			all.cut(start, deleted)
+		}
+	}
+	if len(chunks) > 1 {
+		sort.Stable(all)
+		all.dropRepeats()
+	}
+	return Piece{Times: all.times, Values: all.values}, nil
+}

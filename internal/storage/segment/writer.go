@@ -1,0 +1,188 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/values/keys"
+)
+
+// Digest stands for a set of readings, however they are ordered or divided among files.
+type Digest struct {
+	Readings int64
+	Hash     uint64
+}
+
+// Add adds some readings of one sensor.
+func (d *Digest) Add(sensor string, device keys.Key, times []int64, values []float64) {
+	seed := mix(xxhash.Sum64String(sensor)) + xxhash.Sum64String(string(device))
+	for i, time := range times {
+		d.Hash += mix(mix(seed+uint64(time)) + math.Float64bits(values[i]))
+	}
+	d.Readings += int64(len(times))
+}
+
+// Plus returns the digest of both sets.
+func (d Digest) Plus(other Digest) Digest {
+	return Digest{d.Readings + other.Readings, d.Hash + other.Hash}
+}
+
+// Info describes a segment.
+type Info struct {
+	Ref
+	// Span and Window cover its readings.
+	Span   keys.Span
+	Window scan.Window
+	Digest Digest
+}
+
+// A run takes no further device once its chunks, which wait in memory, have maxRunBytes.
+const maxRunBytes = 8 << 20
+
+// noTimes is the window that any time widens.
+var noTimes = scan.Window{From: math.MaxInt64, To: math.MinInt64}
+
+func widen(w *scan.Window, from, to int64) { w.From, w.To = min(w.From, from), max(w.To, to) }
+
+// Writer writes one segment. It holds a run's chunks and all the tables in memory. It belongs to one goroutine.
+type Writer struct {
+	frames frameWriter
+	coder  chunkCoder
+	info   Info
+	runs   []writtenRun
+
+	// These are of the current run. Its rows are by device, and their offsets are in chunks.
+	sensor  string
+	devices []keys.Key
+	rows    []placedRow
+	chunks  []byte
+	// times and values are the last device's readings that are in no chunk yet, and newest is its last time.
+	times  []int64
+	values []float64
+	newest int64
+}
+
+type writtenRun struct {
+	run
+	chunkTable, dayTable []byte
+}
+
+// NewWriter starts a segment.
+func NewWriter(out io.Writer, id ID) *Writer {
+	return &Writer{frames: frameWriter{out: out, id: id}, info: Info{Span: keys.Span{Start: keys.Max, End: keys.Min}, Window: noTimes}}
+}
+
+var errOrder = errors.New("a segment's readings are out of order")
+
+// Add adds readings of one sensor. Its calls must follow each other, with rising times, and the devices of a sensor
+// name must rise. A segment is smallest if a name's neighbouring devices follow each other too.
+func (w *Writer) Add(sensor string, device keys.Key, times []int64, values []float64) error {
+	if len(times) == 0 {
+		return nil
+	}
+	if n := len(w.devices); n == 0 || sensor != w.sensor || device != w.devices[n-1] {
+		w.endDevice()
+		if n > 0 && (sensor != w.sensor || device < w.devices[n-1] || n == scan.MaxBatchDevices || len(w.chunks) >= maxRunBytes || !sameLine(device, w.devices[0])) {
+			w.endRun()
+		}
+		w.sensor, w.devices, w.newest = sensor, append(w.devices, device), math.MinInt64
+	}
+	for _, time := range times {
+		if time <= w.newest {
+			return fmt.Errorf("%w: sensor %q of %s, at %d", errOrder, sensor, device, time)
+		}
+		w.newest = time
+	}
+	w.info.Digest.Add(sensor, device, times, values)
+	w.times, w.values = append(w.times, times...), append(w.values, values...)
+	if len(w.times) >= 2*maxCount {
+		w.cutChunks(maxCount)
+	}
+	return w.frames.err
+}
+
+func sameLine(a, b keys.Key) bool {
+	plantA, lineA, _ := a.Names()
+	plantB, lineB, _ := b.Names()
+	return plantA == plantB && lineA == lineB
+}
+
+// Bytes returns about how large the segment is so far.
+func (w *Writer) Bytes() int64 { return w.frames.offset + int64(len(w.chunks)) }
+
+// Runs returns how many runs it has so far. Each takes memory in every reader of the segment.
+func (w *Writer) Runs() int { return len(w.runs) }
+
+// cutChunks encodes the waiting readings until fewer than some are left.
+func (w *Writer) cutChunks(least int) {
+	times, values := w.times, w.values
+	for len(times) >= least {
+		n, r := firstChunk(times), placedRow{device: int32(len(w.devices) - 1)}
+		r.offset = int64(len(w.chunks))
+		w.chunks, r.Summary = w.coder.append(w.chunks, times[:n], values[:n])
+		r.size = int32(int64(len(w.chunks)) - r.offset)
+		w.rows, times, values = append(w.rows, r), times[n:], values[n:]
+	}
+	w.times, w.values = append(w.times[:0], times...), append(w.values[:0], values...)
+}
+
+func (w *Writer) endDevice() { w.cutChunks(1) }
+
+// mergeDays returns a row for each device and day. The chunks must be by device.
+func mergeDays(chunks []placedRow) (days []placedRow) {
+	for _, r := range chunks {
+		if n := len(days); n == 0 || days[n-1].device != r.device || floorDiv(days[n-1].FirstTime, day) != floorDiv(r.FirstTime, day) {
+			days = append(days, placedRow{device: r.device})
+		}
+		block.Merge(&days[len(days)-1].Summary, &r.Summary, ^scan.Need(0))
+	}
+	return days
+}
+
+func (w *Writer) endRun() {
+	r := writtenRun{run: run{sensor: w.sensor, first: w.devices[0], last: w.devices[len(w.devices)-1], start: w.frames.offset, window: noTimes}}
+	if days := mergeDays(w.rows); 2*len(days) <= len(w.rows) {
+		r.dayTable = w.coder.appendTable(nil, w.devices, days)
+	}
+	slices.SortStableFunc(w.rows, func(a, b placedRow) int { return cmp.Compare(floorDiv(a.FirstTime, hour), floorDiv(b.FirstTime, hour)) })
+	for _, chunk := range w.rows {
+		w.frames.write(w.chunks[chunk.offset:][:chunk.size])
+		widen(&r.window, chunk.FirstTime, chunk.LastTime)
+	}
+	r.chunkTable = w.coder.appendTable(nil, w.devices, w.rows)
+	widen(&w.info.Window, r.window.From, r.window.To)
+	w.info.Span = keys.Span{Start: min(w.info.Span.Start, r.first), End: max(w.info.Span.End, r.last.Next())}
+	w.runs, w.devices, w.rows, w.chunks = append(w.runs, r), w.devices[:0], w.rows[:0], w.chunks[:0]
+}
+
+// Finish ends the segment, which must have some readings. It syncs nothing.
+func (w *Writer) Finish() (_ Info, err error) {
+	if len(w.devices) == 0 {
+		return Info{}, errors.New("a segment has no readings")
+	}
+	w.endDevice()
+	w.endRun()
+	slices.SortFunc(w.runs, func(a, b writtenRun) int { return compareRuns(a.run, b.run) })
+	runs := make([]run, len(w.runs))
+	for i, r := range w.runs {
+		if i > 0 && r.sensor == runs[i-1].sensor && r.first <= runs[i-1].last {
+			return Info{}, fmt.Errorf("%w: sensor %q of %s", errOrder, r.sensor, r.first)
+		}
+		runs[i] = r.run
+		runs[i].chunks = w.frames.write(r.chunkTable)
+	}
+	for i, r := range w.runs {
+		runs[i].days = w.frames.write(r.dayTable)
+	}
+	w.frames.write(appendIndex(nil, runs))
+	w.info.Ref, err = w.frames.finish()
+	return w.info, err
+}

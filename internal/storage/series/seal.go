@@ -1,0 +1,139 @@
+package series
+
+import (
+	"slices"
+	"sort"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// A slot's readings up to its sealed time lie in segments. Unless the Archive takes the slot's blocks, those leave
+// memory only once they end by then. Replicas agree on sealed times, and need not agree on blocks.
+
+// Sealed returns a slot's sealed time, or math.MinInt64.
+func (s Snapshot) Sealed(slot Slot) int64 { return s.sealed.of(slot) }
+
+// Seal raises some slots' sealed times to cover their readings at a stamp, and reports whether any has risen. The column
+// must have nothing unpublished, and must have kept all the stamps above that one. No reader will be below oldest.
+func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, archive Archive) (risen bool) {
+	s, limits := c.Snapshot(), [slots]int64{}
+	for slot := range limits {
+		limits[slot] = c.Newest(Slot(slot))
+	}
+	for _, fold := range after(s.marks, stamp) {
+		for m := range fold.all() {
+			if m.stamp > stamp {
+				limits[m.slot] = min(limits[m.slot], m.time-1)
+			}
+		}
+	}
+	for i := s.filled - 1; i >= 0 && s.log.stamps[i] > stamp; i-- {
+		limits[s.log.slots[i]] = min(limits[s.log.slots[i]], s.log.points[i].time-1)
+	}
+	sealed := slices.Clone(c.sealed)
+	for len(sealed) < len(c.newest) {
+		sealed = append(sealed, never)
+	}
+	for _, slot := range among {
+		if limits[slot] > sealed.of(slot) {
+			sealed[slot], risen = limits[slot], true
+		}
+	}
+	if !risen {
+		return false
+	}
+	c.sealed = sealed
+	t := s.tile
+	// A backlog's blocks go now, as its column may never fold again. The usual few wait for a fold.
+	const usualBlocks = 4
+	if len(t.blocks) > usualBlocks*c.sensors || !archive.KeepsRecent() {
+		t = w.fold(&t, log{}, c.phase, c.sealed, oldest, archive)
+		if t.leaving == nil {
+			t = w.shed(&t)
+		}
+	}
+	next := &version{tile: t, log: s.log}
+	next.fill(c.log.stamps)
+	c.share(next)
+	return true
+}
+
+// AppendSealed appends the snapshot's sealed times, or nothing if it has none.
+func (s Snapshot) AppendSealed(dst []byte) []byte {
+	var last int64
+	for _, time := range s.sealed {
+		dst, last = wire.AppendInt(dst, time-last), time
+	}
+	return dst
+}
+
+// ReadSealed gives a column that has just been read the times that AppendSealed wrote.
+func (c *Column) ReadSealed(encoded []byte) error {
+	in, time := wire.NewReader(encoded), int64(0)
+	for c.sealed = nil; in.Len() > 0; c.sealed = append(c.sealed, time) {
+		time += in.Int()
+	}
+	c.shared.Load().sealed = c.sealed
+	return in.Err()
+}
+
+// readSealed reads the part of a window that a slot has only in segments, unless the cache has it or should. It returns
+// the rest of the window. Making blocks of those readings would take longer than decoding them.
+func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
+	older, hasOlder := r.older(slot, r.visible(slot, window))
+	if !hasOlder {
+		return window, nil
+	}
+	kept := r.column.cached.Load().get(slot)
+	if !kept.holds(older) && r.worthCaching(slot, older, kept) {
+		if err := r.fillCache(slot, older); err != nil {
+			return window, err
+		}
+		kept = r.column.cached.Load().get(slot)
+	}
+	if kept.holds(older) {
+		return window, nil
+	}
+	sealed, err := r.history.Pieces(slot, older, buckets, summary, readings)
+	if sealed {
+		window.From = older.To + 1
+	}
+	return window, err
+}
+
+// addRun adds one slot's readings to a class, a bucket at a time.
+func (f *frame) addRun(class int, times []int64, values []float64) {
+	for len(times) > 0 {
+		start := f.startOf(times[0])
+		count := sort.Search(len(times), func(i int) bool { return uint64(times[i]-start) >= uint64(f.buckets.Width) })
+		var s scan.Summary
+		block.AddReadings(&s, times[:count], values[:count], f.need)
+		f.cells.AddSummary(f.firstCell(times[0])+class, &s)
+		times, values = times[count:], values[count:]
+	}
+}
+
+// UnsealedBytes returns about how much of the snapshot no segment has, which is 0 only if that is nothing, and how
+// much of that would otherwise have left memory.
+func (s Snapshot) UnsealedBytes() (bytes, overdue int) {
+	for slot := range Slot(len(s.archived)) {
+		blocks, sealed := s.blocksOf(slot), s.sealed.of(slot)
+		old := leavers(blocks, never, slot, nil, filledArchive{})
+		for i, h := range blocks {
+			if h.Last > sealed {
+				if bytes += int(h.Size); i < old {
+					overdue += int(h.Size)
+				}
+			}
+		}
+	}
+	for i, slot := range s.log.slots[:s.filled] {
+		if s.log.points[i].time > s.sealed.of(slot) {
+			bytes += 2
+		}
+	}
+	return bytes, overdue
+}

@@ -1,0 +1,148 @@
+package storage
+
+import (
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/storage/series"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+)
+
+// segmentCursor is a view's series.History. It reads the devices whose history is sealed, and leaves the others to the blockCursor.
+type segmentCursor struct {
+	*blockCursor
+	// The reader is at this column and state.
+	reader  segment.Reader
+	column  target
+	state   *sealed.State
+	wide    bool
+	entries []sealed.Entry
+	parts   []segment.Part
+
+	// active says that the last Seek was of a sealed device. rest is what remains of the last piece.
+	active, backward bool
+	rest             segment.Piece
+	encoder          block.Encoder
+	encoded          block.Header
+	payload          []byte
+}
+
+func (c *segmentCursor) release() {
+	if c.blockCursor = nil; c.state != nil {
+		c.reader.Release()
+		c.column, c.state = target{}, nil
+	}
+}
+
+// start points the reader at a query of a slot, and reports whether that is sealed.
+func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool, _ error) {
+	v, names := c.view, c.layout.Names
+	if v.history.owner.successors.Load() == nil && v.history.owner.Sealed() == nil {
+		return false, nil
+	}
+	q.Device = c.line.Device(c.layout.NameOf(slot))
+	state := v.history.owner.newestSealed(q.Device)
+	if !state.Holds(q.Device) {
+		return false, nil
+	}
+	// What a newer state has given up was announced before it.
+	if err := v.checkUnexpired(c.table); err != nil {
+		return true, err
+	}
+	if wide := v.reader.Wide(); state != c.state || c.column != c.target || wide != c.wide {
+		span := keys.Span{Start: c.line.Device(names[0]), End: c.line.Device(names[len(names)-1]).Next()}
+		c.entries, c.parts = state.Live(c.table, span, c.entries[:0]), slices.Delete(c.parts, 0, len(c.parts))
+		for i := range c.entries {
+			c.parts = append(c.parts, c.entries[i].Part())
+		}
+		c.state, c.column, c.wide = state, c.target, wide
+		c.reader.Reset(v.store.segments(), c.sensor, c.parts, wide)
+	}
+	c.reader.Seek(q)
+	return true, nil
+}
+
+func (c *segmentCursor) nextPiece() (segment.Piece, error) {
+	if err := c.view.task.Yield(); err != nil {
+		return segment.Piece{}, err
+	}
+	piece, err := c.reader.Next()
+	if err != nil && !isMalformed(err) {
+		err = sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", c.view.history.owner.id, err)
+	}
+	return piece, err
+}
+
+// Seek implements series.History.
+func (c *segmentCursor) Seek(slot series.Slot, window scan.Window, newest int64, backward bool) (err error) {
+	q := segment.Query{Window: window, Backward: backward}
+	c.backward, c.rest = backward, segment.Piece{}
+	if c.active, err = c.start(slot, q); c.active {
+		return err
+	}
+	if err := c.blockCursor.Seek(slot, window, newest, backward); err != nil {
+		return err
+	}
+	// Pebble gives up blocks only after their seal. So its iterator has them, unless that has come meanwhile.
+	c.active, err = c.start(slot, q)
+	return err
+}
+
+// Next implements series.History. It makes blocks of about the size that memory has.
+func (c *segmentCursor) Next() (_ block.Block, err error) {
+	const blockReadings = 128
+	if !c.active {
+		return c.blockCursor.Next()
+	}
+	if c.rest.Done() {
+		if c.rest, err = c.nextPiece(); c.rest.Done() {
+			return block.Block{}, err
+		}
+	}
+	times, values := c.rest.Times, c.rest.Values
+	n := min(len(times), blockReadings)
+	if left := len(times) - n; c.backward {
+		c.rest.Times, c.rest.Values, times, values = times[:left], values[:left], times[left:], values[left:]
+	} else {
+		c.rest.Times, c.rest.Values, times, values = times[n:], values[n:], times[:n], values[:n]
+	}
+	c.encoded, c.payload = c.encoder.Encode(c.payload[:0], times, values)
+	return c.encoded.In(c.payload), nil
+}
+
+// Rollups implements series.History.
+func (c *segmentCursor) Rollups(slot series.Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error) {
+	if isSealed, err := c.start(slot, segment.Query{Window: window}); isSealed {
+		return dst, err
+	}
+	more, err := c.blockCursor.Rollups(slot, window, dst)
+	if isSealed, err := c.start(slot, segment.Query{Window: window}); isSealed {
+		return dst, err
+	}
+	return more, err
+}
+
+// Pieces implements series.History.
+func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (isSealed bool, err error) {
+	if isSealed, err = c.start(slot, segment.Query{Window: window, Summaries: true, Origin: buckets.Start, Width: buckets.Width}); !isSealed || err != nil {
+		return isSealed, err
+	}
+	for {
+		switch piece, err := c.nextPiece(); {
+		case piece.Done():
+			return true, err
+		case piece.Summary != nil:
+			summary(piece.Summary)
+		default:
+			readings(piece.Times, piece.Values)
+		}
+	}
+}
+
+func (s *Store) segments() segment.Files {
+	return segment.Files{Source: s.options.Segments, Cache: &s.segmentCache}
+}
