@@ -60,7 +60,8 @@ type Config struct {
 	Catalogs  ask.Catalogs
 	Judge     verdicts.Judge
 	Executor  serve.Executor
-	// Room may be nil.
+	// Room and Sealer may be nil.
+	Sealer    serve.Sealer
 	Room      serve.Room
 	Meter     serve.Meter
 	Network   protocol.Network
@@ -109,7 +110,7 @@ func New(config Config) *Router {
 	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
 	r.server = serve.New(serve.Config{
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
-		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
+		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Sealer: config.Sealer, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
 		Asker: r.Asker, Transactions: r.Coordinator, Tuning: config.Tuning,
 	})
 	return r

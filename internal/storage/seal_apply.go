@@ -16,7 +16,7 @@ import (
 //
 // A sensor's first seal takes all its history, from Pebble too, which then gives that up. So sealing is also the migration.
 
-// applySealing carries out a Cut, a Seal or a Replace.
+// applySealing carries out a command.Sealing.
 func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.Result, error) {
 	c, err := command.DecodeSealing(encoded)
 	r := a.r
@@ -40,6 +40,11 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 			next.Cut = sealed.Cut{Span: c.Span, Since: stamp}
 		}
 		next.Cut.Stamp = stamp - 1
+	case command.Uncut:
+		if next.Cut.Stamp != c.Stamp {
+			return status(command.Conflicted), nil
+		}
+		next.Cut = sealed.Cut{}
 	case command.Seal:
 		if next.Cut.Span != c.Span || next.Cut.Stamp != c.Stamp || !canSeal(next) {
 			return status(command.Conflicted), nil

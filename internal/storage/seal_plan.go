@@ -8,6 +8,7 @@ import (
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -23,20 +24,22 @@ func (r *Range) Retired() bool {
 	return r.retired
 }
 
-// UnsealedBytes returns about how much of the range's memory no segment has, and how much of that would otherwise have left it.
-func (r *Range) UnsealedBytes() (bytes, overdue int64) {
+// Unsealed measures the groups that overlap a span.
+func (r *Range) Unsealed(span keys.Span) (total series.Unsealed) {
 	var pacer cpu.Pacer
-	for _, e := range r.published.Load().groups {
+	for _, e := range r.published.Load().groups.Overlapping(span) {
+		pacer.Step()
 		for _, t := range e.Layout.Load().Tables() {
 			for _, column := range t.Columns {
-				pacer.Step()
-				own, old := column.Snapshot().UnsealedBytes()
-				bytes, overdue = bytes+int64(own), overdue+int64(old)
+				total.Add(column.Snapshot().Unsealed())
 			}
 		}
 	}
-	return bytes, overdue
+	return total
 }
+
+// Holed reports whether the replica may lack some of the history that is still in Pebble.
+func (r *Range) Holed() bool { return r.history.Holed() }
 
 // NextToMigrate returns the first span whose history is still in Pebble, or its front if it has over some bytes, and about
 // its size. It is empty if there is none. A front ends where a group starts.
@@ -61,11 +64,11 @@ func (r *Range) NextToMigrate(most int64) (span keys.Span, bytes int64) {
 	return span, bytes
 }
 
-// NextMerge returns a step that the range's segments call for, or one with no inputs. Readings that were deleted at or below a stamp may go.
-func (r *Range) NextMerge(purged topology.Stamp, retention func(catalog.TableID) time.Duration) (sealed.Merge, error) {
+// NextMerges returns the step that each table's segments call for, if any. Readings that were deleted at or below a stamp may go.
+func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID) time.Duration) (steps []sealed.Merge, _ error) {
 	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
-		return sealed.Merge{}, err
+		return nil, err
 	}
 	defer v.Close()
 	for _, table := range v.contents.tables {
@@ -83,7 +86,7 @@ func (r *Range) NextMerge(purged topology.Stamp, retention func(catalog.TableID)
 			}
 		})
 		if err != nil {
-			return sealed.Merge{}, err
+			return nil, err
 		}
 		policy := sealed.Policy{Before: r.store.expired.Load().of(owner), Step: retention(owner).Microseconds() / 16, HasDeleted: func(e *sealed.Entry) bool {
 			return slices.ContainsFunc(deletions, func(d deletion) bool {
@@ -91,10 +94,10 @@ func (r *Range) NextMerge(purged topology.Stamp, retention func(catalog.TableID)
 			})
 		}}
 		if next := policy.Next(live); len(next.Inputs) > 0 {
-			return next, nil
+			steps = append(steps, next)
 		}
 	}
-	return sealed.Merge{}, nil
+	return steps, nil
 }
 
 type deletion struct {

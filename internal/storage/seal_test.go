@@ -66,7 +66,7 @@ func (w *world) sealingStep() {
 		w.stamp += topology.Stamp(w.random.IntN(2))
 		w.proposeSealing(&command.Sealing{Kind: command.Cut, Span: span})
 	case roll < 45:
-		terms, err := r.SealTerms()
+		terms, err := r.SealTerms(peer.store.expired.Load().of)
 		if err != nil {
 			return
 		}
@@ -96,6 +96,8 @@ func (w *world) sealingStep() {
 		check(w.t, r.store.Expire(w.t.Context(), readingsTable, w.cutoff))
 	case roll < 90:
 		w.deleteUnnamed()
+	case roll < 91:
+		w.proposeSealing(&command.Sealing{Kind: command.Uncut, Span: r.span, Stamp: r.sealed.Copy().Cut.Stamp})
 	}
 }
 

@@ -94,21 +94,20 @@ func (w *segmentsWriter) abandon() {
 // SealTerms are what voters must share to find the same digest.
 type SealTerms struct {
 	Cut sealed.Cut
-	// Before holds, by table, the time below which readings are left out.
+	// Before holds, by table, the time below which the digest leaves readings out.
 	Before map[catalog.TableID]int64
 }
 
-// SealTerms returns those of the range's cut. Any goroutine may call it.
-func (r *Range) SealTerms() (SealTerms, error) {
+// SealTerms returns those of the range's cut. freed gives the time below which any voter may have freed a table's readings.
+// Any goroutine may call it.
+func (r *Range) SealTerms(freed func(catalog.TableID) int64) (SealTerms, error) {
 	contents := r.published.Load()
 	if s := contents.sealed; s == nil || s.Cut.Span.Empty() || !canSeal(s) {
 		return SealTerms{}, ErrCutAgain
 	}
 	terms := SealTerms{contents.sealed.Cut, map[catalog.TableID]int64{}}
-	for table, time := range *r.store.expired.Load() {
-		if table < keyspace.LayerBit && slices.Contains(contents.tables, table) {
-			terms.Before[table] = time
-		}
+	for _, table := range contents.tables {
+		terms.Before[table] = max(freed(keyspace.LayerOwner(table)), r.store.expired.Load().of(keyspace.LayerOwner(table)))
 	}
 	return terms, nil
 }
@@ -116,7 +115,8 @@ func (r *Range) SealTerms() (SealTerms, error) {
 // unsealed reads the readings that a cut is of, in their layers.
 type unsealed struct {
 	terms SealTerms
-	// Readings that were deleted at or below purged are left out, and omitted notes that.
+	// Readings that have expired here or were deleted at or below purged are left out, and omitted notes that.
+	expired expiredTimes
 	purged  topology.Stamp
 	omitted omissions
 	// digest is of those that the cut's stamp shows, so it is the same whatever each replica has purged.
@@ -152,6 +152,7 @@ func (u *unsealed) read(ctx context.Context, r *Range) error {
 	if s := v.contents.sealed; s == nil || s.Cut != u.terms.Cut {
 		return ErrCutAgain
 	}
+	u.expired = *r.store.expired.Load()
 	var batches []batch
 	if err := v.Batches(func(visited scan.Batch) error {
 		batches = append(batches, *visited.(*batch))
@@ -196,11 +197,16 @@ func (u *unsealed) readColumn(b *batch, table catalog.TableID, sensor string) er
 		return nil
 	}
 	snapshot, column := b.layout.Table(table).Columns[position].Snapshot(), target{b.group.Line, b.layout, table, sensor}
-	before, expires := u.terms.Before[keyspace.LayerOwner(table)]
+	before, compared, label := u.expired.of(keyspace.LayerOwner(table)), int64(math.MinInt64), fmt.Sprint(table, sensor)
+	if time, listed := u.terms.Before[table]; listed && time < before {
+		return ErrCutAgain
+	} else if listed {
+		compared = time
+	}
 	for device, name := range b.Devices() {
 		slot, key := b.slot(int32(device)), b.group.Line.Device(name)
 		window := scan.Window{From: snapshot.Sealed(slot) + 1, To: math.MaxInt64}
-		if expires && before > window.From {
+		if before > window.From {
 			window.From = before
 			u.omitted.note(table, before, 0)
 		}
@@ -215,7 +221,8 @@ func (u *unsealed) readColumn(b *batch, table catalog.TableID, sensor string) er
 		}
 		readErr := b.readPlain(table, position, int32(device), window, false, func(times []int64, values []float64) bool {
 			for times, values := range hidden.Outside(times, values) {
-				u.digest.Add(fmt.Sprint(table, sensor), key, times, values)
+				first, _ := slices.BinarySearch(times, compared)
+				u.digest.Add(label, key, times[first:], values[first:])
 			}
 			for times, values := range purged.Outside(times, values) {
 				if u.visit != nil && err == nil {
@@ -271,7 +278,7 @@ func (r *Range) WriteMerged(ctx context.Context, m sealed.Merge, purged topology
 		return nil, err
 	}
 	defer v.Close()
-	table, omitted, all := inputs[0].Table, omissions{}, segment.Scan{Files: r.store.segments(), Span: r.span}
+	table, omitted, all := inputs[0].Table, omissions{}, segment.Scan{Files: r.store.segments(cpu.From(ctx)), Span: r.span}
 	before := r.store.expired.Load().of(keyspace.LayerOwner(table))
 	for _, e := range inputs {
 		if all.Parts = append(all.Parts, e.Part()); e.Window.From < before {

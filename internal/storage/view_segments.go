@@ -8,6 +8,7 @@ import (
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 )
@@ -60,7 +61,7 @@ func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool,
 			c.parts = append(c.parts, c.entries[i].Part())
 		}
 		c.state, c.column, c.wide = state, c.target, wide
-		c.reader.Reset(v.store.segments(), c.sensor, c.parts, wide)
+		c.reader.Reset(v.store.segments(v.task), c.sensor, c.parts, wide)
 	}
 	c.reader.Seek(q)
 	return true, nil
@@ -143,6 +144,6 @@ func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets sca
 	}
 }
 
-func (s *Store) segments() segment.Files {
-	return segment.Files{Source: s.options.Segments, Cache: &s.segmentCache}
+func (s *Store) segments(task *cpu.Task) segment.Files {
+	return segment.Files{Source: s.options.Segments, Cache: &s.segmentCache, Task: task}
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,123 +44,16 @@ func (f *fence) obey(stamp topology.Stamp, remove func() error) error {
 	return remove()
 }
 
-type framesRequest struct {
-	Ref    segment.Ref
-	Offset int64
-	Bytes  int
-}
-
-func (s *Service) serveFrames(_ context.Context, request framesRequest) ([]byte, error) {
-	if request.Bytes < 0 || request.Bytes > transport.MaxPayload/2 {
-		return nil, fmt.Errorf("%d bytes of a segment are too many at once", request.Bytes)
-	}
-	frames := make([]byte, request.Bytes)
-	return frames, s.config.Folder.ReadFrames(request.Ref, frames, request.Offset)
-}
-
-// holders is a segment.Source that asks some nodes in turn, and the next also while one is slow.
-type holders struct {
-	ctx       context.Context
-	transport *transport.Transport
-	nodes     []topology.NodeID
-	// hedge is how long a node has before the next is asked.
-	hedge time.Duration
-}
-
-func (h holders) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
-	// A request of this size leaves other messages room on the link.
-	const mostBytes = 1024 * segment.FrameBytes
-	for piece := range slices.Chunk(frames, mostBytes) {
-		if err := h.readPiece(ref, piece, offset); err != nil {
-			return err
-		}
-		offset += mostBytes
-	}
-	return nil
-}
-
-func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
-	type answer struct {
-		frames []byte
-		err    error
-	}
-	// A holder has patience hedges in all.
-	const patience = 30
-	ctx, cancel := context.WithTimeout(h.ctx, patience*h.hedge)
-	defer cancel()
-	answers, failures := make(chan answer, len(h.nodes)), []error{segment.ErrAbsent}
-	for asked := 0; len(failures) <= len(h.nodes); {
-		var next <-chan time.Time
-		if asked < len(h.nodes) {
-			node := h.nodes[asked]
-			asked, next = asked+1, time.After(h.hedge)
-			go func() {
-				got, err := transport.CallValue[[]byte](ctx, h.transport, node, kindFrames|transport.Bulk, framesRequest{ref, offset, len(frames)})
-				if err == nil && (len(got) != len(frames) || ref.CheckFrames(got, offset) != nil) {
-					err = segment.ErrDamaged
-				}
-				if err != nil {
-					err = fmt.Errorf("node %d: %w", node, err)
-				}
-				answers <- answer{got, err}
-			}()
-		}
-		select {
-		case a := <-answers:
-			if a.err == nil {
-				copy(frames, a.frames)
-				return nil
-			}
-			failures = append(failures, a.err)
-		case <-next:
-		}
-	}
-	return errors.Join(failures[min(1, len(h.nodes)):]...)
-}
-
-// upFirst returns the other nodes among some, starting at a place of its own, and with those that are down last.
-func (s *Service) upFirst(nodes []topology.NodeID, choice uint64) []topology.NodeID {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == s.config.Node })
-	members := *s.members.Load()
-	rank := func(id topology.NodeID) uint64 {
-		if m, _ := find(members, id); m.Up {
-			return scramble(choice, uint64(id)) >> 1
-		}
-		return 1 << 63
-	}
-	slices.SortFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
-	return nodes
-}
-
-// ReadFrames implements segment.Source, for queries and merges.
-func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
-	const hedge = 30 * time.Millisecond
-	err := s.config.Folder.ReadFrames(ref, frames, offset)
-	if err == nil {
-		return nil
-	}
-	choice, own := uint64(ref.ID[0]), s.bins().of(ref.Bin)
-	if err = (holders{context.Background(), s.config.Transport, s.upFirst(own, choice), hedge}).ReadFrames(ref, frames, offset); err == nil {
-		return nil
-	}
-	// The bin's nodes may have changed, and not have the file yet.
-	others := slices.DeleteFunc(slices.Clone(*s.members.Load()), func(m Member) bool { return !m.Up || slices.Contains(own, m.ID) })
-	if (holders{context.Background(), s.config.Transport, s.upFirst(ids(others), choice), hedge}).ReadFrames(ref, frames, offset) == nil {
-		return nil
-	}
-	return fmt.Errorf("no node gives segment %s of bin %d: %w", ref.ID, ref.Bin, err)
-}
-
 // fetch makes sure that the node has a sound copy of a file, synced.
 func (s *Service) fetch(ctx context.Context, t Transfer) (struct{}, error) {
-	const hedge = 500 * time.Millisecond
+	const hedge, patience = 500 * time.Millisecond, 15 * time.Second
 	folder := s.config.Folder
 	if held, found := folder.Find(t.File.ID); found && !held.Damaged && held.File == t.File {
 		return struct{}{}, nil
 	}
 	task := s.config.CPU.Transfer(ctx)
 	defer task.Pause()
-	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge}, folder}
+	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge, patience}, folder}
 	return struct{}{}, folder.Fetch(t.File, sources, func(int) error {
 		defer task.Pause()
 		return task.Enter()

@@ -23,58 +23,6 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// sealRanges seals the led ranges as they come due, the fullest first, until ctx ends.
-func (s *Service) sealRanges(ctx context.Context) {
-	// A range with a part in overdueShare of SealBytes is sealed as many times sooner. One with under a part in slowShare waits slowAge times as long.
-	const overdueShare, slowShare, slowAge, atOnce = 32, 128, 96, 2
-	type dueRange struct {
-		led
-		span   keys.Span
-		bytes  int64
-		urgent bool
-	}
-	tuning := s.config.Tuning
-	// since holds when each range was first seen with something unsealed.
-	since := map[topology.RangeID]time.Time{}
-	for wait.Tick(ctx, tuning.Step) {
-		var due []dueRange
-		seen := map[topology.RangeID]time.Time{}
-		for _, r := range s.ledRanges(ctx) {
-			if span, bytes := r.data.NextToMigrate(tuning.SealBytes); !span.Empty() {
-				due = append(due, dueRange{r, span, bytes, false})
-				continue
-			}
-			bytes, overdue := r.data.UnsealedBytes()
-			age, first := tuning.SealAge, cmp.Or(since[r.ID], time.Now())
-			switch {
-			case overdue >= tuning.SealBytes:
-				age = 0
-			case overdue >= tuning.SealBytes/overdueShare:
-				age /= overdueShare
-			case bytes < tuning.SealBytes/slowShare:
-				age *= slowAge
-			}
-			// Each range has its own period, so that ranges born together drift apart.
-			if age -= age / 64 * time.Duration(r.ID*7%16); bytes > 0 && time.Since(first) >= age {
-				due = append(due, dueRange{r, r.Span, bytes, overdue >= 2*tuning.SealBytes})
-			} else if bytes > 0 {
-				seen[r.ID] = first
-			}
-		}
-		slices.SortFunc(due, func(a, b dueRange) int { return cmp.Compare(b.bytes, a.bytes) })
-		var sealing errgroup.Group
-		sealing.SetLimit(atOnce)
-		for _, r := range due {
-			sealing.Go(func() error {
-				s.note(ctx, "sealing", r.ID, s.seal(ctx, r.led, r.span, r.bytes, r.urgent))
-				return nil
-			})
-		}
-		_ = sealing.Wait() // None fails.
-		since = seen
-	}
-}
-
 func (s *Service) note(ctx context.Context, what string, id topology.RangeID, err error) {
 	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoEffect) && (len(s.bins()) > 0 || !errors.Is(err, errNoHolders)) && !errors.Is(err, storage.ErrRetired) {
 		s.config.Log.Info(what+" is put off", "range", id, "error", err)
@@ -92,13 +40,32 @@ func (r led) voters() (nodes []topology.NodeID) {
 
 var errNoHolders = errors.New("too few nodes can take a segment")
 
-// seal seals a span that has about some bytes unsealed.
-func (s *Service) seal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
+// seal carries out a job. If that fails it gives up the cut, for which replicas would go on keeping stamps and blocks.
+func (s *Service) seal(ctx context.Context, job sealJob) error {
+	err := s.cutAndSeal(ctx, job.led, job.span, job.bytes, job.urgent)
+	if err != nil {
+		s.uncut(ctx, job.led)
+	}
+	return err
+}
+
+func (s *Service) uncut(ctx context.Context, r led) {
+	if cut := r.data.Sealed().Copy().Cut; !cut.Span.Empty() {
+		_ = s.propose(ctx, r.ID, cut.Stamp, &command.Sealing{Kind: command.Uncut, Span: cut.Span, Stamp: cut.Stamp}) // Whoever leads tries again.
+	}
+}
+
+func (s *Service) freed(table catalog.TableID) int64 {
+	if retention, found := s.config.Meta.Catalog().Retentions[table]; found {
+		return retention.Freed
+	}
+	return catalog.NoCutoff
+}
+
+// cutAndSeal seals a span that has about some bytes unsealed.
+func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
 	if _, holders := s.bins().Place(*s.members.Load(), r.voters(), 0); holders == nil {
 		return errNoHolders
-	}
-	if !r.data.Sealed().Covers(span) && slices.ContainsFunc(r.voters(), func(node topology.NodeID) bool { m, _ := find(*s.members.Load(), node); return !m.Up }) {
-		return errNoEffect
 	}
 	var terms storage.SealTerms
 	// A span's first seal needs a second cut, at a higher stamp.
@@ -110,7 +77,7 @@ func (s *Service) seal(ctx context.Context, r led, span keys.Span, bytes int64, 
 		if err != nil {
 			return err
 		}
-		if terms, err = r.data.SealTerms(); err != nil && tries > 0 {
+		if terms, err = r.data.SealTerms(s.freed); err != nil && tries > 0 {
 			return err
 		}
 		floor = r.data.Sealed().Copy().Cut.Since
@@ -125,7 +92,7 @@ func (s *Service) seal(ctx context.Context, r led, span keys.Span, bytes int64, 
 			votes <- vote{node, digest, err}
 		}()
 	}
-	task := s.task(ctx, urgent)
+	task, began := s.task(ctx, urgent), time.Now()
 	output := &output{Service: s, r: r, task: task, bytes: bytes}
 	seal, digest, err := r.data.WriteUnsealed(task, terms, s.unusedThrough(), output)
 	if task.Pause(); err == nil {
@@ -134,7 +101,7 @@ func (s *Service) seal(ctx context.Context, r led, span keys.Span, bytes int64, 
 		if !r.data.Sealed().Covers(span) {
 			needed = len(voters)
 		}
-		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, s.lifetime(bytes))
+		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, s.lifetime(bytes)/2, min(time.Since(began), s.config.Tuning.Step))
 	}
 	if err != nil {
 		return err
@@ -156,9 +123,9 @@ type vote struct {
 	err    error
 }
 
-// awaitAgreement returns nil if enough other voters have found a digest, and none another. It waits a little for the rest.
-func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own segment.Digest, votes chan vote, lacking int, patience time.Duration) error {
-	failures, limit := error(nil), time.NewTimer(patience/2)
+// awaitAgreement returns nil if enough other voters have found a digest, and none another. The rest then have grace.
+func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own segment.Digest, votes chan vote, lacking int, patience, grace time.Duration) error {
+	failures, limit := error(nil), time.NewTimer(patience)
 	defer limit.Stop()
 	for waiting := cap(votes); waiting > 0; waiting-- {
 		select {
@@ -169,7 +136,7 @@ func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own s
 			}
 			if failures = errors.Join(failures, v.err); v.err == nil {
 				if lacking--; lacking == 0 {
-					limit.Reset(s.config.Tuning.Step)
+					limit.Reset(grace)
 				}
 			}
 		case <-limit.C:
@@ -254,41 +221,4 @@ func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.In
 		return file, errors.Join(err, o.config.Folder.Remove(file.ID))
 	}
 	return file, nil
-}
-
-// mergeRanges takes the steps that the led ranges' segments call for, until ctx ends.
-func (s *Service) mergeRanges(ctx context.Context) {
-	const steps = 10
-	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
-		for busy := true; busy && ctx.Err() == nil; {
-			busy = false
-			for _, r := range s.ledRanges(ctx) {
-				merged, err := s.merge(ctx, r)
-				busy = busy || merged && err == nil
-				s.note(ctx, "merging", r.ID, err)
-			}
-		}
-	}
-}
-
-func (s *Service) merge(ctx context.Context, r led) (due bool, _ error) {
-	task, through, retentions := s.config.CPU.Background(ctx), s.unusedThrough(), s.config.Meta.Catalog().Retentions
-	defer task.Pause()
-	next, err := r.data.NextMerge(through, func(table catalog.TableID) time.Duration { return retentions[table].Period })
-	if len(next.Inputs) == 0 || err != nil {
-		return false, err
-	}
-	output := &output{Service: s, r: r, task: task}
-	for _, e := range next.Inputs {
-		output.bytes += e.Bytes
-	}
-	replace, err := r.data.WriteMerged(task, next, through, output)
-	if task.Pause(); err != nil {
-		return true, err
-	}
-	stamp, err := s.replicas.Stamp(ctx)
-	if err != nil {
-		return true, err
-	}
-	return true, s.propose(ctx, r.ID, stamp, replace)
 }

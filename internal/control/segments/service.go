@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -55,6 +56,14 @@ func DefaultTuning() Tuning {
 	}
 }
 
+// HurriedTuning returns one for tests, with which all of it happens within seconds.
+func HurriedTuning() Tuning {
+	return Tuning{
+		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10,
+		CensusEvery: 6 * time.Second, ReplaceAfter: 5 * time.Second, Lifetime: 10 * time.Second,
+	}
+}
+
 // Config is what a Service needs of its node.
 type Config struct {
 	Node      topology.NodeID
@@ -63,6 +72,7 @@ type Config struct {
 	Meta      *meta.Client
 	Members   func() []gossip.Member
 	CPU       *cpu.Scheduler
+	Memory    *memory.Budget
 	Log       *slog.Logger
 	Tuning    Tuning
 }
@@ -81,6 +91,7 @@ type Service struct {
 	config   Config
 	replicas Replicas
 	members  atomic.Pointer[[]Member]
+	backlog  atomic.Pointer[Backlog]
 	fence    fence
 	// repairs has room for one signal.
 	repairs chan struct{}
@@ -103,6 +114,7 @@ type Service struct {
 // New returns a Service that can only read, until Serve is called.
 func New(config Config) *Service {
 	s := &Service{config: config, repairs: make(chan struct{}, 1)}
+	s.backlog.Store(new(Backlog))
 	s.noteMembers()
 	return s
 }
@@ -111,7 +123,7 @@ func New(config Config) *Service {
 func (s *Service) Serve(replicas Replicas) {
 	s.replicas = replicas
 	t := s.config.Transport
-	transport.ServeValues(t, kindFrames, s.serveFrames)
+	t.Serve(kindFrames, s.serveFrames)
 	transport.ServeValues(t, kindFetch, s.fetch)
 	transport.ServeValues(t, kindDigest, s.serveDigest)
 	transport.ServeValues(t, kindReport, s.report)

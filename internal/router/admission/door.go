@@ -96,7 +96,7 @@ type Watch interface {
 // age. It returns code 53000 if that takes too long, or the error of watch, which may be nil. The
 // caller must Leave once the readings are logged.
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration, watch Watch) (*Pass, error) {
-	if age >= backlogAge && readings > fewReadings {
+	if IsBacklog(readings, age) {
 		return c.awaitDoor(ctx, &c.backlogDoor, readings, age, watch)
 	}
 	var pass *Pass
@@ -332,4 +332,9 @@ func (d *door) wakeFirstLocked() {
 	if len(d.waiting) > 0 && d.waiting[0].signal != nil {
 		d.waiting[0].signal.Notify()
 	}
+}
+
+// IsBacklog reports whether some readings, of which the newest has an age, give way to live ones.
+func IsBacklog(readings int, age time.Duration) bool {
+	return age >= backlogAge && readings > fewReadings
 }

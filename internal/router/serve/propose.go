@@ -72,6 +72,10 @@ func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answe
 		answer(&reply)
 		return
 	}
+	if srv.awaitsSeal(local, encoded) {
+		srv.config.Scheduler.Go(func() { srv.proposeOnceSealed(local.Range.ID, request, encoded, answer) })
+		return
+	}
 	allowed, refusal := srv.screen(local, encoded)
 	if allowed.command == nil || refusal != nil {
 		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: refusal}

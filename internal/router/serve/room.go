@@ -63,6 +63,9 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		if noDisk != nil {
 			return whole, srv.errNoDisk(local.Range, kind, noDisk)
 		}
+		if kind != command.Reject && srv.isBehind(local.Range.ID) {
+			return whole, errUnsealed(pgerrcode.OutOfMemory, local.Range.ID)
+		}
 		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:
 			return left, nil

@@ -39,7 +39,8 @@ type Config struct {
 	Open      OpenFunc
 	Directory *directory.Directory
 	Executor  Executor
-	// Room may be nil.
+	// Room and Sealer may be nil.
+	Sealer    Sealer
 	Room      Room
 	Meter     Meter
 	Scheduler sched.Scheduler

@@ -29,6 +29,9 @@ func (n *Node) addMetrics() {
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
 	gauge("shoal_index_bytes", "The memory that indexes of busy sensors take.", func() float64 { return float64(n.store.Indexes().Bytes()) })
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes() + n.segments.Bytes()) })
+	gauge("shoal_overdue_bytes", "The memory that readings take only because they are not yet sealed.", func() float64 { return float64(n.segments.Backlog().Overdue) })
+	gauge("shoal_ranges_behind_sealing", "This node's replicas whose backlogs wait for a seal.", func() float64 { return float64(len(n.segments.Backlog().Behind)) })
+	gauge("shoal_unmigrated_ranges", "This node's replicas that still have history in the format of 0.3.0.", func() float64 { return float64(n.segments.Backlog().Unmigrated) })
 	n.addMemoryMetrics()
 	gauge("shoal_disk_full", "1 while this node's disk has no room for new data.", func() float64 {
 		if n.ownShortage().Disk {

@@ -2,7 +2,10 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +14,7 @@ import (
 	"shoal/internal/control/segments"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/memory"
 )
 
 func sealSoon(config *node.Config) {
@@ -126,5 +130,56 @@ func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 	staying := segmentCopies(c, slices.Delete([]int{0, 1, 2, 3}, drained, drained+1)...)
 	for name := range segmentCopies(c, drained) {
 		t.Errorf("the drained node still has %s, of which the others have %d copies", name, staying[name])
+	}
+}
+
+func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1, sealSoon, func(config *node.Config) { config.MemoryBytes = memory.MinLimit })
+	c.Eventually(func(context.Context) error {
+		if backlog := c.Node(0).SealBacklog(); backlog.Limit == 0 || backlog.Unmigrated > 0 {
+			return errors.New("the first seal has not come")
+		}
+		return nil
+	})
+	c.Stop(0)
+	disk := c.CopyDisk(0)
+	c.RollBackVolume(0, disk)
+	c.Restart(0)
+	// With no folder, no segment can be written.
+	if err := disk.RemoveAll(segmentsDir); err != nil {
+		t.Fatal(err)
+	}
+	const each, enough = 50_000, 200
+	connection, saved := c.Connect(0), 0
+	backlog := func(ctx context.Context) error {
+		var lines strings.Builder
+		for i := saved * each; i < (saved+1)*each; i++ {
+			fmt.Fprintf(&lines, "readings,plant=p,line=l,device=d%d s=%v %d\n", i%50, math.Sin(float64(i)), 1_500_000_000+i/50)
+		}
+		reply, err := postLines(ctx, c, lines.String())
+		if err == nil && reply.Status == http.StatusServiceUnavailable {
+			return errors.New("the backlog is refused")
+		} else if err != nil || reply.Status != http.StatusNoContent {
+			t.Fatalf("got %+v and %v", reply, err)
+		}
+		saved++
+		return nil
+	}
+	for backlog(t.Context()) == nil || len(c.Node(0).SealBacklog().Behind) == 0 {
+		if saved == enough {
+			t.Fatalf("backlogs are still taken with %+v", c.Node(0).SealBacklog())
+		}
+	}
+	if _, err := connection.Exec(t.Context(), "INSERT INTO readings SELECT 'p', 'l', 'd' || i, 'live', now(), 1 FROM generate_series(1, 5000) i"); err != nil {
+		t.Fatal(err)
+	}
+	if err := disk.MkdirAll(segmentsDir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	c.Eventually(backlog)
+	var count int
+	if err := connection.QueryRow(t.Context(), "SELECT count(*) FROM readings WHERE sensor = 's'").Scan(&count); err != nil || count != saved*each {
+		t.Errorf("%d of %d readings are there: %v", count, saved*each, err)
 	}
 }

@@ -168,7 +168,7 @@ func (n *Node) startReplicas() (err error) {
 		return err
 	}
 	n.segments = segments.New(segments.Config{
-		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: n.gossip.Members, CPU: n.config.scheduler, Log: n.log,
+		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: n.gossip.Members, CPU: n.config.scheduler, Memory: n.config.memory, Log: n.log,
 		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()),
 	})
 	var opened atomic.Pointer[replica.Host]
@@ -248,7 +248,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta, Judge: n.meta,
-		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
+		Executor: executor, Room: room.of, Sealer: n.segments, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas,
 	})
 	n.onClose(n.router.Close)

@@ -83,7 +83,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Write, nil
 	}
 	kind := Kind(command[1])
-	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Replace) {
+	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Uncut) {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

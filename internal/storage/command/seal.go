@@ -17,9 +17,11 @@ const (
 	// Replace retires entries, each of which must be live just as it is given, and adds others. It also drops those
 	// that were retired at or below Stamp.
 	Replace
+	// Uncut gives up the range's cut, if it has that Stamp.
+	Uncut
 )
 
-// Sealing is the body of a Cut, a Seal or a Replace.
+// Sealing is the body of a Cut, a Seal, a Replace or an Uncut.
 type Sealing struct {
 	Kind           Kind
 	Span           keys.Span

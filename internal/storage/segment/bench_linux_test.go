@@ -82,7 +82,7 @@ func (l *line) read(b *testing.B, name string, sensors, devices int, width int64
 				start, counts := time.Now(), make([]int64, devices)
 				for i, device := range l.devices[first:][:devices] {
 					if i%scan.MaxBatchDevices == 0 {
-						reader.Reset(Files{l.folder, cache}, l.fleet.SensorNames[sensor], l.parts, devices > 1)
+						reader.Reset(Files{Source: l.folder, Cache: cache}, l.fleet.SensorNames[sensor], l.parts, devices > 1)
 					}
 					counts[i] = sum(b, &reader, Query{Device: device, Window: w, Summaries: true, Width: width}).Count
 				}

@@ -3,6 +3,8 @@ package segment
 import (
 	"container/list"
 	"sync"
+
+	"shoal/internal/system/cpu"
 )
 
 // Cache keeps the decoded indexes and tables that were used last. Segments never change, so nothing in it goes
@@ -83,15 +85,39 @@ func (c *Cache) SetLimit(bytes int64) {
 type Files struct {
 	Source Source
 	Cache  *Cache
+	// Task, if set, is the reader's. It gives up its core while it waits for another machine.
+	Task *cpu.Task
+}
+
+// Remote is a Source that may have to ask other machines.
+type Remote interface {
+	// Holds reports whether this machine has a sound copy.
+	Holds(ID) bool
+}
+
+// ReadFrames implements Source.
+func (f Files) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	if remote, ok := f.Source.(Remote); ok && !remote.Holds(ref.ID) {
+		defer f.pause()()
+	}
+	return f.Source.ReadFrames(ref, frames, offset)
+}
+
+func (f Files) pause() (resume func()) {
+	if f.Task != nil {
+		cpu.StepAside(f.Task)
+		f.Task.Pause()
+	}
+	return func() { _ = f.Task.Yield() } // The task's next Yield has the error too.
 }
 
 func (f Files) index(ref Ref) (*index, error) {
-	return cached(f.Cache, cacheKey{ref.ID, indexOffset}, func() (*index, error) { return readIndex(f.Source, ref) })
+	return cached(f.Cache, cacheKey{ref.ID, indexOffset}, func() (*index, error) { return readIndex(f, ref) })
 }
 
 func (f Files) table(ref Ref, at extent) (*table, error) {
 	return cached(f.Cache, cacheKey{ref.ID, at.offset}, func() (*table, error) {
-		encoded, _, err := read(f.Source, ref, at, nil)
+		encoded, _, err := read(f, ref, at, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -83,11 +83,15 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 func (r *Reader) loadAhead(pending []item) {
 	const mostAhead, growth = 32, 4
 	var loading sync.WaitGroup
-	count := r.ahead
+	count, files := r.ahead, Files{Source: r.files.Source, Cache: r.files.Cache}
 	r.ahead = min(growth*count, mostAhead)
-	for i, started := len(pending)-1, 0; i >= 0 && started < count && count > 1; i-- {
+	if count == 1 {
+		return
+	}
+	defer r.files.pause()()
+	for i, started := len(pending)-1, 0; i >= 0 && started < count; i-- {
 		if p := &r.parts[pending[i].part]; pending[i].level == partLevel && !p.isLoaded(&r.query) {
-			loading.Go(func() { _, _, _ = p.rows(r.files, r.sensor, &r.query, true) })
+			loading.Go(func() { _, _, _ = p.rows(files, r.sensor, &r.query, true) })
 			started++
 		}
 	}

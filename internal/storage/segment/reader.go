@@ -232,7 +232,7 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 	for i := range chunks {
 		x, start := &chunks[i], len(all.times)
 		p := &r.parts[x.part]
-		chunk, err := r.pages.chunk(r.files.Source, p, x.row)
+		chunk, err := r.pages.chunk(&r.files, p, x.row)
 		if err != nil {
 			return Piece{}, err
 		}

@@ -102,7 +102,7 @@ func Verify(source Source, info Info, pace func() error) error {
 	var digest Digest
 	var coder chunkCoder
 	var chunks []placedRow
-	err := Scan{Files: Files{source, cache}, Parts: []Part{info.Part()}, Span: info.Span, Window: everyTime}.eachSensor(&reader, func(sensor string, device keys.Key) error {
+	err := Scan{Files: Files{Source: source, Cache: cache}, Parts: []Part{info.Part()}, Span: info.Span, Window: everyTime}.eachSensor(&reader, func(sensor string, device keys.Key) error {
 		chunks = chunks[:0]
 		// The chunks of one segment never overlap, so each is a piece.
 		for reader.Seek(Query{Device: device, Window: everyTime}); ; {

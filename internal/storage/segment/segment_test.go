@@ -36,7 +36,7 @@ func (m *memory) ReadFrames(ref Ref, frames []byte, offset int64) error {
 func newFiles() (*memory, Files) {
 	m, cache := &memory{files: map[ID][]byte{}}, new(Cache)
 	cache.SetLimit(1 << 20)
-	return m, Files{m, cache}
+	return m, Files{Source: m, Cache: cache}
 }
 
 func check(t testing.TB, err error) {

@@ -68,6 +68,8 @@ type version struct {
 	lastStamp atomic.Uint64
 	// The times of those entries, if there are any, lie from earliest to latest.
 	earliest, latest atomic.Int64
+	// unsealed is that of the tile, once it has been measured.
+	unsealed atomic.Pointer[Unsealed]
 }
 
 // fill shows readers the entries whose stamps these are.

@@ -3,6 +3,7 @@ package series
 import (
 	"slices"
 	"sort"
+	"unsafe"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -116,24 +117,42 @@ func (f *frame) addRun(class int, times []int64, values []float64) {
 	}
 }
 
-// UnsealedBytes returns about how much of the snapshot no segment has, which is 0 only if that is nothing, and how
-// much of that would otherwise have left memory.
-func (s Snapshot) UnsealedBytes() (bytes, overdue int) {
-	for slot := range Slot(len(s.archived)) {
-		blocks, sealed := s.blocksOf(slot), s.sealed.of(slot)
+// Unsealed is about how much memory no segment has, which is 0 only if that is nothing.
+type Unsealed struct {
+	// Overdue is the part of Bytes that would otherwise have left.
+	Bytes, Overdue int64
+}
+
+// Add adds other to u.
+func (u *Unsealed) Add(other Unsealed) {
+	u.Bytes, u.Overdue = u.Bytes+other.Bytes, u.Overdue+other.Overdue
+}
+
+// Unsealed measures the snapshot. It looks at the blocks only once for each fold.
+func (s Snapshot) Unsealed() Unsealed {
+	known := s.unsealed.Load()
+	if known == nil {
+		known = new(s.unsealedBlocks())
+		s.unsealed.Store(known)
+	}
+	u := *known
+	// A seal covers the log from its start.
+	if last := s.filled - 1; last >= 0 && s.log.points[last].time > s.sealed.of(s.log.slots[last]) {
+		u.Bytes += 2 * int64(s.filled)
+	}
+	return u
+}
+
+func (v *version) unsealedBlocks() (u Unsealed) {
+	for slot := range Slot(len(v.archived)) {
+		blocks, sealed := v.blocksOf(slot), v.sealed.of(slot)
 		old := leavers(blocks, never, slot, nil, filledArchive{})
-		for i, h := range blocks {
-			if h.Last > sealed {
-				if bytes += int(h.Size); i < old {
-					overdue += int(h.Size)
-				}
+		for i := len(blocks) - 1; i >= 0 && blocks[i].Last > sealed; i-- {
+			size := int64(blocks[i].Size) + int64(unsafe.Sizeof(blocks[i]))
+			if u.Bytes += size; i < old {
+				u.Overdue += size
 			}
 		}
 	}
-	for i, slot := range s.log.slots[:s.filled] {
-		if s.log.points[i].time > s.sealed.of(slot) {
-			bytes += 2
-		}
-	}
-	return bytes, overdue
+	return u
 }

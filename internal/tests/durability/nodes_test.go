@@ -14,6 +14,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/control/segments"
 	"shoal/internal/replication/replica"
 	realnode "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
@@ -25,6 +26,8 @@ import (
 func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 	c := nodetest.Start(t, 4, func(config *realnode.Config) {
 		config.Tuning = replica.Tuning{CheckpointAge: pick(300*time.Millisecond, 5*time.Second), CheckpointBytes: 8 << 20, SegmentBytes: 64 << 10, RetainBytes: 1, HistoryBytesPerSecond: 48 << 20}
+		config.Segments = segments.HurriedTuning()
+		config.Segments.SealBytes = 8 << 10
 		config.Logger = slog.New(slog.DiscardHandler)
 	})
 	urls := []string{c.SQLURL(0), c.SQLURL(1), c.SQLURL(2), c.SQLURL(3)}

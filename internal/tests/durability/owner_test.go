@@ -419,7 +419,7 @@ func (o *owner) compare(p *process, device keys.Key, v version) error {
 	if p.host.Lookup(device) == nil {
 		kind = "copy"
 	}
-	switch expected := errors.Is(err, errCannotAnswer) || errors.Is(err, storage.ErrRetired) || errors.Is(err, storage.ErrTooOld) || errors.Is(err, scan.ErrHistoryMissing); {
+	switch expected := errors.Is(err, errCannotAnswer) || errors.Is(err, storage.ErrRetired) || errors.Is(err, storage.ErrTooOld) || errors.Is(err, scan.ErrHistoryMissing) || lacksHolder(err); {
 	case len(wrong) > 0 && !errors.Is(err, storage.ErrRetired):
 		o.w.fail("node %d's %s of %s at %d (the last acknowledgement is %d): %s", p.node.id, kind, device, v.stamp, o.now.stamp, strings.Join(wrong, "; "))
 	case err == nil:

@@ -33,7 +33,7 @@ var (
 )
 
 // TestEveryReplicaHasWhatWasAcknowledged overlaps power cuts, kills, failed writes and slow disks with
-// writes of every kind, expiry, purges, splits, merges, moves and followers. It runs in real time, so no run repeats.
+// writes of every kind, expiry, purges, seals, splits, merges, moves and followers. It runs in real time, so no run repeats.
 func TestEveryReplicaHasWhatWasAcknowledged(t *testing.T) {
 	for run := range *runs {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
@@ -51,8 +51,10 @@ type world struct {
 	// retention is 0 if nothing expires.
 	retention         int64
 	corrects, follows bool
-	faultEvery        time.Duration
-	calm, abandoned   atomic.Bool
+	// sealsAfter is how long history goes to Pebble, before it is migrated.
+	sealsAfter      time.Duration
+	faultEvery      time.Duration
+	calm, abandoned atomic.Bool
 	// reclaimed has a key for each device and sensor that some Reclaim has named.
 	reclaimed sync.Map
 }
@@ -64,6 +66,7 @@ func newWorld(t *testing.T) *world {
 			RetainBytes: pick[int64](1, 1, 4<<20), HistoryBytesPerSecond: pick[int64](512<<10, 48<<20),
 		}},
 		retention: pick(0, 0, 2*hour, 10*hour), corrects: rand.IntN(4) > 0, follows: rand.IntN(2) > 0,
+		sealsAfter: pick(0, 0, *duration/3, *duration*2/3),
 		faultEvery: pick(400*time.Millisecond, time.Second, 3*time.Second),
 	}
 	w.lastRange.Store(10)
@@ -140,6 +143,9 @@ func (w *world) run() {
 		w.repeat(&clients, 10*time.Millisecond, o.step)
 	}
 	w.repeat(&clients, 300*time.Millisecond, w.tidy)
+	w.repeat(&clients, 50*time.Millisecond, w.seal)
+	w.repeat(&clients, 100*time.Millisecond, w.mergeSegments)
+	w.repeat(&clients, 300*time.Millisecond, w.takeCensus)
 	for range 3 {
 		w.repeat(&faults, 150*time.Millisecond, w.reshape)
 		w.repeat(&faults, 2*w.faultEvery, w.fault)

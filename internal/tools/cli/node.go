@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"shoal/internal/control/gossip"
+	"shoal/internal/control/segments"
 	"shoal/internal/server/node"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/fault"
@@ -26,6 +27,7 @@ type nodeOptions struct {
 	logLevel         slog.Level
 	logJSON          bool
 	faultsFile       string
+	sealSoon         bool
 }
 
 func newNodeCommand() *cobra.Command {
@@ -87,6 +89,10 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// to measure, and no entry in the journal.
 	flags.StringVar(&o.faultsFile, "faults-file", "", "file through which shoal torture damages this node")
 	cobra.CheckErr(flags.MarkHidden("faults-file"))
+	// Sealing within seconds lets a short fault test meet seals, merges and repairs. It makes many small files, and keeps none
+	// for a recovery, so only tests should ask for it. See journal/segments.md.
+	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
+	cobra.CheckErr(flags.MarkHidden("seal-soon"))
 }
 
 func (o *nodeOptions) run(command *cobra.Command) error {
@@ -107,6 +113,9 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 	}
 	// The stack of a statement that panics goes to the default logger.
 	slog.SetDefault(o.config.Logger)
+	if o.sealSoon {
+		o.config.Segments = segments.HurriedTuning()
+	}
 	if o.faultsFile != "" {
 		o.config.Faults = new(fault.Injector)
 		if err := o.config.Faults.Follow(command.Context(), o.faultsFile); err != nil {

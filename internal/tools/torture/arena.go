@@ -91,7 +91,7 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 			a.logf("  process %d of %s has ended: %v", node.PID, filepath.Base(node.Dir), cmp.Or[any](err, "exit status 0"))
 		},
 		ExtraArgs: func(index int, _ local.Addresses) []string {
-			return append([]string{"--faults-file", a.nodes[index].faultsFile}, args...)
+			return append([]string{"--seal-soon", "--faults-file", a.nodes[index].faultsFile}, args...)
 		},
 	})
 	if err != nil {

@@ -1,0 +1,138 @@
+package segments
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/network/transport"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+func framesRequest(ref segment.Ref, offset int64, bytes int) []byte {
+	return wire.AppendUint(wire.AppendInt(wire.AppendInt(ref.ID[:], ref.Bytes), offset), bytes)
+}
+
+func (s *Service) serveFrames(_ context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
+	var ref segment.Ref
+	in := wire.NewReader(request)
+	copy(ref.ID[:], in.Take(len(ref.ID)))
+	ref.Bytes = in.Int()
+	offset, bytes := in.Int(), in.Uint()
+	if in.Err() != nil || bytes > transport.MaxPayload/2 {
+		return nil, wire.ErrMalformed
+	}
+	frames := make([]byte, bytes)
+	return frames, s.config.Folder.ReadFrames(ref, frames, offset)
+}
+
+// holders is a segment.Source that asks some nodes in turn, and the next also while one is slow.
+type holders struct {
+	ctx       context.Context
+	transport *transport.Transport
+	nodes     []topology.NodeID
+	// hedge is how long a node has before the next is asked, and patience how long they have in all.
+	hedge, patience time.Duration
+}
+
+func (h holders) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
+	// A request of this size leaves other messages room on the link.
+	const mostBytes = 1024 * segment.FrameBytes
+	for piece := range slices.Chunk(frames, mostBytes) {
+		if err := h.readPiece(ref, piece, offset); err != nil {
+			return err
+		}
+		offset += mostBytes
+	}
+	return nil
+}
+
+func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
+	type answer struct {
+		frames []byte
+		err    error
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, h.patience)
+	defer cancel()
+	answers, failures := make(chan answer, len(h.nodes)), []error{segment.ErrAbsent}
+	for asked := 0; len(failures) <= len(h.nodes); {
+		var next <-chan time.Time
+		if asked < len(h.nodes) {
+			node := h.nodes[asked]
+			asked, next = asked+1, time.After(h.hedge)
+			go func() {
+				got, err := h.transport.Call(ctx, node, kindFrames|transport.Bulk, framesRequest(ref, offset, len(frames)))
+				if err == nil && (len(got) != len(frames) || ref.CheckFrames(got, offset) != nil) {
+					err = segment.ErrDamaged
+				}
+				if err != nil {
+					err = fmt.Errorf("node %d: %w", node, err)
+				}
+				answers <- answer{got, err}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				copy(frames, a.frames)
+				return nil
+			}
+			failures = append(failures, a.err)
+		case <-next:
+		}
+	}
+	return errors.Join(failures[min(1, len(h.nodes)):]...)
+}
+
+// upFirst returns the other nodes among some, starting at a place of its own, and with those that are down last.
+func (s *Service) upFirst(nodes []topology.NodeID, choice uint64) []topology.NodeID {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == s.config.Node })
+	members := *s.members.Load()
+	rank := func(id topology.NodeID) uint64 {
+		if m, _ := find(members, id); m.Up {
+			return scramble(choice, uint64(id)) >> 1
+		}
+		return 1 << 63
+	}
+	slices.SortFunc(nodes, func(a, b topology.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
+	return nodes
+}
+
+// ReadFrames implements segment.Source, for queries and merges.
+func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
+	err := s.config.Folder.ReadFrames(ref, frames, offset)
+	if err == nil {
+		return nil
+	}
+	var up, down, others []topology.NodeID
+	for _, m := range *s.members.Load() {
+		switch own := slices.Contains(s.bins().of(ref.Bin), m.ID); {
+		case own && m.Up:
+			up = append(up, m.ID)
+		case own:
+			down = append(down, m.ID)
+		case m.Up:
+			others = append(others, m.ID)
+		}
+	}
+	// A holder that is up may only be overloaded. The bin's nodes may have changed, and not have the file yet.
+	const hedge, patience, briefly = 30 * time.Millisecond, 5 * time.Second, 500 * time.Millisecond
+	ask := func(nodes []topology.NodeID, patience time.Duration) error {
+		return holders{context.Background(), s.config.Transport, s.upFirst(nodes, uint64(ref.ID[0])), hedge, patience}.ReadFrames(ref, frames, offset)
+	}
+	if err = ask(up, briefly); err == nil || ask(slices.Concat(up, others), patience) == nil || ask(down, briefly) == nil {
+		return nil
+	}
+	return fmt.Errorf("no node gives segment %s of bin %d: %w", ref.ID, ref.Bin, err)
+}
+
+// Holds implements segment.Remote.
+func (s *Service) Holds(id segment.ID) bool {
+	held, found := s.config.Folder.Find(id)
+	return found && !held.Damaged
+}
