@@ -14,6 +14,21 @@ groups:
         expr: shoal_ranges_lacking_voters > 0
         for: 10m
         annotations: {summary: "A range would not survive the loss of another machine"}
+      - alert: ShoalHistoryUnavailable
+        expr: max(shoal_segments_unavailable) > 0
+        for: 1m
+        annotations: {summary: "No node that answers has some history; see shoal status"}
+      - alert: ShoalHistoryLacksCopies
+        expr: max(shoal_segments_lacking_copies) > 0 and sum(rate(shoal_segment_copied_bytes_total[10m])) == 0
+        for: 20m
+        annotations: {summary: "Some history lacks copies, and none is being made; start or add a node, or make room"}
+      - alert: ShoalSealingBehind
+        expr: shoal_ranges_behind_sealing > 0
+        for: 15m
+        annotations: {summary: "Readings wait in the memory of {{ $labels.instance }} to be sealed, so backlogs are refused; its log says why"}
+      - alert: ShoalVotersDiffer
+        expr: increase(shoal_seal_mismatches_total[1h]) > 0
+        annotations: {summary: "A range's voters have different readings; the log of {{ $labels.instance }} names them"}
       - alert: ShoalOverloaded
         expr: sum(rate(shoal_statement_errors_total{sqlstate="53000"}[5m])) > 1
         for: 5m

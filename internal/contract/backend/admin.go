@@ -12,6 +12,7 @@ import (
 type Admin interface {
 	Ranges(ctx context.Context) ([]RangeStatus, error)
 	Nodes(ctx context.Context) ([]NodeStatus, error)
+	Segments(ctx context.Context) ([]SegmentStatus, error)
 	Events(ctx context.Context, log Log) ([]Event, error)
 	// Split makes at the start of a range, and returns that range.
 	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)

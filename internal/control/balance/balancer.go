@@ -68,8 +68,8 @@ type Config struct {
 	Copies func() []*replica.Local
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
-	// Relieved, if set, reports whether a draining node holds no segment that is still needed of it.
-	Relieved func(context.Context, topology.NodeID) bool
+	// Relieved, if set, reports whether a draining node holds no segment that is still needed of it. It fails while waiting cannot help.
+	Relieved func(context.Context, topology.NodeID) (bool, error)
 	// Fill returns backend.NodeLoad's Fill and Room, without waiting.
 	Fill func() (float64, backend.Room)
 	Log  *slog.Logger

@@ -47,7 +47,11 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 			_, holds := r.Range.ReplicaOn(id)
 			return holds
 		}) {
-			if err = checkCurrent(ranges); err == nil && (b.Relieved == nil || b.Relieved(ctx, id)) {
+			relieved := b.Relieved == nil
+			if err = checkCurrent(ranges); err == nil && !relieved {
+				relieved, err = b.Relieved(ctx, id)
+			}
+			if err == nil && relieved {
 				return b.Meta.SetNodeState(ctx, id, meta.Removed)
 			}
 		} else {

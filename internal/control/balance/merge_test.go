@@ -49,7 +49,7 @@ func partedRanges(t *testing.T) (cluster *nodetest.Cluster, left topology.RangeI
 func TestAMergeThatItsLeaderFindsUnalignedIsWorkedOutAgain(t *testing.T) {
 	cluster, left, _ := partedRanges(t)
 	cluster.Eventually(func(ctx context.Context) error {
-		err := cluster.Node(0).Admin().(*balance.Balancer).MergeAtOnce(ctx, left)
+		err := cluster.Node(0).Admin().MergeAtOnce(ctx, left)
 		if err == nil || sqlstate.Is(err, pgerrcode.InvalidParameterValue) {
 			t.Fatalf("the merge gave %v", err)
 		}
@@ -68,7 +68,7 @@ func TestAMergeByHandHoldsTheRangeThatItsNeighbourMovesTo(t *testing.T) {
 		if cluster.Node(slot).ID() == from {
 			cluster.Crash(slot)
 		} else {
-			up = append(up, cluster.Node(slot).Admin().(*balance.Balancer))
+			up = append(up, cluster.Node(slot).Admin())
 		}
 	}
 	merging, cancel := context.WithCancel(t.Context())
@@ -92,7 +92,7 @@ func TestAMergeByHandHoldsTheRangeThatItsNeighbourMovesTo(t *testing.T) {
 
 func TestAnOrderForARangeThatWasMergedAwayBlamesNoOutage(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
-	connection, only := cluster.Connect(0), cluster.Node(0).Admin().(*balance.Balancer)
+	connection, only := cluster.Connect(0), cluster.Node(0).Admin()
 	run(t, connection, "ALTER SYSTEM SET shoal.balancing = off", fleet, "SELECT shoal.split('p', 'l1', 'd')")
 	gone := only.Host.Lookup(keys.Device("p", "l1", "d")).Range
 	run(t, connection, fmt.Sprintf("SELECT shoal.merge(%d)", only.Host.Lookup(keys.FirstDevice).Range.ID))

@@ -39,7 +39,7 @@ func roles(cluster *nodetest.Cluster) (leader, voter, spare int) {
 }
 
 func balancerOf(cluster *nodetest.Cluster, slot int) *balance.Balancer {
-	return cluster.Node(slot).Admin().(*balance.Balancer)
+	return cluster.Node(slot).Admin()
 }
 
 func TestAnOrderEndsWhenItsLeaderFallsSilent(t *testing.T) {

@@ -65,11 +65,16 @@ type Plan struct {
 	// Gone lists the spans of which no replica survives. They stay unavailable.
 	Gone     []keys.Span
 	MetaGone bool
+	// LostHistory lists the segments that are given up, and SetAside the nodes that keep files which no range names any more.
+	LostHistory []LostHistory
+	SetAside    []topology.NodeID
 	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.
 	Failure string
 
 	// known holds the newest description of every range.
 	known []*topology.Range
+	// newest holds the same for each span that survives, in order.
+	newest []piece
 	// awaited holds the ranges that their left neighbours may yet absorb. They are left alone until that is decided.
 	awaited map[topology.RangeID]bool
 	// thaw lists the ranges that have a majority, and are frozen for a merge that their left neighbours have forgotten.
@@ -80,6 +85,11 @@ type Plan struct {
 	splitting bool
 	// broken lists the copies whose logs cannot be applied.
 	broken []Copy
+}
+
+type piece struct {
+	Span  keys.Span
+	Range *topology.Range
 }
 
 func makePlan(lost []topology.NodeID, found *survey) Plan {
@@ -103,6 +113,7 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 			plan.Gone = append(plan.Gone, keys.Span{Start: covered, End: entry.Span.Start})
 		}
 		covered, plan.known = entry.Span.End, append(plan.known, entry.Range)
+		plan.newest = append(plan.newest, piece{entry.Span, entry.Range})
 		if entry.Span == entry.Range.Span && !byRange[entry.Range.ID][0].Remnant {
 			plan.add(byRange[entry.Range.ID])
 		} else {

@@ -21,8 +21,10 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
+	"shoal/internal/control/segments"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -41,6 +43,9 @@ const (
 	kindAdopt
 	kindHalt
 	kindRunning
+	kindHeld
+	kindSetAside
+	kindGiveUp
 )
 
 const (
@@ -96,12 +101,17 @@ type revival struct {
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows) {
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service) {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
 	transport.ServeValues(t, kindHistory, s.serveHistory)
+	transport.ServeValues(t, kindHeld, func(context.Context, bool) (map[segment.ID][]int64, error) { return files.Held() })
+	serveStep(s, kindSetAside, func(_ context.Context, revivals []segments.Revival) (bool, error) { return files.SetAside(revivals) })
+	serveStep(s, kindGiveUp, func(ctx context.Context, lost map[segment.ID]bool) (bool, error) {
+		return true, files.GiveUp(ctx, lost)
+	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
 		err := host.Change(ctx, r.Range, r.Recover)
 		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
@@ -155,7 +165,12 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	plan := makePlan(order.Lost, found)
 	known := found.view.Catalog
 	plan.RaiseSequences = known.CountersInDoubt || known.HasSequences() && slices.ContainsFunc(plan.Revive, Copy.setsCountersBack)
-	if err := found.checkLost(plan); err != nil || !order.Apply {
+	if err := found.checkLost(plan); err != nil {
+		return plan, err
+	}
+	if !order.Apply {
+		lost, err := s.findLost(ctx, found, plan)
+		plan.LostHistory = s.describeLost(lost)
 		return plan, err
 	}
 	if plan.MetaGone {
@@ -207,7 +222,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 	if err := errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx)); err != nil {
 		return err
 	}
-	return errors.Join(s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
+	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.meta.Flush(ctx), s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
 }
 
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.
@@ -243,7 +258,11 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		}
 		plan, before := makePlan(lost, found), len(done.Revive)
 		done.Gone = plan.Gone
-		for _, survivor := range plan.due(earlier) {
+		due := plan.due(earlier)
+		if err := s.setAside(ctx, found, due, done); err != nil {
+			return err
+		}
+		for _, survivor := range due {
 			err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.knownTo(survivor), done))
 		}
 		for _, running := range plan.halt {

@@ -13,8 +13,10 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/control/meta"
+	"shoal/internal/control/segments"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -38,7 +40,9 @@ type holdings struct {
 	Node     topology.NodeID
 	Revision uint64
 	Copies   []Copy
-	Keepers  clock.Set
+	// Named has the segments that each of those reads.
+	Named   map[topology.RangeID][]sealed.Entry
+	Keepers clock.Set
 	// Keeping says that the node is one of those keepers, and answers.
 	Keeping bool
 	// Registered lists the nodes that its log of the meta range has yet to register, and Logged those in any
@@ -59,6 +63,8 @@ type survey struct {
 	keepers clock.Set
 	keeping []topology.NodeID
 	copies  []Copy
+	// named has the holdings' Named, for every node that answered.
+	named map[topology.NodeID]map[topology.RangeID][]sealed.Entry
 	// registered, logged and joining gather those of the holdings.
 	registered map[topology.NodeID][]meta.Node
 	logged     []topology.NodeID
@@ -85,7 +91,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 			break
 		}
 	}
-	held := holdings{Node: s.transport.Self(), Keepers: s.clock.Keepers(), Joining: s.meta.Joining()}
+	held := holdings{Node: s.transport.Self(), Keepers: s.clock.Keepers(), Joining: s.meta.Joining(), Named: map[topology.RangeID][]sealed.Entry{}}
 	if err == nil {
 		err = s.readLogs(ctx, status.Ranges, &held)
 	}
@@ -107,7 +113,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()
 		}
-		held.Copies = append(held.Copies, c)
+		held.Copies, held.Named[r.Range.ID] = append(held.Copies, c), segments.LiveEntries(r.Data)
 	}
 	return held, err
 }
@@ -155,6 +161,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 // A silent newcomer is no failure unless a range or the clock lists it: it came empty, and may have died before it was admitted.
 func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, topology.NodeID, []error) {
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers(), registered: map[topology.NodeID][]meta.Node{}}
+	found.named = map[topology.NodeID]map[topology.RangeID][]sealed.Entry{}
 	var (
 		mu       sync.Mutex
 		newest   = holdings{Revision: found.view.Revision}
@@ -171,6 +178,9 @@ func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, t
 			mu.Lock()
 			defer mu.Unlock()
 			found.add(held)
+			if held.Node != 0 {
+				found.named[held.Node] = held.Named
+			}
 			if held.Revision > newest.Revision {
 				newest = held
 			}

@@ -8,6 +8,8 @@ package segments
 import (
 	"cmp"
 	"slices"
+	"sort"
+	"time"
 
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
@@ -35,9 +37,10 @@ type Member struct {
 
 func (m Member) takes() bool { return m.Up && !m.Going && !m.Full }
 
+// find needs the members in order of id.
 func find(members []Member, id topology.NodeID) (Member, bool) {
-	i := slices.IndexFunc(members, func(m Member) bool { return m.ID == id })
-	if i < 0 {
+	i, found := sort.Find(len(members), func(i int) int { return cmp.Compare(id, members[i].ID) })
+	if !found {
 		return Member{}, false
 	}
 	return members[i], true
@@ -47,7 +50,7 @@ func find(members []Member, id topology.NodeID) (Member, bool) {
 func fill(holders, members []Member, rank func(Member) uint64) []Member {
 	for len(holders) < wantedCopies {
 		others := slices.DeleteFunc(slices.Clone(members), func(m Member) bool {
-			return !m.takes() || slices.ContainsFunc(holders, func(h Member) bool { return h.Machine == m.Machine })
+			return !m.takes() || onMachine(holders, m.Machine)
 		})
 		if len(others) == 0 {
 			break
@@ -66,6 +69,10 @@ func inZone(members []Member, zone string) (count int) {
 		}
 	}
 	return count
+}
+
+func onMachine(members []Member, machine string) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Machine == machine })
 }
 
 func ids(members []Member) []topology.NodeID {
@@ -113,7 +120,7 @@ func (b Bins) Tend(members []Member, least int) Bins {
 			load[m.ID]++
 		}
 		for _, m := range leaving {
-			if len(filled) < wantedCopies && !slices.ContainsFunc(filled, func(h Member) bool { return h.Machine == m.Machine }) {
+			if len(filled) < wantedCopies && !onMachine(filled, m.Machine) {
 				filled = append(filled, m)
 			}
 		}
@@ -122,29 +129,41 @@ func (b Bins) Tend(members []Member, least int) Bins {
 	return next
 }
 
+// A file lies by its range's voters only if it starts within nearFor, as it is then often read and soon merged. Ranges share
+// their voters, so a bin that kept all their history could be neither moved nor quickly repaired.
+const nearFor = 4 * time.Hour
+
 // Place returns the bin for a new file, and the nodes that must have it before it is named. Those are the bin's own, with others
 // in place of any that cannot take it. There are fewer than three only if no further machine works, and none if they
-// would be no majority of the range's voters. choice picks among bins that share as many nodes with those.
-func (b Bins) Place(members []Member, voters []topology.NodeID, choice uint64) (bin segment.Bin, holders []topology.NodeID) {
+// would be no majority of the range's voters. choice picks among the bins or, if near is set, among those that share most nodes with the voters.
+func (b Bins) Place(members []Member, voters []topology.NodeID, near bool, choice uint64) (bin segment.Bin, holders []topology.NodeID) {
 	var best []Member
 	var bestScore uint64
 	for number, own := range b {
 		var taking []Member
-		var near uint64
+		var shared uint64
 		for _, id := range own {
 			if m, _ := find(members, id); m.takes() {
-				if taking = append(taking, m); slices.Contains(voters, id) {
-					near++
+				if taking = append(taking, m); near && slices.Contains(voters, id) {
+					shared++
 				}
 			}
 		}
-		if score := uint64(len(taking))<<60 | near<<56 | scramble(choice, uint64(number))>>8; score > bestScore {
+		if score := uint64(len(taking))<<60 | shared<<56 | scramble(choice, uint64(number))>>8; score > bestScore {
 			bin, best, bestScore = segment.Bin(number), taking, score
 		}
 	}
 	best = fill(best, members, func(m Member) uint64 { return scramble(choice, uint64(m.ID)) })
-	if len(b) == 0 || len(best) < min(len(voters)/2+1, wantedCopies) {
+	if len(b) > 0 && len(best) >= min(len(voters)/2+1, wantedCopies) {
+		return bin, ids(best)
+	}
+	if !slices.ContainsFunc(members, func(m Member) bool { return m.Full }) {
 		return 0, nil
 	}
-	return bin, ids(best)
+	// Writes have stopped by now, so a new file only replaces something that is no smaller. That is how deleted readings make room.
+	members = slices.Clone(members)
+	for i := range members {
+		members[i].Full = false
+	}
+	return b.Place(members, voters, near, choice)
 }

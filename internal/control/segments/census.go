@@ -15,10 +15,14 @@ import (
 type Report struct {
 	Node   topology.NodeID
 	Copies []Copy
-	// Named holds all the files that the ranges of Spans name. Each of those ranges had by then applied a command above
+	// Named holds the files that the ranges of Spans name. Each of those ranges had by then applied a command above
 	// the census's stamp, so it can never first name a file whose deadline is at or below that.
 	Spans keyspace.Runs
 	Named []segment.File
+	// Retired holds those that they name only for snapshots that are in use.
+	Retired []segment.File
+	// Room is how many more bytes the node can take. It is negative if it should hold less.
+	Room int64
 }
 
 // Copy is one that a node holds.
@@ -36,7 +40,8 @@ type Transfer struct {
 
 // Orders are for a node whose newest report is that of the census which made them.
 type Orders struct {
-	Fetch []Transfer
+	// Fetch has the files that are short of copies, and Move those that only lie elsewhere.
+	Fetch, Move []Transfer
 	// Unnamed copies are of files that nothing names or ever will. Surplus ones are of files that all of their bin's nodes have sound.
 	Unnamed, Surplus []segment.ID
 }
@@ -44,24 +49,26 @@ type Orders struct {
 // Findings are those of one census.
 type Findings struct {
 	Orders map[topology.NodeID]*Orders
-	// Files counts those that are named. Short counts those with fewer sound copies than their bin has nodes, and Lost lists
-	// those of which no node that answered has any.
-	Files, Short int
-	Lost         []segment.File
-	// Bins is how many the files need.
-	Bins int
+	// Short counts the files with fewer sound copies than their bin has nodes, and Unplaced the copies that their nodes have no room for.
+	Short, Unplaced int
+	// Lost lists the files that reads need, and of which no node that answered has a sound copy.
+	Lost []segment.File
+	Usage
+
+	room map[topology.NodeID]int64
 }
 
 type holding struct {
-	file       segment.File
-	span       keys.Span
-	named      bool
-	all, sound []topology.NodeID
+	file        segment.File
+	span        keys.Span
+	named, live bool
+	all, sound  []topology.NodeID
 }
 
 // Judge works out what a census at a stamp calls for. A node that is missing among the reports is taken to hold nothing.
 func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
-	f, files := Findings{Orders: map[topology.NodeID]*Orders{}}, map[segment.ID]*holding{}
+	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}, room: map[topology.NodeID]int64{}}
+	files := map[segment.ID]*holding{}
 	holdingOf := func(file segment.File) *holding {
 		if files[file.ID] == nil {
 			files[file.ID] = &holding{file: file, span: keyspace.Everything}
@@ -71,13 +78,16 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 	var answered keyspace.Runs
 	for _, report := range reports {
 		f.Orders[report.Node], answered = new(Orders), append(answered, report.Spans...)
-		for _, file := range report.Named {
-			holdingOf(file).named = true
+		f.room[report.Node], f.Capacity[report.Node] = report.Room, report.Room
+		for i, file := range slices.Concat(report.Named, report.Retired) {
+			h := holdingOf(file)
+			h.named, h.live = true, h.live || i < len(report.Named)
 		}
 	}
 	for _, report := range reports {
 		for _, c := range report.Copies {
 			h := holdingOf(c.File)
+			f.Capacity[report.Node] += c.Bytes
 			if h.all, h.span = append(h.all, report.Node), h.span.Intersect(c.Span); !c.Damaged && c.Bytes == h.file.Bytes {
 				h.sound = append(h.sound, report.Node)
 			}
@@ -88,9 +98,12 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 	for _, h := range slices.SortedFunc(maps.Values(files), func(a, b *holding) int {
 		return cmp.Or(len(a.sound)-len(b.sound), cmp.Compare(b.file.Deadline, a.file.Deadline), slices.Compare(a.file.ID[:], b.file.ID[:]))
 	}) {
-		switch heard := slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(h.span) }); {
+		switch heard := h.named || slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(h.span) }); {
 		case h.named:
-			f.Files++
+			// A newer one may have reached its nodes after they answered.
+			if h.live && len(h.sound) == 0 && h.file.Deadline <= stamp {
+				f.Lost = append(f.Lost, h.file)
+			}
 			f.keep(h, bins.of(h.file.Bin))
 		case h.file.Deadline > stamp:
 			// It is being sealed, and its leader sees to its copies.
@@ -107,19 +120,31 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 
 // keep has a file's copies be those of its bin.
 func (f *Findings) keep(h *holding, wanted []topology.NodeID) {
-	f.Bins = max(f.Bins, int(h.file.Bin)+1)
+	f.BinBytes = append(f.BinBytes, make([]int64, max(0, int(h.file.Bin)+1-len(f.BinBytes)))...)
 	if len(h.all) == 0 {
-		f.Lost = append(f.Lost, h.file)
 		return
 	}
+	f.BinBytes[h.file.Bin] += h.file.Bytes
 	lacking := slices.DeleteFunc(slices.Clone(wanted), func(node topology.NodeID) bool { return slices.Contains(h.sound, node) })
-	if len(h.sound) < max(len(wanted), 1) {
+	short := len(h.sound) < max(len(wanted), 1)
+	if short {
 		f.Short++
 	}
 	for _, node := range lacking {
-		if orders := f.Orders[node]; orders != nil {
+		switch orders := f.Orders[node]; {
+		case orders == nil:
+			continue
+		case f.room[node] < h.file.Bytes:
+			f.Unplaced++
+			continue
+		case short && len(h.sound) > 0:
 			orders.Fetch = append(orders.Fetch, Transfer{h.file, h.all})
+		default:
+			// Copies that are all damaged may never mend each other, so nothing waits for that.
+			orders.Move = append(orders.Move, Transfer{h.file, h.all})
 		}
+		f.room[node] -= h.file.Bytes
+		f.Settled = f.Settled && len(h.sound) == 0
 	}
 	for _, node := range h.all {
 		if len(lacking) == 0 && len(wanted) >= min(len(h.sound), wantedCopies) && len(wanted) > 0 && !slices.Contains(wanted, node) {

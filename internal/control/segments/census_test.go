@@ -65,7 +65,7 @@ func TestAFileIsPlacedOnThreeMachinesWhileThreeWork(t *testing.T) {
 		for i := range test.down {
 			members[i].Up = false
 		}
-		_, holders := bins.Place(members, []topology.NodeID{1, 2, 3}[:min(test.nodes, 3)], 7)
+		_, holders := bins.Place(members, []topology.NodeID{1, 2, 3}[:min(test.nodes, 3)], true, 7)
 		if len(holders) != test.want || len(holders) > 0 && int(holders[0]) <= test.down {
 			t.Errorf("%+v: the holders are %v", test, holders)
 		}
@@ -114,7 +114,7 @@ func (s *simulation) isNamed(id segment.ID) bool {
 func (s *simulation) seal() {
 	first := s.random.IntN(len(s.named))
 	last := first + s.random.IntN(len(s.named)-first)
-	bin, holders := s.bins.Place(s.members, []topology.NodeID{1, 2, 3}, s.random.Uint64())
+	bin, holders := s.bins.Place(s.members, []topology.NodeID{1, 2, 3}, true, s.random.Uint64())
 	file := segment.File{Ref: segment.Ref{Bytes: 1, Bin: bin}, Deadline: s.stamp + topology.Stamp(s.random.IntN(200))}
 	binary.BigEndian.PutUint64(file.ID[:], s.random.Uint64())
 	for _, node := range holders {
@@ -135,7 +135,7 @@ func (s *simulation) census() {
 	for _, m := range s.members {
 		s.soon(func() {
 			if s.up(m.ID) && s.fences[m.ID].report(stamp) {
-				report := Report{Node: m.ID, Copies: slices.Collect(maps.Values(s.disks[m.ID]))}
+				report := Report{Node: m.ID, Room: 1 << 30, Copies: slices.Collect(maps.Values(s.disks[m.ID]))}
 				for i, named := range s.named {
 					if !s.silent[i] && (i+int(m.ID))%3 == 0 {
 						report.Spans, report.Named = report.Spans.Union(keyspace.Runs{spanOf(i, i)}), slices.AppendSeq(report.Named, maps.Values(named))
@@ -166,7 +166,7 @@ func (s *simulation) obey(node topology.NodeID, stamp topology.Stamp, orders *Or
 			})
 		})
 	}
-	for _, transfer := range orders.Fetch {
+	for _, transfer := range slices.Concat(orders.Fetch, orders.Move) {
 		s.soon(func() {
 			for _, source := range transfer.Sources {
 				if c, held := s.disks[source][transfer.File.ID]; held && !c.Damaged && s.up(source) && s.up(node) {

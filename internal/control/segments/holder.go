@@ -7,12 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"shoal/internal/network/transport"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -46,15 +44,21 @@ func (f *fence) obey(stamp topology.Stamp, remove func() error) error {
 
 // fetch makes sure that the node has a sound copy of a file, synced.
 func (s *Service) fetch(ctx context.Context, t Transfer) (struct{}, error) {
+	return struct{}{}, s.fetchPaced(ctx, t, func(int) {})
+}
+
+// fetchPaced calls pace after each piece.
+func (s *Service) fetchPaced(ctx context.Context, t Transfer, pace func(bytes int)) error {
 	const hedge, patience = 500 * time.Millisecond, 15 * time.Second
 	folder := s.config.Folder
 	if held, found := folder.Find(t.File.ID); found && !held.Damaged && held.File == t.File {
-		return struct{}{}, nil
+		return nil
 	}
 	task := s.config.CPU.Transfer(ctx)
 	defer task.Pause()
 	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge, patience}, folder}
-	return struct{}{}, folder.Fetch(t.File, sources, func(int) error {
+	return folder.Fetch(t.File, sources, func(bytes int) error {
+		pace(bytes)
 		defer task.Pause()
 		return task.Enter()
 	})
@@ -73,14 +77,15 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	s.mu.Unlock()
 	due := request.Orders.Surplus
 	own, _ := find(*s.members.Load(), s.config.Node)
+	atOnce := own.Full || s.config.Room() <= 0 || s.stopped.Load() || s.isFreeing()
 	for _, id := range request.Orders.Unnamed {
 		// A recovery may go back to a replica that still names it.
-		if since[id] = cmp.Or(earlier[id], now); own.Full || now.Sub(since[id]) >= s.config.Tuning.KeepUnnamed {
+		if since[id] = cmp.Or(earlier[id], now); atOnce || now.Sub(since[id]) >= s.config.Tuning.KeepUnnamed {
 			due = append(due, id)
 		}
 	}
 	s.mu.Lock()
-	s.unnamedSince, s.toFetch = since, request.Orders.Fetch
+	s.unnamedSince, s.toFetch, s.toMove = since, request.Orders.Fetch, request.Orders.Move
 	s.mu.Unlock()
 	select {
 	case s.repairs <- struct{}{}:
@@ -92,35 +97,20 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	return struct{}{}, err
 }
 
-// repair fetches what the last census found lacking, until ctx ends.
-func (s *Service) repair(ctx context.Context) {
-	const atOnce = 4
-	var fetching errgroup.Group
-	fetching.SetLimit(atOnce)
-	defer func() { _ = fetching.Wait() }() // None fails.
-	var started sync.Map
-	for ctx.Err() == nil {
-		s.mu.Lock()
-		next := s.toFetch[:min(len(s.toFetch), 1)]
-		s.toFetch = s.toFetch[len(next):]
-		s.mu.Unlock()
-		if len(next) == 0 {
-			select {
-			case <-s.repairs:
-			case <-ctx.Done():
+// isFreeing reports whether a table has lately been dropped or has given up readings. Whoever did that expects the room.
+func (s *Service) isFreeing() bool {
+	now := s.config.Meta.Catalog()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if before := s.catalog; before != nil && before != now {
+		for _, table := range before.Tables {
+			if table.Kind == catalog.SeriesTable && (now.TableByID(table.ID) == nil || now.Retention(table.ID).Freed > before.Retention(table.ID).Freed) {
+				s.freedAt = time.Now()
 			}
-			continue
-		}
-		if _, running := started.LoadOrStore(next[0].File.ID, true); !running {
-			fetching.Go(func() error {
-				defer started.Delete(next[0].File.ID)
-				if _, err := s.fetch(ctx, next[0]); err != nil && ctx.Err() == nil {
-					s.config.Log.Warn("cannot copy a segment yet", "error", err)
-				}
-				return nil
-			})
 		}
 	}
+	s.catalog = now
+	return time.Since(s.freedAt) < s.config.Tuning.CensusEvery+2*s.config.Tuning.Lifetime
 }
 
 // copies lists the node's own.
@@ -175,17 +165,6 @@ func (s *Service) countNeeded(context.Context, struct{}) (count int, _ error) {
 		}
 	}
 	return count, nil
-}
-
-// Relieved reports whether a draining node has handed over all its files, or is down and so can hand over none.
-func (s *Service) Relieved(ctx context.Context, node topology.NodeID) bool {
-	if m, _ := find(*s.members.Load(), node); !m.Up {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	count, err := transport.CallValue[int](ctx, s.config.Transport, node, kindNeeded, struct{}{})
-	return err == nil && count == 0
 }
 
 // Bytes returns the size of the node's copies.

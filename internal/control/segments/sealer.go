@@ -64,7 +64,7 @@ func (s *Service) freed(table catalog.TableID) int64 {
 
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if _, holders := s.bins().Place(*s.members.Load(), r.voters(), 0); holders == nil {
+	if _, holders := s.bins().Place(*s.members.Load(), r.voters(), false, 0); holders == nil {
 		return errNoHolders
 	}
 	var terms storage.SealTerms
@@ -131,6 +131,7 @@ func (s *Service) awaitAgreement(ctx context.Context, id topology.RangeID, own s
 		select {
 		case v := <-votes:
 			if v.err == nil && v.digest != own {
+				s.counts.Mismatches.Add(1)
 				s.config.Log.Error("the voters of a range have different readings, so it is not sealed", "range", id, "other", v.node, "own_count", own.Readings, "other_count", v.digest.Readings)
 				return errNoEffect
 			}
@@ -159,7 +160,7 @@ type digestRequest struct {
 
 func (s *Service) serveDigest(ctx context.Context, request digestRequest) (segment.Digest, error) {
 	const pause = 20 * time.Millisecond
-	for start := time.Now(); time.Since(start) < callTimeout; wait.Tick(ctx, pause) {
+	for start := time.Now(); s.replicas.Host != nil && time.Since(start) < callTimeout; wait.Tick(ctx, pause) {
 		local := s.replicas.Host.LookupID(request.Range)
 		if local == nil {
 			break
@@ -194,7 +195,7 @@ func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.In
 	lifetime := o.lifetime(o.bytes)
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
-	bin, holders := o.bins().Place(*o.members.Load(), o.r.voters(), rand.Uint64())
+	bin, holders := o.bins().Place(*o.members.Load(), o.r.voters(), info.Window.From > o.config.Meta.Now()-nearFor.Microseconds(), rand.Uint64())
 	stamp, err := o.replicas.Stamp(ctx)
 	if holders == nil || err != nil {
 		return segment.File{}, errors.Join(cmp.Or(err, errNoHolders), draft.Discard())

@@ -19,6 +19,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -31,6 +32,8 @@ const (
 	kindOrders
 	kindNeeded
 	kindCensus
+	kindEntries
+	kindCopies
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -75,10 +78,13 @@ type Config struct {
 	Memory    *memory.Budget
 	Log       *slog.Logger
 	Tuning    Tuning
+	// Room returns how many more bytes of segments the disk should take.
+	Room func() int64
 }
 
 // Replicas is what a Service needs of the parts that start after the store, which reads through it.
 type Replicas struct {
+	// Host is nil on a node that cannot start.
 	Host *replica.Host
 	// Stamp reads the clock.
 	Stamp func(context.Context) (topology.Stamp, error)
@@ -100,13 +106,19 @@ type Service struct {
 	countedAt time.Time
 	// ready says that Ready has returned nil.
 	ready atomic.Bool
+	// stopped says that Shed has been called.
+	stopped atomic.Bool
+	counts  counts
 	// findings is that of the last census that this node took.
 	findings atomic.Pointer[Findings]
 
-	mu           sync.Mutex
-	toFetch      []Transfer
-	unnamedSince map[segment.ID]time.Time
-	spans        map[segment.ID]keys.Span
+	mu              sync.Mutex
+	toFetch, toMove []Transfer
+	unnamedSince    map[segment.ID]time.Time
+	spans           map[segment.ID]keys.Span
+	// catalog is the last that isFreeing saw, and freedAt when one last gave up readings.
+	catalog *catalog.Catalog
+	freedAt time.Time
 	// through is a stamp that no snapshot in use is below.
 	through topology.Stamp
 }
@@ -130,6 +142,8 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindOrders, s.obey)
 	transport.ServeValues(t, kindNeeded, s.countNeeded)
 	transport.ServeValues(t, kindCensus, s.serveCensus)
+	transport.ServeValues(t, kindEntries, s.serveEntries)
+	transport.ServeValues(t, kindCopies, s.serveCopies)
 }
 
 // Run does the node's part until ctx ends.
@@ -185,6 +199,9 @@ type led struct {
 }
 
 func (s *Service) ledRanges(ctx context.Context) (all []led) {
+	if s.replicas.Host == nil {
+		return nil
+	}
 	status, _ := s.replicas.Host.Status(ctx) // A host that has stopped leads nothing.
 	for _, r := range status.Ranges {
 		if data, ok := r.Data.(*storage.Range); ok && r.Leader == s.config.Node {

@@ -2,8 +2,6 @@ package segments
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"sync"
@@ -23,7 +21,7 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 	if !s.fence.report(stamp) {
 		return Report{}, errOutdated
 	}
-	report, ranges := Report{Node: s.config.Node, Copies: s.copies()}, s.ledRanges(ctx)
+	report, ranges := Report{Node: s.config.Node, Copies: s.copies(), Room: s.config.Room()}, s.ledRanges(ctx)
 	var fencing sync.WaitGroup
 	var mu sync.Mutex
 	for _, r := range ranges {
@@ -42,7 +40,11 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 			defer mu.Unlock()
 			report.Spans = append(report.Spans, r.Span)
 			for _, e := range state.Copy().Entries {
-				report.Named = append(report.Named, e.File)
+				if e.Retired == 0 {
+					report.Named = append(report.Named, e.File)
+				} else {
+					report.Retired = append(report.Retired, e.File)
+				}
 			}
 		})
 	}
@@ -50,52 +52,69 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 	return report, nil
 }
 
-// takeCensuses is for the meta range's leader. It takes one at once if the nodes have changed, and sooner while files lack copies.
+// takeCensuses is for the meta range's leader. It takes them sooner while anything is changing.
 func (s *Service) takeCensuses(ctx context.Context) {
-	const hurry = 30
+	// Censuses take at most a part in restShare of the time.
+	const hurry, restShare = 30, 10
 	var last time.Time
+	var took time.Duration
 	var known []Member
 	for wait.Tick(ctx, s.config.Tuning.Step) {
+		freeing := s.isFreeing()
 		if !s.leadsMeta() {
 			s.findings.Store(nil)
 			continue
 		}
 		members, found, due := *s.members.Load(), s.findings.Load(), s.config.Tuning.CensusEvery
-		leaving := slices.ContainsFunc(members, func(m Member) bool { return m.Up && m.Going })
-		if found == nil || found.Short > 0 || leaving || !reflect.DeepEqual(members, known) {
-			due /= hurry
+		pressed := slices.ContainsFunc(members, func(m Member) bool { return m.Up && (m.Going || m.Full) })
+		if found == nil || !found.Settled || freeing || pressed || !reflect.DeepEqual(members, known) {
+			due = min(due, max(due/hurry, restShare*took))
 		}
 		if time.Since(last) < due && len(s.bins()) > 0 {
 			continue
 		}
 		last, known = time.Now(), members
-		if err := s.takeCensus(ctx); err != nil && ctx.Err() == nil {
+		if err := s.takeCensus(ctx, s.config.Node); err != nil && ctx.Err() == nil {
 			s.config.Log.Info("the census of segments is put off", "error", err)
 		}
+		took = time.Since(last)
 	}
 }
 
-// takeCensus returns once one has ended that began after the call.
-func (s *Service) takeCensus(ctx context.Context) error {
+// tendBins gives the bins to the nodes that there are, by what the last census found.
+func (s *Service) tendBins(ctx context.Context, members []Member) error {
+	var usage Usage
+	if found := s.findings.Load(); found != nil {
+		usage = found.Usage
+	}
+	tended := func(c *catalog.Catalog) Bins {
+		usage.Settled = usage.Settled && c.Settings.Balancing
+		return Bins(c.Bins).Tend(members, len(usage.BinBytes)).Even(members, usage)
+	}
+	if known := s.config.Meta.Catalog(); slices.EqualFunc(tended(known), known.Bins, slices.Equal) {
+		return nil
+	}
+	return s.config.Meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.Bins = tended(c)
+		return nil
+	})
+}
+
+// takeCensus returns once one has ended that began after the call. It asks one node even if that counts as down.
+func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	asked := time.Now()
 	s.counting.Lock()
 	defer s.counting.Unlock()
-	if s.countedAt.After(asked) && s.findings.Load() != nil {
+	if found := s.findings.Load(); s.countedAt.After(asked) && found != nil && found.Orders[asker] != nil {
 		return nil
 	}
 	s.noteMembers()
-	began, members, least := time.Now(), *s.members.Load(), 0
-	if found := s.findings.Load(); found != nil {
-		least = found.Bins
+	began, members := time.Now(), slices.Clone(*s.members.Load())
+	if err := s.tendBins(ctx, members); err != nil {
+		return err
 	}
-	if !reflect.DeepEqual(s.bins().Tend(members, least), s.bins()) {
-		err := s.config.Meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-			c.Bins = Bins(c.Bins).Tend(members, least)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+	for i := range members {
+		members[i].Up = members[i].Up || members[i].ID == asker
 	}
 	bins := s.bins()
 	stamp, err := s.replicas.Stamp(ctx)
@@ -126,56 +145,6 @@ func (s *Service) takeCensus(ctx context.Context) error {
 	return nil
 }
 
-// lacking counts the files that a node has yet to fetch, and those that all nodes have.
-type lacking struct{ Own, All int }
-
-func (s *Service) serveCensus(ctx context.Context, node topology.NodeID) (count lacking, _ error) {
-	if !s.leadsMeta() {
-		return count, errors.New("no leader of the meta range has answered")
-	}
-	if err := s.takeCensus(ctx); err != nil {
-		return count, err
-	}
-	found := s.findings.Load()
-	if found == nil || found.Orders[node] == nil {
-		return count, errors.New("the census of segments has missed this node")
-	}
-	for _, orders := range found.Orders {
-		count.All += len(orders.Fetch)
-	}
-	count.Own = len(found.Orders[node].Fetch)
-	return count, nil
-}
-
-// Ready fails until the node has had all the files of its bins since its start. One that is new may have taken the place of a
-// lost one, and the next may then be replaced too, so it waits for all repairs.
-func (s *Service) Ready(ctx context.Context, isNew bool) error {
-	if s.ready.Load() {
-		return nil
-	}
-	s.noteMembers()
-	var count lacking
-	err := errors.New("no voter of the meta range is up")
-	for _, voter := range s.config.Meta.View().Meta.Replicas {
-		if err != nil && voter.Role.Votes() {
-			if m, _ := find(*s.members.Load(), voter.Node); m.Up {
-				count, err = transport.CallValue[lacking](ctx, s.config.Transport, voter.Node, kindCensus, s.config.Node)
-			}
-		}
-	}
-	if isNew {
-		count.Own = count.All
-	}
-	if err == nil && count.Own > 0 {
-		err = fmt.Errorf("%d copies of segments are still being made", count.Own)
-	}
-	s.ready.Store(err == nil)
-	return err
-}
-
-// Findings returns those of the last census, or nil if this node does not take them.
-func (s *Service) Findings() *Findings { return s.findings.Load() }
-
 func eachUp(ctx context.Context, members []Member, call func(context.Context, topology.NodeID)) {
 	const atOnce = 32
 	var calling errgroup.Group
@@ -194,6 +163,9 @@ func eachUp(ctx context.Context, members []Member, call func(context.Context, to
 }
 
 func (s *Service) leadsMeta() bool {
+	if s.replicas.Host == nil {
+		return false
+	}
 	local := s.replicas.Host.LookupID(topology.MetaRange)
 	return local != nil && local.Leader() == s.config.Node
 }

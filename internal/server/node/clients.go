@@ -4,18 +4,19 @@ import (
 	"context"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
 )
 
 // ownAdmin adds to the list of nodes what this one lacks, which the others learn by gossip.
 type ownAdmin struct {
-	backend.Admin
+	*balance.Balancer
 	node *Node
 }
 
 func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
-	nodes, err := a.Admin.Nodes(ctx)
+	nodes, err := a.Balancer.Nodes(ctx)
 	for i := range nodes {
 		if nodes[i].ID == a.node.ID() {
 			lacks := a.node.ownShortage()
@@ -24,6 +25,10 @@ func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
 		}
 	}
 	return nodes, err
+}
+
+func (a ownAdmin) Segments(ctx context.Context) ([]backend.SegmentStatus, error) {
+	return a.node.segments.List(ctx)
 }
 
 // countingWriter counts the readings that statements save.

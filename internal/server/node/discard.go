@@ -10,6 +10,8 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance"
+	"shoal/internal/control/gossip"
+	"shoal/internal/control/segments"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/durable"
 )
@@ -21,7 +23,12 @@ import (
 var replicaNames = []string{logName, metaName, dataName, copiesName}
 
 // checkDiscard returns nil if discarding the replicas is safe, and would bring the node back. They must have stopped.
+// It first deletes the segments that are of no use, which may be enough.
 func (n *Node) checkDiscard(ctx context.Context) error {
+	// With no census, the checks below say what is missing.
+	if bytes, _ := n.segments.Shed(ctx); bytes > 0 {
+		return fmt.Errorf("it has first deleted %d MiB of segments that it need not hold", bytes>>20)
+	}
 	usage, err := n.folder.fs.GetDiskUsage(n.folder.dir)
 	if err != nil {
 		return err
@@ -34,7 +41,7 @@ func (n *Node) checkDiscard(ctx context.Context) error {
 		room.Bytes += n.folder.size(n.folder.path(name))
 	}
 	if room.Bytes <= 0 {
-		return errors.New("other files fill the disk")
+		return fmt.Errorf("other files fill the disk, of which %d MiB are its history; expire some, add nodes, or enlarge the disk", n.segments.Bytes()>>20)
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
@@ -63,6 +70,10 @@ func checkDiscardUnstarted(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	n.clock.Stop()
+	if err := n.openSegments(func() []gossip.Member { return nil }); err != nil {
+		return err
+	}
+	n.segments.Serve(segments.Replicas{})
 	n.transport.Listen(n.peerPort.open())
 	n.background(ctx, n.meta.Run)
 	n.greetSeeds(ctx)

@@ -33,6 +33,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_ranges_behind_sealing", "This node's replicas whose backlogs wait for a seal.", func() float64 { return float64(len(n.segments.Backlog().Behind)) })
 	gauge("shoal_unmigrated_ranges", "This node's replicas that still have history in the format of 0.3.0.", func() float64 { return float64(n.segments.Backlog().Unmigrated) })
 	n.addMemoryMetrics()
+	n.segments.AddMetrics(n.monitor)
 	gauge("shoal_disk_full", "1 while this node's disk has no room for new data.", func() float64 {
 		if n.ownShortage().Disk {
 			return 1

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
@@ -131,7 +130,7 @@ func (n *Node) Router() *router.Router { return n.router }
 func (n *Node) Meta() *meta.Client { return n.meta }
 
 // Admin returns the node's way to show and change where data lives.
-func (n *Node) Admin() backend.Admin { return n.balancer }
+func (n *Node) Admin() *balance.Balancer { return n.balancer }
 
 // Failed is closed once the node's disk has failed, the node has been removed, or it
 // has begun to stop. Until it is closed, it still passes on its clients' work.

@@ -60,7 +60,7 @@ func (n *Node) sessionPeers() *activity.Peers {
 	}}
 }
 
-// fill returns the share of its room in memory or on disk, whichever is more, that the node's data takes,
+// fill returns the share of its room in memory or on disk, whichever is more, that the node's replicas take,
 // and what is left for new replicas.
 func (n *Node) fill() (float64, backend.Room) {
 	held := n.config.memory.Usage()
@@ -69,7 +69,8 @@ func (n *Node) fill() (float64, backend.Room) {
 		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
 	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
-		data := float64(n.store.DiskBytes() + n.segments.Bytes())
+		// Moving replicas would move no segment.
+		data := float64(n.store.DiskBytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
 		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage)) / 5 * 4

@@ -4,46 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
-	"shoal/internal/control/segments"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/memory"
 )
 
-func sealSoon(config *node.Config) {
-	config.Segments = segments.Tuning{
-		Step: 20 * time.Millisecond, SealAge: time.Second, SealBytes: 16 << 10,
-		CensusEvery: 600 * time.Millisecond, ReplaceAfter: time.Second, Lifetime: 3 * time.Second,
-	}
-}
-
-// segmentCopies counts the copies of each file on some nodes' disks.
-func segmentCopies(c *nodetest.Cluster, slots ...int) map[string]int {
-	copies := map[string]int{}
-	for _, slot := range slots {
-		names, _ := c.CopyDisk(slot).List(segmentsDir) // A node that has none holds nothing.
-		for _, name := range names {
-			if !strings.HasSuffix(name, ".draft") {
-				copies[name]++
-			}
-		}
-	}
-	return copies
-}
-
-const segmentsDir = "node/segments"
-
 func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	t.Parallel()
 	const devices, each = 20, 20_000
-	c := nodetest.Start(t, 4, sealSoon)
+	c := nodetest.Start(t, 4, nodetest.SealSoon)
 	c.AwaitReplication()
 	run := func(slot int, statement string) {
 		c.Eventually(func(ctx context.Context) error {
@@ -70,7 +51,7 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	}
 	awaitThreeCopies := func() {
 		c.Eventually(func(context.Context) error {
-			copies := segmentCopies(c, 0, 1, 2, 3)
+			copies := c.SegmentCopies(0, 1, 2, 3)
 			for name, count := range copies {
 				if count != 3 {
 					return fmt.Errorf("%s has %d copies", name, count)
@@ -86,11 +67,7 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 		awaitThreeCopies()
 		c.Crash(slot)
 		expectAll((slot + 1) % 4)
-		disk := c.CopyDisk(slot)
-		if err := disk.RemoveAll(segmentsDir); err != nil {
-			t.Fatal(err)
-		}
-		c.RollBackVolume(slot, disk)
+		c.LoseSegments(slot)
 		c.Restart(slot)
 		expectAll(slot)
 	}
@@ -99,11 +76,7 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	// With no copy left, a read of history fails by name, and one of recent readings does not.
 	c.Crash(0, 1, 2, 3)
 	for slot := range 4 {
-		disk := c.CopyDisk(slot)
-		if err := disk.RemoveAll(segmentsDir); err != nil {
-			t.Fatal(err)
-		}
-		c.RollBackVolume(slot, disk)
+		c.LoseSegments(slot)
 		c.Restart(slot)
 	}
 	run(0, "SELECT count(*) FROM readings WHERE ts > '2024-01-05 15:00'")
@@ -114,7 +87,7 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 
 func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, 4, sealSoon)
+	c := nodetest.Start(t, 4, nodetest.SealSoon)
 	c.AwaitReplication()
 	drained := -1
 	for device := 0; drained < 1; device++ {
@@ -122,20 +95,20 @@ func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 			SELECT 'p', 'l', 'd%d', 's', timestamptz '2024-01-01' + n * interval '1 s', random() FROM generate_series(1, 50000) n`, device)); err != nil {
 			t.Fatal(err)
 		}
-		drained = slices.IndexFunc([]int{0, 1, 2, 3}, func(slot int) bool { return slot > 0 && len(segmentCopies(c, slot)) > 0 })
+		drained = slices.IndexFunc([]int{0, 1, 2, 3}, func(slot int) bool { return slot > 0 && len(c.SegmentCopies(slot)) > 0 })
 	}
 	if _, err := c.Connect(0).Exec(t.Context(), "SELECT shoal.drain($1)", int64(c.Node(drained).ID())); err != nil {
 		t.Fatal(err)
 	}
-	staying := segmentCopies(c, slices.Delete([]int{0, 1, 2, 3}, drained, drained+1)...)
-	for name := range segmentCopies(c, drained) {
+	staying := c.SegmentCopies(slices.Delete([]int{0, 1, 2, 3}, drained, drained+1)...)
+	for name := range c.SegmentCopies(drained) {
 		t.Errorf("the drained node still has %s, of which the others have %d copies", name, staying[name])
 	}
 }
 
 func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 	t.Parallel()
-	c := nodetest.Start(t, 1, sealSoon, func(config *node.Config) { config.MemoryBytes = memory.MinLimit })
+	c := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.MemoryBytes = memory.MinLimit })
 	c.Eventually(func(context.Context) error {
 		if backlog := c.Node(0).SealBacklog(); backlog.Limit == 0 || backlog.Unmigrated > 0 {
 			return errors.New("the first seal has not come")
@@ -147,7 +120,7 @@ func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 	c.RollBackVolume(0, disk)
 	c.Restart(0)
 	// With no folder, no segment can be written.
-	if err := disk.RemoveAll(segmentsDir); err != nil {
+	if err := disk.RemoveAll(nodetest.SegmentsDir); err != nil {
 		t.Fatal(err)
 	}
 	const each, enough = 50_000, 200
@@ -174,7 +147,7 @@ func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 	if _, err := connection.Exec(t.Context(), "INSERT INTO readings SELECT 'p', 'l', 'd' || i, 'live', now(), 1 FROM generate_series(1, 5000) i"); err != nil {
 		t.Fatal(err)
 	}
-	if err := disk.MkdirAll(segmentsDir, 0o700); err != nil {
+	if err := disk.MkdirAll(nodetest.SegmentsDir, 0o700); err != nil {
 		t.Fatal(err)
 	}
 	c.Eventually(backlog)
@@ -182,4 +155,95 @@ func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 	if err := connection.QueryRow(t.Context(), "SELECT count(*) FROM readings WHERE sensor = 's'").Scan(&count); err != nil || count != saved*each {
 		t.Errorf("%d of %d readings are there: %v", count, saved*each, err)
 	}
+}
+
+func TestADeadNodeThatMayHaveTheLastCopiesIsNotRelieved(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon)
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	c.Await(0, "{1,2,3}", "SELECT DISTINCT holders FROM shoal.segments WHERE problem IS NULL")
+	c.Crash(2)
+	c.Await(0, "2 of 3 copies", "SELECT DISTINCT problem FROM shoal.segments")
+	c.Crash(0, 1)
+	for slot := range 2 {
+		c.LoseSegments(slot)
+		c.Restart(slot)
+	}
+	c.Await(0, "no copy", "SELECT DISTINCT problem FROM shoal.segments")
+	c.Eventually(func(ctx context.Context) error {
+		if _, err := c.Node(0).Admin().Relieved(ctx, 3); err == nil || !strings.Contains(err.Error(), "last copy") {
+			return fmt.Errorf("its drain ends with %w", err)
+		}
+		return nil
+	})
+	c.Restart(2)
+	c.Await(0, "{1,2,3}", "SELECT DISTINCT holders FROM shoal.segments")
+}
+
+// addUnnamedSegment returns the path of a file that stands for one of a dropped table.
+func addUnnamedSegment(t *testing.T, disk vfs.FS) string {
+	path := fmt.Sprintf("%s/%08x-%016x-%032x", nodetest.SegmentsDir, 0, 1, 1)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	_, _ = file.Write(make([]byte, 1<<20)) // Memory takes every write.
+	return path
+}
+
+func TestAnUnnamedSegmentIsKeptForAWhileUnlessTheDisksAreFull(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepUnnamed = time.Hour })
+	c.Stop(2)
+	disk := c.CopyDisk(2)
+	dropped := addUnnamedSegment(t, disk)
+	c.RollBackVolume(2, disk)
+	c.Restart(2)
+	c.AwaitReplication()
+	if _, err := disk.Stat(dropped); err != nil {
+		t.Fatal(err)
+	}
+	for slot := range 3 {
+		c.SetFreeDisk(slot, 10<<20)
+	}
+	c.Eventually(func(context.Context) error {
+		if _, err := disk.Stat(dropped); err == nil {
+			return errors.New("the file is still there")
+		}
+		return nil
+	})
+}
+
+func TestANodeThatHistoryHasFilledComesBackOnceThatIsDropped(t *testing.T) {
+	t.Parallel()
+	var last *node.Config
+	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepUnnamed, last = time.Hour, config })
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	c.Await(0, "{1,2,3}", "SELECT DISTINCT holders FROM shoal.segments")
+	c.Stop(2)
+	disk, lines, config := c.CopyDisk(2), make(logLines, 1000), *last
+	disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30})
+	config.Logger = slog.New(slog.NewTextHandler(lines, nil))
+	needed, dropped := len(c.SegmentCopies(2)), addUnnamedSegment(t, disk)
+	config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if _, err := disk.Stat(dropped); err == nil && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- node.Run(ctx, config) }()
+	defer func() {
+		stop()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}()
+	lines.await(t, ended, "deleted 1 MiB of segments")
+	if held, _ := disk.List(nodetest.SegmentsDir); len(held) != needed {
+		t.Errorf("the node keeps %v of %d segments", held, needed)
+	}
+	lines.await(t, ended, "msg=started")
 }

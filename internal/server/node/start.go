@@ -33,7 +33,6 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/spool"
 	"shoal/internal/storage"
-	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/lobby"
@@ -79,7 +78,7 @@ func (n *Node) start(ctx context.Context) error {
 		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
 	})
 	n.startEngine()
-	recovery.Serve(n.transport, n.host, n.meta, n.engine)
+	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
@@ -163,14 +162,9 @@ func (n *Node) startReplicas() (err error) {
 	if err != nil {
 		return err
 	}
-	held, err := segment.OpenFolder(n.folder.fs, n.folder.path(segmentsName))
-	if err != nil {
+	if err := n.openSegments(n.gossip.Members); err != nil {
 		return err
 	}
-	n.segments = segments.New(segments.Config{
-		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: n.gossip.Members, CPU: n.config.scheduler, Memory: n.config.memory, Log: n.log,
-		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()),
-	})
 	var opened atomic.Pointer[replica.Host]
 	n.store, err = storage.Open(storage.Options{
 		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Segments: n.segments,

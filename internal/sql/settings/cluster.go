@@ -1,10 +1,13 @@
 package settings
 
 import (
+	"errors"
+	"fmt"
 	"iter"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/values/catalog"
@@ -23,7 +26,8 @@ func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
 	s := c.Settings
 	return func(yield func(name, value string) bool) {
 		_ = yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
-			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield(RetentionSetting, formatDuration(readingsRetention(c)))
+			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield("shoal.repair_rate", fmt.Sprint(s.RepairBytes()>>20, "MiB")) &&
+			yield(RetentionSetting, formatDuration(readingsRetention(c)))
 	}
 }
 
@@ -62,6 +66,8 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		s.Lead, err = parseDuration(value, "ms", 0, maxLead)
 	case "shoal.max_future":
 		s.MaxFuture, err = parseDuration(value, "", 0, century)
+	case "shoal.repair_rate":
+		s.RepairRate, err = parseRate(value)
 	case RetentionSetting:
 		return setReadingsRetention(c, value, now)
 	default:
@@ -71,4 +77,13 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		return explain(name, err)
 	}
 	return nil
+}
+
+// parseRate returns whole MiB, in bytes.
+func parseRate(value string) (int64, error) {
+	bytes, err := humanize.ParseBytes(strings.TrimSuffix(value, "/s"))
+	if err != nil || bytes < 1e6 || bytes > 1<<40 {
+		return 0, errors.New("give the bytes for each second, from '1MiB' to '1TiB'")
+	}
+	return int64(bytes+1<<19) >> 20 << 20, nil
 }

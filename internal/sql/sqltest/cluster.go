@@ -300,3 +300,6 @@ func (*Cluster) Move(context.Context, topology.RangeID, topology.NodeID, topolog
 func (*Cluster) Drain(context.Context, topology.NodeID) error { return errOneNode() }
 
 func errOneNode() error { return sqlstate.NotSupported("moving data in a cluster for tests") }
+
+// Segments implements backend.Admin. Nothing is sealed.
+func (*Cluster) Segments(context.Context) ([]backend.SegmentStatus, error) { return nil, nil }

@@ -78,7 +78,7 @@ func Columns() map[string][]catalog.Column {
 var views = sync.OnceValue(func() map[string]*View {
 	all := map[string]*View{
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
-		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(),
+		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(),
 	}
@@ -138,8 +138,8 @@ func members(name string, has func(topology.Role) bool) field[rangeRow] {
 	})
 }
 
-func nodeList(name string, list func(rangeRow) []topology.NodeID) field[rangeRow] {
-	return field[rangeRow]{name, types.Int8Array, func(r rangeRow) types.Value {
+func nodeList[Record any](name string, list func(Record) []topology.NodeID) field[Record] {
+	return field[Record]{name, types.Int8Array, func(r Record) types.Value {
 		ids := plan.Map(list(r), func(node topology.NodeID) types.Value { return types.NewInt(int64(node)) })
 		slices.SortFunc(ids, types.Compare)
 		return types.NewArray(ids)

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/system/durable"
+	"shoal/internal/system/durable/reserve"
 	"shoal/internal/values/topology"
 )
 
@@ -116,6 +117,9 @@ func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
 		if c, found = f.copies[ref.ID]; !found {
 			return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
 		}
+		// A copy that was cut short is from now on listed at the size that it should have.
+		f.bytes.Add(max(0, ref.Bytes-c.Bytes))
+		c.Bytes = max(c.Bytes, ref.Bytes)
 		f.copies[ref.ID] = Copy{c.File, true}
 	}
 	return err
@@ -149,7 +153,7 @@ func (f *Folder) NewDraft() (*Draft, error) {
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
 	const syncBytes = 1 << 20
 	path := f.disk.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
-	file, err := f.disk.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := f.disk.Create(path, reserve.Spare)
 	if err != nil {
 		return nil, err
 	}
@@ -228,6 +232,40 @@ func (f *Folder) Fetch(file File, source Source, pace func(bytes int) error) err
 // Scrub reads a copy, and so marks it if it is damaged.
 func (f *Folder) Scrub(ref Ref, pace func(bytes int) error) error {
 	return eachTransfer(f, ref, func(frames []byte) error { return pace(len(frames)) })
+}
+
+// DamagedFrames returns the offsets of a copy's frames that cannot be read, in order.
+func (f *Folder) DamagedFrames(ref Ref) (offsets []int64, _ error) {
+	frame := make([]byte, FrameBytes)
+	for offset := int64(0); offset < ref.Bytes; offset += FrameBytes {
+		if err := f.ReadFrames(ref, frame[:min(FrameBytes, ref.Bytes-offset)], offset); errors.Is(err, ErrDamaged) || errors.Is(err, ErrAbsent) {
+			offsets = append(offsets, offset)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return offsets, nil
+}
+
+// AsideName is the folder, within a Folder, of the files that only an operator deletes.
+const AsideName = "aside"
+
+// SetAside gives a copy, if there is one, a second name that outlasts Remove.
+func (f *Folder) SetAside(id ID) error {
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	c, found := f.Find(id)
+	if !found {
+		return nil
+	}
+	dir := f.disk.PathJoin(f.dir, AsideName)
+	if err := errors.Join(f.disk.MkdirAll(dir, 0o700), durable.SyncDir(f.disk, f.dir)); err != nil {
+		return err
+	}
+	if err := vfs.LinkOrCopy(f.disk, f.path(c.File), f.disk.PathJoin(dir, c.name())); err != nil && !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(f.disk, dir)
 }
 
 // Remove deletes a copy, if there is one.

@@ -28,7 +28,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Removes nodes that will never return, and restarts each range that they leave without
 a majority from its best surviving replica. Acknowledged writes that had not reached
 that replica are lost, and a transaction across ranges may be left half applied.
-It also gives up archived readings that no replica has, so that reads of them are no longer refused.
+It also gives up history of which no node has a copy, so that reads of it are no longer refused.
 
 Start every node that can still be started first. Without --apply this only shows the plan.`,
 		Example: `  shoal recover --keys ./keys --peer db1.example:7402 --lost 2,3
@@ -121,6 +121,12 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	}
 	for _, survivor := range plan.Revive {
 		printRevival(out, survivor)
+	}
+	for _, lost := range plan.LostHistory {
+		fmt.Fprintf(out, "Segment %s has no whole copy, and is given up: %s.\n", lost.ID, lost)
+	}
+	if len(plan.SetAside) > 0 {
+		fmt.Fprintf(out, "Nodes %v keep segments that the restarted ranges do not know in segments/aside, until you delete them.\n", plan.SetAside)
 	}
 	if plan.RaiseSequences {
 		fmt.Fprintln(out, "Each sequence goes on after the highest value in its column, unless it is further already.")

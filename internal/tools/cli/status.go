@@ -25,6 +25,8 @@ const (
 		FROM shoal.ranges ORDER BY cpu_ms_per_s DESC, range_id LIMIT 5`
 	weakQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", voters, problem
 		FROM shoal.ranges WHERE problem IS NOT NULL ORDER BY range_id`
+	segmentsQuery = `SELECT table_name AS "table", problem, count(*) AS segments, sum(bytes)::bigint / 1048576 AS "size MiB", min(first_ts) AS "from", max(last_ts) AS "to"
+		FROM shoal.segments WHERE problem IS NOT NULL GROUP BY 1, 2 ORDER BY 1, 2`
 	clockQuery = `WITH keepers AS (SELECT node_id, machine, state,
 			state = 'live' OR state = 'draining' AND problem IS DISTINCT FROM 'does not answer' AS up FROM shoal.nodes WHERE keeper)
 		SELECT node_id AS node, machine, state,
@@ -44,7 +46,7 @@ type section struct{ key, title, query string }
 
 var statusSections = []section{
 	{"nodes", "Nodes", nodesQuery}, {"hottest_ranges", "Hottest ranges", hottestQuery}, {"missing_keepers", "Keepers that the clock lacks", clockQuery},
-	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"warnings", "Warnings", warningsQuery},
+	{"weak_ranges", "Ranges that lack replicas", weakQuery}, {"weak_segments", "History that lacks copies", segmentsQuery}, {"warnings", "Warnings", warningsQuery},
 }
 
 func newStatusCommand() *cobra.Command {

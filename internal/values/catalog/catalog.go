@@ -173,7 +173,12 @@ type Settings struct {
 	// AuditRetention is 0 until it is set.
 	AuditRetention time.Duration   `json:",omitzero"`
 	Timeouts       TimeoutSettings `json:",omitzero"`
+	// RepairRate is 0 until it is set.
+	RepairRate int64 `json:",omitzero"`
 }
+
+// RepairBytes returns how many bytes of segments a node fetches in a second, at most, to replace lost copies.
+func (s Settings) RepairBytes() int64 { return cmp.Or(s.RepairRate, 256<<20) }
 
 // AuditPeriod returns how long the audit log keeps an entry.
 func (s Settings) AuditPeriod() time.Duration { return cmp.Or(s.AuditRetention, 400*24*time.Hour) }

@@ -34,6 +34,9 @@ const (
 // while, so they get only about half of the reserve.
 const Compaction vfs.DiskWriteCategory = "pebble-compaction"
 
+// Spare is for files whose writers cope with a full disk. They get none of the reserve.
+const Spare vfs.DiskWriteCategory = "spare"
+
 // Disk is a file system with a reserve.
 type Disk struct {
 	vfs.FS
@@ -146,6 +149,9 @@ func (d *Disk) draw(optional bool) bool {
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (d *Disk) open(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (opened vfs.File, err error) {
+	if category == Spare {
+		return open()
+	}
 	optional := category == Compaction
 	err = d.retry(optional, func() (err error) {
 		opened, err = open()

@@ -1,0 +1,162 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/segments"
+	"shoal/internal/network/transport"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/topology"
+)
+
+// A revived replica may be behind. It then names files that have since been merged and deleted, and does not name newer ones.
+// Those are set aside before the revival, while its span is silent and no census deletes there. After the last revival,
+// the ranges give up the files that the survivors cannot put together.
+
+// LostHistory is a segment that no survivor can give.
+type LostHistory struct {
+	backend.SegmentStatus
+	TableName string
+}
+
+func (l LostHistory) String() string {
+	format := func(at int64) string { return time.UnixMicro(at).UTC().Format(time.RFC3339) }
+	return fmt.Sprintf("%d KiB of %s in %s, from %s to %s", (l.Bytes+1023)>>10, l.TableName, l.Span, format(l.From), format(l.To))
+}
+
+// eachSurvivor calls ask for all at once.
+func (s service) eachSurvivor(ctx context.Context, found *survey, ask func(context.Context, topology.NodeID) error) error {
+	var asking errgroup.Group
+	asking.SetLimit(maxSurveys)
+	for node := range found.named {
+		asking.Go(func() error {
+			_, err := transport.WhileAnswering(ctx, s.answers(node), func(ctx context.Context) (bool, error) { return true, ask(ctx, node) })
+			if err != nil {
+				return fmt.Errorf("the segments of node %d: %w", node, err)
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
+}
+
+// setAside comes before the revival of some survivors.
+func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, done *Plan) error {
+	var revivals []segments.Revival
+	for _, survivor := range survivors {
+		named := map[segment.ID]bool{}
+		for _, e := range found.named[survivor.Node][survivor.Range.ID] {
+			named[e.ID] = true
+		}
+		for _, span := range survivor.Spans() {
+			if !survivor.Current {
+				revivals = append(revivals, segments.Revival{Span: span, Named: named})
+			}
+		}
+	}
+	if len(revivals) == 0 {
+		return nil
+	}
+	var mu sync.Mutex
+	return s.eachSurvivor(ctx, found, func(ctx context.Context, node topology.NodeID) error {
+		some, err := callStep(ctx, s, node, kindSetAside|transport.Bulk, revivals)
+		mu.Lock()
+		defer mu.Unlock()
+		if i, listed := slices.BinarySearch(done.SetAside, node); some && !listed {
+			done.SetAside = slices.Insert(done.SetAside, i, node)
+		}
+		return err
+	})
+}
+
+// needed returns the entries of the newest copy of each range.
+func (found *survey) needed(plan Plan) (entries []sealed.Entry) {
+	for _, piece := range plan.newest {
+		described := piece.Range
+		held := slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool {
+			return c.Broken || c.Range.ID != described.ID || c.Range.Generation != described.Generation
+		})
+		best := slices.MaxFunc(held, compareCopies)
+		for _, e := range found.named[best.Node][described.ID] {
+			if e.Span = e.Span.Intersect(piece.Span); !e.Span.Empty() {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries
+}
+
+// findLost returns the entries that have some frame which no survivor can read. Files have their copies before they are named,
+// but one may move between two nodes' answers, so it asks twice.
+func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]sealed.Entry, error) {
+	lost := found.needed(plan)
+	for i := 0; i < 2 && len(lost) > 0; i++ {
+		var mu sync.Mutex
+		unreadable := map[segment.ID][]int64{}
+		err := s.eachSurvivor(ctx, found, func(ctx context.Context, node topology.NodeID) error {
+			held, err := transport.CallValue[map[segment.ID][]int64](ctx, s.transport, node, kindHeld|transport.Bulk, true)
+			mu.Lock()
+			defer mu.Unlock()
+			for id, damaged := range held {
+				if others, seen := unreadable[id]; seen {
+					damaged = slices.DeleteFunc(damaged, func(offset int64) bool { _, shared := slices.BinarySearch(others, offset); return !shared })
+				}
+				unreadable[id] = damaged
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		lost = slices.DeleteFunc(lost, func(e sealed.Entry) bool { frames, held := unreadable[e.ID]; return held && len(frames) == 0 })
+	}
+	return lost, nil
+}
+
+func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
+	for _, e := range entries {
+		described := segments.Describe(e)
+		if table := s.meta.Catalog().TableByID(described.Table); table != nil {
+			all = append(all, LostHistory{described, table.Name})
+		}
+	}
+	return all
+}
+
+// giveUpLost ends once a survey finds nothing more to give up.
+func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, done *Plan) error {
+	noted := map[segment.ID]bool{}
+	return untilSettled(ctx, func() error {
+		found, err := s.survey(ctx, lostNodes)
+		if err != nil {
+			return err
+		}
+		lost, err := s.findLost(ctx, found, makePlan(lostNodes, found))
+		if len(lost) == 0 {
+			return err
+		}
+		ids := map[segment.ID]bool{}
+		for _, e := range lost {
+			ids[e.ID] = true
+		}
+		for _, history := range s.describeLost(slices.DeleteFunc(lost, func(e sealed.Entry) bool { return noted[e.ID] })) {
+			done.LostHistory = append(done.LostHistory, history)
+			s.meta.Record(backend.Event{Kind: "recover", Span: history.Span, Reason: fmt.Sprintf("segment %s has no whole copy, and is given up: %s", history.ID, history)})
+		}
+		maps.Copy(noted, ids)
+		return errors.Join(errors.New("some ranges still name segments that are lost"), s.eachSurvivor(ctx, found, func(ctx context.Context, node topology.NodeID) error {
+			_, err := callStep(ctx, s, node, kindGiveUp|transport.Bulk, ids)
+			return err
+		}))
+	})
+}

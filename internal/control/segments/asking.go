@@ -1,0 +1,117 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"shoal/internal/network/transport"
+	"shoal/internal/values/topology"
+)
+
+// summary is what a census says to one node.
+type summary struct {
+	// Own counts the files that are short until the node has fetched them, and All is the same for all nodes.
+	Own, All       int
+	Lost, Unplaced int
+}
+
+type censusRequest struct {
+	Node topology.NodeID
+	// Fresh asks for a new census, which has the node's report. Otherwise the last will do.
+	Fresh bool
+}
+
+func (s *Service) serveCensus(ctx context.Context, request censusRequest) (summary, error) {
+	if !s.leadsMeta() {
+		return summary{}, errors.New("no leader of the meta range has answered")
+	}
+	if request.Fresh {
+		if err := s.takeCensus(ctx, request.Node); err != nil {
+			return summary{}, err
+		}
+	}
+	found := s.findings.Load()
+	if found == nil || found.Orders[request.Node] == nil {
+		return summary{}, errors.New("the census of segments has missed this node")
+	}
+	count := summary{Own: len(found.Orders[request.Node].Fetch), Lost: len(found.Lost), Unplaced: found.Unplaced}
+	for _, orders := range found.Orders {
+		count.All += len(orders.Fetch)
+	}
+	return count, nil
+}
+
+// askCensus asks all the meta range's voters at once, since any may be paused.
+func (s *Service) askCensus(ctx context.Context, fresh bool) (summary, error) {
+	type answer struct {
+		summary
+		err error
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*callTimeout)
+	defer cancel()
+	s.noteMembers()
+	voters := slices.DeleteFunc(slices.Clone(s.config.Meta.View().Meta.Replicas), func(r topology.Replica) bool {
+		m, _ := find(*s.members.Load(), r.Node)
+		return !r.Role.Votes() || !m.Up && !s.stopped.Load()
+	})
+	answers, last := make(chan answer, len(voters)), answer{err: errors.New("no voter of the meta range is up")}
+	for _, voter := range voters {
+		go func() {
+			count, err := transport.CallValue[summary](ctx, s.config.Transport, voter.Node, kindCensus, censusRequest{s.config.Node, fresh})
+			answers <- answer{count, err}
+		}()
+	}
+	for i := 0; i < len(voters) && last.err != nil; i++ {
+		last = <-answers
+	}
+	return last.summary, last.err
+}
+
+// Shed is for a node that has stopped for want of room, and so counts as down. It deletes the copies that a census finds to be
+// of no use, and returns their size.
+func (s *Service) Shed(ctx context.Context) (bytes int64, err error) {
+	s.stopped.Store(true)
+	if bytes = s.Bytes(); bytes > 0 {
+		_, err = s.askCensus(ctx, true)
+	}
+	return bytes - s.Bytes(), err
+}
+
+// Relieved reports whether a draining node may be removed. It fails while waiting will not bring that about.
+func (s *Service) Relieved(ctx context.Context, node topology.NodeID) (bool, error) {
+	if m, _ := find(*s.members.Load(), node); !m.Up {
+		count, err := s.askCensus(ctx, true)
+		if count.Lost > 0 {
+			return false, fmt.Errorf("node %d may have the last copy of %d segments; start it, or give them up with shoal recover", node, count.Lost)
+		}
+		return err == nil, nil
+	}
+	brief, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if needed, err := transport.CallValue[int](brief, s.config.Transport, node, kindNeeded, struct{}{}); err == nil && needed == 0 {
+		return true, nil
+	}
+	if count, _ := s.askCensus(ctx, false); count.Unplaced > 0 {
+		return false, fmt.Errorf("no other node has room for %d copies of segments; add a node, or free some disk first", count.Unplaced)
+	}
+	return false, nil
+}
+
+// Ready fails until the node has had all the files of its bins since its start. One that is new may have taken the place of a
+// lost one, and the next may then be replaced too, so it waits for all repairs.
+func (s *Service) Ready(ctx context.Context, isNew bool) error {
+	if s.ready.Load() {
+		return nil
+	}
+	count, err := s.askCensus(ctx, true)
+	if isNew {
+		count.Own = count.All
+	}
+	if err == nil && count.Own > 0 {
+		err = fmt.Errorf("%d copies of segments are still being made", count.Own)
+	}
+	s.ready.Store(err == nil)
+	return err
+}

@@ -1,0 +1,26 @@
+package segments
+
+import (
+	"sync/atomic"
+
+	"shoal/internal/system/monitor"
+)
+
+type counts struct{ Mismatches, CopiedBytes atomic.Int64 }
+
+// AddMetrics registers the service's own.
+func (s *Service) AddMetrics(m *monitor.Monitor) {
+	found := func(read func(*Findings) int) func() float64 {
+		return func() float64 {
+			if last := s.findings.Load(); last != nil {
+				return float64(read(last))
+			}
+			return 0
+		}
+	}
+	m.Gauge("shoal_segment_bytes", "The size of this node's copies of sealed history.", func() float64 { return float64(s.Bytes()) })
+	m.Gauge("shoal_segments_lacking_copies", "Segments with too few sound copies. One node counts them for the cluster.", found(func(f *Findings) int { return f.Short }))
+	m.Gauge("shoal_segments_unavailable", "Segments with no sound copy on a node that answers. One node counts them for the cluster.", found(func(f *Findings) int { return len(f.Lost) }))
+	m.Counter("shoal_segment_copied_bytes_total", "What this node has fetched to repair or move segments.", func() float64 { return float64(s.counts.CopiedBytes.Load()) })
+	m.Counter("shoal_seal_mismatches_total", "Seals that were called off because a range's voters had different readings.", func() float64 { return float64(s.counts.Mismatches.Load()) })
+}

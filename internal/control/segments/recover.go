@@ -1,0 +1,70 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/keys"
+)
+
+// This file has a node's own steps in an operator's recovery.
+
+// Held returns the node's copies, each with the offsets of its frames that cannot be read. It reads only those that are known to have some.
+func (s *Service) Held() (map[segment.ID][]int64, error) {
+	held := map[segment.ID][]int64{}
+	for _, c := range s.config.Folder.List() {
+		var err error
+		if held[c.ID] = nil; c.Damaged {
+			if held[c.ID], err = s.config.Folder.DamagedFrames(c.Ref); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return held, nil
+}
+
+// Revival is a span that goes back to a replica which names some files.
+type Revival struct {
+	Span  keys.Span
+	Named map[segment.ID]bool
+}
+
+// SetAside saves from any census the copies that some revivals leave unnamed. They may have readings that nothing else has.
+func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
+	for _, c := range s.copies() {
+		s.mu.Lock()
+		_, unnamed := s.unnamedSince[c.ID]
+		s.mu.Unlock()
+		if !unnamed && slices.ContainsFunc(revivals, func(r Revival) bool { return r.Span.Overlaps(c.Span) && !r.Named[c.ID] }) {
+			some, err = true, errors.Join(err, s.config.Folder.SetAside(c.ID))
+		}
+	}
+	return some, err
+}
+
+// GiveUp has the ranges that the node leads go on without some files. What it has left of them is set aside.
+func (s *Service) GiveUp(ctx context.Context, lost map[segment.ID]bool) error {
+	for id := range lost {
+		if err := s.config.Folder.SetAside(id); err != nil {
+			return err
+		}
+	}
+	for _, r := range s.ledRanges(ctx) {
+		gone := slices.DeleteFunc(LiveEntries(r.data), func(e sealed.Entry) bool { return !lost[e.ID] })
+		if len(gone) == 0 {
+			continue
+		}
+		stamp, err := s.replicas.Stamp(ctx)
+		if err == nil {
+			err = s.propose(ctx, r.ID, stamp, &command.Sealing{Kind: command.Replace, Span: r.Span, Retired: gone})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package system
+
+import (
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+type segmentRow struct {
+	backend.SegmentStatus
+	table string
+}
+
+func listSegments(s Session) (rows []segmentRow, _ error) {
+	all, err := s.Admin().Segments(s.Context())
+	for _, segment := range all {
+		if table := s.Catalog().TableByID(segment.Table); table != nil {
+			rows = append(rows, segmentRow{segment, table.Name})
+		}
+	}
+	return rows, err
+}
+
+func segments() *View {
+	type row = segmentRow
+	return newView(catalog.ReadRole, listSegments,
+		text("segment_id", func(r row) string { return r.ID }),
+		text("table_name", func(r row) string { return r.table }),
+		text("start_key", func(r row) string { return r.Span.Start.String() }),
+		text("end_key", func(r row) string { return r.Span.End.String() }),
+		field[row]{"first_ts", types.Timestamptz, func(r row) types.Value { return types.NewTimestamp(r.From) }},
+		field[row]{"last_ts", types.Timestamptz, func(r row) types.Value { return types.NewTimestamp(r.To) }},
+		count("bytes", func(r row) int64 { return r.Bytes }),
+		nodeList("holders", func(r row) []topology.NodeID { return r.Holders }),
+		optional("problem", row.Problem),
+	)
+}
