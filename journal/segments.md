@@ -1,7 +1,5 @@
 # Sealed segments
 
-Most of this is built, as [attempts/segments.patch](attempts/segments.patch), and none of it is in the program yet. [The state of the patch](#the-state-of-the-patch) says what is missing, in order.
-
 ## The problem
 
 History lies in Pebble by device, on every voter. So a cold line takes 1,500 seeks (0.5 to 1.6 s), a lost node of Veltra's would take 20 to 60 hours
