@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -31,7 +32,7 @@ func auditOfQuery(bound *bind.Statement) audit.Action {
 	switch name := bound.AdminCall; {
 	case name == "backfill", name == "free_expired", bound.Change != nil && bound.Change.Kind == bind.Delete && bound.Change.Table.Kind == catalog.SeriesTable:
 		return audit.Correction
-	case strings.HasSuffix(name, "_token"), name == "limit_to_plants", name == "map_tags":
+	case strings.HasSuffix(name, "_token"), strings.HasSuffix(name, "_accounts"), name == "limit_to_plants", name == "map_tags":
 		return audit.User
 	case name != "":
 		return audit.Cluster
@@ -50,7 +51,7 @@ func (x *execution) audit(err error) {
 	}
 	s := x.session
 	s.Pause()
-	entry := audit.Entry{Action: x.audited, Name: s.user, Client: s.address, Text: x.auditText(), Err: err}
+	entry := audit.Entry{Action: x.audited, Name: s.user, Client: s.address, Text: verifiers.ReplaceAllString(x.auditText(), "..."), Err: err}
 	if denied {
 		entry.Action = audit.Denied
 	}
@@ -62,6 +63,9 @@ func (x *execution) audit(err error) {
 	s.transaction.audited = s.transaction.audited || err == nil && s.transaction.HasWork()
 	x.config().Audit.Change(x.ctx, entry)
 }
+
+// verifiers matches those of SCRAM, which a restore of users has.
+var verifiers = regexp.MustCompile(`SCRAM-SHA-256\$[0-9A-Za-z+/=:$]*`)
 
 // auditText returns the statement with its parameters, up to any password.
 func (x *execution) auditText() string {

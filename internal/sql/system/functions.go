@@ -57,6 +57,12 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 		overload(types.Bool, text)
 		overload(types.Bool, text, text, text, text)
 		overload(types.Bool, text, text, text, text, text)
+	case "export_accounts":
+		run = exportAccounts
+		overload(text)
+	case "import_accounts":
+		run = importAccounts
+		overload(types.TextArray, text)
 	case "drop_token":
 		run = dropToken
 		overload(types.Bool, text)

@@ -38,27 +38,37 @@ func (f File) Read() ([]byte, error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Path, err)
 	}
+	contents, _, err := f.Decode(data)
+	return contents, err
+}
+
+// Decode returns the contents and the version that a file's bytes have. It needs no FS.
+func (f File) Decode(data []byte) (contents []byte, version uint32, _ error) {
 	if len(data) < headerBytes || binary.LittleEndian.Uint32(data) != checksum(data[4:]) {
-		return nil, fmt.Errorf("%s: %w", f.Path, ErrDamaged)
+		return nil, 0, fmt.Errorf("%s: %w", f.Path, ErrDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version > f.Version {
-		return nil, fmt.Errorf("%s has format version %d, and this program reads up to %d; run a newer shoal", f.Path, version, f.Version)
+	if version = binary.LittleEndian.Uint32(data[4:]); version > f.Version {
+		return nil, 0, fmt.Errorf("%s has format version %d, and this program reads up to %d; run a newer shoal", f.Path, version, f.Version)
 	}
-	return data[headerBytes:], nil
+	return data[headerBytes:], version, nil
+}
+
+// Encode returns the bytes that Write would write.
+func (f File) Encode(contents []byte) []byte {
+	data := append(make([]byte, headerBytes, headerBytes+len(contents)), contents...)
+	binary.LittleEndian.PutUint32(data[4:], f.Version)
+	binary.LittleEndian.PutUint32(data, checksum(data[4:]))
+	return data
 }
 
 // Write replaces the contents, and returns once they are durable.
 func (f File) Write(contents []byte) error {
-	data := append(make([]byte, headerBytes, headerBytes+len(contents)), contents...)
-	binary.LittleEndian.PutUint32(data[4:], f.Version)
-	binary.LittleEndian.PutUint32(data, checksum(data[4:]))
-
 	staged := f.Path + ".new"
 	file, err := f.FS.Create(staged, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
+	_, err = file.Write(f.Encode(contents))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("%s: %w", staged, err)
 	}

@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
@@ -21,8 +20,8 @@ func TestACounterThatIsSetBackDuringABackupIsRestoredPastItsRows(t *testing.T) {
 		_, err := backup.Write(ctx, client.Target{source.SQLURL(0)}, dir, backup.Options{})
 		end(err)
 	}()
-	// The first file shows that the snapshot is taken.
-	for files, _ := os.ReadDir(dir); len(files) == 0 && ctx.Err() == nil; files, _ = os.ReadDir(dir) {
+	// The first COPY shows that the snapshot is taken.
+	for ctx.Err() == nil && valueOf(t, connection, "SELECT count(*)::text FROM pg_stat_activity WHERE query LIKE 'COPY%'") == "0" {
 		time.Sleep(100 * time.Microsecond)
 	}
 	mustRun(t, connection, "SELECT setval('tickets_id_seq', 1)")

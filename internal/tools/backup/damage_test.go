@@ -35,7 +35,7 @@ func TestAnyDamageToABackupIsFound(t *testing.T) {
 			if err := os.WriteFile(paths[i], version, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := backup.Verify(dir); (err == nil) != bytes.Equal(version, whole) {
+			if _, err := backup.Verify(t.Context(), dir, backup.Options{}); (err == nil) != bytes.Equal(version, whole) {
 				t.Fatalf("%s as %q gave %v", paths[i], version, err)
 			}
 		}

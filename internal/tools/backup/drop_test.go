@@ -42,7 +42,7 @@ func TestARestoreDestroysNoWriteThatFollowsItsCheck(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			dropped := dropAll(t.Context(), restorer)
+			_, dropped := replaceSchema(t.Context(), restorer, new(Manifest), false)
 			var count int
 			err = writer.QueryRow(t.Context(), "SELECT count(*) FROM "+table).Scan(&count)
 			if written != (before == 0) || written != (dropped != nil) || written && count != 1 {

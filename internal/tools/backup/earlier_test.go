@@ -34,7 +34,8 @@ func restoreNew(t *testing.T, dir string) (*backup.Manifest, *pgx.Conn, error) {
 // editManifest replaces some of a manifest's text, and gives it the right checksum.
 func editManifest(t *testing.T, dir, old, replacement string) {
 	t.Helper()
-	file := durable.File{FS: vfs.Default, Path: filepath.Join(dir, "manifest"), Version: 99}
+	paths, _ := filepath.Glob(filepath.Join(dir, "backups", "*"))
+	file := durable.File{FS: vfs.Default, Path: append(paths, filepath.Join(dir, "manifest"))[0], Version: 99}
 	text, err := file.Read()
 	if err != nil || !bytes.Contains(text, []byte(old)) {
 		t.Fatalf("%v, or no %s in %s", err, old, text)

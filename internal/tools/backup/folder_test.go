@@ -11,11 +11,12 @@ import (
 
 func TestARemoteAddressIsNeverTakenForAFolder(t *testing.T) {
 	t.Chdir(t.TempDir())
+	noKeys := backup.Options{Env: func(string) string { return "" }}
 	for _, address := range []string{"s3://127.0.0.1:1/nightly", "S3://bucket", "gs://bucket/x", "s3:bucket", "backup@vault:/srv/shoal"} {
-		_, writeErr := backup.Write(t.Context(), client.Target{}, address, backup.Options{})
-		_, restoreErr := backup.Restore(t.Context(), client.Target{}, address, backup.Options{})
+		_, writeErr := backup.Write(t.Context(), client.Target{}, address, noKeys)
+		_, restoreErr := backup.Restore(t.Context(), client.Target{}, address, noKeys)
 		for _, err := range []error{writeErr, restoreErr} {
-			if err == nil || !strings.Contains(err.Error(), "remote") {
+			if err == nil || !strings.Contains(strings.ToLower(err.Error()), "s3") {
 				t.Errorf("%s gave %v", address, err)
 			}
 		}

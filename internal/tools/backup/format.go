@@ -1,5 +1,5 @@
-// Package backup writes one snapshot of a live cluster to a folder, and loads such a
-// folder into another cluster. It does both as an SQL client.
+// Package backup writes one snapshot of a live cluster to a folder or a bucket, and loads it
+// into another cluster. It does both as an SQL client.
 //
 // A snapshot is readable for only some seconds, and a backup can take far longer. But a
 // sensor's readings only append. So a backup reads the rows, and each sensor's newest
@@ -9,31 +9,27 @@ package backup
 
 import (
 	"bufio"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
+	"path"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
-	"shoal/internal/system/durable"
+	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/wire"
 )
 
 const (
-	format       = 3
-	manifestName = "manifest"
+	format = 4
 	// maxRecordBytes is above any record that a backup writes.
 	maxRecordBytes = 256 << 20
 )
@@ -46,9 +42,19 @@ type Manifest struct {
 	TakenAt     time.Time           `json:"taken_at"`
 	Definitions []client.Definition `json:"definitions"`
 	Parts       []Part              `json:"parts"`
+	// Accounts is the result of shoal.export_accounts(), or empty if the backup has no users.
+	Accounts string `json:"accounts,omitempty"`
+	// Added, after a backup, is how many bytes its destination did not have yet.
+	Added int64 `json:"-"`
+	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
+	KeptAccounts []string `json:"-"`
 	// Withheld, after a restore, holds the retentions that were not set because they would hide some
 	// of what was restored. Each is the statements for one table and its companions.
 	Withheld []string `json:"-"`
+
+	// name and version are those of the manifest's object.
+	name    string
+	version uint32
 }
 
 // Part is a file with some of one table's data.
@@ -85,43 +91,19 @@ func (m *Manifest) Uncounted() (names []string) {
 	return names
 }
 
-// checkFolder refuses the address of something remote, such as s3://bucket or host:path, which would otherwise name a local folder.
-func checkFolder(dir string) error {
-	if first, _, _ := strings.Cut(dir, "/"); strings.Contains(first, ":") {
-		return fmt.Errorf("%s names something remote, and a backup is a local folder; for a folder of that name, write ./%[1]s", dir)
-	}
-	return nil
+// object is one that a backup needs.
+type object struct {
+	name string
+	// check reads all of it.
+	check func(io.Reader) error
 }
 
-func manifestFile(dir string) durable.File {
-	return durable.File{FS: vfs.Default, Path: filepath.Join(dir, manifestName), Version: format}
-}
-
-// Verify returns a backup's manifest, having checked every byte of the backup.
-func Verify(dir string) (*Manifest, error) {
-	if err := checkFolder(dir); err != nil {
-		return nil, err
+// objects lists all that the backup needs. Verifying and pruning go by that alone.
+func (m *Manifest) objects() (all []object) {
+	for _, part := range m.Parts {
+		all = append(all, object{part.File, part.check})
 	}
-	text, err := manifestFile(dir).Read()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no manifest: it is not a backup, or the backup did not finish", dir)
-	}
-	manifest := new(Manifest)
-	if err == nil {
-		err = json.Unmarshal(text, manifest)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the backup's manifest cannot be used: %w", err)
-	}
-	if err := checkKinds(manifest.Definitions); err != nil {
-		return nil, err
-	}
-	for _, part := range manifest.Parts {
-		if err := part.verify(dir); err != nil {
-			return nil, fmt.Errorf("the backup is damaged or incomplete: %w", err)
-		}
-	}
-	return manifest, nil
+	return all
 }
 
 // checkKinds fails if there is a definition that this program would skip.
@@ -136,12 +118,7 @@ func checkKinds(definitions []client.Definition) error {
 	return nil
 }
 
-func (p Part) verify(dir string) error {
-	file, err := os.OpenInRoot(dir, p.File)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+func (p Part) check(file io.Reader) error {
 	sum := sha256.New()
 	if _, err := io.Copy(sum, file); err != nil {
 		return err
@@ -160,10 +137,14 @@ type partWriter struct {
 	compressor *zstd.Encoder
 }
 
-func createPart(dir string, part Part) (*partWriter, error) {
-	file, err := os.OpenFile(filepath.Join(dir, part.File), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// createPart starts a temporary file, which has no name and so ends with the process.
+func createPart(part Part) (*partWriter, error) {
+	file, err := os.CreateTemp("", "shoal-backup-")
 	if err != nil {
 		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	w := &partWriter{Part: part, file: file, sum: sha256.New()}
 	w.compressor, err = zstd.NewWriter(io.MultiWriter(file, w.sum), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -177,17 +158,18 @@ func (w *partWriter) add(record []byte, rows int) error {
 	return errors.Join(lengthErr, err)
 }
 
-// finish makes the file durable, and closes it.
-func (w *partWriter) finish() (Part, error) {
-	err := errors.Join(w.compressor.Close(), w.file.Sync())
+// finish names the part by its contents.
+func (w *partWriter) finish() error {
+	err := w.compressor.Close()
 	size, seekErr := w.file.Seek(0, io.SeekCurrent)
-	w.Bytes, w.SHA256 = size, hex.EncodeToString(w.sum.Sum(nil))
-	return w.Part, errors.Join(err, seekErr, w.file.Close())
+	w.Bytes, w.SHA256, w.compressor = size, hex.EncodeToString(w.sum.Sum(nil)), nil
+	w.File = path.Join(partsDir, w.SHA256)
+	return errors.Join(err, seekErr)
 }
 
 // eachRecord visits a part's records. Each is valid only during its visit.
-func (p Part) eachRecord(dir string, visit func(record []byte) error) error {
-	file, err := os.OpenInRoot(dir, p.File)
+func (p Part) eachRecord(ctx context.Context, store objects.Store, visit func(record []byte) error) error {
+	file, err := store.Get(ctx, p.File, 0, -1)
 	if err != nil {
 		return err
 	}

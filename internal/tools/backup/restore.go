@@ -13,27 +13,29 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 )
 
 // A restore sends readings in one statement up to either limit.
 const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
 
-// Restore loads a backup into a cluster that holds no data. It writes nothing unless the
+// Restore loads a backup into a cluster that holds no data in the tables that it restores. It writes nothing unless the
 // whole backup is intact. If only some views, defaults or tables that it lacks cannot be made again for certain, it restores all
 // else, and returns the manifest with an error that lists them.
-func Restore(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
-	manifest, err := Verify(dir)
+func Restore(ctx context.Context, target client.Target, address string, options Options) (*Manifest, error) {
+	store, manifest, err := options.prepare(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if err := nameVectors(dir, manifest); err != nil {
-		return nil, err
+	isPartial, remedy := options.Tables != nil, "start again with a new cluster"
+	if isPartial {
+		remedy = "drop its tables, and start again"
 	}
 	var maxFuture string
 	var omitted []error
 	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if omitted, err = replaceSchema(ctx, connection, manifest); err != nil {
+		if omitted, err = replaceSchema(ctx, connection, manifest, isPartial); err != nil || isPartial {
 			return err
 		}
 		// The backup's readings were accepted under whatever limit held at the time.
@@ -43,24 +45,24 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, err
 	}
-	omitted = append(omitted, dropShadowed(dir, manifest)...)
+	omitted = append(omitted, dropShadowed(manifest)...)
 	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
 		part := manifest.Parts[i]
 		if part.Series {
-			return restoreSeries(ctx, target, i, dir, part)
+			return restoreSeries(ctx, target, i, store, part)
 		}
 		retry := target.Retry
 		if !hasKey(manifest, part.Table) {
 			// A paused node could save its rows a second time after they were counted.
 			retry = target.RetryUnlessSilent
 		}
-		return part.eachRecord(dir, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
+		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
 	})
 	if err == nil {
 		err = checkCounts(ctx, target, manifest, options.Streams)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
+		return nil, fmt.Errorf("the restore stopped part way; %s: %w", remedy, err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
@@ -74,16 +76,42 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
 			return err
 		}
+		if manifest.Accounts != "" && !options.NoUsers {
+			if err := connection.QueryRow(ctx, "SELECT shoal.import_accounts($1)", manifest.Accounts).Scan(&manifest.KeptAccounts); client.IsRefusal(err) {
+				omitted = append(omitted, fmt.Errorf("the users and tokens: %w", err))
+			} else if err != nil {
+				return err
+			}
+		}
 		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
 		return define(ctx, connection, settings, client.Setting)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; start again with a new cluster: %w", err)
+		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedy, err)
 	}
 	if omitted != nil {
 		err = fmt.Errorf("all other data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
 	}
 	return manifest, err
+}
+
+// prepare returns what is to be restored, having checked every byte of it.
+func (o Options) prepare(ctx context.Context, address string) (objects.Store, *Manifest, error) {
+	store, names, err := o.openBackups(ctx, address)
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := o.choose(ctx, store, names)
+	if err == nil && o.Tables != nil {
+		err = manifest.narrow(o.Tables)
+	}
+	if err == nil {
+		err = (&verifier{store, Options{Streams: o.Streams}, map[string]error{}}).verify(ctx, manifest)
+	}
+	if err == nil {
+		err = nameVectors(ctx, store, manifest)
+	}
+	return store, manifest, err
 }
 
 const longestMaxFuture = "36525d"
@@ -97,11 +125,11 @@ func swapMaxFuture(ctx context.Context, connection *pgx.Conn, value string) (old
 	return old, err
 }
 
-// putBackMaxFuture undoes the swap. If that found the longest limit, an earlier restore had stopped before it could.
+// putBackMaxFuture undoes any swap. If that found the longest limit, an earlier restore had stopped before it could.
 func putBackMaxFuture(ctx context.Context, connection *pgx.Conn, old string) (err error) {
 	if old == longestMaxFuture {
 		_, err = connection.Exec(ctx, "ALTER SYSTEM RESET shoal.max_future")
-	} else {
+	} else if old != "" {
 		_, err = swapMaxFuture(ctx, connection, old)
 	}
 	return err
@@ -142,7 +170,7 @@ func copyRecord(ctx context.Context, table string, record []byte) func(*pgx.Conn
 	}
 }
 
-func restoreSeries(ctx context.Context, target client.Target, nth int, dir string, part Part) error {
+func restoreSeries(ctx context.Context, target client.Target, nth int, store objects.Store, part Part) error {
 	var batch []client.Series
 	points, size := 0, 0
 	send := func() error {
@@ -155,7 +183,7 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 			return err
 		})
 	}
-	err := part.eachRecord(dir, func(record []byte) error {
+	err := part.eachRecord(ctx, store, func(record []byte) error {
 		series, err := readSeries(record, part.Text)
 		if err != nil {
 			return err

@@ -14,10 +14,24 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// replaceSchema gives an empty cluster the backup's tables and views in place of its own. It returns
+// replaceSchema gives an empty cluster the backup's tables and views in place of its own, or only of those with the same names. It returns
 // the views and defaults that the cluster refused or that may have changed, which keep no data from being loaded.
-func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) (omitted []error, err error) {
-	if err := dropAll(ctx, connection); err != nil {
+func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest, isPartial bool) (omitted []error, err error) {
+	existing, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	if isPartial {
+		var names []string
+		for _, d := range manifest.Definitions {
+			if isTable(d) {
+				names = append(names, d.Name)
+			}
+		}
+		names = append(names, familiesOf(names, existing)...)
+		existing = slices.DeleteFunc(existing, func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
+	}
+	if err := dropAll(ctx, connection, existing); err != nil {
 		return nil, err
 	}
 	for _, d := range inCreationOrder(manifest.Definitions) {
@@ -36,12 +50,8 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	return omitted, nil
 }
 
-// dropAll drops a cluster's tables, unless it has a view or any data.
-func dropAll(ctx context.Context, connection *pgx.Conn) error {
-	existing, err := client.Definitions(ctx, connection)
-	if err != nil {
-		return err
-	}
+// dropAll drops the tables among some definitions, unless there is a view or any data.
+func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
@@ -78,7 +88,7 @@ func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string) erro
 			return err
 		}
 		if holdsData {
-			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", client.Quote(name))
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or rename that table and use --table", client.Quote(name))
 		}
 	}
 	return nil
@@ -133,7 +143,7 @@ func withSequenceNames(table client.Definition, definitions []client.Definition)
 		if d.Kind != client.Sequence || table.Kind != client.RowTable && table.Kind != client.SeriesTable {
 			continue
 		}
-		if name, column := d.SequenceOwner(); name == client.Quote(table.Name) || name == table.Name && !strings.HasPrefix(name, `"`) {
+		if _, column := d.SequenceOwner(); belongsTo(d, table.Name) {
 			options = append(options, fmt.Sprintf("%s.%s = %s", catalog.SequenceNameOption, client.Quote(column), literal(d.Name)))
 		}
 	}

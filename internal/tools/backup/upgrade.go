@@ -1,14 +1,16 @@
 package backup
 
 import (
+	"context"
 	"slices"
 
+	"shoal/internal/system/objects"
 	"shoal/internal/tools/backup/legacy"
 	"shoal/internal/tools/client"
 )
 
 // nameVectors mends the column types of a backup of format 2.
-func nameVectors(dir string, manifest *Manifest) error {
+func nameVectors(ctx context.Context, store objects.Store, manifest *Manifest) error {
 	if manifest.Format != 0 {
 		return nil
 	}
@@ -17,7 +19,7 @@ func nameVectors(dir string, manifest *Manifest) error {
 			if part.Table != table {
 				continue
 			}
-			if err := part.eachRecord(dir, visit); err != nil {
+			if err := part.eachRecord(ctx, store, visit); err != nil {
 				return err
 			}
 		}
@@ -27,18 +29,12 @@ func nameVectors(dir string, manifest *Manifest) error {
 
 // dropShadowed takes the copies of system tables out of a verified backup's manifest, with their
 // tables' sequences, and says what the backup lacks.
-func dropShadowed(dir string, manifest *Manifest) (lacking []error) {
+func dropShadowed(manifest *Manifest) (lacking []error) {
 	if manifest.Format != 0 {
 		return nil
 	}
-	file := manifestFile(dir)
-	for file.Version = 1; file.Version < format; file.Version++ {
-		if _, err := file.Read(); err == nil {
-			break
-		}
-	}
 	manifest.Parts = slices.DeleteFunc(manifest.Parts, func(part Part) bool {
-		shadowed := legacy.Shadowed(file.Version, part.Table)
+		shadowed := legacy.Shadowed(manifest.version, part.Table)
 		if shadowed == nil || part.Series {
 			return false
 		}
@@ -47,7 +43,7 @@ func dropShadowed(dir string, manifest *Manifest) (lacking []error) {
 	})
 	manifest.Definitions = slices.DeleteFunc(manifest.Definitions, func(d client.Definition) bool {
 		table, _ := d.SequenceOwner()
-		return legacy.Shadowed(file.Version, table) != nil
+		return legacy.Shadowed(manifest.version, table) != nil
 	})
 	return lacking
 }

@@ -2,21 +2,19 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/sql/copyformat"
-	"shoal/internal/system/durable"
+	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
 )
 
@@ -30,60 +28,83 @@ const (
 	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 )
 
-// Options says how hard a backup or restore works.
+// Options says what a command covers, and how hard it works.
 type Options struct {
 	// Streams is how many parts are copied at once.
 	Streams int
 	// Progress is told how many of the parts are done.
 	Progress func(done, of int)
+	// Env leads to a bucket.
+	Env objects.Env
+	// NoUsers leaves out users and tokens.
+	NoUsers bool
+	// At, if set, chooses the newest backup from no later than that.
+	At time.Time
+	// Tables, if set, limits a restore to those and their companions.
+	Tables []string
 }
 
-// Write backs up the cluster to dir, which must be new or empty. The backup holds every
+// Write adds a backup of the cluster to a folder or a bucket, and stores only what that lacks. The backup holds every
 // write that was acknowledged before the call.
-func Write(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
-	if err := checkFolder(dir); err != nil {
+func Write(ctx context.Context, target client.Target, address string, options Options) (*Manifest, error) {
+	dest, err := options.openDestination(ctx, address)
+	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
-		return nil, errors.Join(fmt.Errorf("%s is not an empty folder; each backup needs its own", dir), err)
-	}
+	defer dest.lock.release()
 	var manifest Manifest
 	var lines []*line
-	err := target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		manifest = Manifest{}
-		lines, err = takeSnapshot(ctx, connection, dir, &manifest)
+	var rows drafts
+	defer rows.discard()
+	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
+		rows.discard()
+		if manifest = (Manifest{}); !options.NoUsers {
+			err = readAccounts(ctx, connection, &manifest)
+		}
+		if err == nil {
+			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
+		}
 		return err
 	})
+	if err == nil {
+		manifest.Parts, err = rows.store(ctx, dest)
+	}
 	if err != nil {
 		return nil, err
 	}
 
-	first := len(manifest.Parts)
-	manifest.Parts = append(manifest.Parts, make([]Part, len(lines))...)
+	parts := make([][]Part, len(lines))
 	err = options.each(ctx, len(lines), func(ctx context.Context, i int) error {
-		return target.Retry(ctx, i, func(connection *pgx.Conn) (err error) {
-			part := Part{File: partName(first + i), Table: lines[i].table.name, Series: true, Text: lines[i].table.isText}
-			manifest.Parts[first+i], err = writePart(dir, part, func(w *partWriter) error { return lines[i].copy(ctx, connection, w) })
-			return err
+		var own drafts
+		defer own.discard()
+		err := target.Retry(ctx, i, func(connection *pgx.Conn) error {
+			part := Part{Table: lines[i].table.name, Series: true, Text: lines[i].table.isText}
+			return own.write(part, func(w *partWriter) error { return lines[i].copy(ctx, connection, w) })
 		})
+		if err == nil {
+			parts[i], err = own.store(ctx, dest)
+		}
+		return err
 	})
 	if err == nil {
 		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return checkUncorrected(ctx, connection, lines) })
 	}
-	if err != nil {
-		return nil, err
+	if manifest.Parts = append(manifest.Parts, slices.Concat(parts...)...); err == nil {
+		err = dest.finish(ctx, &manifest)
 	}
-	text, err := json.MarshalIndent(manifest, "", " ")
 	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(manifestFile(dir).Write(text), durable.SyncDir(vfs.Default, filepath.Join(dir, ".."))); err != nil {
 		return nil, err
 	}
 	return &manifest, nil
+}
+
+// readAccounts gets none unless the user is an admin, and the cluster's release can give them.
+func readAccounts(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
+	err := connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
+	if code := client.Code(err); code == pgerrcode.InsufficientPrivilege || code == pgerrcode.UndefinedFunction {
+		return nil
+	}
+	return err
 }
 
 // each runs count jobs, Streams at a time, until one fails.
@@ -94,6 +115,9 @@ func (o Options) each(ctx context.Context, count int, job func(ctx context.Conte
 	done := 0
 	for i := range count {
 		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
 			err := job(ctx, i)
 			mu.Lock()
 			defer mu.Unlock()
@@ -107,20 +131,41 @@ func (o Options) each(ctx context.Context, count int, job func(ctx context.Conte
 	return group.Wait()
 }
 
-func partName(i int) string { return fmt.Sprintf("part-%06d.zst", i) }
+// drafts are finished parts in temporary files, so that no snapshot waits for a slow destination.
+type drafts []*partWriter
 
-func writePart(dir string, part Part, fill func(*partWriter) error) (Part, error) {
-	w, err := createPart(dir, part)
+// write adds one, unless it fails.
+func (d *drafts) write(part Part, fill func(*partWriter) error) error {
+	w, err := createPart(part)
 	if err != nil {
-		return part, err
+		return err
 	}
-	fillErr := fill(w)
-	part, err = w.finish()
-	return part, errors.Join(fillErr, err)
+	if err := errors.Join(fill(w), w.finish()); err != nil {
+		return errors.Join(err, w.file.Close())
+	}
+	*d = append(*d, w)
+	return nil
+}
+
+func (d *drafts) store(ctx context.Context, dest *destination) (parts []Part, _ error) {
+	for _, w := range *d {
+		if err := dest.put(ctx, w.File, w.file, w.Bytes); err != nil {
+			return nil, err
+		}
+		parts = append(parts, w.Part)
+	}
+	return parts, nil
+}
+
+func (d *drafts) discard() {
+	for _, w := range *d {
+		_ = w.file.Close() // Its bytes are no longer needed.
+	}
+	*d = nil
 }
 
 // takeSnapshot writes the row tables, and returns how far each sensor had got.
-func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifest *Manifest) (lines []*line, err error) {
+func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manifest *Manifest) (lines []*line, err error) {
 	err = begin(ctx, connection, manifest)
 	for tries := 1; errors.Is(err, errSetBack) && tries < snapshotTries; tries++ {
 		if _, err = connection.Exec(ctx, "ROLLBACK"); err == nil {
@@ -143,12 +188,9 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 			}
 			lines = append(lines, found...)
 		case client.RowTable, client.RejectedTable:
-			part, err := writePart(dir, Part{File: partName(len(manifest.Parts)), Table: definition.Name},
-				func(w *partWriter) error { return copyRows(ctx, connection, w) })
-			if err != nil {
+			if err := rows.write(Part{Table: definition.Name}, func(w *partWriter) error { return copyRows(ctx, connection, w) }); err != nil {
 				return nil, err
 			}
-			manifest.Parts = append(manifest.Parts, part)
 		}
 	}
 	return lines, nil

@@ -2,50 +2,102 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
+	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"shoal/internal/sql/settings"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
 
+const destinationHelp = `
+
+DEST is a folder or s3://bucket/prefix. A bucket's keys and host come from AWS_ACCESS_KEY_ID,
+AWS_SECRET_ACCESS_KEY, AWS_REGION and AWS_ENDPOINT_URL.`
+
 func newBackupCommand() *cobra.Command {
-	return withTransfer(backup.Write, "wrote", 2, &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Write one consistent snapshot of a live cluster to a folder",
-		Long: `Writes the tables, views and settings of a live cluster to a new folder, as of one
-snapshot that holds every write acknowledged before the command began. Users and
-tokens are left out, so a backup holds no secret.`,
-		Example: `  shoal backup --cluster ./cluster ./backups/monday`,
+	options := &backup.Options{Streams: 2}
+	command := withTransfer(backup.Write, "wrote", options, &cobra.Command{
+		Use:   "backup DEST",
+		Short: "Write one consistent snapshot of a live cluster to a folder or a bucket",
+		Long: `Writes the tables, views, settings and users of a live cluster, as of one snapshot that
+holds every write acknowledged before the command began. A further backup to the same
+place stores only what is new.` + destinationHelp,
+		Example: `  shoal backup --cluster ./cluster ./backups
+  shoal backup --cluster ./cluster s3://plant-backups/shoal`,
 	})
+	command.AddCommand(newBackupListCommand(), newBackupVerifyCommand(), newBackupPruneCommand())
+	return command
 }
 
 func newRestoreCommand() *cobra.Command {
-	return withTransfer(backup.Restore, "restored", 8, &cobra.Command{
-		Use:   "restore DIR",
-		Short: "Load a backup into a new cluster",
-		Long: `Loads a backup into a cluster of any size that holds no data. Every file is checked
-first, and nothing is written from a backup that is damaged or incomplete.`,
-		Example: `  shoal restore --cluster ./new-cluster ./backups/monday`,
+	options := &backup.Options{Streams: 8}
+	command := withTransfer(backup.Restore, "restored", options, &cobra.Command{
+		Use:   "restore DEST",
+		Short: "Load a backup into a new cluster, or one of its tables into any",
+		Long: `Loads the newest backup into a cluster of any size that holds no data. Every file is checked
+first, and nothing is written from a backup that is damaged or incomplete.` + destinationHelp,
+		Example: `  shoal restore --cluster ./new-cluster ./backups
+  shoal restore --cluster ./cluster ./backups --at 2026-03-01 --table work_orders`,
 	})
+	addAtFlag(command, options)
+	command.Flags().StringArrayVar(&options.Tables, "table", nil, "restore only this table, which must be absent or empty; may be repeated")
+	return command
+}
+
+func addAtFlag(command *cobra.Command, options *backup.Options) {
+	command.Flags().Func("at", "take the newest backup up to this `time` or day, in UTC unless it has an offset", func(text string) (err error) {
+		options.At, err = parseUpTo(text)
+		return err
+	})
+}
+
+// parseUpTo returns the last moment that a text covers.
+func parseUpTo(text string) (time.Time, error) {
+	for layout, length := range map[string]time.Duration{time.DateOnly: 24 * time.Hour, "2006-01-02T15:04": time.Minute, "2006-01-02T15:04:05": time.Second} {
+		for _, zone := range []string{"", "Z07:00", "Z07"} {
+			if at, err := time.Parse(layout+zone, strings.Replace(text, " ", "T", 1)); err == nil && strings.Contains(text, ".") {
+				return at, nil
+			} else if err == nil {
+				return at.Add(length - 1), nil
+			}
+		}
+	}
+	return time.Time{}, errors.New("write it as 2026-03-01, 2026-03-01T02:00:00Z or '2026-03-01 02:00+01'")
+}
+
+// withProgress runs a step behind a progress bar.
+func withProgress(name string, options backup.Options, step func(backup.Options) error) error {
+	bar := newProgressBar(name, -1, false)
+	defer bar.Close()
+	options.Progress = func(done, of int) {
+		bar.ChangeMax(of)
+		_ = bar.Set(done)
+	}
+	return step(options)
 }
 
 type transfer func(context.Context, client.Target, string, backup.Options) (*backup.Manifest, error)
 
-func withTransfer(run transfer, verb string, streams int, command *cobra.Command) *cobra.Command {
+func withTransfer(run transfer, verb string, options *backup.Options, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
-	command.Flags().IntVar(&streams, "streams", streams, "lines that are copied at once")
+	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "lines that are copied at once")
+	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users and tokens")
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, args []string) error {
-		started, bar := time.Now(), newProgressBar(args[0], -1, false)
-		manifest, err := run(command.Context(), target, args[0], backup.Options{Streams: streams, Progress: func(done, of int) {
-			bar.ChangeMax(of)
-			_ = bar.Set(done)
-		}})
-		bar.Close()
+		var manifest *backup.Manifest
+		started := time.Now()
+		err := withProgress(args[0], *options, func(options backup.Options) (err error) {
+			manifest, err = run(command.Context(), target, args[0], options)
+			return err
+		})
 		if err != nil && command.Context().Err() != nil {
-			return fmt.Errorf("interrupted; the %s is incomplete, so discard it and start again", command.Name())
+			return fmt.Errorf("interrupted; the %s is incomplete, so start again", command.Name())
 		}
 		if manifest == nil {
 			return err
@@ -53,14 +105,96 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 		rows, readings, bytes := manifest.Totals()
 		fmt.Fprintf(command.OutOrStdout(), "%s %d rows and %d readings as of %s: %.1f MiB in %v\n", verb, rows, readings,
 			manifest.TakenAt.UTC().Format(time.RFC3339), float64(bytes)/(1<<20), time.Since(started).Round(time.Millisecond))
-		if names := manifest.Uncounted(); names != nil {
-			command.PrintErrf("the backup is of an earlier release, which does not show the counters of the sequences %q; once restored, each goes on after "+
-				"the highest value in its column, so it may give out the numbers of deleted rows again unless setval moves it on\n", names)
-		}
-		for _, statement := range manifest.Withheld {
-			fmt.Fprintf(command.OutOrStdout(), "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
-		}
+		printNotes(command, manifest, !options.NoUsers && options.Tables == nil)
 		return err
 	})
+	return command
+}
+
+func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bool) {
+	out := command.OutOrStdout()
+	if manifest.Added > 0 {
+		fmt.Fprintf(out, "%s was new\n", humanize.IBytes(uint64(manifest.Added)))
+	}
+	if wantsUsers && manifest.Accounts == "" {
+		command.PrintErrln("the backup has no users or tokens; only an admin can back those up, from release 0.4.0 on")
+	}
+	if len(manifest.KeptAccounts) > 0 {
+		fmt.Fprintf(out, "these keep the secrets and rights that this cluster had for them: %s\n", strings.Join(manifest.KeptAccounts, ", "))
+	}
+	if names := manifest.Uncounted(); names != nil {
+		command.PrintErrf("the backup is of an earlier release, which does not show the counters of the sequences %q; once restored, each goes on after "+
+			"the highest value in its column, so it may give out the numbers of deleted rows again unless setval moves it on\n", names)
+	}
+	for _, statement := range manifest.Withheld {
+		fmt.Fprintf(out, "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
+	}
+}
+
+// objectStreams is how many objects are read or deleted at once.
+const objectStreams = 8
+
+func newBackupListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list DEST",
+		Short:   "List the backups in a folder or a bucket",
+		Long:    "Lists the finished backups, oldest first. Each one's size counts what it shares with others." + destinationHelp,
+		Example: "  shoal backup list ./backups",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			table, heading := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0), "taken at\trows\treadings\tsize\tusers\n"
+			err := backup.List(command.Context(), args[0], backup.Options{}, func(m *backup.Manifest) {
+				rows, readings, bytes := m.Totals()
+				fmt.Fprintf(table, "%s%s\t%d\t%d\t%s\t%t\n", heading, m.TakenAt.UTC().Format("2006-01-02T15:04:05.000000Z"), rows, readings, humanize.IBytes(uint64(bytes)), m.Accounts != "")
+				heading = ""
+			})
+			return errors.Join(err, table.Flush())
+		},
+	}
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	options := &backup.Options{Streams: objectStreams}
+	command := &cobra.Command{
+		Use:     "verify DEST",
+		Short:   "Read every backup back, and check each byte",
+		Long:    "Reads every backup back, and exits with 1 if any is damaged or incomplete." + destinationHelp,
+		Example: "  shoal backup verify ./backups",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			sound := 0
+			err := withProgress(args[0], *options, func(options backup.Options) (err error) {
+				sound, err = backup.Verify(command.Context(), args[0], options)
+				return err
+			})
+			fmt.Fprintf(command.OutOrStdout(), "sound backups: %d\n", sound)
+			return err
+		},
+	}
+	addAtFlag(command, options)
+	return command
+}
+
+func newBackupPruneCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "prune DEST --older-than AGE",
+		Short:   "Delete old backups, and what only they needed",
+		Long:    "Deletes the backups over an age, but never the newest, and then all that no other needs." + destinationHelp,
+		Example: "  shoal backup prune ./backups --older-than '30 days'",
+		Args:    cobra.ExactArgs(1),
+	}
+	olderThan := command.Flags().String("older-than", "", "the age, such as 30d or '6 months'")
+	requireFlags(command, "older-than")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		age, err := settings.ParseRetention("--older-than", *olderThan)
+		if err != nil || age == 0 {
+			return fmt.Errorf("--older-than %q is no age; write it as 30d, '12 hours' or '6 months'", *olderThan)
+		}
+		done, err := backup.Prune(command.Context(), args[0], time.Now().Add(-age), backup.Options{Streams: objectStreams})
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "deleted %d of %d backups, which freed %s\n", done.Removed, done.Removed+done.Kept, humanize.IBytes(uint64(done.Bytes)))
+		}
+		return err
+	}
 	return command
 }

@@ -1,0 +1,94 @@
+package system
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"shoal/internal/sql/auth"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
+)
+
+// exported is the users and tokens of a backup, with the hashes of their secrets.
+type exported struct {
+	Users  map[string]*catalog.User
+	Tokens map[string]*catalog.Token
+}
+
+func exportAccounts(s Session, _ []types.Value) (types.Value, error) {
+	text, err := json.Marshal(exported{s.Catalog().Users, s.Catalog().Tokens})
+	return types.NewText(string(text)), err
+}
+
+func checkRights(role catalog.Role, plants catalog.Plants) error {
+	if role&catalog.AnyRole == 0 || role&^catalog.AdminRole != 0 || plants != nil && role == catalog.AdminRole || !slices.IsSorted(plants) {
+		return errors.New("its role or its plants are not valid")
+	}
+	return keys.CheckNames(plants...)
+}
+
+func (e exported) check() error {
+	for name, user := range e.Users {
+		if user == nil || user.Name != name {
+			return fmt.Errorf("the user %q is malformed", name)
+		}
+		_, err := auth.ParseVerifier(user.Verifier)
+		if err := cmp.Or(err, checkRights(user.Role, user.Plants)); err != nil {
+			return fmt.Errorf("the user %q: %w", name, err)
+		}
+	}
+	for name, token := range e.Tokens {
+		if token == nil || token.Name != name || len(token.Hash) != hex.EncodedLen(sha256.Size) {
+			return fmt.Errorf("the token %q is malformed", name)
+		}
+		err := checkRights(token.Role, token.Plants)
+		for i := 0; token.Tags != nil && i < len(token.Tags.Names); i++ {
+			err = cmp.Or(err, token.Tags.Names[i].Check())
+		}
+		if err != nil {
+			return fmt.Errorf("the token %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// importAccounts adds those whose names are free. It returns the others that have another secret here.
+func importAccounts(s Session, args []types.Value) (types.Value, error) {
+	var all exported
+	decoder := json.NewDecoder(strings.NewReader(args[0].Text()))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&all); err != nil {
+		return invalid("that is no result of shoal.export_accounts(): %v", err)
+	}
+	if err := all.check(); err != nil {
+		return invalid("%v", err)
+	}
+	var kept []types.Value
+	err := s.ChangeCatalog(func(c *catalog.Catalog) error {
+		kept = nil
+		for _, name := range slices.Sorted(maps.Keys(all.Users)) {
+			if user := *all.Users[name]; c.Users[name] == nil {
+				user.ID, c.Users[name] = c.NewID(), &user
+			} else if c.Users[name].Verifier != user.Verifier {
+				kept = append(kept, types.NewText("user "+name))
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(all.Tokens)) {
+			if token := *all.Tokens[name]; c.Tokens[name] == nil {
+				c.Tokens[name] = &token
+			} else if c.Tokens[name].Hash != token.Hash {
+				kept = append(kept, types.NewText("token "+name))
+			}
+		}
+		return nil
+	})
+	return types.NewArray(kept), err
+}

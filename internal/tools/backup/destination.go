@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/system/durable"
+	"shoal/internal/system/objects"
+)
+
+// All the backups in one place share its objects, whose names follow from their contents.
+const (
+	manifestsDir, partsDir, segmentsDir = "backups", "parts", "segments"
+	// nameLayout gives a manifest its name. Some shared folders take no colon.
+	nameLayout = "20060102T150405.000000Z"
+	// oldManifest is that of a backup before format 4, which had a folder to itself.
+	oldManifest = "manifest"
+)
+
+// listData returns the objects that manifests of this format may name.
+func listData(ctx context.Context, store objects.Store) ([]objects.Info, error) {
+	parts, err := store.List(ctx, partsDir)
+	if err != nil {
+		return nil, err
+	}
+	segments, err := store.List(ctx, segmentsDir)
+	return append(parts, segments...), err
+}
+
+// listManifests returns their names, oldest first.
+func listManifests(ctx context.Context, store objects.Store) (names []string, hasOtherFiles bool, _ error) {
+	top, err := store.List(ctx, "")
+	if err != nil {
+		return nil, false, err
+	}
+	listed, err := store.List(ctx, manifestsDir)
+	for _, info := range append(top, listed...) {
+		if _, timed := takenAt(info.Name); timed || info.Name == oldManifest {
+			names = append(names, info.Name)
+		}
+	}
+	return names, len(top) > 0, err
+}
+
+func takenAt(name string) (time.Time, bool) {
+	at, err := time.Parse(nameLayout, strings.TrimPrefix(name, manifestsDir+"/"))
+	return at, err == nil
+}
+
+// openBackups fails unless there is at least one.
+func (o Options) openBackups(ctx context.Context, address string) (_ objects.Store, manifests []string, _ error) {
+	store, err := objects.Open(address, o.Env)
+	if err == nil {
+		manifests, _, err = listManifests(ctx, store)
+	}
+	if err == nil && len(manifests) == 0 {
+		err = fmt.Errorf("%s has no manifest: it holds no backup, or the backup did not finish", address)
+	}
+	return store, manifests, err
+}
+
+func readManifest(ctx context.Context, store objects.Store, name string) (*Manifest, error) {
+	manifest := &Manifest{name: name}
+	text, err := objects.Read(ctx, store, name)
+	if err == nil {
+		text, manifest.version, err = durable.File{Path: name, Version: format}.Decode(text)
+	}
+	if err == nil {
+		err = json.Unmarshal(text, manifest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("a backup's manifest cannot be used: %w", err)
+	}
+	return manifest, checkKinds(manifest.Definitions)
+}
+
+// choose returns the newest backup, or the newest from no later than At.
+func (o Options) choose(ctx context.Context, store objects.Store, manifests []string) (*Manifest, error) {
+	for _, name := range slices.Backward(manifests) {
+		if at, _ := takenAt(name); o.At.IsZero() || !at.After(o.At) {
+			if manifest, err := readManifest(ctx, store, name); err != nil || o.At.IsZero() || !manifest.TakenAt.After(o.At) {
+				return manifest, err
+			}
+		}
+	}
+	return nil, fmt.Errorf("%s has no backup from %s or earlier; see shoal backup list", store, o.At.UTC().Format(time.RFC3339))
+}
+
+// List visits the backups at an address, oldest first. It goes on past a manifest that cannot be read, and then fails.
+func List(ctx context.Context, address string, options Options, visit func(*Manifest)) error {
+	store, names, failures := options.openBackups(ctx, address)
+	for _, name := range names {
+		manifest, err := readManifest(ctx, store, name)
+		if failures = errors.Join(failures, err); err == nil {
+			visit(manifest)
+		}
+	}
+	return failures
+}
+
+// destination is where one backup is being written. Any goroutine may use it.
+type destination struct {
+	store objects.Store
+	lock  *lock
+	// present has the size of each object, by its name.
+	present sync.Map
+	added   atomic.Int64
+}
+
+// openDestination keeps others from pruning it, until its lock is released.
+func (o Options) openDestination(ctx context.Context, address string) (_ *destination, err error) {
+	d := new(destination)
+	if d.store, err = objects.Open(address, o.Env); err != nil {
+		return nil, err
+	}
+	if manifests, hasOtherFiles, err := listManifests(ctx, d.store); err != nil {
+		return nil, err
+	} else if hasOtherFiles && len(manifests) == 0 {
+		return nil, fmt.Errorf("%s has other files, and no backup; backups need a place of their own", address)
+	}
+	if d.lock, err = lockForBackup(ctx, d.store); err != nil {
+		return nil, err
+	}
+	listed, err := listData(ctx, d.store)
+	if err != nil {
+		d.lock.release()
+		return nil, err
+	}
+	for _, info := range listed {
+		d.present.Store(info.Name, info.Bytes)
+	}
+	return d, nil
+}
+
+func (d *destination) has(name string, size int64) bool {
+	known, _ := d.present.Load(name)
+	return known == size
+}
+
+// put skips an object that is there already.
+func (d *destination) put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
+	if d.has(name, size) {
+		return nil
+	}
+	if err := d.store.Put(ctx, name, data, size); err != nil {
+		return err
+	}
+	d.present.Store(name, size)
+	d.added.Add(size)
+	return nil
+}
+
+// finish makes the backup count.
+func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
+	text, err := json.MarshalIndent(manifest, "", " ")
+	if err != nil {
+		return err
+	}
+	text = durable.File{Version: format}.Encode(text)
+	manifest.Added = d.added.Load() + int64(len(text))
+	return d.lock.whileHeld(ctx, func(ctx context.Context) error {
+		return objects.Write(ctx, d.store, path.Join(manifestsDir, manifest.TakenAt.UTC().Format(nameLayout)), text)
+	})
+}

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/system/objects"
+	"shoal/internal/system/wait"
+)
+
+// A backup counts on objects that no manifest names yet, so none may run beside a pruning. Each side puts a lock and
+// then looks for the other's, so at least one of them sees the other.
+const (
+	locksDir                = "locks"
+	backupKind, pruningKind = "backup-", "prune-"
+	// A lock is put again each lockRenewal. Its holder trusts it for lockTrust after that, and others for lockLife by the store's clock.
+	lockRenewal, lockTrust, lockLife = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
+)
+
+type lock struct {
+	store objects.Store
+	name  string
+	// until is in Unix nanoseconds, by the wall clock, which also runs while a machine sleeps. Once passed, it stays.
+	until   atomic.Int64
+	release func()
+}
+
+func takeLock(ctx context.Context, store objects.Store, kind string) (*lock, error) {
+	l := &lock{store: store, name: path.Join(locksDir, kind+rand.Text())}
+	renew := func(ctx context.Context) error {
+		until := time.Now().Add(lockTrust)
+		err := l.whileHeld(ctx, func(ctx context.Context) error { return objects.Write(ctx, store, l.name, nil) })
+		if err == nil {
+			l.until.Store(until.UnixNano())
+		}
+		return err
+	}
+	l.until.Store(time.Now().Add(lockTrust).UnixNano())
+	if err := renew(ctx); err != nil {
+		return nil, err
+	}
+	renewing, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for wait.Sleep(renewing, lockRenewal) {
+			_ = renew(renewing) // whileHeld tells if it has failed for too long.
+		}
+	})
+	l.release = func() {
+		stop()
+		running.Wait()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRenewal)
+		defer cancel()
+		_ = store.Delete(ctx, l.name) // It also ends by itself.
+	}
+	return l, nil
+}
+
+var errLockLost = errors.New("the lock on the backups could not be renewed for too long; run this again")
+
+// whileHeld fails unless the lock is held from before a step until after it.
+func (l *lock) whileHeld(ctx context.Context, step func(context.Context) error) error {
+	until := time.Unix(0, l.until.Load())
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	if ctx.Err() == nil {
+		if err := step(ctx); time.Now().Before(until) {
+			return err
+		}
+	}
+	return errors.Join(errLockLost, ctx.Err())
+}
+
+// others reports whether a lock of some kind is held, and lists all that have lapsed.
+func (l *lock) others(ctx context.Context, kind string) (held bool, lapsed []string, _ error) {
+	all, err := l.store.List(ctx, locksDir)
+	own := slices.IndexFunc(all, func(info objects.Info) bool { return info.Name == l.name })
+	if own < 0 {
+		return false, nil, errors.Join(errLockLost, err)
+	}
+	for _, info := range all {
+		if all[own].Modified.Sub(info.Modified) > lockLife {
+			lapsed = append(lapsed, info.Name)
+		} else if strings.HasPrefix(path.Base(info.Name), kind) {
+			held = true
+		}
+	}
+	return held, lapsed, nil
+}
+
+// lockForBackup waits for any pruning to end.
+func lockForBackup(ctx context.Context, store objects.Store) (*lock, error) {
+	l, err := takeLock(ctx, store, backupKind)
+	for err == nil {
+		var pruning bool
+		if pruning, _, err = l.others(ctx, pruningKind); err != nil {
+			l.release()
+		} else if !pruning {
+			return l, nil
+		}
+		wait.Sleep(ctx, time.Second)
+	}
+	return nil, err
+}
+
+// lockForPruning also returns the locks that have lapsed.
+func lockForPruning(ctx context.Context, store objects.Store) (*lock, []string, error) {
+	l, err := takeLock(ctx, store, pruningKind)
+	if err != nil {
+		return nil, nil, err
+	}
+	running, lapsed, err := l.others(ctx, backupKind)
+	if running {
+		err = fmt.Errorf("a backup to %s is running, or was killed under %v ago; prune later", store, lockLife)
+	}
+	if err != nil {
+		l.release()
+	}
+	return l, lapsed, err
+}

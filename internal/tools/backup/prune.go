@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"context"
+	"path"
+	"regexp"
+	"time"
+)
+
+// ownNames matches the objects that backups make, and what a folder has left of one that was cut short.
+var ownNames = regexp.MustCompile(`^([0-9a-f]{32,64}|[0-9]+\.part)$`)
+
+// Pruned says what Prune has done.
+type Pruned struct {
+	Removed, Kept int
+	Bytes         int64
+}
+
+// Prune deletes the backups from before a time, but never the newest, and then the objects that no other needs.
+// It deletes nothing unless it can read the manifest of every backup that stays.
+func Prune(ctx context.Context, address string, before time.Time, options Options) (done Pruned, _ error) {
+	store, _, err := options.openBackups(ctx, address)
+	if err != nil {
+		return done, err
+	}
+	held, unneeded, err := lockForPruning(ctx, store)
+	if err != nil {
+		return done, err
+	}
+	defer held.release()
+	names, _, err := listManifests(ctx, store)
+	if err != nil {
+		return done, err
+	}
+	var old []string
+	needed := map[string]bool{}
+	for i, name := range names {
+		if at, timed := takenAt(name); timed && at.Before(before) && i < len(names)-1 {
+			old = append(old, name)
+			continue
+		}
+		manifest, err := readManifest(ctx, store, name)
+		if err != nil {
+			return done, err
+		}
+		for _, o := range manifest.objects() {
+			needed[o.name] = true
+		}
+		// One of an earlier format shares nothing.
+		if name == oldManifest && manifest.TakenAt.Before(before) && i < len(names)-1 {
+			old = append(old, name)
+			for _, part := range manifest.Parts {
+				unneeded, done.Bytes = append(unneeded, part.File), done.Bytes+part.Bytes
+			}
+		}
+	}
+	listed, err := listData(ctx, store)
+	for _, info := range listed {
+		if !needed[info.Name] && ownNames.MatchString(path.Base(info.Name)) {
+			unneeded, done.Bytes = append(unneeded, info.Name), done.Bytes+info.Bytes
+		}
+	}
+	done.Removed, done.Kept = len(old), len(names)-len(old)
+	// Manifests go first, so that every one that is left is whole.
+	for _, doomed := range [][]string{old, unneeded} {
+		if err == nil {
+			err = options.each(ctx, len(doomed), func(ctx context.Context, i int) error {
+				return held.whileHeld(ctx, func(ctx context.Context) error { return store.Delete(ctx, doomed[i]) })
+			})
+		}
+	}
+	return done, err
+}
