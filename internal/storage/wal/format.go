@@ -14,6 +14,7 @@ const (
 	segmentSuffix = ".log"
 	draftSuffix   = ".tmp"
 	sealSuffix    = ".seal"
+	spareSuffix   = ".spare"
 	damagedSuffix = ".damaged"
 
 	// Every version starts with the magic, the version and their checksum.
@@ -23,6 +24,8 @@ const (
 
 	maxBatchBytes   = 1 << 30
 	maxScratchBytes = 4 << 20
+	maxSpares       = 4
+	pageBytes       = 4 << 10
 )
 
 // errDamaged marks a flaw that a crash cannot have caused.

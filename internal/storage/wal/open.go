@@ -29,18 +29,22 @@ type Findings struct {
 // Open creates a log, or hands each batch of an existing one to replay, oldest
 // first. A payload is valid only during its call.
 func Open(options Options, replay func(payload []byte) error) (*Log, Findings, error) {
-	l := &Log{options: options, next: 1}
+	l := newLog(options)
 	copied, err := l.load(replay)
 	findings := Findings{Copied: copied}
 	if errors.Is(err, errDamaged) && !options.Inspect {
 		findings = Findings{Damage: err}
-		l = &Log{options: options, next: 1}
+		l = newLog(options)
 		err = l.setAside()
 	}
 	if err != nil {
 		return nil, Findings{}, fmt.Errorf("opening the log in %s: %w", options.Dir, err)
 	}
 	return l, findings, nil
+}
+
+func newLog(options Options) *Log {
+	return &Log{options: options, next: 1, spares: make(chan string, maxSpares)}
 }
 
 func (l *Log) makeDir() error {
@@ -83,7 +87,7 @@ func (l *Log) load(replay func([]byte) error) (copied bool, err error) {
 	return identity != header.identity, err
 }
 
-// findSegments lists the segments, and removes what a crash left of a new one.
+// findSegments lists the segments, and removes the spares and what a crash left of a new one.
 func (l *Log) findSegments() error {
 	names, err := l.options.FS.List(l.options.Dir)
 	if err != nil {
@@ -112,9 +116,11 @@ func (l *Log) findSegments() error {
 			}
 		}
 	}
-	for _, first := range files[draftSuffix] {
-		if err := l.options.FS.Remove(l.path(first, draftSuffix)); err != nil {
-			return err
+	for _, suffix := range [...]string{draftSuffix, spareSuffix} {
+		for _, first := range files[suffix] {
+			if err := l.options.FS.Remove(l.path(first, suffix)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

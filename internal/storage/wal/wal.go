@@ -12,6 +12,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,9 +46,11 @@ type Log struct {
 	// file is the newest segment, or nil before the first Append. A file from an
 	// earlier run may end in a torn batch, so it is never appended to.
 	file vfs.File
-	// written is the end of its last batch, and zeroed that of the zeros which follow.
-	written, zeroed int64
-	scratch         []byte
+	// written is the end of its last batch. Zeros or released batches follow, up to size.
+	written, size int64
+	scratch       []byte
+	// spares names the released files that are kept to be written again.
+	spares chan string
 	// err is the first failure. What reached the disk after it cannot be known.
 	err error
 }
@@ -70,7 +73,7 @@ func (l *Log) append(payload []byte) error {
 		return fmt.Errorf("a batch of %d bytes is too large", len(payload))
 	}
 	batch := appendBatch(l.scratch[:0], l.options.Salt, l.next, payload)
-	if cap(batch) <= maxScratchBytes {
+	if batch = slices.Grow(batch, pageBytes); cap(batch) <= maxScratchBytes {
 		l.scratch = batch
 	}
 	var err error
@@ -91,11 +94,9 @@ func (l *Log) startSegment(batch []byte) error {
 		return err
 	}
 	fs, draft := l.options.FS, l.path(l.next, draftSuffix)
-	file, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := l.openDraft(draft); err != nil {
 		return err
 	}
-	l.file, l.written, l.zeroed = file, 0, 0
 	// The draft is durable before the seal, so a seal alone means a lost segment.
 	if err := l.syncDir(); err != nil {
 		return err
@@ -124,6 +125,23 @@ func (l *Log) startSegment(batch []byte) error {
 	return fs.RemoveAll(l.path(l.segments[len(l.segments)-2], sealSuffix))
 }
 
+// openDraft takes a spare if there is one, since that needs no zeros. Its batches all have lower positions, so they read as a torn tail.
+func (l *Log) openDraft(draft string) (err error) {
+	fs := l.options.FS
+	l.written, l.size = 0, 0
+	select {
+	case spare := <-l.spares:
+		if err := fs.Rename(spare, draft); err != nil {
+			return err
+		}
+		l.size = l.segmentEnd()
+		l.file, err = fs.OpenReadWrite(draft, vfs.WriteCategoryUnspecified)
+	default:
+		l.file, err = fs.Create(draft, vfs.WriteCategoryUnspecified)
+	}
+	return err
+}
+
 func (l *Log) createSeal() error {
 	seal, err := l.options.FS.Create(l.path(l.next, sealSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -146,13 +164,26 @@ func (l *Log) Release(keep Position) (remove func() error) {
 	l.segments = l.segments[count:]
 	return func() error {
 		for _, first := range released {
-			// One sync for each file, so that a crash cannot leave a hole.
-			if err := errors.Join(l.options.FS.Remove(l.path(first, segmentSuffix)), l.syncDir()); err != nil {
+			if err := l.retire(first); err != nil {
 				return fmt.Errorf("truncating the log in %s: %w", l.options.Dir, err)
 			}
 		}
 		return nil
 	}
+}
+
+// retire deletes a segment, or keeps it as a spare. It syncs either, so that a crash cannot leave a hole.
+func (l *Log) retire(first Position) error {
+	fs, segment, spare := l.options.FS, l.path(first, segmentSuffix), l.path(first, spareSuffix)
+	info, err := fs.Stat(segment)
+	if err != nil || len(l.spares) == cap(l.spares) || info.Size() < l.segmentEnd() || info.Size() > 2*l.segmentEnd() {
+		return errors.Join(fs.Remove(segment), l.syncDir())
+	}
+	if err := errors.Join(fs.Rename(segment, spare), l.syncDir()); err != nil {
+		return err
+	}
+	l.spares <- spare
+	return nil
 }
 
 // Close closes the newest file.
@@ -174,10 +205,13 @@ func (l *Log) segmentEnd() int64 { return int64(segmentHeaderBytes) + l.options.
 func (l *Log) syncDir() error { return durable.SyncDir(l.options.FS, l.options.Dir) }
 
 func (l *Log) writeAndSync(data []byte) error {
-	if _, err := l.file.Write(data); err != nil {
+	start := l.written
+	l.written += int64(len(data))
+	// The kernel would first read a page that is only partly overwritten.
+	padding := max(min(-l.written&(pageBytes-1), l.size-l.written), 0)
+	if _, err := l.file.WriteAt(append(data, make([]byte, padding)...), start); err != nil {
 		return err
 	}
-	l.written += int64(len(data))
 	if err := l.zeroAhead(len(data)); err != nil {
 		return err
 	}
@@ -189,18 +223,18 @@ func (l *Log) writeAndSync(data []byte) error {
 // of the CPU. Large batches would only be written twice.
 func (l *Log) zeroAhead(batchBytes int) error {
 	const batches, pieceBytes = 32, 32 << 10
-	if l.written <= l.zeroed || batchBytes > pieceBytes {
+	if l.written <= l.size || batchBytes > pieceBytes {
 		return nil
 	}
 	end := min(l.written+batches*int64(batchBytes), l.segmentEnd())
 	// The page cache keeps what one call wrote as one unit, which every later sync would walk.
 	zeros := make([]byte, min(pieceBytes, max(end-l.written, 0)))
-	for l.zeroed = l.written; l.zeroed < end; {
-		n, err := l.file.WriteAt(zeros[:min(pieceBytes, end-l.zeroed)], l.zeroed)
+	for l.size = l.written; l.size < end; {
+		n, err := l.file.WriteAt(zeros[:min(pieceBytes, end-l.size)], l.size)
 		if err != nil {
 			return err
 		}
-		l.zeroed += int64(n)
+		l.size += int64(n)
 	}
 	return nil
 }

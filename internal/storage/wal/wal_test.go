@@ -176,6 +176,31 @@ func TestSmallBatchesSeldomGrowTheirFile(t *testing.T) {
 	}
 }
 
+func TestReleasedFilesAreWrittenAgainAndShowNothingOld(t *testing.T) {
+	options := onDisk(t)
+	options.SegmentBytes = 10_000
+	log, _, _ := open(t, options)
+	inodes := map[uint64]bool{}
+	var want []string
+	for range 40 {
+		want = append(want, appendSome(t, log, 50)...)
+		must(t, release(log, log.Next()-1))
+		for _, path := range segmentPaths(t, options) {
+			// A link keeps the inode's number from being given to a new file.
+			_ = os.Link(path, options.Dir+filepath.Base(path))
+			identity, err := IdentifyFile(path)
+			must(t, err)
+			inodes[identity.Inode] = true
+		}
+	}
+	if len(inodes) != 2 {
+		t.Errorf("%d files were made", len(inodes))
+	}
+	if _, findings, got := open(t, options); findings != (Findings{}) || !slices.Equal(got, want[log.segments[0]-1:]) {
+		t.Fatalf("found %+v and %q", findings, got)
+	}
+}
+
 func TestAMissingFileIsDamage(t *testing.T) {
 	for _, missing := range []int{1, 2} {
 		options := onDisk(t)
