@@ -71,6 +71,9 @@ const Barrier Kind = 20
 // wholeWrite is the kind byte of a Write whose Terms say Whole.
 const wholeWrite = 0x80 | byte(Write)
 
+// shortAppend is the kind byte of an Append whose runs say only what is new. Releases up to 0.3.0 wrote none.
+const shortAppend = 0x80 | byte(Append)
+
 // KindOf returns the kind of an encoded command.
 func KindOf(command []byte) (Kind, error) {
 	if len(command) < 2 {
@@ -79,8 +82,8 @@ func KindOf(command []byte) (Kind, error) {
 	if command[0] != formatVersion {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
-	if command[1] == wholeWrite {
-		return Write, nil
+	if command[1] == wholeWrite || command[1] == shortAppend {
+		return Kind(command[1] &^ 0x80), nil
 	}
 	kind := Kind(command[1])
 	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Uncut) {

@@ -43,6 +43,19 @@ func TestReadingsComeBackInOrder(t *testing.T) {
 	}
 }
 
+func TestAnAppendOfAnEarlierReleaseIsReadAlike(t *testing.T) {
+	released := []byte("\x01\x01\x02da\x02db\x01" + "\x02\x00\x01\x02\x07\x01s\x0a\x20\x02\x40" + "\x02\x00\x02\x07\x01t\x00\x60" + "\x01\x01b\x00\x00\x22")
+	want := []backend.Reading{
+		{Device: "da", Table: 7, Sensor: "s", Time: 5, Value: 1}, {Device: "da", Table: 7, Sensor: "s", Time: 6, Value: 2},
+		{Device: "da", Table: 7, Sensor: "t", Time: 6, Value: 3}, {Device: "db", Table: 7, Sensor: "s", Time: 6, Value: 0.1},
+	}
+	for _, command := range [][]byte{released, EncodeReadings(nil, want)} {
+		if got, err := decodeReadings(command); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q gave %v with error %v", command, got, err)
+		}
+	}
+}
+
 func TestValuesComeBackBitForBit(t *testing.T) {
 	values := []float64{0, 60.123, -0.001, 1e-14, 1e-15, 7, math.Copysign(0, -1), math.NaN(), math.Inf(-1), 1e15, -1e300, math.Pi, 1 << 50, 2.5}
 	var readings []backend.Reading

@@ -20,10 +20,19 @@ type sensorName struct {
 type sensorNumbers struct {
 	first [16]sensorName
 	count int
+	// last is the number that was given last. Devices mostly have the same sensors, so the next one is tried first.
+	last int
 	rest  map[sensorName]int
 }
 
 func (s *sensorNumbers) number(sensor sensorName) (number int, isNew bool) {
+	if s.last++; s.last >= min(s.count, len(s.first)) || s.first[s.last] != sensor {
+		s.last, isNew = s.search(sensor)
+	}
+	return s.last, isNew
+}
+
+func (s *sensorNumbers) search(sensor sensorName) (number int, isNew bool) {
 	for i := range min(s.count, len(s.first)) {
 		// Names that differ nearly always do so in their length or their last byte.
 		if known := &s.first[i]; len(known.name) == len(sensor.name) && lastByte(known.name) == lastByte(sensor.name) && *known == sensor {
@@ -57,28 +66,38 @@ func lastByte(name string) byte {
 // cost least when they are side by side.
 func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 	const usualBytes = 8
-	dst = append(slices.Grow(dst, usualBytes*len(readings)), formatVersion, byte(Append))
+	dst = append(slices.Grow(dst, usualBytes*len(readings)), formatVersion, shortAppend)
 	dst = wire.AppendBytes(dst, readings[0].Device)
 	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
 	unit := timeUnit(readings)
 	dst = wire.AppendUint(dst, uint64(unit))
 	var sensors sensorNumbers
 	var decimals uint8
-	device, time := readings[0].Device, int64(0)
+	device, time, newDevice := readings[0].Device, int64(0), false
 	for len(readings) > 0 {
-		head := &readings[0]
-		count := 1
-		for count < len(readings) && sameSensor(head, &readings[count]) {
-			count++
+		head, count, flags := &readings[0], 1, 0
+		if newDevice {
+			flags |= hasDevice
 		}
-		shared := sharedPrefix(device, head.Device)
-		device = head.Device
-		dst = wire.AppendBytes(wire.AppendUint(dst, shared), device[shared:])
+		for newDevice = false; count < len(readings); count++ {
+			next := &readings[count]
+			if newDevice = next.Device != head.Device; newDevice || next.Table != head.Table || next.Sensor != head.Sensor {
+				break
+			}
+			flags |= hasCount
+		}
+		if count == 1 && head.Time == time*unit {
+			flags |= sameTime
+		}
 		number, isNew := sensors.number(sensorName{head.Table, head.Sensor})
-		if count == 1 {
-			dst = wire.AppendUint(dst, number<<1)
-		} else {
-			dst = wire.AppendUint(wire.AppendUint(dst, number<<1|1), count)
+		dst = wire.AppendUint(dst, number<<flagBits|flags)
+		if flags&hasDevice != 0 {
+			shared := sharedPrefix(device, head.Device)
+			device = head.Device
+			dst = wire.AppendBytes(wire.AppendUint(dst, shared), device[shared:])
+		}
+		if flags&hasCount != 0 {
+			dst = wire.AppendUint(dst, count)
 		}
 		if isNew {
 			dst = wire.AppendBytes(wire.AppendUint(dst, head.Table), head.Sensor)
@@ -88,13 +107,24 @@ func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 			if unit == millisecond {
 				ticks /= millisecond
 			}
-			dst, decimals = appendValue(wire.AppendInt(dst, ticks-time), readings[i].Value, decimals)
-			time = ticks
+			if flags&sameTime == 0 {
+				dst, time = wire.AppendInt(dst, ticks-time), ticks
+			}
+			dst, decimals = appendValue(dst, readings[i].Value, decimals)
 		}
 		readings = readings[count:]
 	}
 	return dst
 }
+
+// A run starts with its sensor's number, above these flags.
+const (
+	hasCount = 1 << iota
+	hasDevice
+	// sameTime says that its one reading has the time of the one before.
+	sameTime
+	flagBits = iota
+)
 
 func sharedPrefix(a, b keys.Key) (n int) {
 	const word = 8
@@ -140,8 +170,4 @@ func appendValue(dst []byte, value float64, decimals uint8) ([]byte, uint8) {
 	dst = wire.AppendInt(dst, integer<<decimalsBits|int64(decimals))
 	// One long value must not make all that follow long.
 	return dst, min(decimals, mostToKeep)
-}
-
-func sameSensor(a, b *backend.Reading) bool {
-	return a.Device == b.Device && a.Sensor == b.Sensor && a.Table == b.Table
 }

@@ -55,6 +55,7 @@ type Runs struct {
 	// encoded[next:] is what remains. next is past the end once it is found malformed.
 	encoded []byte
 	next    int
+	short   bool
 	// ticks is the last time, in units.
 	ticks, unit int64
 }
@@ -63,7 +64,7 @@ type Runs struct {
 func (r *Runs) Reset(command []byte) {
 	r.encoded, r.next, r.ticks, r.Sensors, r.Batch = command, 2, 0, r.Sensors[:0], r.Batch[:0]
 	r.FirstDevice, r.LastDevice, r.unit = r.bytes(), r.bytes(), int64(r.uint())
-	r.lastKey = append(r.lastKey[:0], r.FirstDevice...)
+	r.lastKey, r.short = append(r.lastKey[:0], r.FirstDevice...), len(command) > 1 && command[1] == shortAppend
 }
 
 // Next moves to the next run, and reports whether there is one.
@@ -88,11 +89,18 @@ func (r *Runs) decodeBatch() bool {
 	r.Batch, r.Current, r.keys, r.keyBounds = r.Batch[:0], 0, r.keys[:0], append(r.keyBounds[:0], 0)
 	r.times, r.values = r.times[:0], r.values[:0]
 	for key := r.lastKey; r.next < len(r.encoded); {
-		shared, suffix, sensor, count := r.uint(), r.bytes(), r.uint(), uint64(1)
-		if sensor&1 != 0 {
+		head, shared, count := r.uint(), uint64(len(key)), uint64(1)
+		var suffix []byte
+		if !r.short {
+			shared, suffix, head = head, r.bytes(), r.uint()
+			head = head>>1<<flagBits | head&hasCount
+		} else if head&hasDevice != 0 {
+			shared, suffix = r.uint(), r.bytes()
+		}
+		if head&hasCount != 0 {
 			count = r.uint()
 		}
-		sensor >>= 1
+		sensor := head >> flagBits
 		if sensor == uint64(len(r.Sensors)) {
 			r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
 		}
@@ -108,7 +116,7 @@ func (r *Runs) decodeBatch() bool {
 			key = r.keys[start:]
 		}
 		from := len(r.times)
-		r.decodeReadings(count)
+		r.decodeReadings(count, head&sameTime == 0)
 		r.Batch = append(r.Batch, Run{int32(r.Devices() - 1), int32(sensor), int32(from), int32(len(r.times))})
 		if len(r.Batch) == batchRuns || len(r.times) >= batchReadings {
 			r.lastKey = append(r.lastKey[:0], key...)
@@ -124,11 +132,13 @@ func (r *Runs) decodeBatch() bool {
 // The rest reads what package wire appends. Every reading passes through it on every replica,
 // and moving an index costs under half of moving a wire.Reader.
 
-func (r *Runs) decodeReadings(count uint64) {
+func (r *Runs) decodeReadings(count uint64, timed bool) {
 	encoded, next, ticks := r.encoded, r.next, r.ticks
 	for ; count > 0 && next <= len(encoded); count-- {
 		var elapsed, number uint64
-		elapsed, next = uintAt(encoded, next)
+		if timed {
+			elapsed, next = uintAt(encoded, next)
+		}
 		number, next = uintAt(encoded, next)
 		ticks += signed(elapsed)
 		value := block.Unscale(signed(number)>>decimalsBits, uint8(signed(number)&rawValue))
