@@ -22,7 +22,7 @@ type sensorNumbers struct {
 	count int
 	// last is the number that was given last. Devices mostly have the same sensors, so the next one is tried first.
 	last int
-	rest  map[sensorName]int
+	rest map[sensorName]int
 }
 
 func (s *sensorNumbers) number(sensor sensorName) (number int, isNew bool) {

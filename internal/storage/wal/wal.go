@@ -129,15 +129,11 @@ func (l *Log) startSegment(batch []byte) error {
 func (l *Log) openDraft(draft string) (err error) {
 	fs := l.options.FS
 	l.written, l.size = 0, 0
-	select {
-	case spare := <-l.spares:
-		if err := fs.Rename(spare, draft); err != nil {
-			return err
-		}
+	if spare, found := l.takeSpare(); !found {
+		l.file, err = fs.Create(draft, vfs.WriteCategoryUnspecified)
+	} else if err = fs.Rename(spare, draft); err == nil {
 		l.size = l.segmentEnd()
 		l.file, err = fs.OpenReadWrite(draft, vfs.WriteCategoryUnspecified)
-	default:
-		l.file, err = fs.Create(draft, vfs.WriteCategoryUnspecified)
 	}
 	return err
 }
@@ -162,14 +158,29 @@ func (l *Log) Release(keep Position) (remove func() error) {
 	}
 	released := l.segments[:count]
 	l.segments = l.segments[count:]
-	return func() error {
-		for _, first := range released {
-			if err := l.retire(first); err != nil {
-				return fmt.Errorf("truncating the log in %s: %w", l.options.Dir, err)
+	idle := len(l.segments) == 1
+	return func() (err error) {
+		for i := 0; i < len(released) && err == nil; i++ {
+			err = l.retire(released[i])
+		}
+		for idle && err == nil && len(l.spares) > 0 {
+			if spare, found := l.takeSpare(); found {
+				err = l.options.FS.Remove(spare)
 			}
+		}
+		if err != nil {
+			return fmt.Errorf("truncating the log in %s: %w", l.options.Dir, err)
 		}
 		return nil
 	}
+}
+
+func (l *Log) takeSpare() (path string, found bool) {
+	select {
+	case path, found = <-l.spares:
+	default:
+	}
+	return path, found
 }
 
 // retire deletes a segment, or keeps it as a spare. It syncs either, so that a crash cannot leave a hole.

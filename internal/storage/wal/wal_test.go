@@ -184,7 +184,7 @@ func TestReleasedFilesAreWrittenAgainAndShowNothingOld(t *testing.T) {
 	var want []string
 	for range 40 {
 		want = append(want, appendSome(t, log, 50)...)
-		must(t, release(log, log.Next()-1))
+		must(t, release(log, max(log.Next(), 300)-300))
 		for _, path := range segmentPaths(t, options) {
 			// A link keeps the inode's number from being given to a new file.
 			_ = os.Link(path, options.Dir+filepath.Base(path))
@@ -193,7 +193,7 @@ func TestReleasedFilesAreWrittenAgainAndShowNothingOld(t *testing.T) {
 			inodes[identity.Inode] = true
 		}
 	}
-	if len(inodes) != 2 {
+	if len(inodes) != 3 {
 		t.Errorf("%d files were made", len(inodes))
 	}
 	if _, findings, got := open(t, options); findings != (Findings{}) || !slices.Equal(got, want[log.segments[0]-1:]) {
