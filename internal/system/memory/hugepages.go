@@ -15,9 +15,6 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// Collapsing holds up every page fault of the process, for over 10 ms where a virtual machine's host
-	// must first supply the page. The pause after each is restRatio times that, so that few queries meet one.
-	collapsePause, restRatio = 5 * time.Millisecond, 300
 	// A pass over all memory is made every passInterval, and after forgetPasses they check anew
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
@@ -53,14 +50,9 @@ func KeepHugePages(ctx context.Context) {
 		}
 		next := make(map[uintptr]bool, len(full))
 		for _, start := range full {
-			// It fails on old kernels and when no huge page is free, which only costs speed.
 			next[start] = true
-			if !tried[start] {
-				began := time.Now()
-				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageBytes, unix.MADV_COLLAPSE)
-				if !wait.Sleep(ctx, max(collapsePause, restRatio*time.Since(began))) {
-					return
-				}
+			if !tried[start] && !wait.Sleep(ctx, collapse(start)) {
+				return
 			}
 		}
 		tried = next
