@@ -97,6 +97,7 @@ func New(config Config) *Router {
 		config.CPU = cpu.New(config.Cores, config.Scheduler)
 	}
 	r := &Router{admission: admission.New(config.Node, config.Cores, config.Scheduler)}
+	r.admission.CountLine(config.CPU.Line())
 	sender := &protocol.Sender{Node: config.Node, Network: config.Network, Loopback: r.Receive}
 	r.Asker = ask.New(ask.Config{
 		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,

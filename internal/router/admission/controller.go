@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/router/sched"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 )
 
@@ -36,6 +37,9 @@ func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller
 	c.gate, c.moderate, c.backlogDoor.eases = newGate(cores), newGate(cores), true
 	return c
 }
+
+// CountLine has the statements that wait in line count as cheap reads that wait. It must be the first call.
+func (c *Controller) CountLine(line *cpu.Line) { c.gate.line = line }
 
 func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -44,6 +45,8 @@ const (
 type gate struct {
 	// slots reads run at once. The limit lies between least and most.
 	slots, least, most int
+	// line, unless it is nil, has statements that are on their way here.
+	line *cpu.Line
 
 	mutex  sync.Mutex
 	held   int
@@ -69,7 +72,7 @@ func newGate(cores int) gate {
 func (g *gate) enter(now time.Duration, user string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.held >= g.most || g.congestedLocked(now) && g.byUser[user] >= modestShare {
+	if g.held >= g.most || g.congestedLocked(now) && g.heldForLocked(user) >= modestShare {
 		g.refused.Store(int64(now))
 		return false
 	}
@@ -84,9 +87,20 @@ func (g *gate) join(user string) {
 	g.addLocked(user, 1)
 }
 
+func (g *gate) heldForLocked(user string) int {
+	own, _ := g.line.Waiting(user)
+	return g.byUser[user] + own
+}
+
+// manyLocked reports whether enough reads wait for any to be refused.
+func (g *gate) manyLocked() bool {
+	_, all := g.line.Waiting("")
+	return g.held+all >= g.least
+}
+
 func (g *gate) congestedLocked(now time.Duration) bool {
 	backlog := g.backlog()
-	if g.held < g.least || backlog < MaxBacklog {
+	if backlog < MaxBacklog || !g.manyLocked() {
 		g.fullSince = 0
 		return false
 	}
@@ -126,7 +140,7 @@ func (g *gate) addLocked(user string, count int) {
 }
 
 // backlog estimates how long a read that enters now will wait.
-func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
+func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) + g.line.Backlog() }
 
 // overhead returns the time between departures that the cores spend on other things than
 // the gate's reads, or 0 if those do not queue.
@@ -147,7 +161,7 @@ func (g *gate) refusedAfter(moment time.Duration) bool {
 func (g *gate) pressed() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.held >= g.least && g.backlog() >= MaxBacklog/2
+	return g.backlog() >= MaxBacklog/2 && g.manyLocked()
 }
 
 func addTo(counts map[string]int, user string, count int) {
@@ -215,6 +229,7 @@ func (c *Controller) PaceRefusal(ctx context.Context, refusal error) {
 		wait = max(wait, refuseWithin-deadline.Of(ctx).Age())
 	}
 	if wait >= 2*time.Millisecond {
+		cpu.StepAside(ctx)
 		_ = sched.Sleep(ctx, c.scheduler, wait) // The read has failed either way.
 	}
 }

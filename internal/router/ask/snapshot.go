@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -95,6 +96,7 @@ func within[T any](ctx context.Context, a *Asker, limit time.Duration, step func
 	began, left := a.now(), min(p.Left(), limit)
 	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, left)
 	defer cancel()
+	cpu.StepAside(ctx)
 	result, err := step(bounded)
 	// A wait that outlasts its limit was this node's own stall.
 	took := a.now() - began

@@ -287,7 +287,7 @@ func (n *Node) startEngine() {
 }
 
 func (n *Node) startServers() error {
-	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry})
+	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry, Line: n.config.scheduler.Line()})
 	if err != nil {
 		return err
 	}

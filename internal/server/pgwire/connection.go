@@ -82,7 +82,7 @@ type connection struct {
 func newConnection(server *Server, socket *poller.Conn) *connection {
 	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
 	rand.Read(c.cancelKey[:])
-	c.base = cpu.InLine(context.Background(), socket)
+	c.base = cpu.WithJob(context.Background(), &socket.Job)
 	c.statement, c.cancel = context.WithCancelCause(c.base)
 	c.simple.connection, c.resume = c, c.serve
 	return c
@@ -122,7 +122,7 @@ func (c *connection) serve() {
 			return
 		}
 	}
-	c.raw.StepAside()
+	c.raw.Job.StepAside()
 	c.mu.Lock()
 	err = cmp.Or(c.terminated, err)
 	c.mu.Unlock()

@@ -58,6 +58,7 @@ func (c *connection) startUp() error {
 	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
 	c.audit(audit.Login, user)
+	c.raw.Job.User = user
 	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -24,6 +23,8 @@ type Conn struct {
 	Waiter Waiter
 	// MayRest has Read return ErrNoInput in place of waiting.
 	MayRest bool
+	// Job resumes the connection after a Rest. Its owner sets the User.
+	Job cpu.Job
 
 	intake        *Intake
 	fd            int32
@@ -31,8 +32,6 @@ type Conn struct {
 	// brimming says that the last read filled its buffer, so that more has probably arrived.
 	brimming bool
 	woken    chan struct{}
-	// runner is the one that has resumed the connection, until that rests or steps aside.
-	runner atomic.Pointer[runner]
 
 	// mu hands the fields below to the Intake while the connection waits, and keeps fd from
 	// being used once it is closed.
@@ -109,7 +108,7 @@ func (c *Conn) Rest(resume func()) error {
 	if c.Waiter != nil {
 		c.Waiter.BeginWait(true)
 	}
-	c.runner.Store(nil)
+	c.Job.Done()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.onInput, c.into = resume, nil
@@ -122,13 +121,6 @@ func (c *Conn) resume() {
 		c.Waiter.EndWait()
 	}
 	resume()
-}
-
-// StepAside says that the connection is about to wait, or to work for long, so that others need not wait for it. Any goroutine may call it.
-func (c *Conn) StepAside() {
-	if c.runner.Load() != nil {
-		c.intake.runners.stepAside(c)
-	}
 }
 
 // TakeSnapshot returns, once, a snapshot that was asked for after everything that Read has
@@ -170,7 +162,7 @@ func (c *Conn) await(into []byte) error {
 		c.Waiter.BeginWait(into != nil)
 		defer c.Waiter.EndWait()
 	}
-	c.StepAside()
+	c.Job.StepAside()
 	c.mu.Lock()
 	c.into = into
 	wanted := forInput

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 )
 
 // maxUnsentBytes is what the kernel takes for a client beyond its window. Otherwise a node would encode
@@ -37,6 +38,8 @@ type Config struct {
 	Beat func() time.Duration
 	// Hurry, if set, is called before a batch that finds nearly all clients waiting for answers.
 	Hurry func()
+	// Line resumes the connections that rest.
+	Line *cpu.Line
 }
 
 // Intake watches a set of connections.
@@ -46,7 +49,8 @@ type Intake struct {
 	ended   chan struct{}
 	// engaged counts the connections that are not waiting for their clients.
 	engaged atomic.Int64
-	runners *runners
+	// silent says that the clock has not answered since a batch gave up on it.
+	silent atomic.Bool
 	// scratch is what a resting connection is read into.
 	scratch [8 << 10]byte
 
@@ -61,7 +65,7 @@ func New(config Config) (*Intake, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Intake{config: config, watcher: watcher, runners: newRunners(), ended: make(chan struct{}), conns: map[int32]*Conn{}}
+	in := &Intake{config: config, watcher: watcher, ended: make(chan struct{}), conns: map[int32]*Conn{}}
 	go in.run()
 	return in, nil
 }
@@ -71,7 +75,7 @@ func (in *Intake) Close() {
 	in.watcher.stop()
 	<-in.ended
 	in.watcher.close()
-	in.runners.close()
+	in.config.Line.Dismiss()
 }
 
 // Adopt takes a socket away from Go's network poller. It closes socket, also if it fails.
@@ -84,6 +88,7 @@ func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
 	// It only saves work, so a kernel may refuse it.
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	c := &Conn{intake: in, fd: fd, local: socket.LocalAddr(), remote: socket.RemoteAddr(), woken: make(chan struct{}, 1)}
+	c.Job.Run = c.resume
 	in.engaged.Add(1)
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -107,14 +112,15 @@ func (in *Intake) release(b *batch) {
 		return
 	}
 	b.answered = time.Now()
-	resting := slices.DeleteFunc(b.conns, func(c *Conn) bool {
-		waits := c.onInput == nil
-		if waits {
+	resting := make([]*cpu.Job, 0, 32)
+	for _, c := range b.conns {
+		if c.onInput == nil {
 			c.woken <- struct{}{}
+		} else {
+			resting = append(resting, &c.Job)
 		}
-		return waits
-	})
-	in.runners.add(resting, b.hurried)
+	}
+	in.config.Line.Add(resting, b.hurried)
 }
 
 func (in *Intake) run() {
@@ -138,9 +144,25 @@ func (in *Intake) run() {
 		select {
 		case <-answered:
 		case <-beat.C:
-			// A statement waits for a slow clock by itself, so that it can be canceled.
-			in.release(next)
+			in.awaitClock(next)
 		}
+	}
+}
+
+// clockPatience is how long a batch waits for the clock. Each statement then waits by itself, which costs more but can be canceled.
+const clockPatience = 25 * time.Millisecond
+
+// awaitClock sees that a batch is released, at once if the clock has been silent for the last.
+func (in *Intake) awaitClock(b *batch) {
+	if in.silent.Load() {
+		in.release(b)
+	} else if !b.released.Load() {
+		time.AfterFunc(clockPatience, func() {
+			if !b.released.Load() {
+				in.silent.Store(true)
+				in.release(b)
+			}
+		})
 	}
 }
 
@@ -175,6 +197,7 @@ func (in *Intake) start(b *batch) (answered chan struct{}) {
 		if steps.Add(1) < 2 {
 			return
 		}
+		in.silent.Store(false)
 		in.release(b)
 		if hurry {
 			close(answered)

@@ -14,12 +14,14 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 )
 
 // start returns an Intake whose snapshots show the counter as it was when they were asked for.
 func start(t *testing.T, counter *atomic.Uint64, clockAnswers bool) *Intake {
 	in, err := New(Config{
+		Line: cpu.New(2, cpu.RealRuntime()).Line(),
 		Beat: func() time.Duration { return time.Millisecond },
 		Prefetch: func(ready func()) backend.SnapshotFunc {
 			stamp := topology.Stamp(counter.Load())

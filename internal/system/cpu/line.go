@@ -1,23 +1,275 @@
 package cpu
 
-import "context"
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
-// Line is work that waits for the current goroutine.
-type Line interface {
-	// StepAside has another goroutine go on with it. Any goroutine may call it, any number of times.
-	StepAside()
+const (
+	// jobsPerRunner is how many jobs may wait for each runner before another starts.
+	jobsPerRunner = 16
+	// Every patience, a line that is not empty replaces the runners whose jobs have taken half of that.
+	patience = 2 * time.Millisecond
+	// maxSpareRunners bounds those that are kept for their stacks.
+	maxSpareRunners = 256
+)
+
+// Line runs short jobs one after the other, on few goroutines and at most one for each core. A small query costs half as
+// much on a core that has just run another, so a node that began all that wait would be slowest when it is busiest.
+// Users take turns. No answer depends on the order. Any goroutine may call a Line.
+type Line struct {
+	cores int
+	now   func() time.Duration
+	// backlog is the number of jobs that wait times interval.
+	backlog atomic.Int64
+
+	mu sync.Mutex
+	// users has those whose jobs wait, and users[turn] goes next.
+	users         []userJobs
+	turn, waiting int
+	// interval is a moving average of the time from one job's start to that of the next that was waiting.
+	interval, movedAt time.Duration
+	// runners will soon take another job. spare ones are parked, the most recent last.
+	runners, spare []*runner
+	// overdue calls unblock. timed says that it is set.
+	overdue *time.Timer
+	timed   bool
 }
 
-type lineKey struct{}
+// userJobs is one user's. jobs[next:] wait.
+type userJobs struct {
+	user string
+	jobs []*Job
+	next int
+}
 
-// InLine returns a context for work that others wait behind.
-func InLine(ctx context.Context, line Line) context.Context {
-	return context.WithValue(ctx, lineKey{}, line)
+// Job is work for a Line. Once it has been given to Done, it may be added again.
+type Job struct {
+	User string
+	Run  func()
+	// runner is the one that others wait for while it runs the job.
+	runner atomic.Pointer[runner]
+}
+
+// runner is a goroutine. Its line's mu guards the fields after woken.
+type runner struct {
+	line  *Line
+	woken chan struct{}
+	// Unless it is fresh, it took its job at since.
+	fresh bool
+	since time.Duration
+}
+
+// Line returns the one in which the node's statements wait to begin.
+func (s *Scheduler) Line() *Line { return &s.line }
+
+// Add queues jobs. If hurried is set, they wait only for a core.
+func (l *Line) Add(jobs []*Job, hurried bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == 0 {
+		l.movedAt = l.now()
+	}
+	for _, job := range jobs {
+		own := l.jobsOfLocked(job.User)
+		if own == nil {
+			// This reuses the memory of a user who has left.
+			l.users = slices.Grow(l.users, 1)[:len(l.users)+1]
+			own = &l.users[len(l.users)-1]
+			own.user = job.User
+		}
+		own.jobs = append(own.jobs, job)
+	}
+	l.countLocked(len(jobs))
+	if hurried {
+		l.startLocked(min(len(jobs), l.cores-len(l.runners)))
+	}
+	l.staffLocked()
+	l.timeLocked()
+}
+
+// Backlog estimates how long it will take to begin all the jobs that wait. l may be nil.
+func (l *Line) Backlog() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(l.backlog.Load())
+}
+
+// Waiting counts a user's jobs that wait, and everyone's. l may be nil.
+func (l *Line) Waiting(user string) (own, all int) {
+	if l == nil {
+		return 0, 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u := l.jobsOfLocked(user); u != nil {
+		own = len(u.jobs) - u.next
+	}
+	return own, l.waiting
+}
+
+// Dismiss ends the runners that are idle.
+func (l *Line) Dismiss() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, r := range l.spare {
+		close(r.woken)
+	}
+	l.spare = nil
+}
+
+func (l *Line) jobsOfLocked(user string) *userJobs {
+	for i := range l.users {
+		if l.users[i].user == user {
+			return &l.users[i]
+		}
+	}
+	return nil
+}
+
+func (l *Line) countLocked(jobs int) {
+	l.waiting += jobs
+	l.backlog.Store(int64(l.waiting) * int64(l.interval))
+}
+
+// timeLocked sees that overdue is set exactly while jobs wait.
+func (l *Line) timeLocked() {
+	switch wanted := l.waiting > 0; {
+	case wanted == l.timed:
+	case !wanted:
+		l.overdue.Stop()
+	case l.overdue == nil:
+		l.overdue = time.AfterFunc(patience, l.unblock)
+	default:
+		l.overdue.Reset(patience)
+	}
+	l.timed = l.waiting > 0
+}
+
+// staffLocked sees that there are enough runners for the jobs that wait.
+func (l *Line) staffLocked() {
+	l.startLocked(min((l.waiting+jobsPerRunner-1)/jobsPerRunner, l.cores) - len(l.runners))
+}
+
+// unblock replaces the runners whose jobs block without stepping aside. If all do, the next may too, so more follow each time.
+func (l *Line) unblock() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, before := l.now(), len(l.runners)
+	l.runners = slices.DeleteFunc(l.runners, func(r *runner) bool { return !r.fresh && now-r.since >= patience/2 })
+	if len(l.runners) == 0 {
+		l.startLocked(min(4*before, l.waiting))
+	}
+	l.staffLocked()
+	l.timed = false
+	l.timeLocked()
+}
+
+func (l *Line) startLocked(count int) {
+	for range count {
+		var r *runner
+		if last := len(l.spare) - 1; last >= 0 {
+			r = l.spare[last]
+			l.spare = slices.Delete(l.spare, last, last+1)
+			r.woken <- struct{}{}
+		} else {
+			r = &runner{line: l, woken: make(chan struct{}, 1)}
+			go r.run()
+		}
+		r.fresh, l.runners = true, append(l.runners, r)
+	}
+}
+
+func (r *runner) run() {
+	for {
+		switch job, parks := r.line.take(r); {
+		case job != nil:
+			job.runner.Store(r)
+			job.Run()
+		case !parks:
+			return
+		default:
+			if _, open := <-r.woken; !open {
+				return
+			}
+		}
+	}
+}
+
+// take returns the runner's next job. If it has none, it reports whether the runner is to wait for more.
+func (l *Line) take(r *runner) (_ *Job, parks bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.leaveLocked(r)
+	if l.waiting == 0 || !r.fresh && len(l.runners) >= l.cores {
+		if parks = len(l.spare) < maxSpareRunners; parks {
+			l.spare = append(l.spare, r)
+		}
+		return nil, parks
+	}
+	now := l.now()
+	// A stall adds little.
+	l.interval, l.movedAt = l.interval+(min(now-l.movedAt, patience)-l.interval)/256, now
+	r.fresh, r.since, l.runners = false, now, append(l.runners, r)
+	l.countLocked(-1)
+	l.timeLocked()
+	return l.nextLocked(), false
+}
+
+func (l *Line) nextLocked() *Job {
+	l.turn %= len(l.users)
+	u := &l.users[l.turn]
+	job := u.jobs[u.next]
+	if u.next++; 2*u.next >= len(u.jobs) {
+		u.jobs, u.next = slices.Delete(u.jobs, 0, u.next), 0
+	}
+	if len(u.jobs) > 0 {
+		l.turn++
+	} else {
+		emptied := *u
+		l.users = append(slices.Delete(l.users, l.turn, l.turn+1), emptied)[:len(l.users)-1]
+	}
+	return job
+}
+
+func (l *Line) leaveLocked(r *runner) {
+	if i := slices.Index(l.runners, r); i >= 0 {
+		l.runners = slices.Delete(l.runners, i, i+1)
+	}
+}
+
+// StepAside says that the job is about to wait, or to work for long, so that another runner goes on with the line.
+// Any goroutine may call it, any number of times.
+func (j *Job) StepAside() {
+	r := j.runner.Load()
+	if r == nil {
+		return
+	}
+	r.line.mu.Lock()
+	defer r.line.mu.Unlock()
+	if j.runner.CompareAndSwap(r, nil) {
+		r.line.leaveLocked(r)
+		r.line.staffLocked()
+	}
+}
+
+// Done says that Run is about to return.
+func (j *Job) Done() { j.runner.Store(nil) }
+
+type jobKey struct{}
+
+// WithJob returns a context for the work of a job.
+func WithJob(ctx context.Context, job *Job) context.Context {
+	return context.WithValue(ctx, jobKey{}, job)
 }
 
 // StepAside comes before a wait, or more than a turn of work. Leaving it out costs those behind a few milliseconds.
 func StepAside(ctx context.Context) {
-	if line, ok := ctx.Value(lineKey{}).(Line); ok {
-		line.StepAside()
+	if job, ok := ctx.Value(jobKey{}).(*Job); ok {
+		job.StepAside()
 	}
 }

@@ -88,6 +88,7 @@ type Scheduler struct {
 	cores, longCores int
 	runtime          Runtime
 	costs            costTable
+	line             Line
 
 	mu sync.Mutex
 	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
@@ -120,7 +121,7 @@ type Scheduler struct {
 
 // New returns a Scheduler for that many cores.
 func New(cores int, runtime Runtime) *Scheduler {
-	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, scannedAt: -activeFor, sharedAt: -activeFor}
+	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, now: runtime.Now}, scannedAt: -activeFor, sharedAt: -activeFor}
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
