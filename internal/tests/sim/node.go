@@ -45,6 +45,21 @@ type node struct {
 	// scanDelay is how long a scan works on each device.
 	scanDelay  time.Duration
 	wallOffset time.Duration
+	// busyUntil is when each core ends the scans that it has been given.
+	busyUntil [cores]time.Duration
+	scans     int
+}
+
+// cores is how many each node has.
+const cores = 4
+
+// occupyCore gives a scan to the core that is free first, and returns how long from now it ends.
+// So a scheduler gains nothing by running more scans than there are cores.
+func (n *node) occupyCore(now, work time.Duration) time.Duration {
+	n.scans++
+	first := slices.Index(n.busyUntil[:], slices.Min(n.busyUntil[:]))
+	n.busyUntil[first] = max(n.busyUntil[first], now) + work
+	return n.busyUntil[first] - now
 }
 
 // disk is everything that survives a crash.
@@ -145,7 +160,7 @@ func (s *server) open() (err error) {
 	s.host.Configure(c.setup.settings)
 	s.openFollowers()
 	s.router = router.New(router.Config{
-		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Tuning: c.setup.serving, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
+		Node: n.id, Cores: cores, FanOut: c.setup.fanOut, Tuning: c.setup.serving, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
 		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Judge: judge{s}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})

@@ -39,7 +39,8 @@ func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 			}
 			return sum
 		}
-		answers := 0
+		scans := func() int { return s.nodes[0].scans + s.nodes[1].scans + s.nodes[2].scans }
+		answers, scansBefore := 0, scans()
 		flood := s.startLoad(time.Second/time.Duration(10*capacity), func() error {
 			err := s.statement(topology.NodeID(4+s.random.IntN(gateways)), 1)
 			if err == nil {
@@ -50,7 +51,8 @@ func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 			return nil
 		})
 		s.clients.sleep(time.Second)
-		answers = 0
+		// Answers do not count if their scans have been made by now.
+		answers -= scans() - scansBefore
 		sent, began := sentByHolders(), s.now
 		s.expect("a write", func() error { return s.write(4, 1) })
 		s.clients.sleep(began + length - s.now)

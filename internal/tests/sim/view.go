@@ -60,7 +60,7 @@ func (v *view) Batches(visit func(scan.Batch) error) error {
 	}
 	for _, device := range devicesIn(v.read.Span) {
 		if delay := v.server.node.scanDelay; delay > 0 {
-			v.server.scheduler().sleep(delay)
+			v.server.scheduler().sleep(v.server.node.occupyCore(v.server.scheduler().Now(), delay))
 		}
 		if err := visit(&batch{view: v, device: device}); err != nil {
 			return err
