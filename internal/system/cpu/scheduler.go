@@ -36,7 +36,8 @@ const (
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
 	crowdPerCore = 16
-	// Within a moderate flow, a task lets cheaper ones pass at each turn for giveWayRatio times its cost, up to maxGiveWay.
+	// Within a moderate flow, a task lets cheaper ones pass for giveWayRatio times its cost, up to maxGiveWay.
+	// It does so once, or at each turn if it costs more than was expected.
 	giveWayRatio, maxGiveWay = 8, 40 * time.Millisecond
 	// maxMarking is how long the collector keeps tasks waiting.
 	maxMarking = 500 * time.Millisecond
@@ -87,8 +88,10 @@ type flow struct {
 type Scheduler struct {
 	cores, longCores int
 	runtime          Runtime
-	costs            costTable
-	line             Line
+	// gauge is runtime, unless that cannot tell work from stalls.
+	gauge gauge
+	costs costTable
+	line  Line
 
 	mu sync.Mutex
 	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
@@ -121,7 +124,11 @@ type Scheduler struct {
 
 // New returns a Scheduler for that many cores.
 func New(cores int, runtime Runtime) *Scheduler {
-	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, now: runtime.Now}, scannedAt: -activeFor, sharedAt: -activeFor}
+	gauge, _ := runtime.(gauge)
+	return &Scheduler{
+		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, now: runtime.Now},
+		scannedAt: -activeFor, sharedAt: -activeFor,
+	}
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
@@ -287,9 +294,10 @@ func (s *Scheduler) enqueueLocked(t *Task) {
 	if len(f.waiting) == 0 {
 		f.served = max(f.served, s.served)
 	}
-	t.due = t.since
-	if t.tier == moderate {
-		t.due += min(giveWayRatio*max(t.worked, t.expected), maxGiveWay)
+	t.due = t.since + min(giveWayRatio*t.worked, maxGiveWay)
+	if t.worked < 2*t.expected {
+		// It keeps its place, since many tasks that are half done have answered nobody.
+		t.due = t.began + min(giveWayRatio*t.expected, maxGiveWay)
 	}
 	place := len(f.waiting)
 	for place > 0 && t.tier == moderate && f.waiting[place-1].due > t.due {

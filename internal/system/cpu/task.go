@@ -27,6 +27,11 @@ type Task struct {
 	expected time.Duration
 	// worked is the work up to since. The clock runs if active is set.
 	worked, since time.Duration
+	// began is when it first ran.
+	began time.Duration
+	// used is its thread's usage when it had worked for usedAt, unless it has paused since.
+	used   usage
+	usedAt time.Duration
 	// turnEnd is the value of worked at which the task must ask for a turn, and turnStart that at
 	// which it last did.
 	turnStart, turnEnd time.Duration
@@ -198,9 +203,9 @@ func (t *Task) Worked() time.Duration {
 func (t *Task) tick() {
 	now := t.scheduler.now()
 	if t.active {
-		t.worked += now - t.since
+		t.charge(now - t.since)
 	} else {
-		t.reported = now
+		t.reported, t.began, t.used.thread = now, cmp.Or(t.began, now), 0
 	}
 	t.since, t.active = now, true
 }
@@ -226,6 +231,9 @@ func (t *Task) takeTurn(indivisible bool) {
 		waits.Of(t).Add(waits.Queue, waited)
 	}
 	t.since, t.turnStart, t.turnEnd = now, t.worked, t.worked+length
+	if ended || next > cheap {
+		t.measure()
+	}
 	if ended && t.Watcher != nil && t.failure == nil {
 		t.failure, t.reported = t.Watcher.TurnEnded(now-t.reported), now
 	}

@@ -3,10 +3,6 @@ package cpu
 import (
 	"runtime"
 	"sync"
-	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
@@ -60,12 +56,4 @@ func Collect() {
 	}
 	runtime.GC()
 	setThreadsLocked(threads.limit)
-}
-
-// ProcessTime returns the CPU that the process has used.
-func ProcessTime() time.Duration {
-	var used unix.Timespec
-	// It cannot fail or block, and an ordinary call would wake the runtime's monitor thread.
-	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0)
-	return time.Duration(used.Nano())
 }
