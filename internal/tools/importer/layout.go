@@ -175,11 +175,7 @@ func isClassicBad(cell string) bool { return quality.DA.IsBad(cell) && !quality.
 
 // isSurelyStatus reports whether a cell is a quality that no measurement or state resembles.
 func isSurelyStatus(cell string) bool {
-	return quality.Known(cell) && !mayBeState(cell) && (!looksNumeric(cell) || quality.UA.IsBad(cell) && len(cell) >= 10)
-}
-
-func mayBeState(cell string) bool {
-	return slices.Contains([]string{"ok", "false", "error", "fault"}, strings.ToLower(cell))
+	return quality.Known(cell) && !quality.MayBeState(cell) && (!looksNumeric(cell) || quality.UA.IsBad(cell) && len(cell) >= 10)
 }
 
 // isMeasurement reports whether a cell is a number, and none of the codes that OPC and Sparkplug define.
@@ -223,7 +219,7 @@ func (c *statusColumn) judge(heading, cell string, codes quality.Codes) (bad boo
 	case c.isSensor && (isSurelyStatus(cell) || c.hasClassicBad && isClassicGood(cell)), !c.isSensor && c.mayBeOther && isFraction(cell) && isMeasurement(cell):
 		return false, ambiguous("the column %[1]q has both qualities and other values, such as %[2]q; give --column quality=%[1]q or --quality-codes, or name the sensors with --sensor-columns", heading, cell)
 	case c.isSensor || codes != quality.Unstated:
-	case c.mayBeOther && mayBeState(cell):
+	case c.mayBeOther && quality.MayBeState(cell):
 		if c.hasStates && codes.IsBad(cell) {
 			return false, ambiguous("the column %[1]q has %[2]s, which may be a machine's state or a bad quality; give --column quality=%[1]q, or leave it out with --ignore", heading, cell)
 		}

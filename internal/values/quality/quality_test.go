@@ -31,7 +31,7 @@ func TestACodeIsJudgedByTheTablesCodes(t *testing.T) {
 		{false, true, false}:  {"0", "0.0", "1", "3", "60", "262144", "0x0"},
 		{true, true, false}:   {"4", "24", " 24 ", "0x18", "35", "262168", "500", "24 (lost)"},
 		{false, true, true}:   {"-70"},
-		{true, true, true}:    {"STALE", "Error", "FAULT", "3 (Fault)", "I/O Timeout", "Comm Fail", "false", "Comm Failure", "NOT_CONNECTED", "0 (Sensor failure)", "192 (Bad)", "0x808C0000", "-2138308608"},
+		{true, true, true}:    {"STALE", "Error", "Error_Configuration", "Faulted", "Failure", "Offline", "Timeout", "FAULT", "3 (Fault)", "I/O Timeout", "Comm Fail", "false", "Comm Failure", "NOT_CONNECTED", "0 (Sensor failure)", "192 (Bad)", "0x808C0000", "-2138308608"},
 	} {
 		for _, status := range statuses {
 			if got := [3]bool{Unstated.IsBad(status), DA.IsBad(status), UA.IsBad(status)}; got != want {

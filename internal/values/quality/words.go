@@ -10,6 +10,7 @@ import (
 
 const (
 	codePattern    = `(0x[\da-f]+|(?:\d+|-\d{10})(?:\.0+)?)`
+	statePattern   = `false|error([_ :].*)?|fault(ed|y|[_ :].*)?|failure|disconnected|offline|timed?.?out`
 	badNamePattern = `((?i:bad)|(Bad|BAD)_\w+|Bad[A-Z]\w*)`
 )
 
@@ -18,7 +19,8 @@ var (
 	// Telegraf sends, and an OPC UA status code whose top bit is set.
 	badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|statuscodes?([._]|::)|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
 	// troubleName matches the names of OPC DA's bad codes, and the words that Sparkplug and other protocols have for them.
-	troubleName = regexp.MustCompile(`(?i)^(false|stale|invalid|error|fault|not.?connected|out.?of.?service|last.?known(.?value)?|config(uration)?.?error|(comm|device|sensor).?fail(ure)?|i.?o.?timeout)$`)
+	troubleName = regexp.MustCompile(`(?i)^(` + statePattern + `|stale|invalid|not.?connected|out.?of.?service|last.?known(.?value)?|config(uration)?.?error|(comm|device|sensor).?fail(ure)?|i.?o.?timeout)$`)
+	stateName   = regexp.MustCompile(`(?i)^(ok|` + statePattern + `)$`)
 	// badPart matches such a name that is set apart from other words, as in "Lost (Bad)" and "Lost - Bad".
 	badPart = regexp.MustCompile(`[(\[] *` + badNamePattern + ` *([)\]]|$)|( [-–]|[:=,;|]) *` + badNamePattern + `$`)
 	// goodStart matches a quality that starts by saying that it is not bad.
@@ -28,6 +30,9 @@ var (
 	// groupedCode matches ten digits in groups of three, and exponentCode a number that may have as many.
 	groupedCode, exponentCode = regexp.MustCompile(`^-?\d([,.' ]\d{3}){3}$`), regexp.MustCompile(`^-?\d[.,]\d+[eE]\+?0*9$`)
 )
+
+// MayBeState reports whether a status is also a word for a machine's state.
+func MayBeState(status string) bool { return stateName.MatchString(status) }
 
 // SplitLabel parts a quality's code from its label. Without both, it returns the whole as the code.
 func SplitLabel(quality string) (code, label string) {
