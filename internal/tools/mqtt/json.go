@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"shoal/internal/tools/naming"
+	"shoal/internal/values/quality"
 )
 
 // maxDepth bounds the nesting of objects. Each level reads its text again.
@@ -41,6 +42,32 @@ type scope struct {
 	// nanos is 0 until a key gives the time.
 	nanos int64
 	depth int
+	// array is the innermost that they are in, or nil.
+	array *array
+}
+
+// array notices elements that differ only in a key which names nothing, such as a channel's number.
+type array struct {
+	// element is the text of the current one, and seen has that of each reading so far.
+	element string
+	seen    map[reading]string
+	clash   error
+}
+
+type reading struct {
+	names [4]string
+	key   string
+	nanos int64
+}
+
+func (a *array) add(r reading) {
+	if a.seen == nil {
+		a.seen = map[reading]string{}
+	}
+	if earlier, repeats := a.seen[r]; repeats && earlier != a.element {
+		a.clash = fmt.Errorf(`two elements of an array have %q at the same time; tell them apart by a key "sensor" or "device"`, r.key)
+	}
+	a.seen[r] = a.element
 }
 
 // member is a key and its value. role is the key in lower case, or what it stands for.
@@ -68,14 +95,7 @@ func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
 	case value.IsObject():
 		err = f.walkObject(m, out, value, s)
 	case value.IsArray():
-		value.ForEach(func(_, element gjson.Result) bool {
-			if !element.IsObject() {
-				err = fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[sensorName])
-				return false
-			}
-			f.walk(m, out, element, s)
-			return true
-		})
+		err = f.walkArray(m, out, value, s)
 	case s.names[sensorName] == "" && value.Type != gjson.Null:
 		err = errors.New("the message is a bare value, so --topic needs a {sensor}")
 	default:
@@ -86,6 +106,55 @@ func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
 	}
 }
 
+func (f *jsonFormat) walkArray(m *message, out *batch, elements gjson.Result, s scope) (err error) {
+	start := len(out.lines)
+	s.array = new(array)
+	elements.ForEach(func(_, element gjson.Result) bool {
+		if !element.IsObject() {
+			err = fmt.Errorf("the array %q holds other things than objects, so nothing gives their times or sensors", s.names[sensorName])
+			return false
+		}
+		s.array.element = element.Raw
+		f.walk(m, out, element, s)
+		return true
+	})
+	if s.array.clash != nil {
+		out.lines = out.lines[:start]
+	}
+	return cmp.Or(s.array.clash, err)
+}
+
+// readDataValue gives their roles to the keys that OPC UA writes beside a value, and to a status.
+func readDataValue(members []member) {
+	isDated := slices.ContainsFunc(members, func(m member) bool { return m.role == "sourcetimestamp" && m.value.Type != gjson.Null })
+	for i := range members {
+		switch each := &members[i]; each.role {
+		case "value":
+			if body := each.value.Get("Body"); each.value.IsObject() && body.Exists() {
+				each.value = body
+			}
+		case "sourcetimestamp":
+			each.role = "ts"
+		case "servertimestamp", "ts", "timestamp", "time":
+			if each.role = "ts"; isDated {
+				each.value = gjson.Result{}
+			}
+		case "sourcepicoseconds", "serverpicoseconds":
+			each.value = gjson.Result{}
+		case "statuscode", "status_code", "status":
+			for _, key := range [...]string{"Symbol", "Code", "value"} {
+				if inner := each.value.Get(key); each.value.IsObject() && inner.Exists() {
+					each.value, each.role = inner, "quality"
+				}
+			}
+			// A small number under "status" may well be a machine's state.
+			if code, isCode := quality.Code(each.value.String()); each.role != "status" || each.value.Type == gjson.String && !isCode && quality.Known(each.value.Str) || code >= 1<<30 {
+				each.role = "quality"
+			}
+		}
+	}
+}
+
 func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s scope) error {
 	members := make([]member, 0, 16)
 	object.ForEach(func(key, value gjson.Result) bool {
@@ -93,10 +162,13 @@ func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s s
 		return true
 	})
 	has := func(key string) bool {
-		return slices.ContainsFunc(members, func(m member) bool { return m.key == key })
+		return slices.ContainsFunc(members, func(m member) bool { return m.key == key || key == "value" && m.role == key })
 	}
 	isShort := has("v") && (has("t") || has("id")) && !has("value")
 	hasValue, outer, fields := isShort || has("value"), s.names, members[:0]
+	if hasValue {
+		readDataValue(members)
+	}
 	// What the topic names, a key of the same name does not: it may be a model or a voltage.
 	hasTime, namesAll := false, s.byWildcards && has("plant") && has("line") && has("device")
 	for _, each := range members {
@@ -144,6 +216,8 @@ func (f *jsonFormat) appendLine(m *message, out *batch, s *scope, fields []membe
 			continue
 		} else if each.role == "value" && s.names[sensorName] != "" {
 			each.key = "value"
+		} else if s.array != nil {
+			s.array.add(reading{s.names, each.key, s.nanos})
 		}
 		line, separator, err = append(appendName(append(line, separator), each.key), '='), ',', cmp.Or(err, checkName(each.key))
 		switch raw := each.value.Raw; {

@@ -175,6 +175,22 @@ func TestJSONAsGatewaysSendIt(t *testing.T) {
 	}
 }
 
+func TestStatusesAndChannelsAreNotTakenForGoodReadings(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	client := r.mustStart()
+	for _, payload := range []string{
+		`{"T": {"Value": 0, "SourceTimestamp": "2024-03-13T10:00:00Z", "ServerTimestamp": "2024-03-13T10:00:09Z", "StatusCode": {"Symbol": "BadNotConnected"}}}`,
+		`{"T": {"Value": {"Type": 11, "Body": 1}, "ServerTimestamp": "2024-03-13T10:00:01Z", "Status": 2156527616}}`,
+		`{"sensor": "U", "value": 2, "status": "Bad", "ts": 1710324000}`, `{"sensor": "U", "value": 3, "status": "running", "ts": 1710324001}`,
+		`{"ts": 1710324000, "V": 4, "sensors": [{"ch": 1, "temp": 20}, {"ch": 2, "temp": 20}], "data": [{"W": 5}, {"W": 5}]}`,
+	} {
+		client.Send("p/l/d", payload)
+	}
+	r.await(everything, "p/l/d T 0 bad:0", "p/l/d T 1 bad:1", "p/l/d T.quality 0 'BadNotConnected'", "p/l/d T.quality 1 '2156527616'",
+		"p/l/d U 0 bad:2", "p/l/d U 1 3", "p/l/d U.quality 0 'Bad'", "p/l/d U.status 1 'running'", "p/l/d V 0 4", "p/l/d W 0 5")
+	r.awaitRefused(`two elements of an array have "temp"`)
+}
+
 func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
 	r := newRig(t, "json", "f/#")
 	client := r.broker.Connect(nil)
