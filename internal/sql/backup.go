@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/sequence"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -51,4 +54,15 @@ func (x *execution) NextValues(sequences []*catalog.Sequence) ([]system.Counter,
 		}
 	}
 	return values, nil
+}
+
+// Exporter implements system.BackupSource.
+func (x *execution) Exporter() backend.Exporter { return x.config().Exporter }
+
+// ExportedSnapshot implements system.BackupSource.
+func (x *execution) ExportedSnapshot() (backend.Snapshot, error) {
+	if x.session.settings.current.Isolation != settings.RepeatableRead || x.snapshot.Stamp == 0 {
+		return backend.Snapshot{}, sqlstate.Errorf(pgerrcode.NoActiveSQLTransaction, "an export needs a REPEATABLE READ transaction, which keeps its snapshot")
+	}
+	return x.snapshot, nil
 }

@@ -45,8 +45,9 @@ type Config struct {
 	Guesser backend.Guesser
 	// AwaitTurn may be nil.
 	AwaitTurn backend.AwaitTurn
-	// Audit may be nil.
-	Audit *audit.Log
+	// Exporter and Audit may be nil.
+	Exporter backend.Exporter
+	Audit    *audit.Log
 	// Record, if set, adds events to the cluster's log.
 	Record func(...backend.Event)
 	// These may be zero. CPU and Memory are what statements share with the rest of the node, and

@@ -204,7 +204,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 	for device, name := range b.Devices() {
 		slot := b.slot(int32(device))
 		archived, any := snapshot.Archived(slot)
-		if !any || archived < a.since || a.view.history.owner.newestSealed(column.line.Device(name)).Holds(column.line.Device(name)) {
+		if !any || archived < a.since || a.view.sealedAt(column.line.Device(name)).Holds(column.line.Device(name)) {
 			continue
 		}
 		raise(a.newest, column.table, archived)

@@ -111,7 +111,7 @@ func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, 
 	}
 	mark.through, mark.settled = max(mark.through, due), mark.settled && s.Deleted <= p.through
 	// A merge frees what is sealed.
-	if device := own.line.Device(own.layout.NameOf(slot)); due <= done || p.view.history.owner.newestSealed(device).Holds(device) {
+	if device := own.line.Device(own.layout.NameOf(slot)); due <= done || p.view.sealedAt(device).Holds(device) {
 		return cpu.Yield(ctx)
 	}
 	store := p.view.store

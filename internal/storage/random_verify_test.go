@@ -47,7 +47,7 @@ func (w *world) verify(view *View) {
 			err = cmp.Or(err, w.verifySensor(b, sensor, &view.pin))
 		}
 		return err
-	}))
+	}), w.verifyExport(view))
 	if errors.Is(err, ErrRetired) && view.revoked.Load() || errors.Is(err, ErrTooOld) && view.stamp < w.purged {
 		return
 	}

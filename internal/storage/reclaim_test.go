@@ -212,9 +212,9 @@ func scatteredRange(t *testing.T) *Range {
 
 func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	r, other := scatteredRange(t), newWhole(t, vfs.NewMem())
-	export, staged := r.Export(), other.store.Import(1, keyspace.Everything)
-	defer export.Close()
-	for chunk, err := export.Next(); !errors.Is(err, io.EOF); chunk, err = export.Next() {
+	outgoing, staged := r.Export(), other.store.Import(1, keyspace.Everything)
+	defer outgoing.Close()
+	for chunk, err := outgoing.Next(); !errors.Is(err, io.EOF); chunk, err = outgoing.Next() {
 		if check(t, errors.Join(err, staged.Add(chunk))); len(chunk) > 2*chunkBytes {
 			t.Fatalf("a chunk has %d bytes", len(chunk))
 		}

@@ -111,21 +111,6 @@ func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 	}
 }
 
-// newestSealed returns the state that goes with a device's columns, however they have changed since the range was retired.
-func (r *Range) newestSealed(device keys.Key) *sealed.State {
-	for {
-		successors := r.successors.Load()
-		if successors == nil {
-			return r.published.Load().sealed
-		}
-		i := slices.IndexFunc(*successors, func(next *Range) bool { return next.span.Contains(device) })
-		if i < 0 {
-			return r.published.Load().sealed
-		}
-		r = (*successors)[i]
-	}
-}
-
 // Sealed returns what the range knows of its segments. Any goroutine may call it.
 func (r *Range) Sealed() *sealed.State { return r.published.Load().sealed }
 

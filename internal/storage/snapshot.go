@@ -19,8 +19,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// export sends a range's header, its groups and then its rows.
-type export struct {
+// outgoing sends a range's header, its groups and then its rows.
+type outgoing struct {
 	store   *Store
 	task    *cpu.Task
 	pin     *pin
@@ -42,7 +42,7 @@ type keyRun struct{ from, end []byte }
 // Export implements statemachine.Range.
 func (r *Range) Export() statemachine.Export {
 	s := r.store
-	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), image: r.image(nil), overlay: r.rows.Layers().Overlay()}
+	e := &outgoing{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), image: r.image(nil), overlay: r.rows.Layers().Overlay()}
 	e.encoder = imageEncoder{groups: e.image.groups, oldest: e.image.keepFrom()}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
@@ -65,9 +65,9 @@ func (r *Range) Export() statemachine.Export {
 
 // Hurry implements statemachine.Urgent. The export then takes no turns: it would queue behind the very reads
 // that it is to relieve.
-func (e *export) Hurry() { e.task = nil }
+func (e *outgoing) Hurry() { e.task = nil }
 
-func (e *export) Next() ([]byte, error) {
+func (e *outgoing) Next() ([]byte, error) {
 	if len(e.unsent) == 0 {
 		chunk, err := e.nextChunk()
 		if len(chunk) <= 2*chunkBytes {
@@ -81,7 +81,7 @@ func (e *export) Next() ([]byte, error) {
 	return finishChunk(wire.AppendBytes(wire.AppendBool(append(startChunk(nil), recordPart), len(e.unsent) == 0), part)), nil
 }
 
-func (e *export) nextChunk() ([]byte, error) {
+func (e *outgoing) nextChunk() ([]byte, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
@@ -117,13 +117,13 @@ func (e *export) nextChunk() ([]byte, error) {
 	return finishChunk(chunk), nil
 }
 
-func (e *export) Close() {
+func (e *outgoing) Close() {
 	if e.disk != nil {
 		// Next has reported any error already.
 		_ = e.disk.Close()
 		e.store.pins.remove(e.pin)
 	}
-	*e = export{err: ErrRetired}
+	*e = outgoing{err: ErrRetired}
 }
 
 // snapshotImport builds a range's groups in memory, and puts its rows on a new shelf.

@@ -325,9 +325,9 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 func TestDamagedSnapshotIsRefused(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	appendReadings(r, 1, steady(deviceA, epoch, 100))
-	export := r.Export()
-	defer export.Close()
-	chunk := must(export.Next())
+	outgoing := r.Export()
+	defer outgoing.Close()
+	chunk := must(outgoing.Next())
 	chunk[len(chunk)/2]++
 	if err := r.store.Import(2, keyspace.Everything).Add(chunk); !errors.Is(err, ErrDamaged) || r.store.Err() != nil {
 		t.Fatalf("a damaged chunk gave %v, and the store has error %v", err, r.store.Err())

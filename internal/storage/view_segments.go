@@ -46,7 +46,7 @@ func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool,
 		return false, nil
 	}
 	q.Device = c.line.Device(c.layout.NameOf(slot))
-	state := v.history.owner.newestSealed(q.Device)
+	state := v.sealedAt(q.Device)
 	if !state.Holds(q.Device) {
 		return false, nil
 	}
@@ -146,4 +146,22 @@ func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets sca
 
 func (s *Store) segments(task *cpu.Task) segment.Files {
 	return segment.Files{Source: s.options.Segments, Cache: &s.segmentCache, Task: task}
+}
+
+// sealedFrom returns the state that goes with the view's columns from a key up to end, however they have changed since it was opened.
+func (v *View) sealedFrom(key keys.Key) (_ *sealed.State, end keys.Key) {
+	r := v.history.owner
+	for successors := r.successors.Load(); successors != nil; successors = r.successors.Load() {
+		i := slices.IndexFunc(*successors, func(next *Range) bool { return next.span.Contains(key) })
+		if i < 0 {
+			break
+		}
+		r = (*successors)[i]
+	}
+	return r.Sealed(), r.span.End
+}
+
+func (v *View) sealedAt(device keys.Key) *sealed.State {
+	state, _ := v.sealedFrom(device)
+	return state
 }

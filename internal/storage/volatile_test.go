@@ -79,7 +79,7 @@ func TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing(t *testing.T) {
 func BenchmarkCopyALine(b *testing.B) {
 	p := newPlant(b, lineDevices)
 	p.run(20*time.Minute, time.Second)
-	export := func() (chunks [][]byte, bytes int) {
+	outgoing := func() (chunks [][]byte, bytes int) {
 		from := p.Export()
 		defer from.Close()
 		for chunk, err := from.Next(); err == nil; chunk, err = from.Next() {
@@ -87,10 +87,10 @@ func BenchmarkCopyALine(b *testing.B) {
 		}
 		return chunks, bytes
 	}
-	chunks, bytes := export()
+	chunks, bytes := outgoing()
 	b.Run("export", func(b *testing.B) {
 		for b.Loop() {
-			export()
+			outgoing()
 		}
 		b.ReportMetric(float64(bytes), "bytes")
 	})

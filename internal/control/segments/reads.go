@@ -15,15 +15,12 @@ import (
 )
 
 func framesRequest(ref segment.Ref, offset int64, bytes int) []byte {
-	return wire.AppendUint(wire.AppendInt(wire.AppendInt(ref.ID[:], ref.Bytes), offset), bytes)
+	return wire.AppendUint(wire.AppendInt(ref.Append(nil), offset), bytes)
 }
 
 func (s *Service) serveFrames(_ context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
-	var ref segment.Ref
 	in := wire.NewReader(request)
-	copy(ref.ID[:], in.Take(len(ref.ID)))
-	ref.Bytes = in.Int()
-	offset, bytes := in.Int(), in.Uint()
+	ref, offset, bytes := segment.ReadRef(&in), in.Int(), in.Uint()
 	if in.Err() != nil || bytes > transport.MaxPayload/2 {
 		return nil, wire.ErrMalformed
 	}

@@ -131,6 +131,9 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		}
 	})
 	findings := Judge(stamp, bins, reports)
+	if err := s.spareBackups(ctx, reports, &findings); err != nil {
+		return err
+	}
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}

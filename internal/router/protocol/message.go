@@ -69,6 +69,9 @@ const (
 	TaskPing
 	// TaskPending finds the stamps of the records that are pending.
 	TaskPending
+	// TaskExportLines lists the lines of a table, and TaskExport reads a page of one.
+	TaskExportLines
+	TaskExport
 )
 
 // Query is the part of a read that is the same for every node.

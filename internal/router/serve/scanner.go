@@ -288,6 +288,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		for i := 0; i < len(s.open) && err == nil; i++ {
 			s.result, err = txn.ReadPending(s.open[i].Records, s.result)
 		}
+	case protocol.TaskExportLines, protocol.TaskExport:
+		s.result, err = s.export(s.result[:0])
 	case protocol.TaskPing:
 	default:
 		err = fmt.Errorf("a read asks for task %d, which this program does not know", asked.Task)

@@ -280,7 +280,7 @@ func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Record: n.meta.Record, Audit: &n.audit,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
-		Spools:   n.spools(),
+		Exporter: exporter{n}, Spools: n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe:  n.monitor.Observe, Monitor: n.monitor,
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
@@ -26,6 +27,10 @@ type BackupSource interface {
 	IsFirstReleaseBackup() bool
 	// NextValues returns the value that each sequence would give out next, now.
 	NextValues([]*catalog.Sequence) ([]Counter, error)
+	// Exporter may return nil.
+	Exporter() backend.Exporter
+	// ExportedSnapshot returns that of the transaction, which must keep it.
+	ExportedSnapshot() (backend.Snapshot, error)
 }
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a

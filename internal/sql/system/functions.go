@@ -43,6 +43,18 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "backfill":
 		run = backfill
 		overload(types.Int8, text, text)
+	case "export_lines":
+		run = exportLines
+		overload(types.Bytea, text)
+	case "export":
+		run = exportPage
+		overload(types.Bytea, types.Bytea)
+	case "read_segment":
+		run = readSegment
+		overload(types.Bytea, types.Bytea, types.Int8)
+	case "keep_segments":
+		run = keepSegments
+		overload(types.Bool, text, types.Bool)
 	case "free_expired":
 		run = freeExpired
 		overload(types.Timestamptz, text)

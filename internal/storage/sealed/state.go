@@ -168,7 +168,7 @@ func ReadState(in *wire.Reader) *State {
 func AppendEntries(dst []byte, entries []Entry) []byte {
 	dst = wire.AppendUint(dst, len(entries))
 	for _, e := range entries {
-		dst = wire.AppendUint(wire.AppendUint(wire.AppendInt(append(dst, e.ID[:]...), e.Bytes), e.Bin), e.Deadline)
+		dst = wire.AppendUint(e.Append(dst), e.Deadline)
 		dst = wire.AppendInt(wire.AppendInt(keys.AppendSpan(wire.AppendUint(dst, e.Table), e.Span), e.Window.From), e.Window.To)
 		dst = wire.AppendBool(wire.AppendUint(wire.AppendUint(dst, e.Purged), e.Retired), e.Final)
 	}
@@ -179,8 +179,7 @@ func AppendEntries(dst []byte, entries []Entry) []byte {
 func ReadEntries(in *wire.Reader) (entries []Entry) {
 	for range in.Count() {
 		var e Entry
-		copy(e.ID[:], in.Take(len(e.ID)))
-		e.Bytes, e.Bin, e.Deadline = in.Int(), segment.Bin(in.Uint()), topology.Stamp(in.Uint())
+		e.Ref, e.Deadline = segment.ReadRef(in), topology.Stamp(in.Uint())
 		e.Table, e.Span, e.Window = catalog.TableID(in.Uint()), keys.ReadSpan(in), scan.Window{From: in.Int(), To: in.Int()}
 		e.Purged, e.Retired, e.Final = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Bool()
 		entries = append(entries, e)

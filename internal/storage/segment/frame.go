@@ -17,6 +17,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"shoal/internal/values/wire"
 )
 
 // ErrDamaged means that a copy of a segment fails its checksum, or is cut short. Another copy may be sound.
@@ -69,6 +71,18 @@ type Ref struct {
 	Bytes int64
 	// Bin is for the Source, and no part of the file.
 	Bin Bin
+}
+
+// Append encodes the Ref.
+func (r Ref) Append(dst []byte) []byte {
+	return wire.AppendUint(wire.AppendInt(append(dst, r.ID[:]...), r.Bytes), r.Bin)
+}
+
+// ReadRef undoes Ref.Append.
+func ReadRef(in *wire.Reader) (r Ref) {
+	copy(r.ID[:], in.Take(len(r.ID)))
+	r.Bytes, r.Bin = in.Int(), Bin(in.Uint())
+	return r
 }
 
 func (r Ref) payloadBytes() int64 { return r.Bytes - (r.Bytes+FrameBytes-1)/FrameBytes*sumBytes }

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"unsafe"
@@ -17,12 +18,10 @@ import (
 // Sealed returns a slot's sealed time, or math.MinInt64.
 func (s Snapshot) Sealed(slot Slot) int64 { return s.sealed.of(slot) }
 
-// Seal raises some slots' sealed times to cover their readings at a stamp, and reports whether any has risen. The column
-// must have nothing unpublished, and must have kept all the stamps above that one. No reader will be below oldest.
-func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, archive Archive) (risen bool) {
-	s, limits := c.Snapshot(), [slots]int64{}
+// limitsAt returns, for each slot, the time after which its readings are above a stamp.
+func (s Snapshot) limitsAt(stamp topology.Stamp) (limits [slots]int64) {
 	for slot := range limits {
-		limits[slot] = c.Newest(Slot(slot))
+		limits[slot] = math.MaxInt64
 	}
 	for _, fold := range after(s.marks, stamp) {
 		for m := range fold.all() {
@@ -34,13 +33,26 @@ func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, arc
 	for i := s.filled - 1; i >= 0 && s.log.stamps[i] > stamp; i-- {
 		limits[s.log.slots[i]] = min(limits[s.log.slots[i]], s.log.points[i].time-1)
 	}
+	return limits
+}
+
+// VisibleThrough returns the time after which a slot's readings are above a stamp, or math.MaxInt64.
+func (s Snapshot) VisibleThrough(slot Slot, stamp topology.Stamp) int64 {
+	return s.limitsAt(stamp)[slot]
+}
+
+// Seal raises some slots' sealed times to cover their readings at a stamp, and reports whether any has risen. The column
+// must have nothing unpublished, and must have kept all the stamps above that one. No reader will be below oldest.
+func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, archive Archive) (risen bool) {
+	s := c.Snapshot()
+	limits := s.limitsAt(stamp)
 	sealed := slices.Clone(c.sealed)
 	for len(sealed) < len(c.newest) {
 		sealed = append(sealed, never)
 	}
 	for _, slot := range among {
-		if limits[slot] > sealed.of(slot) {
-			sealed[slot], risen = limits[slot], true
+		if limit := min(limits[slot], c.Newest(slot)); limit > sealed.of(slot) {
+			sealed[slot], risen = limit, true
 		}
 	}
 	if !risen {

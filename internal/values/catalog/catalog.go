@@ -32,6 +32,8 @@ type Catalog struct {
 	Retentions map[TableID]Retention
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
+	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
+	Backups map[string]Hold `json:",omitempty"`
 	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
 	// Bins has the nodes that should hold each bin of sealed segments. It is replaced, not changed.

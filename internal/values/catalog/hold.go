@@ -1,6 +1,11 @@
 package catalog
 
-import "shoal/internal/values/topology"
+import (
+	"cmp"
+	"time"
+
+	"shoal/internal/values/topology"
+)
 
 // Hold asks all nodes to keep a snapshot readable for longer than they usually do.
 type Hold struct {
@@ -17,4 +22,33 @@ func (c *Catalog) OldestHold(now int64) (oldest Hold) {
 		}
 	}
 	return oldest
+}
+
+// BackupLease is how long segments are kept for a backup that has not asked again.
+const BackupLease = 5 * time.Minute
+
+// KeepSegments starts or renews a backup's hold, or ends it.
+func (c *Catalog) KeepSegments(backup string, keep bool, stamp topology.Stamp, now int64) {
+	holds := map[string]Hold{}
+	for name, h := range c.Backups {
+		if name != backup && h.Until > now {
+			holds[name] = h
+		}
+	}
+	if keep {
+		h := cmp.Or(c.Backups[backup], Hold{Stamp: stamp, Taken: now})
+		h.Until = now + BackupLease.Microseconds()
+		holds[backup] = h
+	}
+	c.Backups = holds
+}
+
+// NewestBackup returns the stamp at which the last of the running backups began, or 0.
+func (c *Catalog) NewestBackup(now int64) (began topology.Stamp) {
+	for _, h := range c.Backups {
+		if h.Until > now {
+			began = max(began, h.Stamp)
+		}
+	}
+	return began
 }

@@ -1,0 +1,19 @@
+package backend
+
+import (
+	"context"
+
+	"shoal/internal/values/catalog"
+)
+
+// Exporter lets a backup copy readings in the form in which they are stored. Its arguments and results are those of package export.
+type Exporter interface {
+	// ExportLines returns a name that only this table of this cluster has, and then a cursor for each of its lines in a snapshot.
+	ExportLines(ctx context.Context, snapshot Snapshot, table *catalog.Table) ([]byte, error)
+	// Export returns the cursor that follows a page, and then that page.
+	Export(ctx context.Context, cursor []byte) ([]byte, error)
+	// ReadSegment returns a segment's next frames from an offset on.
+	ReadSegment(ctx context.Context, ref []byte, offset int64) ([]byte, error)
+	// Snapshot is that of Reader.
+	Snapshot(ctx context.Context) (Snapshot, error)
+}

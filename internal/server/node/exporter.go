@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/export"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/wire"
+)
+
+// exporter implements backend.Exporter.
+type exporter struct{ *Node }
+
+func errForeignExport(what string) error {
+	return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "no export of this cluster has given that %s", what)
+}
+
+func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table) ([]byte, error) {
+	cursors, err := x.router.ExportLines(ctx, export.Cursor{
+		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: snapshot.Cutoff(table.ID), Span: keys.Prefix(),
+	})
+	return append(wire.AppendBytes(nil, fmt.Sprintf("%s/%d/%d", x.identity.Cluster, x.meta.View().Era, table.ID)), cursors...), err
+}
+
+func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
+	now, err := x.router.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	in := wire.NewReader(encoded)
+	cursor := export.ReadCursor(&in)
+	if in.Err() != nil || in.Len() > 0 || cursor.Done() || !keys.Prefix().Covers(cursor.Span) || cursor.Stamp == 0 || cursor.Stamp > now.Stamp {
+		return nil, errForeignExport("cursor")
+	}
+	return x.router.Export(ctx, cursor)
+}
+
+func (x exporter) ReadSegment(ctx context.Context, encoded []byte, offset int64) ([]byte, error) {
+	const mostBytes = 256 * segment.FrameBytes
+	in := wire.NewReader(encoded)
+	ref := segment.ReadRef(&in)
+	if in.Err() != nil || in.Len() > 0 || offset < 0 || offset >= ref.Bytes || offset%segment.FrameBytes != 0 {
+		return nil, errForeignExport("place in a segment")
+	}
+	cpu.StepAside(ctx)
+	cpu.From(ctx).Pause()
+	frames := make([]byte, min(mostBytes, ref.Bytes-offset))
+	if err := x.segments.ReadFrames(ref, frames, offset); err != nil {
+		return nil, sqlstate.Errorf(sqlstate.Unavailable, "%v", err)
+	}
+	return frames, nil
+}
+
+func (x exporter) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	return x.router.Snapshot(ctx)
+}

@@ -1,0 +1,198 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/export"
+	"shoal/internal/storage/group"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/rows"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+)
+
+// A page of an export takes nothing more once it has exportPageBytes, and one sensor's unsealed readings may take maxUnsealedBytes.
+const exportPageBytes, maxUnsealedBytes = 2 << 20, 40 << 20
+
+// ExportLines appends a cursor for each of the view's lines that may have readings of a cursor's table.
+func (v *View) ExportLines(c export.Cursor, dst []byte) ([]byte, error) {
+	c.Span = keys.Span{}
+	v.Narrow(scan.TableScope{Table: c.Table, Cutoff: c.From})
+	err := v.Batches(func(b scan.Batch) error {
+		if line := keys.Prefix(b.Line()); line != c.Span && len(b.Sensors(c.Table)) > 0 {
+			c.Span = line
+			dst = c.Append(dst)
+		}
+		return nil
+	})
+	return dst, cmp.Or(err, v.checkKept(c.Table))
+}
+
+// checkKept fails if a table has been dropped.
+func (v *View) checkKept(table catalog.TableID) error {
+	if slices.Contains(v.history.owner.published.Load().dropped, table) {
+		return ErrTooOld
+	}
+	return nil
+}
+
+// exporter is the making of one page.
+type exporter struct {
+	// next is where the page would end, if it did now.
+	next    export.Cursor
+	sensors []byte
+	limit   int
+	encoder block.Encoder
+}
+
+var errPageFull = errors.New("the page is full")
+
+// Export appends the cursor that follows a page, and that page. The view must start where the cursor does.
+func (v *View) Export(c export.Cursor, dst []byte) ([]byte, error) {
+	return v.export(c, exportPageBytes, dst)
+}
+
+func (v *View) export(c export.Cursor, limit int, dst []byte) ([]byte, error) {
+	x := exporter{next: c, limit: limit}
+	v.Narrow(scan.TableScope{Table: c.Table, Cutoff: c.From})
+	err := v.Batches(func(visited scan.Batch) error { return x.addBatch(visited.(*batch)) })
+	covered := v.span.Intersect(keys.Span{End: x.next.Span.Start.Next()})
+	if err == nil {
+		x.next.Span.Start, x.next.Sensor, x.next.Continues, covered = v.span.End, "", false, v.span
+	} else if !errors.Is(err, errPageFull) {
+		return nil, err
+	}
+	// The list must come after the columns, so that it has all that their sealed times cover.
+	page := export.Page{From: c.From, Segments: v.partsOf(c.Table, covered), Layered: v.partsOf(keyspace.LayerTable(c.Table), covered)}
+	v.from = c.From
+	return append(page.AppendHead(x.next.Append(dst)), x.sensors...), cmp.Or(v.checkUnexpired(c.Table), v.checkWhole(), v.checkKept(c.Table))
+}
+
+func (v *View) partsOf(table catalog.TableID, span keys.Span) (parts []segment.Part) {
+	for !span.Empty() {
+		state, end := v.sealedFrom(span.Start)
+		own := span.Intersect(keys.Span{End: end})
+		for _, e := range state.Live(table, own, nil) {
+			e.Span = e.Span.Intersect(own)
+			parts = append(parts, e.Part())
+		}
+		span.Start = end
+	}
+	return parts
+}
+
+func (x *exporter) addBatch(b *batch) error {
+	c, names := &x.next, b.Sensors(x.next.Table)
+	devices, outlines := make([]int32, len(b.Devices())), make([][]scan.Summary, len(names))
+	for i := range devices {
+		devices[i] = int32(i)
+	}
+	for _, device := range devices {
+		if key := b.group.Line.Device(b.Devices()[device]); key != c.Span.Start {
+			c.Span.Start, c.Sensor, c.Continues = key, "", false
+		}
+		for sensor, _ := slices.BinarySearch(names, c.Sensor); sensor < len(names); sensor++ {
+			if c.Sensor, c.Continues = names[sensor], c.Continues && c.Sensor == names[sensor]; len(x.sensors) >= x.limit {
+				return errPageFull
+			}
+			if outlines[sensor] == nil {
+				outlines[sensor] = make([]scan.Summary, len(devices))
+				const need = scan.NeedCount | scan.NeedEnds | scan.NeedExtremes
+				if err := b.Summarize(c.Table, sensor, devices, x.window(), need, outlines[sensor]); err != nil {
+					return err
+				}
+			}
+			if err := cmp.Or(x.addSensor(b, sensor, device, outlines[sensor][device]), b.view.task.Yield()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *exporter) window() scan.Window {
+	return scan.Window{From: max(x.next.From, corrections.Earliest), To: math.MaxInt64 - 1}
+}
+
+func (x *exporter) addSensor(b *batch, sensor int, device int32, outline scan.Summary) (err error) {
+	if outline.Count == 0 {
+		return nil
+	}
+	c := &x.next
+	s := export.Sensor{Device: c.Span.Start, Name: c.Sensor}
+	if !c.Continues {
+		s.Outline, c.Code = outline, math.MaxInt64
+		err = x.addLayers(b, sensor, device, &s)
+	}
+	if err == nil && c.Text {
+		err = x.addTexts(b, device, &s)
+	}
+	if x.sensors = s.Append(x.sensors); err == nil && c.Continues {
+		return errPageFull
+	}
+	return err
+}
+
+func (x *exporter) addLayers(b *batch, sensor int, device int32, s *export.Sensor) error {
+	table, slot := x.next.Table, b.slot(device)
+	row, _, err := b.layerCorrections(target{b.group.Line, b.layout, table, s.Name}, slot)
+	if err != nil {
+		return err
+	} else if row != nil {
+		s.Corrected = min(max(row.Deleted, row.Backfilled), b.view.stamp)
+	}
+	layers, err := b.correctedSensor(table, sensor, device, x.window())
+	if err != nil {
+		return err
+	} else if layers == nil {
+		layers = []layer{{table: table, sensor: sensor}}
+	}
+	for _, l := range layers {
+		column := b.layout.Table(l.table).Columns[l.sensor].Snapshot()
+		through := min(column.Sealed(slot), column.VisibleThrough(slot, b.view.stamp))
+		for len(s.Layers) < l.number {
+			s.Layers = append(s.Layers, export.Layer{Through: math.MinInt64})
+		}
+		s.Layers = append(s.Layers, export.Layer{Through: through, Deleted: l.dead})
+		rest := x.window()
+		rest.From = max(rest.From, through+1)
+		err := b.readLayers([]layer{l}, device, rest, false, func(times []int64, values []float64) bool {
+			s.Unsealed = export.AppendReadings(s.Unsealed, &x.encoder, times, values)
+			return len(s.Unsealed) <= maxUnsealedBytes
+		})
+		if err != nil {
+			return err
+		} else if len(s.Unsealed) > maxUnsealedBytes {
+			return sqlstate.Errorf(sqlstate.Overloaded, "the sensor %q of %s has too many readings that are not yet sealed; try again", s.Name, s.Device)
+		}
+	}
+	return nil
+}
+
+// addTexts adds the sensor's dictionaries below the cursor's code, newest first, until the page is full.
+func (x *exporter) addTexts(b *batch, device int32, s *export.Sensor) error {
+	c, size := &x.next, len(x.sensors)
+	prefix := b.group.SensorPrefix(c.Table, b.Devices()[device], s.Name)
+	c.Continues = false
+	return b.view.scanChains(group.DictionaryKey(slices.Clip(prefix), c.Code-1), keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
+		var chain rows.Chain
+		if err := chain.Decode(encoded); err != nil || chain.Empty() {
+			return err == nil, err
+		}
+		if c.Continues = size >= x.limit; c.Continues {
+			return false, nil
+		}
+		var d group.Dictionary
+		err := d.Decode(key, chain.At(noStamp))
+		s.Texts, c.Code, size = append(s.Texts, export.Texts{First: d.First, List: d.Texts}), d.First, size+len(encoded)
+		return err == nil, err
+	})
+}
