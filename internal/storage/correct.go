@@ -69,21 +69,34 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 		return status(command.OutOfSpan), nil
 	}
 	defer a.end()
+	outdated := false
+	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+		outdated = outdated || len(named.Tombstones) > 0 && named.Tombstones[0].Flattened != s.Flattened
+	})
+	if err != nil || outdated {
+		return status(command.Conflicted), err
+	}
+	return status(command.Done), a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+		if a.addTombstones(s, named, stamp) {
+			s.NoteDeletion(stamp, a.r.horizon)
+			a.saveCorrections(s, stamp)
+		}
+	})
+}
+
+// eachNamed passes over the sensors that have expired meanwhile, or whose table has been dropped.
+func (a *appender) eachNamed(d *command.Deletion, visit func(correctedSensor, command.SensorTombstones)) error {
 	for _, named := range d.Sensors {
-		// The sensor may have expired meanwhile, or its table been dropped.
 		if _, found := a.enter([]byte(named.Device)); !found || !slices.Contains(a.r.tables, d.Table) {
 			continue
 		}
 		s, err := a.loadCorrections(d.Table, named.Sensor)
 		if err != nil {
-			return command.Result{}, err
+			return err
 		}
-		if a.addTombstones(s, named, stamp) {
-			s.NoteDeletion(stamp, a.r.horizon)
-			a.saveCorrections(s, stamp)
-		}
+		visit(s, named)
 	}
-	return status(command.Done), nil
+	return nil
 }
 
 // addTombstones reports whether any was new.
@@ -162,12 +175,15 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 // come after a time and after each other. It skips the rest.
 func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int, after int64, stamp topology.Stamp, skip func(int)) error {
 	times, values := a.runs.Times[:count], a.runs.Values[:count]
-	layer, taken := 0, 0
+	layer, taken, most := 0, 0, corrections.MaxLayers
+	if a.r.sealed == nil {
+		most = corrections.OldMaxLayers
+	}
 	for i, time := range times {
 		if time > after && layer == 0 {
 			layer = a.chooseLayer(s, time)
 		}
-		if time <= after || layer >= corrections.MaxLayers {
+		if time <= after || layer >= most {
 			skip(i)
 			continue
 		}

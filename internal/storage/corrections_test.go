@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,73 +23,113 @@ import (
 // TestRandomHistoriesWithCorrections adds deletions and backfills that were worked out at older
 // stamps, writes that resume after a deletion, repeats of all those, purges and expiry.
 func TestRandomHistoriesWithCorrections(t *testing.T) {
+	runHistories(t, (*world).correctSome)
+}
+
+// TestRandomHistoriesWithLayersThatAreFlattened also has deletions that were worked out before a flattening arrive after it.
+func TestRandomHistoriesWithLayersThatAreFlattened(t *testing.T) {
+	t.Run("corrected", func(t *testing.T) { runFlattening(t, (*world).correctSome) })
+	t.Run("deleted whole", func(t *testing.T) { runFlattening(t, (*world).deleteSomeWhole) })
+}
+
+func runFlattening(t *testing.T, correct func(*world)) {
+	var flattened atomic.Int64
+	t.Cleanup(func() {
+		if t.Log(flattened.Load(), "flattenings"); flattened.Load() == 0 {
+			t.Error("nothing was flattened")
+		}
+	})
 	runHistories(t, func(w *world) {
-		w.step()
-		if len(w.model.readings) == 0 {
+		correct(w)
+		if len(w.model.readings) == 0 || w.random.IntN(4) > 0 {
 			return
 		}
-		id := w.someSensor()
-		switch roll := w.random.IntN(100); {
-		case roll < 30:
-			w.deleteSome(id)
-		case roll < 60:
-			w.backfillSome(id)
-		case roll < 80:
-			w.resume(id)
-		case roll < 90 && len(w.corrections) > 0:
-			again := pick(w.random, w.corrections)
-			again.stamp = w.stamp + 1
-			w.propose(again)
-		case roll < 97:
-			w.purged = max(w.purged, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(30))))
-			for _, r := range pick(w.random, w.nodes).ranges {
-				check(w.t, r.Purge(t.Context(), w.purged))
-			}
-		default:
-			w.expire()
+		id, n := w.someSensor(), pick(w.random, w.nodes)
+		r, before := n.ranges[n.find(id.device)], w.sealing.done[command.Flatten]
+		if w.random.IntN(2) == 0 {
+			w.tend(r)
 		}
-		n := pick(w.random, w.nodes)
-		r := n.ranges[n.find(id.device)]
-		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
+		w.stamp++
+		view := must(r.Open(Read{Span: r.span, Stamp: w.stamp, Known: maps.Clone(w.known)}))
+		early := tombstonesOf(r, id, w.stamp, w.cutoff, w.unexpired())
+		w.flatten(r, w.stamp-topology.Stamp(w.random.IntN(2)), folderOutput{w.sealing.folder, w.stamp + 40})
+		check(t, await(func(done func(error)) { r.Save(w.state(), done) }))
+		w.verify(view)
+		flattened.Add(int64(w.sealing.done[command.Flatten] - before))
+		if now := tombstonesOf(r, id, w.stamp, w.cutoff, w.unexpired()); !reflect.DeepEqual(early, now) && w.correct(id, early.Encode(nil)).Status != command.Conflicted {
+			t.Errorf("%v took the tombstones %v in place of %v", id, early, now)
+		}
 	})
+}
+
+func (w *world) correctSome() {
+	w.step()
+	if len(w.model.readings) == 0 {
+		return
+	}
+	id := w.someSensor()
+	switch roll := w.random.IntN(100); {
+	case roll < 30:
+		w.deleteSome(id)
+	case roll < 60:
+		w.backfillSome(id)
+	case roll < 80:
+		w.resume(id)
+	case roll < 90 && len(w.corrections) > 0:
+		again := pick(w.random, w.corrections)
+		again.stamp = w.stamp + 1
+		w.propose(again)
+	case roll < 97:
+		w.purged = max(w.purged, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(30))))
+		for _, r := range pick(w.random, w.nodes).ranges {
+			check(w.t, r.Purge(w.t.Context(), w.purged))
+		}
+	default:
+		w.expire()
+	}
+	n := pick(w.random, w.nodes)
+	r := n.ranges[n.find(id.device)]
+	w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
 }
 
 // TestRandomHistoriesWithSensorsThatAreDeletedWhole has sensors leave memory and come back, on replicas
 // that purge, crash and take snapshots at moments of their own.
 func TestRandomHistoriesWithSensorsThatAreDeletedWhole(t *testing.T) {
-	runHistories(t, func(w *world) {
-		w.step()
-		if len(w.model.readings) == 0 {
-			return
-		}
-		id, n := w.someSensor(), pick(w.random, w.nodes)
-		r := n.ranges[n.find(id.device)]
-		switch roll := w.random.IntN(100); {
-		case roll < 12:
-			w.deleteWhole(r, id)
-		case roll < 20:
-			w.deleteSome(id)
-		case roll < 35:
-			w.backfillSome(id)
-		case roll < 55:
-			w.comeBack(id)
-		case roll < 65 && len(w.corrections) > 0:
-			again := pick(w.random, w.corrections)
-			again.stamp = w.stamp + 1
-			w.propose(again)
-		case roll < 90:
-			w.purged = w.stamp
-			check(w.t, r.Reclaim(t.Context(), w.purged, func(encoded []byte) error {
-				w.correct(id, encoded)
-				return nil
-			}))
-		default:
-			w.purged = w.stamp
-			check(w.t, r.Purge(t.Context(), w.purged))
-		}
-		w.stamp++
-		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
-	})
+	runHistories(t, (*world).deleteSomeWhole)
+}
+
+func (w *world) deleteSomeWhole() {
+	w.step()
+	if len(w.model.readings) == 0 {
+		return
+	}
+	id, n := w.someSensor(), pick(w.random, w.nodes)
+	r := n.ranges[n.find(id.device)]
+	switch roll := w.random.IntN(100); {
+	case roll < 12:
+		w.deleteWhole(r, id)
+	case roll < 20:
+		w.deleteSome(id)
+	case roll < 35:
+		w.backfillSome(id)
+	case roll < 55:
+		w.comeBack(id)
+	case roll < 65 && len(w.corrections) > 0:
+		again := pick(w.random, w.corrections)
+		again.stamp = w.stamp + 1
+		w.propose(again)
+	case roll < 90:
+		w.purged = w.stamp
+		check(w.t, r.Reclaim(w.t.Context(), w.purged, func(encoded []byte) error {
+			w.correct(id, encoded)
+			return nil
+		}))
+	default:
+		w.purged = w.stamp
+		check(w.t, r.Purge(w.t.Context(), w.purged))
+	}
+	w.stamp++
+	w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
 }
 
 func (w *world) deleteWhole(r *Range, id sensorID) {

@@ -106,7 +106,7 @@ func (a *appender) isLateRunHeld() (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], s.Backfilled > e.Checked:
+	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], max(s.Backfilled, s.Flattened) > e.Checked:
 		return true, nil
 	case s.Changed <= e.Checked:
 		return false, nil

@@ -142,7 +142,10 @@ func (b *batch) unusedDictionaries(prefix []byte, c *corrections.Row, newest []i
 			liveFrom = min(liveFrom, until+1)
 		}
 	}
-	// Layer 0 has used each only from the last use of the one before.
+	if until := c.Dead(0, noStamp).Leading(); c.Flattened != 0 && until < c.MovedThrough {
+		liveFrom = min(liveFrom, until+1)
+	}
+	// Layer 0 has otherwise used each only from the last use of the one before.
 	dead, from := c.Dead(0, noStamp), int64(corrections.Earliest)
 	for _, d := range slices.Backward(found[1:]) {
 		if w, covered := dead.Covering(from); covered && w.To >= min(d.LastUse, newest[0]) && d.LastUse < liveFrom {

@@ -53,11 +53,17 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 		next = next.Change(c.Added, stamp, func(*sealed.Entry) bool { return false })
 		next.Cut, next.Spans = sealed.Cut{}, next.Spans.Union(keyspace.Runs{c.Span})
 	default:
+		if len(c.Sensors) > 0 {
+			next = next.CutAt(c.Retired[0].Table, c.Span)
+		}
 		if slices.ContainsFunc(c.Retired, func(e sealed.Entry) bool { return e.Retired != 0 || !slices.Contains(next.Entries, e) }) {
 			return status(command.Conflicted), nil
 		}
 		next = next.Change(c.Added, stamp, func(e *sealed.Entry) bool { return slices.Contains(c.Retired, *e) })
 		next.Entries = slices.DeleteFunc(next.Entries, func(e sealed.Entry) bool { return e.Retired != 0 && e.Retired <= c.Stamp })
+	}
+	if len(c.Sensors) > 0 {
+		return a.applyFlatten(stamp, c, next)
 	}
 	for _, o := range c.Omitted {
 		r.noteOmitted(o, stamp)

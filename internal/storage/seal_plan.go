@@ -30,8 +30,16 @@ func (r *Range) Unsealed(span keys.Span) (total series.Unsealed) {
 	for _, e := range r.published.Load().groups.Overlapping(span) {
 		pacer.Step()
 		for _, t := range e.Layout.Load().Tables() {
-			for _, column := range t.Columns {
-				total.Add(column.Snapshot().Unsealed())
+			for i, column := range t.Columns {
+				own := column.Snapshot().Unsealed()
+				// Layers that pile up can be flattened only once they are sealed.
+				const usualLayers, layerBytes = 8, 4 << 10
+				if own.Bytes > 0 && keyspace.IsLayerTable(t.ID) {
+					if _, layer := corrections.ParseLayerName(t.Sensors[i]); layer > usualLayers {
+						own.Add(series.Unsealed{Bytes: layerBytes, Overdue: layerBytes})
+					}
+				}
+				total.Add(own)
 			}
 		}
 	}
@@ -78,20 +86,16 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		}
 		var deletions []deletion
 		err := eachCorrectedLayer(v, table, func(id layerID, row *corrections.Row, layer int) {
-			for _, t := range row.Layers[layer] {
-				// One that a Reclaim has left stands for the deletion before.
-				if t.Stamp = cmp.Or(t.Stamp, row.Deleted); t.Stamp <= purged {
-					deletions = append(deletions, deletion{id.device, t})
-				}
-			}
+			deletions = appendDeletions(deletions, id.device, row, layer, purged)
 		})
 		if err != nil {
 			return nil, err
 		}
 		policy := sealed.Policy{Before: r.store.expired.Load().of(owner), Step: retention(owner).Microseconds() / 16, HasDeleted: func(e *sealed.Entry) bool {
-			return slices.ContainsFunc(deletions, func(d deletion) bool {
-				return d.Stamp > e.Purged && d.From <= e.Window.To && d.To >= e.Window.From && e.Span.Contains(d.device)
-			})
+			// Steady corrections must not have a large file written again and again.
+			const bytesPerStamp, atOnceBytes = 64, 4 << 20
+			rested := e.Bytes <= atOnceBytes+int64(purged-min(purged, e.Purged))*bytesPerStamp
+			return rested && mayHold(e, deletions)
 		}}
 		if next := policy.Next(live); len(next.Inputs) > 0 {
 			steps = append(steps, next)
@@ -103,4 +107,22 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 type deletion struct {
 	device keys.Key
 	corrections.Tombstone
+}
+
+// appendDeletions appends a layer's that are at or below a stamp.
+func appendDeletions(dst []deletion, device keys.Key, row *corrections.Row, layer int, through topology.Stamp) []deletion {
+	for _, t := range row.Layers[layer] {
+		// One that a Reclaim has left stands for the deletion before.
+		if t.Stamp = cmp.Or(t.Stamp, row.Deleted); t.Stamp <= through {
+			dst = append(dst, deletion{device, t})
+		}
+	}
+	return dst
+}
+
+// mayHold reports whether a segment may have readings that some deletions are of.
+func mayHold(e *sealed.Entry, deletions []deletion) bool {
+	return slices.ContainsFunc(deletions, func(d deletion) bool {
+		return d.Stamp > e.Purged && d.From <= e.Window.To && d.To >= e.Window.From && e.Span.Contains(d.device)
+	})
 }

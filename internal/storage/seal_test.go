@@ -6,11 +6,13 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -96,7 +98,9 @@ func (w *world) sealingStep() {
 		check(w.t, r.store.Expire(w.t.Context(), readingsTable, w.cutoff))
 	case roll < 90:
 		w.deleteUnnamed()
-	case roll < 91:
+	case roll >= 91:
+		w.flatten(r, purged, output)
+	default:
 		w.proposeSealing(&command.Sealing{Kind: command.Uncut, Span: r.span, Stamp: r.sealed.Copy().Cut.Stamp})
 	}
 }
@@ -113,5 +117,34 @@ func (w *world) deleteUnnamed() {
 		if !named[held.ID] && held.Deadline <= w.stamp {
 			check(w.t, w.sealing.folder.Remove(held.ID))
 		}
+	}
+}
+
+func (w *world) flatten(r *Range, purged topology.Stamp, output Output) {
+	w.stamp++
+	for _, step := range r.NextFlattens(pick(w.random, []int64{math.MaxInt64 - 1, epoch + w.random.Int64N(5000*second)})) {
+		c, err := r.WriteFlattened(w.t.Context(), step, max(purged, w.purged), output)
+		if check(w.t, err); c == nil {
+			continue
+		}
+		if w.sealing.written = append(w.sealing.written, c); w.random.IntN(3) > 0 {
+			w.proposeSealing(c)
+		}
+	}
+}
+
+// tend does all that a leader would for a range, at once.
+func (w *world) tend(r *Range) {
+	for range 2 {
+		w.stamp++
+		w.proposeSealing(&command.Sealing{Kind: command.Cut, Span: r.span})
+	}
+	w.stamp++
+	output, terms := folderOutput{w.sealing.folder, w.stamp + 40}, must(r.SealTerms(r.store.expired.Load().of))
+	seal, _, err := r.WriteUnsealed(w.t.Context(), terms, w.stamp, output)
+	check(w.t, err)
+	w.proposeSealing(seal)
+	for _, m := range must(r.NextMerges(w.stamp, func(catalog.TableID) time.Duration { return 0 })) {
+		w.proposeSealing(must(r.WriteMerged(w.t.Context(), m, w.stamp, output)))
 	}
 }

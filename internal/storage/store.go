@@ -95,6 +95,7 @@ type Store struct {
 	rowCache     rows.Budget
 	caches       series.Caches
 	segmentCache segment.Cache
+	flattenings  flattenings
 	// corrections counts what readers have decoded of them.
 	corrections corrections.Budget
 	// lastID is the highest number that a shelf or checkpoint file has.
@@ -119,6 +120,7 @@ func Open(options Options) (*Store, error) {
 		options.FS = unsyncedFS{options.FS}
 	}
 	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
+	s.flattenings.end.Store(new(flatteningLink))
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))

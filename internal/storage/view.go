@@ -48,6 +48,8 @@ type View struct {
 	task     *cpu.Task
 	known    map[command.RequestID]command.Decision
 	scope    scan.Scope
+	// flattenings is from before contents.
+	flattenings *flatteningLink
 	// The range's history holds every archived reading from historyFrom on.
 	history     *history
 	historyFrom int64
@@ -98,6 +100,7 @@ func (r *Range) Open(read Read) (*View, error) {
 	if v.hole = r.history.settled.Load(); v.hole != nil {
 		v.historyFrom = math.MinInt64
 	}
+	v.flattenings = s.flattenings.end.Load()
 	v.contents, v.whole, v.prefetched = r.published.Load(), read.Span == r.span, 0
 	if err := s.Err(); err != nil {
 		v.Close()
@@ -117,7 +120,7 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
-	v.history, v.next, v.task, v.scope = nil, nil, nil, nil
+	v.history, v.next, v.task, v.scope, v.flattenings = nil, nil, nil, nil, nil
 	views.Put(v)
 }
 

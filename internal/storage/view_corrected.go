@@ -57,7 +57,7 @@ func (b *batch) eachCorrected(table catalog.TableID, visit func(device int, sens
 		}
 		in := wire.NewReader(rest)
 		sensor := in.Text()
-		return true, cmp.Or(in.Err(), visit(device, sensor, chain.At(noStamp)))
+		return true, cmp.Or(in.Err(), visit(device, sensor, b.view.rowAsOpened(key, chain.At(noStamp))))
 	})
 }
 
@@ -74,13 +74,16 @@ func (b *batch) loadCorrections(table catalog.TableID) (*corrections.Table, erro
 			return in.Err()
 		}
 		s, bytes, err := corrections.DecodeForReaders(row)
+		if err != nil {
+			return err
+		}
 		column := built.Sensors[sensor]
 		if column == nil {
 			column, bytes = &corrections.Column{Latest: math.MinInt64, BySlot: map[series.Slot]*corrections.Sensor{}}, bytes+corrections.DecodedGroupBytes+int64(len(sensor))
 			built.Sensors[sensor] = column
 		}
-		column.Latest, column.BySlot[b.layout.Slots[device]], built.Bytes = max(column.Latest, head.Latest), s, built.Bytes+bytes
-		return err
+		column.Latest, column.BySlot[b.layout.Slots[device]], built.Bytes = max(column.Latest, s.Latest), s, built.Bytes+bytes
+		return nil
 	})
 }
 
@@ -125,7 +128,7 @@ func (b *batch) correctionsIn(column *corrections.Column, table catalog.TableID,
 	err := b.view.scanChains(key, append(key, 0), func(_, encoded []byte) (_ bool, err error) {
 		var chain rows.Chain
 		if err = chain.Decode(encoded); err == nil && !chain.Empty() {
-			b.held.sensor, _, err = corrections.DecodeForReaders(chain.At(noStamp))
+			b.held.sensor, _, err = corrections.DecodeForReaders(b.view.rowAsOpened(key, chain.At(noStamp)))
 		}
 		return false, err
 	})

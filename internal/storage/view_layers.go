@@ -11,6 +11,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // A corrected sensor is read a live stretch of a layer at a time. So a block or rollup that
@@ -244,14 +245,19 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 	if layers == nil {
 		layers = []layer{{table: table, sensor: sensor}}
 	}
-	had, will := 0, 0
+	had, will, flattened := 0, 0, topology.Stamp(0)
+	if row, _, err := b.layerCorrections(target{table: table, sensor: b.Sensors(table)[sensor]}, b.slot(device)); err != nil {
+		return nil, err
+	} else if row != nil {
+		flattened = row.Flattened
+	}
 	for i, l := range layers {
 		one := layers[i : i+1]
 		before, err := b.lastBefore(one, device, hull.From)
 		if err != nil {
 			return nil, err
 		}
-		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Window: scan.Window{From: before + 1, To: before}}}
+		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Flattened: flattened, Window: scan.Window{From: before + 1, To: before}}}
 		if len(windows) > 1 {
 			err = b.readLayers(one, device, hull, false, finder.add)
 		} else if last, failed := b.summarizeLayers(one, device, hull, scan.NeedLast); last.Count > 0 {

@@ -158,7 +158,7 @@ func (v *View) sealedFrom(key keys.Key) (_ *sealed.State, end keys.Key) {
 		}
 		r = (*successors)[i]
 	}
-	return r.Sealed(), r.span.End
+	return v.sealedAsOpened(r.Sealed(), key, r.span.End)
 }
 
 func (v *View) sealedAt(device keys.Key) *sealed.State {

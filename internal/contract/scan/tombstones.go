@@ -1,9 +1,13 @@
 package scan
 
+import "shoal/internal/values/topology"
+
 // Tombstone deletes the readings of a window from one of a sensor's layers. A layer only ever gains
 // newer readings, and a tombstone ends at one that exists. So it means the same whenever, and however
 // often, it is applied.
 type Tombstone struct {
-	Layer int
+	// Flattened is when the sensor's layers were last merged. The tombstone means nothing after the next time.
+	Flattened topology.Stamp
+	Layer     int
 	Window
 }

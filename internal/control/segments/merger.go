@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
@@ -30,7 +31,13 @@ func (s *Service) mergeRanges(ctx context.Context) {
 func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
 	task, retentions := s.config.CPU.Background(ctx), s.config.Meta.Catalog().Retentions
 	defer task.Pause()
-	steps, failures := r.data.NextMerges(s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	// Merges wait, so as not to write a day again for each step.
+	flattened, failures := s.flatten(ctx, task, r)
+	if flattened {
+		return true, failures
+	}
+	steps, err := r.data.NextMerges(s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	failures = errors.Join(failures, err)
 	for _, next := range steps {
 		err := s.takeStep(ctx, task, r, next)
 		merged, failures = merged || err == nil, errors.Join(failures, err)
@@ -47,6 +54,30 @@ func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next seal
 	if task.Pause(); err != nil {
 		return err
 	}
+	return s.proposeNow(ctx, r, replace)
+}
+
+// flatten moves what it can from further layers to layer 0, and reports whether that was anything.
+func (s *Service) flatten(ctx context.Context, task *cpu.Task, r led) (moved bool, failures error) {
+	age, unused := s.config.Tuning.FlattenAge.Microseconds(), s.unusedThrough()
+	// A view must be at a stamp that is closed.
+	if local := s.replicas.Host.LookupID(r.ID); age == 0 || unused == 0 || local == nil || local.Data != r.data {
+		return false, nil
+	} else if unused = min(unused, local.Closed()); unused == 0 {
+		return false, nil
+	}
+	for _, step := range r.data.NextFlattens((s.Now() - age) / (age / 2) * (age / 2)) {
+		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, r: r, task: task, bytes: step.Bytes})
+		if task.Pause(); c != nil && err == nil {
+			err = s.proposeNow(ctx, r, c)
+			moved = moved || err == nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return moved, failures
+}
+
+func (s *Service) proposeNow(ctx context.Context, r led, replace *command.Sealing) error {
 	stamp, err := s.replicas.Stamp(ctx)
 	if err != nil {
 		return err

@@ -176,7 +176,7 @@ func (s *Service) serveDigest(ctx context.Context, request digestRequest) (segme
 
 // lifetime is how long the files of a step can be named after they are written. A busy node writes a megabyte a second or more.
 func (s *Service) lifetime(bytes int64) time.Duration {
-	return s.config.Tuning.Lifetime + time.Duration(bytes>>20)*time.Second
+	return s.config.Tuning.Lifetime + min(time.Duration(bytes>>20)*time.Second, listingTime/2)
 }
 
 // output is the storage.Output of one step, which writes about some bytes.

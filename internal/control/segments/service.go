@@ -43,6 +43,8 @@ type Tuning struct {
 	// A range is sealed once it has had unsealed readings for SealAge, or SealBytes stay in memory only for want of that.
 	SealAge   time.Duration
 	SealBytes int64
+	// FlattenAge is how old late readings must be to join the others, whose neighbours leave memory for that. If it is 0, none do.
+	FlattenAge time.Duration
 	// CensusEvery is the longest time between two.
 	CensusEvery time.Duration
 	// ReplaceAfter is how long a node is dead before its bins go to others.
@@ -54,7 +56,7 @@ type Tuning struct {
 // DefaultTuning returns the Tuning of real clusters.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20,
+		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute,
 		CensusEvery: 5 * time.Minute, ReplaceAfter: 10 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
 	}
 }
@@ -62,7 +64,7 @@ func DefaultTuning() Tuning {
 // HurriedTuning returns one for tests, with which all of it happens within seconds.
 func HurriedTuning() Tuning {
 	return Tuning{
-		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10,
+		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10, FlattenAge: 2 * time.Second,
 		CensusEvery: 6 * time.Second, ReplaceAfter: 5 * time.Second, Lifetime: 10 * time.Second,
 	}
 }

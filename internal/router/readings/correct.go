@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
@@ -35,6 +36,34 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 		return err
 	}
 	defer w.admission.EndWrite()
+	s := readingStream{writer: w}
+	err := errFlattened
+	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
+		err = s.delete(ctx, snapshot, table, doomed)
+	}
+	switch {
+	case err != nil && (s.highest != 0 || s.doubtful):
+		return ask.Unknown("the readings of only some devices are known to be deleted; running the statement again is safe", err)
+	case err != nil || s.highest == 0:
+		return err
+	}
+	if err := w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, s.large), s.highest); err != nil {
+		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
+	}
+	return nil
+}
+
+// errFlattened means that tombstones were worked out for layers that have been merged since.
+var errFlattened error = sqlstate.Errorf(sqlstate.Overloaded, "the history of these sensors is being rearranged; try again")
+
+func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
+	w := s.writer
+	// By then most replicas have seen the flattening that the last try met.
+	if s.highest != 0 {
+		if err := w.asker.AwaitVisible(ctx, s.highest); err != nil {
+			return err
+		}
+	}
 	work, all := deletions{command.Deletion{Table: table}}, 0
 	for _, e := range doomed {
 		all += len(e.Windows)
@@ -61,18 +90,8 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, table); err != nil {
 		return err
 	}
-	s := readingStream{writer: w, large: large, bulk: large}
-	ctx = deadline.WithArrival(ctx, w.scheduler, large)
-	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil {
-		if s.highest != 0 || s.doubtful {
-			return ask.Unknown("the readings of only some devices are known to be deleted; running the statement again is safe", err)
-		}
-		return err
-	}
-	if err := w.asker.AwaitVisible(ctx, s.highest); err != nil {
-		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
-	}
-	return nil
+	s.large, s.bulk = large, large
+	return s.log(deadline.WithArrival(ctx, w.scheduler, large), &work, snapshot.Stamp, tombstoneSpan(work.Sensors))
 }
 
 // locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
@@ -220,4 +239,9 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 	return part.Encode(dst), tombstoneSpan(part.Sensors), len(part.Sensors)
 }
 
-func (*deletions) Applied(keys.Span, *command.Result, topology.Stamp) error { return nil }
+func (*deletions) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Status == command.Conflicted {
+		return errFlattened
+	}
+	return nil
+}

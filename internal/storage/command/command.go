@@ -86,7 +86,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Kind(command[1] &^ 0x80), nil
 	}
 	kind := Kind(command[1])
-	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Uncut) {
+	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Flatten) {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

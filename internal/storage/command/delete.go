@@ -4,6 +4,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -45,7 +46,7 @@ func (s *SensorTombstones) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), len(s.Tombstones))
 	var time int64
 	for _, t := range s.Tombstones {
-		dst, time = wire.AppendInt(wire.AppendInt(wire.AppendUint(dst, t.Layer), t.From-time), t.To-t.From), t.To
+		dst, time = wire.AppendInt(wire.AppendInt(wire.AppendUint(dst, uint64(t.Flattened)<<16|uint64(t.Layer)), t.From-time), t.To-t.From), t.To
 	}
 	return dst
 }
@@ -56,7 +57,8 @@ func ReadSensorTombstones(in *wire.Reader) SensorTombstones {
 	var time int64
 	for i := range s.Tombstones {
 		t := &s.Tombstones[i]
-		t.Layer, t.From = int(uint16(in.Uint())), time+in.Int()
+		layer := in.Uint()
+		t.Layer, t.Flattened, t.From = int(uint16(layer)), topology.Stamp(layer>>16), time+in.Int()
 		t.To = t.From + in.Int()
 		time = t.To
 	}

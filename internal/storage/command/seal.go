@@ -19,15 +19,30 @@ const (
 	Replace
 	// Uncut gives up the range's cut, if it has that Stamp.
 	Uncut
+	// Flatten is a Replace that moves readings of some Sensors from their further layers to layer 0. It first cuts the entries of those layers at the ends of Span.
+	Flatten
 )
 
-// Sealing is the body of a Cut, a Seal, a Replace or an Uncut.
+// Sealing is the body of a command of those kinds.
 type Sealing struct {
 	Kind           Kind
 	Span           keys.Span
 	Stamp          topology.Stamp
 	Retired, Added []sealed.Entry
 	Omitted        []Omission
+	Sensors        []Flattened
+}
+
+// Flattened is a sensor of a Flatten.
+type Flattened struct {
+	Device keys.Key
+	Sensor string
+	// Deleted is the stamp of its last deletion, which must not have changed.
+	Deleted topology.Stamp
+	// Through holds, for each layer, the time up to which the segments of layer 0 now have its readings. That of layer 0 is
+	// the time of the last of them all, which has Value.
+	Through []int64
+	Value   float64
 }
 
 // Omission says which of a table's readings a Sealing may give up.
@@ -45,6 +60,12 @@ func (s *Sealing) Encode(dst []byte) []byte {
 	for _, o := range s.Omitted {
 		dst = wire.AppendUint(wire.AppendInt(wire.AppendUint(dst, o.Table), o.Before), o.Deleted)
 	}
+	for _, f := range s.Sensors {
+		dst = wire.AppendUint(wire.AppendFloat(wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, f.Device), f.Sensor), f.Deleted), f.Value), len(f.Through))
+		for _, time := range f.Through {
+			dst = wire.AppendInt(dst, time)
+		}
+	}
 	return dst
 }
 
@@ -54,6 +75,15 @@ func DecodeSealing(command []byte) (*Sealing, error) {
 	s := &Sealing{Kind: Kind(command[1]), Span: keys.ReadSpan(&in), Stamp: topology.Stamp(in.Uint()), Retired: sealed.ReadEntries(&in), Added: sealed.ReadEntries(&in)}
 	for range in.Count() {
 		s.Omitted = append(s.Omitted, Omission{catalog.TableID(in.Uint()), in.Int(), topology.Stamp(in.Uint())})
+	}
+	for s.Kind == Flatten && len(s.Retired) > 0 && in.Len() > 0 {
+		f := Flattened{Device: keys.Key(in.Text()), Sensor: in.Text(), Deleted: topology.Stamp(in.Uint()), Value: in.Float()}
+		for range in.Count() {
+			f.Through = append(f.Through, in.Int())
+		}
+		if s.Sensors = append(s.Sensors, f); len(f.Through) == 0 {
+			in.Fail()
+		}
 	}
 	if in.Len() > 0 {
 		in.Fail()

@@ -23,8 +23,9 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// MaxLayers bounds a sensor's layers. Each load that goes back before the last one needs another.
-const MaxLayers = 1024
+// MaxLayers bounds a sensor's layers. Each load that goes back before the last one needs another, until they are flattened.
+// The logs of releases up to 0.3.0 had the bound OldMaxLayers.
+const MaxLayers, OldMaxLayers = 1 << 16, 1024
 
 // LayerName returns the name of the column that holds a layer. No sensor's name has a NUL.
 func LayerName(sensor string, layer int) string {
@@ -53,6 +54,10 @@ type Row struct {
 	Changed, Deleted, Backfilled topology.Stamp
 	// Latest is the newest time that is in a tombstone or a further layer.
 	Latest int64
+	// Flattened rises with each Flatten, to at least its stamp. Those have moved no reading after MovedThrough to layer 0, and
+	// have dropped the tombstones of no deletion above Forgotten.
+	Flattened, Forgotten topology.Stamp
+	MovedThrough         int64
 	// Layers holds each layer's tombstones, and has at least one entry.
 	Layers [][]Tombstone
 }
@@ -70,7 +75,11 @@ func New() *Row {
 
 // Encode returns the row as it is stored.
 func (c *Row) Encode() []byte {
-	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, c.Latest), c.Changed), c.Deleted), c.Backfilled)
+	var row []byte
+	if c.Flattened != 0 {
+		row = wire.AppendInt(wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, flattenedMark), c.Flattened), c.Forgotten), c.MovedThrough)
+	}
+	row = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(row, c.Latest), c.Changed), c.Deleted), c.Backfilled)
 	for _, tombstones := range c.Layers {
 		row = wire.AppendUint(row, len(tombstones))
 		var time int64
@@ -107,13 +116,18 @@ func Decode(row []byte) (*Row, error) {
 
 // ReadHead reads all of a row but its layers.
 func ReadHead(in *wire.Reader) Row {
-	return Row{Latest: in.Int(), Changed: topology.Stamp(in.Uint()), Deleted: topology.Stamp(in.Uint()), Backfilled: topology.Stamp(in.Uint())}
+	c := Row{Latest: in.Int()}
+	if c.Latest == flattenedMark {
+		c.Flattened, c.Forgotten, c.MovedThrough, c.Latest = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Int(), in.Int()
+	}
+	c.Changed, c.Deleted, c.Backfilled = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), topology.Stamp(in.Uint())
+	return c
 }
 
 // Expired reports whether a row concerns only readings before a time.
 func Expired(row []byte, before int64) bool {
 	in := wire.NewReader(row)
-	return in.Int() < before
+	return ReadHead(&in).Latest < before
 }
 
 // Dead returns the times that are deleted from a layer as of a stamp.
@@ -143,7 +157,7 @@ func (c *Row) DeletedSince(since topology.Stamp) (all DeadTimes) {
 	switch {
 	case c.Deleted <= since:
 		return nil
-	case c.Deleted-since > command.DeletionMemory:
+	case c.Deleted-since > command.DeletionMemory, c.Forgotten > since:
 		return DeadTimes{EveryTime}
 	}
 	for _, tombstones := range c.Layers {

@@ -57,6 +57,9 @@ func DecodeForReaders(row []byte) (s *Sensor, bytes int64, _ error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	if c.Plain() {
+		c.Latest = math.MinInt64
+	}
 	s, bytes = &Sensor{Row: c, AllDead: make([]DeadTimes, len(c.Layers))}, DecodedSensorBytes
 	for layer, tombstones := range c.Layers {
 		s.AllDead[layer], bytes = c.Dead(layer, math.MaxUint64), bytes+decodedLayerBytes+decodedTombstoneBytes*int64(len(tombstones))

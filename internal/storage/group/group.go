@@ -172,6 +172,9 @@ func (g *Group) Part(names []string, x Expiry, w *series.Writer) *Group {
 					selection[k].Since = math.MaxInt64
 				}
 			}
+			if trims := x.Trimmed[column]; trims != nil {
+				column = w.Trim(column, trims)
+			}
 			if selected := w.Select(column, selection); selected != nil {
 				part.AddColumn(t.ID, t.Sensors[i], selected)
 			}
@@ -216,6 +219,8 @@ type Expiry struct {
 	Table catalog.TableID
 	// Gone holds further sensors that go, whatever their readings.
 	Gone map[Sensor]bool
+	// Trimmed holds those that lose their oldest readings.
+	Trimmed map[*series.Column]map[series.Slot]series.Trim
 }
 
 // Covers reports whether the expiry concerns a table, which may be that of further layers.

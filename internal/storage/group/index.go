@@ -64,3 +64,14 @@ func (x Index) Holding(device keys.Key) *Group {
 	}
 	return nil
 }
+
+// SpanOf returns the keys of a range's span that belong to the group at a position.
+func (x Index) SpanOf(position int, whole keys.Span) keys.Span {
+	if position > 0 {
+		whole.Start = x[position].Start
+	}
+	if position+1 < len(x) {
+		whole.End = x[position+1].Start
+	}
+	return whole
+}

@@ -133,6 +133,25 @@ func (s *State) Change(added []Entry, stamp topology.Stamp, retires func(*Entry)
 	return next
 }
 
+// CutAt returns the state in which none of a table's live entries reaches across an end of a span.
+func (s *State) CutAt(table catalog.TableID, span keys.Span) *State {
+	next := s.Copy()
+	next.Entries = nil
+	for _, e := range s.Copy().Entries {
+		if e.Table != table || e.Retired != 0 {
+			next.Entries = append(next.Entries, e)
+			continue
+		}
+		for _, side := range [...]keys.Span{{End: span.Start}, span, {Start: span.End, End: keys.Max}} {
+			piece := e
+			if piece.Span = e.Span.Intersect(side); !piece.Span.Empty() {
+				next.Entries = append(next.Entries, piece)
+			}
+		}
+	}
+	return next
+}
+
 // Live returns a table's entries that are not retired and overlap a span.
 func (s *State) Live(table catalog.TableID, span keys.Span, dst []Entry) []Entry {
 	if s == nil {

@@ -18,6 +18,16 @@ import (
 // Sealed returns a slot's sealed time, or math.MinInt64.
 func (s Snapshot) Sealed(slot Slot) int64 { return s.sealed.of(slot) }
 
+// SealedSlots counts those that have a sealed time.
+func (s Snapshot) SealedSlots() (count int) {
+	for _, time := range s.sealed {
+		if time != never {
+			count++
+		}
+	}
+	return count
+}
+
 // limitsAt returns, for each slot, the time after which its readings are above a stamp.
 func (s Snapshot) limitsAt(stamp topology.Stamp) (limits [slots]int64) {
 	for slot := range limits {

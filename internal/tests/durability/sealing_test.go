@@ -132,6 +132,11 @@ func (w *world) mergeSegments() {
 		return
 	}
 	data, unused := local.Data.(*storage.Range), w.unused()
+	for _, step := range data.NextFlattens(w.dataTime() - pick(0, hour)) {
+		if c, err := data.WriteFlattened(p.ctx, step, min(unused, local.Closed()), p); c != nil && err == nil && w.proposeSealing(p, local, c) {
+			w.count("flattenings")
+		}
+	}
 	steps, err := data.NextMerges(unused, func(catalog.TableID) time.Duration { return time.Duration(w.retention) * time.Microsecond })
 	if err != nil || len(steps) == 0 {
 		return
