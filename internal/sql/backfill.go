@@ -5,16 +5,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql/commit"
 	"shoal/internal/sql/load"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -37,7 +38,7 @@ func checkBackfill(table *catalog.Table) error {
 	switch {
 	case table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can be backfilled, and %q holds rows", table.Name)
-	case !table.Backfill:
+	case !table.Backfill && !table.StoresLate:
 		err := sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "table %q takes no backfill until ALTER TABLE %s SET (backfill = on)",
 			table.Name, pgcatalog.QuoteIdentifier(table.Name))
 		err.Hint = "A backfill makes readings appear behind newer ones, so a reader that follows a sensor by time can miss them."
@@ -86,12 +87,13 @@ func (x *execution) MoveRejected(name, condition string) (int64, error) {
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}
-	query := fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition)
+	columns := plan.Map(rejected.Columns[:catalog.ReasonColumn], func(c catalog.Column) string { return pgcatalog.QuoteIdentifier(c.Name) })
+	query := fmt.Sprintf("SELECT %s FROM %s WHERE (%s\n)", strings.Join(columns, ", "), pgcatalog.QuoteIdentifier(rejected.Name), condition)
 	moved, left, err := x.newLoader(table, load.Config{}).Move(load.Rejected{
 		Each: func(inKeyOrder bool, take func([]types.Value) error) error {
 			return x.runNested(query, inKeyOrder, take)
 		},
-		Remove: func(ctx context.Context, rows [][]types.Value) error { return x.removeRejected(ctx, rejected, rows) },
+		Table: rejected.ID,
 	})
 	x.recordBackfill(table, moved)
 	switch {
@@ -125,20 +127,4 @@ type orderedReader struct{ backend.Reader }
 func (r orderedReader) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	read.Ordered = true
 	return r.Reader.Read(ctx, read, consume)
-}
-
-// removeRejected deletes those of some rows that are not nil, unless they have changed.
-func (x *execution) removeRejected(ctx context.Context, from *catalog.Table, rows [][]types.Value) error {
-	return x.session.engine.committer.SaveRows(ctx, func(changed commit.StoredRows, _ bool) (removals []backend.Mutation, _ error) {
-		for _, row := range rows {
-			if row == nil {
-				continue
-			}
-			id := commit.Identify(from, row)
-			if _, lost := changed[id]; !lost {
-				removals = append(removals, backend.Mutation{Table: from.ID, Device: id.Device, RowKey: id.Key, Old: row})
-			}
-		}
-		return removals, nil
-	})
 }

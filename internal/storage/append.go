@@ -58,6 +58,11 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 	if err := a.findHeld(); err != nil {
 		return result, err
 	}
+	if a.envelope.Deletion != nil {
+		if err := a.makeWay(stamp); err != nil {
+			return result, err
+		}
+	}
 	return a.add(stamp)
 }
 

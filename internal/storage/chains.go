@@ -53,7 +53,11 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (command.Re
 	overlay := r.rows.Layers().Overlay()
 	return r.changeRows(stamp, func(c *changer, rows rowtxn.Range) (result command.Result) {
 		c.Note(r.store.db.Iterate(nil, nil, func(stored *pebble.Iterator) error {
-			result = rows.Reject(terms, envelope, func(from, end []byte, visit func(key, chain []byte) bool) error {
+			apply := rows.Reject
+			if command.Kind(encoded[1]) == command.Unreject {
+				apply = rows.Unreject
+			}
+			result = apply(terms, envelope, func(from, end []byte, visit func(key, chain []byte) bool) error {
 				return overlay.Scan(stored, from, end, visit)
 			})
 			return nil
@@ -163,8 +167,10 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 		return keyspace.RowID{}, false
 	}
 	chain.Prune(c.r.horizon)
-	if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {
-		c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.Shelf)), past.Append(nil))
+	if !rowtxn.HasPacks(c.r.tables, id.Table) || !rowtxn.HoldsPack(chain) {
+		if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {
+			c.r.rows.Set(string(id.SpilledAt(chain.Stamp()).DiskKey(a.group.Shelf)), past.Append(nil))
+		}
 	}
 	a.group.Occupied = false
 	a.group.Rows.Changed(id.Table, a.device, len(a.group.Current().Names), changed, c.number)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/group"
@@ -76,12 +77,36 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	if err != nil || outdated {
 		return status(command.Conflicted), err
 	}
-	return status(command.Done), a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
-		if a.addTombstones(s, named, stamp) {
+	return status(command.Done), a.delete(d, stamp)
+}
+
+// delete leaves held devices alone.
+func (a *appender) delete(d *command.Deletion, stamp topology.Stamp) error {
+	return a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+		if !a.held[named.Device] && a.addTombstones(s, named, stamp) {
+			s.Barred = s.Barred.Joined()
 			s.NoteDeletion(stamp, a.r.horizon)
 			a.saveCorrections(s, stamp)
 		}
 	})
+}
+
+// makeWay carries out the current Write's Deletion, or holds the devices of the sensors that have changed since it was worked out.
+func (a *appender) makeWay(stamp topology.Stamp) error {
+	d, err := command.DecodeDeletion(a.envelope.Deletion)
+	if err != nil {
+		return err
+	}
+	defer a.leaveGroup()
+	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+		if s.Changed > a.envelope.Checked || len(s.Layers) >= a.maxLayers() {
+			a.hold(named.Device)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return a.delete(d, stamp)
 }
 
 // eachNamed passes over the sensors that have expired meanwhile, or whose table has been dropped.
@@ -114,6 +139,9 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 			continue
 		}
 		s.Layers[layer], s.Latest, added = append(s.Layers[layer], corrections.Tombstone{Window: t.Window, Stamp: stamp}), max(s.Latest, t.To), true
+		if t.Barred > 0 {
+			s.Barred = append(s.Barred, scan.Window{From: t.To - t.Barred + 1, To: t.To})
+		}
 	}
 	return added
 }
@@ -175,10 +203,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 // come after a time and after each other. It skips the rest.
 func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int, after int64, stamp topology.Stamp, skip func(int)) error {
 	times, values := a.runs.Times[:count], a.runs.Values[:count]
-	layer, taken, most := 0, 0, corrections.MaxLayers
-	if a.r.sealed == nil {
-		most = corrections.OldMaxLayers
-	}
+	layer, taken, most := 0, 0, a.maxLayers()
 	for i, time := range times {
 		if time > after && layer == 0 {
 			layer = a.chooseLayer(s, time)
@@ -205,6 +230,16 @@ func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int,
 	s.Latest = max(s.Latest, after)
 	a.saveCorrections(s, stamp)
 	return nil
+}
+
+// byOldRules reports whether the command may be from a release up to 0.3.0, and so must do what that one did. Those knew no cut.
+func (a *appender) byOldRules() bool { return a.r.sealed == nil }
+
+func (a *appender) maxLayers() int {
+	if a.byOldRules() {
+		return corrections.OldMaxLayers
+	}
+	return corrections.MaxLayers
 }
 
 // chooseLayer returns the further layer whose newest reading is nearest before a time, or a new one.

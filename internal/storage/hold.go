@@ -40,13 +40,17 @@ func (a *appender) holdWhere(body []byte, isHeld func() (bool, error)) error {
 		if held, err := isHeld(); err != nil {
 			return err
 		} else if held {
-			if a.held == nil {
-				a.held = map[keys.Key]bool{}
-			}
-			a.held[keys.Key(a.runs.Device)] = true
+			a.hold(keys.Key(a.runs.Device))
 		}
 	}
 	return a.runs.Err()
+}
+
+func (a *appender) hold(device keys.Key) {
+	if a.held == nil {
+		a.held = map[keys.Key]bool{}
+	}
+	a.held[device] = true
 }
 
 // passOverHeld reports whether the current run's device is held, and then appends the run's positions to held.
@@ -106,10 +110,14 @@ func (a *appender) isLateRunHeld() (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], max(s.Backfilled, s.Flattened) > e.Checked:
+	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], s.Flattened > e.Checked:
 		return true, nil
 	case s.Changed <= e.Checked:
 		return false, nil
+	case a.r.sealed.Holds(keys.Key(a.runs.Device)) && s.Deleted <= e.Checked:
+		return a.layersMayHave(s, times), nil
+	case s.Backfilled > e.Checked:
+		return true, nil
 	}
 	// An ordinary write fills only times that are dead in layer 0, and puts them in a further layer.
 	layered, dead := int64(math.MinInt64), s.Dead(0, noStamp)
@@ -120,4 +128,14 @@ func (a *appender) isLateRunHeld() (bool, error) {
 		_, freed := dead.Covering(time)
 		return freed && time <= layered
 	}), nil
+}
+
+// layersMayHave reports whether a further layer may have a reading, deleted or not, at one of some times.
+func (a *appender) layersMayHave(s correctedSensor, times []int64) bool {
+	for layer := 1; layer < len(s.Layers); layer++ {
+		if column := a.findLayer(s, layer); column != nil && column.MayHave(a.group.Current().Slots[a.device], times) {
+			return true
+		}
+	}
+	return false
 }

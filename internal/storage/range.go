@@ -179,7 +179,7 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applyReclamation(stamp, encoded)
 	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten:
 		return r.appender.applySealing(stamp, encoded)
-	case command.Reject:
+	case command.Reject, command.Unreject:
 		return r.applyRejection(stamp, encoded)
 	case command.Stage, command.Reveal:
 		return r.applyStaging(stamp, encoded)

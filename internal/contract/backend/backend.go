@@ -141,6 +141,8 @@ type Detail struct {
 	IsText bool
 	// Status marks a text that keeps the quality of another reading. Its sender did not count it.
 	Status bool
+	// Overwrites lets the reading take the place of a stored one, in a table that StoresLate.
+	Overwrites bool
 	// Reject, if set, sends the reading straight to its table's rejected readings.
 	// Why tells its sender more than the reason does.
 	Reject RejectReason
@@ -149,6 +151,9 @@ type Detail struct {
 
 // MaxTextBytes bounds the value of a text reading.
 const MaxTextBytes = 64 << 10
+
+// Overwrites reports whether the reading is an upsert's.
+func (r *Reading) Overwrites() bool { return r.Detail != nil && r.Detail.Overwrites }
 
 // Text returns the reading's value, if that is text.
 func (r *Reading) Text() (text string, isText bool) {

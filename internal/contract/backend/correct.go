@@ -19,6 +19,8 @@ type Corrector interface {
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
 	// time is vacant. Unless since is 0, the readings are from a snapshot with that stamp, and undo no deletion after it.
 	BackfillReadings(since topology.Stamp) ReadingStream
+	// RemoveRejected deletes those rows of tables of rejected readings that have not changed after a stamp. It reorders the list.
+	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading) error
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.
 	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)

@@ -13,7 +13,7 @@ func (rejection Rejection) Explain() string {
 	}
 	switch rejection.Reason {
 	case RejectedLate:
-		return "late: the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and for old data use a backfill"
+		return "late: " + cmp.Or(rejection.Why, "the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and to keep older data, its late_readings = 'store'")
 	case RejectedConflict:
 		return "conflict: " + cmp.Or(rejection.Why, "the sensor has another value at the same time")
 	case RejectedExpired:

@@ -6,6 +6,8 @@ import "shoal/internal/values/topology"
 // newer readings, and a tombstone ends at one that exists. So it means the same whenever, and however
 // often, it is applied.
 type Tombstone struct {
+	// Barred is for how long, up to its end, late readings must stay out. That is from the first reading that it deletes.
+	Barred int64
 	// Flattened is when the sensor's layers were last merged. The tombstone means nothing after the next time.
 	Flattened topology.Stamp
 	Layer     int

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -27,11 +28,20 @@ func (w *Writer) BackfillReadings(since topology.Stamp) backend.ReadingStream {
 // backfill saves sorted readings wherever their times are vacant, and appends the others to
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
-func (s *readingStream) backfill(ctx context.Context, floor topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	tries, heldRounds := 0, 0
-	for len(sorted) > 0 && tries < backfillTries {
-		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Checked: max(floor, s.highest), Whole: true}}
+	for first := true; len(sorted) > 0 && tries < backfillTries; first = false {
+		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Checked: max(snapshot.Stamp, s.highest, s.checked), Whole: true}}
+		if !s.backfills {
+			// Unless a command may yet be applied unseen, the round might as well be a new request.
+			if wave.tables = snapshot.Catalog; !s.doubtful {
+				wave.terms.Since = wave.terms.Checked
+			}
+		}
 		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
+		if err == nil && first && s.options.WithStatuses {
+			rejected, err = s.checkRepeats(ctx, snapshot.Catalog, sorted, verdicts, rejected)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -42,6 +52,9 @@ func (s *readingStream) backfill(ctx context.Context, floor topology.Stamp, sort
 			return nil, err
 		}
 		inTurn(wave.task, func() { rest = append(rest, wave.limit()...) })
+		if err := s.locateOverwritten(ctx, snapshot, &wave); err != nil {
+			return nil, err
+		}
 		sent := len(wave.late) + len(wave.ahead)
 		if sent > 0 {
 			j := s.job(&wave, wave.terms.Checked)
@@ -119,6 +132,16 @@ func sameSensor(a, b *backend.Reading) bool {
 type backfills struct {
 	task  *cpu.Task
 	terms command.Terms
+	// tables is nil in an admin's backfill. Otherwise it says which take late readings.
+	tables *catalog.Catalog
+	// lastStores is what it says of lastTable.
+	lastTable  catalog.TableID
+	lastStores bool
+	// upserts says that some reading may overwrite.
+	upserts bool
+	// overwriting holds those of late that take the place of others, all in one table, and doomed has the tombstones of those.
+	overwriting []backend.Reading
+	doomed      []command.SensorTombstones
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
 	late, ahead   []backend.Reading
 	skipped, held []backend.Reading
@@ -128,13 +151,23 @@ type backfills struct {
 // those that must wait for the next round. The late ones, which are nearly all, are gathered in place.
 func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, rejected []rejectedReading) (rest []backend.Reading, _ []rejectedReading) {
 	late := 0
+	b.upserts = slices.ContainsFunc(sorted, func(r backend.Reading) bool { return r.Overwrites() })
 	for i := range sorted {
 		// Gathering never overwrites the reading before this one with another.
 		switch r, v := &sorted[i], verdicts[i]; {
-		case v == sameValue:
+		case v == sameValue, b.superseded(sorted[i:]):
+		case v == otherValue && b.overwrites(r):
+			if len(b.overwriting) > 0 && b.overwriting[0].Table != r.Table {
+				rest = append(rest, *r)
+			} else {
+				b.overwriting, sorted[late] = append(b.overwriting, *r), *r
+				late++
+			}
 		case v == otherValue:
 			rejected = append(rejected, rejectedReading{*r, backend.RejectedConflict})
-		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r):
+		case v != vacant && !b.takesLate(r, v):
+			rejected = append(rejected, lateReading(*r, v))
+		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r) && !b.overwrites(r):
 			// The next round compares it with the one before.
 			rest = append(rest, *r)
 		case v == vacant:
@@ -208,7 +241,7 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 		covered.End = next.Next()
 	}
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.terms, late, ahead) })
+	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.termsFor(covered), late, ahead) })
 	return dst, covered, len(late) + len(ahead)
 }
 

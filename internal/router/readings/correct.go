@@ -83,7 +83,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	if len(work.Sensors) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(work.Sensors, func(a, b command.SensorTombstones) int { return cmp.Compare(a.Device, b.Device) })
+	slices.SortStableFunc(work.Sensors, byDevice)
 	if err := work.checkSize(); err != nil {
 		return err
 	}
@@ -183,6 +183,8 @@ func FindLastCorrections(views []scan.View, out []byte) (_ []byte, err error) {
 	}
 	return out, err
 }
+
+func byDevice(a, b command.SensorTombstones) int { return cmp.Compare(a.Device, b.Device) }
 
 func tombstoneSpan(sorted []command.SensorTombstones) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}

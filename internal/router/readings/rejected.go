@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/txn"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -129,4 +131,29 @@ func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 		dst[first+position].Reason, dst[first+position].KeptIn = backend.RejectedNoRoom, 0
 	}
 	return dst
+}
+
+// RemoveRejected deletes the rows of rejected readings, as backend.Corrector describes.
+func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading) error {
+	large := len(readings) > largeReadings
+	s := readingStream{writer: w, large: large, bulk: large}
+	ctx = deadline.WithArrival(ctx, w.scheduler, large)
+	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
+	for wave, rest := asSaved.firstChunks(readings); len(wave) > 0; wave, rest = asSaved.firstChunks(rest) {
+		if err := s.log(ctx, &unrejects{appends{readings: wave}, since}, since, spanOf(wave)); err != nil {
+			return err
+		}
+	}
+	return s.Finish(ctx)
+}
+
+// unrejects is the commands that delete one chunk of rejected readings for each of some devices.
+type unrejects struct {
+	appends
+	since topology.Stamp
+}
+
+func (u *unrejects) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	sent := u.leading(within)
+	return command.EncodeUnreject(dst, u.since, sent), spanOf(sent), len(sent)
 }

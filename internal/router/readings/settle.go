@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -32,6 +33,8 @@ const (
 	beforeNewest
 	// amongOthers is beforeNewest, in a run whose first and last readings have a stored one between them.
 	amongOthers
+	// barred is beforeNewest, in a stretch of readings that a DELETE has taken.
+	barred
 )
 
 // settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had
@@ -54,7 +57,8 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.
 func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
-	w, stamp := s.writer, max(s.highest, terms.Checked)
+	s.checked = max(s.checked, terms.Checked)
+	w, stamp := s.writer, max(s.highest, s.checked)
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
 		return nil, err
@@ -200,6 +204,14 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		}
 		older, _ = slices.BinarySearch(times, newest[0].LastTime)
 		c.out = appendVerdict(c.out, c.position, older, beforeNewest)
+		stretches, err := batch.Barred(named.Table, sensor, device)
+		if err != nil {
+			return err
+		}
+		if older > 0 && corrections.DeadTimes(stretches).Touches(scan.Window{From: times[0], To: times[older-1]}) {
+			c.markBarred(stretches, times[:older])
+			older = 0
+		}
 	}
 	window := scan.Window{From: times[0], To: times[len(times)-1]}
 	var failure error
@@ -232,4 +244,13 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		return next < len(times)
 	})
 	return cmp.Or(err, failure)
+}
+
+func (c *comparer) markBarred(stretches corrections.DeadTimes, times []int64) {
+	c.out = appendVerdict(c.out, c.position, len(times), amongOthers)
+	for i, time := range times {
+		if _, covered := stretches.Covering(time); covered {
+			c.out = appendVerdict(c.out, c.position+i, 1, barred)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sort"
 	"time"
 
@@ -50,6 +51,8 @@ type readingStream struct {
 	tables, rejectedInto []catalog.TableID
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
+	// checked is the highest at which times were checked.
+	checked topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
 	doubtful bool
 	// since is the Since of every batch's writes. It is the first batch's stamp, unless the readings are from an earlier one.
@@ -131,23 +134,26 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
 	readings, rejected := setAside(readings, snapshot)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
-	if s.backfills {
-		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
+	small, terms := weighsUnder(readings, commandBytes), command.Terms{Since: s.since, Whole: true}
+	if s.storesLate(snapshot.Catalog) {
+		terms.Checked = command.Unchecked
+	}
+	if s.backfills || terms.Checked != 0 && (!small || needChecking(readings, snapshot.Now)) {
+		if rejected, err = s.backfill(ctx, snapshot, readings, rejected); err != nil {
 			return nil, err
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
-	small := weighsUnder(readings, commandBytes)
 	if !small && !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
 		if readings, err = s.saveLongDevices(ctx, snapshot.Stamp, readings); err != nil {
 			return nil, err
 		}
 	}
-	var skipped []backend.Reading
+	var skipped, held []backend.Reading
 	var refused []backend.Rejection
 	for rest, hold := readings, s.window(snapshot.Catalog); len(rest) > 0; hold = 0 {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Whole: true}, small: small}
+		wave := appends{task: cpu.From(ctx), terms: terms, small: small}
 		if wave.readings, rest = rest, nil; !small {
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
@@ -156,7 +162,13 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
-		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
+		skipped, held, refused = append(skipped, wave.skipped...), append(held, wave.held...), append(refused, wave.refused...)
+	}
+	if len(held) > 0 {
+		slices.SortFunc(held, compareForAppend)
+		if rejected, err = s.backfill(ctx, snapshot, held, rejected); err != nil {
+			return nil, err
+		}
 	}
 	if len(refused) > 0 && s.doubtful {
 		return nil, errRefusedInDoubt
@@ -260,6 +272,8 @@ type appends struct {
 	small bool
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
+	// held holds those of the devices that had a late one, under command.Unchecked.
+	held []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
 	refused []backend.Rejection
 }
@@ -296,10 +310,13 @@ func (a *appends) leading(within keys.Span) []backend.Reading {
 }
 
 func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
-	if len(result.Held) > 0 {
+	if len(result.Held) > 0 && result.Overtaken {
 		return errHeld
 	}
 	sent := readingsFrom(a.readings, covered.Start)
+	for _, position := range result.Held {
+		a.held = append(a.held, sent[position])
+	}
 	for _, position := range result.Skipped {
 		a.skipped = append(a.skipped, sent[position])
 	}

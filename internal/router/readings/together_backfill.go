@@ -12,7 +12,7 @@ import (
 // backfillLongDevices is saveLongDevices for a round of a backfill. It takes those devices out of the
 // round. Where it has not saved all of one's readings, they count as skipped or held, and are checked again.
 func (s *readingStream) backfillLongDevices(ctx context.Context, b *backfills) (taken int, _ error) {
-	if fitsOneChunk(b.late) && len(b.ahead) == 0 {
+	if fitsOneChunk(b.late) && len(b.ahead) == 0 || len(b.overwriting) > 0 {
 		return 0, nil
 	}
 	for next := b.First(keys.Min); next < keys.Max; next = b.First(next.Next()) {

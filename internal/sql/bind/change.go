@@ -290,8 +290,13 @@ func (b *binder) onConflict(node *pg.InsertStmt, outer *scope, returns bool) (re
 		b.failWithHint(conflict.Location, pgerrcode.SyntaxError, "For example, ON CONFLICT (column_name).",
 			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
-	if table.Kind == catalog.SeriesTable && (updates || len(node.ReturningList) > 0) {
-		b.refuse(conflict.Location, "ON CONFLICT with DO UPDATE or RETURNING on a table of readings")
+	if table.Kind == catalog.SeriesTable && len(node.ReturningList) > 0 {
+		b.refuse(conflict.Location, "ON CONFLICT with RETURNING on a table of readings")
+	}
+	if table.Kind == catalog.SeriesTable && updates {
+		b.checkOverwrite(conflict, table)
+		change.OnConflict = DoUpdate
+		return nil, nil
 	}
 	change.OnConflict = DoNothing
 	if !updates {
@@ -374,7 +379,7 @@ type matches struct {
 func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause, from []*pg.Node, where *pg.Node) matches {
 	table := b.target(target, false)
 	if table.Kind == catalog.SeriesTable && kind == Update {
-		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Delete the readings, and backfill the right ones.",
+		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Use INSERT ... ON CONFLICT DO UPDATE, or delete the readings and backfill the right ones.",
 			"%s on the table of readings %q is not supported", kind, table.Name)
 	}
 	s, r := newScope(b.with(with, &scope{}), namespace{}, clause{}), b.scan(table)

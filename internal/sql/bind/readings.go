@@ -3,6 +3,7 @@ package bind
 import (
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
@@ -53,4 +54,24 @@ func takesOneWindow(condition plan.Expr, scan *plan.Scan) bool {
 		}
 		return !steady(e)
 	})
+}
+
+// checkOverwrite fails unless a DO UPDATE of readings only puts the proposed value in the place of the stored one.
+func (b *binder) checkOverwrite(conflict *pg.OnConflictClause, table *catalog.Table) {
+	if !table.StoresLate {
+		b.failWithHint(conflict.Location, pgerrcode.FeatureNotSupported, "An admin can allow it with ALTER TABLE ... SET (late_readings = 'store').",
+			"ON CONFLICT DO UPDATE is not supported on the table of readings %q, which rejects late readings", table.Name)
+	}
+	value, plain, setsValue := table.Columns[catalog.ValueColumn].Name, conflict.WhereClause == nil, false
+	b.targetPositions(table, conflict.TargetList)
+	for _, node := range conflict.TargetList {
+		target := node.GetResTarget()
+		source := target.Val.GetColumnRef().GetFields()
+		plain = plain && len(source) == 2 && source[0].GetString_().GetSval() == "excluded" && source[1].GetString_().GetSval() == target.Name
+		setsValue = setsValue || target.Name == value
+	}
+	if !plain || !setsValue {
+		b.failWithHint(conflict.Location, pgerrcode.FeatureNotSupported, "Work out the value and the condition in the statement's SELECT.",
+			"on a table of readings, ON CONFLICT DO UPDATE supports only SET %s = excluded.%[1]s, with no WHERE", value)
+	}
 }

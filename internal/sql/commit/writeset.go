@@ -171,15 +171,20 @@ func (w *WriteSet) Changes(table *catalog.Table) (changes exec.Changes) {
 		return changes
 	}
 	var rows [][]types.Value
-	seen := map[backend.Reading]bool{}
+	positions := map[backend.Reading]int{}
 	for _, r := range w.Readings {
-		if key := (backend.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}); r.Table == table.ID && !seen[key] {
-			seen[key] = true
-			plant, line, device := r.Device.Names()
-			rows = append(rows, []types.Value{
-				types.NewText(plant), types.NewText(line), types.NewText(device),
-				types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum(),
-			})
+		key := backend.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}
+		position, seen := positions[key]
+		if r.Table != table.ID || seen && !r.Overwrites() {
+			continue
+		}
+		if !seen {
+			position, positions[key], rows = len(rows), len(rows), append(rows, nil)
+		}
+		plant, line, device := r.Device.Names()
+		rows[position] = []types.Value{
+			types.NewText(plant), types.NewText(line), types.NewText(device),
+			types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum(),
 		}
 	}
 	return exec.Changes{Added: rows, Removed: rows}

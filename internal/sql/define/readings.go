@@ -3,6 +3,7 @@ package define
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -20,6 +21,7 @@ const (
 	appendOnlyOption = "append_only"
 	retentionOption  = "retention"
 	backfillOption   = "backfill"
+	lateOption       = "late_readings"
 	reorderOption    = "reorder_window"
 	qualityOption    = "quality_codes"
 )
@@ -72,13 +74,16 @@ func (e *editor) setFirstOptions(table *catalog.Table, options []*pg.Node) error
 
 // alterOptions carries out ALTER TABLE's SET (...) and RESET (...).
 func (e *editor) alterOptions(table *catalog.Table, command *pg.AlterTableCmd) error {
-	before, tookBackfill := e.catalog.Retention(table.ID).Period, table.Backfill
+	before, tookBackfill, late := e.catalog.Retention(table.ID).Period, table.Backfill, table.LateReadings()
 	for _, item := range command.Def.GetList().GetItems() {
 		if err := e.setOption(table, item.GetDefElem(), command.Subtype == pg.AlterTableType_AT_ResetRelOptions); err != nil {
 			return err
 		}
 	}
 	e.noteRetention(table, before)
+	if table.LateReadings() != late {
+		e.catalog.Note("backfill", "%s of %s was set to %s", lateOption, table.Name, table.LateReadings())
+	}
 	if table.Backfill != tookBackfill {
 		e.catalog.Note("backfill", "backfill of %s was set to %t", table.Name, table.Backfill)
 	}
@@ -89,7 +94,7 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, reorderOption}, option.Defname) || option.Defnamespace != "":
+	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, lateOption, reorderOption}, option.Defname) || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
 	case !e.holdsReadings(table) || option.Defname != retentionOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
@@ -97,6 +102,13 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 		allowed, err := parse.Flag(option)
 		e.eachSeries(table, func(member *catalog.Table) { member.Backfill = allowed && !reset })
 		return err
+	case option.Defname == lateOption:
+		choice := strings.ToLower(parse.Word(option.Arg))
+		if !reset && choice != "store" && choice != "reject" {
+			return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%s must be 'reject' or 'store'", lateOption)
+		}
+		e.eachSeries(table, func(member *catalog.Table) { member.StoresLate = !reset && choice == "store" })
+		return nil
 	case option.Defname == qualityOption:
 		codes := quality.Unstated
 		if !reset {

@@ -50,8 +50,8 @@ type Config struct {
 	Plants    catalog.Plants
 	// Alone says that the statement is a whole transaction, and Backfills that readings are saved wherever their times are vacant.
 	Alone, Backfills bool
-	// RepeatsAllowed is set by ON CONFLICT DO NOTHING.
-	RepeatsAllowed bool
+	// RepeatsAllowed is set by ON CONFLICT DO NOTHING, and Overwrites by DO UPDATE.
+	RepeatsAllowed, Overwrites bool
 	// Source is nil for a COPY, whose values are noted one by one.
 	Source *Source
 }
@@ -119,6 +119,8 @@ func New(ctx context.Context, config Config) *Loader {
 // NoteValue is given the text of each value of a COPY. settled says that all earlier rows have been converted.
 func (l *Loader) NoteValue(text string, settled bool) { l.rounded.noteField(text, settled) }
 
+var overwriting = &backend.Detail{Overwrites: true}
+
 // Reading checks a row and converts it.
 func (l *Loader) Reading(row []types.Value, line int) (backend.Reading, error) {
 	if err := cmp.Or(l.Table.CheckRow(row, l.Plants), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
@@ -135,14 +137,16 @@ func (l *Loader) Reading(row []types.Value, line int) (backend.Reading, error) {
 		Sensor: row[catalog.SensorColumn].Text(), Time: row[catalog.TimeColumn].Int(),
 	}
 	if !l.Table.HoldsText() {
-		reading.Value = row[catalog.ValueColumn].Float()
+		if reading.Value = row[catalog.ValueColumn].Float(); l.Overwrites {
+			reading.Detail = overwriting
+		}
 		return reading, l.rounded.check(reading.Value)
 	}
 	switch text := row[catalog.ValueColumn].Text(); {
 	case len(text) > backend.MaxTextBytes:
 		return backend.Reading{}, sqlstate.Errorf(sqlstate.PastLimit, "a text reading has %d bytes; the limit is %d", len(text), backend.MaxTextBytes)
 	case l.text == nil || l.text.Text != text:
-		l.text, l.textBytes = &backend.Detail{Text: text, IsText: true}, len(text)
+		l.text, l.textBytes = &backend.Detail{Text: text, IsText: true, Overwrites: l.Overwrites}, len(text)
 	}
 	reading.Detail = l.text
 	return reading, nil

@@ -29,7 +29,7 @@ func appendReadings(dst []byte, batch []backend.Reading, positions []int32) []by
 		if d := r.Detail; d != before.Detail && (d == nil || before.Detail == nil || *d != *before.Detail) {
 			dst[start] |= newDetail
 			if dst = wire.AppendBool(dst, d != nil); d != nil {
-				dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBool(wire.AppendBytes(dst, d.Text), d.IsText), d.Reject), d.Why)
+				dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBool(wire.AppendBool(wire.AppendBytes(dst, d.Text), d.IsText), d.Overwrites), d.Reject), d.Why)
 			}
 		}
 		if math.Float64bits(r.Value) != math.Float64bits(before.Value) {
@@ -53,7 +53,7 @@ func readReadings(batch []backend.Reading, device keys.Key, encoded []byte) ([]b
 		}
 		if changed&newDetail != 0 {
 			if r.Detail = nil; in.Bool() {
-				r.Detail = &backend.Detail{Text: in.Text(), IsText: in.Bool(), Reject: backend.RejectReason(in.Text()), Why: in.Text()}
+				r.Detail = &backend.Detail{Text: in.Text(), IsText: in.Bool(), Overwrites: in.Bool(), Reject: backend.RejectReason(in.Text()), Why: in.Text()}
 			}
 		}
 		if changed&newValue != 0 {

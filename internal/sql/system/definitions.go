@@ -124,6 +124,9 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		if table.Backfill != inheritsBackfill {
 			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
 		}
+		if owner := c.Owner(table); table.StoresLate != (owner != nil && owner.StoresLate) && table.Kind == catalog.SeriesTable {
+			add("setting", table.Name+".late_readings", fmt.Sprintf("ALTER TABLE %s SET (late_readings = '%s')", pgcatalog.QuoteIdentifier(table.Name), table.LateReadings()))
+		}
 		if table.ReorderWindow != inheritedWindow && table.Kind == catalog.SeriesTable {
 			add("setting", table.Name+".reorder_window", fmt.Sprintf("ALTER TABLE %s SET (reorder_window = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ReorderWindow)))
 		}

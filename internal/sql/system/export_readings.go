@@ -11,7 +11,7 @@ import (
 
 // These functions are for shoal backup. docs/internals/formats/backup.md describes them.
 
-func exported(s Session, get func(backend.Exporter) ([]byte, error)) (types.Value, error) {
+func withExporter(s Session, get func(backend.Exporter) ([]byte, error)) (types.Value, error) {
 	if s.Exporter() == nil {
 		return types.Null(), sqlstate.NotSupported("an export from this engine")
 	}
@@ -28,22 +28,22 @@ func exportLines(s Session, args []types.Value) (types.Value, error) {
 	if table == nil || table.Kind != catalog.SeriesTable {
 		return types.Null(), sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings is named %q", args[0].Text())
 	}
-	return exported(s, func(x backend.Exporter) ([]byte, error) { return x.ExportLines(s.Context(), snapshot, table) })
+	return withExporter(s, func(x backend.Exporter) ([]byte, error) { return x.ExportLines(s.Context(), snapshot, table) })
 }
 
 func exportPage(s Session, args []types.Value) (types.Value, error) {
-	return exported(s, func(x backend.Exporter) ([]byte, error) { return x.Export(s.Context(), []byte(args[0].Text())) })
+	return withExporter(s, func(x backend.Exporter) ([]byte, error) { return x.Export(s.Context(), []byte(args[0].Text())) })
 }
 
 func readSegment(s Session, args []types.Value) (types.Value, error) {
-	return exported(s, func(x backend.Exporter) ([]byte, error) {
+	return withExporter(s, func(x backend.Exporter) ([]byte, error) {
 		return x.ReadSegment(s.Context(), []byte(args[0].Text()), args[1].Int())
 	})
 }
 
 // keepSegments takes or renews a lease, or ends it.
 func keepSegments(s Session, args []types.Value) (types.Value, error) {
-	_, err := exported(s, func(x backend.Exporter) ([]byte, error) {
+	_, err := withExporter(s, func(x backend.Exporter) ([]byte, error) {
 		now, err := x.Snapshot(s.Context())
 		if err != nil {
 			return nil, err

@@ -74,6 +74,12 @@ const wholeWrite = 0x80 | byte(Write)
 // shortAppend is the kind byte of an Append whose runs say only what is new. Releases up to 0.3.0 wrote none.
 const shortAppend = 0x80 | byte(Append)
 
+// overwrite is that of a whole Write that has a Deletion.
+const overwrite = 29
+
+// Unreject deletes the rows of the rejected readings that it lists as a Reject does, unless they have changed after Since or are locked.
+const Unreject Kind = 30
+
 // KindOf returns the kind of an encoded command.
 func KindOf(command []byte) (Kind, error) {
 	if len(command) < 2 {
@@ -85,8 +91,11 @@ func KindOf(command []byte) (Kind, error) {
 	if command[1] == wholeWrite || command[1] == shortAppend {
 		return Kind(command[1] &^ 0x80), nil
 	}
+	if command[1] == overwrite {
+		return Write, nil
+	}
 	kind := Kind(command[1])
-	if (kind < Append || kind > Fence) && kind != Barrier && (kind < Cut || kind > Flatten) {
+	if (kind < Append || kind > Fence) && kind != Barrier && kind != Unreject && (kind < Cut || kind > Flatten) {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

@@ -41,12 +41,20 @@ func DecodeDeletion(command []byte) (*Deletion, error) {
 	return d, in.Err()
 }
 
+// A tombstone's first number has more than its layer, which is all that it had up to release 0.3.0.
+const barredBit, flattenedShift = 1 << 16, 17
+
 // Append appends the encoding of s to dst.
 func (s *SensorTombstones) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), len(s.Tombstones))
 	var time int64
 	for _, t := range s.Tombstones {
-		dst, time = wire.AppendInt(wire.AppendInt(wire.AppendUint(dst, uint64(t.Flattened)<<16|uint64(t.Layer)), t.From-time), t.To-t.From), t.To
+		if head := uint64(t.Flattened)<<flattenedShift | uint64(t.Layer); t.Barred == 0 {
+			dst = wire.AppendUint(dst, head)
+		} else {
+			dst = wire.AppendInt(wire.AppendUint(dst, head|barredBit), t.Barred)
+		}
+		dst, time = wire.AppendInt(wire.AppendInt(dst, t.From-time), t.To-t.From), t.To
 	}
 	return dst
 }
@@ -57,8 +65,11 @@ func ReadSensorTombstones(in *wire.Reader) SensorTombstones {
 	var time int64
 	for i := range s.Tombstones {
 		t := &s.Tombstones[i]
-		layer := in.Uint()
-		t.Layer, t.Flattened, t.From = int(uint16(layer)), topology.Stamp(layer>>16), time+in.Int()
+		head := in.Uint()
+		if t.Layer, t.Flattened = int(uint16(head)), topology.Stamp(head>>flattenedShift); head&barredBit != 0 {
+			t.Barred = in.Int()
+		}
+		t.From = time + in.Int()
 		t.To = t.From + in.Int()
 		time = t.To
 	}

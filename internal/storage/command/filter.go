@@ -60,7 +60,7 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 		if string(device) != string(runs.Device) {
 			device = keys.Key(runs.Device)
 		}
-		wanted := keep(Offer{runs.Device, table, names[runs.Sensor], runs.Times, envelope.Checked != 0})
+		wanted := keep(Offer{runs.Device, table, names[runs.Sensor], runs.Times, envelope.Checked > Unchecked})
 		for i, time := range runs.Times {
 			if wanted {
 				kept = append(kept, backend.Reading{Device: device, Table: table, Sensor: names[runs.Sensor], Time: time, Value: runs.Values[i]})
@@ -72,7 +72,7 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	switch {
 	case len(removed) == 0:
 		left = command
-	case envelope.Checked != 0:
+	case envelope.Checked > Unchecked:
 		return nil, nil, ErrIndivisible
 	case len(kept) > 0:
 		left = EncodeReadings(slices.Clone(command[:len(command)-len(envelope.Append)]), kept)

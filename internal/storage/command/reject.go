@@ -62,3 +62,11 @@ func (e *Envelope) Datum(runs *Runs, value float64) types.Value {
 	text, _ := e.Text(value)
 	return types.NewText(string(text))
 }
+
+// EncodeUnreject appends an Unreject command to dst.
+func EncodeUnreject(dst []byte, since topology.Stamp, readings []backend.Reading) []byte {
+	kindAt := len(dst) + 1
+	dst = Rejection{Since: since}.Encode(dst, readings)
+	dst[kindAt] = byte(Unreject)
+	return dst
+}

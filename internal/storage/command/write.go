@@ -14,6 +14,9 @@ import (
 // behind the last one cannot be told which times were deleted after it.
 const DeletionMemory topology.Stamp = 30_000
 
+// Unchecked is the Checked of a Write that takes its readings to be their sensors' newest, and leaves a device alone if one is not.
+const Unchecked topology.Stamp = 1
+
 // Terms is what a Write says beside its readings.
 type Terms struct {
 	// Since is the stamp of the writer's snapshot. A deletion after it keeps the command from
@@ -24,6 +27,8 @@ type Terms struct {
 	// Whole says that what comes after those stamps holds back all of a device's readings, or none.
 	// Without it, as in the logs of earlier releases, only the readings concerned are skipped.
 	Whole bool
+	// Deletion, if set, is a Delete that was worked out at Checked. It frees the times of some of the late readings.
+	Deletion []byte
 }
 
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
@@ -42,7 +47,13 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 	if terms.Whole {
 		kind = wholeWrite
 	}
+	if terms.Deletion != nil {
+		kind = overwrite
+	}
 	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, kind), terms.Since), terms.Checked)
+	if kind == overwrite {
+		dst = wire.AppendBytes(dst, terms.Deletion)
+	}
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
 		dst = wire.AppendUint(dst, table)
@@ -106,7 +117,12 @@ func (e *Envelope) Reset(command []byte) error {
 		return err
 	}
 	in := wire.NewReader(command[2:])
-	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] == wholeWrite
+	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] != byte(Write)
+	if command[1] == overwrite {
+		if e.Deletion = in.Bytes(); len(e.Deletion) < 2 {
+			in.Fail()
+		}
+	}
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))
 	}

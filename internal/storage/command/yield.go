@@ -36,7 +36,7 @@ func ReliesOn(command []byte, lost func(topology.Stamp) bool) bool {
 		return err == nil && slices.ContainsFunc(change.Mutations, func(m backend.Mutation) bool { return lost(m.Seen) })
 	case Write:
 		var envelope Envelope
-		return envelope.Reset(command) == nil && lost(envelope.Checked)
+		return envelope.Reset(command) == nil && envelope.Checked > Unchecked && lost(envelope.Checked)
 	case Stage:
 		staging, err := DecodeStaging(command)
 		return err == nil && ReliesOn(staging.Write, lost)

@@ -58,6 +58,8 @@ type Row struct {
 	// have dropped the tombstones of no deletion above Forgotten.
 	Flattened, Forgotten topology.Stamp
 	MovedThrough         int64
+	// Barred holds the stretches of readings that statements have deleted. It outlasts their tombstones.
+	Barred DeadTimes
 	// Layers holds each layer's tombstones, and has at least one entry.
 	Layers [][]Tombstone
 }
@@ -73,11 +75,19 @@ func New() *Row {
 	return &Row{Latest: math.MinInt64, Layers: make([][]Tombstone, 1)}
 }
 
+// longHead starts a row that has more than those of release 0.3.0. It is no time of a reading.
+const longHead = math.MaxInt64
+
 // Encode returns the row as it is stored.
 func (c *Row) Encode() []byte {
 	var row []byte
-	if c.Flattened != 0 {
-		row = wire.AppendInt(wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, flattenedMark), c.Flattened), c.Forgotten), c.MovedThrough)
+	if c.Flattened != 0 || len(c.Barred) > 0 {
+		row = wire.AppendInt(wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, longHead), c.Flattened), c.Forgotten), c.MovedThrough)
+		row = wire.AppendUint(row, len(c.Barred))
+		var time int64
+		for _, w := range c.Barred {
+			row, time = wire.AppendInt(wire.AppendInt(row, w.From-time), w.To-w.From), w.To
+		}
 	}
 	row = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(row, c.Latest), c.Changed), c.Deleted), c.Backfilled)
 	for _, tombstones := range c.Layers {
@@ -117,8 +127,15 @@ func Decode(row []byte) (*Row, error) {
 // ReadHead reads all of a row but its layers.
 func ReadHead(in *wire.Reader) Row {
 	c := Row{Latest: in.Int()}
-	if c.Latest == flattenedMark {
-		c.Flattened, c.Forgotten, c.MovedThrough, c.Latest = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Int(), in.Int()
+	if c.Latest == longHead {
+		c.Flattened, c.Forgotten, c.MovedThrough = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Int()
+		var time int64
+		for range in.Count() {
+			from := time + in.Int()
+			time = from + in.Int()
+			c.Barred = append(c.Barred, scan.Window{From: from, To: time})
+		}
+		c.Latest = in.Int()
 	}
 	c.Changed, c.Deleted, c.Backfilled = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), topology.Stamp(in.Uint())
 	return c
@@ -213,6 +230,8 @@ func (c *Row) AllDeleted(newest []int64) bool {
 // DropExpired drops the dead times that end before a time, and reports whether there were any. Each layer keeps
 // its last, which may cover its newest reading.
 func (c *Row) DropExpired(before int64) (dropped bool) {
+	expired := c.Barred.firstReaching(before)
+	c.Barred, dropped = c.Barred[expired:], expired > 0
 	for layer, tombstones := range c.Layers {
 		dead := c.Dead(layer, math.MaxUint64)
 		if first := min(dead.firstReaching(before), len(dead)-1); first > 0 {

@@ -47,6 +47,7 @@ type Sensor struct {
 const (
 	DecodedGroupBytes     = 256
 	DecodedSensorBytes    = 160
+	decodedWindowBytes    = 16
 	decodedLayerBytes     = 48
 	decodedTombstoneBytes = 40
 )
@@ -60,7 +61,7 @@ func DecodeForReaders(row []byte) (s *Sensor, bytes int64, _ error) {
 	if c.Plain() {
 		c.Latest = math.MinInt64
 	}
-	s, bytes = &Sensor{Row: c, AllDead: make([]DeadTimes, len(c.Layers))}, DecodedSensorBytes
+	s, bytes = &Sensor{Row: c, AllDead: make([]DeadTimes, len(c.Layers))}, DecodedSensorBytes+decodedWindowBytes*int64(cap(c.Barred))
 	for layer, tombstones := range c.Layers {
 		s.AllDead[layer], bytes = c.Dead(layer, math.MaxUint64), bytes+decodedLayerBytes+decodedTombstoneBytes*int64(len(tombstones))
 	}

@@ -7,9 +7,6 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// flattenedMark starts the row of a sensor that has been flattened. It is no time of a reading.
-const flattenedMark = math.MaxInt64
-
 // Flatten drops the tombstones of each layer up to its time, which only the segments of layer 0 now cover, and then
 // the last layers if they are empty. newest holds the time of each one's newest reading.
 func (c *Row) Flatten(stamp topology.Stamp, through, newest []int64) {

@@ -3,7 +3,6 @@ package rowtxn
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 	"sort"
 
@@ -70,6 +69,11 @@ func (p *pack) takes(time int64, datum types.Value) bool {
 // IsPack tells a pack by its first byte, which in a row counts its columns.
 func IsPack(row []byte) bool { return len(row) > 0 && row[0] == 0 }
 
+// HoldsPack reports whether a chain is a pack's. It may have a second version, which deletes all the rows.
+func HoldsPack(chain *rows.Chain) bool {
+	return len(chain.Versions) > 0 && IsPack(chain.Versions[0].Row)
+}
+
 func (p *pack) encode(encoder *block.Encoder) []byte {
 	row := wire.AppendBytes(wire.AppendBytes(wire.AppendInt([]byte{0}, p.Received), p.Reason), p.sensor)
 	row = wire.AppendUint(row, len(p.texts))
@@ -114,7 +118,7 @@ type unpacker struct {
 
 // load reports whether a chain is a pack, and if so decodes it.
 func (u *unpacker) load(encoded []byte) (bool, error) {
-	if err := u.chain.Decode(encoded); err != nil || !IsPack(u.chain.At(math.MaxUint64)) {
+	if err := u.chain.Decode(encoded); err != nil || !HoldsPack(&u.chain) {
 		return false, err
 	}
 	return true, u.decode(u.chain.Versions[0].Row)

@@ -54,13 +54,18 @@ func (r Range) guard(table catalog.TableID, v *rows.Version) {
 // Reject adds the rows of some rejected readings. stored shows the chains as they were before the command.
 func (r Range) Reject(terms command.Rejection, envelope *command.Envelope, stored Scan) command.Result {
 	j := rejecter{Range: r, Rejection: terms, stored: stored}
+	return j.eachRun(envelope, j.Since != 0 && r.Stamp > j.Since+command.RejectLifetime, j.addRun)
+}
+
+func (j *rejecter) eachRun(envelope *command.Envelope, expired bool, act func()) command.Result {
+	r := j.Range
 	var runs command.Runs
 	runs.Reset(envelope.Append)
 	if !r.Span.Contains(keys.Key(runs.FirstDevice)) || !r.Span.Contains(keys.Key(runs.LastDevice)) {
 		r.Note(runs.Err())
 		return status(command.OutOfSpan)
 	}
-	if j.Since != 0 && r.Stamp > j.Since+command.RejectLifetime {
+	if expired {
 		return status(command.Expired)
 	}
 	for _, text := range envelope.Texts {
@@ -70,7 +75,7 @@ func (r Range) Reject(terms command.Rejection, envelope *command.Envelope, store
 		if blocked, fenced := r.fencedOut(runs.Sensors[runs.Sensor].Table, command.RequestID{}); fenced {
 			j.result = blocked
 		} else if j.startRun(&runs, envelope); r.Err() == nil {
-			j.addRun()
+			act()
 		}
 	}
 	r.Note(runs.Err())

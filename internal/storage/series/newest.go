@@ -1,5 +1,7 @@
 package series
 
+import "slices"
+
 // Newest returns the time of a slot's newest reading, or math.MinInt64. It is for the writer.
 func (c *Column) Newest(slot Slot) int64 {
 	if int(slot) >= len(c.newest) {
@@ -19,4 +21,33 @@ func (s Snapshot) Newest(slot Slot) int64 {
 		return blocks[len(blocks)-1].Last
 	}
 	return never
+}
+
+// MayHave reports whether a slot has a reading at one of some rising times, or is sealed as far as one. It is for the
+// writer, of a column that has nothing unpublished and no history in Pebble. Every replica then gives the same answer.
+func (c *Column) MayHave(slot Slot, times []int64) bool {
+	if times[0] > c.Newest(slot) || times[0] <= c.sealed.of(slot) {
+		return times[0] <= c.Newest(slot)
+	}
+	for i, own := range c.log.slots {
+		if own == slot {
+			if _, found := slices.BinarySearch(times, c.log.points[i].time); found {
+				return true
+			}
+		}
+	}
+	v := c.shared.Load()
+	blocks := v.blocksOf(slot)
+	for _, time := range times {
+		for len(blocks) > 0 && blocks[0].Last < time {
+			blocks = blocks[1:]
+		}
+		if len(blocks) == 0 {
+			break
+		}
+		if i, j := v.block(&blocks[0]).Locate(time, time); i < j {
+			return true
+		}
+	}
+	return false
 }

@@ -107,7 +107,7 @@ func (o *owner) send(key keys.Key, encoded []byte) command.Result {
 		if !ok {
 			continue
 		}
-		if result.Status != command.Done {
+		if result.Status != command.Done && (result.Status != command.Conflicted || command.Kind(encoded[1]) != command.Delete) {
 			o.w.fail("a command of kind %d for %s was answered with %+v", encoded[1], key, result)
 		}
 		o.now.stamp = stamp
@@ -234,7 +234,11 @@ func (o *owner) delete(device keys.Key, i int) {
 		if err != nil || len(named.Tombstones) == 0 {
 			continue
 		}
-		o.send(device, (&command.Deletion{Table: s.table, Sensors: []command.SensorTombstones{named}}).Encode(nil))
+		// A flattening makes the range refuse it, perhaps after an earlier copy has been applied.
+		result := o.send(device, (&command.Deletion{Table: s.table, Sensors: []command.SensorTombstones{named}}).Encode(nil))
+		if _, flattened := o.w.reclaimed.Load(string(device) + s.name); result.Status != command.Done && flattened && o.holds(device, s, windows[0].From) {
+			return
+		}
 		held.points[i] = slices.DeleteFunc(slices.Clone(points), func(p point) bool {
 			return slices.ContainsFunc(windows, func(w scan.Window) bool { return w.From <= p.time && p.time <= w.To })
 		})
@@ -261,7 +265,7 @@ func (o *owner) backfill(device keys.Key, i int) {
 	if len(late) == 0 {
 		return
 	}
-	// A Reclaim of the sensor's expired tombstones may make the range hold them all, as does an earlier copy of
+	// A Flatten, or a Reclaim of the sensor's expired tombstones, may make the range hold them all, as does an earlier copy of
 	// this command. Only a read can tell which it was.
 	for saved := false; !saved; {
 		result := o.send(device, command.EncodeBackfill(nil, command.Terms{Since: o.now.stamp, Checked: o.now.stamp, Whole: true}, s.readings(device, late), nil))

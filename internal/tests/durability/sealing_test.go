@@ -133,7 +133,14 @@ func (w *world) mergeSegments() {
 	}
 	data, unused := local.Data.(*storage.Range), w.unused()
 	for _, step := range data.NextFlattens(w.dataTime() - pick(0, hour)) {
-		if c, err := data.WriteFlattened(p.ctx, step, min(unused, local.Closed()), p); c != nil && err == nil && w.proposeSealing(p, local, c) {
+		c, err := data.WriteFlattened(p.ctx, step, min(unused, local.Closed()), p)
+		if c == nil || err != nil {
+			continue
+		}
+		for _, named := range c.Sensors {
+			w.reclaimed.Store(string(named.Device)+named.Sensor, true)
+		}
+		if w.proposeSealing(p, local, c) {
 			w.count("flattenings")
 		}
 	}

@@ -55,7 +55,7 @@ type world struct {
 	sealsAfter      time.Duration
 	faultEvery      time.Duration
 	calm, abandoned atomic.Bool
-	// reclaimed has a key for each device and sensor that some Reclaim has named.
+	// reclaimed has a key for each device and sensor that some Reclaim or Flatten has named.
 	reclaimed sync.Map
 }
 

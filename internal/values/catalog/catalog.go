@@ -84,6 +84,9 @@ type Table struct {
 	// It is off by default, since it waives the promise that readings appear in timestamp order. Turn it on to load
 	// history or rejected readings: 1.6 million a second beside the full load. See journal/corrections.md.
 	Backfill bool `json:",omitempty"`
+	// StoresLate lets any writer do so, and lets an upsert correct a value. A replay after an outage then needs no operator. It is
+	// off by default, since it waives the order of readings. Turn it on if senders replay. See journal/late-readings.md.
+	StoresLate bool `json:",omitempty"`
 	// ReorderWindow is how long a series table's readings wait at their leader for older ones. It is off by default, since every
 	// write then takes that much longer. Turn it on for senders whose requests overlap. See journal/reorder-window.md.
 	ReorderWindow time.Duration `json:",omitempty"`

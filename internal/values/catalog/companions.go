@@ -91,3 +91,11 @@ func (c *Catalog) Empty(table *Table) {
 	c.SetRetention(id, retention)
 	table.ID = id
 }
+
+// LateReadings returns the table's option of that name.
+func (t *Table) LateReadings() string {
+	if t.StoresLate {
+		return "store"
+	}
+	return "reject"
+}
