@@ -122,9 +122,14 @@ func (w *world) deleteUnnamed() {
 
 func (w *world) flatten(r *Range, purged topology.Stamp, output Output) {
 	w.stamp++
+	// Until a node has expired what its ranges have forgotten, it finds more in their segments than it should, and moves nothing.
+	r.store.noteExpired(readingsTable, w.cutoff)
 	for _, step := range r.NextFlattens(pick(w.random, []int64{math.MaxInt64 - 1, epoch + w.random.Int64N(5000*second)})) {
 		c, err := r.WriteFlattened(w.t.Context(), step, max(purged, w.purged), output)
-		if check(w.t, err); c == nil {
+		if err != nil {
+			w.t.Error(err)
+		}
+		if c == nil || err != nil {
 			continue
 		}
 		if w.sealing.written = append(w.sealing.written, c); w.random.IntN(3) > 0 {

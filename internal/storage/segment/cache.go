@@ -17,7 +17,7 @@ type Cache struct {
 	byUse list.List
 }
 
-// cacheKey has the offset of a table, or indexOffset.
+// cacheKey has the offset of a table, or indexOffset. Those of pieces lie below that.
 type cacheKey struct {
 	id     ID
 	offset int64
@@ -127,4 +127,35 @@ func (f Files) table(ref Ref, at extent) (*table, error) {
 		}
 		return t, nil
 	})
+}
+
+// Buffered is a Source that reads a slow one in pieces of Bytes, which must be whole frames, and keeps those in a cache.
+type Buffered struct {
+	Source Source
+	Cache  *Cache
+	Bytes  int64
+}
+
+type piece []byte
+
+func (p piece) bytes() int64 { return int64(len(p)) }
+
+// ReadFrames implements Source.
+func (b Buffered) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	if offset+int64(len(frames)) > ref.Bytes {
+		return errMalformed(ref)
+	}
+	for len(frames) > 0 {
+		start := offset - offset%b.Bytes
+		held, err := cached(b.Cache, cacheKey{ref.ID, indexOffset - 1 - start}, func() (piece, error) {
+			p := make(piece, min(b.Bytes, ref.Bytes-start))
+			return p, b.Source.ReadFrames(ref, p, start)
+		})
+		if err != nil {
+			return err
+		}
+		n := copy(frames, held[offset-start:])
+		frames, offset = frames[n:], offset+int64(n)
+	}
+	return nil
 }

@@ -110,26 +110,6 @@ func TestBackupUnderWritesIsOneSnapshot(t *testing.T) {
 	}
 }
 
-func TestBackupFailsIfATableIsReplacedWhileItsReadingsAreCopied(t *testing.T) {
-	source := nodetest.Start(t, 1)
-	connection := source.Connect(0)
-	run := func(statement string) {
-		if _, err := connection.Exec(t.Context(), statement); err != nil {
-			t.Error(statement, err)
-		}
-	}
-	const create = "CREATE TABLE power (LIKE readings INCLUDING ALL)"
-	run(create)
-	run("INSERT INTO power SELECT 'p', line, 'd', 's', now(), 1 FROM unnest(ARRAY['a', 'b']) line")
-	_, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), backup.Options{Progress: func(int, int) {
-		run("DROP TABLE power")
-		run(create)
-	}})
-	if err == nil || !strings.Contains(err.Error(), `"power" was emptied, or dropped`) {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestBackupOfFormat1Restores(t *testing.T) {
 	if _, err := os.Stat(fixture); err != nil && os.Getenv("WRITE_FIXTURE") != "" {
 		source := nodetest.Start(t, 1)

@@ -114,6 +114,8 @@ type destination struct {
 	// present has the size of each object, by its name.
 	present sync.Map
 	added   atomic.Int64
+	// earlier has those of the last backup's series parts that are there whole, by their outlines.
+	earlier map[string]Part
 }
 
 // openDestination keeps others from pruning it, until its lock is released.
@@ -122,7 +124,8 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 	if d.store, err = objects.Open(address, o.Env); err != nil {
 		return nil, err
 	}
-	if manifests, hasOtherFiles, err := listManifests(ctx, d.store); err != nil {
+	manifests, hasOtherFiles, err := listManifests(ctx, d.store)
+	if err != nil {
 		return nil, err
 	} else if hasOtherFiles && len(manifests) == 0 {
 		return nil, fmt.Errorf("%s has other files, and no backup; backups need a place of their own", address)
@@ -138,7 +141,24 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 	for _, info := range listed {
 		d.present.Store(info.Name, info.Bytes)
 	}
+	if len(manifests) > 0 {
+		d.noteEarlier(ctx, manifests[len(manifests)-1])
+	}
 	return d, nil
+}
+
+// noteEarlier ignores a manifest that cannot be read, which only makes the backup larger.
+func (d *destination) noteEarlier(ctx context.Context, name string) {
+	manifest, err := readManifest(ctx, d.store, name)
+	if err != nil {
+		return
+	}
+	d.earlier = map[string]Part{}
+	for _, part := range manifest.Parts {
+		if part.Outline != "" && !slices.ContainsFunc(part.objects(), func(o object) bool { return !d.has(o.name, o.bytes) }) {
+			d.earlier[part.Outline] = part
+		}
+	}
 }
 
 func (d *destination) has(name string, size int64) bool {

@@ -1,9 +1,8 @@
 // Package backup writes one snapshot of a live cluster to a folder or a bucket, and loads it
 // into another cluster. It does both as an SQL client.
 //
-// A snapshot is readable for only some seconds, and a backup can take far longer. But a
-// sensor's readings only append. So a backup reads the rows, and each sensor's newest
-// time, in one snapshot. It then copies each sensor's readings up to that time at leisure.
+// A backup can take far longer than a snapshot lives. But history lies in segments, which never change. So a backup reads the
+// rows, and all else that package export has, in one snapshot. It then copies the segments that it lacks at leisure.
 // docs/internals/formats/backup.md describes the folder.
 package backup
 
@@ -66,12 +65,18 @@ type Part struct {
 	Rows   int64  `json:"rows"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+	// Outline is set in a series part from format 4 on. It is the same for parts that have the same readings.
+	Outline string `json:"outline,omitempty"`
+	// Segments has the size of each one that the part needs, by its id.
+	Segments map[string]int64 `json:"segments,omitempty"`
 }
 
 // Totals returns the number of rows, of readings, and of bytes in the files.
 func (m *Manifest) Totals() (rows, readings, bytes int64) {
+	for _, o := range m.objects() {
+		bytes += o.bytes
+	}
 	for _, part := range m.Parts {
-		bytes += part.Bytes
 		if part.Series {
 			readings += part.Rows
 		} else {
@@ -93,15 +98,29 @@ func (m *Manifest) Uncounted() (names []string) {
 
 // object is one that a backup needs.
 type object struct {
-	name string
+	name  string
+	bytes int64
 	// check reads all of it.
 	check func(io.Reader) error
 }
 
 // objects lists all that the backup needs. Verifying and pruning go by that alone.
 func (m *Manifest) objects() (all []object) {
+	listed := map[string]bool{}
 	for _, part := range m.Parts {
-		all = append(all, object{part.File, part.check})
+		for _, o := range part.objects() {
+			if !listed[o.name] {
+				all, listed[o.name] = append(all, o), true
+			}
+		}
+	}
+	return all
+}
+
+func (p Part) objects() []object {
+	all := []object{{p.File, p.Bytes, p.check}}
+	for id, bytes := range p.Segments {
+		all = append(all, object{segmentObject(id), bytes, func(file io.Reader) error { return checkSegment(id, bytes, file) }})
 	}
 	return all
 }
@@ -137,14 +156,22 @@ type partWriter struct {
 	compressor *zstd.Encoder
 }
 
-// createPart starts a temporary file, which has no name and so ends with the process.
-func createPart(part Part) (*partWriter, error) {
+// createTemporary starts a file that has no name, and so ends with the process.
+func createTemporary() (*os.File, error) {
 	file, err := os.CreateTemp("", "shoal-backup-")
 	if err != nil {
 		return nil, err
 	}
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func createPart(part Part) (*partWriter, error) {
+	file, err := createTemporary()
+	if err != nil {
+		return nil, err
 	}
 	w := &partWriter{Part: part, file: file, sum: sha256.New()}
 	w.compressor, err = zstd.NewWriter(io.MultiWriter(file, w.sum), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -199,33 +226,7 @@ func (p Part) eachRecord(ctx context.Context, store objects.Store, visit func(re
 	}
 }
 
-// appendSeries writes a record of a series part. Times come as steps, and apart from the
-// values, because that compresses well.
-func appendSeries(dst []byte, series client.Series) []byte {
-	for _, name := range series.Sensor {
-		dst = wire.AppendBytes(dst, name)
-	}
-	dst = wire.AppendUint(dst, len(series.Points))
-	var previous int64
-	for _, point := range series.Points {
-		dst, previous = wire.AppendInt(dst, point.Time-previous), point.Time
-	}
-	if series.Texts == nil {
-		for _, point := range series.Points {
-			dst = wire.AppendFloat(dst, point.Value)
-		}
-		return dst
-	}
-	dst = wire.AppendUint(dst, len(series.Texts))
-	for _, text := range series.Texts {
-		dst = wire.AppendBytes(dst, text)
-	}
-	for _, point := range series.Points {
-		dst = wire.AppendUint(dst, int(point.Value))
-	}
-	return dst
-}
-
+// readSeries reads a record of a series part before format 4.
 func readSeries(record []byte, isText bool) (client.Series, error) {
 	in := wire.NewReader(record)
 	series := client.Series{Sensor: client.Sensor{in.Text(), in.Text(), in.Text(), in.Text()}, Points: make([]client.Point, in.Count())}

@@ -1,8 +1,6 @@
 package backup_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -97,28 +95,6 @@ func TestATableMayHaveTheNameOfACompanion(t *testing.T) {
 	mustRun(t, source.Connect(0), "CREATE TABLE text_power (note text)", "CREATE TABLE power (LIKE readings INCLUDING ALL)", "INSERT INTO text_power VALUES ('mine')")
 	if _, restored := copyCluster(t, source); valueOf(t, restored, "TABLE text_power") != "mine" {
 		t.Error("the table's row is lost")
-	}
-}
-
-func TestABackupThatACorrectionOvertakesFails(t *testing.T) {
-	source := nodetest.Start(t, 1)
-	connection := source.Connect(0)
-	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-0%d', 1)"
-	mustRun(t, connection, fmt.Sprintf(insert, 3), fmt.Sprintf(insert, 5), fmt.Sprintf(insert, 9), "DELETE FROM readings WHERE ts = '2024-01-09'",
-		"ALTER TABLE readings SET (backfill = on)", "INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1, 'late', now())")
-	for _, step := range []struct {
-		meanwhile string
-		want      error
-	}{
-		{fmt.Sprintf(insert, 6), nil},
-		{"SELECT shoal.backfill('readings', 'true')", backup.ErrCorrected},
-		{"DELETE FROM readings WHERE ts = '2024-01-03'", backup.ErrCorrected},
-		{"SELECT 1", nil},
-	} {
-		options := backup.Options{Progress: func(int, int) { mustRun(t, connection, step.meanwhile) }}
-		if _, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), options); !errors.Is(err, step.want) {
-			t.Errorf("beside %s: got %v", step.meanwhile, err)
-		}
 	}
 }
 

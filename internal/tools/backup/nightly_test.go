@@ -142,7 +142,7 @@ func TestUsersAndTokensComeBackWithTheirSecretsAndLimits(t *testing.T) {
 		address.User = url.UserPassword("ann", "ann")
 		return address.String()
 	}
-	if manifest, err := backup.Write(t.Context(), client.Target{asAnn(source)}, t.TempDir(), backup.Options{}); err != nil || manifest.Accounts != "" {
+	if manifest, err := backup.Write(t.Context(), client.Target{asAnn(source)}, t.TempDir(), backup.Options{}); client.Code(err) != "42501" {
 		t.Fatalf("a reader's backup is %+v, %v", manifest, err)
 	}
 	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, backUp(t, source), backup.Options{}); err != nil {

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/client"
 )
@@ -166,7 +168,12 @@ func (m *schemaMaker) changeReadings() {
 		m.try("DELETE FROM %s WHERE device = 'd1'", member)
 	case 1:
 		m.try("ALTER TABLE %s %s", member, pick(m, "SET (retention = '50 years')", "SET (retention = '1 day')", "RESET (retention)", "SET (backfill = on)", "RESET (backfill)",
-			"SET (quality_codes = da)", "SET (quality_codes = ua)", "RESET (quality_codes)", "SET (reorder_window = '2ms')", "RESET (reorder_window)"))
+			"SET (quality_codes = da)", "SET (quality_codes = ua)", "RESET (quality_codes)", "SET (reorder_window = '2ms')", "RESET (reorder_window)",
+			"SET (late_readings = 'store')", "SET (late_readings = 'store')", "RESET (late_readings)"))
+	case 2:
+		m.try("ALTER TABLE readings SET (late_readings = 'store')")
+		m.try("INSERT INTO %sreadings SELECT plant, line, device, sensor, ts, '7' FROM %[1]sreadings WHERE device = 'd2' "+
+			"ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value", pick(m, "", "text_"))
 	default:
 		var lines strings.Builder
 		for range 5 {
@@ -208,7 +215,7 @@ func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
 func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 	for seed := range uint64(*schemas) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			source := nodetest.Start(t, 1)
+			source := nodetest.Start(t, 1, nodetest.SealSoon, func(config *node.Config) { config.Segments.SealAge = time.Millisecond })
 			m := &schemaMaker{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, cluster: source, connection: source.Connect(0),
 				tables: map[string]map[string]columnType{"equipment": {}}, series: []string{"readings"}}
 			const steps = 150

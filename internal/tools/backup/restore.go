@@ -183,13 +183,9 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, store obj
 			return err
 		})
 	}
-	err := part.eachRecord(ctx, store, func(record []byte) error {
-		series, err := readSeries(record, part.Text)
-		if err != nil {
-			return err
-		}
+	err := part.eachSeries(ctx, store, func(series client.Series, bytes int) error {
 		batch = append(batch, series)
-		points, size = points+len(series.Points), size+len(record)
+		points, size = points+len(series.Points), size+bytes
 		if points >= pointsPerCopy || size >= bytesPerCopy {
 			return send()
 		}

@@ -163,8 +163,7 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 	const free, long = "SELECT shoal.free_expired('power')", "ALTER TABLE power SET (retention = '100 days')"
 	// Step n runs once n of the three lines are copied.
 	for _, story := range []struct {
-		steps    [4][]string
-		succeeds bool
+		steps [4][]string
 	}{
 		{steps: [4][]string{1: {shorten}}},
 		{steps: [4][]string{1: {shorten}, 2: {undo}}},
@@ -172,9 +171,9 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 		{steps: [4][]string{0: {long}, 1: {shorten, free, long}}},
 		{steps: [4][]string{1: {"DELETE FROM power"}, 3: {"TRUNCATE power"}}},
 		{steps: [4][]string{1: {"DELETE FROM power"}, 3: {"DROP TABLE power"}}},
-		{steps: [4][]string{1: {shorten, undo}}, succeeds: true},
-		{steps: [4][]string{0: {long}, 1: {undo}}, succeeds: true},
-		{steps: [4][]string{0: {long}, 1: {"ALTER TABLE readings SET (retention = '1 day')", "TRUNCATE readings"}}, succeeds: true},
+		{steps: [4][]string{1: {shorten, undo}}},
+		{steps: [4][]string{0: {long}, 1: {undo}}},
+		{steps: [4][]string{0: {long}, 1: {"ALTER TABLE readings SET (retention = '1 day')", "TRUNCATE readings"}}},
 	} {
 		mustRun(t, connection, "DROP TABLE IF EXISTS power", "CREATE TABLE power (LIKE readings INCLUDING ALL)",
 			"INSERT INTO power SELECT 'p', line, 'd', 's', now() - interval '30 days', 1 FROM unnest(ARRAY['a', 'b', 'c']) line")
@@ -185,7 +184,7 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 			if _, readings, _ := manifest.Totals(); readings != 3 {
 				t.Errorf("beside %q, the backup has %d of 3 readings", story.steps, readings)
 			}
-		} else if story.succeeds || !strings.Contains(err.Error(), "during the backup") {
+		} else {
 			t.Errorf("beside %q: %v", story.steps, err)
 		}
 	}

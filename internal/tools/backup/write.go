@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -14,16 +15,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/sql/copyformat"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
 	// rowsPerRecord is also how many rows a restore writes in one transaction.
 	rowsPerRecord = 5000
 	// bytesPerRecord ends a record of large rows sooner.
-	bytesPerRecord  = 4 << 20
-	pointsPerRecord = 100_000
+	bytesPerRecord = 4 << 20
 
 	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 )
@@ -52,44 +54,55 @@ func Write(ctx context.Context, target client.Target, address string, options Op
 		return nil, err
 	}
 	defer dest.lock.release()
+	for tries := 1; ; tries++ {
+		manifest, err := options.write(ctx, target, dest)
+		// The snapshot has been lost, or one of its tables dropped.
+		if code := client.Code(err); code != sqlstate.SnapshotTooOld && code != pgerrcode.UndefinedTable || tries == backupTries {
+			return manifest, err
+		}
+	}
+}
+
+const backupTries = 5
+
+func (o Options) write(ctx context.Context, target client.Target, dest *destination) (*Manifest, error) {
+	release, err := keepSegments(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var manifest Manifest
 	var lines []*line
 	var rows drafts
-	defer rows.discard()
+	discard := func() {
+		for rows.discard(); len(lines) > 0; lines = lines[1:] {
+			lines[0].draft.discard()
+		}
+	}
+	defer discard()
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		rows.discard()
-		if manifest = (Manifest{}); !options.NoUsers {
-			err = readAccounts(ctx, connection, &manifest)
+		discard()
+		if manifest = (Manifest{}); !o.NoUsers {
+			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}
 		if err == nil {
 			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
+		}
+		if err == nil {
+			err = o.exportLines(ctx, target, connection, dest, lines)
 		}
 		return err
 	})
 	if err == nil {
 		manifest.Parts, err = rows.store(ctx, dest)
 	}
-	if err != nil {
-		return nil, err
-	}
-
-	parts := make([][]Part, len(lines))
-	err = options.each(ctx, len(lines), func(ctx context.Context, i int) error {
-		var own drafts
-		defer own.discard()
-		err := target.Retry(ctx, i, func(connection *pgx.Conn) error {
-			part := Part{Table: lines[i].table.name, Series: true, Text: lines[i].table.isText}
-			return own.write(part, func(w *partWriter) error { return lines[i].copy(ctx, connection, w) })
-		})
-		if err == nil {
-			parts[i], err = own.store(ctx, dest)
-		}
-		return err
-	})
 	if err == nil {
-		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return checkUncorrected(ctx, connection, lines) })
+		err = o.storeLines(ctx, target, dest, lines)
 	}
-	if manifest.Parts = append(manifest.Parts, slices.Concat(parts...)...); err == nil {
+	for _, l := range lines {
+		manifest.Parts = append(manifest.Parts, l.Part)
+	}
+	if err == nil {
 		err = dest.finish(ctx, &manifest)
 	}
 	if err != nil {
@@ -98,13 +111,19 @@ func Write(ctx context.Context, target client.Target, address string, options Op
 	return &manifest, nil
 }
 
-// readAccounts gets none unless the user is an admin, and the cluster's release can give them.
-func readAccounts(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
-	err := connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
-	if code := client.Code(err); code == pgerrcode.InsufficientPrivilege || code == pgerrcode.UndefinedFunction {
-		return nil
+// storeLines stores their parts and their segments.
+func (o Options) storeLines(ctx context.Context, target client.Target, dest *destination, lines []*line) error {
+	needed := map[string]segment.Ref{}
+	for _, l := range lines {
+		maps.Copy(needed, l.refs)
 	}
-	return err
+	refs := slices.Collect(maps.Values(needed))
+	return o.each(ctx, len(lines)+len(refs), func(ctx context.Context, i int) error {
+		if i < len(lines) {
+			return lines[i].storePart(ctx, dest)
+		}
+		return copySegment(ctx, target, i, dest, refs[i-len(lines)])
+	})
 }
 
 // each runs count jobs, Streams at a time, until one fails.
@@ -164,7 +183,7 @@ func (d *drafts) discard() {
 	*d = nil
 }
 
-// takeSnapshot writes the row tables, and returns how far each sensor had got.
+// takeSnapshot writes the row tables, and lists the lines of the others.
 func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manifest *Manifest) (lines []*line, err error) {
 	err = begin(ctx, connection, manifest)
 	for tries := 1; errors.Is(err, errSetBack) && tries < snapshotTries; tries++ {
@@ -175,14 +194,10 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manif
 	if err != nil {
 		return nil, err
 	}
-	versions, err := correctionVersions(ctx, connection)
-	if err != nil {
-		return nil, err
-	}
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
 		case client.SeriesTable, client.TextTable:
-			found, err := findLines(ctx, connection, &seriesTable{name: definition.Name, isText: definition.Kind == client.TextTable, version: versions[definition.Name]})
+			found, err := findLines(ctx, connection, definition.Name)
 			if err != nil {
 				return nil, err
 			}
@@ -229,7 +244,6 @@ type counter struct {
 	setBacks      int64
 }
 
-// readCounters returns nil for a cluster that is about to be upgraded, which does not show them.
 func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter, error) {
 	var name string
 	var c counter
@@ -239,9 +253,6 @@ func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter
 		counters[name] = c
 		return nil
 	})
-	if client.Code(err) == pgerrcode.UndefinedTable {
-		return nil, nil
-	}
 	return counters, err
 }
 
@@ -250,9 +261,6 @@ func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter
 // snapshot is taken, and keeps the higher of what they are then and what they were just before.
 // It returns errSetBack if one was lowered in between, since neither then shows how high it was.
 func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, before map[string]counter) error {
-	if before == nil {
-		return nil
-	}
 	counters, err := readCounters(ctx, connection)
 	if err != nil {
 		return err

@@ -334,15 +334,10 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 	return errors.Join(err, restored.verdict())
 }
 
-// backUp starts again if it is told that a story's table was dropped under it, or that readings
-// were corrected meanwhile. After the latter it holds corrections back, and stories after three of the former.
+// backUp starts again if it is told that a story's table was dropped under it. After three such tries it holds the stories back.
 func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operation, err error) {
-	overtaken, drops := false, 0
+	drops := 0
 	gaveUp := eventually(ctx, "back up between two drops of a table", func() error {
-		if overtaken {
-			l.correcting.Lock()
-			defer l.correcting.Unlock()
-		}
 		if drops >= 3 {
 			l.telling.Lock()
 			defer l.telling.Unlock()
@@ -350,11 +345,6 @@ func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operati
 		operation = history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
 		err = l.command(ctx, "backup", "--cluster", l.dir, dir)
 		operation.Replied = l.now()
-		if err != nil && !overtaken && strings.Contains(err.Error(), "deleted or backfilled during the backup") {
-			overtaken = true
-			l.tally.add("backups overtaken by a correction")
-			return errors.Join(err, os.RemoveAll(dir))
-		}
 		if err != nil && strings.Contains(err.Error(), "torture_story") {
 			drops++
 			return errors.Join(err, os.RemoveAll(dir))

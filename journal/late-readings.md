@@ -1,0 +1,1 @@
+# Stored late readings
