@@ -203,11 +203,11 @@ func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
 		c.Engine = sql.NewEngine(sql.Config{Reader: orderWatcher{c, ordered}, Writer: writer, Schema: c, Spools: disk})
 		s := c.Session(t)
 		s.Must("ALTER TABLE readings SET (backfill = on)")
-		s.Must("INSERT INTO rejected_readings SELECT 'p', 'l', 'd' || n % 13, 's', to_timestamp(n), n, 'late', now() FROM generate_series(1, 24000) n")
-		if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "24000"); *ordered != (room < 2) {
+		s.Must("INSERT INTO rejected_readings SELECT 'p', 'l', 'd' || n % 13, 's', to_timestamp(n), n, 'late', now() FROM generate_series(1, 104000) n")
+		if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "104000"); *ordered != (room < 2) {
 			t.Errorf("with room for %d runs, the ranges were asked in turn: %v", room, *ordered)
 		}
-		expect(t, s, "SELECT count(*) FROM readings WHERE value = extract(epoch FROM ts)", "24000")
+		expect(t, s, "SELECT count(*) FROM readings WHERE value = extract(epoch FROM ts)", "104000")
 		expect(t, s, "SELECT count(*) FROM rejected_readings", "0")
 		for device, batches := range writer.batches {
 			if batches != 1 {

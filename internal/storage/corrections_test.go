@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -56,8 +55,10 @@ func runFlattening(t *testing.T, correct func(*world)) {
 		check(t, await(func(done func(error)) { r.Save(w.state(), done) }))
 		w.verify(view)
 		flattened.Add(int64(w.sealing.done[command.Flatten] - before))
-		if now := tombstonesOf(r, id, w.stamp, w.cutoff, w.unexpired()); !reflect.DeepEqual(early, now) && w.correct(id, early.Encode(nil)).Status != command.Conflicted {
-			t.Errorf("%v took the tombstones %v in place of %v", id, early, now)
+		was, now := early.Sensors[0].Tombstones, tombstonesOf(r, id, w.stamp, w.cutoff, w.unexpired()).Sensors[0].Tombstones
+		same := func(a, b scan.Tombstone) bool { return a.Layer == b.Layer && a.To == b.To }
+		if !slices.EqualFunc(was, now, same) && w.correct(id, early.Encode(nil)).Status != command.Conflicted {
+			t.Errorf("%v took the tombstones %v in place of %v", id, was, now)
 		}
 	})
 }

@@ -33,6 +33,8 @@ func TestRandomHistoriesWithRejectedReadings(t *testing.T) {
 			w.changeRejected(device)
 		case roll < 64:
 			w.forgetRejected(device)
+		case roll < 76:
+			w.unrejectSome(device)
 		}
 		for _, view := range append(slices.Clone(pick(w.random, w.nodes).held), nil) {
 			if view == nil {
@@ -79,6 +81,25 @@ func (w *world) changeRejected(device keys.Key) {
 		w.t.Fatalf("a change of %v answered %+v", m.Old, result)
 	}
 	w.model.commit(w.stamp+1, commit.Mutations)
+}
+
+// unrejectSome deletes the rows of a window that have not changed lately.
+func (w *world) unrejectSome(device keys.Key) {
+	since, from := w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(8))), epoch+w.random.Int64N(2)*w.random.Int64N(900)
+	var readings []backend.Reading
+	for _, r := range w.model.table(rejectedTable, keys.Point(device), since) {
+		if r.row[4].Int() < from {
+			continue
+		}
+		readings = append(readings, backend.Reading{Table: rejectedTable, Device: device, Sensor: r.row[3].Text(), Time: r.row[4].Int(), Value: r.row[5].Float()})
+		id := keyspace.RowID{Table: rejectedTable, Device: device, Key: string(command.AppendRejectedKey(nil, r.row[3].Text(), r.row[4].Int(), r.row[5]))}
+		if versions := w.model.rows[id]; versions[len(versions)-1].stamp <= since {
+			w.model.rows[id] = append(versions, stampedRow{nil, w.stamp + 1})
+		}
+	}
+	if len(readings) > 0 {
+		w.propose(entry{stamp: w.stamp + 1, key: device, command: command.EncodeUnreject(nil, since, readings)})
+	}
 }
 
 func (w *world) forgetRejected(device keys.Key) {

@@ -69,8 +69,9 @@ const (
 	TaskPing
 	// TaskPending finds the stamps of the records that are pending.
 	TaskPending
-	// TaskExportLines lists the lines of a table, and TaskExport reads a page of one.
+	// TaskExportLines lists the lines of a table.
 	TaskExportLines
+	// TaskExport reads a page of one.
 	TaskExport
 )
 

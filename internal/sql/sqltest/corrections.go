@@ -2,10 +2,11 @@ package sqltest
 
 import (
 	"context"
+	"errors"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -15,6 +16,18 @@ func (*Cluster) LastCorrections(context.Context, topology.Stamp) (map[catalog.Ta
 }
 
 // RemoveRejected implements backend.Corrector.
-func (*Cluster) RemoveRejected(context.Context, topology.Stamp, []backend.Reading) error {
-	return sqlstate.NotSupported("moving rejected readings in this model of a cluster")
+func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings []backend.Reading) error {
+	removals := make([]backend.Mutation, len(readings))
+	for i, r := range readings {
+		removals[i] = backend.Mutation{Table: r.Table, Device: r.Device, RowKey: string(command.AppendRejectedKey(nil, r.Sensor, r.Time, r.Datum()))}
+	}
+	// The first try learns the rows.
+	_, err := c.Save(ctx, removals)
+	if found, ok := errors.AsType[*backend.ConflictError](err); ok {
+		for _, conflict := range found.Conflicts {
+			removals[conflict.Mutation].Old = conflict.Newest
+		}
+		_, err = c.Save(ctx, removals)
+	}
+	return err
 }

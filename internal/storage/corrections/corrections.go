@@ -24,8 +24,10 @@ import (
 )
 
 // MaxLayers bounds a sensor's layers. Each load that goes back before the last one needs another, until they are flattened.
-// The logs of releases up to 0.3.0 had the bound OldMaxLayers.
-const MaxLayers, OldMaxLayers = 1 << 16, 1024
+const MaxLayers = 1 << 16
+
+// OldMaxLayers is the bound in the logs of releases up to 0.3.0.
+const OldMaxLayers = 1024
 
 // LayerName returns the name of the column that holds a layer. No sensor's name has a NUL.
 func LayerName(sensor string, layer int) string {

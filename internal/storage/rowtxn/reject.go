@@ -153,7 +153,7 @@ func (j *rejecter) addRun() {
 			if u := &j.unpacker; packed && err == nil {
 				u.start(key)
 				for i, more := 0, true; more && i < len(u.times); i++ {
-					more = meet(u.keyAt(i), u.Received >= j.Cutoff)
+					more = meet(u.keyAt(i), u.Received >= j.Cutoff && u.chain.At(j.Stamp) != nil)
 				}
 			} else {
 				meet(key, false)

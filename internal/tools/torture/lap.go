@@ -71,9 +71,7 @@ type lap struct {
 	logged map[string]logged
 	// backlogEnd, in Unix microseconds, belongs to the client that sends backlogs.
 	backlogEnd int64
-	// correcting is shared by deletions and backfills. A backup takes it, as they would fail it.
-	correcting sync.RWMutex
-	// telling is the same for stories, which drop tables.
+	// telling is shared by stories. A backup takes it if their drops of tables keep failing it.
 	telling sync.RWMutex
 	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
 	troubleGoesOn bool
@@ -83,7 +81,7 @@ type lap struct {
 
 const (
 	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
-	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_kinds, torture_serials, torture_fleeting"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_late, torture_kinds, torture_serials, torture_fleeting"
 )
 
 // createTables makes the tables that outlast the laps, and fills the archive.
@@ -94,6 +92,7 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_probes " + likeReadings,
 		"CREATE TABLE torture_archive " + likeReadings,
 		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
+		"CREATE TABLE torture_late " + likeReadings + " WITH (late_readings = 'store')",
 		fmt.Sprintf("CREATE TABLE torture_fleeting %s WITH (retention = '%g seconds')", likeReadings, fleetingRetention.Seconds()),
 		"CREATE TABLE torture_kinds (plant text, line text, device text, kind text, PRIMARY KEY (plant, line, device))",
 		"CREATE TABLE torture_serials (plant text, line text, device text, id bigserial, PRIMARY KEY (plant, line, device, id))",

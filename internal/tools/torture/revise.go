@@ -33,24 +33,33 @@ type track struct {
 	sensor string
 	// text says that the values are strings of digits, and corrected that they are also deleted and backfilled.
 	text, corrected bool
-	start           time.Time
-	history         *model.History
+	// late says that its table stores late readings.
+	late    bool
+	start   time.Time
+	history *model.History
 
 	// These belong to its writer. A request whose outcome was unknown may yet take effect once
-	// more, so its positions are frozen: they never change again.
-	frozen  map[int]bool
-	stopped bool
+	// more, so its positions are frozen: they never change again. Those that a deletion has covered are barred to late readings.
+	frozen, barred map[int]bool
+	stopped        bool
 }
 
 func trackDevice(device int) string {
 	return fmt.Sprintf("d%d%c", device/devicesPerLine+1, 'a'+device%devicesPerLine)
 }
 
-func (t *track) tableName() string {
-	if t.text {
-		return "text_torture_tracks"
+func (t *track) measurement() string {
+	if t.late {
+		return "torture_late"
 	}
 	return "torture_tracks"
+}
+
+func (t *track) tableName() string {
+	if t.text {
+		return "text_" + t.measurement()
+	}
+	return t.measurement()
 }
 
 func (t *track) time(position int) time.Time { return t.start.Add(time.Duration(position) * trackStep) }
@@ -73,7 +82,7 @@ func (t *track) batch(readings []model.Reading) batch {
 		if t.text {
 			field = `"` + field + `"`
 		}
-		lines = append(lines, fmt.Sprintf("torture_tracks,plant=t2,line=l1,device=%s %s=%s %d", device, t.sensor, field, ts.UnixNano()))
+		lines = append(lines, fmt.Sprintf("%s,plant=t2,line=l1,device=%s %s=%s %d", t.measurement(), device, t.sensor, field, ts.UnixNano()))
 		rows = append(rows, fmt.Sprintf("('t2', 'l1', '%s', '%s', %s, '%d')", device, t.sensor, timestamp(ts), r.Value))
 		records = append(records, fmt.Sprintf("t2,l1,%s,%s,%s,%d\n", device, t.sensor, ts.UTC().Format(time.RFC3339Nano), r.Value))
 	}
@@ -89,9 +98,10 @@ func (a *arena) createTracks(ctx context.Context) error {
 	if _, err := a.insist(ctx, "INSERT INTO torture_kinds VALUES "+strings.Join(kinds, ", ")+" ON CONFLICT DO NOTHING"); err != nil {
 		return err
 	}
-	a.tracks = []*track{{sensor: "plain"}, {sensor: "corrected", corrected: true}, {sensor: "state", text: true, corrected: true}}
+	a.tracks = []*track{{sensor: "plain"}, {sensor: "corrected", corrected: true}, {sensor: "state", text: true, corrected: true}, {sensor: "late", corrected: true, late: true}}
 	for _, t := range a.tracks {
 		t.start, t.history, t.frozen = time.Now().Add(time.Hour-trackAge).Truncate(time.Hour), model.NewHistory(), map[int]bool{}
+		t.barred = map[int]bool{}
 		var readings []model.Reading
 		for position := range firstPositions {
 			readings = append(readings, model.Reading{Position: position, Value: t.drawValue()})
@@ -121,13 +131,13 @@ func (l *lap) revise(ctx context.Context, t *track) {
 		return
 	}
 	r := &revision{lap: l, track: t, before: *t.history.Newest(), devices: rand.Perm(model.Devices)[:1+rand.IntN(4)]}
-	draw := rand.IntN(10)
-	if !t.corrected || draw < 4 || !l.correcting.TryRLock() {
+	switch draw := rand.IntN(10); {
+	case !t.corrected || draw < 4:
 		r.extend(ctx)
-		return
-	}
-	defer l.correcting.RUnlock()
-	switch {
+	case t.late && draw > 6:
+		r.overwrite(ctx)
+	case t.late && draw > 4:
+		r.sendLate(ctx)
 	case draw < 7:
 		r.erase(ctx)
 	case draw < 9:
@@ -235,8 +245,8 @@ func (r *revision) erase(ctx context.Context) {
 		sql += fmt.Sprintf(" AND value::bigint %% %d = 0", divisor)
 	}
 	r.carryOut(ctx, "deletions", doomed, r.statement(ctx, sql))
-	for position := from; position < to && r.doubtful; position++ {
-		r.frozen[position] = true
+	for position := from; position < to; position++ {
+		r.frozen[position], r.barred[position] = r.frozen[position] || r.doubtful, r.barred[position] || slices.Contains(r.devices, position%model.Devices)
 	}
 }
 
@@ -279,4 +289,20 @@ func (r *revision) moveRejected(ctx context.Context) {
 		return err
 	}
 	r.carryOut(ctx, "moves of rejected readings", readings, sendLate, r.statement(ctx, fmt.Sprintf("SELECT shoal.backfill('%s', $$%s$$)", r.tableName(), r.where(from, to))))
+}
+
+func (r *revision) sendLate(ctx context.Context) {
+	readings := slices.DeleteFunc(r.vacancies(r.drawWindow(300)), func(reading model.Reading) bool { return r.barred[reading.Position] })
+	r.carryOut(ctx, "posts of late readings", readings, func(n *node) error { return n.post(ctx, r.batch(readings).lines) })
+}
+
+// overwrite sets some positions of a window, whether they are vacant or not.
+func (r *revision) overwrite(ctx context.Context) {
+	var readings []model.Reading
+	for position, to := r.drawWindow(30); position < to; position++ {
+		if slices.Contains(r.devices, position%model.Devices) && !r.frozen[position] && rand.IntN(2) == 0 && r.time(position).Before(time.Now()) {
+			readings = append(readings, model.Reading{Position: position, Value: r.drawValue()})
+		}
+	}
+	r.carryOut(ctx, "overwrites", readings, r.statement(ctx, r.batch(readings).insert+" ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value"))
 }
