@@ -16,6 +16,9 @@ const (
 	renewWithin = time.Second
 	// Ceilings are multiples of ceilingStep, so that keepers whose disks stall together stop at the same one.
 	ceilingStep = ceilingAhead - renewWithin
+	// grain is the step in which keepers show that their counters advance. Whoever waits for a stamp in between pushes
+	// it to them. So the value seldom changes, and most reads find the keepers agreed.
+	grain topology.Stamp = 16
 	// handoverTime is how long a keeper that is sealed, or new, counts as busy and not as missing.
 	handoverTime = 5 * time.Second
 )
@@ -100,7 +103,7 @@ func (c *Clock) running() bool {
 
 // push raises the keeper, and returns what it may answer. That is at least all that it has answered or been
 // pushed to. Beyond that, the counter is rounded down to a multiple of grain.
-func (c *Clock) push(to value, grain topology.Stamp) (tenure, bool) {
+func (c *Clock) push(to value) (tenure, bool) {
 	k := &c.keeper
 	if !c.running() {
 		return tenure{}, false
@@ -111,7 +114,7 @@ func (c *Clock) push(to value, grain topology.Stamp) (tenure, bool) {
 	}
 	k.wanted.ceiling.version = max(k.wanted.ceiling.version, to.version)
 	counter := k.counter(c.now)
-	k.shown = min(max(k.shown, k.base, to.stamp, counter-counter%max(grain, 1)), counter)
+	k.shown = min(max(k.shown, k.base, to.stamp, counter-counter%grain), counter)
 	if !c.answering() {
 		return tenure{}, false
 	}
@@ -123,6 +126,15 @@ func (c *Clock) push(to value, grain topology.Stamp) (tenure, bool) {
 	return k.answered, true
 }
 
+// pushOwn is push, and tells the node's reader of the answer.
+func (c *Clock) pushOwn(to value) bool {
+	answer, ok := c.push(to)
+	if ok {
+		c.reader.answers[c.set.index(c.self)].tenure = answer
+	}
+	return ok
+}
+
 func (c *Clock) answering() bool {
 	k := &c.keeper
 	return c.running() && !k.rejoining && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
@@ -131,8 +143,14 @@ func (c *Clock) answering() bool {
 func (c *Clock) answerReader(from topology.NodeID, ask message) {
 	if ask.set.Epoch < c.set.Epoch {
 		c.send(from, message{kind: newerSet})
-	} else if answer, ok := c.push(ask.value, ask.grain); ok {
-		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer.value, since: answer.since, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
+		return
+	}
+	c.reader.overhear(&ask)
+	if c.pushOwn(ask.value) {
+		c.send(from, message{
+			kind: keeperAnswer, question: ask.question, value: c.keeper.answered.value, known: c.reader.known(),
+			counter: min(c.keeper.counter(c.now), c.keeper.durable.ceiling.stamp), wall: c.env.Wall(), otherWall: c.wall.median(c.now),
+		})
 	} else if k := &c.keeper; c.now < k.handoverUntil && k.vouched && !k.stopped && !k.wanted.forgetful && !k.rejoining {
 		c.send(from, message{kind: keeperBusy, question: ask.question})
 	}

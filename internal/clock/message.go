@@ -75,10 +75,10 @@ type message struct {
 	set  Set
 	question
 	value
-	// grain is that of the reader which sends an askKeeper.
-	grain topology.Stamp
-	// since is the first stamp that the sender of a keeperAnswer gave with its version.
-	since topology.Stamp
+	// counter is how far the sender of an answer has counted, or thinks that the keepers have.
+	counter topology.Stamp
+	// known is what the sender knows each keeper to have answered. In a keeperAnswer, its own is the answer.
+	known [MaxKeepers]tenure
 	// A keeper sends its machine's wall time, and then cluster time as it knows it. A
 	// relay sends Reading.Wall, and then Reading.SafeWall.
 	wall, otherWall int64
@@ -89,8 +89,10 @@ type message struct {
 func (m *message) append(dst []byte) []byte {
 	dst = m.set.append(append(dst, byte(m.kind)))
 	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
-	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version), m.grain)
-	dst = wire.AppendUint(dst, m.since)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version), m.counter)
+	for _, t := range m.known {
+		dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, t.stamp), t.version), t.since)
+	}
 	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.otherWall)
 	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
 }
@@ -98,16 +100,15 @@ func (m *message) append(dst []byte) []byte {
 func decodeMessage(encoded []byte) (message, error) {
 	in := wire.NewReader(encoded)
 	m := message{
-		kind:      messageKind(in.Byte()),
-		set:       readSet(&in),
-		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
-		value:     value{topology.Stamp(in.Uint()), in.Uint()},
-		grain:     topology.Stamp(in.Uint()),
-		since:     topology.Stamp(in.Uint()),
-		wall:      in.Int(),
-		otherWall: in.Int(),
-		sealed:    in.Bool(),
-		forgetful: in.Bool(),
+		kind:     messageKind(in.Byte()),
+		set:      readSet(&in),
+		question: question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
+		value:    value{topology.Stamp(in.Uint()), in.Uint()},
+		counter:  topology.Stamp(in.Uint()),
 	}
+	for i := range m.known {
+		m.known[i] = tenure{value{topology.Stamp(in.Uint()), in.Uint()}, topology.Stamp(in.Uint())}
+	}
+	m.wall, m.otherWall, m.sealed, m.forgetful = in.Int(), in.Int(), in.Bool(), in.Bool()
 	return m, in.Err()
 }

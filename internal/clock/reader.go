@@ -34,15 +34,15 @@ const (
 	// round, while its estimate is in use and while it is not.
 	busyInterval  = 200 * time.Millisecond
 	quietInterval = 4 * time.Second
-	// maxGrain bounds what a coarse answer adds to a commit wait, in ticks.
-	maxGrain = 8
 	// maxGuess bounds how far an estimate runs ahead of what has been read.
 	maxGuess = time.Second
 )
 
-// answer is the newest that one keeper has told this reader.
+// answer is the newest that this reader knows of one keeper.
 type answer struct {
+	// The keeper answered round with said.
 	round uint64
+	said  value
 	tenure
 }
 
@@ -89,9 +89,7 @@ type reader struct {
 	// highest is the most that any keeper has shown, and reached the most that a
 	// majority is known to hold.
 	highest, reached value
-	// The clock is thought to have come to anchor at anchorAt.
-	anchor      topology.Stamp
-	anchorAt    time.Duration
+	estimator
 	estimatedAt time.Duration
 }
 
@@ -100,16 +98,9 @@ func (r *reader) forgetKeepers() {
 	r.pushNow = r.served < r.needed
 }
 
-func (r *reader) projected(now time.Duration) topology.Stamp {
-	return r.anchor + topology.Stamp((now-r.anchorAt)/Tick)
-}
-
 func (r *reader) estimate(now time.Duration) topology.Stamp {
 	r.estimatedAt = now
-	if r.anchor == 0 {
-		return 0
-	}
-	return min(r.projected(now), r.reached.stamp+Ticks(maxGuess))
+	return r.guess(now, r.reached.stamp, Ticks(maxGuess))
 }
 
 // pace is slowest where a round costs most. That of a relay which asks the keepers never
@@ -131,14 +122,18 @@ func (r *reader) pace() time.Duration {
 	return min(max(stretched, least), maxPace)
 }
 
-// grain is the step in which this reader asks the keepers to show the clock's advance. If they are reached several
-// ticks apart, their exact counters never agree, and every read needs a push. Each grain divides the larger ones.
-func (r *reader) grain() topology.Stamp {
-	grain := topology.Stamp(1)
-	for r.typical >= Tick && grain < maxGrain && time.Duration(grain)*Tick <= 2*r.typical {
-		grain *= 2
+func (r *reader) known() (known [MaxKeepers]tenure) {
+	for i, a := range r.answers {
+		known[i] = a.tenure
 	}
-	return grain
+	return known
+}
+
+// overhear takes what others know of the keepers. That shows who holds a value, and so spares pushes. It answers no round.
+func (r *reader) overhear(m *message) {
+	for i, t := range m.known {
+		r.answers[i].advance(t)
+	}
 }
 
 // pacedAt returns when the next round may be sent.
@@ -205,7 +200,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
-		ahead := min(c.waiters.stamps[0].stamp-r.anchor, Ticks(quietInterval))
+		ahead := min(max(c.waiters.stamps[0].stamp, r.anchor)-r.anchor, Ticks(quietInterval))
 		next = min(max(r.anchorAt+time.Duration(ahead)*Tick, r.pacedAt()), r.sentAt+busyInterval)
 	}
 	return next
@@ -234,6 +229,7 @@ func (c *Clock) sendRound() {
 	r.lastWasPush = r.pushNow
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
 	ask := message{question: question{c.seed, r.sent, c.now}}
+	r.highest.raise(value{stamp: c.waiters.highestUpTo(r.guess(c.now, r.reached.stamp, Ticks(maxGuess)))})
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {
 		return
 	}
@@ -244,12 +240,12 @@ func (c *Clock) sendRound() {
 		r.wideAt = c.now
 	}
 	// This node's own keeper goes first, so that the others are pushed to its value.
-	ask.kind, ask.grain = askKeeper, r.grain()
+	ask.kind = askKeeper
 	if c.set.Contains(c.self) {
 		ask.value = r.highest
 		c.send(c.self, ask)
 	}
-	ask.value, r.pushed, r.pushNow = r.highest, r.highest, false
+	ask.value, ask.known, r.pushed, r.pushNow = r.highest, r.known(), r.highest, false
 	for i, node := range c.set.Keepers[:c.set.size()] {
 		if node != c.self && (r.lastWasWide || r.quickest[i]) {
 			c.send(node, ask)
@@ -264,13 +260,15 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 		return
 	}
 	r.answers[i].round = max(r.answers[i].round, m.round)
-	r.answers[i].advance(tenure{m.value, m.since})
+	r.answers[i].said.raise(m.value)
+	r.overhear(&m)
+	if m.counter >= r.reached.stamp {
+		r.follow(&m, c.now)
+	}
 	r.highest.raise(m.value)
 	c.wall.sampleKeeper(c.set, i, m, c.now)
 	// Pushing our own keeper is free, and often saves a second round.
-	if own, ok := c.push(r.highest, r.grain()); ok {
-		r.answers[c.set.index(c.self)].advance(own)
-	}
+	c.pushOwn(r.highest)
 	if !c.wall.known() {
 		return
 	}
@@ -337,8 +335,8 @@ func coverOfEarlierReads(answers []answer, round uint64, majority int) value {
 	}
 	holders := len(fresh) + majority - len(answers)
 	return value{
-		topology.Stamp(nthHighest(fresh, holders, func(a answer) uint64 { return uint64(a.stamp) })),
-		nthHighest(fresh, holders, func(a answer) uint64 { return a.version }),
+		topology.Stamp(nthHighest(fresh, holders, func(a answer) uint64 { return uint64(a.said.stamp) })),
+		nthHighest(fresh, holders, func(a answer) uint64 { return a.said.version }),
 	}
 }
 
@@ -379,10 +377,6 @@ func (c *Clock) serve(round uint64, held value) {
 	r.reached.raise(held)
 	c.version.Store(r.reached.version)
 	c.reached.Store(uint64(r.reached.stamp))
-	// The anchor stays at the earliest moment that fits, which is nearest the tick.
-	if projected := r.projected(c.now); projected < r.reached.stamp || projected > r.reached.stamp+1 || r.anchor == 0 {
-		r.anchor, r.anchorAt = r.reached.stamp, c.now
-	}
 	c.waiters.serveReads(round, Reading{r.reached.stamp, r.reached.version, c.wall.median(c.now), c.wall.safe(c.now)}, c.now)
 	c.waiters.serveStamps(r.reached.stamp)
 }

@@ -57,13 +57,13 @@ func (c *Clock) relaysFailed(waited time.Duration) bool {
 func (c *Clock) relay(from topology.NodeID, ask message) {
 	c.reader.highest.raise(ask.value)
 	c.reader.relayingUntil = c.now + busyInterval
-	set := c.set
+	set, estimator := c.set, c.reader.estimator
 	c.read(func(reading Reading, err error) {
 		if err != nil {
 			return
 		}
 		answer := message{
-			kind: relayAnswer, set: set, question: ask.question,
+			kind: relayAnswer, set: set, question: ask.question, counter: max(estimator.guess(c.env.Now(), reading.Stamp, grain), reading.Stamp),
 			value: value{reading.Stamp, reading.Version}, wall: reading.Wall, otherWall: reading.SafeWall,
 		}
 		c.env.Send(from, answer.append(make([]byte, 0, 96)))
@@ -81,6 +81,7 @@ func (c *Clock) onRelayAnswer(from topology.NodeID, m message) {
 	c.silence.end()
 	r.time(c.now - m.sentAt)
 	r.highest.raise(m.value)
+	r.follow(&m, c.now)
 	c.wall.sampleRelay(m, c.now)
 	c.serve(m.round, m.value)
 }

@@ -85,6 +85,14 @@ func (w *waiters) await(stamp topology.Stamp, now time.Duration, done func(error
 	w.stamps = slices.Insert(w.stamps, i, stampWaiter{stamp, now, done})
 }
 
+// highestUpTo returns the highest awaited stamp that is at most limit, or 0.
+func (w *waiters) highestUpTo(limit topology.Stamp) topology.Stamp {
+	if n := sort.Search(len(w.stamps), func(i int) bool { return w.stamps[i].stamp > limit }); n > 0 {
+		return w.stamps[n-1].stamp
+	}
+	return 0
+}
+
 // serveReads answers the reads that began before the given round was sent.
 func (w *waiters) serveReads(round uint64, reading Reading, now time.Duration) {
 	n := sort.Search(len(w.reads), func(i int) bool { return w.reads[i].round > round })

@@ -1,0 +1,32 @@
+package clock
+
+import (
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// estimator follows the keepers' counters, which are thought to have come to anchor at anchorAt. No answer depends on it.
+type estimator struct {
+	anchor   topology.Stamp
+	anchorAt time.Duration
+}
+
+func (e *estimator) projected(now time.Duration) topology.Stamp {
+	return e.anchor + topology.Stamp((now-e.anchorAt)/Tick)
+}
+
+// guess is at most limit above a stamp that was read, and 0 if nothing is known.
+func (e *estimator) guess(now time.Duration, read, limit topology.Stamp) topology.Stamp {
+	if e.anchor == 0 || read == 0 {
+		return 0
+	}
+	return min(e.projected(now), read+limit)
+}
+
+// follow takes the counter of an answer. The anchor stays at the earliest moment that fits, which is nearest the tick.
+func (e *estimator) follow(m *message, now time.Duration) {
+	if e.anchor == 0 || m.counter > e.projected(now) || m.sentAt >= e.anchorAt && m.counter+1 < e.projected(m.sentAt) {
+		e.anchor, e.anchorAt = m.counter, now
+	}
+}
