@@ -114,3 +114,20 @@ func (l *liveness) isFar(r *replica, node topology.NodeID) bool {
 		return m.Node == l.node || l.live(m.Node) && l.peer(m.Node).roundTrips[0] != 0 && slowerThan(far, l.peer(m.Node).roundTrip())
 	})
 }
+
+// majorityRoundTrip returns the time in which a majority of the voters nearly always answers.
+func (r *replica) majorityRoundTrip() time.Duration {
+	roundTrip := func(m *member) time.Duration {
+		if m.ID == r.self {
+			return 0
+		}
+		return r.host.liveness.peer(m.Node).usualTrip.high()
+	}
+	least := maxSilenceTimeout
+	for i := range r.state.members {
+		if limit := roundTrip(&r.state.members[i]); limit < least && r.state.members.majority(func(m *member) bool { return roundTrip(m) <= limit }) {
+			least = limit
+		}
+	}
+	return least
+}

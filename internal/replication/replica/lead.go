@@ -47,8 +47,10 @@ type leadControl struct {
 	// skips is how many ticks pass before the one that closes next.
 	skips  int
 	margin time.Duration
-	// commitTime runs from proposing an entry to releasing it, and markTime from making a mark until it counts.
-	commitTime, markTime usualTime
+	// commitTime runs from proposing an entry to releasing it.
+	commitTime usualTime
+	// roundTrip is the time in which a majority nearly always answers.
+	roundTrip time.Duration
 	// window is the demand since windowFrom.
 	window     Demand
 	windowFrom time.Duration
@@ -84,7 +86,7 @@ func (c *leadControl) isWaitedFor() bool {
 	return c.urgentWrites >= waitedForWrites && c.currentMargin() < slowMargin
 }
 
-func (c *leadControl) markAllowance() time.Duration { return c.markTime.high() + clock.Tick }
+func (c *leadControl) markAllowance() time.Duration { return c.roundTrip + clock.Tick }
 
 // usualTime is a moving mean and deviation, as TCP keeps of round trips.
 type usualTime struct{ mean, deviation time.Duration }
@@ -103,6 +105,7 @@ func (c *closer) reviewLead() {
 	h := c.replica.host
 	control, demand := &c.control, c.demand
 	c.demand = Demand{Stamp: demand.Stamp}
+	control.roundTrip = c.replica.majorityRoundTrip()
 	fade := math.Exp(-(h.now - control.updatedAt).Seconds())
 	control.reads, control.updatedAt = control.reads*fade+float64(demand.Reads), h.now
 	control.urgentWrites, control.otherWrites = control.urgentWrites*fade, control.otherWrites*fade

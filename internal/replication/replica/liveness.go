@@ -97,6 +97,7 @@ type peer struct {
 	echoOffset time.Duration
 	// roundTrips holds the newest few, or 0 where there have been fewer.
 	roundTrips        [3]time.Duration
+	usualTrip         usualTime
 	lag               time.Duration
 	draining, stalled bool
 	// unreached is from the peer's last frame.
@@ -174,6 +175,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	if head.echo != 0 && echoIsOurs {
 		l.lag.noteRoundTrip(*l.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}
+		p.usualTrip.add(*l.now - head.echo)
 		p.quickest = lowest(p.quickest, *l.now-head.echo)
 	}
 	if head.flags&flagSharing != 0 {

@@ -13,12 +13,15 @@ const (
 	// markReach is how far a mark may lie above a value that its leader has read from the clock.
 	// A restarted node relies on it for the marks of every earlier version of this program.
 	markReach topology.Stamp = 500
+	// markSlack is how far a leader may close by itself beyond a mark that a majority holds, as long as it passes no write.
+	// Its successor relies on that, whatever their versions.
+	markSlack topology.Stamp = 50
 	// maxWaitingMarks bounds the marks that wait for their majority, and those that wait for their entries.
 	maxWaitingMarks = 16
 )
 
 // mark is the word of a term's leader that no entry after index is stamped at or below closed. It is
-// never synced, and counts once a majority holds it in memory. Within a term, closed only rises.
+// never synced, and counts once a majority holds it in memory, or vouches for it. Within a term, closed only rises.
 type mark struct {
 	term, index uint64
 	closed      topology.Stamp
@@ -40,15 +43,12 @@ type marking struct {
 	// closeAt, unless it is 0, is when the range closes ahead again before the next tick.
 	closeAt time.Duration
 	// uncounted holds the marks that wait for their majority, oldest first. counted is the newest that has had it.
-	uncounted []timedMark
+	uncounted []mark
 	counted   mark
+	// offeredAt is when the newest of uncounted was made.
+	offeredAt time.Duration
 	// nudgeAt is when a member that lacks a mark's entries may next cause a heartbeat.
 	nudgeAt time.Duration
-}
-
-type timedMark struct {
-	mark
-	at time.Duration
 }
 
 // addBounded appends to a queue in which each element makes the earlier ones needless. A full queue keeps
@@ -98,11 +98,34 @@ func (r *replica) makeMark(closed topology.Stamp) {
 	l := r.leading
 	made := mark{l.term, r.log.commit, closed}
 	r.host.held.hold(r.id, made, true)
-	l.closing, l.uncounted = closed, addBounded(l.uncounted, timedMark{made, r.host.now})
+	if l.closing = closed; r.isVouchedFor(closed) {
+		l.counted, l.uncounted = made, l.uncounted[:0]
+		for i := range r.state.members {
+			r.sendMark(&r.state.members[i], kindMarkCounts, made)
+		}
+		r.readers.count(made)
+		return
+	}
+	l.uncounted, l.offeredAt = addBounded(l.uncounted, made), r.host.now
 	for i := range r.state.members {
 		r.offerMark(&r.state.members[i], made)
 	}
 	r.countMarks()
+}
+
+// isVouchedFor reports whether the leader's newest mark counts though nobody else holds it. It does if the log alone
+// stamps every entry in flight above it, and the next opening is sure to close that far.
+func (r *replica) isVouchedFor(closed topology.Stamp) bool {
+	l := r.leading
+	postponing := len(l.unreleased) > 0 && l.unreleased[0].allowance != 0
+	return !l.hasPassed() && !postponing && closed > markSlack && r.majorityHolds(closed-markSlack)
+}
+
+// majorityHolds reports whether a majority holds marks of this term that close a stamp.
+func (r *replica) majorityHolds(closed topology.Stamp) bool {
+	return r.state.members.majority(func(m *member) bool {
+		return m.ID == r.self && r.counts() || r.leading.follower(m.ID).marked >= closed
+	})
 }
 
 // pairsWithLeader reports whether a member and the leader are a majority, so that a mark counts once it is there.
@@ -137,14 +160,14 @@ func (r *replica) repeatMarks(to *member) {
 		r.sendMark(to, kindMarkCounts, l.counted)
 	}
 	if last := len(l.uncounted) - 1; last >= 0 && l.uncounted[last].closed > r.state.closed {
-		r.offerMark(to, l.uncounted[last].mark)
+		r.offerMark(to, l.uncounted[last])
 	}
 }
 
 // repeatLostMarks runs at each tick.
 func (r *replica) repeatLostMarks() {
 	l := r.leading
-	if len(l.uncounted) == 0 || r.host.now < l.uncounted[len(l.uncounted)-1].at+tickInterval {
+	if len(l.uncounted) == 0 || r.host.now < l.offeredAt+tickInterval {
 		return
 	}
 	r.activate()
@@ -159,17 +182,14 @@ func (r *replica) repeatLostMarks() {
 func (r *replica) countMarks() {
 	l := r.leading
 	held := 0
-	for held < len(l.uncounted) && r.state.members.majority(func(m *member) bool {
-		return m.ID == r.self && r.counts() || l.follower(m.ID).marked >= l.uncounted[held].closed
-	}) {
+	for held < len(l.uncounted) && r.majorityHolds(l.uncounted[held].closed) {
 		held++
 	}
 	if held == 0 {
 		return
 	}
-	newest := l.uncounted[held-1]
-	l.counted, l.uncounted = newest.mark, slices.Delete(l.uncounted, 0, held)
-	r.readers.control.markTime.add(r.host.now - newest.at)
+	l.counted = l.uncounted[held-1]
+	l.uncounted = slices.Delete(l.uncounted, 0, held)
 	for i := range r.state.members {
 		if m := &r.state.members[i]; !r.pairsWithLeader(m) || l.follower(m.ID).partial {
 			r.sendMark(m, kindMarkCounts, l.counted)
@@ -194,8 +214,9 @@ func (r *replica) handleMark(m *message) {
 	if m.kind == kindMarkCounts || m.flag && r.counts() {
 		r.readers.count(taken)
 	}
-	if m.kind == kindMark && r.counts() {
-		r.tell(m.node, message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index})
+	if r.counts() {
+		answer := message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index}
+		r.tellWhen(m.node, answer, m.kind == kindMark || answer.flag)
 	}
 }
 

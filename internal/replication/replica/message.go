@@ -119,7 +119,7 @@ const (
 	// kindMark asks a voter to hold the mark of term and index that closes number. flag says that it then counts.
 	// A payload says that the range closes ahead.
 	kindMark
-	// kindMarkCounts is the same for a mark that a majority holds. It is not answered.
+	// kindMarkCounts is the same for a mark that counts already. Its answer can wait.
 	kindMarkCounts
 	// kindMarkHeld answers the mark of term that closes number. index is the last entry applied, and flag says
 	// that the sender has not heard of the mark's entry being committed.

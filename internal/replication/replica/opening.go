@@ -123,17 +123,19 @@ func (r *replica) planOpening() *command {
 		return nil
 	}
 	after, opened := r.lastBoundary()
-	var newest mark
+	newest, knowsAll := mark{}, false
 	for _, known := range r.leading.opening.memories {
 		if after = max(after, known.commit); known.held.term >= opened {
 			newest = newest.newer(known.held)
 		}
-		if known.own && known.held.term == opened {
-			// Nobody else has made marks since the last opening.
-			forgotten = 0
-		}
+		// Nobody else has made marks since the last opening.
+		knowsAll = knowsAll || known.own && known.held.term == opened
 	}
-	c := &command{kind: commandOpen, after: max(after, newest.index, r.log.commit), above: newest.closed, close: forgotten}
+	unheard := max(forgotten, newest.closed+markSlack)
+	if knowsAll {
+		forgotten, unheard = 0, 0
+	}
+	c := &command{kind: commandOpen, after: max(after, newest.index, r.log.commit), above: newest.closed, close: unheard}
 	for index := c.after + 1; index <= r.log.lastIndex() && !r.host.stopped; index++ {
 		if entry := r.log.entryAt(index); kindOf(entry) == commandWrites {
 			if writes := r.mustDecode(entry).writes; len(writes) > 0 {
@@ -161,7 +163,7 @@ func (r *replica) pursueOpening() {
 		return m.Role.Votes() && !answered && r.responsive(&m) && !l.follower(m.ID).absent
 	})
 	switch {
-	case (uncertain || c.close > reached) && awaited && h.now < l.opening.since+openingWait:
+	case (uncertain || c.close > max(reached, c.above+markSlack)) && awaited && h.now < l.opening.since+openingWait:
 	case uncertain && reached <= c.close:
 		// Nobody may learn of a write while a replica that is cut off can still answer a fresh read without it.
 		h.clock.Raise(c.close+1, 0)

@@ -80,7 +80,7 @@ func (r *replica) closableUpTo(stamp, now topology.Stamp) topology.Stamp {
 	reached, passAt := max(first.floor, l.closing), h.now
 	switch {
 	case demand > reached && !l.hasPassed():
-		passAt = first.proposedAt + lateAfter + control.markTime.high()
+		passAt = first.proposedAt + lateAfter + control.roundTrip
 	case demand > reached:
 	case r.readers.closesAhead():
 		passAt += time.Duration(int64(reached-now))*clock.Tick - control.markAllowance()
