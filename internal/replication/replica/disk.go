@@ -66,6 +66,9 @@ type batch struct {
 	records []byte
 	// then runs once the records are durable.
 	then []func()
+	// All records up to patient are entries of a tick, of which the first came at since.
+	patient int
+	since   time.Duration
 }
 
 func (d *disk) backlogged() bool {
@@ -102,6 +105,20 @@ func (d *disk) record(l *rangeLog, index uint64) {
 		}
 	}
 	d.host.flushSoon()
+}
+
+// recordOfTick is record for entries that a leader made at its tick.
+func (d *disk) recordOfTick(l *rangeLog, index uint64) {
+	h, b, before := d.host, &d.gathering, len(d.gathering.records)
+	if d.record(l, index); b.patient < before {
+		return
+	}
+	if b.patient = len(b.records); before > 0 {
+		return
+	}
+	if b.since = h.now; h.isGathering(b.since) {
+		h.scheduler.After(gatherFor, h.step(d.startWrite))
+	}
 }
 
 // recordTombstone gives up a replica id, and all lower ones, for good.
@@ -168,7 +185,7 @@ func (d *disk) review() {
 // startWrite hands the gathered records to the disk, unless it is busy.
 func (d *disk) startWrite() {
 	h := d.host
-	if len(d.gathering.records) == 0 || d.writing {
+	if b := &d.gathering; len(b.records) == 0 || d.writing || b.patient == len(b.records) && h.isGathering(b.since) {
 		return
 	}
 	if d.summary.position < d.next &&

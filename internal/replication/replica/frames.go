@@ -71,13 +71,16 @@ func (f *framer) headerFor(p *peer) header {
 		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
 			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
 			flagIf(h.now < p.keenUntil, flagKeen),
-		unreached: h.liveness.unreached, stalled: h.disk.stalled(),
+		unreached: h.liveness.unreached, stalled: h.disk.stalled(), onBeat: f.onBeat(),
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset
 	}
 	return head
 }
+
+// onBeat reports whether this is the tick of a node that keeps writes for its ticks.
+func (f *framer) onBeat() bool { return f.due && f.host.led.ahead > 0 }
 
 func flagIf(condition bool, flag frameFlags) frameFlags {
 	if condition {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/clock"
 	"shoal/internal/storage/wal"
 	"shoal/internal/values/topology"
 )
@@ -430,20 +429,6 @@ func (h *Host) tick() {
 	h.shutdown.check()
 	h.frames.due = true
 	h.flushSoon()
-}
-
-// beatError returns a part of how late this tick is on the cluster clock. All nodes thus come to tick together, so
-// that a voter's one sync serves the appends of all its leaders, and a frame carries answers with them.
-func (h *Host) beatError(late time.Duration) time.Duration {
-	now := h.clock.Estimate()
-	if now == 0 || late > tickInterval/4 {
-		return 0
-	}
-	phase := time.Duration(now%clock.Ticks(tickInterval))*clock.Tick + clock.Tick/2 - late
-	if phase > tickInterval/2 {
-		phase -= tickInterval
-	}
-	return phase / 8
 }
 
 func (h *Host) add(r *replica) {

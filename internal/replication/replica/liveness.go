@@ -59,6 +59,8 @@ type peer struct {
 	outbox       []byte
 	owed, prompt bool
 	sentAt       time.Duration
+	// beatAt is when the frame of its last tick came.
+	beatAt time.Duration
 
 	// seen is the furthest that this node has seen the peer sync.
 	seen       syncPoint
@@ -171,7 +173,9 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	}
 	p.heard, p.echoOffset = *l.now, head.sentAt-*l.now
 	p.lag, p.draining, p.unreached = head.lag, head.flags&flagDraining != 0, head.unreached
-	p.stalled = head.stalled
+	if p.stalled = head.stalled; head.onBeat {
+		p.beatAt = *l.now
+	}
 	if head.echo != 0 && echoIsOurs {
 		l.lag.noteRoundTrip(*l.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}

@@ -29,6 +29,8 @@ type header struct {
 	allowed time.Duration
 	// stalled says that the sender's disk is.
 	stalled bool
+	// onBeat says that the frame has what the sender kept for its tick.
+	onBeat bool
 	// unreached are the nodes that share a range with the sender, and that it has lost touch with.
 	unreached []topology.NodeID
 }
@@ -135,8 +137,9 @@ type message struct {
 	kind     messageKind
 	rangeID  topology.RangeID
 	from, to topology.ReplicaID
-	// node is the sender. It is not encoded.
-	node topology.NodeID
+	// node is the sender. It and onBeat come from the frame.
+	node   topology.NodeID
+	onBeat bool
 
 	index, term, number uint64
 	flag                bool
@@ -151,7 +154,7 @@ func (m *message) reply(kind messageKind) message {
 
 func (h *header) append(dst []byte) []byte {
 	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags|flagIf(len(h.unreached) > 0, flagUnreached)))))
-	dst = wire.AppendBool(wire.AppendUint(dst, h.checked), h.stalled)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, h.checked), h.stalled), h.onBeat)
 	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
 		dst = wire.AppendInt(dst, d.Microseconds())
 	}
@@ -188,7 +191,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
 	head := header{
 		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
-		checked: runID(in.Uint()), stalled: in.Bool(), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
+		checked: runID(in.Uint()), stalled: in.Bool(), onBeat: in.Bool(), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
 	}
 	if head.flags&flagUnreached != 0 {
 		for node := in.Uint(); node != 0 && in.Err() == nil; node = in.Uint() {
@@ -200,7 +203,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 		m := message{
 			kind: messageKind(in.Byte()), rangeID: topology.RangeID(in.Uint()),
 			from: topology.ReplicaID(in.Uint()), to: topology.ReplicaID(in.Uint()),
-			node: from, index: in.Uint(), flag: in.Bool(),
+			node: from, onBeat: head.onBeat, index: in.Uint(), flag: in.Bool(),
 		}
 		if m.kind == kindRaft {
 			m.raft = readRaftMessage(&in, m.from, m.to)

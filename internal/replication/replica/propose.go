@@ -217,7 +217,7 @@ func (w *proposer) proposeDue() {
 		r.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
-	l.floor = floor
+	l.floor, r.onBeat = floor, r.host.frames.onBeat()
 	l.unreleased = append(l.unreleased, inFlight{first: l.proposed, last: l.proposed, floor: c.writes[0].floor, pinned: pinned, proposedAt: r.host.now})
 }
 

@@ -49,6 +49,8 @@ type replica struct {
 	raft  *raft.RawNode
 	local *Local
 	dirty bool
+	// onBeat says that the entries which Raft has yet to hand over were made at a tick.
+	onBeat bool
 
 	// released is log.commit, or will be once Raft has handed over the entries.
 	released uint64
@@ -342,9 +344,12 @@ func (r *replica) store(ready *raft.Ready) {
 		after = ready.Entries[0].GetIndex() - 1
 		l.replaceAfter(after, ready.Entries)
 	}
-	if ready.MustSync {
+	if ready.MustSync && r.onBeat {
+		r.host.disk.recordOfTick(l, after)
+	} else if ready.MustSync {
 		r.host.disk.record(l, after)
 	}
+	r.onBeat = false
 }
 
 func (r *replica) deliverAfterSync(responses []*raftpb.Message) {
@@ -456,6 +461,7 @@ func (r *replica) handleRaft(m *message) {
 		if h.disk.backlogged() {
 			return
 		}
+		r.onBeat = m.onBeat
 		r.activate()
 	case kind == raftpb.MsgApp && bytes.Equal(m.raft.GetContext(), onlyCommits):
 		r.spareAnswer = m.raft.GetIndex()
