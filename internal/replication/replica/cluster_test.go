@@ -108,6 +108,8 @@ func (p *process) Post(step func()) {
 	p.c.after(max(p.node.pausedUntil-p.c.now, 0), p.runStep)
 }
 
+func (p *process) Run(step func()) { p.Post(step) }
+
 func (p *process) runStep() {
 	switch {
 	case p.node.process != p:

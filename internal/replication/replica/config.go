@@ -94,6 +94,9 @@ type Scheduler interface {
 	// Post queues a step. Steps run one at a time, in order, and never inside Post.
 	// Any goroutine may call it.
 	Post(step func())
+	// Run is Post for a caller that holds no lock and has nothing urgent to do next. It may run some steps
+	// itself, which spares waking a thread.
+	Run(step func())
 	// After posts a step once delay has passed.
 	After(delay time.Duration, step func())
 	// Go runs work, which may wait for the disk, apart from the steps.

@@ -180,7 +180,7 @@ func (h *Host) whenStored(then func()) func(error) {
 	}
 }
 
-// Receive takes a frame from another Host. It does not keep the frame.
+// Receive takes a frame from another Host. It does not keep the frame, and may run steps.
 func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	size := int64(len(frame))
 	if h.inboxBytes.Load()+size > maxInboxBytes {
@@ -192,7 +192,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 		return
 	}
 	h.inboxBytes.Add(size)
-	h.post(func() {
+	h.scheduler.Run(h.step(func() {
 		h.inboxBytes.Add(-size)
 		if h.frames.receiveHeader(h.liveness.peer(from), &head) {
 			if isBulky(messages) && head.echo != 0 && head.seen.run == h.identity.run() {
@@ -203,7 +203,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 			}
 		}
 		h.flushSoon()
-	})
+	}))
 }
 
 // Disconnected reports that the connection to a node broke, or could not be made.

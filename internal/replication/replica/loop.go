@@ -7,15 +7,16 @@ import (
 	"shoal/internal/system/wait"
 )
 
-// Loop is the Scheduler of a real process: one goroutine that runs the steps.
+// Loop is the Scheduler of a real process. Its goroutine runs the steps that no caller of Run does.
 // The Host bounds what it posts.
 type Loop struct {
 	ended chan struct{}
 
-	mu     sync.Mutex
-	posted sync.Cond
-	queue  []func()
-	closed bool
+	mu           sync.Mutex
+	posted       sync.Cond
+	queue, spare []func()
+	// running is set while some goroutine runs steps.
+	running, closed bool
 }
 
 // NewLoop starts a Loop.
@@ -30,13 +31,43 @@ func NewLoop() *Loop {
 func (*Loop) Now() time.Duration { return wait.Uptime() }
 
 // Post implements Scheduler.
-func (l *Loop) Post(step func()) {
+func (l *Loop) Post(step func()) { l.add(step, 0) }
+
+// Run implements Scheduler. The second batch is the flush that most steps post.
+func (l *Loop) Run(step func()) { l.add(step, 2) }
+
+// add queues a step. If the Loop was idle, the caller runs so many batches.
+func (l *Loop) add(step func(), batches int) {
 	l.mu.Lock()
+	if l.running || len(l.queue) > 0 {
+		batches = 0
+	}
 	if !l.closed {
 		l.queue = append(l.queue, step)
 	}
+	for ; batches > 0 && len(l.queue) > 0; batches-- {
+		l.runBatchLocked()
+	}
+	wake := l.needsGoroutineLocked()
 	l.mu.Unlock()
-	l.posted.Signal()
+	if wake {
+		l.posted.Signal()
+	}
+}
+
+func (l *Loop) needsGoroutineLocked() bool { return !l.running && (len(l.queue) > 0 || l.closed) }
+
+// runBatchLocked gives up the lock while the steps run.
+func (l *Loop) runBatchLocked() {
+	steps := l.queue
+	l.queue, l.running = l.spare[:0], true
+	l.mu.Unlock()
+	for _, step := range steps {
+		step()
+	}
+	clear(steps)
+	l.mu.Lock()
+	l.spare, l.running = steps, false
 }
 
 // After implements Scheduler.
@@ -61,20 +92,15 @@ func (l *Loop) Close() {
 
 func (l *Loop) run() {
 	defer close(l.ended)
-	var steps []func()
+	l.mu.Lock()
 	for {
-		l.mu.Lock()
-		for len(l.queue) == 0 && !l.closed {
+		for !l.needsGoroutineLocked() {
 			l.posted.Wait()
 		}
-		steps, l.queue = l.queue, steps[:0]
-		l.mu.Unlock()
-		if len(steps) == 0 {
+		if len(l.queue) == 0 {
+			l.mu.Unlock()
 			return
 		}
-		for _, step := range steps {
-			step()
-		}
-		clear(steps)
+		l.runBatchLocked()
 	}
 }

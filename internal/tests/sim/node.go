@@ -229,6 +229,8 @@ func (s *server) diskLatency() time.Duration {
 // steps is the replica.Scheduler of a server.
 type steps struct{ *server }
 
+func (s steps) Run(step func()) { s.Post(step) }
+
 func (s steps) Go(work func()) { s.do(s.diskLatency(), work) }
 
 func (s steps) Compute(work func()) { s.do(s.between(0, 500*time.Microsecond), work) }
