@@ -26,7 +26,7 @@ func TestNodesComeToTickTogetherAndShareTheirSyncs(t *testing.T) {
 	frames, synced := c.frames, c.node(1).host.disk.synced
 	c.run(ticks * tickInterval)
 	frames, syncs := (c.frames-frames)/nodes/(nodes-1), int(c.node(1).host.disk.synced-synced)
-	if t.Logf("%d ticks took %d syncs, and %d frames from each node to each", ticks, syncs, frames); syncs > 5*ticks/2 {
+	if t.Logf("%d ticks took %d syncs, and %d frames from each node to each", ticks, syncs, frames); syncs > 5*ticks/4 || frames > 4*ticks {
 		t.Fail()
 	}
 }

@@ -13,6 +13,8 @@ const (
 	// a second together, aheadSharedReads are enough for one more.
 	aheadAloneReads  = float64(time.Second / tickInterval)
 	aheadSharedReads = aheadAloneReads / 10
+	// aheadRareReads is what is left of one read after 10 s. That is enough where no writer would notice the lead.
+	aheadRareReads = 5e-5
 	// readsPerUrgentWrite is how many reads it takes to make up for a write that waits out the lead.
 	// So the reads of an UPDATE, or of a short transaction, never start one.
 	readsPerUrgentWrite = 3
@@ -21,7 +23,7 @@ const (
 
 	// A node's ranges close for up to maxPeriod ticks at once, and so send that many fewer frames, if more
 	// than closesPerTick close ahead, or if their margins average slowMargin, which makes writes slow anyway.
-	closesPerTick = 32
+	closesPerTick = 128
 	slowMargin    = 20 * time.Millisecond
 	maxPeriod     = 3
 	// A range that has a short margin and waitedForWrites urgent writes a second closes every quickInterval. A client
@@ -82,6 +84,15 @@ func (c *leadControl) currentMargin() time.Duration {
 	return max(c.margin, minMargin, c.commitTime.high()+c.markAllowance())
 }
 
+// writeMargin is how far ahead of the clock a write is stamped. Where clients wait for each, it covers only a usual
+// commit. Readers seldom notice the others, since the clock shows few stamps before some write has committed at them.
+func (c *leadControl) writeMargin() time.Duration {
+	if c.isWaitedFor() {
+		return max(c.margin, c.commitTime.mean+c.roundTrip/2)
+	}
+	return c.currentMargin()
+}
+
 func (c *leadControl) isWaitedFor() bool {
 	return c.urgentWrites >= waitedForWrites && c.currentMargin() < slowMargin
 }
@@ -114,9 +125,9 @@ func (c *closer) reviewLead() {
 	saved := surplus + min(control.otherWrites, surplus)
 	if surplus >= aheadSharedReads {
 		h.led.reads += saved
-		if max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
-			c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
-		}
+	}
+	if (surplus >= aheadSharedReads || surplus >= aheadRareReads && control.urgentWrites < aheadRareReads) && max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
+		c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 	}
 	if !c.closesAhead() {
 		control.window, control.windowFrom, control.margin, control.skips = Demand{}, h.now, 0, 0
@@ -151,9 +162,9 @@ func (c *closer) ticksToSkip() int {
 func (c *leadControl) nextMargin() time.Duration {
 	switch window := c.window; {
 	case window.Waits*4 > window.Reads:
-		return 2 * c.currentMargin()
+		return 2 * c.writeMargin()
 	case window.Waits*growAbove > window.Reads:
-		return c.currentMargin() * 5 / 4
+		return c.writeMargin() * 5 / 4
 	case window.Waits*shrinkBelow < window.Reads:
 		return c.margin * 7 / 8
 	}

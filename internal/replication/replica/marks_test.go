@@ -253,3 +253,22 @@ func TestOnlyTheOldestRunsOfUncertainStampsAreJoined(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatIsCutOffClosesOnlyWhatItsSuccessorAllowsFor(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	held := c.leap(300)
+	c.read(2, testKey(1), held, func(bool) {})
+	c.run(5 * time.Millisecond)
+	c.isolate(1)
+	for _, beyond := range []topology.Stamp{markSlack, markSlack + 1} {
+		answered := false
+		c.read(1, testKey(1), held+beyond, func(result bool) { answered = result })
+		if c.run(time.Millisecond); answered != (beyond == markSlack) {
+			t.Errorf("a read %d beyond the mark was answered: %t", beyond, answered)
+		}
+	}
+	c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
+	if w := c.finish(c.propose(c.leader(devices), devices, testKey(1))); w.Stamp <= held+markSlack {
+		t.Errorf("a write was stamped %d, under a read at %d", w.Stamp, held+markSlack)
+	}
+}

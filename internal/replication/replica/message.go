@@ -198,7 +198,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 			head.unreached = append(head.unreached, topology.NodeID(node))
 		}
 	}
-	messages := make([]message, 0, min(in.Len()/16, 256))
+	messages := make([]message, 0, 32)
 	for in.Len() > 0 {
 		m := message{
 			kind: messageKind(in.Byte()), rangeID: topology.RangeID(in.Uint()),
@@ -212,7 +212,8 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 		}
 		messages = append(messages, m)
 	}
-	return head, messages, in.Err()
+	// The first slice can then stay on the stack.
+	return head, append([]message(nil), messages...), in.Err()
 }
 
 func readRaftMessage(in *wire.Reader, from, to topology.ReplicaID) *raftpb.Message {

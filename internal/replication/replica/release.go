@@ -62,7 +62,7 @@ func (r *replica) leastFloor() topology.Stamp {
 	if !r.readers.closesAhead() {
 		return floor
 	}
-	now, margin := r.host.clock.Estimate(), clock.Ticks(min(r.readers.control.currentMargin(), r.host.settings.Lead))
+	now, margin := r.host.clock.Estimate(), clock.Ticks(min(r.readers.control.writeMargin(), r.host.settings.Lead))
 	// A floor that is only just above the last mark would call for one more.
 	if floor+1 < now+margin {
 		return now + margin
@@ -84,6 +84,9 @@ func (r *replica) closableUpTo(stamp, now topology.Stamp) topology.Stamp {
 	case demand > reached:
 	case r.readers.closesAhead():
 		passAt += time.Duration(int64(reached-now))*clock.Tick - control.markAllowance()
+		if control.isWaitedFor() {
+			passAt = max(passAt, first.proposedAt+control.currentMargin())
+		}
 	default:
 		return reached
 	}
