@@ -42,7 +42,10 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 		return current.Nodes()
 	}
 	var chosen []topology.NodeID
-	inZone := map[string]int{}
+	inZone, holdsData := map[string]int{}, map[string]bool{}
+	for _, node := range live {
+		holdsData[node.Machine] = holdsData[node.Machine] || node.Sensors > 0
+	}
 	for range backend.KeepersFor(machines) {
 		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
 			return cmp.Or(
@@ -50,6 +53,8 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 				trueLast(a.State == backend.NodeDraining, b.State == backend.NodeDraining),
 				cmp.Compare(inZone[a.Zone], inZone[b.Zone]),
 				trueLast(!current.Contains(a.ID), !current.Contains(b.ID)),
+				// A large cluster would move the data away.
+				trueLast(holdsData[a.Machine], holdsData[b.Machine]),
 				cmp.Compare(a.ID, b.ID))
 		})
 		chosen = append(chosen, best.ID)

@@ -10,129 +10,145 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// A large cluster is divided into cells, and a cool range keeps its voters in one cell.
-// A node then exchanges Raft traffic with few peers, however many replicas it has.
+// A large cluster is divided into cells of one machine from each zone, and a cool range keeps its voters
+// in one cell. A node then exchanges Raft traffic with about two peers, however many replicas it has.
 //
-// A range's home is the cell of its newest voter. So a range changes cells by moving one
-// voter, and the others follow, to the nodes of that voter's crew.
+// A range changes cells by moving one voter to a cell that is clearly better, and the others follow.
 
-// cellMachines is the fewest machines in a cell. A cell has at most one node of each.
-const cellMachines = 9
+const (
+	// leastPool is the fewest machines that hold the data of a cluster with cells.
+	leastPool = 9
+	// A cluster has nodes to spare from leastMachines, or from leastNodes on fewer machines.
+	leastMachines, leastNodes = 2 * leastPool, 4 * leastPool
+)
 
-// leastNodesForCells is the size from which a cluster with machines for only one cell has spare nodes.
-const leastNodesForCells = 4 * cellMachines
+// Cell is a group of nodes on different machines. The pool takes cells in the order of their numbers.
+type Cell int
 
-// cell is the nth group of machines, and the layer-th node on each.
-type cell struct{ nth, layer int }
-
-// seat is a node's place. Its crew is as many nodes of the cell as a range has voters,
-// itself among them, in different zones if there are enough.
-type seat struct {
-	cell cell
-	crew []topology.NodeID
-}
-
-// assignSeats gives each node a cell that spans the zones. It goes by the order in which
-// nodes joined, so a new node changes only the last cells.
-func assignSeats(nodes []backend.NodeStatus) map[topology.NodeID]seat {
+// AssignCells gives each node a cell that spans the zones, or returns nil if the cluster is all one cell. It goes by the
+// order in which nodes joined, so a new node changes only the last cells. Every machine's first node comes before any second.
+func AssignCells(nodes []backend.NodeStatus) map[topology.NodeID]Cell {
+	const cellsPerLayer = 1 << 20
+	// A machine's rank is its place among those of its zone.
 	type machine struct{ rank, nodes int }
-	machines, inZone := map[string]*machine{}, map[string]int{}
-	type ranked struct {
-		id          topology.NodeID
-		rank, layer int
-	}
-	var order []ranked
+	machines, inZone, ofRank, seats := map[string]machine{}, map[string]int{}, map[int]int{}, make(map[topology.NodeID]machine, len(nodes))
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b backend.NodeStatus) int { return cmp.Compare(a.ID, b.ID) }) {
-		m := machines[node.Machine]
-		if m == nil {
-			m = &machine{rank: inZone[node.Zone]}
-			machines[node.Machine] = m
+		m, known := machines[node.Machine]
+		if !known {
+			m.rank = inZone[node.Zone]
 			inZone[node.Zone]++
+			ofRank[m.rank]++
 		}
-		order = append(order, ranked{node.ID, m.rank, m.nodes})
-		if !isLeaving(&node) {
+		seats[node.ID] = m
+		if node.State != backend.NodeRemoved {
 			m.nodes++
 		}
+		machines[node.Machine] = m
 	}
-	perZone := (cellMachines + len(inZone) - 1) / max(1, len(inZone))
-	count := len(machines) / max(1, perZone*len(inZone))
-	if count < 2 && (count < 1 || len(nodes) < leastNodesForCells) {
+	if len(machines) < leastMachines && (len(machines) < leastPool || len(nodes) < leastNodes) {
 		return nil
 	}
-	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
-	cells := map[cell][]topology.NodeID{}
-	for _, node := range order {
-		in := cell{min(node.rank/perZone, count-1), node.layer}
-		cells[in] = append(cells[in], node.id)
-	}
-	seats := make(map[topology.NodeID]seat, len(nodes))
-	for in, members := range cells {
-		for crew := range slices.Chunk(members, backend.WantedVoters) {
-			for _, id := range crew {
-				seats[id] = seat{in, crew}
-			}
+	// A cell takes whole ranks until it has enough machines, and the last takes what is left.
+	nth, gathered, left := make([]int, len(ofRank)+1), 0, len(machines)
+	for rank := range len(ofRank) {
+		nth[rank+1], gathered, left = nth[rank], gathered+ofRank[rank], left-ofRank[rank]
+		if min(gathered, left) >= backend.WantedVoters {
+			nth[rank+1], gathered = nth[rank]+1, 0
 		}
 	}
-	return seats
+	cells := make(map[topology.NodeID]Cell, len(nodes))
+	for id, seat := range seats {
+		cells[id] = Cell(seat.nodes*cellsPerLayer + nth[seat.rank])
+	}
+	return cells
 }
 
-func (c *Cluster) home(r *topology.Range) seat {
-	var newest topology.Replica
+// MainCell returns the cell that has most of a range's voters, and of equals the one with the oldest.
+func MainCell(r *topology.Range, cells map[topology.NodeID]Cell) (main Cell) {
+	most, oldest := 0, topology.ReplicaID(0)
 	for _, member := range r.Replicas {
-		if member.ID >= newest.ID {
-			newest = member
+		count := 0
+		for _, other := range r.Replicas {
+			if other.Role.Votes() && cells[other.Node] == cells[member.Node] {
+				count++
+			}
+		}
+		if count > most || count == most && member.ID < oldest {
+			main, most, oldest = cells[member.Node], count, member.ID
 		}
 	}
-	return c.seats[newest.Node]
+	return main
+}
+
+// home returns the cell in which a range's voters belong, and whether the range is on its way there. It follows
+// its newest voter, unless that only stands in for a lost node, or its cell would have reason to send the range back.
+func (c *Cluster) home(r *Range) (_ Cell, leaving bool) {
+	main := MainCell(r.Range, c.cells)
+	if size := c.cellSizes[main]; c.cells == nil || c.outage || size > 0 && size < backend.WantedVoters {
+		return main, false
+	}
+	into := c.cells[slices.MaxFunc(r.Replicas, func(a, b topology.Replica) int { return cmp.Compare(a.ID, b.ID) }).Node]
+	if c.cellSizes[into] > 0 && (c.cellSizes[main] == 0 || !c.worthMoving(0, c.cellWeights[into], c.cellWeights[main])) {
+		return into, true
+	}
+	return main, false
 }
 
 // atHome returns a test for the nodes of a range's home.
-func (c *Cluster) atHome(r *topology.Range) func(*backend.NodeStatus) bool {
-	home := c.home(r).cell
-	return func(node *backend.NodeStatus) bool { return c.seats[node.ID].cell == home }
+func (c *Cluster) atHome(r *Range) func(*backend.NodeStatus) bool {
+	home, _ := c.home(r)
+	return func(node *backend.NodeStatus) bool { return c.cells[node.ID] == home }
 }
 
 // worthLeaving reports whether a node's cell is so much lighter than the range's home that
 // the whole range should go there.
 func (c *Cluster) worthLeaving(r *Range, to *backend.NodeStatus) bool {
-	from, into := c.home(r.Range).cell, c.seats[to.ID].cell
-	// Cells differ in size, above all the one that has the keepers' machines.
-	perNode := func(in cell) int64 { return r.weight() * backend.WantedVoters / cmp.Or(c.cellSizes[in], cellMachines) }
-	return c.worthMoving((perNode(from)+perNode(into))/2, c.cellWeights[from], c.cellWeights[into])
+	from, _ := c.home(r)
+	into := c.cells[to.ID]
+	if c.cellSizes[into] < backend.WantedVoters || c.outage {
+		return false
+	}
+	// Cells differ in size, above all the last.
+	perNode := func(in Cell) int64 {
+		return r.weight() * backend.WantedVoters / max(c.cellSizes[in], backend.WantedVoters)
+	}
+	return c.cellSizes[from] == 0 || c.worthMoving((perNode(from)+perNode(into))/2, c.cellWeights[from], c.cellWeights[into])
 }
 
 // companions returns the nodes to which a range's other voters will follow one that moves.
-func (c *Cluster) companions(r *Range, to *backend.NodeStatus) []topology.NodeID {
-	if c.atHome(r.Range)(to) {
+func (c *Cluster) companions(r *Range, to *backend.NodeStatus) (ids []topology.NodeID) {
+	if c.atHome(r)(to) {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.seats[to.ID].crew), func(id topology.NodeID) bool {
-		return id == to.ID || !slices.Contains(c.pool, c.node(id))
-	})
+	others := slices.DeleteFunc(slices.Clone(c.pool), func(node *backend.NodeStatus) bool { return node == to || c.cells[node.ID] != c.cells[to.ID] })
+	slices.SortFunc(others, func(a, b *backend.NodeStatus) int { return cmp.Compare(a.Weight, b.Weight) })
+	for _, node := range others[:min(len(others), backend.WantedVoters-1)] {
+		ids = append(ids, node.ID)
+	}
+	return ids
 }
 
-// moveHome brings a range's voters into one cell, unless it is busy with reads.
-func (p *Planner) moveHome(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if r.share()-r.WriteLoad > c.fairShare()/2 {
+// moveHome brings a range's voters into one cell, unless it is busy with reads. A range that is on its
+// way goes on at once. A voter that has strayed returns only once the range has rested, and within the budget.
+func (p *Planner) moveHome(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	_, leaving := c.home(r)
+	if c.outage || r.ID == topology.MetaRange || r.share()-r.WriteLoad > c.fairShare()/2 || !leaving && now-max(p.coolSince, p.reshapedAt) < CoolAfter {
 		return Step{}, false
 	}
-	atHome, crew := c.atHome(r.Range), c.home(r.Range).crew
-	crewFirst := func(node *backend.NodeStatus) float64 {
-		if slices.Contains(crew, node.ID) {
-			return -1
-		}
-		return byWeight(node)
+	atHome, purpose := c.atHome(r), ForPacking
+	if leaving {
+		purpose = ForPeers
 	}
 	for _, id := range voters(r.Range) {
 		if atHome(c.node(id)) {
 			continue
 		}
 		suits := func(node *backend.NodeStatus) bool { return atHome(node) && c.hasRoom(r, c.node(id), node) }
-		if to := c.placeVoter(r, id, p.random, crewFirst, suits); to != nil {
+		if to := c.placeVoter(r, id, p.random, byWeight, suits); to != nil {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Work: r.share(), MostWork: c.mostWork(r, c.node(id)), Weight: r.weight()},
-				Reason: fmt.Sprintf("peers: node %d is not in the cell of the range's newest voter", id),
+				Claim:  &Claim{Range: r.ID, Purpose: purpose, Work: r.share(), MostWork: c.mostWork(r, c.node(id)), Weight: r.weight()},
+				Reason: fmt.Sprintf("peers: node %d is not in the range's cell", id),
 			}, true
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	// large cluster do not all pick the same one.
 	maxCandidates = 16
 	maxWitnesses  = 6
+	// More than one silent node for every outageShare live ones is an outage.
+	outageShare = 8
 )
 
 // Cluster is the nodes as one of them sees them. It is immutable.
@@ -29,9 +31,13 @@ type Cluster struct {
 	pool, core []*backend.NodeStatus
 	machines   int
 	zones      int
-	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool, and cellSizes count its nodes.
-	seats                  map[topology.NodeID]seat
-	cellWeights, cellSizes map[cell]int64
+	// cells is nil in a cluster that is all one cell. cellWeights are means over the pool, and cellSizes count its nodes.
+	cells                  map[topology.NodeID]Cell
+	cellWeights, cellSizes map[Cell]int64
+	// unfit holds the nodes that a pool leaves out whatever its size.
+	unfit map[topology.NodeID]bool
+	// outage means that the pool has lost so many nodes, as with a zone, that its cells say nothing of where data belongs.
+	outage bool
 	// cpu and work are means over the part of the pool that is in use. weight is what each
 	// node would hold if all data were on as few as it needs.
 	cpu, work, weight float64
@@ -47,7 +53,7 @@ type Cluster struct {
 func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	c := &Cluster{Balancing: balancing, nodes: make(map[topology.NodeID]*backend.NodeStatus, len(nodes))}
 	var staying []backend.NodeStatus
-	zones := map[string]bool{}
+	zones, silent := map[string]bool{}, 0
 	for i := range nodes {
 		node := &nodes[i]
 		c.nodes[node.ID] = node
@@ -57,12 +63,20 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 		if node.State == backend.NodeLive {
 			c.live = append(c.live, node)
 		}
+		if node.State == backend.NodeSuspect || node.State == backend.NodeDead {
+			silent++
+		}
 	}
 	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
-	c.seats, c.cellWeights, c.cellSizes = assignSeats(nodes), map[cell]int64{}, map[cell]int64{}
+	c.cells, c.cellWeights, c.cellSizes = AssignCells(nodes), map[Cell]int64{}, map[Cell]int64{}
 	c.busy = quietBusy(c.live)
-	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.seats)
+	unfit := unfitNodes(nodes, c.cells)
+	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.cells, unfit)
 	c.pool, c.core = choosePool(c.live, cells, needed.forLoad, poolSlack), choosePool(c.live, cells, needed.forData, 1)
+	if len(c.pool) < len(c.live) {
+		c.unfit = unfit
+	}
+	c.outage = c.cells != nil && silent > max(len(c.live)/outageShare, 2)
 	ranges, holders, forData := 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders
@@ -73,10 +87,10 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	}
 	count := min(max(holders, forData), float64(len(c.pool)))
 	for _, node := range c.pool {
-		c.cellSizes[c.seats[node.ID].cell]++
+		c.cellSizes[c.cells[node.ID]]++
 	}
 	for _, node := range c.pool {
-		in := c.seats[node.ID].cell
+		in := c.cells[node.ID]
 		c.cellWeights[in] += node.Weight / c.cellSizes[in]
 		c.cpu += node.CPUMillisPerSecond / count
 		c.work += node.WorkMillisPerSecond / count

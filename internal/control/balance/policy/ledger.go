@@ -16,6 +16,9 @@ const (
 	RenewEvery, claimLife = time.Second, 5 * time.Second
 	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
 	reliefEcho = 5 * time.Second
+	// Moves for load and for packing can undo each other, and those for size. So a node has a budget for them:
+	// it takes moveBurst replicas at once, and then one in every moveEvery.
+	moveBurst, moveEvery = 3, time.Minute
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
@@ -32,6 +35,9 @@ const (
 	ForWeight
 	ForLeaders
 	ForRelief
+	// ForPeers ends a range's way to a cell, and ForPacking is for a range that could also stay where it is.
+	ForPeers
+	ForPacking
 )
 
 // Claim is the load that a step would take from one node to another.
@@ -40,6 +46,8 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
+	// Piece says that the range has just been cut from another, which would be in vain if it could not move.
+	Piece bool
 	// MostWork, unless it is 0, is the most that the target may have with this Work.
 	MostWork float64
 	// Bytes and Sensors are what the target needs room for.
@@ -50,6 +58,8 @@ type Claim struct {
 	// source to compare with its own.
 	TargetWeight int64
 }
+
+func (c *Claim) budgeted() bool { return c.Purpose == ForLoad && !c.Piece || c.Purpose == ForPacking }
 
 // Side is a node's part in a step.
 type Side uint8
@@ -67,8 +77,8 @@ type Party struct {
 	Side Side
 }
 
-// Parties lists the nodes that are asked for a step's claim, in order. Repair does not ask
-// the node that is being replaced.
+// Parties lists the nodes that are asked for a step's claim, in order. The node that
+// loses the replica is asked only if the step is for its sake.
 func (s Step) Parties() []Party {
 	if s.Claim == nil {
 		return nil
@@ -77,7 +87,7 @@ func (s Step) Parties() []Party {
 	for _, id := range s.Companions {
 		parties = append(parties, Party{id, Companion})
 	}
-	if s.Claim.Purpose != ForRepair {
+	if purpose := s.Claim.Purpose; purpose != ForRepair && purpose != ForPeers && purpose != ForPacking {
 		parties = append(parties, Party{s.From, Source})
 	}
 	return parties
@@ -86,6 +96,8 @@ func (s Step) Parties() []Party {
 // Ledger holds the claims that a node has admitted. The zero value is empty.
 type Ledger struct {
 	entries map[topology.RangeID]ledgerEntry
+	// spentUntil is when the node's budget for moves will be whole again.
+	spentUntil time.Duration
 }
 
 type ledgerEntry struct {
@@ -127,6 +139,12 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		helps = leaderMoves == 0
 	case arriving && (arrivals >= maxArrivals || !own.Fits(claim.Range, bytes, sensors)):
 	case side == Target && claim.MostWork > 0 && work+claim.Work > claim.MostWork:
+	case side == Target && claim.budgeted() && l.spentUntil-now > (moveBurst-1)*moveEvery:
+	case claim.Purpose == ForPacking:
+		// Packing leaves the rest of the burst to a hot range.
+		helps = l.spentUntil <= now
+	case claim.Purpose == ForPeers:
+		helps = true
 	case claim.Purpose == ForRepair:
 		helps = repairs < maxRepairs
 	case claim.Purpose == ForRelief:
@@ -144,6 +162,9 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	}
 	if !helps {
 		return false
+	}
+	if side == Target && claim.budgeted() {
+		l.spentUntil = max(l.spentUntil, now) + moveEvery
 	}
 	if l.entries == nil {
 		l.entries = map[topology.RangeID]ledgerEntry{}
@@ -169,6 +190,9 @@ func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, take
 		return
 	}
 	if !ok || !taken {
+		if side == Target && entry.budgeted() && !entry.released {
+			l.spentUntil -= moveEvery
+		}
 		delete(l.entries, id)
 		return
 	}

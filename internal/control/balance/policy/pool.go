@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -55,7 +54,7 @@ func measureNeed(live []*backend.NodeStatus, usual float64) need {
 			n.forLoad += max(forData, min(node.MachineBusy-usual, mostCaused(node))/wantedBusy)
 		}
 	}
-	return need{max(n.forData, cellMachines), max(n.forLoad, cellMachines)}
+	return need{max(n.forData, leastPool), max(n.forLoad, leastPool)}
 }
 
 // usefulCores counts the machine's cores beyond the node's own too. Most of what a holder costs
@@ -84,24 +83,40 @@ func quietBusy(nodes []*backend.NodeStatus) float64 {
 	return busy[int(quietQuantile*float64(len(busy)))]
 }
 
-// orderCells returns the cells in the order in which the pool takes them: every machine's first node before any
-// machine's second. It leaves out the machines of the clock's keepers, and returns nil if the cluster is all one cell.
-func orderCells(live []*backend.NodeStatus, seats map[topology.NodeID]seat) (ordered [][]*backend.NodeStatus) {
-	if seats == nil {
-		return nil
-	}
-	keepsClock := map[string]bool{}
-	for _, node := range live {
-		keepsClock[node.Machine] = keepsClock[node.Machine] || node.Keeper
-	}
-	cells := map[cell][]*backend.NodeStatus{}
-	for _, node := range live {
-		if in := seats[node.ID].cell; !keepsClock[node.Machine] {
-			cells[in] = append(cells[in], node)
+// unfitNodes returns those on the machines of the clock's keepers, and the rest of any cell that is too small without them.
+func unfitNodes(nodes []backend.NodeStatus, cells map[topology.NodeID]Cell) map[topology.NodeID]bool {
+	keepsClock, others, unfit := map[string]bool{}, map[Cell]int{}, map[topology.NodeID]bool{}
+	for i := range nodes {
+		if nodes[i].Keeper {
+			keepsClock[nodes[i].Machine] = true
 		}
 	}
-	for _, in := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int { return cmp.Or(a.layer-b.layer, a.nth-b.nth) }) {
-		ordered = append(ordered, cells[in])
+	for i := range nodes {
+		if !keepsClock[nodes[i].Machine] {
+			others[cells[nodes[i].ID]]++
+		}
+	}
+	for i := range nodes {
+		if id := nodes[i].ID; keepsClock[nodes[i].Machine] || others[cells[id]] < backend.WantedVoters {
+			unfit[id] = true
+		}
+	}
+	return unfit
+}
+
+// orderCells returns the cells in the order in which the pool takes them, or nil if the cluster is all one cell.
+func orderCells(live []*backend.NodeStatus, cells map[topology.NodeID]Cell, unfit map[topology.NodeID]bool) (ordered [][]*backend.NodeStatus) {
+	if cells == nil {
+		return nil
+	}
+	members := map[Cell][]*backend.NodeStatus{}
+	for _, node := range live {
+		if in := cells[node.ID]; !unfit[node.ID] {
+			members[in] = append(members[in], node)
+		}
+	}
+	for _, in := range slices.Sorted(maps.Keys(members)) {
+		ordered = append(ordered, members[in])
 	}
 	return ordered
 }
@@ -111,7 +126,7 @@ func orderCells(live []*backend.NodeStatus, seats map[topology.NodeID]seat) (ord
 func choosePool(live []*backend.NodeStatus, cells [][]*backend.NodeStatus, needed, slack float64) (pool []*backend.NodeStatus) {
 	earlier, machines := 0.0, map[string]bool{}
 	for _, nodes := range cells {
-		if earlier < cellMachines || earlier+float64(len(nodes))/2 < needed || earlier < slack*needed && slices.ContainsFunc(nodes, holdsData) {
+		if earlier < leastPool || earlier+float64(len(nodes))/2 < needed || earlier < slack*needed && slices.ContainsFunc(nodes, holdsData) {
 			pool = append(pool, nodes...)
 		}
 		earlier += float64(len(nodes))
@@ -119,7 +134,7 @@ func choosePool(live []*backend.NodeStatus, cells [][]*backend.NodeStatus, neede
 	for _, node := range pool {
 		machines[node.Machine] = true
 	}
-	if needed >= float64(len(live)) || earlier < needed || len(machines) < cellMachines {
+	if needed >= float64(len(live)) || earlier < needed || len(machines) < leastPool {
 		return live
 	}
 	return pool
@@ -153,19 +168,24 @@ func (p *Planner) moveForRelief(_ time.Duration, r *Range, c *Cluster) (Step, bo
 	return Step{}, false
 }
 
-// moveToPool brings in a small, cool range from nodes that are no longer needed. It waits until
-// the cluster's data has stopped growing, since gossip understates the need until then.
+// moveToPool brings in a small, cool range from nodes that are no longer needed. It waits until the cluster's
+// data has stopped growing, since gossip understates the need until then. But a node that no pool would have is
+// left at once, so a new cluster's founders keep nothing of its first load.
 func (p *Planner) moveToPool(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if r.ID == topology.MetaRange || r.Bytes > maxQuickMoveBytes || now-max(p.coolSince, p.clusterGrowth.at) < CoolAfter {
+	if r.ID == topology.MetaRange || r.Bytes > maxQuickMoveBytes {
 		return Step{}, false
 	}
 	for _, id := range voters(r.Range) {
-		if slices.Contains(c.pool, c.node(id)) {
+		purpose := ForPeers
+		if !c.unfit[id] {
+			purpose = ForPacking
+		}
+		if slices.Contains(c.pool, c.node(id)) || purpose == ForPacking && (c.outage || now-max(p.coolSince, p.clusterGrowth.at) < CoolAfter) {
 			continue
 		}
 		if to := p.placeForRepair(r, id, c); to != nil && slices.Contains(c.pool, to) && c.isRoomy(to) {
 			return Step{
-				Kind: Move, From: id, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
+				Kind: Move, From: id, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: purpose, Weight: r.weight()},
 				Reason: fmt.Sprintf("packing: the data needs %d nodes, and node %d is not one of them", len(c.pool), id),
 			}, true
 		}

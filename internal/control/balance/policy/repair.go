@@ -84,7 +84,7 @@ func (c *Cluster) leastNeeded(r *Range) topology.NodeID {
 // placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any
 // that can hold the range. Shunned nodes come last.
 func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *backend.NodeStatus {
-	atHome := c.atHome(r.Range)
+	atHome := c.atHome(r)
 	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
 	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, c.isRoomy, anywhere} {
 		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
@@ -105,7 +105,9 @@ func leavingReason(node *backend.NodeStatus) string {
 func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current := voters(r.Range)
 	mostInZone := (len(current) + c.zones - 1) / max(c.zones, 1)
-	for _, id := range current {
+	atHome := c.atHome(r)
+	strays := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return atHome(c.node(id)) })
+	for _, id := range slices.Concat(strays, without(voters(r.Range), strays)) {
 		zone := c.node(id).Zone
 		together := c.inZone(zone, current)
 		if together <= mostInZone {

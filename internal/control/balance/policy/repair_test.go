@@ -148,29 +148,30 @@ func TestTheMetaRangeHasFiveVotersOnlyIfNoZoneGetsThree(t *testing.T) {
 	}
 }
 
-// Without the keepers' machines, one cell has four nodes and the other nine.
+// The last cell has five nodes, and the others three.
 func TestARangeThatLeavesForASmallCellHasNoReasonToReturn(t *testing.T) {
 	const weight = 9000
 	worthLeaving := func(r *Range, small, large int64, to topology.NodeID) bool {
-		nodes := nodesAt("a1 a2 a3 a4 a5 a6 a7 a8 a9 aa ab ac ad ae af ag ah ai")
+		nodes := nodesAt("a1 a2 a3 a4 a5 a6 a7 a8 a9 aa ab ac ad ae af ag ah ai aj ak")
 		for i := range nodes {
-			switch nodes[i].Cores = 1; {
+			switch nodes[i].Cores, nodes[i].Fill = 1, wantedFill; {
 			case i < 5:
 				nodes[i].Keeper = true
-			case i < 9:
+			case i < 15:
 				nodes[i].Weight = small
 			default:
 				nodes[i].Weight = large
 			}
 		}
+		nodes[5].Weight = 0
 		c := NewCluster(nodes, true)
 		r.Sensors = weight - Weight(0, 0)
 		return c.worthLeaving(r, c.node(to))
 	}
 	left := 0
-	for small := int64(0); small < 2*weight; small += 50 {
-		if worthLeaving(settledOn(10, 11, 12), small, 2*weight, 6) {
-			if left++; worthLeaving(settledOn(6, 7, 8), small+3*weight/4, 2*weight-3*weight/9, 10) {
+	for small := int64(50); small < 2*weight; small += 50 {
+		if worthLeaving(settledOn(16, 17, 18), small, 2*weight, 7) {
+			if left++; worthLeaving(settledOn(7, 8, 9), small+weight, 2*weight-3*weight/5, 16) {
 				t.Fatalf("from a small cell of weight %d, the range would go back", small)
 			}
 		}

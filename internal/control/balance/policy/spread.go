@@ -71,7 +71,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	if slices.Contains(r.Followers, to.ID) {
 		return Step{}, false
 	}
-	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: r.weight()}
+	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: r.weight(), Piece: now < p.youngUntil}
 	return Step{Kind: Move, From: from.ID, To: to.ID, Claim: claim, Reason: reason}, true
 }
 
@@ -108,7 +108,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || len(r.Followers) > 0 {
 		return Step{}, false
 	}
-	atHome := c.atHome(r.Range)
+	atHome := c.atHome(r)
 	to := c.placeVoter(r, from.ID, p.random, byWeight, func(node *backend.NodeStatus) bool {
 		return (atHome(node) || c.worthLeaving(r, node) && slices.Contains(c.core, node)) && c.hasRoom(r, from, node)
 	})

@@ -2,11 +2,15 @@ package simulator
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/control/balance/policy"
+	"shoal/internal/values/topology"
 )
 
 // The keepers' machines are left out of the pool, which makes its cells uneven.
@@ -55,4 +59,76 @@ func TestMovesStopUnderASteadyLoadOnTwoCells(t *testing.T) {
 	if s.Steps[policy.Move] > 0 {
 		t.Errorf("the fifth minute took the steps %v", s.Steps)
 	}
+}
+
+func TestALoadedClusterIsAtRestSoonAfterItsFirstLoad(t *testing.T) {
+	for _, zones := range []int{1, 3, 5} {
+		s := New(Config{Seed: 10, Nodes: 75, Zones: zones, Keepers: 5, Fleet: fleet, Trace: tracer(t)})
+		s.Run(policy.CoolAfter, background())
+		first := s.Steps[policy.Move]
+		s.Run(2*time.Minute, background())
+		later := s.Steps[policy.Move] - first
+		t.Logf("%d zones: %d ranges on %d nodes, with %.1f peers each; %d moves at first, and %d later", zones, len(s.Ranges()), holders(s), peers(s), first, later)
+		if later > len(s.Ranges())/10 || peers(s) > float64(max(zones, 3)) {
+			t.Errorf("with %d zones, the cluster went on moving or is scattered", zones)
+		}
+	}
+}
+
+func TestALossMovesLittleMoreThanWhatWasLost(t *testing.T) {
+	for name, loss := range map[string]struct{ zones, every, movesForEach int }{
+		"a node": {3, 200, 1}, "one of three zones": {3, 3, 2}, "one of five zones": {5, 5, 2},
+	} {
+		s := warmedUp(Config{Seed: 11, Nodes: 75, Zones: loss.zones, Keepers: 5, Fleet: fleet, Trace: tracer(t)}, Traffic{})
+		lost := 0
+		for id := 12; id <= 75; id += loss.every {
+			lost += s.Nodes()[id-1].Replicas
+			s.Kill(topology.NodeID(id))
+		}
+		s.Run(2*time.Minute, Traffic{})
+		during := s.Steps[policy.Move]
+		for id := 12; id <= 75 && loss.movesForEach > 1; id += loss.every {
+			s.Revive(topology.NodeID(id))
+		}
+		s.Run(2*time.Minute, Traffic{})
+		t.Logf("%s: %d replicas lost, %d moves until it was back, and %d in all", name, lost, during, s.Steps[policy.Move])
+		if lost == 0 || s.Steps[policy.Move] > loss.movesForEach*lost*5/4 {
+			t.Errorf("the loss of %s moved too much", name)
+		}
+	}
+}
+
+func TestLoadThatWandersMovesOnlyWithinTheBudget(t *testing.T) {
+	taken := map[topology.NodeID]int{}
+	s := warmedUp(Config{Seed: 12, Nodes: 12, Fleet: fleet, Trace: func(_ time.Duration, step policy.Step) {
+		if step.Claim != nil && step.Claim.Purpose == policy.ForLoad && !step.Claim.Piece {
+			taken[step.To]++
+		}
+	}}, Traffic{})
+	random := rand.New(rand.NewPCG(12, 1))
+	const minutes = 10
+	for range minutes * 6 {
+		var traffic Traffic
+		for line := range fleet.Lines {
+			traffic.Reads = append(traffic.Reads, Flow{fleet.Line(line), 150 * math.Pow(random.Float64(), 6)})
+		}
+		s.Run(10*time.Second, traffic)
+	}
+	t.Log(s.Steps)
+	if most := slices.Max(slices.Collect(maps.Values(taken))); most > 3+minutes {
+		t.Errorf("a node took %d whole ranges for their load", most)
+	}
+}
+
+// peers returns the mean number of nodes with which a holder shares a range.
+func peers(s *Simulator) float64 {
+	pairs := map[[2]topology.NodeID]bool{}
+	for _, r := range s.Ranges() {
+		for _, a := range r.Replicas {
+			for _, b := range r.Replicas {
+				pairs[[2]topology.NodeID{a.Node, b.Node}] = true
+			}
+		}
+	}
+	return float64(len(pairs))/float64(holders(s)) - 1
 }

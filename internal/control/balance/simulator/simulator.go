@@ -140,6 +140,9 @@ func (s *Simulator) Kill(id topology.NodeID) {
 	}
 }
 
+// Revive brings a dead node back.
+func (s *Simulator) Revive(id topology.NodeID) { s.nodes[id-1].State = backend.NodeLive }
+
 // Ranges returns the ranges in key order.
 func (s *Simulator) Ranges() []*topology.Range {
 	var ranges []*topology.Range

@@ -209,17 +209,9 @@ func TestLargeClusterKeepsFewPeersAndSettles(t *testing.T) {
 	s.Run(2*time.Minute, Traffic{})
 	clear(s.Steps)
 	s.Run(time.Minute, Traffic{})
-	pairs := map[[2]topology.NodeID]bool{}
-	for _, r := range s.Ranges() {
-		for _, a := range r.Replicas {
-			for _, b := range r.Replicas {
-				pairs[[2]topology.NodeID{a.Node, b.Node}] = true
-			}
-		}
-	}
-	peers := float64(len(pairs))/nodes - 1
+	peers := peers(s)
 	t.Logf("%.1f peers a node, later steps %v", peers, s.Steps)
-	if peers > 10 || s.Steps[policy.Move] > 0 {
+	if peers > 3 || s.Steps[policy.Move] > 0 {
 		t.Errorf("nodes have %.1f peers, and took steps %v", peers, s.Steps)
 	}
 }
