@@ -53,7 +53,7 @@ func (s *Service) askCensus(ctx context.Context, fresh bool) (summary, error) {
 	defer cancel()
 	s.noteMembers()
 	voters := slices.DeleteFunc(slices.Clone(s.config.Meta.View().Meta.Replicas), func(r topology.Replica) bool {
-		m, _ := find(*s.members.Load(), r.Node)
+		m, _ := find(s.knownMembers(), r.Node)
 		return !r.Role.Votes() || !m.Up && !s.stopped.Load()
 	})
 	answers, last := make(chan answer, len(voters)), answer{err: errors.New("no voter of the meta range is up")}
@@ -81,7 +81,7 @@ func (s *Service) Shed(ctx context.Context) (bytes int64, err error) {
 
 // Relieved reports whether a draining node may be removed. It fails while waiting will not bring that about.
 func (s *Service) Relieved(ctx context.Context, node topology.NodeID) (bool, error) {
-	if m, _ := find(*s.members.Load(), node); !m.Up {
+	if m, _ := find(s.knownMembers(), node); !m.Up {
 		count, err := s.askCensus(ctx, true)
 		if count.Lost > 0 {
 			return false, fmt.Errorf("node %d may have the last copy of %d segments; start it, or give them up with shoal recover", node, count.Lost)

@@ -76,7 +76,7 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	earlier := s.unnamedSince
 	s.mu.Unlock()
 	due := request.Orders.Surplus
-	own, _ := find(*s.members.Load(), s.config.Node)
+	own, _ := find(s.knownMembers(), s.config.Node)
 	atOnce := own.Full || s.config.Room() <= 0 || s.stopped.Load() || s.isFreeing()
 	for _, id := range request.Orders.Unnamed {
 		// A recovery may go back to a replica that still names it.

@@ -34,7 +34,7 @@ func (s *Service) serveEntries(ctx context.Context, _ struct{}) (all []sealed.En
 	}
 	status, err := s.replicas.Host.Status(ctx)
 	for _, r := range status.Ranges {
-		if leader, _ := find(*s.members.Load(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
+		if leader, _ := find(s.knownMembers(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
 			all = append(all, LiveEntries(r.Data)...)
 		}
 	}
@@ -49,7 +49,7 @@ func (s *Service) serveCopies(context.Context, struct{}) ([]segment.Copy, error)
 func gather[Item any](ctx context.Context, s *Service, kind transport.Kind, take func(topology.NodeID, Item)) {
 	const patience = 2 * time.Second
 	var mu sync.Mutex
-	eachUp(ctx, *s.members.Load(), func(ctx context.Context, node topology.NodeID) {
+	eachUp(ctx, s.knownMembers(), func(ctx context.Context, node topology.NodeID) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		items, _ := transport.CallValue[[]Item](ctx, s.config.Transport, node, kind|transport.Bulk, struct{}{})

@@ -89,7 +89,7 @@ func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
 // upFirst returns the other nodes among some, starting at a place of its own, and with those that are down last.
 func (s *Service) upFirst(nodes []topology.NodeID, choice uint64) []topology.NodeID {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(id topology.NodeID) bool { return id == s.config.Node })
-	members := *s.members.Load()
+	members := s.knownMembers()
 	rank := func(id topology.NodeID) uint64 {
 		if m, _ := find(members, id); m.Up {
 			return scramble(choice, uint64(id)) >> 1
@@ -107,7 +107,7 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 		return nil
 	}
 	var up, down, others []topology.NodeID
-	for _, m := range *s.members.Load() {
+	for _, m := range s.knownMembers() {
 		switch own := slices.Contains(s.bins().of(ref.Bin), m.ID); {
 		case own && m.Up:
 			up = append(up, m.ID)

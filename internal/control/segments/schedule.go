@@ -193,7 +193,7 @@ func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
 // canMigrate reports whether all of a range's voters may be able to vouch for its history.
 func (s *Service) canMigrate(r led) bool {
 	return !r.data.Holed() && !slices.ContainsFunc(r.voters(), func(node topology.NodeID) bool {
-		m, _ := find(*s.members.Load(), node)
+		m, _ := find(s.knownMembers(), node)
 		return !m.Up
 	})
 }

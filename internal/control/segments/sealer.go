@@ -64,7 +64,7 @@ func (s *Service) freed(table catalog.TableID) int64 {
 
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if _, holders := s.bins().Place(*s.members.Load(), r.voters(), false, 0); holders == nil {
+	if _, holders := s.bins().Place(s.knownMembers(), r.voters(), false, 0); holders == nil {
 		return errNoHolders
 	}
 	var terms storage.SealTerms

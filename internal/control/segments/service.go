@@ -155,14 +155,22 @@ func (s *Service) Run(ctx context.Context) {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
-		s.noteMembers()
+		s.members.Store(nil)
 	}
 	running.Wait()
 }
 
 func (s *Service) bins() Bins { return s.config.Meta.Catalog().Bins }
 
-func (s *Service) noteMembers() {
+// knownMembers lists them only when asked, which most nodes of a large cluster never are.
+func (s *Service) knownMembers() []Member {
+	if members := s.members.Load(); members != nil {
+		return *members
+	}
+	return s.noteMembers()
+}
+
+func (s *Service) noteMembers() []Member {
 	var members []Member
 	for _, m := range s.config.Members() {
 		if m.State != backend.NodeRemoved {
@@ -172,6 +180,7 @@ func (s *Service) noteMembers() {
 		}
 	}
 	s.members.Store(&members)
+	return members
 }
 
 // followSnapshots keeps through up to date.

@@ -65,7 +65,7 @@ func (s *Service) takeCensuses(ctx context.Context) {
 			s.findings.Store(nil)
 			continue
 		}
-		members, found, due := *s.members.Load(), s.findings.Load(), s.config.Tuning.CensusEvery
+		members, found, due := s.knownMembers(), s.findings.Load(), s.config.Tuning.CensusEvery
 		pressed := slices.ContainsFunc(members, func(m Member) bool { return m.Up && (m.Going || m.Full) })
 		if found == nil || !found.Settled || freeing || pressed || !reflect.DeepEqual(members, known) {
 			due = min(due, max(due/hurry, restShare*took))
@@ -109,7 +109,7 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		return nil
 	}
 	s.noteMembers()
-	began, members := time.Now(), slices.Clone(*s.members.Load())
+	began, members := time.Now(), slices.Clone(s.knownMembers())
 	if err := s.tendBins(ctx, members); err != nil {
 		return err
 	}
