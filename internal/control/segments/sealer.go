@@ -195,7 +195,7 @@ func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.In
 	lifetime := o.lifetime(o.bytes)
 	ctx, cancel := context.WithTimeout(ctx, lifetime)
 	defer cancel()
-	bin, holders := o.bins().Place(*o.members.Load(), o.r.voters(), info.Window.From > o.config.Meta.Now()-nearFor.Microseconds(), rand.Uint64())
+	bin, holders := o.bins().Place(o.knownMembers(), o.r.voters(), info.Window.From > o.config.Meta.Now()-nearFor.Microseconds(), rand.Uint64())
 	stamp, err := o.replicas.Stamp(ctx)
 	if holders == nil || err != nil {
 		return segment.File{}, errors.Join(cmp.Or(err, errNoHolders), draft.Discard())
@@ -209,7 +209,7 @@ func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.In
 	for _, node := range holders {
 		copying.Go(func() error {
 			_, err := transport.WhileAnswering(ctx, func(context.Context) bool {
-				m, _ := find(*o.members.Load(), node)
+				m, _ := find(o.knownMembers(), node)
 				return m.Up
 			}, func(ctx context.Context) (struct{}, error) {
 				return transport.CallValue[struct{}](ctx, o.config.Transport, node, kindFetch, Transfer{file, []topology.NodeID{o.config.Node}})

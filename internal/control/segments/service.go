@@ -98,7 +98,7 @@ type Replicas struct {
 type Service struct {
 	config   Config
 	replicas Replicas
-	members  atomic.Pointer[[]Member]
+	listed   atomic.Pointer[[]Member]
 	backlog  atomic.Pointer[Backlog]
 	fence    fence
 	// repairs has room for one signal.
@@ -155,7 +155,7 @@ func (s *Service) Run(ctx context.Context) {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
-		s.members.Store(nil)
+		s.listed.Store(nil)
 	}
 	running.Wait()
 }
@@ -164,7 +164,7 @@ func (s *Service) bins() Bins { return s.config.Meta.Catalog().Bins }
 
 // knownMembers lists them only when asked, which most nodes of a large cluster never are.
 func (s *Service) knownMembers() []Member {
-	if members := s.members.Load(); members != nil {
+	if members := s.listed.Load(); members != nil {
 		return *members
 	}
 	return s.noteMembers()
@@ -179,7 +179,7 @@ func (s *Service) noteMembers() []Member {
 			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull})
 		}
 	}
-	s.members.Store(&members)
+	s.listed.Store(&members)
 	return members
 }
 
