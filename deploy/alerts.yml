@@ -44,6 +44,10 @@ groups:
       - alert: ShoalLinesRefused
         expr: sum(increase(shoal_refused_lines_total[15m])) > 0 or sum(increase(shoal_write_requests_total{status=~"413|415"}[15m])) > 0
         annotations: {summary: "Line protocol is being refused, and its sender may drop it; see shoal.refused_lines"}
+      - alert: ShoalRollupHoldsUpFreeing
+        expr: max(shoal_rollup_delay_seconds) > 0
+        for: 1h
+        annotations: {summary: "Expired readings stay on disk, because a roll-up is not frozen yet; the log of the meta range's leader says why"}
       - alert: ShoalDiskFilling
         expr: predict_linear(shoal_disk_free_bytes[6h], 3 * 86400) < 0 or shoal_disk_free_bytes < 2^30
         for: 30m

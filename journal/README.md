@@ -72,6 +72,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Text readings](text-readings.md)
 - [Rejected readings in packs](rejected-readings.md)
 - [Retention with two cutoffs](retention.md)
+- [Roll-ups: views that freeze what expires](rollups.md)
 - [Deleting and backfilling](corrections.md)
 - [Snapshots that last](held-snapshots.md)
 

@@ -30,11 +30,13 @@ func auditOfDefinition(tag string) audit.Action {
 // auditOfQuery returns the action of a query or a change, or "" if it is an everyday one.
 func auditOfQuery(bound *bind.Statement) audit.Action {
 	switch name := bound.AdminCall; {
-	case name == "backfill", name == "free_expired", bound.Change != nil && bound.Change.Kind == bind.Delete && bound.Change.Table.Kind == catalog.SeriesTable:
+	case name == "backfill", name == "free_expired", name == "resume_rollups", bound.Change != nil && bound.Change.Kind == bind.Delete && bound.Change.Table.Kind == catalog.SeriesTable:
 		return audit.Correction
 	case strings.HasSuffix(name, "_token"), strings.HasSuffix(name, "_accounts"), name == "limit_to_plants", name == "map_tags":
 		return audit.User
 	case name == "export", name == "read_segment", name == "keep_segments":
+	case strings.HasSuffix(name, "_policy"):
+		return audit.Definition
 	case name != "":
 		return audit.Cluster
 	}

@@ -20,9 +20,6 @@ import (
 // planCreateAs plans CREATE TABLE AS, which is a CREATE TABLE and an INSERT in one transaction.
 func (p *planner) planCreateAs(node *pg.CreateTableAsStmt) error {
 	into := node.Into
-	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
-		return sqlstate.NotSupported("CREATE MATERIALIZED VIEW")
-	}
 	if node.Query.GetSelectStmt() == nil {
 		return sqlstate.NotSupported("CREATE TABLE AS EXECUTE")
 	}

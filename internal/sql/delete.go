@@ -23,6 +23,9 @@ func (c *change) deleteReadings(x *execution) error {
 	if !x.aloneWithReadings() {
 		return errInTransaction("DELETE on a table of readings")
 	}
+	if err := c.checkRollupsFollow(x); err != nil {
+		return err
+	}
 	doomed := load.Erasures{Statement: loading{x.session}}
 	if err := x.query(c.query, doomed.Add); err != nil || len(doomed.List) == 0 {
 		return err

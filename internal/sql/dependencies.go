@@ -18,6 +18,16 @@ type dependencies struct {
 type relation struct {
 	table *catalog.Table
 	view  *catalog.View
+	// frozen has the tables of the table's roll-ups.
+	frozen []*catalog.Table
+}
+
+func relationIn(c *catalog.Catalog, name string) relation {
+	r := relation{table: c.Tables[name], view: c.Views[name]}
+	if r.table != nil && r.table.Kind == catalog.SeriesTable && len(c.Views) > 0 {
+		r.frozen = c.FrozenTables(r.table.ID)
+	}
+	return r
 }
 
 func newDependencies(c *catalog.Catalog, names []string) *dependencies {
@@ -32,7 +42,7 @@ func (d *dependencies) add(c *catalog.Catalog, name string) {
 	if _, known := d.relations[name]; known {
 		return
 	}
-	r := relation{c.Tables[name], c.Views[name]}
+	r := relationIn(c, name)
 	d.relations[name] = r
 	if r.view != nil {
 		for used := range r.view.Uses {
@@ -52,7 +62,7 @@ func (d *dependencies) holdIn(c *catalog.Catalog) bool {
 		return true
 	}
 	for name, r := range d.relations {
-		if !reflect.DeepEqual(r.table, c.Tables[name]) || !reflect.DeepEqual(r.view, c.Views[name]) {
+		if !reflect.DeepEqual(r, relationIn(c, name)) {
 			return false
 		}
 	}

@@ -151,8 +151,15 @@ func (p *planner) plan(tree *pg.Node) error {
 	case *pg.Node_LockStmt:
 		return p.planLock(node.LockStmt)
 	case *pg.Node_CreateTableAsStmt:
-		p.audited = audit.Definition
-		return p.planCreateAs(node.CreateTableAsStmt)
+		if define.Tag(tree) == "" {
+			p.audited = audit.Definition
+			return p.planCreateAs(node.CreateTableAsStmt)
+		}
+		p.planDefinition(tree)
+	case *pg.Node_RefreshMatViewStmt:
+		return p.planRefresh(node.RefreshMatViewStmt)
+	case *pg.Node_CallStmt:
+		return p.planCall(tree)
 	case *pg.Node_TruncateStmt:
 		p.audited = audit.Truncate
 		return p.planTruncate(node.TruncateStmt)
@@ -164,10 +171,14 @@ func (p *planner) plan(tree *pg.Node) error {
 			p.onlyReads = err == nil && p.change == nil && !p.role.Writes() && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
-		p.needs, p.mayHoldSecret, p.audited = bind.NeedsData, true, auditOfDefinition(define.Tag(tree))
-		p.run = func(x *execution) (string, error) { return x.define(tree) }
+		p.planDefinition(tree)
 	}
 	return nil
+}
+
+func (p *planner) planDefinition(tree *pg.Node) {
+	p.needs, p.mayHoldSecret, p.audited = bind.NeedsData, true, auditOfDefinition(define.Tag(tree))
+	p.run = func(x *execution) (string, error) { return x.define(tree) }
 }
 
 // planQuery plans a query, INSERT, UPDATE or DELETE.

@@ -20,16 +20,21 @@ import (
 type truncation struct {
 	// The tables of readings or rejected readings, those that restart, and the rest.
 	readings, restarted, rows []string
+	cascades                  bool
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 	u, err := p.newTruncation(node.Relations, node.RestartSeqs)
+	if err != nil {
+		return err
+	}
+	u.cascades = node.Behavior == pg.DropBehavior_DROP_CASCADE
 	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x, "TRUNCATE") }
-	return err
+	return nil
 }
 
 func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, error) {
-	var u truncation
+	u := truncation{cascades: true}
 	role := catalog.WriteRole | catalog.EveryPlant
 	for _, item := range names {
 		name := item.GetRangeVar()
@@ -73,7 +78,7 @@ func (u *truncation) run(x *execution, command string) error {
 // edit empties the tables, and adds the plain ones to emptied.
 func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalog.TableID) error {
 	for _, name := range u.readings {
-		if err := define.Truncate(c, name); err != nil {
+		if err := define.Truncate(c, name, u.cascades); err != nil {
 			return err
 		}
 	}

@@ -50,6 +50,9 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, s.large), s.highest); err != nil {
 		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
 	}
+	if err := s.oldest.check(w.asker.NewestCatalog(), s.highest, s.highest); err != nil {
+		return ask.Unknown("the readings are deleted, but not all are known to have left the roll-ups", err)
+	}
 	return nil
 }
 
@@ -89,6 +92,11 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	}
 	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, table); err != nil {
 		return err
+	}
+	for _, sensor := range work.Sensors {
+		for _, t := range sensor.Tombstones {
+			s.oldest.note(table, t.From)
+		}
 	}
 	s.large, s.bulk = large, large
 	return s.log(deadline.WithArrival(ctx, w.scheduler, large), &work, snapshot.Stamp, tombstoneSpan(work.Sensors))

@@ -43,6 +43,11 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 	rejections := make([]backend.Rejection, 0, len(rejected))
 	for i, k := range kinds {
 		keptIn := snapshot.Catalog.TableByID(k.table).Rejected
+		if keptIn == 0 {
+			// A roll-up's frozen table keeps none.
+			rejections = append(rejections, slices.Repeat([]backend.Rejection{{Reason: k.reason}}, len(readings[i]))...)
+			continue
+		}
 		for j := range readings[i] {
 			readings[i][j].Table = keptIn
 		}

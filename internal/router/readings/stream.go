@@ -49,6 +49,7 @@ type readingStream struct {
 	backfills bool
 	// tables lists those that have been written, and rejectedInto those that took their rejected readings.
 	tables, rejectedInto []catalog.TableID
+	oldest               oldestChanges
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// checked is the highest at which times were checked.
@@ -98,7 +99,7 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	}
 	// No barrier stops readings, so those that a lock has overtaken are not acknowledged.
 	newest := s.writer.asker.NewestCatalog()
-	if err := cmp.Or(backend.AdmitWrite(newest, 0, s.tables...), backend.AdmitWrite(newest, 0, s.rejectedInto...)); err != nil {
+	if err := cmp.Or(backend.AdmitWrite(newest, 0, s.tables...), backend.AdmitWrite(newest, 0, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest)); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
@@ -132,7 +133,11 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 }
 
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
+	if err := s.oldest.check(snapshot.Catalog, s.highest, snapshot.Stamp); err != nil {
+		return nil, err
+	}
 	readings, rejected := setAside(readings, snapshot)
+	s.oldest.noteReadings(readings)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	small, terms := weighsUnder(readings, commandBytes), command.Terms{Since: s.since, Whole: true}
 	if s.storesLate(snapshot.Catalog) {

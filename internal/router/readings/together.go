@@ -41,6 +41,7 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 			if err == nil {
 				err = s.admit(deadline.WithArrival(ctx, s.writer.scheduler, true), batch, func(ctx context.Context, snapshot backend.Snapshot) error {
 					sorted, rejected := setAside(batch, snapshot)
+					s.oldest.noteReadings(sorted)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 					timely = timely && len(rejected) == 0
 					return s.stage(ctx, st, snapshot.Stamp, command.Terms{Since: s.since, Whole: true}, sorted)

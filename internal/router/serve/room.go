@@ -60,8 +60,11 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	// A malformed command goes on to apply, which answers for it.
 	switch kind, _ := command.KindOf(encoded); kind {
 	case command.Append, command.Write, command.Reject, command.Stage:
-		if noDisk != nil {
+		if noDisk != nil && (kind != command.Write || !srv.freezes(encoded)) {
 			return whole, srv.errNoDisk(local.Range, kind, noDisk)
+		}
+		if noMemory == 0 {
+			break
 		}
 		if kind != command.Reject && srv.isBehind(local.Range.ID) {
 			return whole, errUnsealed(pgerrcode.OutOfMemory, local.Range.ID)
@@ -92,6 +95,16 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	default:
 	}
 	return whole, nil
+}
+
+// freezes reports whether a Write stores a roll-up's parts. Their readings, which take far more room, cannot be deleted until it has.
+func (srv *Server) freezes(encoded []byte) bool {
+	tables := srv.config.Asker.NewestCatalog()
+	if len(tables.Freezes) == 0 {
+		return false
+	}
+	_, others, err := command.Filter(encoded, func(o command.Offer) bool { return tables.Freezes[o.Table].Source != 0 })
+	return err == nil && len(others) == 0
 }
 
 // shortagesFor is shortages for a command. A staged one needs room for all of its request, and for those under way.

@@ -241,6 +241,8 @@ func (d *Decoder) decodeTable() error {
 	switch {
 	case table == nil:
 		return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)
+	case table.Source != 0:
+		return fmt.Errorf("table %q belongs to a roll-up, and takes no readings", name)
 	case table.Kind != catalog.SeriesTable:
 		return fmt.Errorf("table %q does not hold readings; write to it with SQL", name)
 	}

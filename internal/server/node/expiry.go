@@ -116,9 +116,9 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 	for id, r := range retentions {
 		next, isWaiting := e.waiting[id]
 		reached, hasReached := e.reached[id]
-		newest := dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node))}
+		newest := dueCutoff{current.Deletable(id), now.Add(stagger(r.Period, e.node))}
 		switch {
-		case !isWaiting && r.Freed != catalog.NoCutoff && (!hasReached || r.Freed > reached),
+		case !isWaiting && newest.cutoff != catalog.NoCutoff && (!hasReached || newest.cutoff > reached),
 			// A shorter retention does not queue behind a step of the longer one.
 			isWaiting && newest.cutoff > next.cutoff && newest.due.Before(next.due):
 			e.waiting[id] = newest

@@ -24,8 +24,12 @@ func errForeignExport(what string) error {
 }
 
 func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table) ([]byte, error) {
+	from := snapshot.Cutoff(table.ID)
+	if snapshot.Catalog.FrozenTables(table.ID) != nil {
+		from = snapshot.Catalog.Deletable(table.ID)
+	}
 	cursors, err := x.router.ExportLines(ctx, export.Cursor{
-		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: snapshot.Cutoff(table.ID), Span: keys.Prefix(),
+		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: from, Span: keys.Prefix(),
 	})
 	return append(wire.AppendBytes(nil, fmt.Sprintf("%s/%d/%d", x.identity.Cluster, x.meta.View().Era, table.ID)), cursors...), err
 }

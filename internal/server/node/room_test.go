@@ -116,3 +116,14 @@ func TestANewReplicaNeedsRoomToSaveItsRecentReadingsAgain(t *testing.T) {
 		t.Error("10 MiB of archive should fit in 15, and 10 MiB of recent readings should not")
 	}
 }
+
+func TestFullDisksDoNotKeepARollupFromLettingReadingsGo(t *testing.T) {
+	s := startSessions(t, 1)
+	s.must(s.admin, "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 5000) i")
+	s.must(s.admin, "CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
+	s.SetFreeDisk(0, 1)
+	s.await(s.admin, "disk full", "SELECT problem FROM shoal.nodes")
+	s.must(s.admin, "ALTER TABLE readings SET (retention = '1 day')")
+	s.must(s.admin, "SELECT shoal.free_expired('readings')")
+	s.await(s.admin, "5000", "SELECT sum(count)::text FROM hourly, shoal.rollups WHERE frozen_before > '2000-01-01'")
+}

@@ -25,7 +25,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
 	load := func() backend.NodeLoad { return hubs.addTo(n.load()) }
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.sweepRemnants, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.sweepRemnants, n.newFreezing().run, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	n.background(n.healthy, func(ctx context.Context) {
 		if err := n.introduce(ctx, isNew); err != nil {
 			n.fail(err)

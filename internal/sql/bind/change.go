@@ -59,6 +59,8 @@ type Change struct {
 	// Key is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
 	// It gives a row that has that key.
 	Key plan.Node
+	// Hidden has a query for each roll-up of the table of readings that a DELETE is on.
+	Hidden []HiddenMatch
 	// Joins is set if the query may return one old row several times.
 	Joins bool
 	// AnySize lifts the limit on a row, which an added column's default can have taken it past.
@@ -84,6 +86,8 @@ func (b *binder) target(node *pg.RangeVar, onlyAdds bool) *catalog.Table {
 	}
 	table := b.catalog.Tables[node.Relname]
 	switch {
+	case table.Source != 0 && onlyAdds:
+		b.refuse(node.Location, "adding to the frozen parts of the roll-up %q", table.RollupName())
 	case table.Kind == catalog.GlobalTable:
 		b.require(catalog.WriteRole|catalog.EveryPlant, NeedsData)
 	case onlyAdds && (table.Kind == catalog.SeriesTable || b.catalog.Owner(table) != nil):
@@ -466,7 +470,13 @@ type Load struct {
 func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_ *Load, err error) {
 	defer catch(&err)
 	b := newBinder(c, source)
-	table := b.target(node.Relation, true)
+	frozen := c.Tables[node.Relation.Relname]
+	// A restore loads frozen parts before their table gives up any reading.
+	restores := frozen != nil && frozen.Source != 0 && c.Retention(frozen.Source).Freed == catalog.NoCutoff && b.isVerbatim(node.Options)
+	if restores {
+		b.require(catalog.AdminRole, NeedsData)
+	}
+	table := b.target(node.Relation, !restores)
 	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
 	change, input, columns := &Change{Kind: Insert, Table: table}, &plan.Virtual{Name: InputTable}, table.Columns
 	switch {

@@ -34,6 +34,7 @@ func (b *binder) deleteReadings(node *pg.DeleteStmt, m matches) {
 		query = &plan.Project{Input: m.node, Columns: plan.Map(append(asExprs(sensor), time, time, one), b.project)}
 	}
 	b.statement.Change.Key, b.statement.Query = nil, m.scope.parent.materialize(query)
+	b.statement.Change.Hidden = b.hiddenMatches(m)
 }
 
 // takesOneWindow reports whether the readings of a sensor that pass a condition have no other

@@ -60,7 +60,15 @@ func (b *binder) noteOrigins(syntax *pg.SelectStmt, bound plan.Node) {
 func (b *binder) innerQuery(node *pg.SelectStmt, outer *scope) relation {
 	volatile := b.volatile
 	r := b.finish(b.query(node, outer))
-	if b.noteOrigins(node, r.node); b.volatile > volatile || plan.UsesAgree(r.node) {
+	if b.noteOrigins(node, r.node); b.volatile > volatile {
+		return r
+	}
+	return b.shared(node, r)
+}
+
+// shared makes all the bindings of a query give the same rows.
+func (b *binder) shared(node *pg.SelectStmt, r relation) relation {
+	if plan.UsesAgree(r.node) {
 		return r
 	}
 	id, fixed := b.withID(node, r.node, false)

@@ -69,12 +69,11 @@ func explain(err error, noun, name string, args []types.Type) error {
 
 // advice replaces the hint for the calls that dashboards most often get wrong.
 var advice = map[string]string{
-	"round":                "To round a float to some decimals, cast it first, as in round(avg(value)::numeric, 2).",
-	"median":               "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value).",
-	"percentile_agg":       "Use percentile_cont(0.95) WITHIN GROUP (ORDER BY value), which is exact.",
-	"histogram":            "Group by width_bucket(value, low, high, count).",
-	"create_hypertable":    "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
-	"add_retention_policy": "Use ALTER TABLE ... SET (retention = '30 days'). For the table readings, that is also the setting shoal.retention.",
+	"round":             "To round a float to some decimals, cast it first, as in round(avg(value)::numeric, 2).",
+	"median":            "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value).",
+	"percentile_agg":    "Use percentile_cont(0.95) WITHIN GROUP (ORDER BY value), which is exact.",
+	"histogram":         "Group by width_bucket(value, low, high, count).",
+	"create_hypertable": "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
 }
 
 // Resolve returns the function that a call means. The name has no schema. If the

@@ -19,7 +19,7 @@ const maxCommentBytes = 8 << 10
 func (e *editor) comment(node *pg.CommentStmt) error {
 	noun, names, column := words(node.Objtype, "OBJECT_"), parse.Names(node.Object.GetList().GetItems()), ""
 	switch {
-	case noun != "TABLE" && noun != "VIEW" && noun != "COLUMN":
+	case noun != "TABLE" && noun != "VIEW" && noun != "COLUMN" && node.Objtype != pg.ObjectType_OBJECT_MATVIEW:
 		return sqlstate.NotSupported("COMMENT ON %s", noun)
 	case len(node.Comment) > maxCommentBytes:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a comment can have at most %d bytes", maxCommentBytes)
@@ -41,7 +41,7 @@ func (e *editor) comment(node *pg.CommentStmt) error {
 		comments, columns = &e.catalog.Tables[name].Comments, e.catalog.Tables[name].Columns
 	}
 	switch {
-	case column == "" && (noun == "VIEW") != (view != nil):
+	case column == "" && strings.ToLower(noun) != e.nounOf(name):
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, strings.ToLower(noun))
 	case column != "" && !slices.ContainsFunc(columns, func(c catalog.Column) bool { return c.Name == column && !c.Hidden }):
 		return sqlstate.Errorf(pgerrcode.UndefinedColumn, "column %q of relation %q does not exist", column, name)

@@ -47,7 +47,11 @@ func Tag(tree *pg.Node) string {
 	case *pg.Node_CreateStmt:
 		return "CREATE TABLE"
 	case *pg.Node_AlterTableStmt:
-		return "ALTER TABLE"
+		return "ALTER " + words(node.AlterTableStmt.Objtype, "OBJECT_")
+	case *pg.Node_CreateTableAsStmt:
+		if node.CreateTableAsStmt.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+			return "CREATE MATERIALIZED VIEW"
+		}
 	case *pg.Node_RenameStmt:
 		if node.RenameStmt.RenameType == pg.ObjectType_OBJECT_COLUMN {
 			return "ALTER " + words(node.RenameStmt.RelationType, "OBJECT_")
@@ -99,6 +103,8 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 		err = e.comment(node.CommentStmt)
 	case *pg.Node_ViewStmt:
 		err = e.createView(node.ViewStmt)
+	case *pg.Node_CreateTableAsStmt:
+		err = e.createRollup(node.CreateTableAsStmt)
 	case *pg.Node_DropStmt:
 		err = e.drop(node.DropStmt)
 	case *pg.Node_CreateRoleStmt:
@@ -145,6 +151,9 @@ func (e *editor) skipIf(skip bool, err *sqlstate.Error) error {
 
 // words turns the name of one of the grammar's constants into words for a message.
 func words(constant fmt.Stringer, prefix string) string {
+	if constant == pg.ObjectType_OBJECT_MATVIEW {
+		return strings.ToUpper(rollupNoun)
+	}
 	return strings.ReplaceAll(strings.TrimPrefix(constant.String(), prefix), "_", " ")
 }
 

@@ -91,6 +91,9 @@ func (e *editor) alterOptions(table *catalog.Table, command *pg.AlterTableCmd) e
 }
 
 func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool) (err error) {
+	if table.Source != 0 && option.Defname != retentionOption {
+		return e.skipRollupOption(option)
+	}
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
@@ -155,23 +158,30 @@ func (e *editor) alterSystem(node *pg.VariableSetStmt) error {
 
 // noteRetention logs a change of a table's retention, and says how to undo one that hides readings.
 func (e *editor) noteRetention(table *catalog.Table, before time.Duration) {
-	period := e.catalog.Retention(table.ID).Period
+	period, name := e.catalog.Retention(table.ID).Period, table.Name
+	if table.Source != 0 {
+		name = table.RollupName()
+	}
 	if period != before {
-		e.catalog.Note("retention", "the retention of %s changed from %s to %s", table.Name, settings.DescribeDuration(before), settings.DescribeDuration(period))
+		e.catalog.Note("retention", "the retention of %s changed from %s to %s", name, settings.DescribeDuration(before), settings.DescribeDuration(period))
 	}
 	if catalog.Shorter(period, before) {
 		e.notices = append(e.notices, fmt.Sprintf("readings of %s that are older than %s are now hidden; for one day a longer retention brings them back; "+
-			"to free their disk space sooner, run SELECT shoal.free_expired('%[1]s')", table.Name, settings.DescribeDuration(period)))
+			"to free their disk space sooner, run SELECT shoal.free_expired('%[1]s')", name, settings.DescribeDuration(period)))
 	}
 }
 
 // Truncate empties a table that holds readings, at once and whatever its size.
-func Truncate(c *catalog.Catalog, name string) error {
+func Truncate(c *catalog.Catalog, name string, cascade bool) error {
 	table := c.Tables[name]
 	if table == nil || table.Kind != catalog.SeriesTable && c.Owner(table) == nil {
 		return errNoRelation(name)
 	}
+	if table.Source != 0 {
+		return errFrozenTable(table)
+	}
+	old := table.ID
 	c.Empty(table)
 	c.Note("truncate", "%s was emptied", name)
-	return nil
+	return emptyRollups(c, table, old, cascade)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,13 +18,19 @@ import (
 
 func (e *editor) rename(node *pg.RenameStmt) error {
 	kind := node.RenameType
-	if kind != pg.ObjectType_OBJECT_TABLE && kind != pg.ObjectType_OBJECT_VIEW && kind != pg.ObjectType_OBJECT_COLUMN {
+	if kind != pg.ObjectType_OBJECT_TABLE && kind != pg.ObjectType_OBJECT_VIEW && kind != pg.ObjectType_OBJECT_COLUMN && kind != pg.ObjectType_OBJECT_MATVIEW {
 		return sqlstate.NotSupported("renaming a %s", words(kind, "OBJECT_"))
 	}
 	name, table := node.Relation.Relname, e.table(node.Relation)
 	switch {
 	case !e.exists(name) || cmp.Or(node.Relation.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema:
 		return e.skipIf(node.MissingOk, errNoRelation(name))
+	case e.nounOf(name) == rollupNoun:
+		return e.renameRollup(e.catalog.FrozenTable(name), node)
+	case kind == pg.ObjectType_OBJECT_MATVIEW || node.RelationType == pg.ObjectType_OBJECT_MATVIEW:
+		return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, rollupNoun)
+	case table != nil && table.Source != 0:
+		return errFrozenTable(table)
 	case table == nil && kind == pg.ObjectType_OBJECT_COLUMN:
 		return sqlstate.NotSupported("renaming a column of a view")
 	case table == nil:
@@ -39,11 +46,14 @@ func (e *editor) rename(node *pg.RenameStmt) error {
 }
 
 // checkUnseen refuses a change to a relation if a view sees more than its first few columns. Views are kept as text, which would then mean something else.
+// That of a roll-up follows a renaming.
 func (e *editor) checkUnseen(action, relation string, spared int) error {
 	for _, name := range slices.Sorted(maps.Keys(e.catalog.Views)) {
-		if width, uses := e.catalog.Views[name].Uses[relation]; uses && width > spared {
+		if width, uses := e.catalog.Views[name].Uses[relation]; uses && width > spared && (e.nounOf(name) != rollupNoun || !strings.HasPrefix(action, "renaming")) {
 			err := sqlstate.NotSupported("%s %s, which the view %s uses,", action, relation, name)
-			err.Hint = "Drop the view and make it again, in the same transaction."
+			if e.nounOf(name) != rollupNoun {
+				err.Hint = "Drop the view and make it again, in the same transaction."
+			}
 			return err
 		}
 	}
@@ -75,13 +85,13 @@ func (e *editor) renameTable(table *catalog.Table, name string) error {
 		if len(next) > catalog.MaxNameBytes {
 			return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of its companion %s would have over %d bytes", next, catalog.MaxNameBytes)
 		}
-		if err := e.checkRenamable(member.Name, next); err != nil {
+		if err := cmp.Or(e.checkRenamable(member.Name, next), e.aliasInRollups(member, next)); err != nil {
 			return err
 		}
 		delete(e.catalog.Tables, member.Name)
 		member.Name, e.catalog.Tables[next] = next, member
 	}
-	return nil
+	return e.checkRollups()
 }
 
 func errNoColumn(table *catalog.Table, name string) *sqlstate.Error {
@@ -105,7 +115,7 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 			return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", name, member.Name)
 		}
 		column, err := e.editColumn("renaming", member, at)
-		if err != nil {
+		if err := cmp.Or(err, e.aliasInRollups(member, member.Name)); err != nil {
 			return err
 		}
 		column.Name, member.Comments = name, member.Comments.With(name, member.Comments[old]).With(old, "")
@@ -117,7 +127,7 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 	if renamed.hasDeviceKey() == (table.Kind == catalog.GlobalTable) {
 		return sqlstate.NotSupported("changing whether a primary key starts with plant, line, device, which decides where its rows are stored,")
 	}
-	return nil
+	return e.checkRollups()
 }
 
 // dropColumn hides a column. Its values stay in the stored rows.

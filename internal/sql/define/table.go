@@ -270,6 +270,9 @@ func (d *draft) chooseKind(options []*pg.Node) (err error) {
 }
 
 func (e *editor) alterTable(node *pg.AlterTableStmt) error {
+	if node.Objtype == pg.ObjectType_OBJECT_MATVIEW || node.Objtype == pg.ObjectType_OBJECT_TABLE && e.nounOf(node.Relation.Relname) == rollupNoun {
+		return e.alterRollup(node)
+	}
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlstate.NotSupported("ALTER %s", words(node.Objtype, "OBJECT_"))
 	}

@@ -24,7 +24,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 	}
 	name := node.View.Relname
 	replaced := e.catalog.Views[name]
-	if e.exists(name) && (replaced == nil || !node.Replace) {
+	if e.exists(name) && (e.nounOf(name) != "view" || !node.Replace) {
 		return errExists(name)
 	}
 	view, err := bind.View(e.catalog, e.Source, node, e.Evaluate)
@@ -51,7 +51,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 
 func (e *editor) drop(node *pg.DropStmt) error {
 	noun := strings.ToLower(words(node.RemoveType, "OBJECT_"))
-	if noun != "table" && noun != "view" {
+	if noun != "table" && noun != "view" && noun != rollupNoun {
 		return sqlstate.NotSupported("%s", Tag(e.Tree))
 	}
 	var dropped []string
@@ -63,7 +63,7 @@ func (e *editor) drop(node *pg.DropStmt) error {
 			if err := e.skipIf(node.MissingOk, sqlstate.Errorf(pgerrcode.UndefinedTable, "%s %q does not exist", noun, name)); err != nil {
 				return err
 			}
-		case (noun == "view") != (e.catalog.Views[name] != nil):
+		case noun != e.nounOf(name):
 			return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, noun)
 		default:
 			dropped = append(dropped, name)
@@ -75,7 +75,13 @@ func (e *editor) drop(node *pg.DropStmt) error {
 func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
 	for i := 0; i < len(dropped); i++ {
 		name := dropped[i]
+		if frozen := e.catalog.FrozenTable(name); frozen != nil {
+			dropped = append(dropped, frozen.Name)
+		}
 		if table := e.catalog.Tables[name]; table != nil {
+			if table.Source != 0 && !slices.Contains(dropped, table.RollupName()) {
+				return errFrozenTable(table)
+			}
 			if series := e.catalog.Owner(table); series != nil && !slices.Contains(dropped, series.Name) {
 				return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop table %s because table %s requires it", name, series.Name)
 			}
@@ -91,11 +97,11 @@ func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
 				continue
 			}
 			if !cascade {
-				err := sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because view %s depends on it", name, view)
+				err := sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because %s %s depends on it", name, e.nounOf(view), view)
 				err.Hint = "Use DROP ... CASCADE to drop the dependent objects too."
 				return err
 			}
-			dropped, e.notices = append(dropped, view), append(e.notices, "drop cascades to view "+view)
+			dropped, e.notices = append(dropped, view), append(e.notices, "drop cascades to "+e.nounOf(view)+" "+view)
 		}
 		delete(e.catalog.Tables, name)
 		delete(e.catalog.Views, name)

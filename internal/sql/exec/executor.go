@@ -48,6 +48,7 @@ type fragmentTree struct {
 	root      operator
 	// scanned lists the tables that it reads.
 	scanned []catalog.TableID
+	rollups []*plan.RollupScan
 	// visitSingle runs a Single fragment on its device's batch, and sets visited.
 	visitSingle func(scan.Batch) error
 	visited     bool
@@ -144,7 +145,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 }
 
 func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment) (*fragmentTree, error) {
-	t := &fragmentTree{scanned: tablesOf(f)}
+	t := &fragmentTree{scanned: tablesOf(f), rollups: rollupsOf(f)}
 	t.operators = held
 	t.replica, t.functions.Meter = &t.state, &t.execution
 	t.state.prepare(f)

@@ -39,6 +39,8 @@ func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
 			tables = append(tables, n.Table)
 		case *plan.ReadingScan:
 			tables = append(tables, n.Table)
+		case *plan.RollupScan:
+			tables = append(tables, n.Table)
 		case *plan.SummaryScan:
 			tables = append(tables, n.Table)
 		}
@@ -49,7 +51,13 @@ func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
 
 // Reads implements scan.Scope.
 func (t *fragmentTree) Reads(table catalog.TableID) (int64, bool) {
-	return t.state.cutoffs.of(table), slices.Contains(t.scanned, table)
+	cutoff := t.state.cutoffs.of(table)
+	for _, n := range t.rollups {
+		if n.Source == table {
+			cutoff = min(cutoff, t.state.cutoffs.of(n.View))
+		}
+	}
+	return cutoff, slices.Contains(t.scanned, table)
 }
 
 // appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.

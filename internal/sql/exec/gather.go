@@ -128,6 +128,7 @@ type gather struct {
 	node     *plan.Gather
 	fragment []byte
 	scanned  []catalog.TableID
+	rollups  []*plan.RollupScan
 	args     operands
 	tables   []operator
 	encoders []*encoder
@@ -149,7 +150,7 @@ func (b builder) gather(n *plan.Gather) operator {
 	fragment := n.Fragment
 	fragment.Stops = b.stops
 	g := &gather{
-		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), scanned: tablesOf(n.Fragment),
+		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), scanned: tablesOf(n.Fragment), rollups: rollupsOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}),
 	}
@@ -285,7 +286,7 @@ func (g *gather) aim(read *backend.Read) error {
 // limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
 func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
-	g.encoded = wire.AppendUint(appendCutoffs(g.encoded, g.scanned, g.x.env.Snapshot), len(g.args.list))
+	g.encoded = wire.AppendUint(appendCutoffs(appendFrozenTimes(g.encoded, g.rollups, g.x.env.Snapshot), g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {
 		value, err := arg.value()
 		if len(g.encoded)+len(value.Text()) > maxPageBytes {

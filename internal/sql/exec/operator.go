@@ -225,6 +225,8 @@ func (b builder) bareOperator(n plan.Node) operator {
 		return b.readingScan(n)
 	case *plan.SummaryScan:
 		return b.summaryScan(n)
+	case *plan.RollupScan:
+		return b.rollupScan(n)
 	default:
 		panic(fmt.Sprintf("no operator for %T", n))
 	}

@@ -162,7 +162,7 @@ func isRepeatable(f plan.Fragment) bool {
 		// Replicas cut readings into blocks differently. That changes how sums are rounded,
 		// and where a join that tests its pairs puts the rows that had none.
 		switch n := n.(type) {
-		case *plan.SummaryScan:
+		case *plan.SummaryScan, *plan.RollupScan:
 			repeatable = false
 		case *plan.Join:
 			repeatable = repeatable && (n.Kind == plan.InnerJoin || n.Kind != plan.FullJoin && n.On == nil)

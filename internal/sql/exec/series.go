@@ -13,9 +13,10 @@ import (
 
 // seriesScan is what the scans of readings and of summaries share.
 type seriesScan struct {
-	x      *execution
-	table  catalog.TableID
-	filter *deviceFilter
+	x        *execution
+	table    catalog.TableID
+	unhidden bool
+	filter   *deviceFilter
 	// names holds all the batch's sensors, for sensorFilter.
 	names        outputs
 	sensorFilter predicate
@@ -38,7 +39,7 @@ type seriesScan struct {
 
 func (b builder) seriesScan(n plan.Series) *seriesScan {
 	s := &seriesScan{
-		x: b.x, table: n.Table, filter: b.deviceFilter(n.Devices), names: newOutputs([]plan.Column{n.Sensor}),
+		x: b.x, table: n.Table, unhidden: n.Unhidden, filter: b.deviceFilter(n.Devices), names: newOutputs([]plan.Column{n.Sensor}),
 		key: keyColumns{replica: b.x.replica, set: n.Devices}, sensorColumn: n.Sensor,
 	}
 	s.sensorFilter = b.predicate(n.Sensors, &s.names)
@@ -86,7 +87,9 @@ func (s *seriesScan) settleWindow() (ok bool, err error) {
 		return false, err
 	}
 	window := &s.bounds.window
-	window.From = max(window.From, s.x.replica.cutoffs.of(s.table))
+	if !s.unhidden {
+		window.From = max(window.From, s.x.replica.cutoffs.of(s.table))
+	}
 	return window.From <= window.To, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/jackc/pgerrcode"
@@ -123,7 +124,12 @@ var overwriting = &backend.Detail{Overwrites: true}
 
 // Reading checks a row and converts it.
 func (l *Loader) Reading(row []types.Value, line int) (backend.Reading, error) {
-	if err := cmp.Or(l.Table.CheckRow(row, l.Plants), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
+	sensor := row[catalog.SensorColumn].Text()
+	if l.Table.Source != 0 {
+		// A state's name comes first.
+		sensor = sensor[strings.IndexByte(sensor[:min(len(sensor), catalog.MaxNameBytes)], ':')+1:]
+	}
+	if err := cmp.Or(l.Table.CheckRow(row, l.Plants), keys.CheckNames(sensor)); err != nil {
 		return backend.Reading{}, err
 	}
 	if !types.IsFinite(row[catalog.TimeColumn].Int()) {

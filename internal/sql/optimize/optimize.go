@@ -59,6 +59,11 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 }
 
 func (o *optimizer) plan(root plan.Node) plan.Node {
+	return o.everywhere(prune(o.distribute(o.chooseReads(root))), func(n plan.Node) plan.Node { return o.addLiveParts(o.mergeDevices(n)) })
+}
+
+// chooseReads does all that does not depend on where the nodes run.
+func (o *optimizer) chooseReads(root plan.Node) plan.Node {
 	root = o.everywhere(root, o.simplifyNode)
 	root = flatten(o.everywhere(root, o.ignorePadding))
 	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropNullTests(dropSorts(n)))) })
@@ -66,8 +71,7 @@ func (o *optimizer) plan(root plan.Node) plan.Node {
 	root = o.everywhere(flatten(root), decorrelate)
 	root = o.everywhere(prune(o.push(root, nil)), o.narrowWith)
 	root = o.everywhere(root, o.chooseScan)
-	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
-	return o.everywhere(prune(o.distribute(root)), o.mergeDevices)
+	return o.everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
 }
 
 type optimizer struct {
@@ -78,6 +82,8 @@ type optimizer struct {
 	lastWith int
 	// large holds the Withs whose rows are too many to send to the replicas.
 	large map[int]bool
+	// readsRollups says that a scan of one has been chosen.
+	readsRollups bool
 }
 
 func (o *optimizer) newColumn(t types.Type) plan.Column {
@@ -245,9 +251,10 @@ func (o *optimizer) overlay(n plan.Node, changed []catalog.TableID) plan.Node {
 	if !ok || !slices.Contains(changed, scan.Table.ID) {
 		return n
 	}
-	fresh := func() []plan.Column {
-		return plan.Map(scan.Columns, func(c plan.Column) plan.Column { return o.newColumn(c.Type) })
+	if scan.Rollup != nil {
+		return o.overlayRollup(scan, changed)
 	}
+	fresh := func() []plan.Column { return o.newColumns(scan.Columns) }
 	stored, removed := &plan.Scan{Table: scan.Table, Columns: fresh()}, &plan.Changed{Table: scan.Table.ID, Removed: true, Columns: fresh()}
 	sameKey := plan.Map(scan.Table.PrimaryKey, func(i int) plan.Expr { return equals(stored.Columns[i], removed.Columns[i]) })
 	return &plan.SetOp{

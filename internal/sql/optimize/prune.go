@@ -112,6 +112,9 @@ func (u usedColumns) trim(n plan.Node) plan.Node {
 	case *plan.SummaryScan:
 		n.Stats = keep(u, n.Stats, func(s plan.Stat) plan.Column { return s.Column })
 		return n
+	case *plan.RollupScan:
+		n.States = keep(u, n.States, func(s plan.State) plan.Column { return s.Column })
+		return n
 	case *plan.Gather:
 		sent := keep(u, plan.Map(n.Output(), passThrough), plan.Projection.Column)
 		n.Fragment.Root = prune(&plan.Project{Input: n.Fragment.Root, Columns: sent})

@@ -184,6 +184,8 @@ func isUnbounded(n plan.Node) bool {
 		return n.Limit == nil
 	case *plan.SummaryScan:
 		return n.Rounding != nil
+	case *plan.RollupScan:
+		return true
 	default:
 		return false
 	}
@@ -194,6 +196,8 @@ func seriesOf(n plan.Node) *plan.Series {
 	case *plan.ReadingScan:
 		return &n.Series
 	case *plan.SummaryScan:
+		return &n.Series
+	case *plan.RollupScan:
 		return &n.Series
 	default:
 		return nil

@@ -22,6 +22,8 @@ func (o *optimizer) chooseScan(n plan.Node) plan.Node {
 				return &plan.Filter{Input: scan, Where: n.Where}
 			}
 			return filtered(scan, narrowDevices(&scan.Devices, plan.Conjuncts(n.Where), scan.Output()))
+		case *plan.RollupScan:
+			return filtered(scan, narrowRollup(scan, plan.Conjuncts(n.Where)))
 		case *plan.ReadingScan:
 			return filtered(scan, narrowReadings(scan, plan.Conjuncts(n.Where)))
 		}
@@ -37,6 +39,9 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 		for part := range devices.Key {
 			devices.Key[part] = n.Columns[table.PrimaryKey[part]]
 		}
+	}
+	if n.Rollup != nil {
+		return o.rollupScan(n, devices)
 	}
 	if table.Kind == catalog.SeriesTable {
 		series := plan.Series{Devices: devices, Table: table.ID, Sensor: n.Columns[catalog.SensorColumn], Time: n.Columns[catalog.TimeColumn], Value: n.Columns[catalog.ValueColumn]}
@@ -211,6 +216,8 @@ func devicesOf(n plan.Node) *plan.DeviceSet {
 	case *plan.ReadingScan:
 		return &n.Devices
 	case *plan.SummaryScan:
+		return &n.Devices
+	case *plan.RollupScan:
 		return &n.Devices
 	}
 	return nil

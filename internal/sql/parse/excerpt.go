@@ -28,14 +28,20 @@ func (s *Statement) scanTokens() ([]*pg.ScanToken, error) {
 	return s.tokens, nil
 }
 
-// Body returns the query of CREATE VIEW or of PREPARE.
+// Body returns the query of CREATE [MATERIALIZED] VIEW or of PREPARE.
 func (s *Statement) Body() (Excerpt, error) {
 	tokens, err := s.scanTokens()
 	if err != nil {
 		return Excerpt{}, err
 	}
 	tokens = after(tokens, pg.Token_AS)
-	return Excerpt{s.Text, tokens[:1+end(tokens, func(t *pg.ScanToken) bool { return t.Token == ';' })]}.trimmed(), nil
+	tokens = tokens[:1+end(tokens, func(t *pg.ScanToken) bool { return t.Token == ';' })]
+	// No query ends in WITH DATA or WITH NO DATA.
+	words := slices.DeleteFunc(slices.Clone(tokens[:len(tokens)-1]), func(t *pg.ScanToken) bool { return isComment(t) || t.Token == pg.Token_NO })
+	if n := len(words); n > 2 && words[n-3].Token != '.' && words[n-2].Token == pg.Token_WITH && words[n-1].Token == pg.Token_DATA_P {
+		tokens = tokens[:1+slices.Index(tokens, words[n-2])]
+	}
+	return Excerpt{s.Text, tokens}.trimmed(), nil
 }
 
 // Default returns the expression of a column's DEFAULT, without brackets around the whole.

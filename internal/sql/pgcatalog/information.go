@@ -42,9 +42,9 @@ func yesOrNo(yes bool) string {
 }
 
 func tableRows(o *Objects, _ Session, add func(row)) {
-	tableTypes := map[relationKind]string{tableKind: "BASE TABLE", viewKind: "VIEW"}
+	tableTypes := map[relationKind]string{tableKind: "BASE TABLE", viewKind: "VIEW", rollupKind: "VIEW"}
 	for _, r := range o.relations {
-		if r.kind == tableKind || r.kind == viewKind {
+		if tableTypes[r.kind] != "" {
 			add(row{"table_schema": r.schema, "table_name": r.name, "table_type": tableTypes[r.kind], "is_insertable_into": yesOrNo(r.kind == tableKind)})
 		}
 	}

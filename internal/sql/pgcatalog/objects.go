@@ -42,6 +42,7 @@ type relationKind = string
 const (
 	tableKind    relationKind = "r"
 	viewKind     relationKind = "v"
+	rollupKind   relationKind = "m"
 	indexKind    relationKind = "i"
 	sequenceKind relationKind = "S"
 )
@@ -82,7 +83,11 @@ func NewObjects(session Session) *Objects {
 		o.addTable(table)
 	}
 	for _, view := range c.Views {
-		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: viewKind, columns: view.Columns, query: view.Query, comments: view.Comments})
+		kind := viewKind
+		if c.FrozenTable(view.Name) != nil {
+			kind = rollupKind
+		}
+		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: kind, columns: view.Columns, query: view.Query, comments: view.Comments})
 	}
 	slices.SortFunc(o.relations, func(a, b *relation) int { return cmp.Compare(a.oid, b.oid) })
 	return o

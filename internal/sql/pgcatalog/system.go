@@ -45,6 +45,10 @@ func relationTables() []*Table {
 			eachRelation(viewKind, func(o *Objects, r *relation) row {
 				return row{"schemaname": r.schema, "viewname": r.name, "viewowner": Owner, "definition": o.ViewDefinition(r.oid)}
 			})),
+		define(SystemSchema, "pg_matviews", "schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool=f, ispopulated bool=t, definition text",
+			eachRelation(rollupKind, func(o *Objects, r *relation) row {
+				return row{"schemaname": r.schema, "matviewname": r.name, "matviewowner": Owner, "definition": o.ViewDefinition(r.oid)}
+			})),
 		define(SystemSchema, "pg_indexes", "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
 			eachRelation(indexKind, func(o *Objects, r *relation) row {
 				return row{"schemaname": r.schema, "tablename": r.table.name, "indexname": r.name, "indexdef": o.IndexDefinition(r.oid, 0)}
@@ -232,7 +236,6 @@ func emptyTables() (tables []*Table) {
 		{"pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
 		{"pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text"},
 		{"pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
-		{"pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
 		{"pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text"},
 		{"pg_proc", `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, provariadic oid, prokind char, prosecdef bool,
 			proisstrict bool, proretset bool, provolatile char, pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector,

@@ -18,7 +18,7 @@ var wireTypes = Map([]any{
 	Column{}, Const{}, Param{}, &Call{}, &Relabel{}, &Compare{}, &And{}, &Or{}, &Not{}, &IsNull{}, &In{},
 	&Quantified{}, &Case{}, &Coalesce{}, &Array{}, &Subquery{}, KeyName{},
 	&Values{}, &FunctionScan{}, &Filter{}, &Project{}, &Join{}, &Aggregate{}, &DistinctOn{}, &Window{}, &Sort{},
-	&Limit{}, &SetOp{}, &GapFill{}, &Shipped{}, &EachBatch{}, &RowScan{}, &ReadingScan{}, &SummaryScan{},
+	&Limit{}, &SetOp{}, &GapFill{}, &Shipped{}, &EachBatch{}, &RowScan{}, &ReadingScan{}, &SummaryScan{}, &RollupScan{},
 }, reflect.TypeOf)
 
 // Encode returns f as it is sent to replicas: the version, and then every field in

@@ -49,6 +49,9 @@ func (d *describer) node(n Node) []string {
 		d.define(project.Columns)
 		return lines
 	}
+	if scan, ok := n.(*RollupScan); ok {
+		d.names[scan.From.ID], d.names[scan.To.ID] = "first unfrozen time", "last time"
+	}
 	var below []string
 	for _, input := range Inputs(n) {
 		below = append(below, d.indented("  -> ", d.node(input))...)
@@ -192,6 +195,8 @@ func (d *describer) scan(n Node) string {
 		return "Scan " + d.devices(n.Devices) + clause("by key", d.expr(n.Keys)) + map[bool]string{true: " backward"}[n.Backward]
 	case *ReadingScan:
 		return "Scan " + d.series(n.Series, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
+	case *RollupScan:
+		return d.rollupScan(n)
 	case *SummaryScan:
 		series := d.series(n.Series)
 		stats := Map(n.Stats, func(s Stat) string {

@@ -171,7 +171,7 @@ func comesInOrder(n Node, keys []Expr) bool {
 	case *Filter:
 		return comesInOrder(n.Input, slices.Concat(keys, pinnedColumns(n))) && !hasCorrelatedSubquery(n)
 	case *Scan:
-		return n.Table.Kind == catalog.GlobalTable || !slices.ContainsFunc(n.Table.PrimaryKey[:catalog.DeviceKeyLength], func(position int) bool {
+		return n.Table.Kind == catalog.GlobalTable || n.Rollup == nil && !slices.ContainsFunc(n.Table.PrimaryKey[:catalog.DeviceKeyLength], func(position int) bool {
 			return !slices.Contains(keys, Expr(n.Columns[position]))
 		})
 	default:

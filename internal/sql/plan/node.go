@@ -47,6 +47,8 @@ type Scan struct {
 	Table *catalog.Table
 	// Columns follows Table.Columns.
 	Columns []Column
+	// Rollup, if it is set, makes the rows its parts. They have a bucket for the time, and its states for the value.
+	Rollup *Rollup
 }
 
 // Virtual is a table whose rows the session supplies, such as pg_class.

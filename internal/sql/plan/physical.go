@@ -125,6 +125,8 @@ type Series struct {
 	// Sensors may use Sensor, or is nil.
 	Sensors Expr
 	Bounds
+	// Unhidden includes what the table's retention hides.
+	Unhidden bool
 }
 
 // Bounds is the conditions on single readings that a scan tests by itself.

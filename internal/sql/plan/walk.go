@@ -70,6 +70,8 @@ func Defined(n Node) []Column {
 		return Map(n.Calls, func(c WindowCall) Column { return c.Result })
 	case *SummaryScan:
 		return append(n.Output(), n.Time, n.Value)
+	case *RollupScan:
+		return append(n.Output(), n.From, n.To)
 	default:
 		return n.Output()
 	}
@@ -160,7 +162,7 @@ func findTraits(walk func(Visitor)) Traits {
 				if !slices.Contains(withs, n.ID) {
 					traits.Withs, traits.Reruns = append(traits.Withs, n.ID), traits.Reruns || !n.Fixed
 				}
-			case *RowScan, *ReadingScan, *SummaryScan:
+			case *RowScan, *ReadingScan, *SummaryScan, *RollupScan:
 				traits.ReadsBatch = true
 			}
 		},

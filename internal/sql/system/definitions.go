@@ -48,7 +48,11 @@ func definitions() *View {
 			return nil, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
 				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")
 		}
-		return listDefinitions(s.Catalog()), nil
+		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
+		if snapshot, err := s.ExportedSnapshot(); err == nil {
+			hidden = snapshot.Cutoff
+		}
+		return listDefinitions(s.Catalog(), hidden), nil
 	},
 		count("position", func(d definition) int64 { return d.position }),
 		text("kind", func(d definition) string { return d.kind }),
@@ -59,7 +63,7 @@ func definitions() *View {
 	return view
 }
 
-func listDefinitions(c *catalog.Catalog) (list []definition) {
+func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (list []definition) {
 	add := func(kind, name, statement string) {
 		list = append(list, definition{int64(len(list) + 1), kind, name, statement})
 	}
@@ -75,6 +79,8 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	tables := tablesInOrder(c)
 	for _, table := range tables {
 		switch {
+		case table.Source != 0:
+			add("frozen", table.Name, "")
 		case table.HoldsText():
 			add("text", table.Name, "")
 		case table.Kind == catalog.SeriesTable:
@@ -92,13 +98,20 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 			if view := pending[name]; view != nil {
 				delete(pending, name)
 				addViews(slices.Sorted(maps.Keys(view.Uses)))
-				add("view", name, createView(c, view))
-				addComments("VIEW", name, view.Comments)
+				kind, noun := "view", "VIEW"
+				if c.FrozenTable(name) != nil {
+					kind, noun = "rollup", "MATERIALIZED VIEW"
+				}
+				add(kind, name, createView(c, noun, view))
+				addComments(noun, name, view.Comments)
 			}
 		}
 	}
-	addViews(slices.Sorted(maps.Keys(c.Views)))
+	addViews(append(plan.Map(c.FrozenTables(0), (*catalog.Table).RollupName), slices.Sorted(maps.Keys(c.Views))...))
 	for _, table := range tables {
+		if statement := resumeStatement(c, table, hidden); statement != "" {
+			add("resume", table.Name, statement)
+		}
 		for _, column := range table.Columns {
 			if column.Sequence != nil {
 				add("sequence", column.Sequence.Name, resumeSequence(table, column))
@@ -143,11 +156,15 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	return list
 }
 
-// tablesInOrder lists the tables by id, except that companions follow their owners.
+// tablesInOrder lists the tables by id, except that companions follow their owners, and frozen tables those.
 func tablesInOrder(c *catalog.Catalog) (tables []*catalog.Table) {
+	frozen := map[catalog.TableID][]*catalog.Table{}
+	for _, table := range c.FrozenTables(0) {
+		frozen[table.Source] = append(frozen[table.Source], table)
+	}
 	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) }) {
-		if c.Owner(table) == nil {
-			tables = append(tables, c.Family(table)...)
+		if c.Owner(table) == nil && table.Source == 0 {
+			tables = append(tables, slices.Concat(c.Family(table), frozen[table.ID], frozen[table.Text])...)
 		}
 	}
 	return tables
@@ -163,8 +180,11 @@ func resumeSequence(table *catalog.Table, c catalog.Column) string {
 }
 
 // createView hides from the view's query the columns that were added to its relations later.
-func createView(c *catalog.Catalog, view *catalog.View) string {
+func createView(c *catalog.Catalog, noun string, view *catalog.View) string {
 	var options []string
+	if c.FrozenTable(view.Name) != nil {
+		options = append(options, "timescaledb.continuous")
+	}
 	for _, name := range slices.Sorted(maps.Keys(view.Uses)) {
 		var columns []catalog.Column
 		if table := c.Tables[name]; table != nil {
@@ -176,7 +196,7 @@ func createView(c *catalog.Catalog, view *catalog.View) string {
 			options = append(options, fmt.Sprintf("%s.%s = %d", catalog.SeenColumnsOption, pgcatalog.QuoteIdentifier(name), width))
 		}
 	}
-	head := "CREATE VIEW " + pgcatalog.QuoteIdentifier(view.Name) + nameList(view.Columns)
+	head := "CREATE " + noun + " " + pgcatalog.QuoteIdentifier(view.Name) + nameList(view.Columns)
 	if options != nil {
 		head += " WITH (" + strings.Join(options, ", ") + ")"
 	}

@@ -58,6 +58,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "free_expired":
 		run = freeExpired
 		overload(types.Timestamptz, text)
+	case "resume_rollups":
+		run = resumeRollups
+		overload(types.Bool, text, text)
 	case "create_token":
 		run = createToken
 		overload(text, text, text)

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -24,7 +25,8 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 		return types.Null(), err
 	}
 	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
-		table := pgcatalog.FindTable(c, name)
+		frozen, _ := FindRollup(c, name)
+		table := cmp.Or(frozen, pgcatalog.FindTable(c, name))
 		if table == nil {
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
 		}
@@ -49,21 +51,23 @@ type tableRetention struct {
 	now   int64
 }
 
+// cutoff is a column that is NULL where get returns catalog.NoCutoff.
+func cutoff[Record any](name string, get func(Record) int64) field[Record] {
+	return field[Record]{name, types.Timestamptz, func(r Record) types.Value {
+		if at := get(r); at != catalog.NoCutoff {
+			return types.NewTimestamp(at)
+		}
+		return types.Null()
+	}}
+}
+
 func retentions() *View {
-	moment := func(name string, get func(tableRetention) int64) field[tableRetention] {
-		return field[tableRetention]{name, types.Timestamptz, func(r tableRetention) types.Value {
-			if at := get(r); at != catalog.NoCutoff {
-				return types.NewTimestamp(at)
-			}
-			return types.Null()
-		}}
-	}
 	view := newView(catalog.ReadRole, listRetentions,
 		text("table_name", func(r tableRetention) string { return r.table }),
 		text("retention", func(r tableRetention) string { return settings.FormatRetention(r.Period) }),
-		moment("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
-		moment("freed_before", func(r tableRetention) int64 { return r.Freed }),
-		moment("undo_until", func(r tableRetention) int64 {
+		cutoff("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
+		cutoff("freed_before", func(r tableRetention) int64 { return r.Freed }),
+		cutoff("undo_until", func(r tableRetention) int64 {
 			if r.now >= r.UndoUntil {
 				return catalog.NoCutoff
 			}

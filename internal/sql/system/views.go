@@ -48,6 +48,9 @@ type Session interface {
 	Caller() (caller activity.Caller, isAdmin bool)
 	// Clock returns cluster time in Unix microseconds.
 	Clock() int64
+	// Define runs a statement that changes the catalog, as a part of the caller's.
+	Define(text string) error
+	Notice(message string)
 	Warn(message string)
 }
 
@@ -80,9 +83,9 @@ var views = sync.OnceValue(func() map[string]*View {
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
 		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
-		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(),
+		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(),
 	}
-	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", StatementsView, "slow_statements"} {
+	for _, name := range []string{ActivityView, "sequences", "cluster", "nodes", "definitions", "retention", "rollups", StatementsView, "slow_statements"} {
 		all[name].NamesNoPlant = true
 	}
 	return all

@@ -22,7 +22,7 @@ import (
 )
 
 // TestWholeNodesKeepWhatWasAcknowledged cuts the power of whole nodes while they take definitions,
-// rows and readings, and move ranges. So it also covers the meta range, the catalog and the clock.
+// rows and readings, freeze roll-ups and move ranges. So it also covers the meta range, the catalog and the clock.
 func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 	c := nodetest.Start(t, 4, func(config *realnode.Config) {
 		config.Tuning = replica.Tuning{CheckpointAge: pick(300*time.Millisecond, 5*time.Second), CheckpointBytes: 8 << 20, SegmentBytes: 64 << 10, RetainBytes: 1, HistoryBytesPerSecond: 48 << 20}
@@ -90,6 +90,7 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 			}
 		})
 	}
+	clients.Go(func() { keepRollingUp(t, run, &calm) })
 	clients.Go(func() {
 		for ; !calm.Load() && !t.Failed(); time.Sleep(100 * time.Millisecond) {
 			some := "FROM (SELECT * FROM shoal.ranges ORDER BY random() LIMIT 1) r"

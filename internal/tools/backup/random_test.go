@@ -194,6 +194,19 @@ func (m *schemaMaker) createView() {
 	}
 }
 
+// rollUp makes a roll-up, or has the readings of its table frozen.
+func (m *schemaMaker) rollUp() {
+	table, name := pick(m, "", "text_")+pick(m, m.series...), pick(m, relationNames...)
+	if m.try("CREATE MATERIALIZED VIEW %s WITH (timescaledb.continuous) AS SELECT plant, line, device, time_bucket('%s', t) AS a, count(*) AS b, max(t) AS status FROM %s r (plant, line, device, s, t)%s GROUP BY 1, 2, 3, 4",
+		client.Quote(name+" r"), pick(m, "1 s", "1 month"), table, pick(m, "", " LEFT JOIN "+client.Quote(m.table())+" USING (plant, line, device)")) {
+		m.views = append(m.views, name+" r")
+	}
+	if m.IntN(3) == 0 && m.try("ALTER TABLE %s SET (retention = '%d s')", table, time.Now().Unix()-1_700_000_000-int64(len(m.done)/5)) {
+		m.try("SELECT shoal.free_expired('%s')", table)
+		m.try("ALTER TABLE %s RESET (retention)", table)
+	}
+}
+
 // widenView gives a view the columns that its star has come to stand for.
 func (m *schemaMaker) widenView() {
 	earlier := slices.DeleteFunc(slices.Clone(m.done), func(statement string) bool { return !strings.HasPrefix(statement, "CREATE OR REPLACE VIEW") })
@@ -224,19 +237,22 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 				pick(m, m.createTable, m.addColumn, m.addColumn, m.changeRows, m.changeRows, m.changeRows, m.changeRows, m.createSeries,
 					m.changeReadings, m.changeReadings, m.createView, m.createView, m.widenView, m.changeSetting, m.alter)()
 			}
+			for range steps / 10 {
+				pick(m, m.rollUp, m.rollUp, m.changeReadings, m.createView, m.addColumn, m.alter)()
+			}
 			if len(m.done) < steps/4 {
 				t.Fatalf("only %d steps were taken", len(m.done))
 			}
 			manifest, restored := copyCluster(t, source)
 			mustRun(t, restored, manifest.Withheld...)
 
-			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected')"}
+			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected', 'resume')"}
 			for _, d := range manifest.Definitions {
 				switch d.Kind {
 				case client.RowTable:
 					queries = append(queries, "INSERT INTO "+client.Table(d.Name)+" (plant, line, device) VALUES ('new', 'l', 'd') RETURNING *")
 					fallthrough
-				case client.SeriesTable, client.TextTable, client.RejectedTable, client.View:
+				case client.SeriesTable, client.TextTable, client.RejectedTable, client.View, client.Rollup:
 					queries = append(queries, "TABLE "+client.Table(d.Name))
 				}
 			}

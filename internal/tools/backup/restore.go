@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		if err := putBackMaxFuture(ctx, connection, maxFuture); err != nil {
 			return err
 		}
-		if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
+		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), define(ctx, connection, manifest.Definitions, client.Sequence)); err != nil {
 			return err
 		}
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {

@@ -49,7 +49,7 @@ func restoreRetentions(ctx context.Context, connection *pgx.Conn, manifest *Mani
 	kinds, statements, periods := tableKinds{}, map[string][]string{}, map[string]string{}
 	for _, d := range manifest.Definitions {
 		switch d.Kind {
-		case client.SeriesTable, client.TextTable, client.RejectedTable:
+		case client.SeriesTable, client.TextTable, client.RejectedTable, client.FrozenTable:
 			kinds[d.Name] = d.Kind
 		}
 	}

@@ -55,9 +55,9 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Defini
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
-		case client.Setting, client.Retention, client.Sequence:
+		case client.Setting, client.Retention, client.Sequence, client.Resume:
 			continue
-		case client.View:
+		case client.View, client.Rollup:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))
 		case client.SeriesTable, client.RowTable:
 			drops = append(drops, "DROP TABLE "+client.Table(definition.Name))
@@ -205,7 +205,7 @@ func inCreationOrder(definitions []client.Definition) []client.Definition {
 	var placeholders, drops []client.Definition
 	for _, d := range definitions {
 		byKind[d.Kind] = append(byKind[d.Kind], d)
-		if d.Kind == client.View && strings.Contains(d.Name, catalog.TextPrefix) {
+		if (d.Kind == client.View || d.Kind == client.Rollup) && strings.Contains(d.Name, catalog.TextPrefix) {
 			d.Statement = "CREATE VIEW " + client.Quote(d.Name) + " AS SELECT 1"
 			placeholders = append(placeholders, d)
 			d.Statement = "DROP VIEW " + client.Quote(d.Name)
@@ -213,7 +213,7 @@ func inCreationOrder(definitions []client.Definition) []client.Definition {
 		}
 	}
 	slices.SortStableFunc(byKind[client.SeriesTable], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
-	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.View])
+	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.Rollup], byKind[client.View])
 }
 
 // hasKey reports whether one of a backup's tables of rows has a primary key.

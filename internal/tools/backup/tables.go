@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,23 +9,32 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
 )
 
 func isTable(d client.Definition) bool {
-	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.RowTable || d.Kind == client.RejectedTable
+	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.RowTable || d.Kind == client.RejectedTable || d.Kind == client.FrozenTable
 }
 
-// familiesOf returns some tables with their companions, as far as they are defined.
+// familiesOf returns some tables with their companions and roll-ups, as far as they are defined.
 func familiesOf(tables []string, definitions []client.Definition) (members []string) {
-	kinds := tableKinds{}
+	kinds, heads, last := tableKinds{}, map[string]string{}, ""
 	for _, d := range definitions {
-		if isTable(d) {
-			kinds[d.Name] = d.Kind
+		if d.Kind == client.FrozenTable {
+			// It follows the family of its roll-up's table.
+			heads[d.Name], heads[strings.TrimPrefix(d.Name, catalog.FrozenPrefix)] = kinds.head(last), kinds.head(last)
+		} else if isTable(d) {
+			kinds[d.Name], last = d.Kind, d.Name
 		}
 	}
 	for _, table := range tables {
-		if kinds[table] != "" {
-			members = append(members, kinds.family(kinds.head(table))...)
+		if head := cmp.Or(heads[table], kinds.head(table)); kinds[head] != "" {
+			members = append(members, kinds.family(head)...)
+		}
+	}
+	for name, head := range heads {
+		if slices.Contains(members, head) {
+			members = append(members, name)
 		}
 	}
 	return members

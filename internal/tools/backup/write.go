@@ -196,7 +196,7 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manif
 	}
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
-		case client.SeriesTable, client.TextTable:
+		case client.SeriesTable, client.TextTable, client.FrozenTable:
 			found, err := findLines(ctx, connection, definition.Name)
 			if err != nil {
 				return nil, err

@@ -25,6 +25,7 @@ type fleeting struct {
 	start time.Time
 	// length is how many readings of each device have been acknowledged, or have expired.
 	length atomic.Int64
+	rolled rolled
 }
 
 func (f *fleeting) time(index int64) time.Time {
@@ -48,6 +49,9 @@ func (l *lap) writeFleeting(ctx context.Context) {
 	}
 	switch err := n.post(ctx, lines.String()); {
 	case err == nil, status(err) == http.StatusBadRequest && time.Since(f.time(first))+clockTolerance > fleetingRetention:
+		if err == nil {
+			f.rolled.noteSaved(first, end)
+		}
 		f.length.Store(end)
 	case !client.Temporary(err):
 		l.violated("%v refused readings from %s on, which have not expired: %v", n, timestamp(f.time(first)), err)

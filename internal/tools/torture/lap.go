@@ -81,7 +81,7 @@ type lap struct {
 
 const (
 	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
-	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_late, torture_kinds, torture_serials, torture_fleeting"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_late, torture_kinds, torture_serials, torture_fleeting CASCADE"
 )
 
 // createTables makes the tables that outlast the laps, and fills the archive.
@@ -94,6 +94,7 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
 		"CREATE TABLE torture_late " + likeReadings + " WITH (late_readings = 'store')",
 		fmt.Sprintf("CREATE TABLE torture_fleeting %s WITH (retention = '%g seconds')", likeReadings, fleetingRetention.Seconds()),
+		createRollup,
 		"CREATE TABLE torture_kinds (plant text, line text, device text, kind text, PRIMARY KEY (plant, line, device))",
 		"CREATE TABLE torture_serials (plant text, line text, device text, id bigserial, PRIMARY KEY (plant, line, device, id))",
 		`CREATE TABLE torture_marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
@@ -150,6 +151,7 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, 100*time.Millisecond, l.readExpiring)
 	start(1, 2*fleetingStep, l.writeFleeting)
 	start(1, 100*time.Millisecond, l.readFleeting)
+	start(1, 300*time.Millisecond, l.readRollup)
 	start(1, 2*time.Second, l.writeBulk)
 	start(1, time.Second, l.readBulk)
 	start(1, 2*time.Second, l.writeBacklog)

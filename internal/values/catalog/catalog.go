@@ -30,6 +30,8 @@ type Catalog struct {
 	Settings       Settings
 	// Retentions has those of the tables in which anything expires, or has expired.
 	Retentions map[TableID]Retention
+	// Freezes has those of the roll-ups whose tables have given up readings since they were made, by their frozen tables.
+	Freezes map[TableID]Freeze `json:",omitempty"`
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
@@ -80,6 +82,8 @@ type Table struct {
 	Rejected TableID
 	// Text is the series table that keeps the strings which are sent to one of numbers, or 0.
 	Text TableID
+	// Source is the series table that a roll-up reads, if this one keeps that roll-up's frozen parts. It then has no companions.
+	Source TableID `json:",omitempty"`
 	// Backfill lets an admin add readings to a series table behind their sensors' newest.
 	// It is off by default, since it waives the promise that readings appear in timestamp order. Turn it on to load
 	// history or rejected readings: 1.6 million a second beside the full load. See journal/corrections.md.
@@ -211,7 +215,7 @@ func (c *Catalog) NewID() TableID {
 // but those that it has are shared.
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
-	clone.byID = nil
+	clone.byID, clone.Freezes = nil, maps.Clone(c.Freezes)
 	clone.Retentions, clone.Holds, clone.Pending = maps.Clone(c.Retentions), maps.Clone(c.Holds), maps.Clone(c.Pending)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)

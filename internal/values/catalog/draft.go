@@ -169,7 +169,8 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 	for name, view := range merged.Views {
 		_, own := slices.BinarySearch(changed, name)
 		home := before
-		if own {
+		// A roll-up may follow a renaming of columns unchanged.
+		if own || merged.FrozenTable(name) != nil && reflect.DeepEqual(view, d.Edited.Views[name]) {
 			home = d.Edited
 		}
 		for used, width := range view.Uses {
@@ -185,6 +186,9 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 		}
 	}
 	for name, table := range merged.Tables {
+		if table.Source != 0 && merged.TableByID(table.Source) == nil {
+			return relationSubject(table.RollupName())
+		}
 		for _, sequence := range table.sequences() {
 			if owner, taken := owners[sequence]; taken && owner != name {
 				return relationSubject(sequence)
@@ -253,6 +257,7 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 		visit(&table.ID)
 		visit(&table.Rejected)
 		visit(&table.Text)
+		visit(&table.Source)
 	}
 	for _, view := range c.Views {
 		visit(&view.ID)

@@ -86,6 +86,9 @@ func (c *Catalog) Retention(table TableID) Retention {
 
 // SetRetention replaces that of a table.
 func (c *Catalog) SetRetention(table TableID, r Retention) {
+	if old := c.Retention(table); r.Freed > old.Freed && !old.Inherited {
+		c.pinRollups(table)
+	}
 	switch {
 	case r == Retention{Freed: NoCutoff}:
 		delete(c.Retentions, table)

@@ -1,0 +1,223 @@
+package define
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+const rollupNoun = "materialized view"
+
+// nounOf returns what statements call the relation with a name.
+func (e *editor) nounOf(name string) string {
+	switch {
+	case e.catalog.FrozenTable(name) != nil:
+		return rollupNoun
+	case e.catalog.Views[name] != nil:
+		return "view"
+	}
+	return "table"
+}
+
+// timescaleOption returns the name of an option in TimescaleDB's namespace, or "".
+func timescaleOption(option *pg.DefElem) string {
+	if option.Defnamespace == "timescaledb" || option.Defnamespace == "tsdb" {
+		return option.Defname
+	}
+	return ""
+}
+
+func isContinuous(item *pg.Node) bool {
+	on, _ := parse.Flag(item.GetDefElem())
+	return on && timescaleOption(item.GetDefElem()) == "continuous"
+}
+
+func (e *editor) createRollup(node *pg.CreateTableAsStmt) error {
+	into := node.Into
+	name := into.Rel.Relname
+	switch err := checkNewRelation(into.Rel); {
+	case err != nil:
+		return err
+	case !slices.ContainsFunc(into.Options, isContinuous):
+		err := sqlstate.NotSupported("CREATE MATERIALIZED VIEW without WITH (timescaledb.continuous)")
+		err.Hint = "Add that option for a roll-up of readings, or use CREATE VIEW or CREATE TABLE AS."
+		return err
+	case e.exists(name):
+		return e.skipIf(node.IfNotExists, errExists(name))
+	}
+	if err := cmp.Or(e.checkFrozenName(name), e.createView(&pg.ViewStmt{
+		View: into.Rel, Aliases: into.ColNames, Query: node.Query, WithCheckOption: pg.ViewCheckOption_NO_CHECK_OPTION,
+		Options: slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return !isSeenColumns(item) }),
+	})); err != nil {
+		return err
+	}
+	rollup, err := bind.Rollup(e.catalog, e.catalog.Views[name])
+	if err != nil {
+		return err
+	}
+	if err := e.checkBucket(rollup); err != nil {
+		return err
+	}
+	e.catalog.Adopt(rollup.Source, e.Now())
+	if freed := e.catalog.Retention(rollup.Source.ID).Freed; freed != catalog.NoCutoff {
+		e.notices = append(e.notices, fmt.Sprintf("%s starts at %s, because %s has given up older readings; its first bucket may lack some",
+			name, types.Format(types.Timestamptz, types.NewTimestamp(freed), nil), rollup.Source.Name))
+	}
+	frozen := e.catalog.AddFrozen(name, rollup.Source.ID)
+	return e.setFirstOptions(frozen, slices.DeleteFunc(slices.Clone(into.Options), func(item *pg.Node) bool { return isSeenColumns(item) || isContinuous(item) }))
+}
+
+func isSeenColumns(item *pg.Node) bool {
+	return item.GetDefElem().Defnamespace == catalog.SeenColumnsOption
+}
+
+func (e *editor) checkFrozenName(view string) error {
+	switch name := catalog.FrozenPrefix + view; {
+	case len(name) > catalog.MaxNameBytes:
+		return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of a roll-up can have at most %d bytes", catalog.MaxNameBytes-len(catalog.FrozenPrefix))
+	case e.exists(name):
+		return errExists(name)
+	}
+	return nil
+}
+
+// checkBucket raises now the error of a width or a zone that every query would.
+func (e *editor) checkBucket(r *plan.Rollup) error {
+	time := r.Columns[catalog.TimeColumn]
+	bucket := plan.Substitute(r.Bucket, map[plan.ColumnID]plan.Expr{time.ID: plan.Const{Value: types.NewTimestamp(e.Now()), Type: time.Type}})
+	start, err := e.Evaluate(&plan.Values{Columns: []plan.Column{time}, Rows: [][]plan.Expr{{bucket}}})
+	if err == nil && start.IsNull() {
+		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "an argument of a roll-up's time_bucket cannot be NULL")
+	}
+	return err
+}
+
+// frozenTable returns that of the roll-up that a statement names. It is nil, with no error, if that is missing and may be.
+func (e *editor) frozenTable(relation *pg.RangeVar, missingOK bool) (*catalog.Table, error) {
+	switch name := relation.Relname; {
+	case !e.exists(name) || cmp.Or(relation.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema:
+		return nil, e.skipIf(missingOK, errNoRelation(name))
+	case e.nounOf(name) != rollupNoun:
+		return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, rollupNoun)
+	}
+	return e.catalog.FrozenTable(relation.Relname), nil
+}
+
+func (e *editor) alterRollup(node *pg.AlterTableStmt) error {
+	frozen, err := e.frozenTable(node.Relation, node.MissingOk)
+	for i := 0; frozen != nil && err == nil && i < len(node.Cmds); i++ {
+		command := node.Cmds[i].GetAlterTableCmd()
+		if command.Subtype != pg.AlterTableType_AT_SetRelOptions && command.Subtype != pg.AlterTableType_AT_ResetRelOptions {
+			return sqlstate.NotSupported("ALTER MATERIALIZED VIEW other than RENAME, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
+		}
+		err = e.alterOptions(frozen, command)
+	}
+	return err
+}
+
+// needlessOptions are those of TimescaleDB that trade speed against freshness or space.
+var needlessOptions = []string{"materialized_only", "create_group_indexes", "finalized", "chunk_interval", "chunk_time_interval", "enable_columnstore", "segmentby", "orderby"}
+
+func (e *editor) skipRollupOption(option *pg.DefElem) error {
+	name := timescaleOption(option)
+	if !slices.Contains(needlessOptions, name) && !strings.HasPrefix(name, "compress") {
+		return sqlstate.NotSupported("setting %s on a roll-up", option.Defname)
+	}
+	e.notices = append(e.notices, name+" has no effect, because a roll-up is always up to date and compressed")
+	return nil
+}
+
+// renameRollup renames the frozen table too.
+func (e *editor) renameRollup(frozen *catalog.Table, node *pg.RenameStmt) error {
+	view := e.catalog.Views[frozen.RollupName()]
+	if node.RenameType == pg.ObjectType_OBJECT_COLUMN {
+		return e.renameRollupColumn(view, node.Subname, node.Newname)
+	}
+	if err := cmp.Or(e.checkRenamable(view.Name, node.Newname), e.checkFrozenName(node.Newname), e.checkUnseen("renaming", frozen.Name, -1)); err != nil {
+		return err
+	}
+	delete(e.catalog.Tables, frozen.Name)
+	frozen.Name = catalog.FrozenPrefix + node.Newname
+	e.catalog.Tables[frozen.Name] = frozen
+	return e.renameView(view, node.Newname)
+}
+
+func (e *editor) renameRollupColumn(view *catalog.View, old, name string) error {
+	columns := &catalog.Table{Name: view.Name, Columns: view.Columns}
+	at := position(columns, old)
+	switch {
+	case at < 0:
+		return errNoColumn(columns, old)
+	case position(columns, name) >= 0:
+		return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", name, view.Name)
+	}
+	column, err := e.editColumn("renaming", columns, at)
+	column.Name, view.Columns, view.Comments = name, columns.Columns, view.Comments.With(name, view.Comments[old]).With(old, "")
+	return err
+}
+
+// aliasInRollups comes before a table gets a name, or one of its columns does. Roll-ups cannot be made
+// again as views can, so theirs go on knowing the table and its columns by the old names.
+func (e *editor) aliasInRollups(table *catalog.Table, name string) (err error) {
+	for _, frozen := range e.catalog.FrozenTables(0) {
+		view := e.catalog.Views[frozen.RollupName()]
+		width, uses := view.Uses[table.Name]
+		if !uses {
+			continue
+		}
+		var columns []string
+		for _, c := range table.Columns {
+			if !c.Hidden && name == table.Name && len(columns) < width {
+				columns = append(columns, pgcatalog.QuoteIdentifier(c.Name))
+			}
+		}
+		if view.Query, err = parse.Aliased(view.Query, table.Name, pgcatalog.QuoteIdentifier(name), columns); err != nil {
+			return err
+		}
+		view.Uses = maps.Clone(view.Uses)
+		delete(view.Uses, table.Name)
+		view.Uses[name] = width
+	}
+	return nil
+}
+
+// checkRollups fails if a change of names has spoiled a roll-up's query.
+func (e *editor) checkRollups() error {
+	for _, frozen := range e.catalog.FrozenTables(0) {
+		if _, err := bind.Rollup(e.catalog, e.catalog.Views[frozen.RollupName()]); err != nil {
+			return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "the roll-up %s would no longer work: %v", frozen.RollupName(), err)
+		}
+	}
+	return nil
+}
+
+// emptyRollups follows the emptying of their table, whose id was old. It takes cascade to lose more than that table had.
+func emptyRollups(c *catalog.Catalog, table *catalog.Table, old catalog.TableID, cascade bool) error {
+	for _, frozen := range c.FrozenTables(old) {
+		if _, outlasts := c.Freezes[frozen.ID]; outlasts && !cascade {
+			err := sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot truncate %s because the roll-up %s may keep buckets whose readings have expired", table.Name, frozen.RollupName())
+			err.Hint = "Use TRUNCATE ... CASCADE to empty the roll-up too."
+			return err
+		}
+		c.Empty(frozen)
+		frozen.Source = table.ID
+	}
+	return nil
+}
+
+func errFrozenTable(frozen *catalog.Table) error {
+	return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q belongs to the roll-up %q, and changes only with that", frozen.Name, frozen.RollupName())
+}

@@ -1,0 +1,89 @@
+package difftest
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/server/node/nodetest"
+)
+
+// rollups holds the columns and the query of each, after the names that all begin with.
+var rollups = map[string][2]string{
+	"by_hour": {"ts ts, value exact, n int, mean rounded, low exact, opened exact, ended ts",
+		"time_bucket('1 hour', ts) ts, sum(value) AS value, count(*) n, avg(value) mean, min(value) low, first(value, ts) opened, max(ts) ended FROM rolled GROUP BY 1, 2, 3, 4, 5"},
+	"by_shift": {"ts ts, value exact, high int, peak exact, ran bool, spread rounded",
+		`time_bucket('8 hours', ts, 'Europe/Berlin') ts, last(value, ts) AS value, count(*) FILTER (WHERE value > 5) high, max(value * 2) FILTER (WHERE value < 3) peak,
+		bool_or(value = 1) ran, round(var_samp(value) * 1.0001) spread FROM rolled WHERE value <> 2 AND sensor <> 'parts' GROUP BY 1, 2, 3, 4, 5`},
+	"by_month": {"ts ts, value exact, model text, ones int",
+		`time_bucket('1 month', ts, 'Asia/Kolkata') ts, sum(abs(value - 3)) AS value, model, sum(CASE WHEN value = 1 THEN 1 ELSE 0 END) ones
+		FROM rolled LEFT JOIN equipment USING (plant, line, device) GROUP BY 1, 2, 3, 4, 5, model HAVING count(*) > 3`},
+}
+
+func rollupQueries(seed uint64, count int) (queries []query) {
+	names := slices.Sorted(maps.Keys(rollups))
+	for _, name := range names {
+		tableColumns[name] = "plant text, line text, device text, sensor text, " + rollups[name][0]
+		queries = append(queries, query{origin: name, text: "SELECT * FROM " + name})
+	}
+	for i := range count {
+		g := &generator{random: rand.New(rand.NewPCG(seed, 2<<32+uint64(i))), series: names}
+		sql := g.query(true).sql
+		if len(g.shared) > 0 {
+			sql = "WITH " + strings.Join(g.shared, ", ") + " " + sql
+		}
+		if slices.ContainsFunc(names, func(name string) bool { return strings.Contains(sql, name) }) {
+			queries = append(queries, query{origin: fmt.Sprintf("seed %d, query %d of roll-ups", seed, i), text: sql, anyScale: true})
+		}
+	}
+	return queries
+}
+
+func createRollups(t *testing.T, url, format string) {
+	conn := connect(t, url)
+	must(t, conn.Exec(t.Context(), "CREATE TABLE rolled (LIKE readings INCLUDING ALL); INSERT INTO rolled TABLE readings").Close())
+	for name, rollup := range rollups {
+		must(t, conn.Exec(t.Context(), fmt.Sprintf(format, name)+" AS SELECT plant, line, device, sensor, "+rollup[1]).Close())
+	}
+}
+
+// The plain views are PostgreSQL's with -postgres, and otherwise those of another cluster.
+func TestRollupsMatchViewsOfReadingsThatNeverExpire(t *testing.T) {
+	data, queries := newFleet(*seed, deviceNames, *dense), rollupQueries(*seed, *count/6)
+	var reference string
+	if *live {
+		reference = loadedPostgres(t, data)
+	} else {
+		reference = nodetest.Start(t, 1).SQLURL(0)
+		data.load(t, reference)
+	}
+	createRollups(t, reference, "CREATE VIEW %s")
+	right := oracle{answers: askAll(t, reference, queries)}
+	var all []int
+	for i, a := range right.answers {
+		right.digests, all = append(right.digests, a.digest()), append(all, i)
+	}
+
+	cluster := nodetest.Start(t, 1)
+	url, conn := cluster.SQLURL(0), cluster.Connect(0)
+	data.load(t, url)
+	createRollups(t, url, "CREATE MATERIALIZED VIEW %s WITH (timescaledb.continuous)")
+	run := func(sql string) { must(t, conn.PgConn().Exec(t.Context(), sql).Close()) }
+	run("SELECT shoal.split('p01', 'l1', 'd02'), shoal.split('p02')")
+	for _, hours := range []time.Duration{11, 26, 51, 80} {
+		run(fmt.Sprintf("ALTER TABLE rolled SET (retention = '%d s')", time.Since(dataStart.Add(hours*time.Hour+17*time.Minute))/time.Second))
+		t.Run(fmt.Sprintf("%d hours are hidden", hours), func(t *testing.T) { right.check(t, url, queries, all, false) })
+		run("SELECT shoal.free_expired('rolled')")
+		// With no retention, nothing waits for the end of its bucket.
+		run("ALTER TABLE rolled RESET (retention)")
+		cluster.Eventually(func(ctx context.Context) error {
+			return conn.QueryRow(ctx, "SELECT FROM shoal.rollups JOIN shoal.retention USING (table_name) HAVING bool_and(frozen_before IS NOT DISTINCT FROM freed_before)").Scan()
+		})
+	}
+	t.Run("all is frozen", func(t *testing.T) { right.check(t, url, queries, all, false) })
+}

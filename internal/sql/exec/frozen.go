@@ -1,0 +1,155 @@
+package exec
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// frozenReader is what a rollupScan needs to put one sensor's frozen states side by side.
+type frozenReader struct {
+	// counts has a reading for each part, and values follows the node's States.
+	counts frozenState
+	values []frozenState
+	// buckets holds those of the times in rounded. Neighbouring sensors mostly have the same.
+	rounded, buckets []int64
+	held             account
+}
+
+// frozenState is the readings of one state of a sensor, device after device. A part in which the state is NULL has none.
+type frozenState struct {
+	times  []int64
+	values []float64
+	// starts has where each device's begin, and then their end.
+	starts []int
+}
+
+func (f *frozenState) add(times []int64, values []float64) bool {
+	f.times, f.values = append(f.times, times...), append(f.values, values...)
+	return true
+}
+
+func (s *rollupScan) readFrozen() (err error) {
+	stored, names := s.x.replica.batch.Sensors(s.table), s.names.vectors[0]
+	names.Strings = names.Strings[:0]
+	first, _ := slices.BinarySearch(stored, plan.CountState)
+	for i := first; i < len(stored) && strings.HasPrefix(stored[i], plan.CountState); i++ {
+		names.Strings = append(names.Strings, stored[i][len(plan.CountState):])
+	}
+	if s.sensors, err = s.sensorFilter.filter(rows{n: len(names.Strings)}); err != nil {
+		return err
+	}
+	for i := 0; i < s.sensors.n && err == nil; i++ {
+		err = s.readSensor(s.sensors.at(i))
+	}
+	if err != nil {
+		return err
+	}
+	return s.flush()
+}
+
+// readSensor reads one state of all the devices before the next, as they lie side by side on disk.
+func (s *rollupScan) readSensor(sensor int32) error {
+	if err := s.readState(&s.counts, plan.CountState, sensor); err != nil {
+		return err
+	}
+	for i, state := range s.node.States {
+		if state.Name == plan.CountState {
+			s.values[i] = s.counts
+		} else if err := s.readState(&s.values[i], state.Name, sensor); err != nil {
+			return err
+		}
+	}
+	for position := range s.devices {
+		if err := s.pushFrozen(position, sensor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *rollupScan) readState(f *frozenState, state string, sensor int32) error {
+	r, name := s.x.replica, state+s.names.vectors[0].Strings[sensor]
+	position, found := slices.BinarySearch(r.batch.Sensors(s.table), name)
+	f.times, f.values, f.starts = f.times[:0], f.values[:0], append(f.starts[:0], 0)
+	for _, device := range s.devices {
+		first := len(f.times)
+		if found {
+			const readingBytes = 16
+			err := r.batch.Readings(s.table, position, device, s.frozenWindow(), false, f.add)
+			if err := cmp.Or(err, s.x.pace(len(f.times)-first), s.x.charge(&s.held, readingBytes*len(f.times)*(len(s.values)+2))); err != nil {
+				return err
+			}
+		}
+		if i := slices.IndexFunc(f.values[first:], plan.IsFailedState); i >= 0 {
+			err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow or a value that its functions do not take",
+				s.node.Devices.Table, name, r.key(device), types.Format(types.Timestamptz, types.NewTimestamp(f.times[first+i]), nil))
+			err.Hint = "To leave those readings out, delete that device's rows with that time from " + catalog.FrozenPrefix + s.node.Devices.Table + "."
+			return err
+		}
+		f.starts = append(f.starts, len(f.times))
+	}
+	return nil
+}
+
+// pushFrozen takes the position of one of the scan's devices.
+func (s *rollupScan) pushFrozen(position int, sensor int32) error {
+	times := s.counts.times[s.counts.starts[position]:s.counts.starts[position+1]]
+	if len(times) > 0 && !slices.Equal(times, s.rounded) {
+		s.rounded, s.buckets = append(s.rounded[:0], times...), s.grid.AppendStarts(s.x.functions, s.buckets[:0], times)
+	}
+	for from, to := 0, 0; from < len(times); from = to {
+		to = min(from+batchRows-len(s.owners), len(times))
+		s.owners, s.bucket.Ints = column.Extended(s.owners, len(s.owners)+to-from, s.devices[position]), append(s.bucket.Ints, s.buckets[from:to]...)
+		s.labelRows(sensor)
+		for i := range s.values {
+			s.values[i].appendTo(s.states.vectors[i], position, times[from:to])
+		}
+		if len(s.owners) == batchRows {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// appendTo appends the state of a device's parts that have some times.
+func (f *frozenState) appendTo(v *types.Vector, position int, times []int64) {
+	start, end := f.starts[position], f.starts[position+1]
+	skipped, _ := slices.BinarySearch(f.times[start:end], times[0])
+	own, values := f.times[start+skipped:end], f.values[start+skipped:end]
+	switch whole := len(v.Nulls) == 0 && slices.Equal(own[:min(len(own), len(times))], times); {
+	case whole && v.Kind == types.KindFloat:
+		v.Floats = append(v.Floats, values[:len(times)]...)
+		return
+	case whole && v.Kind == types.KindInt:
+		for _, value := range values[:len(times)] {
+			v.Ints = append(v.Ints, int64(value))
+		}
+		return
+	}
+	for _, time := range times {
+		for len(own) > 0 && own[0] < time {
+			own, values = own[1:], values[1:]
+		}
+		switch {
+		case len(own) == 0 || own[0] != time:
+			v.Append(types.Null())
+		case v.Kind == types.KindFloat:
+			v.Append(types.NewFloat(values[0]))
+		case v.Kind == types.KindTimestamp:
+			v.Append(types.NewTimestamp(time + int64(values[0])))
+		default:
+			v.Append(types.NewInteger(v.Kind, int64(values[0])))
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package rollup freezes the parts of roll-ups, so that their tables' expired readings can be deleted.
+//
+// A step commits its end in the catalog, stores the parts below that, and commits that end as the frozen time.
+// Those readings can no longer change, so any attempt at a step stores the same parts, and two may run at once.
+package rollup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
+)
+
+const (
+	// No reading of a step is deleted before its end. So a roll-up's first has firstBuckets, and each
+	// later one as many as give about stepStates, up to mostBuckets.
+	firstBuckets, mostBuckets, stepStates = 8, 2048, 16 << 20
+	// Readings wait for the end of their bucket for at most one part in waitShare of their retention.
+	waitShare = 4
+)
+
+// Freezer belongs to one goroutine.
+type Freezer struct {
+	Reader backend.Reader
+	Writer backend.Writer
+	Schema backend.Schema
+
+	// last has each roll-up's last attempt, by its frozen table.
+	last map[catalog.TableID]progress
+}
+
+// progress says that a step's parts are stored for the devices below a key.
+type progress struct {
+	catalog.Freeze
+	below keys.Key
+	// buckets bounds those of a new step.
+	buckets int
+}
+
+// Step takes the next step of a roll-up, and reports whether one was due.
+func (f *Freezer) Step(ctx context.Context, frozen *catalog.Table) (taken bool, err error) {
+	c := f.Schema.Catalog()
+	state, freed := c.Freeze(frozen.ID, frozen.Source), c.Retention(frozen.Source).Freed
+	if frozen = c.TableByID(frozen.ID); frozen == nil || state.Before >= freed {
+		return false, nil
+	}
+	s := &step{Freezer: f, ctx: ctx, progress: progress{Freeze: state, buckets: cmp.Or(f.last[frozen.ID].buckets, firstBuckets)}}
+	if taken, err = s.run(c, c.Views[frozen.RollupName()]); errors.Is(err, errSuperseded) {
+		taken, err = false, nil
+	}
+	if f.last == nil {
+		f.last = map[catalog.TableID]progress{}
+	}
+	maps.DeleteFunc(f.last, func(id catalog.TableID, _ progress) bool { return c.TableByID(id) == nil })
+	if f.last[frozen.ID] = s.progress; err != nil {
+		return false, fmt.Errorf("the roll-up %q: %w", frozen.RollupName(), err)
+	}
+	return taken, nil
+}
+
+// errSuperseded ends a step that another node has taken, or whose roll-up is gone.
+var errSuperseded = errors.New("the step is no longer needed")
+
+// step is one attempt to freeze the parts from Before up to Next.
+type step struct {
+	*Freezer
+	progress
+	ctx    context.Context
+	rollup *plan.Rollup
+	grid   builtin.Buckets
+	env    builtin.Env
+	stored int
+}
+
+func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err error) {
+	if s.rollup, err = bind.Rollup(c, view); err != nil {
+		return false, err
+	}
+	if err := s.findGrid(); err != nil {
+		return false, err
+	}
+	if s.Next == s.Before {
+		next, err := s.chooseEnd(c.Retention(s.Source))
+		if err != nil || next <= s.Before {
+			return false, err
+		}
+		if err := s.commit(s.Before, next); err != nil {
+			return false, err
+		}
+	}
+	if earlier := s.last[s.rollup.Frozen.ID]; earlier.Freeze == s.Freeze {
+		s.below = earlier.below
+	}
+	// A step that skips empty times has more buckets than it was meant to.
+	_, buckets := s.advance(s.Before, s.Next, mostBuckets)
+	if err := s.storeAll(max(1, chunkStates/(buckets*len(s.rollup.Names)))); err != nil {
+		return false, err
+	}
+	s.buckets = min(max(min(buckets, s.buckets)*stepStates/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
+	return true, s.commit(s.Next, s.Next)
+}
+
+func (s *step) findGrid() error {
+	q, bucket := s.newQuery(), s.rollup.Bucket
+	args := plan.Map(bucket.Args, func(arg plan.Expr) plan.Expr {
+		return plan.Substitute(arg, map[plan.ColumnID]plan.Expr{q.time.ID: plan.Const{Type: q.time.Type}})
+	})
+	rows, err := s.query(&plan.Values{Columns: plan.Map(args, func(arg plan.Expr) plan.Column { return q.newColumn(arg.ResultType()) }), Rows: [][]plan.Expr{args}})
+	if err == nil {
+		s.grid = builtin.Buckets{Func: bucket.Func, Args: rows[0]}
+	}
+	return err
+}
+
+// chooseEnd prefers the edge of a bucket, since a bucket that is cut has one more part for every query to read.
+func (s *step) chooseEnd(source catalog.Retention) (int64, error) {
+	end := max(s.Before, s.grid.AppendStarts(&s.env, nil, []int64{source.Freed})[0])
+	if source.Freed-end > source.Period.Microseconds()/waitShare {
+		end = source.Freed
+	}
+	if limit, _ := s.advance(s.Before, end, s.buckets); limit == end {
+		return end, nil
+	}
+	// Skip the times in which there is nothing.
+	q := s.newQuery()
+	rows, err := s.query(&plan.Aggregate{Input: q.readings(s.Before, end), Calls: []plan.AggregateCall{{Result: q.newColumn(types.Timestamptz), Func: plan.Min, Args: []plan.Expr{q.time}}}})
+	if err == nil && !rows[0][0].IsNull() {
+		end, _ = s.advance(rows[0][0].Int(), end, s.buckets)
+	}
+	return end, err
+}
+
+// advance returns how far towards end at most so many buckets lead from a time, and their number.
+func (s *step) advance(from, end int64, most int) (reached int64, buckets int) {
+	for ; from < end && buckets < most; buckets++ {
+		from = s.grid.End(&s.env, from)
+	}
+	return min(from, end), buckets
+}
+
+func (s *step) commit(before, next int64) error {
+	state := catalog.Freeze{Source: s.Source, Before: before, Next: next}
+	err := s.Schema.ChangeCatalog(s.ctx, func(c *catalog.Catalog) error {
+		err := s.checkNeeded(c)
+		c.SetFreeze(s.rollup.Frozen.ID, state)
+		return err
+	})
+	if err == nil {
+		s.Freeze = state
+	}
+	return err
+}
+
+func (s *step) checkNeeded(c *catalog.Catalog) error {
+	if id := s.rollup.Frozen.ID; c.TableByID(id) == nil || c.Freeze(id, s.Source) != s.Freeze {
+		return errSuperseded
+	}
+	return nil
+}
+
+// snapshot returns a new one in which retentions hide only what the step has no use for.
+func (s *step) snapshot() (backend.Snapshot, error) {
+	snapshot, err := s.Reader.Snapshot(s.ctx)
+	if err != nil {
+		return snapshot, err
+	}
+	stored := snapshot.Catalog
+	snapshot.Catalog = new(*stored)
+	snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{s.Source: {Freed: max(s.Before, stored.Retention(s.rollup.Frozen.ID).Freed)}}
+	return snapshot, s.checkNeeded(stored)
+}

@@ -1,0 +1,70 @@
+package rollup
+
+import (
+	"slices"
+
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+// query builds one plan over a roll-up's readings.
+type query struct {
+	scan   *plan.Scan
+	time   plan.Column
+	lastID plan.ColumnID
+}
+
+func (s *step) newQuery() *query {
+	columns := s.rollup.Columns
+	return &query{&plan.Scan{Table: s.rollup.Source, Columns: columns}, columns[catalog.TimeColumn], columns[catalog.ValueColumn].ID}
+}
+
+func (q *query) newColumn(t types.Type) plan.Column {
+	q.lastID++
+	return plan.Column{ID: q.lastID, Type: t}
+}
+
+func (q *query) compare(position int, op plan.CompareOp, value types.Value) plan.Expr {
+	c := q.scan.Columns[position]
+	return &plan.Compare{Op: op, Left: c, Right: plan.Const{Value: value, Type: c.Type}}
+}
+
+// named returns the condition that the leading columns have some values.
+func (q *query) named(names []types.Value) (where plan.Expr) {
+	for position, name := range names {
+		where = plan.Conjoin(where, q.compare(position, plan.Equal, name))
+	}
+	return where
+}
+
+// readings returns those from one time up to another that meet some conditions.
+func (q *query) readings(from, end int64, conditions ...plan.Expr) plan.Node {
+	return &plan.Filter{Input: q.scan, Where: plan.Conjoin(plan.Conjoin(conditions...),
+		q.compare(catalog.TimeColumn, plan.GreaterOrEqual, types.NewTimestamp(from)), q.compare(catalog.TimeColumn, plan.Less, types.NewTimestamp(end)))}
+}
+
+// distinct returns the values of so many leading columns.
+func (q *query) distinct(readings plan.Node, columns int) *plan.Aggregate {
+	return &plan.Aggregate{Input: readings, Groups: plan.Map(q.scan.Columns[:columns], func(c plan.Column) plan.Projection { return plan.Projection{ID: c.ID, Expr: c} })}
+}
+
+// query runs a plan under a snapshot of its own, and sorts its rows.
+func (s *step) query(logical plan.Node) (all [][]types.Value, _ error) {
+	compiled, err := exec.Compile(nil, logical)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := s.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	s.env.Now = snapshot.Now
+	err = compiled.Run(s.ctx, &exec.Env{Functions: &s.env, Reader: s.Reader, Snapshot: snapshot}, func(rows [][]types.Value) error {
+		all = slices.AppendSeq(all, slices.Chunk(slices.Concat(rows...), len(rows[0])))
+		return nil
+	})
+	slices.SortFunc(all, func(a, b []types.Value) int { return slices.CompareFunc(a, b, types.Compare) })
+	return all, err
+}

@@ -1,0 +1,45 @@
+package backup_test
+
+import (
+	"context"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/backup"
+	"shoal/internal/tools/client"
+)
+
+func TestARollupIsRestoredWithWhatIsFrozenHiddenAndLive(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	original := source.Connect(0)
+	const create = " WITH (timescaledb.continuous, retention = '9 days') AS SELECT line, sensor, count(*), sum(value), max(value), time_bucket("
+	mustRun(t, original, "INSERT INTO readings SELECT 'p', 'l', 'd', s, now() - i * interval '10 min', i FROM generate_series(1, 2000) i, unnest(ARRAY['s', repeat('x', 1024)]) s",
+		"INSERT INTO readings SELECT 'p', 'huge', 'd', 's', date_trunc('day', now()) - interval '7 days' + i * interval '1 s', 1.7e308 FROM generate_series(1, 2) i",
+		"CREATE MATERIALIZED VIEW hourly"+create+"'1 hour', ts) FROM readings GROUP BY 1, 2, 6", "CREATE MATERIALIZED VIEW daily"+create+"'1 day', ts) FROM readings GROUP BY 1, 2, 6",
+		"COMMENT ON MATERIALIZED VIEW daily IS 'by day'", "ALTER TABLE readings SET (retention = '5 days')", "SELECT shoal.free_expired('readings')")
+	awaitFrozen := func(c *nodetest.Cluster, age string) {
+		connection := c.Connect(0)
+		c.Eventually(func(ctx context.Context) error {
+			return connection.QueryRow(ctx, "SELECT FROM shoal.rollups WHERE frozen_before > now() - $1::text::interval HAVING count(*) = 2", age).Scan()
+		})
+	}
+	awaitFrozen(source, "6 days 1 hour")
+	mustRun(t, original, "ALTER TABLE readings SET (retention = '2 days')")
+	dir := backUp(t, source)
+	for _, tables := range [][]string{nil, {"daily"}} {
+		to := nodetest.Start(t, 1)
+		manifest, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{Tables: tables})
+		if err != nil {
+			t.Fatal(err)
+		}
+		restored := to.Connect(0)
+		if got := valueOf(t, restored, "SELECT count(*) FROM readings"); got != "574" {
+			t.Errorf("the table shows %s readings", got)
+		}
+		mustRun(t, restored, manifest.Withheld...)
+		awaitFrozen(to, "3 days 1 hour")
+		since := " WHERE line = 'l' AND time_bucket > '" + manifest.TakenAt.AddDate(0, 0, -8).Format("2006-01-02") + "' ORDER BY 2, 6"
+		expectSame(t, original, restored, "SELECT * FROM hourly"+since, "SELECT * FROM daily"+since, "SELECT sum FROM daily WHERE line = 'huge'",
+			"SELECT name, retention FROM shoal.rollups ORDER BY 1", "SELECT obj_description('daily'::regclass)")
+	}
+}
