@@ -22,6 +22,10 @@ groups:
         expr: max(shoal_segments_lacking_copies) > 0 and sum(rate(shoal_segment_copied_bytes_total[10m])) == 0
         for: 20m
         annotations: {summary: "Some history lacks copies, and none is being made; start or add a node, or make room"}
+      - alert: ShoalArchiveFailing
+        expr: shoal_archive_failing > 0
+        for: 5m
+        annotations: {summary: "{{ $labels.instance }} cannot use the bucket of old history; see shoal status"}
       - alert: ShoalSealingBehind
         expr: shoal_ranges_behind_sealing > 0
         for: 15m

@@ -177,7 +177,7 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applyDeletion(stamp, encoded)
 	case command.Reclaim:
 		return r.appender.applyReclamation(stamp, encoded)
-	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten:
+	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten, command.Archive:
 		return r.appender.applySealing(stamp, encoded)
 	case command.Reject, command.Unreject:
 		return r.applyRejection(stamp, encoded)

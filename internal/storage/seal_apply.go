@@ -25,6 +25,13 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 		return command.Result{}, err
 	case c.Span.Empty() || !r.span.Covers(c.Span):
 		return status(command.OutOfSpan), nil
+	case c.Kind == command.Archive:
+		if !slices.EqualFunc(c.Retired, c.Added, func(old, moved sealed.Entry) bool {
+			old.Bin = moved.Bin
+			return old == moved && moved.Bin.IsArchive()
+		}) {
+			return status(command.Conflicted), nil
+		}
 	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool { return stamp > e.Deadline }):
 		return status(command.Expired), nil
 	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool {

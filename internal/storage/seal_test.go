@@ -96,6 +96,9 @@ func (w *world) sealingStep() {
 		s.written = append(s.written, replace)
 	case roll < 78 && w.cutoff != math.MinInt64:
 		check(w.t, r.store.Expire(w.t.Context(), readingsTable, w.cutoff))
+	case roll >= 87 && roll < 90 && len(r.sealed.Copy().Entries) > 0:
+		// The folder finds a file whatever its bin.
+		s.written = append(s.written, command.NewArchive(r.span, pick(w.random, r.sealed.Entries), segment.ArchiveBin(w.random.IntN(2))))
 	case roll < 90:
 		w.deleteUnnamed()
 	case roll >= 91:

@@ -19,11 +19,17 @@ type SegmentStatus struct {
 	// Holders have sound copies, of which there should be Wanted.
 	Holders, Damaged []topology.NodeID
 	Wanted           int
+	// Object is its address if it lies in a bucket, and Missing says that it is not there. Failure says why the bucket that it is in, or due for, cannot be used.
+	Object, Failure string
+	Missing         bool
 }
 
 // Problem says what is wrong with the segment, or is empty.
 func (s SegmentStatus) Problem() string {
 	switch {
+	case s.Missing:
+		return "missing from the bucket"
+	case s.Object != "":
 	case len(s.Holders)+len(s.Damaged) == 0:
 		return "no copy"
 	case len(s.Holders) == 0:
@@ -31,5 +37,5 @@ func (s SegmentStatus) Problem() string {
 	case len(s.Holders) < s.Wanted:
 		return fmt.Sprintf("%d of %d copies", len(s.Holders), s.Wanted)
 	}
-	return ""
+	return s.Failure
 }

@@ -90,6 +90,7 @@ type service struct {
 	clock     *clock.Clock
 	claims    *claims
 	rows      Rows
+	files     *segments.Service
 	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
 	claim        claim
 	lastSurveyed topology.NodeID
@@ -102,14 +103,14 @@ type revival struct {
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows}
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
 	transport.ServeValues(t, kindHistory, s.serveHistory)
 	transport.ServeValues(t, kindHeld, func(context.Context, bool) (map[segment.ID][]int64, error) { return files.Held() })
 	serveStep(s, kindSetAside, func(_ context.Context, revivals []segments.Revival) (bool, error) { return files.SetAside(revivals) })
-	serveStep(s, kindGiveUp, func(ctx context.Context, lost map[segment.ID]bool) (bool, error) {
+	serveStep(s, kindGiveUp, func(ctx context.Context, lost map[segment.Ref]bool) (bool, error) {
 		return true, files.GiveUp(ctx, lost)
 	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -67,6 +68,9 @@ func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, 
 	if len(revivals) == 0 {
 		return nil
 	}
+	if err := s.leaveArchive(ctx, done); err != nil {
+		return err
+	}
 	var mu sync.Mutex
 	return s.eachSurvivor(ctx, found, func(ctx context.Context, node topology.NodeID) error {
 		some, err := callStep(ctx, s, node, kindSetAside|transport.Bulk, revivals)
@@ -77,6 +81,25 @@ func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, 
 		}
 		return err
 	})
+}
+
+// leaveArchive keeps the cluster from deleting what is in its bucket now. The folders may also be copies, whose cluster goes on using that.
+func (s service) leaveArchive(ctx context.Context, done *Plan) error {
+	archives := s.meta.Catalog().Archives
+	if len(archives) == 0 || done.LeftArchive != "" {
+		return nil
+	}
+	err := s.awaitClock(ctx)
+	if err == nil {
+		err = s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			c.LeaveArchive()
+			return nil
+		})
+	}
+	if err == nil {
+		done.LeftArchive = archives[len(archives)-1].String()
+	}
+	return err
 }
 
 // needed returns the entries of the newest copy of each range.
@@ -100,6 +123,8 @@ func (found *survey) needed(plan Plan) (entries []sealed.Entry) {
 // but one may move between two nodes' answers, so it asks twice.
 func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]sealed.Entry, error) {
 	lost := found.needed(plan)
+	missing := s.files.MissingFromArchives(ctx, lost)
+	lost = slices.DeleteFunc(lost, func(e sealed.Entry) bool { return e.Bin.IsArchive() })
 	for i := 0; i < 2 && len(lost) > 0; i++ {
 		var mu sync.Mutex
 		unreadable := map[segment.ID][]int64{}
@@ -120,7 +145,7 @@ func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]seal
 		}
 		lost = slices.DeleteFunc(lost, func(e sealed.Entry) bool { frames, held := unreadable[e.ID]; return held && len(frames) == 0 })
 	}
-	return lost, nil
+	return append(lost, missing...), nil
 }
 
 func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
@@ -135,7 +160,7 @@ func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
 
 // giveUpLost ends once a survey finds nothing more to give up.
 func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, done *Plan) error {
-	noted := map[segment.ID]bool{}
+	noted := map[segment.Ref]bool{}
 	return untilSettled(ctx, func() error {
 		found, err := s.survey(ctx, lostNodes)
 		if err != nil {
@@ -145,11 +170,11 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		if len(lost) == 0 {
 			return err
 		}
-		ids := map[segment.ID]bool{}
+		ids := map[segment.Ref]bool{}
 		for _, e := range lost {
-			ids[e.ID] = true
+			ids[e.Ref] = true
 		}
-		for _, history := range s.describeLost(slices.DeleteFunc(lost, func(e sealed.Entry) bool { return noted[e.ID] })) {
+		for _, history := range s.describeLost(slices.DeleteFunc(lost, func(e sealed.Entry) bool { return noted[e.Ref] })) {
 			done.LostHistory = append(done.LostHistory, history)
 			s.meta.Record(backend.Event{Kind: "recover", Span: history.Span, Reason: fmt.Sprintf("segment %s has no whole copy, and is given up: %s", history.ID, history)})
 		}

@@ -73,6 +73,7 @@ func (s *Service) askCensus(ctx context.Context, fresh bool) (summary, error) {
 // of no use, and returns their size.
 func (s *Service) Shed(ctx context.Context) (bytes int64, err error) {
 	s.stopped.Store(true)
+	s.archive.TrimCache()
 	if bytes = s.Bytes(); bytes > 0 {
 		_, err = s.askCensus(ctx, true)
 	}

@@ -54,6 +54,10 @@ type Findings struct {
 	// Lost lists the files that reads need, and of which no node that answered has a sound copy.
 	Lost []segment.File
 	Usage
+	// Named has the files that any range names, and Archived those that reads need of a bucket. Whole says that every range has answered.
+	Named    map[segment.ID]bool
+	Archived map[segment.Ref]bool
+	Whole    bool
 
 	room map[topology.NodeID]int64
 }
@@ -68,6 +72,7 @@ type holding struct {
 // Judge works out what a census at a stamp calls for. A node that is missing among the reports is taken to hold nothing.
 func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}, room: map[topology.NodeID]int64{}}
+	f.Named, f.Archived = map[segment.ID]bool{}, map[segment.Ref]bool{}
 	files := map[segment.ID]*holding{}
 	holdingOf := func(file segment.File) *holding {
 		if files[file.ID] == nil {
@@ -80,8 +85,12 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 		f.Orders[report.Node], answered = new(Orders), append(answered, report.Spans...)
 		f.room[report.Node], f.Capacity[report.Node] = report.Room, report.Room
 		for i, file := range slices.Concat(report.Named, report.Retired) {
-			h := holdingOf(file)
-			h.named, h.live = true, h.live || i < len(report.Named)
+			if f.Named[file.ID] = true; !file.Bin.IsArchive() {
+				h := holdingOf(file)
+				h.named, h.live = true, h.live || i < len(report.Named)
+			} else if i < len(report.Named) {
+				f.Archived[file.Ref] = true
+			}
 		}
 	}
 	for _, report := range reports {
@@ -94,6 +103,7 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 		}
 	}
 	answered = answered.Union(nil)
+	f.Whole = slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(keyspace.Everything) })
 	// The files with the fewest copies come first, and then the newest.
 	for _, h := range slices.SortedFunc(maps.Values(files), func(a, b *holding) int {
 		return cmp.Or(len(a.sound)-len(b.sound), cmp.Compare(b.file.Deadline, a.file.Deadline), slices.Compare(a.file.ID[:], b.file.ID[:]))

@@ -3,6 +3,7 @@ package segments
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -45,6 +46,10 @@ func (s *Service) serveCopies(context.Context, struct{}) ([]segment.Copy, error)
 	return s.config.Folder.List(), nil
 }
 
+func (s *Service) serveTrouble(context.Context, struct{}) ([]archiveTrouble, error) {
+	return []archiveTrouble{s.archiveTrouble()}, nil
+}
+
 // gather gives one node's answer at a time to take, and leaves out those that are slow.
 func gather[Item any](ctx context.Context, s *Service, kind transport.Kind, take func(topology.NodeID, Item)) {
 	const patience = 2 * time.Second
@@ -64,24 +69,43 @@ func gather[Item any](ctx context.Context, s *Service, kind transport.Kind, take
 // List returns the segments that reads may need, with their copies on the nodes that answer. It needs no majority.
 func (s *Service) List(ctx context.Context) ([]backend.SegmentStatus, error) {
 	s.noteMembers()
-	files, bins := map[segment.ID]backend.SegmentStatus{}, s.bins()
+	files, c := map[segment.Ref]backend.SegmentStatus{}, s.config.Meta.Catalog()
+	onDisk, missing, failure := map[segment.ID]segment.Ref{}, map[segment.ID]bool{}, ""
+	if len(c.Archives) > 0 {
+		gather(ctx, s, kindTrouble, func(node topology.NodeID, trouble archiveTrouble) {
+			for _, id := range trouble.Missing {
+				missing[id] = true
+			}
+			if trouble.Failure != "" {
+				failure = max(failure, fmt.Sprintf("node %d cannot use the bucket: %s", node, trouble.Failure))
+			}
+		})
+	}
 	// Names come first, as a file has its copies by the time that it is named.
 	gather(ctx, s, kindEntries, func(_ topology.NodeID, e sealed.Entry) {
 		file := Describe(e)
-		if other, found := files[e.ID]; found {
+		if other, found := files[e.Ref]; found {
 			file.Span = keys.Span{Start: min(other.Span.Start, e.Span.Start), End: max(other.Span.End, e.Span.End)}
 		}
-		file.Wanted = len(bins.of(e.Bin))
-		files[e.ID] = file
+		if e.Bin.IsArchive() {
+			address, _ := s.archiveAddress(ctx, e.Bin) // Only the object's name is shown then.
+			file.Object, file.Missing, file.Failure = address+"/"+file.ID, missing[e.ID], failure
+		} else {
+			file.Wanted, onDisk[e.ID] = len(Bins(c.Bins).of(e.Bin)), e.Ref
+			if c.Settings.Archive != "" && s.isOld(c.TableByID(file.Table), e) {
+				file.Failure = failure
+			}
+		}
+		files[e.Ref] = file
 	})
-	gather(ctx, s, kindCopies, func(node topology.NodeID, c segment.Copy) {
-		if file, named := files[c.ID]; named {
-			if c.Damaged || c.Bytes != file.Bytes {
+	gather(ctx, s, kindCopies, func(node topology.NodeID, held segment.Copy) {
+		if file, named := files[onDisk[held.ID]]; named {
+			if held.Damaged || held.Bytes != file.Bytes {
 				file.Damaged = append(file.Damaged, node)
 			} else {
 				file.Holders = append(file.Holders, node)
 			}
-			files[c.ID] = file
+			files[onDisk[held.ID]] = file
 		}
 	})
 	return slices.SortedFunc(maps.Values(files), func(a, b backend.SegmentStatus) int {

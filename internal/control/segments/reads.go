@@ -106,6 +106,12 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 	if err == nil {
 		return nil
 	}
+	if ref.Bin.IsArchive() {
+		if err = s.archive.ReadFrames(ref, frames, offset); err != nil {
+			return fmt.Errorf("node %d cannot read segment %s from the archive: %w", s.config.Node, ref.ID, err)
+		}
+		return nil
+	}
 	var up, down, others []topology.NodeID
 	for _, m := range s.knownMembers() {
 		switch own := slices.Contains(s.bins().of(ref.Bin), m.ID); {

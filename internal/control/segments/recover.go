@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
@@ -27,6 +28,26 @@ func (s *Service) Held() (map[segment.ID][]int64, error) {
 	return held, nil
 }
 
+// MissingFromArchives returns those of some entries that their buckets say they do not have. A bucket that does not answer lacks none.
+func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry) {
+	listed := map[segment.Bin]map[segment.ID]int64{}
+	for _, e := range entries {
+		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
+			brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
+			if sizes, err := s.archive.List(brief, e.Bin); err == nil {
+				listed[e.Bin] = sizes
+			} else {
+				listed[e.Bin] = nil
+			}
+			cancel()
+		}
+		if sizes := listed[e.Bin]; sizes != nil && sizes[e.ID] != e.Bytes {
+			missing = append(missing, e)
+		}
+	}
+	return missing
+}
+
 // Revival is a span that goes back to a replica which names some files.
 type Revival struct {
 	Span  keys.Span
@@ -47,14 +68,14 @@ func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
 }
 
 // GiveUp has the ranges that the node leads go on without some files. What it has left of them is set aside.
-func (s *Service) GiveUp(ctx context.Context, lost map[segment.ID]bool) error {
-	for id := range lost {
-		if err := s.config.Folder.SetAside(id); err != nil {
+func (s *Service) GiveUp(ctx context.Context, lost map[segment.Ref]bool) error {
+	for ref := range lost {
+		if err := s.config.Folder.SetAside(ref.ID); err != nil {
 			return err
 		}
 	}
 	for _, r := range s.ledRanges(ctx) {
-		gone := slices.DeleteFunc(LiveEntries(r.data), func(e sealed.Entry) bool { return !lost[e.ID] })
+		gone := slices.DeleteFunc(LiveEntries(r.data), func(e sealed.Entry) bool { return !lost[e.Ref] })
 		if len(gone) == 0 {
 			continue
 		}

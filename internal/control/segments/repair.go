@@ -14,6 +14,14 @@ import (
 // A file that has all its copies moves at a part in moveShare of the rate of repair.
 const moveShare = 4
 
+const burstBytes = 16 << 20
+
+// pace waits until some more bytes are within the rate of repair.
+func (s *Service) pace(ctx context.Context, bytes int) {
+	s.limit.SetLimit(rate.Limit(s.config.Meta.Catalog().Settings.RepairBytes()))
+	wait.Sleep(ctx, s.limit.ReserveN(time.Now(), min(bytes, burstBytes)).Delay())
+}
+
 // nextTransfer takes the most pressing of the last census's orders.
 func (s *Service) nextTransfer() (_ Transfer, weight int) {
 	s.mu.Lock()
@@ -32,12 +40,11 @@ func (s *Service) nextTransfer() (_ Transfer, weight int) {
 
 // repair fetches what the last census found lacking, until ctx ends.
 func (s *Service) repair(ctx context.Context) {
-	const atOnce, burstBytes = 4, 16 << 20
+	const atOnce = 4
 	var fetching errgroup.Group
 	fetching.SetLimit(atOnce)
 	defer func() { _ = fetching.Wait() }() // None fails.
 	var started sync.Map
-	limit := rate.NewLimiter(1, burstBytes)
 	for ctx.Err() == nil {
 		next, weight := s.nextTransfer()
 		if weight == 0 {
@@ -54,8 +61,7 @@ func (s *Service) repair(ctx context.Context) {
 			defer started.Delete(next.File.ID)
 			err := s.fetchPaced(ctx, next, func(bytes int) {
 				s.counts.CopiedBytes.Add(int64(bytes))
-				limit.SetLimit(rate.Limit(s.config.Meta.Catalog().Settings.RepairBytes()))
-				wait.Sleep(ctx, limit.ReserveN(time.Now(), min(bytes*weight, burstBytes)).Delay())
+				s.pace(ctx, bytes*weight)
 			})
 			if err != nil && ctx.Err() == nil {
 				s.config.Log.Warn("cannot copy a segment yet", "error", err)

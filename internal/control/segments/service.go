@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,12 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
@@ -34,6 +38,7 @@ const (
 	kindCensus
 	kindEntries
 	kindCopies
+	kindTrouble
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -49,6 +54,8 @@ type Tuning struct {
 	CensusEvery time.Duration
 	// ReplaceAfter is how long a node is dead before its bins go to others.
 	ReplaceAfter time.Duration
+	// KeepRetired, if set, is how long a replaced file stays named, in place of as long as a snapshot may be in use.
+	KeepRetired time.Duration
 	// KeepUnnamed is how long a node with room keeps a file that nothing names, and Lifetime how long a small new one can still be named.
 	KeepUnnamed, Lifetime time.Duration
 }
@@ -82,6 +89,8 @@ type Config struct {
 	Tuning    Tuning
 	// Room returns how many more bytes of segments the disk should take.
 	Room func() int64
+	// Archive needs no Address or Room.
+	Archive archive.Config
 }
 
 // Replicas is what a Service needs of the parts that start after the store, which reads through it.
@@ -101,6 +110,12 @@ type Service struct {
 	listed   atomic.Pointer[[]Member]
 	backlog  atomic.Pointer[Backlog]
 	fence    fence
+	archive  *archive.Archive
+	// uploadFailure and swept are those of the last round of each.
+	uploadFailure atomic.Pointer[error]
+	swept         atomic.Pointer[swept]
+	// limit paces all the node's copying but that of new files.
+	limit *rate.Limiter
 	// repairs has room for one signal.
 	repairs chan struct{}
 	// counting is held for a census, and guards when the last one began.
@@ -128,6 +143,8 @@ type Service struct {
 // New returns a Service that can only read, until Serve is called.
 func New(config Config) *Service {
 	s := &Service{config: config, repairs: make(chan struct{}, 1)}
+	config.Archive.Address, config.Archive.Room = s.archiveAddress, config.Room
+	s.archive, s.limit = archive.Open(config.Archive), rate.NewLimiter(1, burstBytes)
 	s.backlog.Store(new(Backlog))
 	s.noteMembers()
 	return s
@@ -146,17 +163,21 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindCensus, s.serveCensus)
 	transport.ServeValues(t, kindEntries, s.serveEntries)
 	transport.ServeValues(t, kindCopies, s.serveCopies)
+	transport.ServeValues(t, kindTrouble, s.serveTrouble)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.repair, s.scrub, s.takeCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.repair, s.scrub, s.takeCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
 		s.listed.Store(nil)
+		s.archive.TrimCache()
+		s.archive.Probe()
 	}
+	s.archive.Close()
 	running.Wait()
 }
 
@@ -187,7 +208,7 @@ func (s *Service) noteMembers() []Member {
 func (s *Service) followSnapshots(ctx context.Context) {
 	for ctx.Err() == nil {
 		stamp, err := s.replicas.Stamp(ctx)
-		for since := time.Now(); time.Since(since) < s.replicas.Kept() && wait.Tick(ctx, s.config.Tuning.Step); {
+		for since := time.Now(); time.Since(since) < cmp.Or(s.config.Tuning.KeepRetired, s.replicas.Kept()) && wait.Tick(ctx, s.config.Tuning.Step); {
 		}
 		if err == nil && ctx.Err() == nil {
 			s.mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/fault"
 	"shoal/internal/system/memory"
+	"shoal/internal/system/objects"
 )
 
 // Addresses are a node's three ports, each as host:port.
@@ -74,6 +75,8 @@ type Config struct {
 	Faults   *fault.Injector
 	Tuning   replica.Tuning
 	Segments segments.Tuning
+	// Env leads to the bucket of old history.
+	Env objects.Env
 
 	// All of a node's parts share these. withDefaults makes them anew for each start.
 	scheduler   *cpu.Scheduler

@@ -5,8 +5,12 @@ import (
 
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/segments"
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/segment"
 )
+
+// cacheName holds what has been read of the bucket.
+const cacheName = "cache"
 
 func (n *Node) openSegments(members func() []gossip.Member) error {
 	held, err := segment.OpenFolder(n.folder.fs, n.folder.path(segmentsName))
@@ -16,6 +20,7 @@ func (n *Node) openSegments(members func() []gossip.Member) error {
 	n.segments = segments.New(segments.Config{
 		Node: n.ID(), Folder: held, Transport: n.transport, Meta: n.meta, Members: members, CPU: n.config.scheduler, Memory: n.config.memory, Log: n.log,
 		Tuning: cmp.Or(n.config.Segments, segments.DefaultTuning()), Room: n.roomForSegments,
+		Archive: archive.Config{Env: n.config.Env, FS: n.folder.fs, Dir: n.folder.path(cacheName)},
 	})
 	return nil
 }

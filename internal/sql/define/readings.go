@@ -23,6 +23,7 @@ const (
 	backfillOption   = "backfill"
 	lateOption       = "late_readings"
 	reorderOption    = "reorder_window"
+	archiveOption    = "archive_after"
 	qualityOption    = "quality_codes"
 )
 
@@ -97,7 +98,7 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, lateOption, reorderOption}, option.Defname) || option.Defnamespace != "":
+	case !slices.Contains([]string{retentionOption, backfillOption, qualityOption, lateOption, archiveOption, reorderOption}, option.Defname) || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
 	case !e.holdsReadings(table) || option.Defname != retentionOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
@@ -121,6 +122,16 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 		}
 		e.eachSeries(table, func(member *catalog.Table) { member.QualityCodes = codes })
 		return nil
+	case option.Defname == archiveOption:
+		var age time.Duration
+		if !reset {
+			age, err = settings.ParseRetention(archiveOption, parse.Word(option.Arg))
+		}
+		if age > 0 && e.catalog.Settings.Archive == "" {
+			e.notices = append(e.notices, "nothing moves until ALTER SYSTEM SET shoal.archive = 's3://bucket/prefix'")
+		}
+		e.eachSeries(table, func(member *catalog.Table) { member.ArchiveAfter = age })
+		return err
 	case option.Defname == reorderOption:
 		var window time.Duration
 		if !reset {

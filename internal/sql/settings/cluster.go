@@ -10,11 +10,15 @@ import (
 	"github.com/dustin/go-humanize"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/system/objects"
 	"shoal/internal/values/catalog"
 )
 
 // ClusterPrefix starts the name of every cluster setting.
 const ClusterPrefix = "shoal."
+
+// ArchiveSetting names the bucket for old history.
+const ArchiveSetting = "shoal.archive"
 
 const (
 	maxLead = 500 * time.Millisecond
@@ -25,7 +29,7 @@ const (
 func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
 	s := c.Settings
 	return func(yield func(name, value string) bool) {
-		_ = yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
+		_ = yield(ArchiveSetting, s.Archive) && yield("shoal.audit_retention", formatDuration(s.AuditPeriod())) && yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
 			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield("shoal.repair_rate", fmt.Sprint(s.RepairBytes()>>20, "MiB")) &&
 			yield(RetentionSetting, formatDuration(readingsRetention(c)))
 	}
@@ -54,6 +58,11 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 		value, _ = GetCluster(catalog.New(), name)
 	}
 	switch name {
+	case ArchiveSetting:
+		if value != "" {
+			_, _, err = objects.SplitAddress(value)
+		}
+		c.SetArchive(strings.Clone(strings.TrimRight(value, "/")))
 	case "shoal.audit_retention":
 		if s.AuditRetention, err = ParseRetention(name, value); err != nil {
 			return err

@@ -120,7 +120,7 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 	}
 	for name, value := range settings.Cluster(c) {
 		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting {
-			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
+			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = %s", name, literal(value)))
 		}
 	}
 	for name, value := range settings.SetTimeouts(c.Settings.Timeouts) {
@@ -128,11 +128,11 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 	}
 	for _, table := range tables {
 		addComments("TABLE", table.Name, table.Comments)
-		var inherited, inheritedWindow time.Duration
+		var inherited, inheritedWindow, inheritedAge time.Duration
 		inheritsBackfill := false
 		if owner := c.Owner(table); owner != nil {
 			inherited, inheritsBackfill = c.Retention(owner.ID).Period, owner.Backfill && table.HoldsText()
-			inheritedWindow = owner.ReorderWindow
+			inheritedWindow, inheritedAge = owner.ReorderWindow, owner.ArchiveAfter
 		}
 		if table.Backfill != inheritsBackfill {
 			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
@@ -142,6 +142,9 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 		}
 		if table.ReorderWindow != inheritedWindow && table.Kind == catalog.SeriesTable {
 			add("setting", table.Name+".reorder_window", fmt.Sprintf("ALTER TABLE %s SET (reorder_window = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ReorderWindow)))
+		}
+		if table.ArchiveAfter != inheritedAge && table.Kind == catalog.SeriesTable {
+			add("setting", table.Name+".archive_after", fmt.Sprintf("ALTER TABLE %s SET (archive_after = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ArchiveAfter)))
 		}
 		// A companion is listed too, for clients to read.
 		if name := pgcatalog.QuoteIdentifier(table.Name); table.QualityCodes != quality.Unstated {

@@ -33,6 +33,7 @@ func segments() *View {
 		field[row]{"last_ts", types.Timestamptz, func(r row) types.Value { return types.NewTimestamp(r.To) }},
 		count("bytes", func(r row) int64 { return r.Bytes }),
 		nodeList("holders", func(r row) []topology.NodeID { return r.Holders }),
+		optional("object", func(r row) string { return r.Object }),
 		optional("problem", row.Problem),
 	)
 }

@@ -2,6 +2,7 @@ package command
 
 import (
 	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -22,6 +23,16 @@ const (
 	// Flatten is a Replace that moves readings of some Sensors from their further layers to layer 0. It first cuts the entries of those layers at the ends of Span.
 	Flatten
 )
+
+// Archive retires entries as Replace does, and adds each again in the bin that Added gives it, which is an archive's. That has no deadline.
+const Archive Kind = 31
+
+// NewArchive returns the command that moves one of a span's entries to a bin.
+func NewArchive(span keys.Span, e sealed.Entry, bin segment.Bin) *Sealing {
+	moved := e
+	moved.Bin = bin
+	return &Sealing{Kind: Archive, Span: span, Retired: []sealed.Entry{e}, Added: []sealed.Entry{moved}}
+}
 
 // Sealing is the body of a command of those kinds.
 type Sealing struct {

@@ -38,6 +38,14 @@ type Merge struct {
 	Final scan.Window
 }
 
+// Rewrite returns the step that writes one segment again, as it is.
+func Rewrite(e Entry) Merge {
+	if e.Final {
+		return Merge{[]Entry{e}, []scan.Window{everyTime}, e.Window}
+	}
+	return Merge{[]Entry{e}, []scan.Window{everyTime}, noTimes}
+}
+
 // Policy is what a table's merges depend on.
 type Policy struct {
 	// Before is the time below which its readings have expired, and Step how far that moves at once, or 0.

@@ -103,7 +103,7 @@ func (s *State) Join(right *State) *State {
 	both := &State{Spans: s.Spans.Union(right.Spans)}
 	for _, e := range inOrder(slices.Concat(s.Entries, right.Entries)) {
 		if n := len(both.Entries); n > 0 {
-			if last := &both.Entries[n-1]; last.ID == e.ID && last.Retired == e.Retired && last.Span.End == e.Span.Start {
+			if last := &both.Entries[n-1]; last.File == e.File && last.Retired == e.Retired && last.Span.End == e.Span.Start {
 				last.Span.End = e.Span.End
 				continue
 			}

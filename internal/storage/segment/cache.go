@@ -3,7 +3,9 @@ package segment
 import (
 	"container/list"
 	"sync"
+	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
 )
 
@@ -98,17 +100,30 @@ type Remote interface {
 // ReadFrames implements Source.
 func (f Files) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	if remote, ok := f.Source.(Remote); ok && !remote.Holds(ref.ID) {
-		defer f.pause()()
+		defer f.pause(ref.Bin.IsArchive())()
 	}
 	return f.Source.ReadFrames(ref, frames, offset)
 }
 
-func (f Files) pause() (resume func()) {
-	if f.Task != nil {
-		cpu.StepAside(f.Task)
-		f.Task.Pause()
+// pause counts a wait for a bucket as the request's own work. It is no sign of a cluster in trouble, for which the request would be ended.
+func (f Files) pause(forBucket bool) (resume func()) {
+	if f.Task == nil {
+		return func() {}
 	}
-	return func() { _ = f.Task.Yield() } // The task's next Yield has the error too.
+	cpu.StepAside(f.Task)
+	f.Task.Pause()
+	end := func() {}
+	if request := backend.TimesheetOf(f.Task); forBucket && request != nil {
+		began, long := time.Now(), time.AfterFunc(backend.LongWork, func() { request.Worked.Add(int64(backend.LongWork)) })
+		end = func() {
+			long.Stop()
+			request.Worked.Add(int64(time.Since(began)))
+		}
+	}
+	return func() {
+		end()
+		_ = f.Task.Yield() // The task's next Yield has the error too.
+	}
 }
 
 func (f Files) index(ref Ref) (*index, error) {

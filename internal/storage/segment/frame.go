@@ -64,6 +64,17 @@ func mix(x uint64) uint64 {
 // Bin numbers a set of segments that have the same holders.
 type Bin uint32
 
+const firstArchiveBin Bin = 1 << 31
+
+// ArchiveBin returns the bin whose holder is one of the catalog's archives.
+func ArchiveBin(archive int) Bin { return firstArchiveBin + Bin(archive) }
+
+// Archive undoes ArchiveBin.
+func (b Bin) Archive() int { return int(b - firstArchiveBin) }
+
+// IsArchive reports whether the bin lies in a bucket, and not on nodes.
+func (b Bin) IsArchive() bool { return b >= firstArchiveBin }
+
 // Ref is all that is needed to read a segment.
 type Ref struct {
 	ID ID

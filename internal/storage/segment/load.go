@@ -88,7 +88,7 @@ func (r *Reader) loadAhead(pending []item) {
 	if count == 1 {
 		return
 	}
-	defer r.files.pause()()
+	defer r.files.pause(slices.ContainsFunc(r.parts, func(p openPart) bool { return p.Bin.IsArchive() }))()
 	for i, started := len(pending)-1, 0; i >= 0 && started < count; i-- {
 		if p := &r.parts[pending[i].part]; pending[i].level == partLevel && !p.isLoaded(&r.query) {
 			loading.Go(func() { _, _, _ = p.rows(files, r.sensor, &r.query, true) })

@@ -27,6 +27,8 @@ const (
 	leastPause, mostPause   = 10 * time.Millisecond, 2 * time.Second
 	// An upload in parts that is killed leaves them behind unseen, so only an object over singleBytes is sent that way.
 	singleBytes = 4 << 30
+	// A key can have 1,024 bytes.
+	mostPrefixBytes = 900
 )
 
 // bucket is a Store in S3. The library repeats neither a read that is cut nor a page of a list, so all repeating is done here.
@@ -41,7 +43,7 @@ type bucket struct {
 func SplitAddress(address string) (bucket, prefix string, _ error) {
 	scheme, rest, _ := strings.Cut(address, "://")
 	bucket, prefix, _ = strings.Cut(strings.TrimRight(rest, "/"), "/")
-	if !strings.EqualFold(scheme, "s3") || s3utils.CheckValidBucketName(bucket) != nil || strings.Contains(bucket, ":") || prefix != "" && checkName(prefix) != nil {
+	if !strings.EqualFold(scheme, "s3") || s3utils.CheckValidBucketName(bucket) != nil || strings.Contains(bucket, ":") || len(prefix) > mostPrefixBytes || prefix != "" && checkName(prefix) != nil {
 		return "", "", errors.New("a bucket's address is s3://bucket or s3://bucket/prefix; its host and keys come from the AWS_* variables")
 	}
 	return bucket, prefix, nil

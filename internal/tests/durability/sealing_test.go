@@ -27,6 +27,9 @@ func lacksHolder(err error) bool {
 
 // ReadFrames implements segment.Source. With every node up, a named file must be somewhere.
 func (p *process) ReadFrames(ref segment.Ref, frames []byte, offset int64) (failures error) {
+	if ref.Bin.IsArchive() {
+		return p.node.c.bucket.ReadFrames(ref, frames, offset)
+	}
 	for _, n := range p.node.c.nodes {
 		err := errHolderDown
 		if holder := n.process.Load(); holder != nil {
@@ -142,6 +145,12 @@ func (w *world) mergeSegments() {
 		}
 		if w.proposeSealing(p, local, c) {
 			w.count("flattenings")
+		}
+	}
+	if live := segments.LiveEntries(data); len(live) > 0 && rand.IntN(4) == 0 {
+		e := pick(live...)
+		if w.bucket.Fetch(e.File, p, func(int) error { return nil }) == nil && w.proposeSealing(p, local, command.NewArchive(local.Range.Span, e, segment.ArchiveBin(0))) {
+			w.count("moves to the bucket")
 		}
 	}
 	steps, err := data.NextMerges(unused, func(catalog.TableID) time.Duration { return time.Duration(w.retention) * time.Microsecond })

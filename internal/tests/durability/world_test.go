@@ -19,6 +19,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -70,6 +71,7 @@ func newWorld(t *testing.T) *world {
 		faultEvery: pick(400*time.Millisecond, time.Second, 3*time.Second),
 	}
 	w.lastRange.Store(10)
+	w.bucket, _ = segment.OpenFolder(vfs.NewMem(), "bucket") // Memory takes every write.
 	for id := range pick(4, 5) {
 		w.nodes = append(w.nodes, &node{c: w.cluster, id: topology.NodeID(id + 1), disk: vfs.NewCrashableMem()})
 	}

@@ -36,7 +36,14 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	var maxFuture string
 	var omitted []error
 	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if omitted, err = replaceSchema(ctx, connection, manifest, isPartial); err != nil || isPartial {
+		if omitted, err = replaceSchema(ctx, connection, manifest, isPartial); err != nil {
+			return err
+		}
+		// History that was in a bucket may not fit on the disks.
+		archiving := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool {
+			return d.Name != "shoal.archive" && !strings.HasSuffix(d.Name, ".archive_after")
+		})
+		if err := define(ctx, connection, archiving, client.Setting); err != nil || isPartial {
 			return err
 		}
 		// The backup's readings were accepted under whatever limit held at the time.

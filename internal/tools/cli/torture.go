@@ -47,13 +47,14 @@ func newTortureCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long each of minority, repair and random runs, or a running cluster is recorded")
 	flags.IntVar(&config.Nodes, "nodes", 5, "the size of their clusters")
 	flags.StringVar(&config.NextProgram, "upgrade-to", "", "the `program` of the next release, for the scenario upgrade (default: this one)")
+	flags.StringVar(&config.Bucket, "bucket", "", "move the clusters' history to this s3://bucket/prefix, and leave it there")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the faults (default: a new one)")
 	// --keep-going shows every broken promise of a long run; that gain was not measured. It is off so that the cluster is left as
 	// it was at the first. Turn it on for an unattended run. See journal/independent-check.md.
 	flags.BoolVar(&config.KeepGoing, "keep-going", false, "go on after a broken promise, and fail at the end")
 	flags.StringVar(&config.Dir, "dir", os.TempDir(), "the `folder` in which to make the clusters' folders")
 	flags.IntVar(&config.BasePort, "base-port", 0, "the first of the cluster's ports (default: free ones)")
-	for _, own := range []string{"scenario", "nodes", "seed", "base-port"} {
+	for _, own := range []string{"scenario", "nodes", "seed", "base-port", "bucket"} {
 		command.MarkFlagsMutuallyExclusive("cluster", "url", own)
 	}
 	return command

@@ -132,3 +132,28 @@ func (l *lap) listArchive(ctx context.Context) {
 		return nil
 	})
 }
+
+// useBucket returns once some old readings are in the configured bucket, if there is one.
+func (a *arena) useBucket(ctx context.Context) error {
+	if a.Bucket == "" {
+		return nil
+	}
+	statements := []string{fmt.Sprintf("ALTER SYSTEM SET shoal.archive = '%s'", strings.ReplaceAll(a.Bucket, "'", "''"))}
+	for _, table := range []string{"readings", "torture_readings", "torture_archive", "torture_tracks", "torture_fleeting"} {
+		statements = append(statements, "ALTER TABLE "+table+" SET (archive_after = '1 second')")
+	}
+	for _, sql := range statements {
+		if _, err := a.insist(ctx, sql); err != nil {
+			return err
+		}
+	}
+	return eventually(ctx, "move old readings to the bucket", func() error {
+		return a.anyNode().withSession(ctx, func(s session) error {
+			result, err := s.run(ctx, "SELECT count(object), max(problem) FROM shoal.segments")
+			if err == nil && integer(result.Rows[0][0]) == 0 {
+				return fmt.Errorf("none has moved: %s", result.Rows[0][1])
+			}
+			return err
+		})
+	})
+}

@@ -33,6 +33,8 @@ type Config struct {
 	NextProgram string
 	// Dir receives a folder for each scenario, which is kept if it fails.
 	Dir string
+	// Bucket, if set, is where the clusters move all history that they have sealed.
+	Bucket string
 	// Scenarios names those to run; none means all.
 	Scenarios []string
 	// Seed fixes the choice of faults, though not their timing.
@@ -134,6 +136,9 @@ func (s *scenario) run(ctx context.Context, config Config, dir string) error {
 		if err := s.prepare(a, ctx); err != nil {
 			return err
 		}
+	}
+	if err := a.useBucket(ctx); err != nil {
+		return err
 	}
 	if s.endless {
 		err = a.runEndlessly(ctx, s.script)

@@ -40,6 +40,8 @@ type Catalog struct {
 	Pending map[uint64]*Pending `json:",omitempty"`
 	// Bins has the nodes that should hold each bin of sealed segments. It is replaced, not changed.
 	Bins [][]topology.NodeID `json:",omitempty"`
+	// Archives only grows. The cluster writes to the last and deletes there, and only reads the others.
+	Archives []Archive `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
 	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.
@@ -91,6 +93,8 @@ type Table struct {
 	// StoresLate lets any writer do so, and lets an upsert correct a value. A replay after an outage then needs no operator. It is
 	// off by default, since it waives the order of readings. Turn it on if senders replay. See journal/late-readings.md.
 	StoresLate bool `json:",omitempty"`
+	// ArchiveAfter is the age at which a series table's segments move to the archive, or 0.
+	ArchiveAfter time.Duration `json:",omitempty"`
 	// ReorderWindow is how long a series table's readings wait at their leader for older ones. It is off by default, since every
 	// write then takes that much longer. Turn it on for senders whose requests overlap. See journal/reorder-window.md.
 	ReorderWindow time.Duration `json:",omitempty"`
@@ -182,6 +186,8 @@ type Settings struct {
 	// AuditRetention is 0 until it is set.
 	AuditRetention time.Duration   `json:",omitzero"`
 	Timeouts       TimeoutSettings `json:",omitzero"`
+	// Archive is empty, or the address of the last of the catalog's Archives.
+	Archive string `json:",omitzero"`
 	// RepairRate is 0 until it is set.
 	RepairRate int64 `json:",omitzero"`
 }

@@ -88,7 +88,7 @@ func (c *Cluster) Add() int {
 	anyPort := c.host + ":0"
 	s := &slot{disk: vfs.NewCrashableMem(), config: node.Config{
 		Dir: "node", KeysDir: c.keysDir, Listen: node.Addresses{Peer: anyPort, SQL: anyPort, HTTP: anyPort},
-		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector),
+		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector), Env: func(string) string { return "" },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}}
 	for _, adjust := range c.adjust {

@@ -27,7 +27,7 @@ const (
 	// Stall never answers, and StallReply stops halfway through the answer.
 	Stall
 	StallReply
-	// FlipReply changes a byte of the answer's body.
+	// FlipReply changes a byte of an object that is read.
 	FlipReply
 )
 
@@ -116,7 +116,7 @@ func (p *Proxy) forward(w http.ResponseWriter, request *http.Request, fault Faul
 	whole := fault != CutReply && fault != StallReply
 	if !whole {
 		body = body[:len(body)/2]
-	} else if fault == FlipReply && len(body) > 0 {
+	} else if fault == FlipReply && len(body) > 0 && reply.Header.Get("ETag") != "" {
 		body[len(body)/2]++
 	}
 	_, err = w.Write(body)

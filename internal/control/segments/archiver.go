@@ -1,0 +1,100 @@
+package segments
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+)
+
+// archiveAddress returns where a bin's objects are.
+func (s *Service) archiveAddress(ctx context.Context, bin segment.Bin) (string, error) {
+	if bin.Archive() >= len(s.config.Meta.Catalog().Archives) && s.replicas.Stamp != nil {
+		_, _ = s.replicas.Stamp(ctx) // It brings the catalog up to date, and the check below tells if it has not.
+	}
+	if all := s.config.Meta.Catalog().Archives; bin.Archive() < len(all) {
+		return all[bin.Archive()].String(), nil
+	}
+	return "", fmt.Errorf("this node has not heard of archive %d", bin.Archive())
+}
+
+// archiveRanges moves the led ranges' segments to the bucket and back, as their tables say, until ctx ends.
+func (s *Service) archiveRanges(ctx context.Context) {
+	const steps = 10
+	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
+		if len(s.config.Meta.Catalog().Archives) == 0 {
+			continue
+		}
+		var failure error
+		for _, r := range s.ledRanges(ctx) {
+			if err := s.archiveRange(ctx, r); err != nil && ctx.Err() == nil {
+				if failure = err; s.uploadFailure.Swap(&err) == nil {
+					s.config.Log.Warn("old history cannot move to the bucket yet, and stays on disk", "error", err)
+				}
+			}
+		}
+		if failure == nil {
+			s.uploadFailure.Store(nil)
+		}
+	}
+}
+
+// archiveRange gives a range a turn, and returns the failure of an upload.
+func (s *Service) archiveRange(ctx context.Context, r led) (failure error) {
+	const mostFailures = 3
+	stamp, err := s.replicas.Stamp(ctx)
+	entries, failures := LiveEntries(r.data), 0
+	// Files that cannot be read must not keep the same others waiting.
+	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	for began := time.Now(); len(entries) > 0 && err == nil && failures < mostFailures && time.Since(began) < s.config.Tuning.CensusEvery; entries = entries[1:] {
+		e, c := entries[0], s.config.Meta.Catalog()
+		table, bin := c.TableByID(keyspace.LayerOwner(e.Table)), segment.ArchiveBin(len(c.Archives)-1)
+		switch {
+		case table == nil:
+		case table.ArchiveAfter == 0:
+			if e.Bin.IsArchive() {
+				err = s.bringBack(ctx, r, e)
+			}
+		case c.Settings.Archive == "" || e.Bin >= bin:
+		// A new file may yet be merged.
+		case !e.Bin.IsArchive() && (!s.isOld(table, e) || stamp <= e.Deadline):
+		default:
+			if err := s.upload(ctx, e, bin); err != nil {
+				failure, failures = err, failures+1
+				continue
+			}
+			err = s.proposeNow(ctx, r, command.NewArchive(r.Span, e, bin))
+		}
+	}
+	s.note(ctx, "archiving", r.ID, err)
+	return failure
+}
+
+func (s *Service) isOld(table *catalog.Table, e sealed.Entry) bool {
+	return table != nil && table.ArchiveAfter > 0 && e.Window.To < s.Now()-table.ArchiveAfter.Microseconds()
+}
+
+func (s *Service) upload(ctx context.Context, e sealed.Entry, bin segment.Bin) error {
+	return s.archive.Upload(ctx, s, e.Ref, bin, func(bytes int) error {
+		s.pace(ctx, bytes)
+		return ctx.Err()
+	})
+}
+
+// bringBack writes a segment again, so it gets a new id, which no census can have condemned. It leaves disks a quarter of their room.
+func (s *Service) bringBack(ctx context.Context, r led, e sealed.Entry) error {
+	if 3*(s.config.Room()-e.Bytes) < s.Bytes() || slices.ContainsFunc(s.knownMembers(), func(m Member) bool { return m.Full }) {
+		return nil
+	}
+	task := s.config.CPU.Background(ctx)
+	defer task.Pause()
+	return s.takeStep(ctx, task, r, sealed.Rewrite(e))
+}

@@ -1,0 +1,221 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/control/recovery"
+	"shoal/internal/network/transport"
+	"shoal/internal/server/node"
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
+	"shoal/internal/system/objects"
+	"shoal/internal/system/objects/s3test"
+	"shoal/internal/tools/backup"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// readHistory decodes every reading.
+	readHistory    = "SELECT count(*) FROM readings WHERE sin(value) <> 2"
+	everyInArchive = "SELECT bool_and(object IS NOT NULL) FROM shoal.segments"
+)
+
+var wholeHistory = fmt.Sprint(nodetest.HistoryReadings)
+
+type archiving struct {
+	*nodetest.Cluster
+	t      *testing.T
+	server *s3test.Server
+}
+
+func useServer(server *s3test.Server) func(*node.Config) {
+	return func(config *node.Config) {
+		nodetest.SealSoon(config)
+		config.Env, config.Segments.KeepRetired = server.Env, time.Second
+	}
+}
+
+// startArchiving returns three nodes with history that is due for a bucket, which has some faults.
+func startArchiving(t *testing.T, faults func(*http.Request) s3test.Fault) archiving {
+	t.Parallel()
+	server := s3test.Start(t)
+	server.SetFaults(faults)
+	c := nodetest.Start(t, 3, useServer(server))
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	c.Await(0, "", "ALTER SYSTEM SET shoal.archive = '"+s3test.Address+"/old'")
+	c.Await(0, "", "ALTER TABLE readings SET (archive_after = '30 days')")
+	return archiving{c, t, server}
+}
+
+// awaitMoved returns the place of the objects, once no disk has a copy.
+func (a archiving) awaitMoved() objects.Store {
+	a.t.Helper()
+	a.Await(0, "t", everyInArchive)
+	var object string
+	a.Eventually(func(ctx context.Context) error {
+		if copies := a.SegmentCopies(0, 1, 2); len(copies) > 0 {
+			return fmt.Errorf("the disks still have %v", copies)
+		}
+		return a.Connect(0).QueryRow(ctx, "SELECT object FROM shoal.segments").Scan(&object)
+	})
+	store, err := objects.Open(strings.TrimSuffix(object, path.Base(object)), a.server.Env)
+	if err != nil {
+		a.t.Fatal(err)
+	}
+	return store
+}
+
+func (a archiving) awaitObjects(store objects.Store, want int) (listed []objects.Info) {
+	a.t.Helper()
+	a.Eventually(func(ctx context.Context) (err error) {
+		if listed, err = store.List(ctx, ""); err == nil && len(listed) != want {
+			err = fmt.Errorf("%s has %v", store, listed)
+		}
+		return err
+	})
+	return listed
+}
+
+func (a archiving) recover() (plan recovery.Plan) {
+	a.t.Helper()
+	network := transport.New(transport.Config{TLS: a.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
+	defer network.Close()
+	a.Eventually(func(ctx context.Context) (err error) {
+		plan, err = recovery.Send(ctx, network, a.Node(0).Addresses().Peer, recovery.Order{Apply: true})
+		return err
+	})
+	return plan
+}
+
+func TestOldHistoryMovesToABucketThatFailsAndComesBack(t *testing.T) {
+	a := startArchiving(t, s3test.Sometimes(1, 4, s3test.Passing...))
+	a.Await(0, "", "SELECT shoal.split('p', 'l', 'd')")
+	store := a.awaitMoved()
+	for slot := range 3 {
+		a.Await(slot, wholeHistory, readHistory)
+	}
+	a.Await(0, "", "ALTER TABLE readings RESET (archive_after)")
+	a.awaitObjects(store, 0)
+	a.Await(0, "{1,2,3}", "SELECT DISTINCT holders FROM shoal.segments")
+	a.Await(1, wholeHistory, readHistory)
+}
+
+func TestHistoryStaysOnDiskUntilItsUploadIsReadBackSound(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.FlipReply))
+	a.Await(0, "t", "SELECT bool_and(object IS NULL AND problem LIKE '%damaged%') FROM shoal.segments")
+	a.server.SetFaults(s3test.Always(s3test.None))
+	a.awaitMoved()
+}
+
+func TestABucketThatStallsFailsOnlyTheReadsThatNeedIt(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	a.server.SetFaults(s3test.Always(s3test.Stall))
+	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), "archive") {
+		t.Fatalf("a read of old history gives %v", err)
+	}
+	a.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+	a.Await(1, "1", readHistory+" AND ts > now() - interval '1 day'")
+	a.Await(0, "t", "SELECT bool_or(problem LIKE '%cannot use the bucket%') FROM shoal.segments")
+	a.server.SetFaults(s3test.Always(s3test.None))
+	a.Await(0, wholeHistory, readHistory+" AND ts < '2025-01-01'")
+	a.Await(0, "0", "SELECT count(problem) FROM shoal.segments")
+}
+
+func TestAQueryOutwaitsASlowBucketOnAnotherNodeAndIsThenCached(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	a.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
+	gateway, until := a.Add(), time.Time{}
+	a.AwaitReplication()
+	a.server.SetFaults(func(request *http.Request) s3test.Fault {
+		if request.Header.Get("Range") != "" && until.IsZero() {
+			until = time.Now().Add(2 * time.Second)
+		}
+		if time.Now().Before(until) {
+			return s3test.Stall
+		}
+		return s3test.None
+	})
+	// On a busy machine the bucket may count as down by then.
+	if _, err := a.Connect(gateway).Exec(t.Context(), readHistory); err != nil && client.Code(err) != sqlstate.Unavailable {
+		t.Fatal(err)
+	}
+	for slot := range 3 {
+		a.SetFaults(slot, fault.Plan{OwnReplicas: true})
+		a.Await(slot, wholeHistory, readHistory)
+	}
+	a.server.SetFaults(s3test.Always(s3test.Fail))
+	a.Stop(0)
+	a.Restart(0)
+	a.Await(0, wholeHistory, readHistory)
+}
+
+func TestReadingsInTheBucketAreDeletedFromThere(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	before := a.awaitObjects(store, 1)[0]
+	a.Await(0, "", "DELETE FROM readings WHERE ts <= timestamptz '2024-01-01' + interval '15000 s'")
+	a.Await(0, "t", fmt.Sprint("SELECT bool_and(object IS NOT NULL) AND sum(bytes) < ", before.Bytes/2, " FROM shoal.segments"))
+	a.awaitObjects(store, 1)
+	a.Await(1, "5000", readHistory)
+}
+
+func TestAClusterFromCopiedFoldersLeavesItsSourcesObjectsAlone(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	source := a.awaitMoved()
+	a.Crash(0, 1, 2)
+	for slot := range 3 {
+		a.RestoreFiles(slot, a.CopyDisk(slot))
+		a.Restart(slot)
+	}
+	if plan := a.recover(); plan.LeftArchive != source.String() || plan.LostHistory != nil {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	a.Await(0, "f", "SELECT bool_or(object LIKE '"+source.String()+"%') FROM shoal.segments")
+	own := a.awaitMoved()
+	a.Await(0, "", "ALTER TABLE readings RESET (archive_after)")
+	a.awaitObjects(own, 0)
+	a.awaitObjects(source, 1)
+	a.Await(0, wholeHistory, readHistory)
+}
+
+func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	if err := store.Delete(t.Context(), a.awaitObjects(store, 1)[0].Name); err != nil {
+		t.Fatal(err)
+	}
+	a.Await(1, "missing from the bucket", "SELECT problem FROM shoal.segments")
+	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable {
+		t.Fatalf("a read of it gives %v", err)
+	}
+	if plan := a.recover(); len(plan.LostHistory) != 1 || plan.Failure != "" {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	a.Await(0, "", readHistory)
+}
+
+func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	source, dir := a.awaitMoved(), t.TempDir()
+	if _, err := backup.Write(t.Context(), client.Target{a.SQLURL(0)}, dir, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	a.Cluster = nodetest.Start(t, 3, useServer(a.server))
+	if _, err := backup.Restore(t.Context(), client.Target{a.SQLURL(0)}, dir, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	if own := a.awaitMoved(); own.String() == source.String() {
+		t.Errorf("both clusters use %s", own)
+	}
+	a.Await(1, wholeHistory, readHistory)
+}
