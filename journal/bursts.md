@@ -47,6 +47,24 @@ A second pair, on a busy host, could not tell the pace alone from both (15.1 and
 
 A fixed share of the cores would have capped a large fleet, so the pace follows the node's own mean. It costs the gateways of a burst about 50 ms more, and a sender that starts far above the mean needs a second for each doubling.
 
+## A crowd of small posts
+
+`scripts/bench-event round-flushes` brings each of six nodes 770 posts at the same instant. Query p99 in the worst 10 s was 251 ms, and a write's 362. `shoal.slow_statements` blamed the clock: Go reads the network only when
+its run queue is empty, and the posts had filled that before they reached the pace. The scheduler's turns did not help, since there are as many as cores, and a node ran on two threads.
+
+Now a post waits as soon as its first bytes are read. Four go on each time that some thread finds nothing else to do, and a long queue asks for more threads.
+The load generator has the same trouble, and I first took its delay for the store's. So a separate `pgbench` asked beside it, at a fifth of the load, on three nodes and five cores. These are single runs, in ms:
+
+| | `pgbench` p99 | The generator's query p99 | Write p99 |
+| --- | --- | --- | --- |
+| No wait | 11.3 | 25 | 106 |
+| **Groups of four** | 7.3 | 37 | 125 |
+| The same, always on all threads | 7.2 | 28 | 99 |
+| One at a time | 6.9 | 23 | 118 |
+
+At the full load, on 32 cores, it gave 38 and 228 ms, together with other changes. One at a time, with no pace, took writes to 418. Six further runs that were to part the causes fell on a starved host, and show nothing.
+A post of 87 readings costs about 450 µs in all, so the target of 100 ms needs cheaper posts, such as one command for all that a beat brings for a range.
+
 ## Memory
 
 Logs were half of the heap: 4.3 GB of 8.3. A column that is [catching up](doors.md#flat-out) gets a log three times as long, and keeps it until it is full, which takes 100 s at the live pace. The test looked at the whole log, and so took

@@ -100,8 +100,10 @@ journal. On ext4, in a virtual machine, for a batch of 13 KB, less the CPU of an
 | Was filled with zeros | 65 to 70 | 120 to 130 |
 | The same, with `O_DIRECT` and `O_DSYNC` | 105 | 125 |
 
-So the log writes zeros ahead of small batches (`ac0d31a`). They read as a torn tail, so the format is as it was. Using old
-segments again would spare the zeros, but a segment's inode is how a node [knows its own files](old-disks.md).
+So the log writes zeros ahead of small batches (`ac0d31a`). They read as a torn tail, so the format is as it was. That writes each byte twice:
+half of `veltra` on three nodes wrote 23 MB/s, of which 7.3 were the log, 7.3 zeros, and 8 the pages that syncs write again.
+
+So released segments are now used again. I had thought that impossible, as a node [knows its own files](old-disks.md) by their inodes. But it is the seal that tells a copy, and each segment gets a new one.
 
 ## Rows
 

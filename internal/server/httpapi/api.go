@@ -118,8 +118,8 @@ func NewServer(config Config) *http.Server {
 // require runs serve only for a caller who has the role.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		arrived := time.Now()
-		judge, current, err := a.catalogFor(r.Context(), role)
+		arrived := time.Now().Add(-connOf(r).queued)
+		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
 			return
@@ -158,13 +158,13 @@ func (a *api) audit(r *http.Request, action audit.Action, name string) {
 
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old
 // one could lack its token or table, and the sender would drop the data on that refusal.
-func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge backend.Snapshot, current bool, err error) {
+func (a *api) catalogFor(ctx context.Context, role catalog.Role, arrived time.Time) (judge backend.Snapshot, current bool, err error) {
 	if role != catalog.IngestRole {
 		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
 		return judge, current, nil
 	}
 	// A snapshot can take several steps, which must share the deadline.
-	judge, err = a.Reader.Snapshot(backend.Afresh(ctx))
+	judge, err = a.Reader.Snapshot(backend.WithArrival(ctx, backend.ArrivedAt(arrived)))
 	return judge, true, err
 }
 

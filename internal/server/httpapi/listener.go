@@ -8,7 +8,9 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/lobby"
 )
 
@@ -18,13 +20,14 @@ const maxHeaderLines = 300
 var errTooManyHeaders = errors.New("the request has too many headers")
 
 // NewListener gives each connection a place in a lobby. It goes outside any TLS.
-func NewListener(listener net.Listener, waiting *lobby.Lobby) net.Listener {
-	return lobbyListener{listener, waiting}
+func NewListener(listener net.Listener, waiting *lobby.Lobby, cores *cpu.Scheduler) net.Listener {
+	return lobbyListener{listener, waiting, cores}
 }
 
 type lobbyListener struct {
 	net.Listener
 	lobby *lobby.Lobby
+	cores *cpu.Scheduler
 }
 
 func (l lobbyListener) Accept() (net.Conn, error) {
@@ -36,13 +39,16 @@ func (l lobbyListener) Accept() (net.Conn, error) {
 	if secured, ok := socket.(*tls.Conn); ok {
 		raw = secured.NetConn() // Closing the TLS stream would wait for the client.
 	}
-	return &clientConn{Conn: socket, guest: l.lobby.Enter(socket.RemoteAddr(), func() { _ = raw.Close() })}, nil
+	return &clientConn{Conn: socket, cores: l.cores, guest: l.lobby.Enter(socket.RemoteAddr(), func() { _ = raw.Close() })}, nil
 }
 
 // clientConn is one connection to the HTTP port.
 type clientConn struct {
 	net.Conn
 	guest *lobby.Guest
+	cores *cpu.Scheduler
+	// queued is how long the present request waited before its headers were decoded.
+	queued time.Duration
 	// serving is set from the end of a request's headers to the end of its reply. Otherwise lines counts what is read.
 	serving atomic.Bool
 	lines   atomic.Int64
@@ -57,6 +63,9 @@ func (c *clientConn) Read(into []byte) (int, error) {
 		return 0, errTooManyHeaders
 	}
 	n, err := c.Conn.Read(into)
+	if c.lines.Load() == 0 && bytes.HasPrefix(into[:n], []byte(http.MethodPost)) {
+		c.queued = c.cores.AwaitEntry()
+	}
 	c.lines.Add(int64(bytes.Count(into[:n], []byte("\n"))))
 	return n, err
 }
@@ -98,6 +107,7 @@ func noteRequests(next http.Handler) http.Handler {
 
 func noteState(socket net.Conn, state http.ConnState) {
 	if c, ok := socket.(*clientConn); ok && state == http.StateIdle {
+		c.queued = 0
 		c.lines.Store(0)
 		c.serving.Store(false)
 	}

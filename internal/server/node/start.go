@@ -307,6 +307,8 @@ func (n *Node) startServers() error {
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
 		listener = httpapi.NewTLSListener(listener, config)
 	}
-	go func() { n.fail(n.httpServer.Serve(httpapi.NewListener(listener, n.httpPort.lobby))) }()
+	go func() {
+		n.fail(n.httpServer.Serve(httpapi.NewListener(listener, n.httpPort.lobby, n.config.scheduler)))
+	}()
 	return nil
 }

@@ -89,9 +89,10 @@ type Scheduler struct {
 	cores, longCores int
 	runtime          Runtime
 	// gauge is runtime, unless that cannot tell work from stalls.
-	gauge gauge
-	costs costTable
-	line  Line
+	gauge     gauge
+	costs     costTable
+	turnstile turnstile
+	line      Line
 
 	mu sync.Mutex
 	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
