@@ -66,3 +66,6 @@ func (x *execution) ExportedSnapshot() (backend.Snapshot, error) {
 	}
 	return x.snapshot, nil
 }
+
+// ClusterID implements system.BackupSource.
+func (x *execution) ClusterID() string { return x.config().Cluster }

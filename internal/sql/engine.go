@@ -48,6 +48,8 @@ type Config struct {
 	// Exporter and Audit may be nil.
 	Exporter backend.Exporter
 	Audit    *audit.Log
+	// Cluster is the cluster's random id.
+	Cluster string
 	// Record, if set, adds events to the cluster's log.
 	Record func(...backend.Event)
 	// These may be zero. CPU and Memory are what statements share with the rest of the node, and

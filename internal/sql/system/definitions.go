@@ -22,6 +22,7 @@ import (
 
 // BackupSource is what the views that a backup reads need of a Session.
 type BackupSource interface {
+	ClusterID() string
 	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
 	// release 0.1.0 lists the tables.
 	IsFirstReleaseBackup() bool

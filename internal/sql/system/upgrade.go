@@ -9,8 +9,8 @@ import (
 
 // cluster is a view of one row.
 func cluster() *View {
-	view := newView(catalog.ReadRole, func(s Session) ([]*catalog.Catalog, error) { return []*catalog.Catalog{s.Catalog()}, nil },
-		count("cluster_version", func(c *catalog.Catalog) int64 { return int64(c.ClusterVersion) }))
+	view := newView(catalog.ReadRole, func(s Session) ([]Session, error) { return []Session{s}, nil },
+		count("cluster_version", func(s Session) int64 { return int64(s.Catalog().ClusterVersion) }), text("cluster_id", Session.ClusterID))
 	view.ShowsCatalog = true
 	return view
 }

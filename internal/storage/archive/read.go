@@ -79,7 +79,11 @@ func (a *Archive) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 }
 
 func (a *Archive) fetchAhead(ref segment.Ref, b block) {
-	if !a.cache.has(block{b.id, b.number - 1}) {
+	if before := (block{b.id, b.number - 1}); !a.cache.has(before) {
+		// A reader starts at a file's end, and the last block may be short.
+		if b.number > 0 && (b.number+1)*blockBytes >= ref.Bytes {
+			a.fetch(ref, before)
+		}
 		return
 	}
 	for range aheadBlocks {

@@ -13,8 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
 	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
+	"shoal/internal/tools/client"
 )
 
 // All the backups in one place share its objects, whose names follow from their contents.
@@ -111,6 +115,8 @@ func List(ctx context.Context, address string, options Options, visit func(*Mani
 type destination struct {
 	store objects.Store
 	lock  *lock
+	// cluster is the id of the one that is being backed up.
+	cluster string
 	// present has the size of each object, by its name.
 	present sync.Map
 	added   atomic.Int64
@@ -159,6 +165,28 @@ func (d *destination) noteEarlier(ctx context.Context, name string) {
 			d.earlier[part.Outline] = part
 		}
 	}
+}
+
+// claim refuses to follow another cluster's backup. A restore would take this one for it, and a pruning would let it go.
+func (d *destination) claim(ctx context.Context, target client.Target, takeOver bool) error {
+	err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT cluster_id FROM shoal.cluster").Scan(&d.cluster)
+	})
+	if client.Code(err) == pgerrcode.UndefinedTable {
+		return nil // The next step says what to do about an earlier release.
+	} else if err != nil || takeOver {
+		return err
+	}
+	names, _, err := listManifests(ctx, d.store)
+	for _, name := range slices.Backward(names) {
+		if newest, err := readManifest(ctx, d.store, name); err != nil {
+			continue
+		} else if newest.Cluster != "" && newest.Cluster != d.cluster {
+			return fmt.Errorf("the newest backup in %s is of another cluster; choose another place, or give --take-over if this cluster has replaced that one", d.store)
+		}
+		break
+	}
+	return err
 }
 
 func (d *destination) has(name string, size int64) bool {

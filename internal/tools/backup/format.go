@@ -41,6 +41,8 @@ type Manifest struct {
 	TakenAt     time.Time           `json:"taken_at"`
 	Definitions []client.Definition `json:"definitions"`
 	Parts       []Part              `json:"parts"`
+	// Cluster is the id of the one that was backed up.
+	Cluster string `json:"cluster,omitempty"`
 	// Accounts is the result of shoal.export_accounts(), or empty if the backup has no users.
 	Accounts string `json:"accounts,omitempty"`
 	// Added, after a backup, is how many bytes its destination did not have yet.

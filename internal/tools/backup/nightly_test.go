@@ -108,7 +108,8 @@ func TestOneTableIsRestoredBesideTheOthers(t *testing.T) {
 		"ALTER SYSTEM SET shoal.lead = '20ms'")
 	const definitions = "SELECT string_agg(statement, ';' ORDER BY statement) FROM shoal.definitions"
 	dir := backUp(t, cluster)
-	mustRun(t, connection, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "ALTER SYSTEM SET shoal.lead = '30ms'", "CREATE VIEW later AS SELECT 1")
+	mustRun(t, connection, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "ALTER SYSTEM SET shoal.lead = '30ms'", `CREATE VIEW later AS SELECT name FROM "Shifts"`,
+		"COMMENT ON VIEW later IS 'too'", "CREATE VIEW above AS SELECT * FROM later")
 	want := valueOf(t, connection, definitions)
 	restore := func(tables ...string) error {
 		_, err := backup.Restore(t.Context(), client.Target{cluster.SQLURL(0)}, dir, backup.Options{Tables: tables})
@@ -129,6 +130,15 @@ func TestOneTableIsRestoredBesideTheOthers(t *testing.T) {
 	}
 	if got := valueOf(t, connection, definitions); got != want {
 		t.Errorf("the definitions are %s, want %s", got, want)
+	}
+	mustRun(t, connection, "TRUNCATE text_power",
+		"CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT plant, line, device, sensor, time_bucket('1 hour', ts), count(*) FROM power GROUP BY 1, 2, 3, 4, 5")
+	if err := restore("power"); err == nil || !strings.Contains(err.Error(), "roll-up") {
+		t.Errorf("under a roll-up, a restore gives %v", err)
+	}
+	mustRun(t, connection, "SELECT * FROM hourly", "ALTER TABLE power RENAME TO former")
+	if err := restore("power"); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -161,4 +171,14 @@ func TestUsersAndTokensComeBackWithTheirSecretsAndLimits(t *testing.T) {
 		t.Errorf("her timeout is %s", got)
 	}
 	to.Await(0, "f", "SELECT statement LIKE '%SCRAM%' FROM shoal.audit_log WHERE statement LIKE '%import_accounts%'")
+}
+
+func TestAnotherClusterFollowsOnlyIfItIsToldToTakeOver(t *testing.T) {
+	t.Parallel()
+	dir, other := backUp(t, nodetest.Start(t, 1)), client.Target{nodetest.Start(t, 1).SQLURL(0)}
+	for i, takeOver := range []bool{false, true, false} {
+		if _, err := backup.Write(t.Context(), other, dir, backup.Options{TakeOver: takeOver}); (err != nil) != (i == 0) {
+			t.Errorf("backup %d gives %v", i, err)
+		}
+	}
 }

@@ -22,16 +22,9 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 		return nil, err
 	}
 	if isPartial {
-		var names []string
-		for _, d := range manifest.Definitions {
-			if isTable(d) {
-				names = append(names, d.Name)
-			}
-		}
-		names = append(names, familiesOf(names, existing)...)
-		existing = slices.DeleteFunc(existing, func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
+		return nil, replaceTables(ctx, connection, manifest, existing)
 	}
-	if err := dropAll(ctx, connection, existing); err != nil {
+	if err := dropAll(ctx, connection, existing, "", func() error { return nil }); err != nil {
 		return nil, err
 	}
 	for _, d := range inCreationOrder(manifest.Definitions) {
@@ -50,8 +43,8 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	return omitted, nil
 }
 
-// dropAll drops the tables among some definitions, unless there is a view or any data.
-func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
+// dropAll drops the tables among some definitions, unless there is a view or any data. It calls then in the same transaction.
+func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Definition, cascade string, then func() error) error {
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
@@ -60,12 +53,12 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Defini
 		case client.View, client.Rollup:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))
 		case client.SeriesTable, client.RowTable:
-			drops = append(drops, "DROP TABLE "+client.Table(definition.Name))
+			drops = append(drops, "DROP TABLE "+client.Table(definition.Name)+cascade)
 		}
 		tables, quoted = append(tables, definition.Name), append(quoted, client.Table(definition.Name))
 	}
 	if len(tables) == 0 {
-		return nil
+		return then()
 	}
 	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
 		// The first look spares a cluster in use its locks, and nothing is written after the second.
@@ -77,7 +70,7 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Defini
 				return err
 			}
 		}
-		return nil
+		return then()
 	})
 }
 

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/tools/client"
@@ -73,4 +75,39 @@ func belongsTo(d client.Definition, table string) bool {
 		return parsed.Stmts[0].Stmt.GetAlterTableStmt().GetRelation().GetRelname() == table
 	}
 	return d.Name == table
+}
+
+// replaceTables is replaceSchema for a narrowed manifest. The cluster's views of those tables are made again, or else nothing changes.
+func replaceTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest, before []client.Definition) error {
+	var names []string
+	for _, d := range manifest.Definitions {
+		if isTable(d) {
+			names = append(names, d.Name)
+		}
+	}
+	names = append(names, familiesOf(names, before)...)
+	replaced := slices.DeleteFunc(slices.Clone(before), func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
+	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
+		return fmt.Errorf("the cluster's roll-up %s would be lost; drop it first, or rename it and its table", client.Quote(replaced[i].Name))
+	}
+	return dropAll(ctx, connection, replaced, " CASCADE", func() error {
+		left, err := client.Definitions(ctx, connection)
+		if err != nil {
+			return err
+		}
+		needed := inCreationOrder(manifest.Definitions)
+		for _, d := range before {
+			if slices.ContainsFunc(left, func(other client.Definition) bool { return other.Name == d.Name }) {
+				continue
+			} else if d.Kind == client.View {
+				needed = append(needed, slices.DeleteFunc(slices.Clone(before), func(other client.Definition) bool { return !belongsTo(other, d.Name) })...)
+			}
+		}
+		for _, d := range needed {
+			if _, err := connection.Exec(ctx, withSequenceNames(d, manifest.Definitions)); err != nil {
+				return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
+			}
+		}
+		return nil
+	})
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Env objects.Env
 	// NoUsers leaves out users and tokens.
 	NoUsers bool
+	// TakeOver lets a backup follow one of another cluster.
+	TakeOver bool
 	// At, if set, chooses the newest backup from no later than that.
 	At time.Time
 	// Tables, if set, limits a restore to those and their companions.
@@ -54,6 +56,9 @@ func Write(ctx context.Context, target client.Target, address string, options Op
 		return nil, err
 	}
 	defer dest.lock.release()
+	if err := dest.claim(ctx, target, options.TakeOver); err != nil {
+		return nil, err
+	}
 	for tries := 1; ; tries++ {
 		manifest, err := options.write(ctx, target, dest)
 		// The snapshot has been lost, or one of its tables dropped.
@@ -82,7 +87,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	defer discard()
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		discard()
-		if manifest = (Manifest{}); !o.NoUsers {
+		if manifest = (Manifest{Cluster: dest.cluster}); !o.NoUsers {
 			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}
 		if err == nil {

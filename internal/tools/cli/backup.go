@@ -32,6 +32,7 @@ place stores only what is new.` + destinationHelp,
 		Example: `  shoal backup --cluster ./cluster ./backups
   shoal backup --cluster ./cluster s3://plant-backups/shoal`,
 	})
+	command.Flags().BoolVar(&options.TakeOver, "take-over", false, "go on after the backups of a cluster that this one has replaced")
 	command.AddCommand(newBackupListCommand(), newBackupVerifyCommand(), newBackupPruneCommand())
 	return command
 }
