@@ -35,10 +35,15 @@ func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s corr
 }
 
 func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
+	a.storeCorrections(s, stamp)
+	a.group.CorrectedAt.Store(a.r.store.nextChange())
+}
+
+// storeCorrections leaves readers what they have decoded.
+func (a *appender) storeCorrections(s correctedSensor, stamp topology.Stamp) {
 	s.Changed = stamp
 	a.r.noteTable(keyspace.LayerTable(s.table))
 	a.r.setHidden(a.group, s.key, s.Encode())
-	a.group.CorrectedAt.Store(a.r.store.nextChange())
 }
 
 // findLayer returns the current group's column for a layer, or nil.
@@ -223,12 +228,15 @@ func (a *appender) addToLayer(s correctedSensor, sensor group.Sensor, count int,
 			return err
 		}
 	}
-	a.appendToLayer(s, layer, times[:taken], values[:taken], stamp)
+	s.Latest = max(s.Latest, after)
 	if layer == len(s.Layers) {
 		s.Layers = append(s.Layers, nil)
+		a.saveCorrections(s, stamp)
+	} else {
+		a.group.Extend(after)
+		a.storeCorrections(s, stamp)
 	}
-	s.Latest = max(s.Latest, after)
-	a.saveCorrections(s, stamp)
+	a.appendToLayer(s, layer, times[:taken], values[:taken], stamp)
 	return nil
 }
 

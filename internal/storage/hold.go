@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
 )
@@ -22,19 +23,19 @@ func (a *appender) findHeld() error {
 	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable) {
 		return nil
 	}
-	if err := a.holdWhere(e.Late, a.isLateRunHeld); err != nil {
+	if err := a.holdWhere(e.Late, false, a.isLateRunHeld); err != nil {
 		return err
 	}
-	return a.holdWhere(e.Append, a.isRunHeld)
+	return a.holdWhere(e.Append, true, a.isRunHeld)
 }
 
-func (a *appender) holdWhere(body []byte, isHeld func() (bool, error)) error {
+func (a *appender) holdWhere(body []byte, appends bool, isHeld func() (bool, error)) error {
 	if len(body) == 0 {
 		return nil
 	}
 	defer a.leaveGroup()
 	for a.runs.Reset(body); a.runs.Next(); {
-		if a.held[keys.Key(a.runs.Device)] || slices.Contains(a.r.dropped, a.runTable()) || !a.seek(a.runs.Device) {
+		if appends && a.isPlainlyNewest() || a.held[keys.Key(a.runs.Device)] || slices.Contains(a.r.dropped, a.runTable()) || !a.seek(a.runs.Device) {
 			continue
 		}
 		if held, err := isHeld(); err != nil {
@@ -44,6 +45,19 @@ func (a *appender) holdWhere(body []byte, isHeld func() (bool, error)) error {
 		}
 	}
 	return a.runs.Err()
+}
+
+// isPlainlyNewest reports whether the current run is known to follow its sensor's newest reading. It must see every run, as it looks ahead.
+func (a *appender) isPlainlyNewest() bool {
+	if a.runs.Current == 0 {
+		a.finder.Find(a.r.groups, &a.runs)
+	}
+	position := a.finder.Runs[a.runs.Current]
+	if position == group.NotFound || !a.moveToFound() {
+		return false
+	}
+	newest := a.finder.Columns[position].Newest(a.group.Current().Slots[a.device])
+	return newest != math.MinInt64 && a.runs.Times[0] > newest
 }
 
 func (a *appender) hold(device keys.Key) {

@@ -76,6 +76,7 @@ type scratch struct {
 	reader   series.Reader
 	segments segmentCursor
 	wanted   []series.Slot
+	cells    []scan.Summary
 	// Visits of rows nest, so several of spareRows may be in use.
 	spareRows []*scan.Rows
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -79,10 +78,11 @@ func (b *batch) loadCorrections(table catalog.TableID) (*corrections.Table, erro
 		}
 		column := built.Sensors[sensor]
 		if column == nil {
-			column, bytes = &corrections.Column{Latest: math.MinInt64, BySlot: map[series.Slot]*corrections.Sensor{}}, bytes+corrections.DecodedGroupBytes+int64(len(sensor))
+			column, bytes = corrections.NewColumn(), bytes+corrections.DecodedGroupBytes+int64(len(sensor))
 			built.Sensors[sensor] = column
 		}
-		column.Latest, column.BySlot[b.layout.Slots[device]], built.Bytes = max(column.Latest, s.Latest), s, built.Bytes+bytes
+		column.Add(b.layout.Slots[device], s)
+		built.Bytes += bytes
 		return nil
 	})
 }
@@ -94,10 +94,23 @@ func (b *batch) LastCorrections(into map[catalog.TableID]topology.Stamp) error {
 			if err != nil {
 				return err
 			}
-			into[table] = max(into[table], all.Last)
+			if into[table] = max(into[table], all.Last); b.group.Extended.Load() != nil {
+				if all, err = b.loadCorrections(table); err != nil {
+					return err
+				}
+				into[table] = max(into[table], all.Last)
+			}
 		}
 	}
 	return nil
+}
+
+// concerns reports whether corrections may concern a window, given the Latest that they were decoded with.
+func (b *batch) concerns(latest int64, window scan.Window) bool {
+	if since := b.group.Extended.Load(); since != nil {
+		latest = max(latest, *since)
+	}
+	return window.From <= latest
 }
 
 // correctedColumn returns a column's corrections, or nil if none concerns a window.
@@ -106,7 +119,7 @@ func (b *batch) correctedColumn(table catalog.TableID, sensor int, window scan.W
 	if all == nil || err != nil {
 		return nil, err
 	}
-	if column := all.Column(b.Sensors(table)[sensor]); column != nil && window.From <= column.Latest {
+	if column := all.Column(b.Sensors(table)[sensor]); column != nil && b.concerns(column.Latest, window) {
 		return column, nil
 	}
 	return nil, nil
@@ -149,7 +162,7 @@ type layer struct {
 // layersOf returns the layers of a device's sensor, or nil if no correction concerns a window.
 func (b *batch) layersOf(column *corrections.Column, table catalog.TableID, sensor int, device int32, window scan.Window) (layers []layer, _ error) {
 	s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
-	if s == nil || window.From > s.Latest {
+	if s == nil || s.Plain() || !b.concerns(s.Latest, window) {
 		return nil, err
 	}
 	for number, dead := range s.AllDead {

@@ -147,7 +147,7 @@ func (x *exporter) addLayers(b *batch, sensor int, device int32, s *export.Senso
 	if err != nil {
 		return err
 	} else if row != nil {
-		s.Corrected = min(max(row.Deleted, row.Backfilled), b.view.stamp)
+		s.Corrected = min(row.Deleted, b.view.stamp)
 	}
 	layers, err := b.correctedSensor(table, sensor, device, x.window())
 	if err != nil {

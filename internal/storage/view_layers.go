@@ -7,7 +7,6 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/corrections"
-	"shoal/internal/values/catalog"
 )
 
 // A corrected sensor is read a live stretch of a layer at a time. So a block or rollup that
@@ -52,29 +51,6 @@ func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window
 	return total, nil
 }
 
-// summarizeCorrected is Summarize for a column that has corrections.
-func (b *batch) summarizeCorrected(column *corrections.Column, table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
-	var plain []int32
-	var positions []int
-	for i, device := range devices {
-		layers, err := b.layersOf(column, table, sensor, device, window)
-		if layers == nil {
-			plain, positions = append(plain, device), append(positions, i)
-		} else {
-			out[i], err = b.summarizeLayers(layers, device, window, need)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	summaries := make([]scan.Summary, len(plain))
-	err = b.summarizePlain(table, sensor, plain, window, need, summaries)
-	for i, position := range positions {
-		out[position] = summaries[i]
-	}
-	return err
-}
-
 // bucketLayers is SummarizeBuckets for a corrected sensor.
 func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
 	type bucket struct {
@@ -100,47 +76,6 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 		visit(whole.start, &whole.Summary)
 	}
 	return nil
-}
-
-// classifyCorrected is SummarizeClasses for a column that has corrections.
-func (b *batch) classifyCorrected(column *corrections.Column, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
-	plain := scan.Classes{Count: classes.Count, Present: classes.Present}
-	for i, device := range classes.Devices {
-		s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
-		if err != nil {
-			return err
-		}
-		if s == nil || window.From > s.Latest {
-			plain.Devices, plain.Of = append(plain.Devices, device), append(plain.Of, classes.Of[i])
-		}
-	}
-	var err error
-	clear(out)
-	clear(classes.Present)
-	if len(plain.Devices) > 0 {
-		err = b.classifyPlain(table, sensor, plain, window, buckets, need, out)
-	}
-	for i, device := range classes.Devices {
-		var layers []layer
-		if err == nil {
-			layers, err = b.layersOf(column, table, sensor, device, window)
-		}
-		switch cells := out[classes.Of[i]:]; {
-		case layers == nil:
-		case buckets.Width == 0:
-			var whole scan.Summary
-			whole, err = b.summarizeLayers(layers, device, window, need)
-			mergeSummaries(&cells[0], &whole, need)
-			if whole.Count > 0 && classes.Present != nil {
-				classes.Present[classes.Of[i]]++
-			}
-		default:
-			err = b.bucketLayers(layers, device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
-				mergeSummaries(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(classes.Count)], s, need)
-			})
-		}
-	}
-	return err
 }
 
 // layerCursor steps through a layer's readings, a run at a time.

@@ -23,17 +23,34 @@ type Table struct {
 // Column returns nil for a sensor name that has no corrections.
 func (c *Table) Column(sensor string) *Column {
 	if c.Sensors == nil {
-		return &Column{Latest: math.MaxInt64}
+		return &Column{Latest: math.MaxInt64, DeadThrough: math.MaxInt64}
 	}
 	return c.Sensors[sensor]
 }
 
 // Column is the corrections of one sensor name in a group.
 type Column struct {
-	// Latest is the newest time that any of them concerns.
-	Latest int64
+	// Latest is the newest time that any of them concerns, and DeadThrough the newest in a tombstone.
+	Latest, DeadThrough int64
+	// Layers is the most that any of them has, or 0 if that is not known.
+	Layers int
 	// BySlot is nil if each must be read from its row.
 	BySlot map[series.Slot]*Sensor
+}
+
+// NewColumn returns one with no sensors.
+func NewColumn() *Column {
+	return &Column{Latest: math.MinInt64, DeadThrough: math.MinInt64, BySlot: map[series.Slot]*Sensor{}}
+}
+
+// Add adds a sensor.
+func (c *Column) Add(slot series.Slot, s *Sensor) {
+	c.Latest, c.Layers, c.BySlot[slot] = max(c.Latest, s.Latest), max(c.Layers, len(s.Layers)), s
+	for _, dead := range s.AllDead {
+		if len(dead) > 0 {
+			c.DeadThrough = max(c.DeadThrough, dead[len(dead)-1].To)
+		}
+	}
 }
 
 // Sensor is a Row, decoded for readers.

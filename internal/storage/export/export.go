@@ -57,7 +57,7 @@ type Page struct {
 type Sensor struct {
 	Device keys.Key
 	Name   string
-	// Outline has only Count, the times and the values First, Last, Min and Max. Corrected rises with each deletion or backfill.
+	// Outline has only Count, the times and the values First, Last, Min and Max. Corrected rises with each deletion.
 	// Two snapshots of one table in which both are the same have the same readings.
 	Outline   scan.Summary
 	Corrected topology.Stamp

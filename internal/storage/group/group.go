@@ -36,6 +36,8 @@ type Group struct {
 	// last change to them.
 	Corrections corrections.Cache
 	CorrectedAt atomic.Uint64
+	// Extended is the newest time of the changes that CorrectedAt leaves out: those that only added to a layer. It is nil until there is one.
+	Extended atomic.Pointer[int64]
 
 	// The rest belongs to the applier.
 
@@ -47,6 +49,13 @@ type Group struct {
 	Occupied bool
 	// Dictionaries holds the newest of each text sensor that has been written.
 	Dictionaries map[Sensor]*Dictionary
+}
+
+// Extend must come before a layer's readings up to a time are published.
+func (g *Group) Extend(time int64) {
+	if old := g.Extended.Load(); old == nil || *old < time {
+		g.Extended.Store(new(time))
+	}
 }
 
 // Layout lists a group's devices and columns. It is immutable once published.

@@ -60,6 +60,8 @@ type Reader struct {
 	query Query
 	// pending is what remains to be read, with the next last.
 	pending, cluster []item
+	// rising counts the queries in a row that were each of a later device.
+	rising int
 	// ahead is how many parts are loaded at once, when one is needed.
 	ahead  int
 	coder  chunkCoder
@@ -85,7 +87,7 @@ const (
 // Reset points the reader at a sensor name. wide says that many neighbouring devices will be read in about the same window.
 func (r *Reader) Reset(files Files, sensor string, parts []Part, wide bool) {
 	r.Release()
-	r.files, r.sensor, r.pages.wide = files, sensor, wide
+	r.files, r.sensor, r.pages.wide, r.rising = files, sensor, wide, 0
 	for _, part := range parts {
 		r.parts = append(r.parts, openPart{Part: part})
 	}
@@ -104,6 +106,12 @@ func overlap(a, b scan.Window) bool { return a.From <= b.To && b.From <= a.To }
 
 // Seek starts a query. It reads nothing.
 func (r *Reader) Seek(q Query) {
+	// A caller that goes from device to device will likely go on.
+	const wideFrom = 4
+	if q.Device > r.query.Device {
+		r.rising++
+		r.pages.wide = r.pages.wide || r.rising >= wideFrom
+	}
 	r.query, r.pending, r.cluster, r.ahead = q, r.pending[:0], r.cluster[:0], 1
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
