@@ -197,9 +197,13 @@ func (w *world) deleteSome(id sensorID) {
 	at := &pin{stamp: w.recentStamp(r)}
 	times, _ := w.model.window(id, at, w.unexpired())
 	var windows []scan.Window
-	for first := w.random.IntN(len(times) + 1); first < len(times) && len(windows) < 5; {
-		last := min(first+w.random.IntN(1<<w.random.IntN(12)), len(times)-1)
-		windows, first = append(windows, scan.Window{From: times[first], To: times[last]}), last+1+w.random.IntN(1<<w.random.IntN(12))
+	most, longest := 5, 12
+	if w.stamp%3 == 0 {
+		most, longest = 60, 3
+	}
+	for first := w.random.IntN(len(times) + 1); first < len(times) && len(windows) < most; {
+		last := min(first+w.random.IntN(1<<w.random.IntN(longest)), len(times)-1)
+		windows, first = append(windows, scan.Window{From: times[first], To: times[last]}), last+1+w.random.IntN(1<<w.random.IntN(longest))
 	}
 	if len(windows) == 0 {
 		return

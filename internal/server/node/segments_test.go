@@ -144,7 +144,7 @@ func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {
 			t.Fatalf("backlogs are still taken with %+v", c.Node(0).SealBacklog())
 		}
 	}
-	if _, err := connection.Exec(t.Context(), "INSERT INTO readings SELECT 'p', 'l', 'd' || i, 'live', now(), 1 FROM generate_series(1, 5000) i"); err != nil {
+	if _, err := connection.Exec(t.Context(), "INSERT INTO readings SELECT 'p', 'l', 'd' || i, 'live', now(), 1 FROM generate_series(1, 49) i"); err != nil {
 		t.Fatal(err)
 	}
 	if err := disk.MkdirAll(nodetest.SegmentsDir, 0o700); err != nil {

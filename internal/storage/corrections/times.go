@@ -100,3 +100,9 @@ func (d DeadTimes) Outside(times []int64, values []float64) iter.Seq2[[]int64, [
 		}
 	}
 }
+
+// Count returns how many of the dead windows touch one.
+func (d DeadTimes) Count(w scan.Window) int {
+	rest := d[d.firstReaching(w.From):]
+	return sort.Search(len(rest), func(i int) bool { return rest[i].From > w.To })
+}

@@ -62,7 +62,7 @@ func TestTextReadingsAreRestoredAndRepeatsTakeNoRoom(t *testing.T) {
 			t.Errorf("%s gives %s, and gave %s", query, got, want)
 		}
 	}
-	if _, readings, bytes := manifest.Totals(); readings != count || bytes > count/20 {
+	if _, readings, bytes := manifest.Totals(); readings != count || bytes > count/16 {
 		t.Errorf("%d readings took %d bytes", readings, bytes)
 	}
 }

@@ -178,7 +178,11 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 		mustRun(t, connection, "DROP TABLE IF EXISTS power", "CREATE TABLE power (LIKE readings INCLUDING ALL)",
 			"INSERT INTO power SELECT 'p', line, 'd', 's', now() - interval '30 days', 1 FROM unnest(ARRAY['a', 'b', 'c']) line")
 		mustRun(t, connection, story.steps[0]...)
-		options := backup.Options{Progress: func(done, _ int) { mustRun(t, connection, story.steps[done]...) }}
+		options := backup.Options{Progress: func(done, _ int) {
+			if done < len(story.steps) {
+				mustRun(t, connection, story.steps[done]...)
+			}
+		}}
 		manifest, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), options)
 		if err == nil {
 			if _, readings, _ := manifest.Totals(); readings != 3 {

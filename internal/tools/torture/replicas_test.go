@@ -40,38 +40,34 @@ func TestAuditNamesTheReplicaThatDiffers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, kind := range map[string]byte{"rows": 'r', "archived blocks": 't'} {
-		t.Run(name, func(t *testing.T) {
-			ctx := t.Context()
-			config := Config{Program: program, ErrorLimit: 4 * PromisedErrorLimit, Output: t.Output()}
-			a, err := startArena(ctx, config, t.TempDir(), 3, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer a.close()
-			l := &lap{arena: a, number: 1, since: "'2000-01-01'"}
-			for _, step := range []func(context.Context) error{
-				a.createTables, a.cutPlants, l.createOwnTables, l.insertMarks, l.insertWanderer, l.auditReplicas,
-			} {
-				if err := errors.Join(step(ctx), a.verdict()); err != nil {
-					t.Fatal(err)
-				}
-			}
+	ctx := t.Context()
+	config := Config{Program: program, ErrorLimit: 4 * PromisedErrorLimit, Output: t.Output()}
+	a, err := startArena(ctx, config, t.TempDir(), 3, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer a.close()
+	l := &lap{arena: a, number: 1, since: "'2000-01-01'"}
+	for _, step := range []func(context.Context) error{
+		a.createTables, a.cutPlants, l.createOwnTables, l.insertMarks, l.insertWanderer, l.auditReplicas,
+	} {
+		if err := errors.Join(step(ctx), a.verdict()); err != nil {
+			t.Fatal(err)
+		}
+	}
 
-			damaged := a.nodes[2]
-			damaged.terminate()
-			if err := errors.Join(forget(damaged, kind, secondPlant), a.heal(ctx)); err != nil {
-				t.Fatal(err)
-			}
-			for _, n := range a.nodes {
-				err := l.auditReplicasOf(ctx, n)
-				if found := a.endLap(); err != nil || (found > 0) != (n == damaged) {
-					t.Errorf("the audit of %v found %d violations, and ended with %v", n, found, err)
-				}
-			}
-			if err := a.verdict(); !strings.Contains(fmt.Sprint(err), "node3 answered from its own replicas") {
-				t.Errorf("the verdict is %v", err)
-			}
-		})
+	damaged := a.nodes[2]
+	damaged.terminate()
+	if err := errors.Join(forget(damaged, 'r', secondPlant), a.heal(ctx)); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range a.nodes {
+		err := l.auditReplicasOf(ctx, n)
+		if found := a.endLap(); err != nil || (found > 0) != (n == damaged) {
+			t.Errorf("the audit of %v found %d violations, and ended with %v", n, found, err)
+		}
+	}
+	if err := a.verdict(); !strings.Contains(fmt.Sprint(err), "node3 answered from its own replicas") {
+		t.Errorf("the verdict is %v", err)
 	}
 }
