@@ -270,3 +270,24 @@ func TestAReclaimIsBoundedByItsNamesToo(t *testing.T) {
 		t.Errorf("%d sensors are left", left)
 	}
 }
+
+func TestAViewThatIsOpenAcrossAReclaimFailsRatherThanMissItsReadings(t *testing.T) {
+	r, readings := newWhole(t, vfs.NewMem()), steady(deviceA, epoch, 10)
+	id := sensorID{readingsTable, deviceA, readings[0].Sensor}
+	appendReadings(r, 1, readings)
+	r.Apply(2, tombstonesOf(r, id, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
+	check(t, save(r))
+	check(t, save(r))
+	view := must(r.Open(Read{Span: r.span, Stamp: 2}))
+	defer view.Close()
+	r.store.corrections.SetLimit(0)
+	r.Apply(3, tombstonesOf(r, id, 2, math.MinInt64, corrections.EveryTime).Encode(nil))
+	check(t, r.Reclaim(t.Context(), 3, func(encoded []byte) error {
+		r.Apply(4, encoded)
+		return nil
+	}))
+	check(t, save(r))
+	if count, err := countSince(view, corrections.Earliest); count != 9 && !errors.Is(err, ErrTooOld) {
+		t.Errorf("the view shows %d of 9 readings, and %v", count, err)
+	}
+}

@@ -130,10 +130,15 @@ func (s *Store) loadExpired() error {
 // or purged after its stamp. A deletion is announced first, so an iterator that was opened before the check is whole.
 func (v *View) checkUnexpired(table catalog.TableID) error {
 	expired, table := *v.store.expired.Load(), keyspace.LayerOwner(table)
-	if len(expired) > 0 && (v.from < expired.of(table) || v.stamp < topology.Stamp(expired[keyspace.LayerTable(table)])) {
+	if len(expired) > 0 && (v.from < expired.of(table) || v.isPurged(table)) {
 		return ErrTooOld
 	}
 	return nil
+}
+
+// isPurged reports whether readings of a table that the view should show may have been deleted for good.
+func (v *View) isPurged(table catalog.TableID) bool {
+	return v.stamp < topology.Stamp((*v.store.expired.Load())[keyspace.LayerTable(table)])
 }
 
 // expireBlocks drops the partitions before the cutoff's, and that one's blocks that end

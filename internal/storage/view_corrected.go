@@ -165,6 +165,10 @@ func (b *batch) layersOf(column *corrections.Column, table catalog.TableID, sens
 	if s == nil || s.Plain() || !b.concerns(s.Latest, window) {
 		return nil, err
 	}
+	// A Reclaim leaves tombstones that hide readings at every stamp, and then no read of a column may follow.
+	if s.Deleted > b.view.stamp && b.view.isPurged(table) {
+		return nil, ErrTooOld
+	}
 	for number, dead := range s.AllDead {
 		l, exists := layer{number, table, sensor, dead}, true
 		if number > 0 {
