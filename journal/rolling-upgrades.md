@@ -31,6 +31,6 @@ A build tag would have left a test's code in the product.
 
 ## Not done yet
 
-- Range commands still ignore trailing bytes, and no range has a version of its own. Nothing needs one until a release changes how a range applies or stores.
+- No range has a version of its own. Nothing needs one until a release changes how a range applies or stores.
 - Messages between nodes and fragments have no pinned fixtures. Closing and segments are about to change them.
 - The refusal of release 0.1.0's `shoal backup` still goes by its query's text. Without it that program exits 0 and leaves out the texts. It can go with `shoal.definitions`' part in backups.

@@ -122,7 +122,7 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 	c := command{kind: commandKind(in.Byte()), sequence: in.Uint()}
 	if c.kind.postpones() {
 		c.after, c.above, c.close, c.uncertain = in.Uint(), topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), ReadUncertain(&in)
-		return c, in.Err()
+		return c, in.End()
 	}
 	if c.kind > commandThaw {
 		return c, fmt.Errorf("this program does not know commands of kind %d; run a newer shoal", c.kind)
@@ -132,12 +132,12 @@ func decodeCommand(entry *raftpb.Entry) (command, error) {
 		for i := range c.writes {
 			c.writes[i] = write{floor: topology.Stamp(in.Uint()), command: in.Bytes()}
 		}
-		return c, in.Err()
+		return c, in.End()
 	}
 	c.generation, c.members, c.right = in.Uint(), readMembers(&in), readRangeVersion(&in)
 	c.manual, c.cuts = in.Bool(), make([]Cut, in.Count())
 	for i := range c.cuts {
 		c.cuts[i] = Cut{Key: keys.Key(in.Text()), ID: topology.RangeID(in.Uint())}
 	}
-	return c, in.Err()
+	return c, in.End()
 }

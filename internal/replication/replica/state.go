@@ -198,5 +198,5 @@ func decodeState(data []byte) (state, error) {
 	if version > oldestStateVersion {
 		s.opened, s.uncertain = in.Uint(), ReadUncertain(&in)
 	}
-	return s, in.Err()
+	return s, in.End()
 }

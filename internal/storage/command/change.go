@@ -95,10 +95,7 @@ func DecodeChange(command []byte) (*Change, error) {
 			c.Tables = append(c.Tables, catalog.TableID(in.Uint()))
 		}
 	}
-	if in.Len() > 0 {
-		in.Fail()
-	}
-	return c, in.Err()
+	return c, in.End()
 }
 
 func (k Kind) forgets() bool { return k == ForgetSensors || k == ForgetRejected }
@@ -134,5 +131,8 @@ func (c *Change) readTrailer(in *wire.Reader) {
 	for i := range c.Mutations {
 		m, seen, flags := &c.Mutations[i], topology.Stamp(in.Uint()), in.Byte()
 		m.Seen, m.Moves, m.Blind = seen, flags&flagMoves != 0, flags&flagBlind != 0
+		if flags&^(flagMoves|flagBlind) != 0 {
+			in.Fail()
+		}
 	}
 }

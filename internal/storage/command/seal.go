@@ -96,8 +96,5 @@ func DecodeSealing(command []byte) (*Sealing, error) {
 			in.Fail()
 		}
 	}
-	if in.Len() > 0 {
-		in.Fail()
-	}
-	return s, in.Err()
+	return s, in.End()
 }

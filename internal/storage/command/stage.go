@@ -56,7 +56,7 @@ func DecodeStaging(command []byte) (s Staging, _ error) {
 	copy(s.ID[:], in.Take(len(s.ID)))
 	s.Device, s.Number, s.Weight = keys.Key(in.Text()), int(in.Uint()), in.Int()
 	if Kind(command[1]) == Reveal {
-		return s, in.Err()
+		return s, in.End()
 	}
 	s.Continues = in.Bool()
 	for count := in.Uint(); count > 0 && in.Err() == nil; count-- {

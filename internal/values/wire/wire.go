@@ -53,6 +53,14 @@ func NewReader(data []byte) Reader { return Reader{rest: data} }
 // Err returns the first failure, if any.
 func (r *Reader) Err() error { return r.err }
 
+// End is Err for a reader that has read all the fields it knows. Any further byte is a failure.
+func (r *Reader) End() error {
+	if len(r.rest) > 0 {
+		r.Fail()
+	}
+	return r.err
+}
+
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.rest, r.err = nil, ErrMalformed }
 
