@@ -145,7 +145,7 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 		}
 		s.Layers[layer], s.Latest, added = append(s.Layers[layer], corrections.Tombstone{Window: t.Window, Stamp: stamp}), max(s.Latest, t.To), true
 		if t.Barred > 0 {
-			s.Barred = append(s.Barred, scan.Window{From: t.To - t.Barred + 1, To: t.To})
+			s.Barred = append(s.Barred, scan.Window{From: t.FirstDeleted(), To: t.To})
 		}
 	}
 	return added

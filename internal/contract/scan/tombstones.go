@@ -13,3 +13,6 @@ type Tombstone struct {
 	Layer     int
 	Window
 }
+
+// FirstDeleted returns the time of the first reading that a DELETE's tombstone takes. Its window reaches further back.
+func (t Tombstone) FirstDeleted() int64 { return t.To - t.Barred + 1 }

@@ -95,7 +95,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	}
 	for _, sensor := range work.Sensors {
 		for _, t := range sensor.Tombstones {
-			s.oldest.note(table, t.From)
+			s.oldest.note(table, t.FirstDeleted())
 		}
 	}
 	s.large, s.bulk = large, large

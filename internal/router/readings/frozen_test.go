@@ -40,4 +40,5 @@ func TestAChangeThatFreezingOvertakesIsNotAcknowledged(t *testing.T) {
 	if old, recent := write(50*time.Hour), write(time.Hour); !sqlstate.Is(old, sqlstate.OutcomeUnknown) || !sqlstate.Is(deleted, sqlstate.OutcomeUnknown) || recent != nil {
 		t.Errorf("an old write gave %v, a deletion %v, and a recent write %v", old, deleted, recent)
 	}
+	run("DELETE FROM readings WHERE ts > now() - interval '2 hours'")
 }
