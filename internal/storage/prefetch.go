@@ -86,8 +86,15 @@ func (r *reading) prefetch(groups []*group.Group) {
 func (b *batch) prefetchDevice(columns []*series.Column, from int64) {
 	switch b.reading.columns {
 	case 0:
-		series.PrefetchSlot(columns[:1], b.slot(0), from)
+		columns = columns[:1]
 	case 1:
-		series.PrefetchSlot(columns[:min(len(columns), lookAhead)], b.slot(0), from)
+		columns = columns[:min(len(columns), lookAhead)]
+	default:
+		return
+	}
+	if b.reading.need == scan.NeedLast {
+		series.PrefetchLast(columns, b.slot(0))
+	} else {
+		series.PrefetchSlot(columns, b.slot(0), from)
 	}
 }

@@ -34,6 +34,7 @@ import (
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/lines"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/segment"
 	"shoal/internal/storage/series"
@@ -94,6 +95,7 @@ type Store struct {
 	pins         pins
 	rowCache     rows.Budget
 	caches       series.Caches
+	lines        lines.Cache
 	segmentCache segment.Cache
 	flattenings  flattenings
 	// corrections counts what readers have decoded of them.

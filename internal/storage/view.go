@@ -61,6 +61,7 @@ type View struct {
 	// whole says that the span is all of the range's. next is the view that will be read after this one, if
 	// known, and prefetched counts the groups from this view's first that have been prefetched.
 	whole      bool
+	rangeSpan  keys.Span
 	next       *View
 	prefetched int
 
@@ -72,6 +73,7 @@ type View struct {
 
 // scratch is the memory of one call of Batches.
 type scratch struct {
+	line     wholeLine
 	batch    batch
 	reader   series.Reader
 	segments segmentCursor
@@ -102,7 +104,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		v.historyFrom = math.MinInt64
 	}
 	v.flattenings = s.flattenings.end.Load()
-	v.contents, v.whole, v.prefetched = r.published.Load(), read.Span == r.span, 0
+	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
 	if err := s.Err(); err != nil {
 		v.Close()
 		return nil, err
@@ -165,13 +167,17 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 		v.reader.Release()
 		v.segments.release()
 		*b = batch{}
+		if v.line.Line != nil {
+			v.line = wholeLine{}
+		}
 		scratches.Put(v.scratch)
 		v.scratch = outer
 	}()
 	groups := v.groups()
-	for i, e := range groups {
+	for i := 0; i < len(groups); i++ {
+		e := groups[i]
 		l := e.Layout.Load()
-		*b = batch{view: v, group: e.Group, layout: l, end: len(l.Names)}
+		*b = batch{view: v, group: e.Group, layout: l, end: len(l.Names), rest: groups[i:], startsLine: i == 0 || groups[i-1].Line.Prefix != e.Line.Prefix}
 		if i == 0 && !v.whole {
 			b.first = l.Below(e.Line, v.span.Start)
 		}
@@ -184,7 +190,9 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 		if err := visit(b); err != nil {
 			return err
 		}
-		if i+1 >= v.prefetched {
+		if skipped := len(groups) - len(b.rest); skipped > i {
+			i = skipped
+		} else if i+1 >= v.prefetched {
 			v.prefetchAfter(groups, i+1, &b.reading)
 		}
 	}
@@ -281,6 +289,9 @@ type batch struct {
 	group      *group.Group
 	layout     *group.Layout
 	first, end int
+	// rest holds the view's groups from this one on.
+	rest       group.Index
+	startsLine bool
 	reading    reading
 	held       heldCorrections
 }
@@ -306,9 +317,13 @@ func (b *batch) read(table catalog.TableID, sensor int, window scan.Window) (*se
 		b.prefetchDevice(t.Columns[sensor:], window.From)
 	}
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
-	v.blocks.target = target{b.group.Line, b.layout, table, t.Sensors[sensor]}
-	v.reader.Reset(t.Columns[sensor], v.stamp, &v.segments, &v.store.caches)
+	v.point(target{b.group.Line, b.layout, table, t.Sensors[sensor]}, t.Columns[sensor])
 	return &v.reader, v.checkUnexpired(table)
+}
+
+func (v *View) point(at target, column *series.Column) {
+	v.blocks.target = at
+	v.reader.Reset(column, v.stamp, &v.segments, &v.store.caches)
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
@@ -357,11 +372,11 @@ func (b *batch) Values(table catalog.TableID, sensor int, device int32, window s
 // The plain reads take a column as it is stored, without its corrections.
 
 func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
+	b.reading.from, b.reading.need = window.From, need
 	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}
-	b.reading.from, b.reading.need = window.From, need
 	return reader.Summarize(b.slotsOf(devices), window, need, out)
 }
 

@@ -68,7 +68,12 @@ func (s *Store) sweepIndexes() {
 		case <-s.closing:
 			return
 		case <-ticker.C:
-			s.caches.Indexes.Sweep()
+			s.sweep()
 		}
 	}
+}
+
+func (s *Store) sweep() {
+	s.caches.Indexes.Sweep()
+	s.lines.Sweep(&s.caches.Indexes)
 }

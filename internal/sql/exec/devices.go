@@ -121,6 +121,12 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 		if err := e.x.pace(0); err != nil {
 			return err
 		}
+		if len(rest) == len(r.all) {
+			if done, err := e.readLine(batch); done || err != nil {
+				e.memoryBound = cmp.Or(e.memoryBound, 2*e.x.held+pageMemoryBytes)
+				return err
+			}
+		}
 		n, mark := min(e.step, len(rest), r.mostDevices-r.covered), len(r.out)
 		r.covered += n
 		r.devices, r.readings = rest[:n], 0

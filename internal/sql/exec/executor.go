@@ -86,6 +86,7 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 			return nil, keys.Max, 0, err
 		}
 	}
+	tree.warm(tree)
 	state := &tree.state
 	state.covered, state.mostDevices = 0, mostDevices
 	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max

@@ -21,6 +21,7 @@ type fusion struct {
 	x    *execution
 	scan *summaryScan
 	classifier
+	lineReader
 	// draining is set during that last run.
 	draining bool
 

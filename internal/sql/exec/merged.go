@@ -3,6 +3,7 @@ package exec
 import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
 
@@ -26,11 +27,14 @@ func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
 		s.classes.setApart()
 	}
 	for i := range s.sensors.n {
+		sensor := s.sensors.at(i)
+		window, buckets, count := s.gridOf(batch, sensor)
 		var err error
-		if sensor := s.sensors.at(i); s.function == nil {
-			err = s.readCells(batch, sensor, s.bounds.window, scan.Buckets{}, 1)
-		} else {
-			err = s.readMergedBuckets(batch, sensor)
+		if count > 0 {
+			err = s.readCells(batch, sensor, window, buckets, count)
+		}
+		for k := 0; count == 0 && window.From <= window.To && k < len(s.devices) && err == nil; k++ {
+			err = s.readSeries(s.devices[k], sensor)
 		}
 		if err != nil {
 			return err
@@ -39,27 +43,25 @@ func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
 	return nil
 }
 
-func (s *summaryScan) readMergedBuckets(batch scan.ClassBatch, sensor int32) error {
-	window := s.bounds.window
-	buckets, count := s.bucketsOf(window)
-	if count == 0 {
+// extents is a scan.ClassBatch or a scan.Line.
+type extents interface {
+	Extent(table catalog.TableID, sensor int) scan.Window
+}
+
+// gridOf returns a window that has all the readings of the scan's, with its buckets. Their count is 0 if that
+// is empty, or if they are uneven or too many.
+func (s *summaryScan) gridOf(devices extents, sensor int32) (window scan.Window, buckets scan.Buckets, count int) {
+	if window = s.bounds.window; s.function == nil {
+		return window, buckets, 1
+	}
+	if buckets, count = s.bucketsOf(window); count == 0 {
 		// The window may be open at one end, or far longer than the readings go.
-		extent := batch.Extent(s.table, int(sensor))
-		window = (scan.Window{From: max(window.From, extent.From), To: min(window.To, extent.To)})
-		if window.From > window.To {
-			return nil
-		}
-		buckets, count = s.bucketsOf(window)
-	}
-	if count > 0 {
-		return s.readCells(batch, sensor, window, buckets, count)
-	}
-	for _, device := range s.devices {
-		if err := s.readSeries(device, sensor); err != nil {
-			return err
+		extent := devices.Extent(s.table, int(sensor))
+		if window = (scan.Window{From: max(window.From, extent.From), To: min(window.To, extent.To)}); window.From <= window.To {
+			buckets, count = s.bucketsOf(window)
 		}
 	}
-	return nil
+	return window, buckets, count
 }
 
 // bucketsOf returns a window's buckets, and a count of 0 if they are uneven or too many.

@@ -93,6 +93,7 @@ type execution struct {
 	failures map[int]error
 	// epoch counts runs. What is constant for a run is kept until it changes.
 	epoch uint64
+	warmer
 	meter
 	costs
 

@@ -172,6 +172,7 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 			return err
 		}
 	}
+	tree.warm(tree)
 	err = tree.run(ctx, env, emit)
 	idle.put(tree, &tree.meter)
 	return err

@@ -35,6 +35,21 @@ func (set *statSet) cut(window scan.Window) scan.Window {
 	return scan.Window{From: max(window.From, own.From), To: min(window.To, own.To)}
 }
 
+// cutCells empties the set's cells, and returns the part of a window that it covers, with the buckets and the cells
+// from its start on. Those are nil if it covers none.
+func (set *statSet) cutCells(window scan.Window, buckets scan.Buckets, classes int) (scan.Window, scan.Buckets, []scan.Summary) {
+	clear(set.cells)
+	if window = set.cut(window); window.From > window.To {
+		return window, buckets, nil
+	}
+	var skipped int64
+	if buckets.Width > 0 {
+		skipped = int64(uint64(window.From-buckets.Start) / uint64(buckets.Width))
+	}
+	buckets.Start += skipped * buckets.Width
+	return window, buckets, set.cells[int(skipped)*classes:]
+}
+
 func (set *statSet) judge(s *scan.Summary) verdict {
 	least := allPass
 	for _, filter := range set.filters {
@@ -166,16 +181,15 @@ func (r *refiner) summarize(need scan.Need, sensor int32, devices []int32, windo
 
 // refineCells is scan.ClassBatch.SummarizeClasses, into a set's cells, for the readings that it covers.
 func (r *refiner) refineCells(batch scan.ClassBatch, set *statSet, sensor int32, classes scan.Classes, window scan.Window, buckets scan.Buckets) error {
-	cells, need := set.cells, set.cellNeed()
-	clear(cells)
 	clear(classes.Present)
-	if window = set.cut(window); window.From > window.To {
+	window, buckets, cells := set.cutCells(window, buckets, classes.Count)
+	if cells == nil {
 		return nil
 	}
+	need := set.cellNeed()
 	judging := need | set.judging()
 	if buckets.Width > 0 {
-		skipped := int64(uint64(window.From-buckets.Start) / uint64(buckets.Width))
-		cells, buckets.Start, judging = cells[int(skipped)*classes.Count:], buckets.Start+skipped*buckets.Width, scan.NeedExtremes
+		judging = scan.NeedExtremes
 	}
 	if !slices.ContainsFunc(set.filters, (*bounds).testsReadings) {
 		return batch.SummarizeClasses(r.scan.table, int(sensor), classes, window, buckets, need, cells)

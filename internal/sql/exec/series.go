@@ -68,9 +68,7 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	if ok, err := s.settleWindow(); !ok {
 		return false, err
 	}
-	names := s.x.replica.batch.Sensors(s.table)
-	s.names.vectors[0].Strings = names
-	if s.sensors, err = s.sensorFilter.filter(rows{n: len(names)}); err == nil {
+	if s.chooseSensors(s.x.replica.batch.Sensors(s.table)) == nil {
 		return s.sensors.n > 0, nil
 	}
 	// As with devices, a condition may fail only on the names of sensors that have readings.
@@ -79,6 +77,12 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 		s.sensors, err = s.sensorFilter.filter(pick(sensors))
 	}
 	return err == nil && s.sensors.n > 0, err
+}
+
+func (s *seriesScan) chooseSensors(names []string) (err error) {
+	s.names.vectors[0].Strings = names
+	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
+	return err
 }
 
 // settleWindow works out the times to read, and reports whether there are any.

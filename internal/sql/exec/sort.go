@@ -61,6 +61,29 @@ type sorter struct {
 type contest struct {
 	first  plan.SortKey
 	sorter *sorter
+	// If the first key is just a column of a scan of summaries, these say which.
+	scan *plan.SummaryScan
+	stat plan.StatKind
+}
+
+// findStat looks for the stat that a column of n is.
+func (c *contest) findStat(n plan.Node, key plan.Expr) {
+	switch n := n.(type) {
+	case *plan.Project:
+		if i := slices.IndexFunc(n.Columns, func(p plan.Projection) bool { return plan.Expr(p.Column()) == key }); i >= 0 {
+			c.findStat(n.Input, n.Columns[i].Expr)
+		}
+	case *plan.EachBatch, *plan.Filter:
+		c.findStat(plan.Inputs(n)[0], key)
+	case *plan.Join:
+		if n.Kind != plan.FullJoin {
+			c.findStat(n.Left, key)
+		}
+	case *plan.SummaryScan:
+		if i := slices.IndexFunc(n.Stats, func(s plan.Stat) bool { return plan.Expr(s.Column) == key }); i >= 0 {
+			c.scan, c.stat = n, n.Stats[i].Kind
+		}
+	}
 }
 
 // cutoff returns the first key of the last row that is still wanted, once the sort knows one.
@@ -81,6 +104,7 @@ func (c *contest) accepts() builtin.Comparison {
 
 func (b builder) sort(n *plan.Sort) operator {
 	b.contest = &contest{first: n.Keys[0]}
+	b.contest.findStat(n.Input, n.Keys[0].Expr)
 	b.contest.sorter = b.sorter(b.operator(n.Input), n.Keys)
 	return b.contest.sorter
 }
@@ -169,7 +193,8 @@ func (s *sorter) push(r rows) error {
 	if err := s.store.push(r); err != nil {
 		return err
 	}
-	if s.n > 2*s.wanted+batchRows/4 {
+	const spareRows = 64
+	if s.n > 2*s.wanted+spareRows {
 		if err := s.trim(); err != nil {
 			return err
 		}

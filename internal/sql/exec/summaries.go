@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"math"
 	"reflect"
 	"slices"
 
@@ -24,8 +25,11 @@ type summaryScan struct {
 	sets    []*statSet
 	need    scan.Need
 	refiner *refiner
-	classes *batchClasses
-	present []int64
+	// contest is nil unless the rows go to a sort by one of the stats.
+	contest  *contest
+	sortKeys types.Vector
+	classes  *batchClasses
+	present  []int64
 	// kept lists the sets' cells that are to become rows.
 	kept []int32
 	// fusion is nil unless the scan merges devices. counted is its DevicesStat, or nil.
@@ -48,6 +52,9 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	s := &summaryScan{final: n.Final, seriesScan: b.seriesScan(n.Series), node: n}
 	s.sets, s.refiner = []*statSet{{filters: []*bounds{s.bounds}, open: true}}, newRefiner(s.seriesScan)
 	filters := []plan.Bounds{{}}
+	if b.contest != nil && b.contest.scan == n && n.Value.Type != types.Text {
+		s.contest = b.contest
+	}
 	if n.MergesDevices {
 		s.fusion, b.fusion.scan = b.fusion, s
 	}
@@ -103,18 +110,10 @@ func (s *summaryScan) run(next sink) error {
 	if !ok {
 		return err
 	}
-	for _, set := range s.sets[1:] {
-		if set.open, err = set.filters[1].settle(); err != nil {
-			return err
-		}
+	if err := s.settleStats(); err != nil {
+		return err
 	}
 	s.clearRows()
-	if s.function != nil {
-		if s.args, err = s.rounding.values(s.args[:0]); err != nil {
-			return err
-		}
-		s.cells = s.cellsFrom(s.bounds.window.From)
-	}
 	switch batch, merges := s.x.replica.batch.(scan.ClassBatch); {
 	case merges && (s.node.MergesDevices || s.function != nil && len(s.devices) >= manyDevices):
 		err = s.readMerged(batch)
@@ -127,6 +126,22 @@ func (s *summaryScan) run(next sink) error {
 		return err
 	}
 	return s.flush()
+}
+
+// settleStats works out the filters and the buckets of a run.
+func (s *summaryScan) settleStats() (err error) {
+	for _, set := range s.sets[1:] {
+		if set.open, err = set.filters[1].settle(); err != nil {
+			return err
+		}
+	}
+	if s.function != nil {
+		if s.args, err = s.rounding.values(s.args[:0]); err != nil {
+			return err
+		}
+		s.cells = s.cellsFrom(s.bounds.window.From)
+	}
+	return nil
 }
 
 func (s *summaryScan) readWhole() error {
@@ -155,6 +170,9 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 	if s.needsExtremes(summaries) {
 		return s.readDevices(sensor, devices)
 	}
+	if cutoff, known := s.contest.cutoff(); known && !s.refines() && areOrdinary(summaries) {
+		s.dropBeaten(summaries, cutoff)
+	}
 	for found < len(summaries) && summaries[found].Count != 0 {
 		found++
 	}
@@ -166,6 +184,26 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 		}
 	}
 	return s.add(summaries[:found], sensor)
+}
+
+// dropBeaten empties the summaries that would come after a sort's cutoff.
+func (s *summaryScan) dropBeaten(summaries []scan.Summary, cutoff types.Value) {
+	keys, wanted := &s.sortKeys, scan.Window{From: math.MinInt64, To: math.MaxInt64}
+	column.Truncate(keys)
+	appendStat(keys, s.contest.stat, summaries)
+	last := cutoff.Int()
+	if cutoff.Kind() == types.KindFloat {
+		last = rank(cutoff.Float())
+	}
+	for _, key := range keys.Floats {
+		keys.Ints = append(keys.Ints, rank(key))
+	}
+	narrowTo(&wanted, s.contest.accepts(), last)
+	for i, key := range keys.Ints {
+		if key < wanted.From || key > wanted.To {
+			summaries[i].Count = 0
+		}
+	}
 }
 
 // cells cuts the times from from to until so that no cell crosses the edge of a bucket.

@@ -206,11 +206,22 @@ func (l *Layout) Below(in *Line, bound keys.Key) int {
 		return len(l.Names)
 	}
 	name, tail, _ := strings.Cut(rest, "\x00")
-	position, found := slices.BinarySearch(l.Names, name)
+	position, found := l.search(name)
 	if found && (tail != "" || in.Global() && rest != "") {
 		position++
 	}
 	return position
+}
+
+// search is slices.BinarySearch of the names. Their hashes spare it a chain of cache misses.
+func (l *Layout) search(name string) (position int, found bool) {
+	if name == "" {
+		return 0, len(l.Names) > 0 && l.Names[0] == ""
+	}
+	if guess := slices.Index(l.hashes, hashName([]byte(name))); guess >= 0 && l.Names[guess] == name {
+		return guess, true
+	}
+	return slices.BinarySearch(l.Names, name)
 }
 
 // Search returns where a name is or would be in a sorted list, without copying it.

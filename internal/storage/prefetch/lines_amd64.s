@@ -12,3 +12,18 @@ next:
 	CMPQ       AX, BX
 	JCS        next
 	RET
+
+TEXT ·addresses(SB), NOSPLIT, $0-24
+	MOVQ list_base+0(FP), AX
+	MOVQ list_len+8(FP), BX
+	JMP  test
+
+next:
+	MOVQ       (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ       $8, AX
+
+test:
+	DECQ BX
+	JGE  next
+	RET

@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func lines(start unsafe.Pointer, bytes uintptr)
+
+// addresses prefetches the line at each address, which need not be valid.
+//
+//go:noescape
+func addresses(list []uintptr)

@@ -68,7 +68,7 @@ func (c *Cache) all() []*Table {
 // or nil.
 func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Table {
 	for _, t := range c.all() {
-		if t.id == id && t.from <= stamp && uint64(stamp) < t.until.Load() && len(t.starts) == devices+1 {
+		if t.id == id && t.from <= stamp && uint64(stamp) < t.until.Load() && int(t.devices) == devices {
 			if !c.used.Load() {
 				c.used.Store(true)
 			}
@@ -85,6 +85,13 @@ func (c *Cache) Prefetch(columns bool) {
 		if columns {
 			prefetch.Slice(t.Columns)
 		}
+	}
+}
+
+// PrefetchVersions starts to load what Get looks at.
+func (c *Cache) PrefetchVersions() {
+	for _, t := range c.all() {
+		prefetch.Value(&t.until)
 	}
 }
 

@@ -17,18 +17,22 @@ import (
 // Table is the rows of some devices at one stamp, in columns. Once built, any
 // goroutine may read it.
 type Table struct {
+	// What Cache.Get looks at comes first, in one cache line.
+	id      catalog.TableID
+	devices int32
+	// The same rows show at every stamp from from up to, and not including, until.
+	from    topology.Stamp
+	until   atomic.Uint64
+	version uint64
+
 	scan.Rows
 	// Intents lists those stamped at or below the table's stamp that it leaves out.
 	Intents []Intent
 
-	id catalog.TableID
 	// starts[d] is the position of the first row of device d or later.
 	starts []int32
 	bytes  int
-	// The same rows show at every stamp from from up to, and not including, until.
-	from  topology.Stamp
-	until atomic.Uint64
-	// valid says the same of each device. Once the table is in a Cache, that cache's lock guards it.
+	// valid holds from and until for each device. Once the table is in a Cache, that cache's lock guards it.
 	valid   []Validity
 	derived derivedSet
 }
@@ -39,6 +43,11 @@ type Validity struct{ from, until topology.Stamp }
 
 // Holds reports whether stamp is one of them.
 func (v Validity) Holds(stamp topology.Stamp) bool { return v.from <= stamp && stamp < v.until }
+
+var versions atomic.Uint64
+
+// Version returns a number that no other table has, or 0 if the table leaves out intents.
+func (t *Table) Version() uint64 { return t.version }
 
 // NewerThan reports whether the table has changes that a stamp does not show.
 func (t *Table) NewerThan(stamp topology.Stamp) bool { return t.from > stamp }
@@ -237,6 +246,9 @@ func (b *Builder) Finish() *Table {
 		t.from, until = max(t.from, valid.from), min(until, valid.until)
 	}
 	t.until.Store(uint64(until))
+	if t.devices = int32(devices); len(t.Intents) == 0 {
+		t.version = versions.Add(1)
+	}
 	if !slices.ContainsFunc(t.Width, func(width uint16) bool { return int(width) != len(t.Columns) }) {
 		t.Width = nil
 	}

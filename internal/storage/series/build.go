@@ -67,8 +67,8 @@ func (r *Reader) buildCells(p *page, wanting *frame, need scan.Need) error {
 	defer func() { c.borrowing, f.cells = false, nil }()
 	first, window := len(c.pieces), scan.Window{From: p.window.From, To: min(p.window.To, r.tile.newest)}
 	if p.width > 0 {
-		f.classes, f.lowest, f.highest = wanting.classes, wanting.lowest, wanting.highest
-		f.members, p.classes = append(f.members[:0], wanting.members...), new(wanting.classes)
+		f.copy(&wanting.selection)
+		p.classes = new(wanting.classes)
 		buckets := int((p.window.To - p.window.From + 1) / p.width)
 		f.start(&p.cells, buckets*f.classes.count, scan.Buckets{Start: p.window.From, Width: p.width}, need)
 	} else {

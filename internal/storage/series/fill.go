@@ -56,7 +56,7 @@ func (r *Reader) fillCache(slot Slot, window scan.Window) error {
 	reach := r.caches.Blocks.noteReach(uint64(whole.To - whole.From))
 	err := r.fillRun(slot, window, reach)
 	for i := 0; r.wide && i < len(r.coming) && err == nil; i++ {
-		next := Slot(r.coming[i].From)
+		next := r.coming[i].From
 		older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To})
 		if filling := &r.caches.Blocks.runsOf(r.column).filling[next%slots]; found && !filling.Swap(true) {
 			err = r.fillRun(next, older, reach)

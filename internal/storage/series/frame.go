@@ -23,21 +23,26 @@ type classMap struct {
 	count int
 }
 
-// frame gathers the readings of many slots into a cell for each bucket and class.
-type frame struct {
-	cells   *tally.Table
-	need    scan.Need
+// selection is the slots that are read, with their classes.
+type selection struct {
 	classes classMap
 	// members pairs the slots that have a class with it. They lie from lowest to highest.
 	members         []tally.Move
 	lowest, highest int
-	buckets         scan.Buckets
+}
+
+// frame gathers the readings of many slots into a cell for each bucket and class.
+type frame struct {
+	selection
+	cells   *tally.Table
+	need    scan.Need
+	buckets scan.Buckets
 	// reciprocal is the largest uint64 divided by the buckets' width, or 0 for just one bucket.
 	reciprocal uint64
 }
 
 // setClasses gives wanted[i] class of[i], or class i if of is nil.
-func (f *frame) setClasses(wanted []Slot, of []uint8, count int) {
+func (f *selection) setClasses(wanted []Slot, of []uint8, count int) {
 	f.classes.count, f.members = count, slices.Grow(f.members[:0], len(wanted))[:len(wanted)]
 	f.classes.of = noClasses
 	lowest, highest := Slot(slots), Slot(0)
@@ -46,17 +51,21 @@ func (f *frame) setClasses(wanted []Slot, of []uint8, count int) {
 		if of != nil {
 			class = of[i]
 		}
-		f.classes.of[slot%slots], f.members[i] = class, tally.Move{From: int32(slot), To: int32(class)}
+		f.classes.of[slot%slots], f.members[i] = class, tally.Move{From: slot, To: class}
 		lowest, highest = min(lowest, slot), max(highest, slot)
 	}
 	f.lowest, f.highest = int(lowest), int(highest)
+}
+
+func (f *selection) copy(from *selection) {
+	f.classes, f.lowest, f.highest, f.members = from.classes, from.lowest, from.highest, append(f.members[:0], from.members...)
 }
 
 // start empties a table for the frame to fill. The classes must have been set.
 func (f *frame) start(cells *tally.Table, size int, buckets scan.Buckets, need scan.Need) {
 	f.cells, f.need, f.buckets, f.reciprocal = cells, need, buckets, 0
 	if buckets.Width > 0 {
-		f.reciprocal = math.MaxUint64 / uint64(buckets.Width)
+		f.reciprocal, f.need = math.MaxUint64/uint64(buckets.Width), need|scan.NeedCount
 	}
 	cells.Reset(size, need)
 }
@@ -81,45 +90,53 @@ func (f *frame) startOf(time int64) int64 {
 
 // SummarizeClasses is scan.ClassBatch.SummarizeClasses, with slots for devices. If classes.Of is nil, wanted[i] has class i.
 func (r *Reader) SummarizeClasses(wanted []Slot, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
-	if classes.Present == nil {
-		err := r.fillCells(wanted, classes.Of, classes.Count, window, buckets, need, len(out))
-		r.cells.Summaries(out)
-		return err
-	}
-	err := r.fillCells(wanted, nil, len(wanted), window, buckets, need, len(wanted))
+	f := &r.frame
+	f.setClasses(wanted, classes.Of, classes.Count)
+	f.start(&r.cells, len(out), buckets, need)
 	clear(classes.Present)
-	r.moves = slices.Grow(r.moves[:0], len(wanted))[:len(wanted)]
-	for i, class := range classes.Of {
-		r.moves[i] = tally.Move{From: int32(i), To: int32(class)}
-		classes.Present[class] += min(r.cells.Count(i), 1)
-	}
-	r.folded.Reset(classes.Count, need)
-	r.folded.AddCells(0, &r.cells, r.moves)
-	r.folded.Summaries(out)
+	// A slot's readings in the log are newer than all those in the tile.
+	err := r.addColumn(f, window, classes.Present, f.need == scan.NeedLast && classes.Of == nil)
+	r.cells.Summaries(out)
 	return err
 }
 
-// fillCells sets r.cells to so many cells, one for each bucket and class.
-func (r *Reader) fillCells(wanted []Slot, of []uint8, classes int, window scan.Window, buckets scan.Buckets, need scan.Need, cells int) error {
-	r.wide = len(wanted) > fewSlots
-	if buckets.Width > 0 {
-		need |= scan.NeedCount
+// addColumn adds all the readings in a window. If present is not nil, it counts there each class's slots that have some.
+func (r *Reader) addColumn(f *frame, window scan.Window, present []int64, lastOfEach bool) error {
+	r.wide = len(f.members) > fewSlots
+	if f.buckets.Width == 0 {
+		if front := r.frontFor(window, f.need); front != nil {
+			r.addFront(f, front, window, present)
+			return nil
+		}
 	}
-	f := &r.frame
-	f.setClasses(wanted, of, classes)
-	f.start(&r.cells, cells, buckets, need)
-	if front := r.frontFor(window, need); front != nil && buckets.Width == 0 {
-		r.addFront(f, front, window)
-		return nil
+	if present == nil {
+		return r.addCovered(f, window, lastOfEach)
 	}
-	r.openIndex(len(wanted))
+	var room [slots]Slot
+	apart, wanted := &r.apart, room[:len(f.members)]
+	for i, m := range f.members {
+		wanted[i] = m.From
+	}
+	apart.setClasses(wanted, nil, len(wanted))
+	apart.start(&r.slotCells, len(wanted), f.buckets, f.need)
+	err := r.addCovered(apart, window, f.need == scan.NeedLast)
+	moves := apart.members[:len(wanted)]
+	for i, m := range f.members {
+		moves[i] = tally.Move{From: uint8(i), To: m.To}
+		present[m.To] += min(r.slotCells.Count(i), 1)
+	}
+	f.cells.AddCells(0, &r.slotCells, moves)
+	return err
+}
+
+// addCovered adds the readings in a window from any pages but a front page. With lastOfEach, it may leave out all but each slot's last.
+func (r *Reader) addCovered(f *frame, window scan.Window, lastOfEach bool) error {
+	r.openIndex(len(f.members))
 	defer r.coverer.close()
-	if buckets.Width == 0 {
-		defer r.missFront(window, need)
+	if f.buckets.Width == 0 {
+		defer r.missFront(window, f.need)
 	}
 	r.coverLog(f, window)
-	// A slot's readings in the log are newer than all those in the tile.
-	lastOfEach := need == scan.NeedLast && of == nil
 	if lastOfEach {
 		r.addLog(f, window)
 		f.members = slices.DeleteFunc(f.members, func(m tally.Move) bool { return f.cells.Count(int(m.To)) > 0 })
@@ -196,22 +213,14 @@ func (r *Reader) addEntries(f *frame, first, end int, window scan.Window) {
 func (r *Reader) addPoints(f *frame, logged []Slot, points []point, window scan.Window) {
 	length, n := uint64(window.To-window.From), 0
 	cells, times, values := r.scratch(len(logged))
-	if f.place(logged, 0, cells) {
-		var latest uint64
-		for i, p := range points {
-			times[i], values[i], latest = p.time, p.value, max(latest, uint64(p.time-window.From))
-		}
-		if latest <= length {
-			f.addToBuckets(window, cells, times, values)
-			return
-		}
-	}
+	classOf, points := &f.classes.of, points[:len(logged)]
 	for i, slot := range logged {
-		if p := points[i]; uint64(p.time-window.From) <= length {
-			class := f.classes.of[slot%slots]
-			cells[n], times[n], values[n] = int32(class), p.time, p.value
-			n += int(1 - class>>7)
+		class, p := classOf[slot%slots], points[i]
+		cells[n], times[n], values[n] = int32(class), p.time, p.value
+		if uint64(p.time-window.From) > length {
+			class = unwanted
 		}
+		n += int(1 - class>>7)
 	}
 	f.addToBuckets(window, cells[:n], times, values)
 }
@@ -266,10 +275,10 @@ func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
 		var s scan.Summary
 		var err error
 		if oneBucket {
-			err = r.summarizeTile(Slot(m.From), window, f.need, &s)
+			err = r.summarizeTile(m.From, window, f.need, &s)
 			f.cells.AddSummary(base+int(m.To), &s)
 		} else {
-			err = r.addBucketsOf(f, Slot(m.From), int(m.To), window)
+			err = r.addBucketsOf(f, m.From, int(m.To), window)
 		}
 		if err != nil {
 			return err
@@ -283,19 +292,19 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 	if !suitsRollups(f.buckets.Start, f.buckets.Width) {
 		inOneBucket = nil
 	}
-	addRollup := func(rollup *scan.Summary) { f.cells.AddSummary(f.firstCell(rollup.FirstTime)+class, rollup) }
+	addRollup := func(rollup *scan.Summary) { f.addPart(class, rollup) }
 	// Summing a bucket from the packed bits costs about as much as decoding manyReadings.
 	manyReadings := uint64(14)
 	if f.need&^needTotals == 0 {
 		manyReadings = 7
 	}
-	if r.sealed.of(slot) != never {
-		var err error
-		if window, err = r.readSealed(slot, window, f.buckets, addRollup, func(times []int64, values []float64) {
-			f.addRun(class, times, values)
-		}); err != nil {
-			return err
-		}
+	sealed, err := r.uncachedSealed(slot, window)
+	if sealed {
+		window, err = r.readSealed(slot, window, f.buckets, func(part *scan.Summary) { f.addPart(class, part) },
+			func(times []int64, values []float64) { f.addRun(class, times, values) })
+	}
+	if err != nil {
+		return err
 	}
 	return r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
 		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(f.buckets.Width)/manyReadings {
@@ -311,6 +320,11 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 		f.addPacked(b, i, j, class)
 		return true
 	})
+}
+
+// addPart adds a summary of readings that lie in one bucket.
+func (f *frame) addPart(class int, part *scan.Summary) {
+	f.cells.AddSummary(f.firstCell(part.FirstTime)+class, part)
 }
 
 // addPacked adds a block's readings from position i up to j, a bucket at a time.

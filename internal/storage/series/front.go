@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -100,12 +101,27 @@ func (p *page) prefetchFront(s Snapshot, from int64, need scan.Need) {
 	}
 }
 
-// addFront adds all the readings in a window.
-func (r *Reader) addFront(f *frame, p *page, window scan.Window) {
+// addFront is addColumn for a front page.
+func (r *Reader) addFront(f *frame, p *page, window scan.Window, present []int64) {
 	f.cells.AddCells(0, &p.cells, f.members)
 	first := p.edgeBefore(window.From)
 	r.addPoints(f, p.edgeSlots[first:], p.edgePoints[first:], window)
 	r.addEntries(f, p.logged, len(r.log.slots), window)
+	for i := 0; i < len(f.members) && present != nil; i++ {
+		if m := f.members[i]; int(m.From) < p.cells.Len() && p.cells.Count(int(m.From)) > 0 ||
+			hasPoint(p.edgeSlots[first:], p.edgePoints[first:], m.From, window) || hasPoint(r.log.slots[p.logged:], r.log.points[p.logged:], m.From, window) {
+			present[m.To]++
+		}
+	}
+}
+
+func hasPoint(owners []Slot, points []point, slot Slot, window scan.Window) bool {
+	for i := 0; ; i++ {
+		skipped := bytes.IndexByte(owners[i:], slot)
+		if i += skipped; skipped < 0 || points[i].time >= window.From && points[i].time <= window.To {
+			return skipped >= 0
+		}
+	}
 }
 
 // missFront follows a read of a window that no front page could answer, and builds one if that is in demand.

@@ -22,8 +22,9 @@ const (
 // Indexes decides which pages all the indexes of a node build and keep. It implements
 // memory.Cache. Any goroutine may use it, and its zero value has no room for any page.
 type Indexes struct {
-	limit, bytes atomic.Int64
-	tick         atomic.Uint32
+	// bytes measures the pages, and lineBytes what is kept for whole lines.
+	limit, bytes, lineBytes atomic.Int64
+	tick                    atomic.Uint32
 	// doublings raise the prices.
 	doublings atomic.Uint32
 	// demand counts misses, in the lowest byte, of the page whose hash the other bytes are from.
@@ -35,8 +36,20 @@ type Indexes struct {
 	all []*index
 }
 
-// Bytes returns the size of all the pages.
-func (x *Indexes) Bytes() int64 { return x.bytes.Load() }
+// Bytes returns the size of all that is kept.
+func (x *Indexes) Bytes() int64 { return x.bytes.Load() + x.lineBytes.Load() }
+
+// Tick returns how many sweeps there have been.
+func (x *Indexes) Tick() uint32 { return x.tick.Load() }
+
+// LineRoom returns how much more may be kept for whole lines. They can take half, and pages give way.
+func (x *Indexes) LineRoom() int64 { return x.limit.Load()/2 - x.lineBytes.Load() }
+
+// AddLineBytes counts more that is kept for whole lines.
+func (x *Indexes) AddLineBytes(bytes int) { x.lineBytes.Add(int64(bytes)) }
+
+// SetLineBytes says how much that is in all.
+func (x *Indexes) SetLineBytes(bytes int) { x.lineBytes.Store(int64(bytes)) }
 
 // SetLimit bounds Bytes, from the next Sweep on if it is too high already.
 func (x *Indexes) SetLimit(bytes int64) { x.limit.Store(bytes) }
@@ -54,7 +67,7 @@ func (x *Indexes) noteMiss(hash uint64, ticks, price uint32, able bool) (first, 
 	switch {
 	case next-tag < min(price<<x.doublings.Load(), countMask):
 		entry.CompareAndSwap(old, next)
-	case able && x.bytes.Load() < x.limit.Load():
+	case able && x.Bytes() < x.limit.Load():
 		due = entry.CompareAndSwap(old, tag)
 	}
 	return first, due
@@ -99,7 +112,7 @@ func (x *Indexes) Sweep() {
 		}
 	}
 	// Pages younger than age stay. Those in use right now may take all of the room.
-	age, kept, limit := uint32(0), int64(0), x.limit.Load()
+	age, kept, limit := uint32(0), int64(0), max(x.limit.Load()-x.lineBytes.Load(), 0)
 	for ; age < idleTicks; age++ {
 		kept += bytesByAge[age]
 		if kept > limit*3/4 && (age > 1 || kept > limit*5/4) {

@@ -56,6 +56,30 @@ func (c *Column) PrefetchNewest(slot Slot) {
 	}
 }
 
+// PrefetchLast is PrefetchSlot for a read of only the slot's last readings.
+func PrefetchLast(columns []*Column, slot Slot) {
+	newest := func(s Snapshot) (int, []Slot) {
+		first := max(s.filled-2*slots, 0)
+		return first, s.log.slots[first:s.filled]
+	}
+	for _, c := range columns {
+		prefetch.Value(c.shared.Load())
+	}
+	for _, c := range columns {
+		_, logged := newest(c.Snapshot())
+		prefetch.Slice(logged)
+	}
+	for _, c := range columns {
+		s := c.Snapshot()
+		first, logged := newest(s)
+		if i := bytes.LastIndexByte(logged, slot); i >= 0 {
+			prefetch.Value(&s.log.points[first+i])
+		} else {
+			prefetch.Slice(s.blocksOf(slot))
+		}
+	}
+}
+
 // PrefetchSlot starts to load one slot's readings from a time on, in each of some columns.
 // Each pass needs what the one before it loaded. Any goroutine may call it.
 func PrefetchSlot(columns []*Column, slot Slot, from int64) {
@@ -134,10 +158,10 @@ func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.W
 		return members[min(position+links*lead, end):end]
 	}
 	kept := func(m tally.Move) *run {
-		if cached == nil || window.From > t.archivedOf(Slot(m.From)) {
+		if cached == nil || window.From > t.archivedOf(m.From) {
 			return nil
 		}
-		return cached.get(Slot(m.From))
+		return cached.get(m.From)
 	}
 	for _, m := range ahead(3) {
 		if blocks := kept(m); blocks != nil {
@@ -145,13 +169,13 @@ func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.W
 		}
 	}
 	for _, m := range ahead(2) {
-		prefetch.Slice(t.blocksOf(Slot(m.From)))
+		prefetch.Slice(t.blocksOf(m.From))
 		if run := kept(m); run != nil {
 			prefetch.Slice(run.blocks[max(run.near(window.From)-1, 0):min(run.near(window.To)+2, len(run.blocks))])
 		}
 	}
 	for _, m := range ahead(1) {
-		prefetchPayloads(t.blocksOf(Slot(m.From)), t.payloads, window, parts)
+		prefetchPayloads(t.blocksOf(m.From), t.payloads, window, parts)
 		if run := kept(m); run != nil {
 			prefetchPayloads(run.from(window.From), run.payloads, window, parts)
 		}

@@ -54,17 +54,18 @@ type Reader struct {
 
 	frame frame
 	cells tally.Table
-	// folded and moves take a cell for each slot to one for each class.
-	folded  tally.Table
-	moves   []tally.Move
-	coverer coverer
-	builder pageBuilder
+	// apart and slotCells have a cell for each slot, on its way to that of its class.
+	apart     frame
+	slotCells tally.Table
+	coverer   coverer
+	builder   pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run
 	buckets bucketer
 	rollups []scan.Summary
 	placed  []int32
+	rows    []tierRow
 	times   []int64
 	values  []float64
 }

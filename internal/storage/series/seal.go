@@ -103,23 +103,29 @@ func (c *Column) ReadSealed(encoded []byte) error {
 	return in.Err()
 }
 
-// readSealed reads the part of a window that a slot has only in segments, unless the cache has it or should. It returns
-// the rest of the window. Making blocks of those readings would take longer than decoding them.
-func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
+// uncachedSealed reports whether a slot has a part of a window only in segments, which the cache neither has nor should.
+func (r *Reader) uncachedSealed(slot Slot, window scan.Window) (bool, error) {
+	if r.sealed.of(slot) == never {
+		return false, nil
+	}
 	older, hasOlder := r.older(slot, r.visible(slot, window))
 	if !hasOlder {
-		return window, nil
+		return false, nil
 	}
 	kept := r.column.cached.Load().get(slot)
 	if !kept.holds(older) && r.worthCaching(slot, older, kept) {
 		if err := r.fillCache(slot, older); err != nil {
-			return window, err
+			return false, err
 		}
 		kept = r.column.cached.Load().get(slot)
 	}
-	if kept.holds(older) {
-		return window, nil
-	}
+	return !kept.holds(older), nil
+}
+
+// readSealed reads that part, and returns the rest of the window. Making blocks of those readings would take longer
+// than decoding them. Its functions go to the heap, so callers make them only for this call.
+func (r *Reader) readSealed(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (scan.Window, error) {
+	older, _ := r.older(slot, r.visible(slot, window))
 	sealed, err := r.history.Pieces(slot, older, buckets, summary, readings)
 	if sealed {
 		window.From = older.To + 1

@@ -177,13 +177,13 @@ func (r *Reader) decodeAll(window scan.Window, limit int) bool {
 	b.frame.setClasses(r.firstSlots(len(r.tile.archived)), nil, len(r.tile.archived))
 	for i, m := range b.frame.members {
 		r.prefetchAhead(b.frame.members, i, window, wholeBlocks)
-		whole, _ := r.blocks(Slot(m.From), window, false, func(held block.Block, i, j int) bool {
+		whole, _ := r.blocks(m.From, window, false, func(held block.Block, i, j int) bool {
 			from, to := len(b.slots), len(b.slots)+j-i
 			b.slots, b.times, b.values = slices.Grow(b.slots, j-i)[:to], slices.Grow(b.times, j-i)[:to], slices.Grow(b.values, j-i)[:to]
 			held.DecodeTimes(i, b.times[from:])
 			held.DecodeValues(i, b.values[from:])
 			for k := from; k < to; k++ {
-				b.slots[k] = Slot(m.From)
+				b.slots[k] = m.From
 			}
 			return to <= limit
 		})

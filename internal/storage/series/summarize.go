@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"math"
 
 	"shoal/internal/contract/scan"
@@ -24,6 +25,9 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 	r.wide = false
 	clear(out)
 	for i, slot := range wanted {
+		if need == scan.NeedLast && r.lastLogged(slot, window, &out[i]) {
+			continue
+		}
 		if err := r.summarizeTile(slot, window, need, &out[i]); err != nil {
 			return err
 		}
@@ -32,6 +36,20 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 		}
 	}
 	return nil
+}
+
+// lastLogged sets s to a slot's last reading in a window, if the log has that.
+func (r *Reader) lastLogged(slot Slot, window scan.Window, s *scan.Summary) bool {
+	for end := len(r.log.slots); window.To >= r.logFrom; {
+		if end = bytes.LastIndexByte(r.log.slots[:end], slot); end < 0 || r.log.points[end].time < window.From {
+			break
+		}
+		if p := r.log.points[end]; p.time <= window.To {
+			s.Count, s.LastTime, s.Last = 1, p.time, p.value
+			return true
+		}
+	}
+	return false
 }
 
 // summarizeTile sets s, which must be empty, from a slot's blocks.
@@ -57,13 +75,15 @@ func (r *Reader) summarizeTile(slot Slot, window scan.Window, need scan.Need, s 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
 	always := func(*scan.Summary) bool { return true }
 	addRollup := func(rollup *scan.Summary) { block.Merge(s, rollup, need) }
-	if r.sealed.of(slot) != never {
-		var err error
-		if window, err = r.readSealed(slot, window, scan.Buckets{}, addRollup, func(times []int64, values []float64) {
-			block.AddReadings(s, times, values, need)
-		}); err != nil {
-			return err
-		}
+	sealed, err := r.uncachedSealed(slot, window)
+	if sealed {
+		older := new(*s)
+		window, err = r.readSealed(slot, window, scan.Buckets{}, func(part *scan.Summary) { block.Merge(older, part, need) },
+			func(times []int64, values []float64) { block.AddReadings(older, times, values, need) })
+		*s = *older
+	}
+	if err != nil {
+		return err
 	}
 	return r.pieces(slot, window, always, addRollup, func(b block.Block, i, j int) bool {
 		b.AddTo(s, i, j, need)
@@ -94,22 +114,19 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 	inOneBucket := func(rollup *scan.Summary) bool {
 		return buckets.startOf(rollup.FirstTime) == buckets.startOf(rollup.LastTime)
 	}
-	addRollup := func(rollup *scan.Summary) {
-		buckets.enter(rollup.FirstTime, visit)
-		block.Merge(&buckets.summary, rollup, need)
-	}
 	if !suitsRollups(origin, width) {
 		inOneBucket = nil
 	}
-	if r.sealed.of(slot) != never {
-		var err error
-		if window, err = r.readSealed(slot, window, scan.Buckets{Start: origin, Width: width}, addRollup, func(times []int64, values []float64) {
-			buckets.add(times, values, visit)
-		}); err != nil {
-			return err
-		}
+	sealed, err := r.uncachedSealed(slot, window)
+	if sealed {
+		window, err = r.readSealed(slot, window, scan.Buckets{Start: origin, Width: width}, func(part *scan.Summary) { buckets.merge(part, visit) },
+			func(times []int64, values []float64) { buckets.add(times, values, visit) })
 	}
-	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
+	if err != nil {
+		return err
+	}
+	addRollup := func(rollup *scan.Summary) { buckets.merge(rollup, visit) }
+	err = r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
 		// Finding a bucket's end costs about as much as decoding fewReadings.
 		const fewReadings = 4
 		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(width)/fewReadings {
@@ -174,6 +191,11 @@ func (b *bucketer) moveTo(start int64) {
 	if b.last < start {
 		b.last = math.MaxInt64
 	}
+}
+
+func (b *bucketer) merge(part *scan.Summary, visit func(int64, *scan.Summary)) {
+	b.enter(part.FirstTime, visit)
+	block.Merge(&b.summary, part, b.need)
 }
 
 func (b *bucketer) add(times []int64, values []float64, visit func(int64, *scan.Summary)) {

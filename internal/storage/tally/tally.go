@@ -98,6 +98,9 @@ func (t *Table) Keeps() scan.Need {
 	return need
 }
 
+// Len returns the number of cells.
+func (t *Table) Len() int { return len(t.totals) }
+
 // Count returns how many readings a cell has.
 func (t *Table) Count(cell int) int64 { return t.totals[cell].count }
 
@@ -221,7 +224,7 @@ func (e *ends) merge(other *ends) {
 }
 
 // Move names a cell of one table, and the cell of another to which it is added.
-type Move struct{ From, To int32 }
+type Move struct{ From, To uint8 }
 
 // AddCells adds cells of a table that keeps at least as much, with each move's To counted from
 // base. It ignores moves from past that table's end.

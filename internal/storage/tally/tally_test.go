@@ -20,7 +20,7 @@ func summarized(values []float64) scan.Summary {
 	}
 	part.AddReadings(cells, times, values)
 	for cell := range int32(parts + 1) {
-		whole.AddCells(0, &part, []Move{{From: cell}})
+		whole.AddCells(0, &part, []Move{{From: uint8(cell)}})
 	}
 	out := make([]scan.Summary, 1)
 	whole.Summaries(out)

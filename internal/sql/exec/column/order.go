@@ -47,14 +47,22 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int, yield f
 	// Inserting into a short list takes one comparison for most rows.
 	const shortList = 32
 	pace := Pace{Yield: yield}
-	if wanted > shortList || wanted >= len(rows) {
+	if wanted > shortList || wanted >= len(rows) || len(o) == 0 {
 		o.sort(columns, rows, &pace)
 		return rows[:min(wanted, len(rows))], pace.Err
 	}
 	compare := func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) }
-	best := rows[:wanted]
+	best, floats, sign := rows[:wanted], columns[0].Floats, 1.0
+	if len(columns[0].Nulls) > 0 {
+		floats = nil
+	} else if o[0].Descending {
+		sign = -1
+	}
 	slices.SortFunc(best, compare)
 	for _, row := range rows[wanted:] {
+		if len(floats) > 0 && sign*floats[row] > sign*floats[best[wanted-1]] {
+			continue
+		}
 		if pace.Step() && compare(row, best[wanted-1]) < 0 {
 			position, _ := slices.BinarySearchFunc(best, row, compare)
 			copy(best[position+1:], best[position:])

@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"strings"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/group"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/lines"
+	"shoal/internal/storage/prefetch"
+	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+)
+
+// leastLineDevices is how many make a line worth reading as a whole.
+const leastLineDevices = 8
+
+// wholeLine is a scan.Line.
+type wholeLine struct {
+	*lines.Line
+	view  *View
+	batch batch
+	// table and sensor are those of the read that is under way.
+	table  catalog.TableID
+	sensor string
+	read   series.LineRead
+}
+
+var _ scan.LineBatch = (*batch)(nil)
+
+func (b *batch) WholeLine() scan.Line {
+	v := b.view
+	if !b.startsLine || b.first > 0 {
+		return nil
+	}
+	groups := b.rest[:lineLength(b.rest)]
+	for _, e := range groups {
+		prefetch.Value(&e.Layout)
+	}
+	// Lines that begin or end anywhere would seldom be read again.
+	if prefix := b.group.Line.Prefix; b.group.Line.Global() || v.span.Start > keys.Key(prefix) && v.span.Start != v.rangeSpan.Start ||
+		strings.HasPrefix(string(v.span.End), prefix) && v.span.End != v.rangeSpan.End {
+		return nil
+	}
+	l := v.store.lines.Get(groups, &v.store.caches.Indexes)
+	if l == nil || l.Devices < leastLineDevices {
+		return nil
+	}
+	v.line.Line, v.line.view = l, v
+	return &v.line
+}
+
+// lineLength returns how many of some groups are of the first one's line.
+func lineLength(groups group.Index) int {
+	line := groups[0].Line
+	inLine := func(i int) bool { return groups[i].Line == line || groups[i].Line.Prefix == line.Prefix }
+	if inLine(len(groups) - 1) {
+		return len(groups)
+	}
+	return sort.Search(len(groups), func(i int) bool { return !inLine(i) })
+}
+
+func (l *wholeLine) Size() (batches, devices int) { return len(l.Groups), l.Devices }
+
+func (l *wholeLine) Batch(position int) scan.Batch { return l.enter(position) }
+
+func (l *wholeLine) enter(position int) *batch {
+	l.batch = batch{view: l.view, group: l.Groups[position], layout: l.Layouts[position], end: int(l.Sizes[position])}
+	return &l.batch
+}
+
+func (l *wholeLine) Skip() { l.view.batch.rest = l.view.batch.rest[len(l.Groups)-1:] }
+
+func (l *wholeLine) RowVersions(table catalog.TableID, out []uint64) {
+	clear(out)
+	if l.view.checkTable(table) != nil {
+		return
+	}
+	for _, g := range l.Groups {
+		g.Rows.PrefetchVersions()
+	}
+	for i, g := range l.Groups {
+		if t := g.Rows.Get(table, l.view.stamp, int(l.Sizes[i])); t != nil {
+			out[i] = t.Version()
+		}
+	}
+}
+
+func (l *wholeLine) Reclassify(earlier scan.LineClasses, position int, classes scan.Classes) scan.LineClasses {
+	own, _ := earlier.(*series.LineClasses)
+	return own.With(position, len(l.Groups), l.enter(position).slotsOf(classes.Devices), classes, &l.view.store.caches.Indexes)
+}
+
+func (l *wholeLine) Sensors(table catalog.TableID) (_ []string, ok bool) {
+	t := l.Table(table)
+	return t.Sensors, !t.TooMany
+}
+
+// mayBeCorrected reports whether some readings of a table may have been deleted or filled in.
+func (l *wholeLine) mayBeCorrected(table catalog.TableID) bool {
+	return l.view.contents.corrected && slices.Contains(l.view.contents.tables, keyspace.LayerTable(table))
+}
+
+func (l *wholeLine) Extent(table catalog.TableID, sensor int) scan.Window {
+	extent := l.Table(table).Columns[sensor].Extent()
+	if l.mayBeCorrected(table) {
+		extent.From = math.MinInt64
+	}
+	return extent
+}
+
+func (l *wholeLine) Summarize(table catalog.TableID, sensor int, read scan.ClassRead, out []scan.Summary) (done bool, _ error) {
+	v, t := l.view, l.Table(table)
+	for i := 0; i < len(l.Groups) && l.mayBeCorrected(table); i++ {
+		all, err := l.enter(i).correctionsOf(table)
+		if err != nil {
+			return false, err
+		}
+		if column := all.Column(t.Sensors[sensor]); column != nil && read.Window.From <= column.Latest {
+			return false, nil
+		}
+	}
+	v.from, l.table, l.sensor = read.Window.From, table, t.Sensors[sensor]
+	if err := v.checkUnexpired(table); err != nil {
+		return false, err
+	}
+	l.read = series.LineRead{ClassRead: read, Column: &t.Columns[sensor], Stamp: v.stamp, Caches: &v.store.caches, LineOpener: l}
+	return true, v.reader.SummarizeLine(&l.read, out)
+}
+
+// Open implements series.LineOpener.
+func (l *wholeLine) Open(position int) error {
+	v := l.view
+	v.point(target{l.Groups[position].Line, l.Layouts[position], l.table, l.sensor}, l.read.Column.Columns[position])
+	return v.task.Yield()
+}
