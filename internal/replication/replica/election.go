@@ -24,6 +24,8 @@ type elector struct {
 	// campaignedAt is the last attempt to be elected, and campaignAt the next.
 	campaignedAt, campaignAt time.Duration
 	campaigns                int
+	// votedAt is when the replica's term or vote last changed.
+	votedAt time.Duration
 }
 
 // setLeader follows the Raft group's view of who leads.
@@ -198,7 +200,10 @@ func (e *elector) tick() {
 	} else if active {
 		r.watchMembers()
 	}
-	if h.now >= e.campaignAt {
+	if h.disk.synced < r.log.termAtPosition {
+		// The other voters' disks may be as slow, and a new term would start their syncs all over.
+		e.campaignAt = max(e.campaignAt, h.now+3*min(h.now-e.votedAt, h.disk.syncingFor(h.now)))
+	} else if h.now >= e.campaignAt {
 		e.campaign()
 	}
 }

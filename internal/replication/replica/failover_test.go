@@ -169,6 +169,20 @@ func TestLeadershipLeavesASlowNode(t *testing.T) {
 	}
 }
 
+func TestAnElectionOnSlowDisksTakesOneTerm(t *testing.T) {
+	for _, delay := range []time.Duration{100 * time.Millisecond, time.Second} {
+		c := newCluster(t, 1, 3, 3)
+		c.startLead(2, testKey(1))
+		term := c.replica(2, devices).log.term
+		c.delayDisks(delay)
+		c.crash(1)
+		c.await("a new leader", 5*delay, func() bool { return c.leader(devices) != 0 })
+		if terms := c.replica(2, devices).log.term - term; terms != 1 {
+			t.Errorf("with syncs of %v it took %d terms", delay, terms)
+		}
+	}
+}
+
 func TestFollowersReplaceAFarLeaderOnce(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(2, testKey(1))

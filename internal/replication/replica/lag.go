@@ -21,6 +21,8 @@ type lagMeter struct {
 	current time.Duration
 	// previous is the last window alone. Peers are told that, so that of nodes which slow down together none seems the first.
 	previous time.Duration
+	// network is the part of previous that is not the disk's.
+	network time.Duration
 	// roundTrip and sync are the lowest of the window that ends at ends, or 0.
 	roundTrip, sync time.Duration
 	ends            time.Duration
@@ -44,6 +46,15 @@ func (m *lagMeter) noteSync(took time.Duration) {
 }
 
 func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }
+
+// isQuickerThanLeader reports whether a member should take over from this slow node. A disk that is not being written seems
+// quick, and an election on slow disks stops readers. So if the leader's disk is the reason, the others must have just shown better.
+func (r *replica) isQuickerThanLeader(m *member) bool {
+	h, l := r.host, r.leading
+	own, other := &h.liveness.lag, h.liveness.peer(m.Node).lag
+	shown := h.now < l.releasedAt+lagWindow/2 && slowerThan(own.current, l.commitTook)
+	return slowerThan(own.current, other) && (shown || slowerThan(own.network, other))
+}
 
 // unfitToLead reports whether a node should lead only if no other can.
 func (h *Host) unfitToLead(m *member) bool {
@@ -90,7 +101,7 @@ func (l *liveness) tickLag(syncing time.Duration) {
 		m.sync = syncing
 	}
 	latest := m.roundTrip + m.sync
-	*m = lagMeter{current: min(latest, m.previous), previous: latest, ends: *l.now + lagWindow}
+	*m = lagMeter{current: min(latest, m.previous), previous: latest, network: m.roundTrip, ends: *l.now + lagWindow}
 }
 
 // slow reports whether this node is much slower than some live peer.

@@ -248,7 +248,7 @@ func (r *replica) tickLeader() {
 		if h.draining || !r.complete {
 			r.handOver(func(*member) bool { return true })
 		} else if h.liveness.slow() {
-			r.handOver(func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
+			r.handOver(r.isQuickerThanLeader)
 		}
 		r.yieldToWiderReach()
 	}

@@ -272,3 +272,15 @@ func TestALeaderThatIsCutOffClosesOnlyWhatItsSuccessorAllowsFor(t *testing.T) {
 		t.Errorf("a write was stamped %d, under a read at %d", w.Stamp, held+markSlack)
 	}
 }
+
+func TestARestartedNodeAllowsForWhatItsForgottenMarkVouchesFor(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	held := c.clock() + markReach
+	c.read(2, testKey(1), held, func(bool) {})
+	c.run(2 * time.Millisecond)
+	c.restartAllAtOnce()
+	c.settle()
+	if w := c.finish(c.propose(c.leader(devices), devices, testKey(1))); w.Stamp <= held+markSlack {
+		t.Errorf("a write was stamped %d, and the old leader could have closed %d", w.Stamp, held+markSlack)
+	}
+}

@@ -131,11 +131,11 @@ func (r *replica) planOpening() *command {
 		// Nobody else has made marks since the last opening.
 		knowsAll = knowsAll || known.own && known.held.term == opened
 	}
-	unheard := forgotten
+	unheard := max(forgotten, newest.closed)
 	if knowsAll {
 		forgotten, unheard = 0, 0
-	} else if newest.closed > 0 {
-		unheard = max(forgotten, newest.closed+markSlack)
+	} else if unheard > 0 {
+		unheard += markSlack
 	}
 	c := &command{kind: commandOpen, after: max(after, newest.index, r.log.commit), above: newest.closed, close: unheard}
 	for index := c.after + 1; index <= r.log.lastIndex() && !r.host.stopped; index++ {

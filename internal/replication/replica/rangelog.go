@@ -33,7 +33,7 @@ type rangeLog struct {
 
 	// commit is the last entry that is known to be released.
 	term, vote, commit uint64
-	// termAtPosition is the write of this run that holds term, or 0.
+	// termAtPosition is the write of this run that holds term and vote, or 0.
 	termAtPosition wal.Position
 	// recordedCommit is commit as it was last written.
 	recordedCommit uint64

@@ -45,6 +45,8 @@ type releasing struct {
 	unreleased []inFlight
 	// proposed and committed are indexes, as Raft has them.
 	proposed, committed uint64
+	// The last entry was released at releasedAt, commitTook after it was proposed.
+	releasedAt, commitTook time.Duration
 	// floor is the highest that it has given a write.
 	floor topology.Stamp
 }
@@ -131,7 +133,8 @@ func (h *Host) wakeLeaders() {
 func (r *replica) releaseCommitted() {
 	l, done := r.leading, 0
 	for ; done < len(l.unreleased) && l.unreleased[done].last <= l.committed && l.unreleased[done].floor >= l.closing; done++ {
-		r.readers.control.commitTime.add(r.host.now - l.unreleased[done].proposedAt)
+		l.releasedAt, l.commitTook = r.host.now, r.host.now-l.unreleased[done].proposedAt
+		r.readers.control.commitTime.add(l.commitTook)
 	}
 	l.unreleased = slices.Delete(l.unreleased, 0, done)
 	released := l.committed

@@ -333,8 +333,8 @@ func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message
 func (r *replica) store(ready *raft.Ready) {
 	l := r.log
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
-		if hard.GetTerm() != l.term {
-			l.termAtPosition = r.host.disk.next
+		if hard.GetTerm() != l.term || hard.GetVote() != l.vote {
+			l.termAtPosition, r.election.votedAt = r.host.disk.next, r.host.now
 		}
 		l.term, l.vote = hard.GetTerm(), hard.GetVote()
 	}

@@ -101,6 +101,33 @@ func TestReadersDoNotNoticeThatAllDisksStall(t *testing.T) {
 	}
 }
 
+func TestReadersDoNotNoticeThatAllDisksSlowDownInTurn(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 2400 * time.Millisecond} {
+		stage(t, 6, func(s *scene) {
+			s.splitAt(4)
+			s.place(1, 1, 2, 3)
+			s.place(4, 4, 5, 6)
+			s.keepDoing(2*time.Millisecond, func() { _ = s.write(1, 3, 4) })
+			reads := s.startLoad(2*time.Millisecond, func() error {
+				_, err := s.query(s.anyServer().node.id, 3, 4)
+				return err
+			})
+			s.clients.sleep(time.Second)
+			for _, n := range s.nodes {
+				n.diskDelay = delay
+				s.clients.sleep(230 * time.Millisecond)
+			}
+			s.clients.sleep(10 * time.Second)
+			if slowest := s.stop(reads, 1); slowest > 50*time.Millisecond {
+				t.Errorf("with syncs of %v a read took %v", delay, slowest)
+			}
+			for _, n := range s.nodes {
+				n.diskDelay = 0
+			}
+		}, func(s *setup) { s.keepers = 5 })
+	}
+}
+
 // loseInStall reads device 1 while a mark has passed a write of it, and loses some of its voters 1, 2 and 3 as the
 // disks return. It reads a snapshot from before that, and the one from the stall, again afterwards.
 func (s *scene) loseInStall(after time.Duration, lose func() (restore func())) (older, during error) {
