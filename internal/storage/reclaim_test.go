@@ -275,10 +275,9 @@ func TestAViewThatIsOpenAcrossAReclaimFailsRatherThanMissItsReadings(t *testing.
 	r, readings := newWhole(t, vfs.NewMem()), steady(deviceA, epoch, 10)
 	id := sensorID{readingsTable, deviceA, readings[0].Sensor}
 	appendReadings(r, 1, readings)
-	r.Apply(2, tombstonesOf(r, id, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
-	check(t, save(r))
-	check(t, save(r))
-	view := must(r.Open(Read{Span: r.span, Stamp: 2}))
+	appendReadings(r, 1, steady(deviceB, epoch, 2))
+	r.Apply(2, tombstonesOf(r, sensorID{readingsTable, deviceB, id.sensor}, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
+	view := must(r.Open(Read{Span: keys.Point(deviceA), Stamp: 2}))
 	defer view.Close()
 	r.store.corrections.SetLimit(0)
 	r.Apply(3, tombstonesOf(r, id, 2, math.MinInt64, corrections.EveryTime).Encode(nil))
@@ -287,7 +286,11 @@ func TestAViewThatIsOpenAcrossAReclaimFailsRatherThanMissItsReadings(t *testing.
 		return nil
 	}))
 	check(t, save(r))
-	if count, err := countSince(view, corrections.Earliest); count != 9 && !errors.Is(err, ErrTooOld) {
-		t.Errorf("the view shows %d of 9 readings, and %v", count, err)
+	var shown [1]scan.Summary
+	err := view.Batches(func(b scan.Batch) error {
+		return b.Summarize(readingsTable, 0, []int32{0}, scan.Window{From: epoch, To: readings[9].Time}, scan.NeedCount, shown[:])
+	})
+	if shown[0].Count != 10 && !errors.Is(err, ErrTooOld) {
+		t.Errorf("the view shows %d of 10 readings, and %v", shown[0].Count, err)
 	}
 }

@@ -244,8 +244,13 @@ func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error
 
 // scanChains visits the rows' chains from key from up to end, while visit returns true.
 func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
+	return v.scanAlike(from, end, visit, nil)
+}
+
+// scanAlike is scanChains with the short cut of rowtxn.ScanPacked.
+func (v *View) scanAlike(from, end []byte, visit rowtxn.Visit, alike func([]int64, []float64)) error {
 	if rowtxn.HasPacks(v.contents.tables, keyspace.TableOfRow(from)) {
-		return rowtxn.ScanPacked(v.scanStored, from, end, visit)
+		return rowtxn.ScanPacked(v.scanStored, from, end, visit, alike)
 	}
 	return v.scanStored(from, end, visit)
 }

@@ -212,9 +212,9 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun
 	if !slices.Contains(b.view.contents.tables, table) {
 		return nil, nil
 	}
-	l, names, device := b.group.Line, b.Devices(), 0
-	err = b.view.scanChains(run.from, run.end, func(key, chain []byte) (bool, error) {
-		if builder.Bytes() > limit {
+	l, names, device, before := b.group.Line, b.Devices(), 0, 0
+	err = b.view.scanAlike(run.from, run.end, func(key, chain []byte) (bool, error) {
+		if before = builder.Rows(); builder.Bytes() > limit {
 			resume = bytes.Clone(key)
 			return false, nil
 		}
@@ -233,6 +233,10 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun
 			err = b.addSpilled(builder, int32(device), keyspace.ParseRowKey(key))
 		}
 		return true, err
+	}, func(times []int64, values []float64) {
+		if builder.Rows() > before {
+			builder.RepeatReading(times, values)
+		}
 	})
 	return resume, err
 }

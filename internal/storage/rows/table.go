@@ -191,8 +191,9 @@ func (t *Table) endAt(stamp topology.Stamp, first, end int) {
 	}
 }
 
+const cellBytes = 16
+
 func (b *Builder) addRow(device int32) {
-	const cellBytes = 16
 	t := b.table
 	for len(t.Columns) < len(b.row) {
 		var added types.Vector
@@ -213,6 +214,38 @@ func (b *Builder) addRow(device int32) {
 	}
 	t.Device, t.Width = append(t.Device, device), append(t.Width, uint16(len(b.row)))
 	t.bytes += cellBytes * len(t.Columns)
+}
+
+// Rows counts those so far.
+func (b *Builder) Rows() int { return len(b.table.Device) }
+
+// RepeatReading adds the last row again for each of some times and values. It must be a reading with a number.
+func (b *Builder) RepeatReading(times []int64, values []float64) {
+	t, count := b.table, len(times)
+	for i := range t.Columns {
+		switch c := &t.Columns[i]; {
+		case i == catalog.TimeColumn:
+			c.Ints = append(c.Ints, times...)
+		case i == catalog.ValueColumn:
+			c.Floats = append(c.Floats, values...)
+		default:
+			c.Ints, c.Strings, c.Nulls = repeatLast(c.Ints, count), repeatLast(c.Strings, count), repeatLast(c.Nulls, count)
+			c.Floats, c.Values = repeatLast(c.Floats, count), repeatLast(c.Values, count)
+		}
+	}
+	t.Device, t.Width, t.bytes = repeatLast(t.Device, count), repeatLast(t.Width, count), t.bytes+count*cellBytes*len(t.Columns)
+}
+
+func repeatLast[T any](list []T, count int) []T {
+	n := len(list)
+	if n == 0 {
+		return list
+	}
+	list = slices.Grow(list, count)[:n+count]
+	for i := range list[n:] {
+		list[n+i] = list[n-1]
+	}
+	return list
 }
 
 // intern makes equal strings share memory, so that they also compare quickly.

@@ -182,8 +182,8 @@ func sensorEnd(key []byte) []byte {
 type Visit = func(key, chain []byte) (bool, error)
 
 // ScanPacked shows the rows from key from up to end of a table that has packs, one by one. The first key from end on may be that of a
-// pack with earlier rows.
-func ScanPacked(stored func(from, end []byte, visit Visit) error, from, end []byte, visit Visit) error {
+// pack with earlier rows. If alike is set, it may be given the numbers of rows that follow the one just visited, and differ from it only in those.
+func ScanPacked(stored func(from, end []byte, visit Visit) error, from, end []byte, visit Visit, alike func(times []int64, values []float64)) error {
 	var u unpacker
 	// An older overlay may hold a pack whose rows the disk has already. They are shown once.
 	next := bytes.Clone(from)
@@ -199,7 +199,12 @@ func ScanPacked(stored func(from, end []byte, visit Visit) error, from, end []by
 		packed, err := u.load(chain)
 		if packed && err == nil {
 			more = true
-			u.each(key, next, show)
+			if u.start(key); alike == nil || len(u.texts) > 0 || bytes.Compare(key, end) >= 0 {
+				u.each(key, next, show)
+			} else if i := u.firstFrom(next); i < len(u.times) && show(u.keyAt(i), u.chainAt(i)) {
+				alike(u.times[i+1:], u.values[i+1:])
+				next = append(append(next[:0], key...), 0)
+			}
 		} else if err == nil {
 			show(key, chain)
 		}
