@@ -105,7 +105,8 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 
 // pace is slowest where a round costs most. That of a relay which asks the keepers never
 // rests, and takes six messages or more. That of a node below takes two, and its usual
-// time already includes the relay's pause. A quick node spends CPU to shorten both waits.
+// time already includes the relay's pause. A quick node spends CPU to shorten both waits, and so does
+// any other while its rounds are short, which shows that packets are cheap and the keepers have time.
 func (r *reader) pace() time.Duration {
 	stretched, least := 3*r.typical/2, pace
 	belowRelay, isRelay := len(r.relays) > 0, r.sentAt < r.relayingUntil
@@ -113,11 +114,11 @@ func (r *reader) pace() time.Duration {
 	case belowRelay && r.quick:
 		stretched, least = r.typical/2, quickPace
 	case belowRelay:
-		stretched, least = r.typical, 2*pace
+		stretched = max(r.typical/2, 2*(r.typical-2*pace))
 	case isRelay && r.quick:
 		least = quickPace
 	case isRelay:
-		stretched = 4 * r.typical
+		stretched, least = max(r.typical, 6*(r.typical-quickPace)), quickPace
 	}
 	return min(max(stretched, least), maxPace)
 }
