@@ -102,6 +102,9 @@ func (b *batch) Readings(table catalog.TableID, sensor int, _ int32, window scan
 	return err
 }
 
+// Barred finds nothing, since no table of the model stores late readings.
+func (*batch) Barred(catalog.TableID, int, int32) ([]scan.Window, error) { return nil, nil }
+
 // visible returns all of a sensor's readings, or else just the newest.
 func (b *batch) visible(sensor int, all bool) ([]reading, error) {
 	held := b.contents[b.device].sensors[sensor]
