@@ -106,8 +106,9 @@ func (s *Service) Ready(ctx context.Context, isNew bool) error {
 	if s.ready.Load() {
 		return nil
 	}
-	count, err := s.askCensus(ctx, true)
-	if isNew {
+	// Censuses follow each other soon during a repair, however often the node is asked.
+	count, err := s.askCensus(ctx, !s.counted.Load())
+	if s.counted.Store(err == nil); isNew {
 		count.Own = count.All
 	}
 	if err == nil && count.Own > 0 {

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 func someMembers(count int) []Member {
@@ -263,5 +264,29 @@ func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing
 				}
 			}
 		}
+	}
+}
+
+// BenchmarkCensus is the meta leader's work for 13 months of 320 lines on 12 nodes.
+func BenchmarkCensus(b *testing.B) {
+	bins, reports := Bins{}.Tend(someMembers(12), 0), make([]Report, 12)
+	for i := range 320 * 420 {
+		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20, Bin: segment.Bin(i % len(bins))}, Deadline: topology.Stamp(i)}
+		reports[i%12].Named = append(reports[i%12].Named, file)
+		for _, node := range bins[file.Bin] {
+			reports[node-1].Copies = append(reports[node-1].Copies, Copy{segment.Copy{File: file}, spanOf(i%320, i%320)})
+		}
+	}
+	var encoded [][]byte
+	for i, report := range reports {
+		report.Node = topology.NodeID(i + 1)
+		encoded = append(encoded, wire.Encode(report))
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for i := range reports {
+			reports[i], _ = wire.Decode[Report](encoded[i])
+		}
+		Judge(1<<40, bins, reports)
 	}
 }

@@ -107,21 +107,27 @@ func (s *Service) isFreeing() bool {
 			if table.Kind == catalog.SeriesTable && (now.TableByID(table.ID) == nil || now.Retention(table.ID).Freed > before.Retention(table.ID).Freed) {
 				s.freedAt = time.Now()
 			}
+			if table.ArchiveAfter > 0 && now.TableByID(table.ID) == nil {
+				s.archive.ForgetCache()
+			}
 		}
 	}
 	s.catalog = now
 	return time.Since(s.freedAt) < s.config.Tuning.CensusEvery+2*s.config.Tuning.Lifetime
 }
 
-// copies lists the node's own.
-func (s *Service) copies() (all []Copy) {
+// copies lists the node's own. After a start it must read each one's index for its span. Those that it does not get to within some time may cover anything.
+func (s *Service) copies(within time.Duration) (all []Copy) {
+	began := time.Now()
 	s.mu.Lock()
 	known := s.spans
 	s.mu.Unlock()
 	files, spans := segment.Files{Source: s.config.Folder, Cache: new(segment.Cache)}, map[segment.ID]keys.Span{}
 	for _, held := range s.config.Folder.List() {
 		span, found := known[held.ID]
-		if !found {
+		if !found && time.Since(began) > within {
+			continue
+		} else if !found {
 			span = keyspace.Everything
 			if part, err := files.Describe(held.Ref); err == nil {
 				span = part.Span

@@ -56,7 +56,7 @@ type Revival struct {
 
 // SetAside saves from any census the copies that some revivals leave unnamed. They may have readings that nothing else has.
 func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
-	for _, c := range s.copies() {
+	for _, c := range s.copies(time.Hour) {
 		s.mu.Lock()
 		_, unnamed := s.unnamedSince[c.ID]
 		s.mu.Unlock()

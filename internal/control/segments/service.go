@@ -121,8 +121,8 @@ type Service struct {
 	// counting is held for a census, and guards when the last one began.
 	counting  sync.Mutex
 	countedAt time.Time
-	// ready says that Ready has returned nil.
-	ready atomic.Bool
+	// ready says that Ready has returned nil, and counted that its last call had an answer.
+	ready, counted atomic.Bool
 	// stopped says that Shed has been called.
 	stopped atomic.Bool
 	counts  counts

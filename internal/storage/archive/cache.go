@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -24,15 +26,17 @@ func (b block) String() string { return fmt.Sprintf("%d-%s", b.number, b.id) }
 
 // cache has a file for each block. Nothing is synced, since whoever reads frames checks them.
 type cache struct {
-	disk   vfs.FS
-	dir    string
-	blocks *lru.Cache[block, struct{}]
+	disk vfs.FS
+	dir  string
+	// blocks has when each was last used, and none stays that was last used before forgotten. Both are in Unix nanoseconds.
+	blocks    *lru.Cache[block, int64]
+	forgotten atomic.Int64
 }
 
 func openCache(config Config) *cache {
 	c := &cache{disk: config.FS, dir: config.Dir}
 	// Only a size of 0 fails, and a file that stays is found at the next start.
-	c.blocks, _ = lru.NewWithEvict(mostCacheBytes/blockBytes, func(b block, _ struct{}) { _ = c.disk.Remove(c.path(b)) })
+	c.blocks, _ = lru.NewWithEvict(mostCacheBytes/blockBytes, func(b block, _ int64) { _ = c.disk.Remove(c.path(b)) })
 	names, _ := c.disk.List(c.dir) // The folder is made with the first block.
 	for _, name := range names {
 		var b block
@@ -40,7 +44,7 @@ func openCache(config Config) *cache {
 		_, _ = fmt.Sscanf(name, "%d-%s", &b.number, &id) // The comparison below tells.
 		decoded, _ := hex.DecodeString(id)
 		if copy(b.id[:], decoded); b.String() == name {
-			c.blocks.Add(b, struct{}{})
+			c.blocks.Add(b, time.Now().UnixNano())
 		}
 	}
 	return c
@@ -51,9 +55,10 @@ func (c *cache) path(b block) string { return c.disk.PathJoin(c.dir, b.String())
 func (c *cache) has(b block) bool { return c.blocks.Contains(b) }
 
 func (c *cache) read(b block, into []byte, offset int64) bool {
-	if _, found := c.blocks.Get(b); !found {
+	if !c.has(b) {
 		return false
 	}
+	c.blocks.Add(b, time.Now().UnixNano())
 	file, err := c.disk.Open(c.path(b))
 	if err != nil {
 		return false
@@ -71,7 +76,7 @@ func (c *cache) add(b block, frames []byte) {
 		return
 	}
 	_, err = file.Write(frames)
-	if c.blocks.Add(b, struct{}{}); errors.Join(err, file.Close()) != nil {
+	if c.blocks.Add(b, time.Now().UnixNano()); errors.Join(err, file.Close()) != nil {
 		c.blocks.Remove(b)
 	}
 }
@@ -79,8 +84,17 @@ func (c *cache) add(b block, frames []byte) {
 // CacheBytes returns at least the size of the cache.
 func (a *Archive) CacheBytes() int64 { return int64(a.cache.blocks.Len()) * blockBytes }
 
+// ForgetCache has the next TrimCache delete all that is there now.
+func (a *Archive) ForgetCache() { a.cache.forgotten.Store(time.Now().UnixNano()) }
+
 // TrimCache fits the cache to the disk's room. It is to be called often.
 func (a *Archive) TrimCache() {
+	// Readings that have expired or been deleted must not stay here for ever.
+	const unusedFor = 3 * 24 * time.Hour
+	blocks, before := a.cache.blocks, max(a.cache.forgotten.Load(), time.Now().Add(-unusedFor).UnixNano())
+	for b, used, found := blocks.GetOldest(); found && used < before; b, used, found = blocks.GetOldest() {
+		blocks.Remove(b)
+	}
 	if bytes := a.CacheBytes(); bytes > 0 {
 		a.cache.blocks.Resize(int(max(1, min((bytes+a.config.Room())/cacheShare, mostCacheBytes)/blockBytes)))
 	}
