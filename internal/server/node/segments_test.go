@@ -215,6 +215,29 @@ func TestAnUnnamedSegmentIsKeptForAWhileUnlessTheDisksAreFull(t *testing.T) {
 	})
 }
 
+func TestADeleteOfSealedReadingsMakesRoomWhenAllDisksAreFull(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) {
+		config.Segments.KeepUnnamed, config.Segments.KeepRetired = time.Hour, time.Second
+	})
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	before := c.SegmentCopies(0, 1, 2)
+	for slot := range 3 {
+		c.SetFreeDisk(slot, 10<<20)
+	}
+	c.Await(0, "3", "SELECT count(*) FROM shoal.nodes WHERE problem = 'disk full'")
+	c.Await(0, "", "DELETE FROM readings WHERE ts <= timestamptz '2024-01-01' + interval '15000 s'")
+	c.Eventually(func(context.Context) error {
+		for name := range c.SegmentCopies(0, 1, 2) {
+			if before[name] > 0 {
+				return fmt.Errorf("%s is still there", name)
+			}
+		}
+		return nil
+	})
+	c.Await(1, "5000", "SELECT count(*) FROM readings WHERE sin(value) <> 2")
+}
+
 func TestANodeThatHistoryHasFilledComesBackOnceThatIsDropped(t *testing.T) {
 	t.Parallel()
 	var last *node.Config
