@@ -21,7 +21,7 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 	if !s.fence.report(stamp) {
 		return Report{}, errOutdated
 	}
-	report, ranges := Report{Node: s.config.Node, Copies: s.copies(callTimeout/20), Room: s.config.Room()}, s.ledRanges(ctx)
+	report, ranges := Report{Node: s.config.Node, Copies: s.copies(callTimeout / 20), Room: s.config.Room()}, s.ledRanges(ctx)
 	var fencing sync.WaitGroup
 	var mu sync.Mutex
 	for _, r := range ranges {
