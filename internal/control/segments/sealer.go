@@ -101,7 +101,13 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		if !r.data.Sealed().Covers(span) {
 			needed = len(voters)
 		}
-		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, s.lifetime(bytes)/2, min(time.Since(began), s.config.Tuning.Step))
+		// A voter that is up gets time to differ, unless writers are waiting for the seal.
+		patience := s.lifetime(bytes) / 2
+		grace := patience / 4
+		if s.Behind(r.ID) || !s.allUp(voters) {
+			grace = min(time.Since(began), s.config.Tuning.Step)
+		}
+		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, patience, grace)
 	}
 	if err != nil {
 		return err

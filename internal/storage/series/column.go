@@ -213,15 +213,18 @@ func (c *Column) AnySilent(among []Slot, since int64) bool {
 
 // install shares a tile, with a new log that starts with tail, and is stretch times the usual length.
 func (c *Column) install(t tile, tail log, stretch int) {
-	held := 0
+	held, active := 0, c.sensors
 	for slot := range Slot(len(t.archived)) {
+		if t.isTrimmed(slot) {
+			active--
+		}
 		for _, h := range t.blocksOf(slot) {
 			if h.Last > t.archived[slot] {
 				held += int(h.Count)
 			}
 		}
 	}
-	capacity := max(stretch*logPerSensor*c.sensors, held/tileShare)
+	capacity := max(stretch*logPerSensor*active, held/tileShare)
 	capacity = max(capacity*(192+int(c.phase)/2)/256, len(tail.slots))
 	v := &version{tile: t, log: log{make([]Slot, capacity), make([]point, capacity), make([]topology.Stamp, capacity)}}
 	copy(v.log.slots, tail.slots)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/values/topology"
 )
 
 // Trim takes a slot's readings up to a time out of memory. They must be sealed.
@@ -56,4 +57,41 @@ func (w *Writer) Trim(c *Column, trims map[Slot]Trim) *Column {
 		}
 	}
 	return restore(c.phase, w.next.finish(v.leaving, v.marks), tail, c.sealed)
+}
+
+// Idle returns trims that leave only the last reading of each slot that is wholly sealed and has had none from a time on, and about the
+// bytes that those free. No reader will be below oldest. c must have nothing unpublished.
+func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim, bytes int) {
+	s := c.Snapshot()
+	var limits [slots]int64
+	for slot := range Slot(len(c.newest)) {
+		newest := c.newest[slot]
+		if newest == never || newest >= since || newest != c.sealed.of(slot) || s.isTrimmed(slot) && s.archived[slot] == newest-1 {
+			continue
+		}
+		if trims == nil {
+			trims, limits = map[Slot]Trim{}, s.limitsAt(oldest)
+		}
+		if newest <= limits[slot] {
+			trims[slot], bytes = Trim{Through: newest, Stays: true, Value: s.lastValue(slot)}, bytes+c.Bytes()/c.sensors
+		}
+	}
+	return trims, bytes
+}
+
+// isTrimmed reports whether a slot has only the reading that a Trim has left.
+func (t *tile) isTrimmed(slot Slot) bool {
+	blocks := t.blocksOf(slot)
+	return len(blocks) == 1 && t.archived[slot] == blocks[0].Last-1
+}
+
+func (s Snapshot) lastValue(slot Slot) float64 {
+	for i := s.filled - 1; i >= 0; i-- {
+		if s.log.slots[i] == slot {
+			return s.log.points[i].value
+		}
+	}
+	blocks := s.blocksOf(slot)
+	last := s.block(&blocks[len(blocks)-1])
+	return last.Value(int(last.Count) - 1)
 }

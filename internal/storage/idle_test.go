@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// sealedRange is one replica that leads itself.
+type sealedRange struct {
+	*Range
+	t      testing.TB
+	output folderOutput
+	stamp  topology.Stamp
+}
+
+func newSealedRange(t testing.TB) *sealedRange {
+	r := &sealedRange{t: t, output: folderOutput{must(segment.OpenFolder(vfs.Default, t.TempDir())), noStamp}}
+	store := must(Open(Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: r.output.Folder}))
+	t.Cleanup(func() { check(t, store.Close()) })
+	r.Range = store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
+	r.sealAll()
+	return r
+}
+
+func (r *sealedRange) do(encoded []byte) {
+	r.t.Helper()
+	r.stamp++
+	if result := must(command.DecodeResult(r.Apply(r.stamp, encoded))); result.Status != command.Done || len(result.Skipped)+len(result.Held) > 0 {
+		r.t.Fatalf("a command of kind %d got %+v", encoded[1], result)
+	}
+	r.Forget(r.stamp)
+}
+
+func (r *sealedRange) sealAll() {
+	for range 2 {
+		r.do((&command.Sealing{Kind: command.Cut, Span: r.span}).Encode(nil))
+	}
+	seal, _, err := r.WriteUnsealed(r.t.Context(), must(r.SealTerms(r.store.expired.Load().of)), 0, r.output)
+	check(r.t, err)
+	r.do(seal.Encode(nil))
+}
+
+func TestAnIdleSensorKeepsOnlyItsLastReadingInMemory(t *testing.T) {
+	const devices, each = 1000, 190
+	r := newSealedRange(t)
+	for i := range devices {
+		r.do(command.EncodeReadings(nil, steady(keys.Device("p", "l", fmt.Sprintf("idle%04d", i)), epoch, each)))
+	}
+	r.sealAll()
+	before := r.RecentBytes()
+	r.do(command.EncodeReadings(nil, steady(deviceA, epoch+7*3600*second, 1)))
+	if r.sealAll(); r.RecentBytes() > before/4 {
+		t.Errorf("idle sensors take %d bytes, and took %d", r.RecentBytes(), before)
+	}
+	r.do(command.EncodeReadings(nil, steady(keys.Device("p", "l", "idle0000"), epoch+7*3600*second, 3)))
+	expectCount(t, r.Range, r.stamp, math.MinInt64, devices*each+4)
+}
+
+func TestASensorTakesAnyNumberOfBackfillsNewestFirst(t *testing.T) {
+	const loads = corrections.OldMaxLayers + 100
+	r := newSealedRange(t)
+	r.do(command.EncodeReadings(nil, steady(deviceA, epoch, 1)))
+	for i := range int64(loads) {
+		r.do(command.EncodeBackfill(nil, command.Terms{Since: r.stamp, Checked: r.stamp, Whole: true}, steady(deviceA, epoch-(i+1)*second, 1), nil))
+	}
+	r.sealAll()
+	for _, step := range r.NextFlattens(epoch) {
+		r.do(must(r.WriteFlattened(t.Context(), step, r.stamp, r.output)).Encode(nil))
+	}
+	if layers := r.Size().Sensors; layers != 1 {
+		t.Errorf("the sensor still has %d layers", layers)
+	}
+	expectCount(t, r.Range, r.stamp, math.MinInt64, loads+1)
+}
