@@ -101,10 +101,10 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		if !r.data.Sealed().Covers(span) {
 			needed = len(voters)
 		}
-		// A voter that is up gets time to differ, unless writers are waiting for the seal.
+		// A voter that is up gets time to differ, unless writers may soon wait for the seal.
 		patience := s.lifetime(bytes) / 2
 		grace := patience / 4
-		if s.Behind(r.ID) || !s.allUp(voters) {
+		if urgent || !s.allUp(voters) {
 			grace = min(time.Since(began), s.config.Tuning.Step)
 		}
 		err = s.awaitAgreement(ctx, r.ID, digest, votes, needed, patience, grace)

@@ -37,6 +37,7 @@ func TestNothingIsSealedWhileOneVoterHasOtherReadings(t *testing.T) {
 	var mismatches mismatchLog
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) {
 		config.Logger, config.Segments.Lifetime = slog.New(slog.NewTextHandler(&mismatches, nil)), time.Minute
+		config.Segments.SealBytes = 1 << 20
 	})
 	c.AwaitReplication()
 	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2023-01-01', 1)")
