@@ -16,6 +16,8 @@ const (
 	// alignWaitPerMiB is how long ranges must have been cool for each MiB that their merge
 	// would move. Load that has only just left may well come back during the copy.
 	alignWaitPerMiB = time.Second
+	// A cluster with cells merges lines only if its nodes have crowdedReplicas, or one range has at most fewSensors.
+	crowdedReplicas, fewSensors = 100, 1000
 )
 
 // Offer is a cool range's description of itself, for deciding on a merge.
@@ -47,6 +49,10 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	inLine := cut != lineOf(cut).Start
 	limit := maxSensors(c.weight)
 	if sensors > limit*9/10 && (!inLine || sensors > mostMaxSensors) {
+		return Step{}, false
+	}
+	// A merge makes every standing copy load again. A cell's ranges share their packets, so whole lines gain too little.
+	if !inLine && c.cells != nil && c.weight < crowdedReplicas*c.rangeWeight && min(left.Sensors, right.Sensors) > fewSensors {
 		return Step{}, false
 	}
 	small, large := left, right

@@ -24,7 +24,7 @@ const (
 	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
 	sensorsPerCore = 70_000
 	// coresPerThread is how many of its machine's cores each of a node's own can keep in use.
-	coresPerThread = 4
+	coresPerThread = 6
 	// A node of the pool should use these shares of its machine's CPU, and of its memory
 	// or disk. Both leave room to lose one zone of three, and for a hot spot.
 	wantedBusy, wantedFill = 0.35, 0.35
