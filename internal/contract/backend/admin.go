@@ -85,10 +85,12 @@ type NodeLoad struct {
 	WorkMillisPerSecond float64
 	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a hub does.
 	RoutingMillisPerSecond float64
-	// Hub is set if other nodes hand their requests to this one. HubsWanted is how many such
-	// nodes there are to be, and is 0 except from the one node that decides it.
-	Hub        bool
-	HubsWanted int
+	// Hub is set if other nodes hand their requests to this one. HubSizes is zero except from
+	// the one node of each zone that decides it.
+	Hub      bool
+	HubSizes HubSizes
+	// Standing is the share of all ranges of which the node keeps standing copies.
+	Standing Share
 	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
 	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
 	MachineBusy, Fill float64
@@ -103,6 +105,12 @@ type NodeLoad struct {
 	MemoryFull, DiskFull bool
 	Room                 Room
 }
+
+// HubSizes is how many hubs a zone has, and into how many shares they divide the ranges. With no shares, they keep no standing copies.
+type HubSizes struct{ Hubs, Shares int }
+
+// Share is one of some equal parts, counted from 0. The zero Share is none.
+type Share struct{ Nth, Of int }
 
 // Room is how much more a node can take in replicas, and still work. The zero value is not measured, and has no limit.
 type Room struct {

@@ -66,6 +66,8 @@ type Config struct {
 	Monitor *monitor.Monitor
 	// Copies returns the ranges that this node follows.
 	Copies func() []*replica.Local
+	// Stands reports whether the copy of a range is kept whatever its reads.
+	Stands func(*topology.Range) bool
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
 	// Relieved, if set, reports whether a draining node holds no segment that is still needed of it. It fails while waiting cannot help.
@@ -88,8 +90,9 @@ type Balancer struct {
 
 	mu     sync.Mutex
 	random *rand.Rand
-	// view is the cluster in this tick, or nil until it is needed, and own this node's load.
+	// view is the cluster until viewUntil, or nil until it is needed, and own this node's load.
 	view          *policy.Cluster
+	viewUntil     time.Duration
 	traffic       trafficHistory
 	own           backend.NodeLoad
 	process       processMeter
@@ -222,7 +225,9 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	usage := b.Meter.Collect()
 	b.mu.Lock()
 	reports := b.measureLocked(status.Ranges, usage)
-	b.view = nil
+	if b.now()+tick/2 >= b.viewUntil {
+		b.view = nil
+	}
 	busy := b.planLocked(ctx, status.Ranges)
 	if b.own.Replicas > 0 && b.own.Leaders+len(usage) > 0 {
 		b.setSurge(b.viewLocked())
@@ -276,6 +281,7 @@ func (b *Balancer) ledLocked(id topology.RangeID) *ledRange {
 
 func (b *Balancer) viewLocked() *policy.Cluster {
 	if b.view == nil {
+		b.viewUntil = b.process.measuredAt + gossip.ListPause(len(b.Meta.View().Nodes), tick)
 		b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing).Shunning(b.shunnedLocked())
 		if b.now() < b.witnessed.at+assumeFor {
 			b.view = b.view.WithWork(b.witnessed.work)

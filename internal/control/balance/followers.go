@@ -13,8 +13,10 @@ import (
 
 const (
 	// A range may have hundreds of followers, so each reports less often than a replica, and with fewer samples.
-	copyReportInterval = 3*tick - tick/2
+	copyReportInterval = 3 * tick
 	copySamples        = 4
+	// A standing copy counts as a follower only from followingReads a second, or no range would ever count as cool.
+	followingReads = 100
 	// followerEventInterval bounds how often a range records who has begun or ceased to follow it.
 	followerEventInterval = 2 * time.Second
 )
@@ -29,10 +31,12 @@ func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, 
 		measured, used := next(replica.RangeStatus{Range: local.Range, Data: local.Data})
 		held[local.Range.ID] = measured
 		work += measured.read.value + measured.write.value
-		if leader := local.Leader(); leader != 0 && b.now() >= measured.nextReport {
-			measured.nextReport = b.now() + copyReportInterval
+		queries := measured.queries.value
+		measured.follows = !b.Stands(local.Range) || queries >= followingReads || measured.follows && queries >= followingReads/4
+		if leader := local.Leader(); leader != 0 && b.now() >= measured.nextReport && (measured.follows || queries > 0) {
+			measured.nextReport = (b.now() + copyReportInterval).Truncate(copyReportInterval)
 			used.Reads = used.Reads[:min(len(used.Reads), copySamples)]
-			reports[leader] = appendReport(reports[leader], local.Range, measured, used, true)
+			reports[leader] = appendReport(reports[leader], local.Range, measured, used, measured.follows)
 		}
 	}
 	return work
@@ -62,4 +66,14 @@ func nameNodes(nodes []topology.NodeID) string {
 		return fmt.Sprintf("%d nodes", len(nodes))
 	}
 	return fmt.Sprintf("nodes %v", nodes)
+}
+
+// standingCopy returns the node's standing copy of a range, or nil.
+func (b *Balancer) standingCopy(id topology.RangeID) *replica.Local {
+	for _, local := range b.Copies() {
+		if local.Range.ID == id && b.Stands(local.Range) {
+			return local
+		}
+	}
+	return nil
 }

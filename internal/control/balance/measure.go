@@ -39,8 +39,9 @@ type replicaUsage struct {
 	span                           keys.Span
 	size                           storage.Size
 	read, write, queries, readings rate
-	// nextReport is set for a follower's copy.
+	// These are set for a copy.
 	nextReport time.Duration
+	follows    bool
 }
 
 // processMeter measures the whole process.

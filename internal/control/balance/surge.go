@@ -41,13 +41,16 @@ func (b *Balancer) receiveSurge(message transport.Message) {
 }
 
 // noteSurge lets a range be split before any report has come. Routers avoid a leader that
-// is busy, so the other replicas tell it of their surges.
+// is busy, so the other replicas and the standing copies tell it of their surges.
 func (b *Balancer) noteSurge(surge rangeload.Surge, own bool) {
 	local := b.Host.LookupID(surge.Range)
+	if local == nil && own {
+		local = b.standingCopy(surge.Range)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	beforeSplit := func(read rangeload.Sample) bool { return !local.Range.Span.Covers(read.Served) }
-	if local == nil || slices.ContainsFunc(surge.Reads, beforeSplit) || !b.viewLocked().Balancing {
+	if local == nil || slices.ContainsFunc(surge.Reads, beforeSplit) || !b.Meta.Catalog().Settings.Balancing {
 		return
 	}
 	now := b.now()

@@ -100,18 +100,19 @@ func (g *Gossip) Members() []Member {
 	return members
 }
 
-// Live returns the nodes that are up and staying, in order of id.
+// Live returns the nodes that are up and staying, in order of id. The list must not be changed.
 func (g *Gossip) Live() []topology.NodeID {
 	view := g.config.Meta.View()
-	live := make([]topology.NodeID, 0, len(view.Nodes))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.State == meta.Active && g.table.up(node) {
-			live = append(live, node.ID)
-		}
-	}
-	return live
+	return g.table.active(view)
+}
+
+// ListPause returns how long a job that calls Members again and again should pause, which is usual
+// in a small cluster. A large one has news only once in a round.
+func ListPause(nodes int, usual time.Duration) time.Duration {
+	const perNode = time.Millisecond
+	return max(usual, min(time.Duration(nodes)*perNode, ringInterval).Truncate(usual))
 }
 
 // Load returns what a node last reported of itself.

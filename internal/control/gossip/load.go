@@ -7,10 +7,16 @@ import (
 
 // gist is the part of a load that decides where replicas go, and how many hubs there are.
 type gist struct {
-	replicas, hubsWanted      int32
-	hub, memoryFull, diskFull bool
-	work, weight, routing     float32
-	busy, fill                float32
+	exact
+	work, weight, routing float32
+	busy, fill            float32
+}
+
+// exact is the part of which any change is news.
+type exact struct {
+	replicas                   int32
+	hubs, shares, nthShare, of int16
+	hub, memoryFull, diskFull  bool
 }
 
 // Smaller changes than these, or than a quarter, are not news.
@@ -21,16 +27,20 @@ const leastShare = 0.1
 
 func gistOf(load *backend.NodeLoad) gist {
 	return gist{
-		int32(load.Replicas), int32(load.HubsWanted), load.Hub, load.MemoryFull, load.DiskFull,
+		exact{
+			int32(load.Replicas), int16(load.HubSizes.Hubs), int16(load.HubSizes.Shares),
+			int16(load.Standing.Nth), int16(load.Standing.Of), load.Hub, load.MemoryFull, load.DiskFull,
+		},
 		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
 		float32(load.MachineBusy), float32(load.Fill),
 	}
 }
 
+func (g gist) isSpare() bool { return g.exact == exact{} && g.routing < leastWork }
+
 func (g gist) differs(other gist) bool {
 	apart := func(a, b, least float32) bool { return max(a-b, b-a) > max(least, max(a, b)/4) }
-	return g.replicas != other.replicas || g.hubsWanted != other.hubsWanted || g.hub != other.hub ||
-		g.memoryFull != other.memoryFull || g.diskFull != other.diskFull ||
+	return g.exact != other.exact ||
 		max(g.busy-other.busy, other.busy-g.busy, g.fill-other.fill, other.fill-g.fill) > leastShare ||
 		apart(g.routing, other.routing, leastWork) || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
 }
@@ -44,7 +54,11 @@ func appendLoad(dst []byte, load backend.NodeLoad) []byte {
 	}
 	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendBool(dst, load.Room.Measured), load.Room.Bytes), load.Room.Sensors)
-	return wire.AppendUint(wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub), load.HubsWanted)
+	dst = wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub)
+	for _, count := range [...]int{load.HubSizes.Hubs, load.HubSizes.Shares, load.Standing.Nth, load.Standing.Of} {
+		dst = wire.AppendUint(dst, count)
+	}
+	return dst
 }
 
 func readLoad(in *wire.Reader) backend.NodeLoad {
@@ -54,6 +68,8 @@ func readLoad(in *wire.Reader) backend.NodeLoad {
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
 		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(), FarthestPeerMillis: in.Float(),
 		MemoryFull: in.Bool(), DiskFull: in.Bool(), Room: backend.Room{Measured: in.Bool(), Bytes: in.Int(), Sensors: in.Int()},
-		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), HubsWanted: int(in.Uint()),
+		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(),
+		HubSizes: backend.HubSizes{Hubs: int(in.Uint()), Shares: int(in.Uint())},
+		Standing: backend.Share{Nth: int(in.Uint()), Of: int(in.Uint())},
 	}
 }

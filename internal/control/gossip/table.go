@@ -34,6 +34,7 @@ const (
 	maxNews         = 1024
 	maxDown         = 64
 	maxChangedLoads = 128
+	maxSpareLoads   = 32
 	maxLoads        = 16
 	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
 	maxStrangers = 8
@@ -51,6 +52,8 @@ type entry struct {
 	load backend.NodeLoad
 	// told is the load that this node last passed on.
 	told gist
+	// queuedIn is where a load that differs from it waits for its turn, or nil.
+	queuedIn *[]topology.NodeID
 	// beatAt is about when the node sent load.
 	beatAt time.Duration
 	// heardAt is when beat last rose, or when this node began to watch.
@@ -69,6 +72,13 @@ type table struct {
 	// entries is indexed by node id.
 	entries    []entry
 	neighbours []topology.NodeID
+	// These lists spare a round from looking at every entry. The loads of spare nodes wait apart, as they
+	// all change together and matter least.
+	down, news, changed, changedSpare []topology.NodeID
+	// upIDs lists the nodes that are active and not down in the View upIn, which is nil once that is out of date. The
+	// neighbours were chosen in chosenIn, likewise.
+	upIDs          []topology.NodeID
+	upIn, chosenIn *meta.View
 	// live counts the nodes that were up at the last round.
 	live int
 	// strangers have spoken to this node since the last round.
@@ -79,7 +89,7 @@ type table struct {
 	// rounds counts all rounds, and unanswered those since any message came.
 	rounds, unanswered int
 	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
-	changedCursor, loadCursor, downCursor, probeCursor int
+	loadCursor, downCursor, probeCursor int
 }
 
 func newTable(self topology.NodeID) table { return table{self: self, interval: meshInterval} }
@@ -94,6 +104,40 @@ func (t *table) entry(id topology.NodeID) *entry {
 
 func (t *table) up(node *meta.Node) bool {
 	return node.State != meta.Removed && !node.Displaced && !t.entry(node.ID).down
+}
+
+// active returns the nodes that are up and staying, in order of id. It never changes a list that it has returned.
+func (t *table) active(view *meta.View) []topology.NodeID {
+	if t.upIn != view {
+		t.upIn, t.upIDs = view, make([]topology.NodeID, 0, len(view.Nodes))
+		for i := range view.Nodes {
+			if node := &view.Nodes[i]; node.State == meta.Active && t.up(node) {
+				t.upIDs = append(t.upIDs, node.ID)
+			}
+		}
+	}
+	return t.upIDs
+}
+
+func (t *table) setDown(now time.Duration, id topology.NodeID, down bool) {
+	e := t.entry(id)
+	if e.down == down {
+		return
+	}
+	e.down, t.upIn, t.chosenIn = down, nil, nil
+	if i, _ := slices.BinarySearch(t.down, id); down {
+		e.downAt, t.down = now, slices.Insert(t.down, i, id)
+	} else {
+		t.down = slices.Delete(t.down, i, i+1)
+	}
+}
+
+// announce has the next rounds mention whether a node is down.
+func (t *table) announce(id topology.NodeID) {
+	if t.entry(id).news == 0 {
+		t.news = append(t.news, id)
+	}
+	t.entry(id).news = newsRounds
 }
 
 func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
@@ -148,7 +192,9 @@ func (t *table) watch(now time.Duration) {
 		case stalled:
 			e.heardAt = now
 		case !e.down && now-e.heardAt > missedBeats*t.interval+t.leniency:
-			e.down, e.downAt, e.news, e.accused = true, now, newsRounds, true
+			e.accused = true
+			t.setDown(now, id, true)
+			t.announce(id)
 		}
 	}
 }
@@ -160,6 +206,10 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 			down++
 		}
 	}
+	if down == 0 && t.chosenIn == view {
+		return
+	}
+	t.chosenIn = view
 	// A node that is close to being cut off looks for new neighbours at once.
 	keepSuspects := 3*down < 2*len(t.neighbours)
 	others := make([]topology.NodeID, 0, len(view.Nodes))
@@ -187,9 +237,9 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 		return 0
 	}
 	var down []topology.NodeID
-	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced && t.entry(node.ID).down {
-			down = append(down, node.ID)
+	for _, id := range t.down {
+		if node, known := view.Node(id); known && node.State != meta.Removed && !node.Displaced {
+			down = append(down, id)
 		}
 	}
 	lot := t.self.Hash(uint32(t.rounds))
@@ -203,34 +253,32 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 // message holds the sender's entry, the news, and some other entries in turn.
 func (t *table) message(now time.Duration, revision uint64) []byte {
 	dst := t.appendEntry(wire.AppendUint(nil, revision), now, t.self, true)
-	told := 0
-	for id := 1; id < len(t.entries) && told < maxNews; id++ {
-		if e := &t.entries[id]; e.news > 0 {
-			e.news--
-			told++
-			dst = t.appendEntry(dst, now, topology.NodeID(id), false)
-		}
+	for _, id := range t.news[:min(len(t.news), maxNews)] {
+		t.entry(id).news--
+		dst = t.appendEntry(dst, now, id, false)
 	}
+	t.news = slices.DeleteFunc(t.news, func(id topology.NodeID) bool { return t.entry(id).news == 0 })
 	// Repeating suspicions corrects whichever side has missed some news.
-	for looked, repeated := 0, 0; looked < len(t.entries) && repeated < maxDown; looked++ {
-		t.downCursor = (t.downCursor + 1) % len(t.entries)
-		if t.entries[t.downCursor].down {
-			repeated++
-			dst = t.appendEntry(dst, now, topology.NodeID(t.downCursor), false)
-		}
+	for range min(len(t.down), maxDown) {
+		t.downCursor = (t.downCursor + 1) % len(t.down)
+		dst = t.appendEntry(dst, now, t.down[t.downCursor], false)
 	}
 	// Their turn would bring loads across a large cluster only in minutes.
-	for looked, changed := 0, 0; looked < len(t.entries) && changed < maxChangedLoads; looked++ {
-		t.changedCursor = (t.changedCursor + 1) % len(t.entries)
-		if e := &t.entries[t.changedCursor]; e.told.differs(gistOf(&e.load)) {
-			changed++
-			dst = t.appendEntry(dst, now, topology.NodeID(t.changedCursor), true)
-		}
-	}
+	dst = t.appendQueued(t.appendQueued(dst, now, &t.changed, maxChangedLoads), now, &t.changedSpare, maxSpareLoads)
 	for range min(maxLoads, len(t.entries)) {
 		t.loadCursor = (t.loadCursor + 1) % len(t.entries)
 		if e := &t.entries[t.loadCursor]; e.load.Cores > 0 {
 			dst = t.appendEntry(dst, now, topology.NodeID(t.loadCursor), true)
+		}
+	}
+	return dst
+}
+
+func (t *table) appendQueued(dst []byte, now time.Duration, queue *[]topology.NodeID, most int) []byte {
+	for ; most > 0 && len(*queue) > 0; *queue = (*queue)[1:] {
+		if id := (*queue)[0]; t.entry(id).queuedIn == queue {
+			t.entry(id).queuedIn, most = nil, most-1
+			dst = t.appendEntry(dst, now, id, true)
 		}
 	}
 	return dst
@@ -277,7 +325,7 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 	}
 	if heard.down != e.down {
 		// One side has yet to hear, and it may be the sender.
-		e.news = newsRounds
+		t.announce(id)
 	}
 	if heard.beat < e.beat || heard.beat == e.beat && e.down {
 		return
@@ -286,15 +334,25 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 		e.heardAt = now
 		e.relayed++
 	}
-	if heard.down && !e.down {
-		e.downAt = now
-	}
 	if e.accused && !heard.down && t.justDown(now, id) {
 		t.leniency = min(2*t.leniency+time.Second, maxLeniency)
 	}
 	e.accused = e.accused && heard.down
 	if heard.load.Cores > 0 && (heard.beat > e.beat || e.load.Cores == 0) {
 		e.load, e.beatAt = heard.load, heard.beatAt
+		t.queueIfChanged(id)
 	}
-	e.beat, e.down = heard.beat, heard.down
+	e.beat = heard.beat
+	t.setDown(now, id, heard.down)
+}
+
+func (t *table) queueIfChanged(id topology.NodeID) {
+	e, queue := t.entry(id), &t.changed
+	latest := gistOf(&e.load)
+	if latest.isSpare() && e.told.isSpare() {
+		queue = &t.changedSpare
+	}
+	if e.queuedIn != queue && e.told.differs(latest) {
+		e.queuedIn, *queue = queue, append(*queue, id)
+	}
 }

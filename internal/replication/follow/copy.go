@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -176,11 +175,11 @@ func (h *Host) split(f *feed, e replica.Entry) {
 	for i, described := range e.Pieces {
 		first := e.FirstOf(described)
 		piece := h.add(&feed{id: described.ID, follower: &follower{
-			subscription: subscription{feeder: c.feeder, depth: c.depth, wish: c.wish},
+			subscription: subscription{feeder: c.feeder, depth: c.depth, wish: c.wish, stands: c.stands},
 			data:         data[i+1], local: replica.NewLocal(first, data[i+1]), applied: first, savedAt: h.now,
 		}})
 		piece.restartAt(first)
-		piece.usedAt, piece.invitedAt = unproven, f.invitedAt
+		piece.usedAt = unproven
 		h.inheritChildren(piece, f)
 	}
 }
@@ -225,9 +224,6 @@ func (h *Host) tickFollower(f *feed) {
 		c.demand.Reads += reads
 		// Each read pays for a while, so that a chance burst does not keep a copy that is seldom read.
 		keepAbove := max(h.config.Tuning.FewestReads*2, min(c.wish.reads, h.config.Tuning.ProfitableReads)) / 3
-		if f.invitedAt != 0 {
-			keepAbove = min(keepAbove, cmp.Or(h.place.KeepAbove, keepAbove))
-		}
 		f.usedAt = min(f.usedAt+time.Duration(float64(reads)/keepAbove*float64(time.Second)), h.now)
 		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
 	}
@@ -255,7 +251,9 @@ func (h *Host) unwanted(f *feed) string {
 	// The nodes of a tree grow alike, and must not all start again at once.
 	diskLimit := 2*tuning.MaxHistoryBytes + int64(h.config.Node.Hash(0)%uint64(tuning.MaxHistoryBytes))
 	switch {
-	case len(f.children) == 0 && (idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()):
+	case f.stands() && idle > pieceGrace && h.config.Crowded():
+		return "the node is short of memory"
+	case !f.stands() && len(f.children) == 0 && (idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()):
 		return "it has cooled"
 	case h.diskBytes(f.follower) > diskLimit:
 		return "its history has grown too large"

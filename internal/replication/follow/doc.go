@@ -1,4 +1,4 @@
-// Package follow keeps copies of hot ranges on the nodes that keep asking for them. Such a
+// Package follow keeps copies of hot ranges on the nodes that keep asking for them, and standing copies of any. Such a
 // follower takes a snapshot and then the range's committed entries, from a voter or from another
 // follower, so the copies of a range form a tree. It is no member of the range: it never votes,
 // syncs nothing, and is gone after a restart. docs/internals/replication.md describes the protocol.

@@ -17,7 +17,7 @@ const (
 	childTimeout = 5 * time.Second
 	// maxKeptBytes bounds a feed's recent entries.
 	maxKeptBytes = 8 << 20
-	// fewFeeds is the most ranges whose entries a root of the standing tree passes on one by one.
+	// fewFeeds is the most ranges whose entries a standing copy that voters feed passes on one by one.
 	fewFeeds = 3
 	// maxHops bounds the nodes that one subscription is passed through.
 	maxHops = 8
@@ -58,9 +58,9 @@ type feed struct {
 
 	// usedAt is when the feed was last needed, and renewAt when the replica is next told so.
 	usedAt, renewAt time.Duration
-	// invitedAt is when an invitation was last passed on, or 0.
-	invitedAt time.Duration
-	removed   bool
+	// awaited is the highest stamp that a reader here or below has waited for.
+	awaited topology.Stamp
+	removed bool
 }
 
 type entryID struct{ index, term uint64 }
@@ -121,17 +121,22 @@ func (f *feed) closedMessage() message {
 
 // raiseClosed passes on that the head closes more than it did.
 func (h *Host) raiseClosed(f *feed, closed topology.Stamp) {
+	before := f.head.Closed
 	f.head.Closed = closed
 	for _, c := range f.children {
 		h.queue(c.node, f.closedMessage())
 	}
-	h.flushFor(f)
+	h.flushFor(f, before)
 }
 
-func (h *Host) flushFor(f *feed) {
-	if f.head.Ahead && f.depth() == 1 && len(h.below) > 0 && len(h.feeds) > fewFeeds {
+// flushFor hurries what a feed has queued since it had closed before, if a reader may gain from that.
+// Anything else leaves with the next frame or tick.
+func (h *Host) flushFor(f *feed, before topology.Stamp) {
+	switch {
+	case len(f.children) == 0 || f.head.Closed <= before || !f.head.Ahead && f.awaited <= before:
+	case f.awaited <= before && f.stands() && f.depth() == 1 && len(h.feeds) > fewFeeds:
 		h.flushTogether()
-	} else {
+	default:
 		h.flushSoon()
 	}
 }
@@ -141,15 +146,14 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	if e.Range.Span != f.head.Range.Span || replica.MayBeRecoveredBetween(f.head.Term, e.Term) {
 		f.snapshot = nil
 	}
-	// No reader gains from an entry that closes nothing, so it can leave with the next mark.
-	canWait := e.Ahead && e.Closed <= f.head.Closed && e.Range == f.head.Range
+	before := f.head
 	e.Writes, e.Pieces, e.Closed = nil, nil, max(e.Closed, f.head.Closed)
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
 		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
 	}
-	if !canWait {
-		h.flushFor(f)
+	if h.flushFor(f, before.Closed); e.Range != before.Range || e.Ahead != before.Ahead {
+		h.flushSoon()
 	}
 	for len(f.recent) > 0 && (f.recentBytes > maxKeptBytes || h.now-f.recent[0].at > h.config.Tuning.KeepEntries && !f.exporting) {
 		f.base, f.recentBytes = entryID{f.base.index + 1, f.recent[0].term}, f.recentBytes-len(f.recent[0].encoded)
@@ -223,7 +227,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 			c.early = append(c.early, m)
 			return
 		}
-		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, invited: m.urgent})
+		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, forStanding: m.urgent})
 		f = h.feed(m.rangeID)
 	}
 	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
@@ -298,16 +302,22 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 		return false
 	}
 	data := h.data(f)
-	if f.follower != nil || data == nil {
+	if m.urgent || data == nil || f.follower != nil && !f.stands() {
 		// A voter has agreed to the tree that this follower is in.
-		return f.follower != nil
+		return m.urgent || f.follower != nil
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, 1)
 	load := h.config.ReadLoad(f.id)
-	hot := load >= hotLoad || load >= hotLoad/4 && h.config.Backlog() >= urgentBacklog
-	crowded := m.urgent || f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
-	return (size <= 2 || m.flag) && (crowded || f.head.Ahead && (hot || float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads))
+	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
+	if f.stands() && !queued {
+		// Its readers are being served. So their copies come one by one, and after the hot line has been cut out.
+		loading := slices.ContainsFunc(f.children, func(c *child) bool { return c.snapshot != nil })
+		return m.flag && !loading && f.head.Ahead && (profitable || load >= hotLoad/2)
+	}
+	hot := load >= hotLoad || load >= hotLoad/4 && queued
+	crowded := f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
+	return (size <= 2 || m.flag) && (crowded || f.head.Ahead && (hot || profitable))
 }
 
 // spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.
@@ -333,7 +343,7 @@ func (f *feed) improvesOn(m *message) bool {
 func (h *Host) redirect(f *feed, m *message) bool {
 	var others []topology.NodeID
 	needsSnapshot := m.index == 0 || !f.holds(entryID{m.index, m.term})
-	if f.follower == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node) {
+	if f.follower == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node && !m.urgent) {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A follower that has no feeder is level with all others while the range is quiet.
@@ -386,6 +396,10 @@ func (h *Host) handleFromChild(f *feed, m *message) {
 
 func (h *Host) handleReport(f *feed, c *child, m *message) {
 	h.addDemand(f, m.demand)
+	if m.demand.Stamp > topology.Stamp(m.number) {
+		// What its readers wait for may be queued.
+		h.flushSoon()
+	}
 	lost := m.flag
 	if h.now-c.heardAt >= reportInterval/2 {
 		lost, c.due, c.heardAt = lost || m.index < c.due, f.head.Index, h.now

@@ -13,10 +13,11 @@ import (
 const (
 	// A node with no copy, and no follower to feed, does not tick.
 	tickInterval = 50 * time.Millisecond
-	// gatherFor comes out of the lead of every range that a root feeds.
+	// gatherFor comes out of the lead of every range that one standing copy feeds to another.
 	gatherFor = 6 * time.Millisecond
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
-	maxInboxBytes = 64 << 20
+	maxInboxBytes   = 64 << 20
+	smallFrameBytes = 2 << 10
 )
 
 // Host runs a node's followers, and feeds those of other nodes.
@@ -35,11 +36,7 @@ type Host struct {
 	// feeds is sorted by range id. It is replaced, never changed in place, so a loop over it
 	// survives additions and removals.
 	feeds []*feed
-	// The links to the nodes of place were last used at warmedAt.
-	place    Place
-	warmedAt time.Duration
-	// below holds the nodes whose first feeder this is, and when each last said so.
-	below map[topology.NodeID]time.Duration
+	standing
 	// leaving holds the dropped copies whose data a job still uses.
 	leaving []*follower
 	outbox  []frame
@@ -62,8 +59,9 @@ func New(config Config) *Host {
 	if config.Tuning == (Tuning{}) {
 		config.Tuning = DefaultTuning()
 	}
-	h := &Host{config: config, below: map[topology.NodeID]time.Duration{}, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
+	h := &Host{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
 	h.copies.Store(new(copyTable))
+	h.tried = map[topology.RangeID]time.Duration{}
 	h.interests.ranges = map[topology.RangeID]*interest{}
 	return h
 }
@@ -134,7 +132,13 @@ func (h *Host) Receive(from topology.NodeID, data []byte) {
 		return
 	}
 	h.inboxBytes.Add(size)
-	h.post(func() {
+	// Marks are not worth waking a thread. Writes would hold up the replies behind them.
+	start := h.config.Scheduler.Post
+	if size <= smallFrameBytes {
+		start = h.config.Scheduler.Run
+	}
+	start(func() {
+		h.now = h.config.Scheduler.Now()
 		h.inboxBytes.Add(-size)
 		for i := 0; i < len(messages) && !h.stopped; i++ {
 			h.handle(&messages[i])
@@ -151,7 +155,7 @@ func (h *Host) Disconnected(node topology.NodeID) {
 			case c == nil:
 			case c.feeder == node:
 				h.loseFeeder(f)
-			case c.feeder == 0 && c.candidate == node && c.attempts < len(h.place.Feeders)+maxDenials:
+			case c.feeder == 0 && c.candidate == node && c.attempts < len(h.feeders(f.described()))+maxDenials:
 				h.search(f)
 			}
 		}
@@ -163,10 +167,6 @@ func (h *Host) handle(m *message) {
 	switch m.kind {
 	case kindSubscribe, kindStandby:
 		h.handleSubscriber(f, m)
-	case kindWarm:
-		h.handleWarm(m)
-	case kindInvite:
-		h.handleInvite(m)
 	case kindWantHistory:
 		h.serveHistory(f, m)
 	case kindReport, kindPull, kindLeave:
@@ -281,6 +281,7 @@ func (h *Host) tick() {
 			h.tickFollower(f)
 		}
 	}
+	h.loadMissing()
 	h.flushSoon()
 	if len(h.feeds) == 0 {
 		h.ticking, h.scratch = false, nil

@@ -29,8 +29,6 @@ const (
 	kindLeave
 	// kindWantHistory is request number for the piece that payload describes.
 	kindWantHistory
-	// kindWarm keeps a link open. flag says that the receiver is the sender's first feeder.
-	kindWarm
 )
 
 // From a feeder.
@@ -52,9 +50,6 @@ const (
 	kindEntry
 	// kindHistory answers request number. flag says that payload is the piece.
 	kindHistory
-	// kindInvite asks the receiver, and all below it, to follow the range that payload describes. A root
-	// subscribes to node.
-	kindInvite
 	// kindClosed says that entry index of term closes number by now. node is the leader, and flag says that the range closes ahead.
 	kindClosed
 )
@@ -69,7 +64,7 @@ type message struct {
 	node                topology.NodeID
 	hops                int
 	flag                bool
-	// urgent goes with the messages of a snapshot that readers should wait for, and with a subscription that was invited.
+	// urgent goes with the messages of a snapshot that readers should wait for, and with a subscription for a standing copy.
 	urgent  bool
 	demand  replica.Demand
 	payload []byte

@@ -194,9 +194,8 @@ func (h *Host) noteReads(described *topology.Range, reads uint64) {
 type wish struct {
 	reads   float64
 	lasting bool
-	// invited means that a voter asked for followers. source, unless it is 0, is the voter to subscribe to.
-	invited bool
-	source  topology.NodeID
+	// forStanding means that another node wants a standing copy through this one.
+	forStanding bool
 }
 
 func (x *interests) add(now time.Duration, described *topology.Range, added uint64, tuning *Tuning) (_ wish, due bool) {

@@ -66,7 +66,7 @@ func (h *Host) reviewUrgency(f *feed, s *snapshot) {
 	switch c := f.follower; {
 	case c == nil:
 		s.urgent = s.urgent || h.config.Backlog() >= urgentBacklog
-	case s.urgent && c.local == nil && !c.dropped:
+	case s.urgent && c.local == nil && !c.dropped && c.wish.reads > 0:
 		h.republish(c, func() { c.local = replica.NewLocal(replica.Entry{Range: s.of.Range}, nil) })
 	}
 }

@@ -46,6 +46,9 @@ type subscription struct {
 	// wanted and wish say why the node subscribed. wanted counts only until the feed has started.
 	wanted *topology.Range
 	wish   wish
+	// stands means that the copy is kept whatever its reads. It next looks for its own feeder at rehomeAt.
+	stands   bool
+	rehomeAt time.Duration
 
 	// searchSince is when the follower began to look for a feeder, or 0. It has made attempts since,
 	// the last of them at candidate, and makes the next at searchAt.
@@ -64,21 +67,34 @@ type subscription struct {
 	reportedAt, standbyAt, entryAt time.Duration
 }
 
-// follow subscribes to a range, unless the node has a copy of it or no room for one.
-func (h *Host) follow(described *topology.Range, why wish) {
+// follow subscribes to a range and returns its feed, or nil if the node has a copy of it or no room for one.
+func (h *Host) follow(described *topology.Range, why wish) *feed {
 	if f := h.feed(described.ID); f != nil && !f.started() && f.follower != nil {
-		why.invited = why.invited || f.follower.wish.invited
+		why.forStanding = why.forStanding || f.follower.wish.forStanding
 		f.follower.wish = why
 	}
 	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.follower != nil }) {
 		h.config.Store.Reset()
 	}
 	_, member := described.ReplicaOn(h.config.Node)
-	if h.stopped || member || h.feed(described.ID) != nil || h.splitting(described) != nil || !h.hasRoom() {
-		return
+	stands := h.keeps(described) && h.place.HasRoom()
+	if h.stopped || member || h.feed(described.ID) != nil || h.splitting(described) != nil || !h.hasRoom(stands) {
+		return nil
 	}
-	h.search(h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why}}}))
+	f := h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why, stands: stands}}})
+	h.search(f)
+	return f
 }
+
+// described returns the range as the feed knows it, or nil if a replica's has not started.
+func (f *feed) described() *topology.Range {
+	if f.started() || f.follower == nil {
+		return f.head.Range
+	}
+	return f.follower.wanted
+}
+
+func (f *feed) stands() bool { return f.follower != nil && f.follower.stands }
 
 // splitting returns the copy that has been sent the split which makes a piece, and has yet to apply it, or nil.
 func (h *Host) splitting(piece *topology.Range) *follower {
@@ -90,22 +106,21 @@ func (h *Host) splitting(piece *topology.Range) *follower {
 	return nil
 }
 
-// hasRoom leaves half of MaxBytes for the next snapshot.
-func (h *Host) hasRoom() bool {
+// hasRoom leaves half of MaxBytes for the next snapshot. Standing copies have room of their own.
+func (h *Host) hasRoom(stands bool) bool {
 	var held int64
-	for _, local := range h.Copies() {
-		bytes, _ := h.config.Store.Size(local.Data)
-		held += bytes
+	for _, f := range h.feeds {
+		if c := f.follower; c != nil && c.data != nil && !c.stands {
+			bytes, _ := h.config.Store.Size(c.data)
+			held += bytes
+		}
 	}
-	return held < h.config.Tuning.MaxBytes/2 && h.config.Store.Err() == nil && !h.config.Crowded()
+	return (stands || held < h.config.Tuning.MaxBytes/2) && h.config.Store.Err() == nil && !h.config.Crowded()
 }
 
 // search asks the next of the node's feeders, and then of the range's voters, for a place in the tree.
 func (h *Host) search(f *feed) {
-	c, described := f.follower, f.head.Range
-	if described == nil {
-		described = c.wanted
-	}
+	c, described := f.follower, f.described()
 	voters := votersExcept(described, h.config.Node)
 	if len(voters) > 1 {
 		voters = slices.DeleteFunc(voters, func(node topology.NodeID) bool { return node == c.feeder })
@@ -116,11 +131,8 @@ func (h *Host) search(f *feed) {
 	}
 	if c.searchSince == 0 {
 		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
-		if source := slices.Index(voters, c.wish.source); source >= 0 && !f.started() {
-			c.firstVoter = source
-		}
 	}
-	feeders := slices.DeleteFunc(slices.Clone(h.place.Feeders), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
+	feeders := slices.DeleteFunc(slices.Clone(h.feeders(described)), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
 	pause := minSearchPause
 	if tried := c.attempts - len(feeders); tried < 0 {
 		h.askCandidate(f, feeders[c.attempts], 0)
@@ -141,11 +153,11 @@ func (h *Host) search(f *feed) {
 func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	c := f.follower
 	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term, number: uint64(f.head.Closed)}
+	m.urgent = c.stands || c.wish.forStanding
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
-		m.urgent = c.wish.invited
-		if hops == 0 && slices.Contains(h.place.Feeders, node) {
+		if hops == 0 && slices.Contains(h.feeders(c.wanted), node) && !votes(c.wanted, node) {
 			m.payload = c.wanted.Append(nil)
 		}
 	case c.feeder != 0:
@@ -169,7 +181,7 @@ func (h *Host) loseFeeder(f *feed) {
 // handleDenial takes a candidate's word that it has nothing to feed.
 func (h *Host) handleDenial(f *feed) {
 	c := f.follower
-	if !slices.Contains(h.place.Feeders, c.candidate) {
+	if !slices.Contains(h.feeders(f.described()), c.candidate) {
 		c.denials++
 	}
 	c.candidate = 0
@@ -305,6 +317,7 @@ func (h *Host) noteProgress(f *feed) {
 // reported at once only if the entry that it needs would not come anyway.
 func (h *Host) addDemand(f *feed, demand replica.Demand) {
 	c := f.follower
+	f.awaited = max(f.awaited, demand.Stamp)
 	if c == nil {
 		h.config.Replicas.AddDemand(f.id, demand)
 		return
@@ -365,11 +378,12 @@ func (h *Host) tickSubscription(f *feed) {
 	if f.removed || c.feeder == 0 {
 		return
 	}
-	if h.now-c.reportedAt >= reportInterval {
+	// All of a node's copies report at once, so that they share frames.
+	if h.now.Truncate(reportInterval) > c.reportedAt {
 		h.report(f, false)
 	}
 	if c.depth == 1 && h.now >= c.standbyAt {
-		c.standbyAt = h.now + standbyInterval
+		c.standbyAt = (h.now + standbyInterval).Truncate(standbyInterval)
 		for _, voter := range votersExcept(f.head.Range, c.feeder) {
 			h.send(voter, message{kind: kindStandby, rangeID: f.id})
 		}

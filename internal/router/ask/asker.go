@@ -94,6 +94,7 @@ type Asker struct {
 	outageAt  atomic.Int64
 	hubs      atomic.Pointer[[]topology.NodeID]
 	large     atomic.Bool
+	standing  atomic.Pointer[Standing]
 	budget    budget
 	ranges    rangeTable
 	peers     peers
@@ -137,8 +138,8 @@ type Stats struct {
 	// Denied counts the retries, hedges and probes that were put off for lack of budget.
 	Denied uint64
 	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
-	// those that this node took to replicas, for itself or for others.
-	Own, Forwarded, Routed uint64
+	// those that this node took to replicas, for itself or for others, and RoutedReads the reads among those.
+	Own, Forwarded, Routed, RoutedReads uint64
 	// LocalWork is the time for which routed reads scanned this node's own copies.
 	LocalWork time.Duration
 }
@@ -146,7 +147,7 @@ type Stats struct {
 type counters struct {
 	reads, nodes, requests, hedges, stalls atomic.Uint64
 	retries, probes, denied                atomic.Uint64
-	own, forwarded, routed                 atomic.Uint64
+	own, forwarded, routed, routedReads    atomic.Uint64
 	localWork                              atomic.Int64
 }
 
@@ -156,7 +157,7 @@ func (a *Asker) Stats() Stats {
 	return Stats{
 		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(), Stalls: c.stalls.Load(),
 		Retries: c.retries.Load(), Probes: c.probes.Load(), Denied: c.denied.Load(),
-		Own: c.own.Load(), Forwarded: c.forwarded.Load(), Routed: c.routed.Load(), LocalWork: time.Duration(c.localWork.Load()),
+		Own: c.own.Load(), Forwarded: c.forwarded.Load(), Routed: c.routed.Load(), RoutedReads: c.routedReads.Load(), LocalWork: time.Duration(c.localWork.Load()),
 	}
 }
 

@@ -201,6 +201,10 @@ func (e *fetch) reopen(span keys.Span) {
 
 func (e *fetch) wakeAt(now time.Duration) time.Duration {
 	wake := now + maxSleep
+	if e.hubs != nil && !e.inTrouble() {
+		// While hubs are slow, the wake-ups of all their nodes would keep them so.
+		wake = max(wake, now+min(e.asker.peers.hedgeDelay(), maxProbeInterval, e.deadline.Left()))
+	}
 	if e.nextRound != 0 {
 		wake = min(wake, e.nextRound)
 	}

@@ -229,7 +229,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	}
 	if local != nil {
 		_, isMember := local.Range.ReplicaOn(self)
-		spread, ready = spread && isMember && entry.Range != nil, local.Closed() >= j.query.Stamp
+		spread, ready = spread && entry.Range != nil && (isMember || j.sparesCopy(local)), local.Closed() >= j.query.Stamp
 		if !ready && local.Lagging() {
 			if other := j.cheapest(key, entry, self, spread, limit, now); other != 0 {
 				return other, false
@@ -245,6 +245,11 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 		if ready && !spread && backlog >= forwardAbove && (best == self || j.verdict.overloaded()) {
 			// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
 			limit = backlog / sharingDiscount
+		}
+	}
+	if local == nil {
+		if holder := j.standingHolder(key, entry, now); holder != 0 {
+			return holder, false
 		}
 	}
 	best = cmp.Or(j.cheapest(key, entry, best, spread, limit, now), best)

@@ -96,6 +96,9 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 		}
 		asked.Stamp = snapshot.Guess.Stamp
 	}
+	if hubs == nil {
+		a.counters.routedReads.Add(1)
+	}
 	j, _ := a.readJobs.Get().(*readJob)
 	j.reset(a, spans, asked.Ordered)
 	j.hubs, j.forOther, j.ownReplicas = hubs, asked.Depth > 0, ownReplicas && asked.Depth == 0
@@ -322,7 +325,7 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 		j.noteLate(reply.Refusals[0].Span.Start)
 	}
 	if len(reply.Refusals) > 0 && reply.Waited == 0 && reply.Refusals[0].Lasting == nil {
-		j.asker.peers.avoid(node, j.asker.now())
+		j.noteLacking(node, reply.Refusals[0].Span.Start)
 	}
 	for _, refused := range reply.Refusals {
 		j.pass(node, refused.Span)

@@ -1,4 +1,4 @@
-// Package hub decides which nodes are hubs, and which hubs each other node uses.
+// Package hub decides which nodes of each zone are hubs, which hubs each other node uses, and which of them keep standing copies.
 //
 // Every node works that out alone from what gossip tells it. Any node serves whoever takes it
 // for a hub, and never passes a request on to a hub of its own, so nodes that disagree lose
@@ -22,18 +22,16 @@ const (
 	// A hub takes up to headroom times its share of the nodes. The room keeps one node's
 	// coming or going from moving many others.
 	headroom = 1.15
-	// The hubs form one tree, down which every hot range is copied. Voters feed the first treeRoots,
-	// and each hub feeds treeFanOut more. A wider tree would pass entries on sooner, and snapshots later.
-	treeRoots, treeFanOut = 4, 5
 )
 
 // The orders that topology.NodeID.Hash gives for this package. Gossip's rings take the lowest.
-const rankOrder, pairOrder, leaveOrder = 100, 101, 102
+const rankOrder, pairOrder, leaveOrder, zoneOrder = 100, 101, 102, 103
 
 // rank orders nodes by how fit they are to be hubs. Each machine comes once before any comes
 // twice. Data fills the machines that joined first, so the later half come before those, and the
 // machines of the clock's keepers come last. A node that comes or goes hardly changes the order.
-func rank(live []topology.Node, keepers clock.Set) []topology.Node {
+// The first fittest nodes are all equally fit.
+func rank(live []topology.Node, keepers clock.Set) (nodes []topology.Node, fittest int) {
 	type ranked struct {
 		topology.Node
 		tier int
@@ -58,11 +56,14 @@ func rank(live []topology.Node, keepers clock.Set) []topology.Node {
 		taken[all[i].Machine]++
 	}
 	slices.SortStableFunc(all, func(a, b ranked) int { return a.tier - b.tier })
-	nodes := make([]topology.Node, len(all))
+	nodes = make([]topology.Node, len(all))
 	for i := range all {
 		nodes[i] = all[i].Node
+		if all[i].tier == all[0].tier {
+			fittest++
+		}
 	}
-	return nodes
+	return nodes, fittest
 }
 
 // affinity is a random number for a pair of nodes, given their hashes.
@@ -72,8 +73,8 @@ func affinity(node, hub uint64) uint64 {
 }
 
 // assign returns the hubs of self, which is one of others. Those take their first hubs in turn,
-// each the one with room for which it has most affinity. Later hubs lie, where they can, in
-// other zones and on other machines than the earlier ones.
+// each the one with room that is on its machine, or else for which it has most affinity. Later hubs lie, where they can,
+// on other machines than the earlier ones.
 func assign(self topology.NodeID, hubs, others []topology.Node) []topology.NodeID {
 	hashes, used := make([]uint64, len(hubs)), make([]int, len(hubs))
 	for i, hub := range hubs {
@@ -92,7 +93,12 @@ func assign(self topology.NodeID, hubs, others []topology.Node) []topology.NodeI
 	room := int(math.Ceil(headroom * float64(len(others)) / float64(len(hubs))))
 	var chosen []int
 	for _, node := range others {
-		first := lowest(node.ID, func(hub int) int { return used[hub] / room })
+		first := lowest(node.ID, func(hub int) int {
+			if hubs[hub].Machine == node.Machine && used[hub] < room {
+				return -1
+			}
+			return used[hub] / room
+		})
 		used[first]++
 		if node.ID == self {
 			chosen = append(chosen, first)
@@ -112,28 +118,6 @@ func assign(self topology.NodeID, hubs, others []topology.Node) []topology.NodeI
 		ids[i] = hubs[hub].ID
 	}
 	return ids
-}
-
-// feeders returns the parent of hubs[position] in the tree, and a spare of the same level that fails
-// apart from it if any does. A hub keeps both as more hubs are added.
-func feeders(hubs []topology.Node, position int) []topology.NodeID {
-	if position < treeRoots {
-		return nil
-	}
-	parent := (position - treeRoots) / treeFanOut
-	first, width := 0, treeRoots
-	for parent >= first+width {
-		first, width = first+width, width*treeFanOut
-	}
-	// A parent's children take different spares, so that its loss gives no hub many more.
-	spare := parent
-	for step := range width - 1 {
-		next := first + (parent-first+1+(position%treeFanOut+step)%(width-1))%width
-		if overlap(hubs[parent], hubs[next]) < overlap(hubs[parent], hubs[spare]) {
-			spare = next
-		}
-	}
-	return []topology.NodeID{hubs[parent].ID, hubs[spare].ID}
 }
 
 // overlap says how much two nodes fail together. Each step outweighs any number of the one below.

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -31,12 +32,49 @@ func newCrowd(size int) *crowd {
 	return c
 }
 
+// plans returns every node's plan, once gossip has brought what the zones have decided.
 func (c *crowd) plans() map[topology.NodeID]Plan {
+	for _, id := range c.deciders() {
+		load := c.loads[id]
+		load.HubSizes = c.plan(id).Sizes
+		c.loads[id] = load
+	}
 	plans := map[topology.NodeID]Plan{}
 	for _, id := range c.Live {
-		plans[id] = (&Planner{Self: id}).Plan(0, c.Cluster, Traffic{})
+		plans[id] = c.plan(id)
 	}
 	return plans
+}
+
+func (c *crowd) plan(id topology.NodeID) Plan {
+	return (&Planner{Self: id}).Plan(time.Second, c.Cluster, reading(time.Second))
+}
+
+// reading is the traffic of a hub that has only ever read.
+func reading(now time.Duration) Traffic {
+	return Traffic{Routed: uint64(now.Seconds()), Reads: uint64(now.Seconds()), Room: 500_000}
+}
+
+func (c *crowd) deciders() (ids []topology.NodeID) {
+	for _, id := range c.Live[:min(len(c.Live), 30)] {
+		p := Planner{Self: id}
+		if p.survey(c.Cluster); !slices.Contains(ids, p.ranked[0].ID) {
+			ids = append(ids, p.ranked[0].ID)
+		}
+	}
+	return ids
+}
+
+// load gives every node some cores, and an equal part of some sensors and of some cores' worth of routing.
+func (c *crowd) load(cores int, sensors int64, routingCores float64) *crowd {
+	for id := range c.loads {
+		c.loads[id] = backend.NodeLoad{Cores: cores, Sensors: 3 * sensors / int64(len(c.loads)), RoutingMillisPerSecond: 1000 * routingCores / float64(len(c.loads))}
+	}
+	return c
+}
+
+func (c *crowd) lose(lost func(topology.NodeID) bool) {
+	c.Live = slices.DeleteFunc(slices.Clone(c.Live), lost)
 }
 
 func TestEveryNodeOfASmallClusterIsItsOwnHub(t *testing.T) {
@@ -47,7 +85,7 @@ func TestEveryNodeOfASmallClusterIsItsOwnHub(t *testing.T) {
 	}
 }
 
-func TestHubsShareTheNodesEvenlyAndFailApart(t *testing.T) {
+func TestHubsShareTheNodesOfTheirZoneEvenly(t *testing.T) {
 	for _, size := range []int{DirectLimit + 1, 200, 600} {
 		c := newCrowd(size)
 		plans, users, machines := c.plans(), map[topology.NodeID]int{}, map[string]bool{}
@@ -60,12 +98,14 @@ func TestHubsShareTheNodesEvenlyAndFailApart(t *testing.T) {
 				continue
 			}
 			distinct := slices.Compact(slices.Sorted(slices.Values(plan.Hubs)))
-			if len(distinct) != perNode || slices.ContainsFunc(plan.Hubs, func(hub topology.NodeID) bool { return !plans[hub].IsHub }) {
+			if len(distinct) != len(plan.Hubs) || len(distinct) <= usualHubs || slices.ContainsFunc(plan.Hubs, func(hub topology.NodeID) bool { return !plans[hub].IsHub }) {
 				t.Fatalf("node %d of %d has the hubs %v", id, size, plan.Hubs)
 			}
 			users[plan.Hubs[0]]++
-			if c.Node(plan.Hubs[0]).Zone == c.Node(plan.Hubs[1]).Zone {
-				t.Errorf("the hubs %v of node %d begin in one zone", plan.Hubs, id)
+			for _, other := range slices.Concat(plan.Hubs, plans[plan.Hubs[0]].Relays) {
+				if size >= 200 && c.Node(other).Zone != c.Node(id).Zone {
+					t.Errorf("node %d of %d depends on node %d in another zone", id, size, other)
+				}
 			}
 		}
 		for hub, count := range users {
@@ -94,38 +134,61 @@ func TestOneLossMovesFewNodes(t *testing.T) {
 	}
 }
 
-func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
+func TestAZonesSizesFollowItsLoad(t *testing.T) {
 	c := newCrowd(600)
-	var decider *Planner
-	for id := range c.loads {
-		c.loads[id] = backend.NodeLoad{Cores: 1}
+	decider := &Planner{Self: c.deciders()[0]}
+	wanted := func(now time.Duration, routingCores float64) backend.HubSizes {
+		return decider.Plan(now, c.load(1, 2_400_000, routingCores).Cluster, reading(now)).Sizes
 	}
-	for id, plan := range c.plans() {
-		if plan.HubsWanted > 0 {
-			decider = &Planner{Self: id}
-		}
+	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*copiesShrinkAfter, 0)
+	if idle != (backend.HubSizes{Hubs: 25}) || busy.Hubs != 34 || busy.Shares != 5 || lull != busy || after != idle {
+		t.Errorf("the sizes were %v, then %v under load, %v in a lull, and %v long after", idle, busy, lull, after)
 	}
-	wanted := func(now time.Duration, routingCores float64) int {
-		c.loads[1] = backend.NodeLoad{Cores: 1, RoutingMillisPerSecond: 1000 * routingCores}
-		return decider.Plan(now, c.Cluster, Traffic{}).HubsWanted
+	if swamped := wanted(3*copiesShrinkAfter, 500); swamped.Hubs > 90 {
+		t.Errorf("100 machines had %d hubs", swamped.Hubs)
 	}
-	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*shrinkAfter, 0)
-	if idle != 2*leastHubs(600) || busy < 100 || busy > 105 || lull != busy || after != idle {
-		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
-	}
-	if swamped := wanted(3*shrinkAfter, 500); swamped > 240 {
-		t.Errorf("300 machines had %d hubs", swamped)
-	}
-	c.loads[decider.Self] = backend.NodeLoad{Cores: 1, HubsWanted: busy}
 	hubs := 0
-	for _, plan := range c.plans() {
-		if plan.IsHub || plan.IsRelay {
+	for _, plan := range c.load(1, 0, 36).plans() {
+		if plan.IsHub {
 			hubs++
 		}
 	}
-	// The decider itself starts afresh in plans, and is a hub at any number.
-	if hubs != busy {
-		t.Errorf("%d nodes became hubs, and %d were wanted", hubs, busy)
+	if hubs != 3*busy.Hubs {
+		t.Errorf("%d nodes became hubs, and each zone wanted %d", hubs, busy.Hubs)
+	}
+}
+
+func TestTheLossOfAZoneChangesNothingInTheOthers(t *testing.T) {
+	c := newCrowd(600).load(1, 2_400_000, 20)
+	before := c.plans()
+	c.lose(func(id topology.NodeID) bool { return c.Node(id).Zone == "z1" })
+	for _, id := range c.Live {
+		if was, is := before[id], c.plan(id); was.Sizes.Hubs == 0 && !reflect.DeepEqual(was, is) {
+			t.Fatalf("node %d went from %+v to %+v", id, was, is)
+		}
+	}
+}
+
+func TestSmallZonesUseTheHubsOfOthers(t *testing.T) {
+	for name, zone := range map[string]func(topology.NodeID) string{
+		"one small zone": func(id topology.NodeID) string { return fmt.Sprint(id % 50 * 2 / 49) },
+		"a zone a rack":  func(id topology.NodeID) string { return fmt.Sprint(id / 4) },
+	} {
+		c := newCrowd(100)
+		c.Node = func(id topology.NodeID) topology.Node {
+			return topology.Node{ID: id, Machine: fmt.Sprint(id), Zone: zone(id)}
+		}
+		plans, hubs := c.plans(), 0
+		for id, plan := range plans {
+			if plan.IsHub {
+				hubs++
+			} else if !plans[plan.Hubs[0]].IsHub || !plans[plan.Hubs[1]].IsHub {
+				t.Errorf("with %s, node %d takes %v for hubs", name, id, plan.Hubs)
+			}
+		}
+		if hubs > 16 {
+			t.Errorf("with %s, there are %d hubs", name, hubs)
+		}
 	}
 }
 
@@ -147,7 +210,7 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 	for _, count := range []int{8, 48, 120, 400} {
 		c := newCrowd(800)
 		c.Live = slices.DeleteFunc(c.Live, func(id topology.NodeID) bool { return id%7 == 0 })
-		c.Load = func(topology.NodeID) backend.NodeLoad { return backend.NodeLoad{Cores: 2, HubsWanted: count} }
+		c.load(2, 0, 2*multicoreShare*float64(count))
 		plans, askers := c.plans(), map[topology.NodeID]int{}
 		for id, plan := range plans {
 			if plan.IsHub || plan.IsRelay {
@@ -168,31 +231,6 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 	}
 }
 
-func TestHubsFormAShallowTreeWithSparesInOtherZones(t *testing.T) {
-	c := newCrowd(2000)
-	plans, children := c.plans(), map[topology.NodeID]int{}
-	var depth func(topology.NodeID) int
-	depth = func(id topology.NodeID) int {
-		if feeders := plans[id].Feeders; feeders != nil {
-			return 1 + depth(feeders[0])
-		}
-		return 1
-	}
-	for id, plan := range plans {
-		if !plan.IsHub || plan.Feeders == nil {
-			continue
-		}
-		parent, spare := plan.Feeders[0], plan.Feeders[1]
-		children[parent]++
-		if depth(id) > 3 || depth(spare) != depth(parent) || c.Node(spare).Zone == c.Node(parent).Zone || children[parent] > treeFanOut {
-			t.Errorf("hub %d is %d deep, under %v", id, depth(id), plan.Feeders)
-		}
-	}
-	if len(children) == 0 {
-		t.Error("no hub feeds another")
-	}
-}
-
 func TestSomeNodesLeaveAHubWhoseMachineIsBusy(t *testing.T) {
 	c := newCrowd(200)
 	before, left := c.plans(), 0
@@ -200,11 +238,12 @@ func TestSomeNodesLeaveAHubWhoseMachineIsBusy(t *testing.T) {
 		if len(plan.Hubs) == 0 {
 			continue
 		}
-		c.loads[plan.Hubs[0]] = backend.NodeLoad{Cores: 2, MachineBusy: 0.65}
+		calm := c.loads[plan.Hubs[0]]
+		c.loads[plan.Hubs[0]] = backend.NodeLoad{Cores: 2, MachineBusy: 0.65, HubSizes: calm.HubSizes}
 		if (&Planner{Self: id}).Plan(0, c.Cluster, Traffic{}).Hubs[0] == plan.Hubs[1] {
 			left++
 		}
-		c.loads[plan.Hubs[0]] = backend.NodeLoad{Cores: 2}
+		c.loads[plan.Hubs[0]] = calm
 	}
 	if left < 60 || left > 120 {
 		t.Errorf("%d of about 180 nodes would leave a hub that is 65%% busy", left)

@@ -10,11 +10,17 @@ import (
 
 // relaysOf returns the plans of the nodes that ask a relay or the keepers, without working out all the others'.
 func relaysOf(c *crowd) map[topology.NodeID]Plan {
-	planner, plans := Planner{Self: c.Live[0]}, map[topology.NodeID]Plan{}
-	planner.Plan(0, c.Cluster, Traffic{})
-	for _, node := range planner.ranked[:planner.placedCount] {
-		planner.Self = node.ID
-		plans[node.ID] = planner.locate(planner.placedCount)
+	plans := map[topology.NodeID]Plan{}
+	for _, decider := range c.deciders() {
+		planner := Planner{Self: decider}
+		planner.Plan(0, c.Cluster, Traffic{})
+		for i, node := range planner.ranked {
+			if planner.Self = node.ID; i < planner.placedCount+maxRoots || i >= planner.fittest-maxRoots && i < planner.fittest {
+				if plan := planner.locate(planner.placedCount); plan.IsHub || plan.IsRelay {
+					plans[node.ID] = plan
+				}
+			}
+		}
 	}
 	return plans
 }

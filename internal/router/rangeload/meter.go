@@ -49,7 +49,6 @@ type Meter struct {
 	recent fading
 	// rangeRecent is each range's ReadLoad.
 	rangeRecent map[topology.RangeID]fading
-	crowds      crowds
 }
 
 type rangeMeter struct {
@@ -68,7 +67,6 @@ func (m *Meter) RecordReads(id topology.RangeID, whole, served keys.Span, elapse
 	r.reads.add(sample, int64(times*elapsed))
 	now := time.Since(epoch)
 	m.surges.add(now, id, sample, times*elapsed)
-	m.crowds.add(now, id, reads)
 	m.recent = fading{now, m.recent.at(now, shortestSurge) + float64(times*min(elapsed, costliestRead))}
 	if m.rangeRecent == nil {
 		m.rangeRecent = map[topology.RangeID]fading{}
@@ -90,7 +88,6 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	m.ranges = nil
 	m.surges.forgetQuiet(time.Since(epoch))
 	maps.DeleteFunc(m.rangeRecent, func(id topology.RangeID, _ fading) bool { return ranges[id] == nil })
-	maps.DeleteFunc(m.crowds.ranges, func(id topology.RangeID, _ crowd) bool { return ranges[id] == nil })
 	m.mu.Unlock()
 
 	usage := make(map[topology.RangeID]Usage, len(ranges))

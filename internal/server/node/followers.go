@@ -11,7 +11,6 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
-	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/topology"
 )
@@ -45,13 +44,8 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	})
 	n.transport.Handle(followKind, func(m transport.Message) { n.followers.Receive(m.From, m.Payload) })
 	n.transport.OnDisconnect(n.followers.Disconnected)
-	meter.OnCrowd(crowdReads(), n.followers.Crowded)
 	return nil
 }
-
-// crowdReads is the reads a second of one range at which a voter asks for followers. On a small machine their
-// packets take about a sixth of its time, which leaves it enough to make and send the snapshot.
-func crowdReads() float64 { return 300 * float64(cpu.Cores()) }
 
 // copiesPercent is the share of a node's memory that the snapshots of its copies may take.
 const copiesPercent = 10

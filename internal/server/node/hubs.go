@@ -3,12 +3,10 @@ package node
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/replication/follow"
 	"shoal/internal/router/hub"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -22,7 +20,6 @@ type hubChooser struct {
 	node    *Node
 	planner hub.Planner
 	started time.Time
-	inTree  bool
 	// plan is the newest. Any goroutine may read it.
 	plan atomic.Pointer[hub.Plan]
 }
@@ -36,7 +33,7 @@ func (n *Node) newHubChooser() *hubChooser {
 }
 
 func (h *hubChooser) run(ctx context.Context) {
-	for wait.Sleep(ctx, hubInterval) {
+	for wait.Tick(ctx, hubInterval) {
 		h.choose()
 	}
 }
@@ -50,29 +47,16 @@ func (h *hubChooser) choose() {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork, Cores: h.coresInUse()})
+	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Room: n.standingRoom()})
 	if plan.Hubs != nil && !n.router.Reaches(plan.Hubs) {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()
 	}
 	h.plan.Store(&plan)
 	n.router.UseHubs(plan.Hubs)
-	n.router.SetLarge(plan.TreeSize > 0)
+	n.router.SetLarge(plan.Large)
 	n.clock.UseRelays(plan.Relays)
-	h.placeInTree(&plan)
-}
-
-// placeInTree does not wake the followers of a node that has no part in the tree.
-func (h *hubChooser) placeInTree(plan *hub.Plan) {
-	place := follow.Place{Feeders: plan.Feeders, KeepAbove: 2 * crowdReads() / float64(max(plan.TreeSize, 1))}
-	if h.node.balancer.Load().Replicas > 0 {
-		place.Roots = plan.Roots
-	}
-	inTree := len(place.Feeders)+len(place.Roots) > 0 || slices.Contains(plan.Roots, h.node.ID())
-	if inTree || h.inTree {
-		h.node.followers.UsePlace(place)
-	}
-	h.inTree = inTree
+	h.useStanding(plan.Standing, view, live)
 }
 
 // coresInUse counts the kernel's work on packets too, if no other node could be its cause.
@@ -87,7 +71,10 @@ func (h *hubChooser) coresInUse() float64 {
 // addTo adds to a load what the other nodes need in order to count hubs.
 func (h *hubChooser) addTo(load backend.NodeLoad) backend.NodeLoad {
 	plan := h.plan.Load()
-	load.RoutingMillisPerSecond, load.HubsWanted, load.Hub = plan.RoutingMillisPerSecond, plan.HubsWanted, plan.IsHub || plan.IsRelay
+	load.RoutingMillisPerSecond, load.HubSizes, load.Hub = plan.RoutingMillisPerSecond, plan.Sizes, plan.IsHub || plan.IsRelay
+	if plan.Standing != nil {
+		load.Standing = plan.Standing.Own
+	}
 	return load
 }
 

@@ -72,6 +72,7 @@ type Node struct {
 	isNew      bool
 	host       *replica.Host
 	followers  *follow.Host
+	standing   atomic.Pointer[standingPlace]
 	router     *router.Router
 	monitor    *monitor.Monitor
 	balancer   *balance.Balancer

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/control/gossip"
 	"shoal/internal/router/serve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
@@ -48,7 +49,7 @@ func (r *room) run(ctx context.Context) {
 		if r.node.balancer.Load().Replicas == 0 {
 			continue
 		}
-		pause = roomInterval
+		pause = gossip.ListPause(len(r.node.meta.View().Nodes), roomInterval)
 		others := map[topology.NodeID]serve.Shortage{}
 		for _, member := range r.node.gossip.Members() {
 			lacks := serve.Shortage{Down: true}

@@ -250,7 +250,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() }, Relieved: n.segments.Relieved, Fill: n.fill, Log: n.log,
+		Meter: meter, Copies: n.followers.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() }, Relieved: n.segments.Relieved, Fill: n.fill, Log: n.log,
 	})
 	n.background(n.healthy, room.run, n.tendReserve)
 }

@@ -19,11 +19,19 @@ const (
 	// View. The meta range's leader also watches the keepers, more often.
 	upkeepInterval  = 2 * time.Second
 	stewardInterval = 200 * time.Millisecond
+	// Measuring the distance to its peers takes a system call for each.
+	distanceInterval = 10 * time.Second
 )
 
 func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
-	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
-	load := func() backend.NodeLoad { return hubs.addTo(n.load()) }
+	n.background(context.Background(), n.meta.Run, n.followView, hubs.run, n.listRanges)
+	var farthest, measureAt time.Duration
+	load := func() backend.NodeLoad {
+		if now := wait.Uptime(); now >= measureAt {
+			farthest, measureAt = n.transport.Farthest(), now+min(now, distanceInterval)
+		}
+		return hubs.addTo(n.load(farthest))
+	}
 	// A node that has failed goes quiet, so that the others take over its work.
 	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.sweepRemnants, n.newFreezing().run, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	n.background(n.healthy, func(ctx context.Context) {
@@ -33,9 +41,9 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 	})
 }
 
-func (n *Node) load() backend.NodeLoad {
+func (n *Node) load(farthest time.Duration) backend.NodeLoad {
 	load := n.balancer.Load()
-	load.Cores, load.FarthestPeerMillis = cpu.Cores(), n.transport.Farthest().Seconds()*1000
+	load.Cores, load.FarthestPeerMillis = cpu.Cores(), farthest.Seconds()*1000
 	lacks := n.ownShortage()
 	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
 	return load
@@ -59,7 +67,7 @@ func (n *Node) followView(ctx context.Context) {
 		if n.leads(topology.MetaRange) {
 			n.tendKeepers(ctx)
 			n.reportDeaths(ctx, &deaths)
-			pause = stewardInterval
+			pause = gossip.ListPause(len(view.Nodes), stewardInterval)
 		} else {
 			deaths = nil
 		}

@@ -55,7 +55,6 @@ func (c *simulation) heat() {
 	described := pick(c.world, c.ranges()...).Range
 	for _, s := range c.servers() {
 		s.host.AddDemand(described.ID, replica.Demand{Reads: reads})
-		s.followers.Crowded(described.ID)
 		s.After(c.between(0, 300*time.Millisecond), func() {
 			for range reads {
 				s.followers.Asked(described)

@@ -224,7 +224,7 @@ func stageChain(t *testing.T, script func(s *scene, last *server)) {
 	stage(t, nodes, func(s *scene) {
 		s.place(1, 1, 2, 3)
 		for id := topology.NodeID(5); id <= nodes; id++ {
-			s.node(id).server.followers.UsePlace(follow.Place{Feeders: []topology.NodeID{id - 1}})
+			s.node(id).server.usePlace(&place{feeders: []topology.NodeID{id - 1}})
 		}
 		reads := s.startLoad(5*time.Millisecond, s.querying(1, 1, 1))
 		s.clients.sleep(2 * time.Second)
@@ -273,18 +273,6 @@ func TestAFollowerWhoseFeederIsSilentAsksAVoter(t *testing.T) {
 			t.Error("it has no copy")
 		}
 		clear(s.cuts)
-	})
-}
-
-func TestACrowdedVoterHasTheWholeTreeFollow(t *testing.T) {
-	stageChain(t, func(s *scene, last *server) {
-		voter := s.node(2).server.followers
-		voter.UsePlace(follow.Place{Roots: []topology.NodeID{4}})
-		voter.Crowded(s.rangeOf(1).Range.ID)
-		s.clients.sleep(100 * time.Millisecond)
-		if len(last.followers.Copies()) != 1 {
-			t.Error("the last node has no copy")
-		}
 	})
 }
 

@@ -3,16 +3,18 @@ package sim
 import (
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/replication/follow"
 	"shoal/internal/router"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 func (t taskClock) Walls() (wall, safe int64) { return t.clock.Walls() }
 
-// chooseHubs gives most nodes some hubs at random, so that no two agree on who is one. They are its feeders too, cycles and all.
+// chooseHubs gives most nodes some hubs at random, so that no two agree on who is one. They are its feeders too, cycles and all,
+// and it takes them to have standing copies, whatever they think.
 func (c *simulation) chooseHubs() {
 	for _, s := range c.servers() {
 		var hubs []topology.NodeID
@@ -22,7 +24,7 @@ func (c *simulation) chooseHubs() {
 			}
 		}
 		s.Post(func() { s.router.UseHubs(hubs) })
-		s.followers.UsePlace(follow.Place{Feeders: hubs, Roots: hubs})
+		s.usePlace(&place{feeders: hubs, every: pick[topology.RangeID](c.world, 0, 1, 2)})
 	}
 }
 
@@ -30,8 +32,46 @@ func (c *simulation) chooseHubs() {
 func (c *simulation) dropHubs() {
 	for _, s := range c.servers() {
 		s.Post(func() { s.router.UseHubs(nil) })
-		s.followers.UsePlace(follow.Place{})
+		s.usePlace(&place{})
 	}
+}
+
+// place keeps standing copies of the ranges whose ids are multiples of every, unless that is 0, and reads
+// the others at its first feeder. It implements follow.Place and ask.Standing.
+type place struct {
+	server  *server
+	feeders []topology.NodeID
+	every   topology.RangeID
+}
+
+func (p *place) Keeps(r *topology.Range) bool              { return p.every > 0 && r.ID%p.every == 0 }
+func (p *place) HasRoom() bool                             { return true }
+func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
+
+func (p *place) Holder(r *topology.Range) topology.NodeID {
+	if len(p.feeders) == 0 || p.Keeps(r) {
+		return 0
+	}
+	return p.feeders[0]
+}
+
+func (p *place) Ranges() (ranges []*topology.Range) {
+	for entry := range p.server.directory.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
+		ranges = append(ranges, entry.Range)
+	}
+	return ranges
+}
+
+// usePlace gives the server a place, until it is given another.
+func (s *server) usePlace(p *place) {
+	s.place, p.server = p, s
+	s.router.UseStanding(p)
+	s.followers.UsePlace(p)
+	s.After(time.Second, func() {
+		if s.place == p && p.every > 0 {
+			s.usePlace(p)
+		}
+	})
 }
 
 // readOnAGuess runs a statement of one or two queries as a node with hubs does. It reports

@@ -104,6 +104,7 @@ type server struct {
 	followers *follow.Host
 	router    *router.Router
 	directory *directory.Directory
+	place     *place
 	// started is the world's time of the start.
 	started time.Duration
 	// views counts the views that the router has opened.

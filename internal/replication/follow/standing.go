@@ -1,0 +1,113 @@
+package follow
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// standAgainAfter is the least time between two tries to load a standing copy of one range.
+	standAgainAfter = 3 * time.Second
+	// After loading one, a node pauses for restFactor times as long as that took, and at most maxRest.
+	restFactor, maxRest = 2, time.Second
+	// rehomeInterval is how often a standing copy with another feeder than its own tries to return.
+	rehomeInterval = 10 * time.Second
+)
+
+// Place is a node's part in its zone's standing copies. Those are kept whether or not they are
+// read, so a range that suddenly becomes hot has its copies already. Its methods must not block.
+type Place interface {
+	// Ranges lists the ranges that the node knows of.
+	Ranges() []*topology.Range
+	// Keeps reports whether the node should have a standing copy of a range.
+	Keeps(*topology.Range) bool
+	// HasRoom reports whether the node has memory for one more.
+	HasRoom() bool
+	// Feeders returns the nodes to follow a range through, best first. They follow it for this node's sake.
+	Feeders(*topology.Range) []topology.NodeID
+}
+
+// standing is the state of a node's standing copies, which it loads one at a time.
+type standing struct {
+	// place may be nil.
+	place Place
+	// missing holds the ranges that are yet to be looked at, and tried when each was last asked for.
+	missing []*topology.Range
+	tried   map[topology.RangeID]time.Duration
+	// loading, unless it is nil, was asked for at loadingSince. The next is not before restUntil.
+	loading                 *feed
+	loadingSince, restUntil time.Duration
+}
+
+// UsePlace is called every second or two while the node has a place, and then once with nil.
+func (h *Host) UsePlace(place Place) {
+	h.post(func() {
+		h.place, h.missing = place, nil
+		for _, f := range h.feeds {
+			if f.follower != nil {
+				f.follower.stands = h.keeps(f.described())
+				h.rehome(f)
+			}
+		}
+		if place != nil {
+			h.missing = slices.DeleteFunc(place.Ranges(), func(r *topology.Range) bool { return h.feed(r.ID) != nil || !place.Keeps(r) })
+		}
+		maps.DeleteFunc(h.tried, func(_ topology.RangeID, at time.Duration) bool { return h.now-at >= standAgainAfter })
+		h.loadMissing()
+	})
+}
+
+func (h *Host) keeps(described *topology.Range) bool {
+	return h.place != nil && h.place.Keeps(described)
+}
+
+func (h *Host) feeders(described *topology.Range) []topology.NodeID {
+	if h.place == nil {
+		return nil
+	}
+	return h.place.Feeders(described)
+}
+
+// loadMissing starts the next standing copy, if that is due.
+func (h *Host) loadMissing() {
+	if f := h.loading; f != nil {
+		if !f.removed && f.follower.data == nil {
+			return
+		}
+		h.loading, h.restUntil = nil, h.now+min(restFactor*(h.now-h.loadingSince-tickInterval), maxRest)
+	}
+	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil {
+		if !h.place.HasRoom() {
+			h.missing = nil
+			return
+		}
+		next := h.missing[0]
+		h.missing = h.missing[1:]
+		// The directory may be older than a copy that has split or merged.
+		newer := func(f *feed) bool {
+			known := f.described()
+			return known != nil && known.Span.Overlaps(next.Span) && known.Generation >= next.Generation
+		}
+		if _, tried := h.tried[next.ID]; !tried && !slices.ContainsFunc(h.feeds, newer) {
+			h.tried[next.ID], h.loadingSince = h.now, h.now
+			h.loading = h.follow(next, wish{})
+		}
+	}
+}
+
+// rehome takes a standing copy back to its own feeder, so that a node's entries share frames and stay in its zone.
+// It leaves the other first, since a follower that is being fed cannot tell which nodes are below it.
+func (h *Host) rehome(f *feed) {
+	c := f.follower
+	if !c.stands || c.data == nil || c.feeder == 0 || h.now < c.rehomeAt {
+		return
+	}
+	if own := h.feeders(f.head.Range); len(own) > 0 && !slices.Contains(own, c.feeder) && f.child(own[0]) == nil {
+		c.rehomeAt = h.now + rehomeInterval
+		h.tellFeeder(f, message{kind: kindLeave})
+		h.loseFeeder(f)
+	}
+}

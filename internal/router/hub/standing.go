@@ -1,0 +1,80 @@
+package hub
+
+import (
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// treeFanOut is how many hubs of its share each one feeds.
+const treeFanOut = 4
+
+// Standing says which hubs of a zone keep copies of which ranges before anyone reads them. The ranges are dealt
+// into shares by the cell that holds them, so a holder feeds one hub of the zone, and that feeds the others.
+type Standing struct {
+	// holders lists each share's hubs in the order of their tree.
+	holders [][]topology.NodeID
+	// place is where the node stands among the zone's hubs, from 0 to under 1.
+	place float64
+	// Own is the node's share, if it has one, and position its place among that share's hubs.
+	Own      backend.Share
+	position int
+}
+
+// dealShares gives each share to equally many hubs. A hub keeps the share that it says it has, so
+// no other's coming or going makes it load again.
+func dealShares(hubs []topology.Node, shares int, held func(topology.NodeID) backend.Share) [][]topology.NodeID {
+	holders, copies := make([][]topology.NodeID, shares), max(len(hubs)/shares, 1)
+	var free []topology.NodeID
+	for _, hub := range hubs {
+		if share := held(hub.ID); share.Of == shares && share.Nth < share.Of && len(holders[share.Nth]) < copies {
+			holders[share.Nth] = append(holders[share.Nth], hub.ID)
+		} else {
+			free = append(free, hub.ID)
+		}
+	}
+	for count := range copies {
+		for nth := range holders {
+			if len(holders[nth]) == count && len(free) > 0 {
+				holders[nth], free = append(holders[nth], free[0]), free[1:]
+			}
+		}
+	}
+	return holders
+}
+
+// newStanding returns the copies as self uses them, which is as the hub like does, or nil if there are none.
+func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, held func(topology.NodeID) backend.Share) *Standing {
+	if shares == 0 {
+		return nil
+	}
+	s := &Standing{holders: dealShares(hubs, shares, held)}
+	s.place = float64(max(slices.IndexFunc(hubs, is(like)), 0)) / float64(len(hubs))
+	for nth, holders := range s.holders {
+		if i := slices.Index(holders, self); i >= 0 {
+			s.Own, s.position = backend.Share{Nth: nth, Of: shares}, i
+		}
+	}
+	return s
+}
+
+// Keeps reports whether this node keeps the ranges of a cell.
+func (s *Standing) Keeps(cell int) bool { return s.Own.Of > 0 && cell%s.Own.Of == s.Own.Nth }
+
+// Holder returns the hub whose copy of a cell's ranges this node should read, or 0.
+func (s *Standing) Holder(cell int) topology.NodeID {
+	holders := s.holders[cell%len(s.holders)]
+	if len(holders) == 0 || s.Keeps(cell) {
+		return 0
+	}
+	return holders[int(s.place*float64(len(holders)))]
+}
+
+// Feeder returns the hub through which this node should follow a cell's ranges, or 0 if it should ask a voter.
+func (s *Standing) Feeder(cell int) topology.NodeID {
+	if s.Keeps(cell) && s.position > 0 {
+		return s.holders[s.Own.Nth][(s.position-1)/treeFanOut]
+	}
+	return s.Holder(cell)
+}

@@ -1,0 +1,62 @@
+package hub
+
+import (
+	"testing"
+
+	"shoal/internal/values/topology"
+)
+
+func TestEachZoneKeepsEveryCellAndSpreadsItsReads(t *testing.T) {
+	c := newCrowd(1200).load(1, 2_400_000, 20)
+	plans := c.plans()
+	for cell := range 7 {
+		readers, children, roots := map[topology.NodeID]int{}, map[topology.NodeID]int{}, 0
+		for id, plan := range plans {
+			if !plan.IsHub {
+				continue
+			}
+			source, keeps := plan.Standing.Feeder(cell), plan.Standing.Keeps(cell)
+			switch {
+			case keeps && source == 0:
+				roots++
+			case c.Node(source).Zone != c.Node(id).Zone || !plans[source].Standing.Keeps(cell):
+				t.Fatalf("hub %d gets cell %d from node %d", id, cell, source)
+			case keeps:
+				children[source]++
+			default:
+				readers[plan.Standing.Holder(cell)]++
+			}
+			if children[source] > treeFanOut || readers[source] > 5 {
+				t.Errorf("hub %d feeds %d others cell %d, and serves %d", source, children[source], cell, readers[source])
+			}
+		}
+		if roots != 3 || len(readers) < 20 {
+			t.Errorf("%d hubs ask the voters of cell %d, and %d serve it", roots, cell, len(readers))
+		}
+	}
+}
+
+func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
+	c := newCrowd(600).load(1, 2_400_000, 20)
+	before, lost := c.plans(), topology.NodeID(0)
+	for _, id := range c.Live {
+		if plan, load := before[id], c.loads[id]; plan.IsHub {
+			load.Standing = plan.Standing.Own
+			if c.loads[id] = load; plan.Standing.Keeps(1) && plan.Standing.Feeder(1) == 0 {
+				lost = id
+			}
+		}
+	}
+	c.lose(func(id topology.NodeID) bool { return id == lost })
+	replaced := false
+	for id, plan := range c.plans() {
+		if had := c.loads[id].Standing; had.Of > 0 && plan.Standing.Own != had {
+			t.Errorf("hub %d went from %v to %v", id, had, plan.Standing.Own)
+		} else if had.Of == 0 && plan.IsHub {
+			replaced = replaced || plan.Standing.Keeps(1)
+		}
+	}
+	if !replaced {
+		t.Error("no hub took the lost share")
+	}
+}

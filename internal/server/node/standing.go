@@ -1,0 +1,142 @@
+package node
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/control/meta"
+	"shoal/internal/router/hub"
+	"shoal/internal/storage"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
+	// standingPercent. Both are well short of where it counts as crowded.
+	plannedPercent, standingPercent = 25, 32
+	// A node with standing copies lists all ranges every listInterval, and listPausePerRange more. Its
+	// copies tell it of splits sooner.
+	listInterval, listPausePerRange = 3 * time.Second, 20 * time.Millisecond
+)
+
+// standingPlace turns a plan's shares into ranges. It implements follow.Place and ask.Standing, and never changes.
+type standingPlace struct {
+	node   *Node
+	shares *hub.Standing
+	view   *meta.View
+	cells  map[topology.NodeID]policy.Cell
+	live   []topology.NodeID
+}
+
+func (p *standingPlace) cell(r *topology.Range) int { return int(policy.MainCell(r, p.cells)) }
+
+func (p *standingPlace) Keeps(r *topology.Range) bool { return p.shares.Keeps(p.cell(r)) }
+
+func (p *standingPlace) Holder(r *topology.Range) topology.NodeID { return p.shares.Holder(p.cell(r)) }
+
+func (p *standingPlace) Ranges() (ranges []*topology.Range) {
+	for entry := range p.node.directory.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
+		if entry.Span == entry.Range.Span && entry.Range.ID != topology.MetaRange {
+			ranges = append(ranges, entry.Range)
+		}
+	}
+	return ranges
+}
+
+func (p *standingPlace) HasRoom() bool {
+	held := p.node.config.memory.Usage()
+	// What a collection last found lags behind copies that have just been loaded.
+	return max(held.Data, p.node.copiedBytes()) <= p.node.config.memory.Share(standingPercent, math.MaxInt64)
+}
+
+// Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and one of its own zone if it can.
+func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
+	if feeder := p.shares.Feeder(p.cell(r)); feeder != 0 {
+		return []topology.NodeID{feeder}
+	}
+	self, _ := p.view.Node(p.node.ID())
+	var best []topology.NodeID
+	most := uint64(0)
+	for _, member := range r.Replicas {
+		score := member.Node.Hash(uint32(self.ID)) >> 1
+		if voter, _ := p.view.Node(member.Node); voter.Zone == self.Zone {
+			score |= 1 << 63
+		}
+		if _, live := slices.BinarySearch(p.live, member.Node); live && member.Role.Votes() && score >= most {
+			best, most = []topology.NodeID{member.Node}, score
+		}
+	}
+	return best
+}
+
+// standingRoom returns hub.Traffic.Room.
+func (n *Node) standingRoom() int64 {
+	return max(n.config.memory.Share(plannedPercent, math.MaxInt64)/backend.BytesPerSensor-n.balancer.Load().Sensors, 0)
+}
+
+// copiedBytes estimates the memory of the node's copies.
+func (n *Node) copiedBytes() (bytes int64) {
+	for _, local := range n.followers.Copies() {
+		bytes += local.Data.(*storage.Range).RecentBytes()
+	}
+	return bytes
+}
+
+// useStanding does not wake the followers of a node that has no part in any standing copies.
+func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []topology.NodeID) {
+	n, old := h.node, h.node.standing.Load()
+	if shares == nil {
+		if n.standing.Store(nil); old != nil {
+			n.router.UseStanding(nil)
+			n.followers.UsePlace(nil)
+		}
+		return
+	}
+	place := &standingPlace{node: n, shares: shares, view: view, live: live}
+	if old != nil && old.view == view {
+		place.cells = old.cells
+	} else {
+		place.cells = cellsOrNodes(n.nodes())
+	}
+	for _, local := range n.followers.Copies() {
+		n.directory.Learn(local.Range, 0)
+	}
+	n.standing.Store(place)
+	n.router.UseStanding(place)
+	n.followers.UsePlace(place)
+}
+
+// cellsOrNodes counts each node as a cell in a cluster that has none.
+func cellsOrNodes(nodes []backend.NodeStatus) map[topology.NodeID]policy.Cell {
+	cells := policy.AssignCells(nodes)
+	if cells == nil {
+		cells = map[topology.NodeID]policy.Cell{}
+		for i := range nodes {
+			cells[nodes[i].ID] = policy.Cell(i)
+		}
+	}
+	return cells
+}
+
+// listRanges keeps the directory of a node with standing copies whole.
+func (n *Node) listRanges(ctx context.Context) {
+	for pause := hubInterval; wait.Tick(ctx, pause); {
+		pause = hubInterval
+		if place := n.standing.Load(); place != nil {
+			_ = n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) // The copies stay as they are.
+			pause = listInterval + (time.Duration(len(place.Ranges())) * listPausePerRange).Truncate(hubInterval)
+		}
+	}
+}
+
+// keepsStanding reports whether the node's copy of a range is kept whatever its reads.
+func (n *Node) keepsStanding(r *topology.Range) bool {
+	place := n.standing.Load()
+	return place != nil && place.Keeps(r)
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/replication/follow"
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/topology"
+)
+
+// The voters are on nodes 1 to 3. Node 4 has standing copies from node 2, and feeds those of nodes 5 and 6. The rest read them.
+const firstReader, lastReader = 7, 15
+
+// stageStanding runs script long after the copies were loaded. Nothing has been read since.
+func stageStanding(t *testing.T, script func(*crowd)) {
+	t.Helper()
+	stage(t, lastReader, func(s *scene) {
+		s.splitAt(5)
+		s.place(5, 1, 2, 3)
+		s.place(1, 1, 2, 3)
+		for id := topology.NodeID(4); id <= lastReader; id++ {
+			s.expect("a first read", s.querying(id, 1, 5))
+			p := &place{feeders: []topology.NodeID{4 + id%3}}
+			if id < firstReader {
+				p = &place{feeders: []topology.NodeID{min(2*id-6, 4)}, every: 1}
+			}
+			s.node(id).server.router.SetLarge(true)
+			s.node(id).server.usePlace(p)
+		}
+		s.keepDoing(100*time.Millisecond, (&gateway{simulation: s.simulation, devices: []int{1, 2}}).step)
+		s.clients.sleep(4 * time.Second)
+		c := &crowd{scene: s, reads: map[topology.NodeID]*traffic{}}
+		script(c)
+		for id := topology.NodeID(firstReader); c.reads[id] != nil; id++ {
+			s.stop(c.reads[id], 1)
+		}
+	}, func(s *setup) {
+		s.following = follow.DefaultTuning()
+		s.following.CoolAfter = 2 * time.Second
+	})
+}
+
+// jump has every reader turn to device 1 at once, though too seldom to want a copy of its own.
+func (c *crowd) jump() {
+	for id := topology.NodeID(firstReader); id <= lastReader; id++ {
+		c.reads[id] = c.startLoad(10*time.Millisecond, c.querying(id, 1, 1))
+	}
+}
+
+func TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		before := c.snapshots()
+		c.jump()
+		longest := c.slowest(func() { c.expectLocalAnswers("from the first read") })
+		if loaded := c.snapshots() - before; loaded > 0 || longest > 25*time.Millisecond {
+			t.Errorf("%d snapshots were loaded, and a read took %v", loaded, longest)
+		}
+	})
+}
+
+func TestStandingCopiesFollowEveryChangeToARange(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		expectCopy := func(after string) {
+			c.clients.sleep(5 * time.Second)
+			for id := topology.NodeID(4); id < firstReader; id++ {
+				if local := c.node(id).server.followers.Lookup(deviceKey(2)); local == nil || local.Range.Generation != c.rangeOf(2).Range.Generation {
+					t.Errorf("after %s, node %d has the copy %v", after, id, local)
+				}
+			}
+		}
+		before := c.snapshots()
+		c.splitAt(2)
+		expectCopy("a split")
+		c.place(2, 1, 8, 3)
+		c.place(2, 1, 2, 3)
+		expectCopy("moves")
+		if loaded := c.snapshots() - before; loaded > 0 {
+			t.Errorf("%d snapshots were loaded", loaded)
+		}
+		c.insist(1, func(r *topology.Range) bool { return r.Span.Contains(deviceKey(2)) }, func(*topology.Range) replica.Change { return replica.Merge{} })
+		for _, s := range c.servers() {
+			s.directory.Learn(c.rangeOf(2).Range, 0)
+		}
+		expectCopy("a merge")
+	})
+}
+
+func TestReadersOfStandingCopiesBarelyNoticeAnyLoss(t *testing.T) {
+	// The leader, the voter that feeds, the top of the tree, and a hub below it.
+	for _, victim := range []topology.NodeID{1, 2, 4, 5} {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			t.Parallel()
+			stageStanding(t, func(c *crowd) {
+				c.jump()
+				c.clients.sleep(time.Second)
+				longest := c.slowest(func() {
+					c.crash(c.node(victim), false)
+					c.clients.sleep(time.Second)
+				})
+				t.Logf("the longest read took %v", longest)
+				if longest > 100*time.Millisecond {
+					t.Fail()
+				}
+				c.start(c.node(victim))
+			})
+		})
+	}
+}
