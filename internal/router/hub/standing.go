@@ -62,19 +62,22 @@ func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, h
 // Keeps reports whether this node keeps the ranges of a cell.
 func (s *Standing) Keeps(cell int) bool { return s.Own.Of > 0 && cell%s.Own.Of == s.Own.Nth }
 
-// Holder returns the hub whose copy of a cell's ranges this node should read, or 0.
+// Holder returns the hub whose copies of a cell's ranges this node should read while it has none, or 0.
 func (s *Standing) Holder(cell int) topology.NodeID {
-	holders := s.holders[cell%len(s.holders)]
-	if len(holders) == 0 || s.Keeps(cell) {
-		return 0
+	if holders := s.holders[cell%len(s.holders)]; s.Keeps(cell) && s.position == 0 && len(holders) > 1 {
+		return holders[1]
 	}
-	return holders[int(s.place*float64(len(holders)))]
+	return s.Feeder(cell)
 }
 
 // Feeder returns the hub through which this node should follow a cell's ranges, or 0 if it should ask a voter.
 func (s *Standing) Feeder(cell int) topology.NodeID {
-	if s.Keeps(cell) && s.position > 0 {
-		return s.holders[s.Own.Nth][(s.position-1)/treeFanOut]
+	switch holders := s.holders[cell%len(s.holders)]; {
+	case len(holders) == 0 || s.Keeps(cell) && s.position == 0:
+		return 0
+	case s.Keeps(cell):
+		return holders[(s.position-1)/treeFanOut]
+	default:
+		return holders[int(s.place*float64(len(holders)))]
 	}
-	return s.Holder(cell)
 }

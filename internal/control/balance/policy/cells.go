@@ -135,21 +135,22 @@ func (p *Planner) moveHome(now time.Duration, r *Range, c *Cluster) (Step, bool)
 	if c.outage || r.ID == topology.MetaRange || r.share()-r.WriteLoad > c.fairShare()/2 || !leaving && now-max(p.coolSince, p.reshapedAt) < CoolAfter {
 		return Step{}, false
 	}
-	atHome, purpose := c.atHome(r), ForPacking
-	if leaving {
-		purpose = ForPeers
-	}
+	atHome := c.atHome(r)
 	for _, id := range voters(r.Range) {
 		if atHome(c.node(id)) {
 			continue
 		}
+		claim := &Claim{Range: r.ID, Purpose: ForPacking, Work: r.share(), MostWork: c.mostWork(r, c.node(id)), Weight: r.weight()}
 		suits := func(node *backend.NodeStatus) bool { return atHome(node) && c.hasRoom(r, c.node(id), node) }
+		if leaving {
+			// Every piece of a range that stopped halfway would have to be moved later.
+			claim.Purpose, claim.MostWork = ForPeers, 0
+			suits = func(node *backend.NodeStatus) bool {
+				return atHome(node) && !c.isStrained(node) && node.Fill < roomyFill
+			}
+		}
 		if to := c.placeVoter(r, id, p.random, byWeight, suits); to != nil {
-			return Step{
-				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: purpose, Work: r.share(), MostWork: c.mostWork(r, c.node(id)), Weight: r.weight()},
-				Reason: fmt.Sprintf("peers: node %d is not in the range's cell", id),
-			}, true
+			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: fmt.Sprintf("peers: node %d is not in the range's cell", id)}, true
 		}
 	}
 	return Step{}, false
