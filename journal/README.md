@@ -64,6 +64,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [History: the same blocks on every replica](storage-history.md)
 - [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
 - [Sealed segments: history in immutable files](segments.md)
+- [Repairing, evening out and giving up segments](segment-repair.md)
+- [Old history in a bucket](bucket.md)
 - [Cached rows, valid by device](row-cache.md)
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)

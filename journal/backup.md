@@ -27,3 +27,13 @@ writer gets ahead. Any single snapshot has the three counts in that order and wi
 Every reading passes through SQL uncompressed, and every backup is a full one. That suits hours or days of Veltra's
 data. A month is 1.3 trillion readings, and would need the stored blocks to be copied as they are, incrementally.
 The first step must also fit in a snapshot's life, which bounds the rows and sensors of a cluster that can be backed up.
+
+## Many backups in one place
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Sharing | Objects are named by their contents, and each manifest lists all that it needs | No chain of increments, so any backup can be deleted |
+| A backup beside a pruning | Each puts a lock, and then looks for the other's | It needs no conditional write, which not every server has. Ages go by the store's clock |
+| Users | One JSON value, imported in one change of the catalog | With statements, a token would exist for a moment without its limit to plants. The first test found the verifiers in the audit log, as a parameter |
+| One table | It is dropped with `CASCADE` and made again with its views, in one transaction | Loading into the emptied table would meet its retention. At first any view stopped the restore |
+| Another cluster's backup | Refused without `--take-over` | The independent check showed an empty replacement's nightly job making its backup the newest, after which a pruning deleted the real ones |

@@ -34,11 +34,8 @@ func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entr
 	for _, e := range entries {
 		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
 			brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
-			if sizes, err := s.archive.List(brief, e.Bin); err == nil {
-				listed[e.Bin] = sizes
-			} else {
-				listed[e.Bin] = nil
-			}
+			found, _ := s.archive.List(brief, e.Bin)
+			listed[e.Bin] = found.Sizes
 			cancel()
 		}
 		if sizes := listed[e.Bin]; sizes != nil && sizes[e.ID] != e.Bytes {

@@ -3,6 +3,8 @@ package segments
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"time"
 
 	"shoal/internal/storage/segment"
@@ -14,19 +16,24 @@ import (
 // Only a file that a range names is uploaded, and one that no range names is never named again. So an object may go if a census
 // that began after it was listed has heard from all ranges, and not of its id. However late that deletion comes, it is right.
 type sweeper struct {
-	*Service
+	signer
+	// listed has the objects of the last sweep.
+	listed       map[segment.ID]int64
 	unnamedSince map[segment.ID]time.Time
 }
 
 // sweepArchive is for the meta range's leader. It runs until ctx ends.
 func (s *Service) sweepArchive(ctx context.Context) {
-	w := sweeper{Service: s}
+	var w *sweeper
 	var last time.Time
 	for known := 0; wait.Tick(ctx, s.config.Tuning.Step); {
 		count, due := len(s.config.Meta.Catalog().Archives), s.config.Tuning.CensusEvery
 		if count == 0 || !s.leadsMeta() {
+			w = nil
 			s.swept.Store(nil)
 			continue
+		} else if w == nil {
+			w = &sweeper{signer: signer{Service: s, quietSince: time.Now(), left: map[segment.Bin]bool{}}}
 		}
 		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
 			due /= 10
@@ -50,7 +57,17 @@ type swept struct {
 // sweep looks at the last of some archives. It returns the files that should be there and are not, and any failure of the bucket.
 func (w *sweeper) sweep(ctx context.Context, archives int) (missing []segment.ID, _ error) {
 	bin, before := segment.ArchiveBin(archives-1), w.findings.Load()
-	sizes, err := w.archive.List(ctx, bin)
+	if err := w.put(ctx, bin); errors.Is(err, errNoEffect) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	found, err := w.archive.List(ctx, bin)
+	if err != nil {
+		return nil, err
+	}
+	sizes := found.Sizes
+	alone, err := w.check(ctx, bin, found.Signs)
 	if err != nil || w.takeCensus(ctx, w.config.Node) != nil {
 		return nil, err
 	}
@@ -64,7 +81,13 @@ func (w *sweeper) sweep(ctx context.Context, archives int) (missing []segment.ID
 			missing = append(missing, ref.ID)
 		}
 	}
-	if !after.Whole || c.NewestBackup(w.Now()) != 0 {
+	if after.Whole {
+		w.tendEarlier(ctx, bin, after.Archived)
+	}
+	if w.listed != nil && !maps.Equal(w.listed, sizes) {
+		w.renew()
+	}
+	if w.listed = sizes; !alone || !after.Whole || c.NewestBackup(w.Now()) != 0 {
 		return missing, nil
 	}
 	earlier, freeing := w.unnamedSince, w.isFreeing()

@@ -6,14 +6,18 @@ import (
 	"log/slog"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/control/recovery"
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/storage/archive"
 	"shoal/internal/system/fault"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
@@ -76,7 +80,8 @@ func (a archiving) awaitMoved() objects.Store {
 func (a archiving) awaitObjects(store objects.Store, want int) (listed []objects.Info) {
 	a.t.Helper()
 	a.Eventually(func(ctx context.Context) (err error) {
-		if listed, err = store.List(ctx, ""); err == nil && len(listed) != want {
+		listed, err = store.List(ctx, "")
+		if listed = slices.DeleteFunc(listed, func(i objects.Info) bool { return strings.HasPrefix(i.Name, archive.SignPrefix) }); err == nil && len(listed) != want {
 			err = fmt.Errorf("%s has %v", store, listed)
 		}
 		return err
@@ -186,6 +191,44 @@ func TestAClusterFromCopiedFoldersLeavesItsSourcesObjectsAlone(t *testing.T) {
 	a.awaitObjects(own, 0)
 	a.awaitObjects(source, 1)
 	a.Await(0, wholeHistory, readHistory)
+}
+
+func TestACloneThatCannotTellDeletesNothingBesideItsOriginal(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	// swap goes on from other disks, which leaves no trace on them, and returns the present ones.
+	swap := func(next []*vfs.MemFS) (present []*vfs.MemFS) {
+		a.Crash(0, 1, 2)
+		for slot := range 3 {
+			if present = append(present, a.CopyDisk(slot)); next != nil {
+				a.RollBackVolume(slot, next[slot])
+			}
+		}
+		for slot := range 3 {
+			a.Restart(slot)
+		}
+		return present
+	}
+	clone := swap(nil)
+	a.SealHistory(0, "readings", "d", "2025-01-01")
+	a.awaitMoved()
+	a.awaitObjects(store, 2)
+
+	original := swap(clone)
+	a.Await(0, "t", "SELECT bool_and(problem LIKE '%a copy of this cluster%') FROM shoal.segments")
+	a.Await(0, "", "ALTER SYSTEM SET shoal.archive = '"+s3test.Address+"/staging'")
+	a.Await(0, "t", "SELECT bool_and(object LIKE '%/staging/%' AND problem IS NULL) FROM shoal.segments")
+	a.Eventually(func(ctx context.Context) error {
+		if listed, err := store.List(ctx, ""); len(listed) != 3 {
+			return fmt.Errorf("want two objects and the original's sign, got %v: %w", listed, err)
+		}
+		return nil
+	})
+
+	swap(original)
+	a.Await(0, fmt.Sprint(2*nodetest.HistoryReadings), readHistory)
+	a.Await(0, "", "ALTER TABLE readings RESET (archive_after)")
+	a.awaitObjects(store, 0)
 }
 
 func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {

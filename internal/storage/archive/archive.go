@@ -10,8 +10,10 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/singleflight"
@@ -155,20 +157,46 @@ func (r *fileReader) ReadAt(data []byte, offset int64) (n int, _ error) {
 	return n, nil
 }
 
-// List returns the size of each segment in a bin. It leaves out any other object.
-func (a *Archive) List(ctx context.Context, bin segment.Bin) (map[segment.ID]int64, error) {
+// Listing is what a bin has. Any other object is left out.
+type Listing struct {
+	Sizes map[segment.ID]int64
+	// Signs has when each was last put, by the bucket's clock.
+	Signs map[string]time.Time
+}
+
+// SignPrefix starts the name of a sign, which is an empty object that says who uses a bin.
+const SignPrefix = "used-by-"
+
+// List returns the zero Listing if it fails.
+func (a *Archive) List(ctx context.Context, bin segment.Bin) (Listing, error) {
 	store, err := a.store(ctx, bin)
 	if err != nil {
-		return nil, err
+		return Listing{}, err
 	}
 	listed, err := store.List(ctx, "")
-	sizes := map[segment.ID]int64{}
+	if err != nil {
+		return Listing{}, err
+	}
+	found := Listing{map[segment.ID]int64{}, map[string]time.Time{}}
 	for _, info := range listed {
-		if id, err := hex.DecodeString(info.Name); err == nil && len(id) == len(segment.ID{}) {
-			sizes[segment.ID(id)] = info.Bytes
+		if sign, isSign := strings.CutPrefix(info.Name, SignPrefix); isSign {
+			found.Signs[sign] = info.Modified
+		} else if id, err := hex.DecodeString(info.Name); err == nil && len(id) == len(segment.ID{}) {
+			found.Sizes[segment.ID(id)] = info.Bytes
 		}
 	}
-	return sizes, err
+	return found, nil
+}
+
+// SetSign puts a sign, or deletes it.
+func (a *Archive) SetSign(ctx context.Context, bin segment.Bin, sign string, present bool) error {
+	store, err := a.store(ctx, bin)
+	if err != nil {
+		return err
+	} else if present {
+		return objects.Write(ctx, store, SignPrefix+sign, nil)
+	}
+	return store.Delete(ctx, SignPrefix+sign)
 }
 
 // Delete removes a segment from a bin.

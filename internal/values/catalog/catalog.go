@@ -42,6 +42,8 @@ type Catalog struct {
 	Bins [][]topology.NodeID `json:",omitempty"`
 	// Archives only grows. The cluster writes to the last and deletes there, and only reads the others.
 	Archives []Archive `json:",omitempty"`
+	// ArchiveSigns has the newest names under which the cluster has shown in its archives that it uses them. It is replaced, not changed.
+	ArchiveSigns []string `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
 	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.

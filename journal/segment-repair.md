@@ -1,0 +1,38 @@
+# Repairing, evening out and giving up segments
+
+[segments.md](segments.md) has the census and the bins. This is what an operator needed of them.
+
+## Where files go
+
+A sealer took the bin that shares most nodes with its voters. Ranges tend to share their voters, so nearly all history would have gone to a few bins, which could then be neither moved nor repaired by more than one node.
+Now only files of the last four hours stay near. The others go to any bin, at the cost of remote reads.
+
+New nodes got only new bins. Now each census moves bins from fuller disks to emptier ones, by share of capacity, when the target ends up a tenth emptier than the source was.
+Three real nodes with 1.2 GB each, grown to six, had 563 to 641 MiB each within 80 s of hurried censuses. The balancer needed no change, as a range's bytes no longer include its history; only a node's fill had to leave segments out.
+
+## A full disk
+
+| Case | Now |
+| --- | --- |
+| A repair would fill a disk | The census orders no copy past a tenth of it or 2 GiB, and moves the bin. A drain that cannot end is called off |
+| A draft meets a full disk | It gets none of the reserve |
+| All disks are full, and a `DELETE` should make room | Full nodes take files if too few others can. Writes have stopped by then, so a new file only replaces a larger one |
+| Unnamed files wait an hour | Not on a full disk, nor for seven minutes after a table is dropped or expires |
+| A node has stopped for want of room, so no census asks it | It asks for one, and deletes what that finds to be of no use |
+
+`TestANodeThatItsOwnDataHasFilled...` had failed in one run of three. It passed 74 runs of both its cases, 56 of them crowded on one core. The failures were most likely from before `416552ec`, which mended the test's own disk.
+
+## Recovery
+
+| Option | Verdict |
+| --- | --- |
+| A flag in the catalog stops deletions, and a special census sorts the files out | One more state that an interrupted recovery leaves behind |
+| **Before a revival, nodes give a second name to the files of its span that the survivor does not know** | Chosen. The span is silent until then, so nothing has been deleted, and a hard link costs nothing if the file is named after all |
+
+After the last revival, ranges give up the files that have a frame which no survivor can read. Names are read before copies, and copies twice, so that a file which is being sealed or moved is not taken for lost.
+Nothing reads `segments/aside` yet.
+
+## The census at 13 months
+
+`BenchmarkCensus` has 134,000 files on 12 nodes: 0.67 s and 172 MB of garbage at the meta leader. So censuses take at most a tenth of the time, a node that is polled for readiness uses the last one,
+and a node that has just started reads indexes for only half a second of each. Ten such fleets would need a digest for each bin.
