@@ -75,6 +75,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Rejected readings in packs](rejected-readings.md)
 - [Retention with two cutoffs](retention.md)
 - [Roll-ups: views that freeze what expires](rollups.md)
+- [Long reads of sealed history](long-reads.md)
 - [Deleting and backfilling](corrections.md)
 - [Snapshots that last](held-snapshots.md)
 

@@ -28,6 +28,7 @@ A write that was admitted just above the cutoff can be overtaken by a step. It l
 | `UNION ALL` of a frozen table and a live aggregate | Both branches come to the receiving node, before any join or further grouping |
 | Freeze only whole buckets | A monthly roll-up would hold a month of readings, whatever the retention |
 | One series for a sensor, with its states interleaved | Less memory, but by my arithmetic three times the disk, and every query decodes every state |
+| Freeze early, by an option, while the table keeps its readings | It would make thresholds quick. But later corrections must then be refused by a fence in every range, or followed by a log |
 | Store storage's own summaries | No `FILTER`, no `WHERE value < 1000`, and no expressions |
 
 A step ends at the edge of a bucket, unless that would keep readings for more than a quarter of their retention.
@@ -45,7 +46,7 @@ These are the last three of four runs through psql, in ms. The plain query on th
 | The line by hour, for a week | 252,000 | 6 to 8 | 180 to 330 |
 | The line by hour, for 13 months | 14 million | 273 to 340 | 3,955 to 4,436 |
 
-Over half of the last two is the reading of one small chunk at a time from segments. Reading one state of all a step's devices before the next took the last from between 5.2 and 8.5 s to 4.1 to 4.9.
+Over half of the last two was the reading of one small chunk at a time from segments, which [long reads](long-reads.md) ended. Reading one state of all a step's devices before the next took the last from between 5.2 and 8.5 s to 4.1 to 4.9.
 Freezing both took 45 s for 58 million states. A state takes 2.1 bytes in `hourly`, whose counts are all 1, and 3.7 in `daily`.
 
 ## What I got wrong
@@ -54,10 +55,13 @@ Freezing both took 45 s for 58 million states. A state takes 2.1 bytes in `hourl
 - I expected `time_bucket` with a zone to put times out of order when clocks go back. Here its buckets tile time, so a bound on the bucket is an exact bound on the readings.
 - Two readings of 1.7e308 overflow a sum, and nobody can delete them once they are hidden. That would have stopped all freeing for good. Such a state is now frozen as failed, and fails only its own queries.
 - Full disks refused the parts, so the retention that should have made room freed nothing. A write of parts now passes, and steps start short so that deleting starts soon.
+- A tombstone reaches back to the reading before it, so deleting a sensor's first reading looked like a change of frozen times. An independent check found it.
+
+The test of hints lost its row for `add_retention_policy`, which now exists.
 
 ## What is left
 
-- An aggregate that summaries cannot answer, such as one with a threshold, reads single readings until they are frozen. So a roll-up makes no query faster while its table keeps everything.
+- An aggregate that summaries cannot answer, such as one with a threshold, reads the hours that their extremes leave open until they are frozen. So a roll-up makes no query faster while its table keeps everything.
 - Each state of a sensor is a series in memory, also in read replicas. A range whose memory is full takes no new ones, and the alert then fires.
 - Between the hidden cutoff and the frozen time, readings can be deleted neither from the table nor from the frozen parts.
 - A write that was overtaken, and answered with `40003`, can show in the roll-up until that step ends.

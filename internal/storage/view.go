@@ -352,26 +352,23 @@ func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32
 }
 
 func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	return b.Pass(table, sensor, device, window, scan.Pass{Backward: backward, Visit: visit})
+}
+
+var _ scan.PassBatch = (*batch)(nil)
+
+func (b *batch) Pass(table catalog.TableID, sensor int, device int32, window scan.Window, pass scan.Pass) error {
 	switch layers, err := b.correctedSensor(table, sensor, device, window); {
 	case err != nil:
 		return err
 	case layers != nil:
-		return b.readLayers(layers, device, window, backward, visit)
-	}
-	return b.readPlain(table, sensor, device, window, backward, visit)
-}
-
-var _ scan.ValueBatch = (*batch)(nil)
-
-func (b *batch) Values(table catalog.TableID, sensor int, device int32, window scan.Window, visit func([]int64, []float64) bool) error {
-	if column, err := b.correctedColumn(table, sensor, window); err != nil || column != nil {
-		return b.Readings(table, sensor, device, window, false, visit)
+		return b.readLayers(layers, device, window, pass.Backward, pass.Visit)
 	}
 	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}
-	return reader.Values(b.slot(device), window, visit)
+	return reader.Pass(b.slot(device), window, pass)
 }
 
 // The plain reads take a column as it is stored, without its corrections.

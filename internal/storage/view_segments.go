@@ -16,13 +16,13 @@ import (
 // segmentCursor is a view's series.History. It reads the devices whose history is sealed, and leaves the others to the blockCursor.
 type segmentCursor struct {
 	*blockCursor
-	// The reader is at this column and state.
-	reader  segment.Reader
-	column  target
-	state   *sealed.State
-	wide    bool
+	// other is of the table that was read before. Roll-ups and further layers go to and fro between two.
+	tableReader
+	other   tableReader
 	entries []sealed.Entry
 	parts   []segment.Part
+	// summaries counts the last pieces that were such.
+	summaries int
 
 	// active says that the last Seek was of a sealed device. rest is what remains of the last piece.
 	active, backward bool
@@ -32,11 +32,25 @@ type segmentCursor struct {
 	payload          []byte
 }
 
-func (c *segmentCursor) release() {
-	if c.blockCursor = nil; c.state != nil {
-		c.reader.Release()
-		c.column, c.state = target{}, nil
+// tableReader is a reader that is at a column and a state.
+type tableReader struct {
+	reader segment.Reader
+	column target
+	sealed *sealed.State
+	wide   bool
+}
+
+func (t *tableReader) release() {
+	if t.sealed != nil {
+		t.reader.Release()
+		t.column, t.sealed = target{}, nil
 	}
+}
+
+func (c *segmentCursor) release() {
+	c.blockCursor = nil
+	c.tableReader.release()
+	c.other.release()
 }
 
 // start points the reader at a query of a slot, and reports whether that is sealed.
@@ -54,13 +68,21 @@ func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool,
 	if err := v.checkUnexpired(c.table); err != nil {
 		return true, err
 	}
-	if wide := v.reader.Wide(); state != c.state || c.column != c.target || wide != c.wide {
+	if c.column.table != c.table && c.sealed != nil {
+		c.tableReader, c.other = c.other, c.tableReader
+	}
+	switch wide, sameParts := v.reader.Wide(), state == c.sealed && c.column.layout == c.layout && c.column.table == c.table; {
+	case sameParts && c.column == c.target && wide == c.wide:
+	case sameParts && !wide && !c.wide:
+		c.column = c.target
+		c.reader.Turn(c.sensor)
+	default:
 		span := keys.Span{Start: c.line.Device(names[0]), End: c.line.Device(names[len(names)-1]).Next()}
 		c.entries, c.parts = state.Live(c.table, span, c.entries[:0]), slices.Delete(c.parts, 0, len(c.parts))
 		for i := range c.entries {
 			c.parts = append(c.parts, c.entries[i].Part())
 		}
-		c.state, c.column, c.wide = state, c.target, wide
+		c.sealed, c.column, c.wide = state, c.target, wide
 		c.reader.Reset(v.store.segments(v.task), c.sensor, c.parts, wide)
 	}
 	c.reader.Seek(q)
@@ -68,10 +90,17 @@ func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool,
 }
 
 func (c *segmentCursor) nextPiece() (segment.Piece, error) {
-	if err := c.view.task.Yield(); err != nil {
-		return segment.Piece{}, err
+	// A summary takes less time than a look at the clock.
+	const summariesAtOnce = 32
+	if c.summaries%summariesAtOnce == 0 {
+		if err := c.view.task.Yield(); err != nil {
+			return segment.Piece{}, err
+		}
 	}
 	piece, err := c.reader.Next()
+	if c.summaries++; piece.Summary == nil {
+		c.summaries = 0
+	}
 	if err != nil && !isMalformed(err) {
 		err = sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", c.view.history.owner.id, err)
 	}
@@ -140,6 +169,18 @@ func (c *segmentCursor) Pieces(slot series.Slot, window scan.Window, buckets sca
 			summary(piece.Summary)
 		default:
 			readings(piece.Times, piece.Values)
+		}
+	}
+}
+
+// Pass implements series.History.
+func (c *segmentCursor) Pass(slot series.Slot, window scan.Window, pass scan.Pass) (isSealed, more bool, err error) {
+	if isSealed, err = c.start(slot, segment.Query{Window: window, Backward: pass.Backward, Settles: pass.Settles}); !isSealed || err != nil {
+		return isSealed, false, err
+	}
+	for {
+		if piece, err := c.nextPiece(); piece.Done() || !pass.Visit(piece.Times, piece.Values) {
+			return true, piece.Done(), err
 		}
 	}
 }

@@ -173,7 +173,7 @@ func gridKernel(gridOf gridFunc) vectorFunc {
 		if ok {
 			_, _, ok = g.fixed(lowest, highest)
 		}
-		return ok, nil
+		return ok || !g.truncates && g.starts(out.Ints, times), nil
 	}
 }
 
@@ -223,7 +223,7 @@ func dateTrunc(t types.Type) *definition {
 		return truncate(field, t, micros, env.zoneOf(t))
 	}).stableFor(t).withGrid(func(env *Env, args []types.Value) (grid, error) {
 		g, err := newGrid(types.UnitNamed(args[0].Text()).Length())
-		g.zone = env.zoneOf(t)
+		g.zone, g.truncates = env.zoneOf(t), true
 		return g, err
 	})
 }

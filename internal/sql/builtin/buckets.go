@@ -22,12 +22,7 @@ func (b Buckets) End(env *Env, time int64) int64 {
 // AppendStarts appends the start of the bucket that holds each time.
 func (b Buckets) AppendStarts(env *Env, dst, times []int64) []int64 {
 	g, _ := b.Func.grid(env, b.Args)
-	for _, time := range times {
-		start, err := g.start(time)
-		if err != nil {
-			start = time
-		}
-		dst = append(dst, start)
-	}
+	dst = append(dst, times...)
+	g.starts(dst[len(dst)-len(times):], times)
 	return dst
 }

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"shoal/internal/values/types"
@@ -33,6 +34,8 @@ type grid struct {
 	zone           *types.Zone
 	// since1970 makes each earlier microsecond a bucket, and 1970 an edge.
 	since1970 bool
+	// truncates marks that of date_trunc, whose result is the start only where buckets are equally long.
+	truncates bool
 }
 
 func errEmptyBucket() error { return invalidParameter("period must be greater than 0") }
@@ -135,6 +138,23 @@ func (g grid) start(instant int64) (int64, error) {
 			instant = since - 1
 		}
 	}
+}
+
+// starts sets dst to the start of each instant's bucket, or to the instant if there is none, and reports whether all have one.
+// It goes backward, since the start that an instant has is also that of all the instants between them.
+func (g grid) starts(dst, instants []int64) (ok bool) {
+	start, last, ok := int64(1), int64(0), true
+	for i, instant := range slices.Backward(instants) {
+		if instant < start || instant > last {
+			var err error
+			if start, err = g.start(instant); err != nil {
+				start, ok = instant, false
+			}
+			last = instant
+		}
+		dst[i] = start
+	}
+	return ok
 }
 
 // end returns the start of the bucket after the one that holds a finite instant.

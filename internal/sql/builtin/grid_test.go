@@ -105,6 +105,13 @@ func checkBuckets(t *testing.T, g grid, edges []int64, shift int64) {
 	for i := 1; i < len(edges); i++ {
 		start, end := edges[i-1], edges[i]
 		instants := []int64{start, start + 1, (start + end) / 2, end - 1, shift - 1, shift, shift + 10*types.Minute, shift + types.Hour}
+		together := make([]int64, len(instants))
+		g.starts(together, instants)
+		for k, at := range instants {
+			if alone, _ := g.start(at); together[k] != alone {
+				t.Fatalf("%s: its neighbours put %v in another bucket", name, time.UnixMicro(at).UTC())
+			}
+		}
 		for _, at := range slices.DeleteFunc(instants, func(at int64) bool { return at < start || at >= end }) {
 			gotStart, _ := g.start(at)
 			gotEnd, _ := g.end(at)

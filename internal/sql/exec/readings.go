@@ -28,7 +28,7 @@ type readingScan struct {
 	byTime, byValue *contest
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
-	visit        func(times []int64, values []float64) bool
+	pass         scan.Pass
 	// times and values hold what a visit has read of the current sensor, in the scan's order. paused says that
 	// it was cut short, which it is at ahead rows.
 	times  []int64
@@ -43,7 +43,10 @@ type readingScan struct {
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.timed = n.Backward || s.bounds.hasCurves() || b.x.replica.driver == plan.Node(n)
-	s.where, s.sieve, s.visit = b.predicate(n.Where, s), b.sieve(n), s.addRun
+	s.where, s.sieve, s.pass = b.predicate(n.Where, s), b.sieve(n), scan.Pass{Backward: n.Backward, Visit: s.addRun}
+	if len(s.bounds.values) > 0 {
+		s.pass.Settles = func(summary *scan.Summary) bool { return s.bounds.judge(summary) == nonePass }
+	}
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
 		case n.Time:
@@ -96,10 +99,10 @@ func (s *readingScan) read(device, sensor int32) error {
 	if cutoff, contends := s.byTime.cutoff(); contends {
 		narrowTo(&window, s.byTime.accepts(), cutoff.Int())
 	}
-	s.err = nil
+	s.err, s.pass.Untimed = nil, !s.timed
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
 		s.paused, s.times, s.values = false, s.times[:0], s.values[:0]
-		if err := s.readings(sensor, device, window, s.backward, s.timed, s.visit); err != nil || s.err != nil {
+		if err := s.readings(sensor, device, window, s.pass); err != nil || s.err != nil {
 			return cmp.Or(err, s.err)
 		}
 		if err := s.pushRead(device, sensor); err != nil || !s.paused {

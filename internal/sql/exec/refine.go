@@ -98,12 +98,10 @@ func (set *statSet) checkedNeed() scan.Need {
 // refiner narrows summaries to the readings that pass some bounds. It reads the readings only
 // where the extremes leave that open.
 type refiner struct {
-	scan *seriesScan
-	set  *statSet
-	// timed says that the set needs times.
-	timed   bool
+	scan    *seriesScan
+	set     *statSet
 	summary [1]scan.Summary
-	visit   func(times []int64, values []float64) bool
+	pass    scan.Pass
 	err     error
 
 	// ofDevices holds a summary for each device, and passing the devices whose readings all pass.
@@ -118,8 +116,9 @@ type refiner struct {
 
 func newRefiner(s *seriesScan) *refiner {
 	r := &refiner{scan: s}
-	r.visit = func(times []int64, values []float64) bool {
-		if !r.timed {
+	r.pass.Settles = r.settles
+	r.pass.Visit = func(times []int64, values []float64) bool {
+		if r.pass.Untimed {
 			times = nil
 		}
 		for _, filter := range r.set.filters {
@@ -144,6 +143,24 @@ func newRefiner(s *seriesScan) *refiner {
 	return r
 }
 
+// settles takes some readings by their summary, if none passes, or all pass and lie in one bucket.
+func (r *refiner) settles(s *scan.Summary) bool {
+	least, width := r.set.judge(s), uint64(r.buckets.Width)
+	if least != allPass {
+		return least == nonePass
+	}
+	if width == 0 {
+		block.Merge(&r.summary[0], s, r.set.cellNeed())
+		return true
+	}
+	bucket := uint64(s.FirstTime-r.buckets.Start) / width
+	if bucket != uint64(s.LastTime-r.buckets.Start)/width {
+		return false
+	}
+	r.cells.AddSummary(int(bucket)*r.passing.Count+int(r.class), s)
+	return true
+}
+
 // refine narrows s, which is of all a sensor's readings in a window, to what a set covers.
 func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, window scan.Window) error {
 	batch, cut := r.scan.x.replica.batch, set.cut(window)
@@ -164,8 +181,8 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 	}
 	r.set, r.summary[0], r.buckets, r.err = set, scan.Summary{}, scan.Buckets{}, nil
 	if least != nonePass {
-		r.timed = set.need&(scan.NeedEnds|scan.NeedLast) != 0 || slices.ContainsFunc(set.filters, (*bounds).hasCurves)
-		if err := r.scan.readings(sensor, device, cut, false, r.timed, r.visit); err != nil {
+		r.pass.Untimed = set.need&(scan.NeedEnds|scan.NeedLast) == 0 && !slices.ContainsFunc(set.filters, (*bounds).hasCurves)
+		if err := r.scan.readings(sensor, device, cut, r.pass); err != nil {
 			return err
 		}
 	}
@@ -208,8 +225,8 @@ func (r *refiner) refineCells(batch scan.ClassBatch, set *statSet, sensor int32,
 		case set.judge(s) == allPass:
 			r.passing.Devices, r.passing.Of = append(r.passing.Devices, device), append(r.passing.Of, class)
 		case set.judge(s) != nonePass:
-			r.set, r.buckets, r.class, r.timed, r.err = set, buckets, int32(class), true, nil
-			if err = r.scan.readings(sensor, device, window, false, true, r.visit); err == nil {
+			r.set, r.buckets, r.class, r.pass.Untimed, r.err = set, buckets, int32(class), false, nil
+			if err = r.scan.readings(sensor, device, window, r.pass); err == nil {
 				err = cmp.Or(r.err, r.scan.x.pace(int(s.Count)))
 			}
 		}

@@ -140,12 +140,12 @@ func (s *seriesScan) labelRows(sensor int32) {
 	}
 }
 
-// readings is scan.Batch.Readings. Unless timed is set, only the last time of each run need be right.
-func (s *seriesScan) readings(sensor, device int32, window scan.Window, backward, timed bool, visit func([]int64, []float64) bool) error {
-	if batch, ok := s.x.replica.batch.(scan.ValueBatch); ok && !backward && !timed {
-		return batch.Values(s.table, int(sensor), device, window, visit)
+// readings is scan.PassBatch.Pass for any batch.
+func (s *seriesScan) readings(sensor, device int32, window scan.Window, pass scan.Pass) error {
+	if batch, ok := s.x.replica.batch.(scan.PassBatch); ok {
+		return batch.Pass(s.table, int(sensor), device, window, pass)
 	}
-	return s.x.replica.batch.Readings(s.table, int(sensor), device, window, backward, visit)
+	return s.x.replica.batch.Readings(s.table, int(sensor), device, window, pass.Backward, pass.Visit)
 }
 
 // eachSeries calls read for each sensor of each device, in key order.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/wire"
 )
 
@@ -151,9 +152,7 @@ func AddValues(s *scan.Summary, values []float64, need scan.Need) {
 	}
 	part := scan.Summary{Count: int64(len(values)), Sum: total, Min: values[0], Max: values[0]}
 	if need&scan.NeedExtremes != 0 {
-		for _, value := range values[1:] {
-			part.Min, part.Max = lesser(part.Min, value), greater(part.Max, value)
-		}
+		part.Min, part.Max = extremesOf(values)
 	}
 	if need&scan.NeedSpread != 0 {
 		var sum, squares float64
@@ -165,6 +164,18 @@ func AddValues(s *scan.Summary, values []float64, need scan.Need) {
 		part.Spread = max(0, squares-sum*(sum/float64(len(values))))
 	}
 	Merge(s, &part, need)
+}
+
+func extremesOf(values []float64) (least, most float64) {
+	least, most, ordinary := simd.Extremes(values)
+	if ordinary && least != 0 && most != 0 {
+		return least, most
+	}
+	least, most = values[0], values[0]
+	for _, value := range values[1:] {
+		least, most = lesser(least, value), greater(most, value)
+	}
+	return least, most
 }
 
 // Merge adds later readings to s.

@@ -24,6 +24,8 @@ type Query struct {
 	// Summaries lets a summary stand for readings that lie in one bucket. Buckets start at Origin + n*Width. If Width is 0, there is one.
 	Summaries     bool
 	Origin, Width int64
+	// Settles is that of a scan.Pass.
+	Settles func(*scan.Summary) bool
 	// Deleted, if set, returns the times to leave out of the part at a position, as windows in order that do not overlap.
 	Deleted func(part int) []scan.Window
 }
@@ -35,7 +37,7 @@ func (q *Query) inOneBucket(w scan.Window) bool {
 // suitsDays reports whether most days lie in one bucket, and the window has room for one.
 func (q *Query) suitsDays(r *run) bool {
 	covers := uint64(q.Window.To-q.Window.From) >= uint64(day) || q.Window.From <= r.window.From && r.window.To <= q.Window.To
-	return q.Summaries && r.days.size > 0 && covers && (q.Width == 0 || q.Width%day == 0 && q.Origin%day == 0 || q.Width >= 5*day)
+	return (q.Summaries || q.Settles != nil) && r.days.size > 0 && covers && (q.Width == 0 || q.Width%day == 0 && q.Origin%day == 0 || q.Width >= 5*day)
 }
 
 // Piece is some readings, oldest first, or else their Summary. It is empty after the last.
@@ -87,9 +89,19 @@ const (
 // Reset points the reader at a sensor name. wide says that many neighbouring devices will be read in about the same window.
 func (r *Reader) Reset(files Files, sensor string, parts []Part, wide bool) {
 	r.Release()
-	r.files, r.sensor, r.pages.wide, r.rising = files, sensor, wide, 0
+	r.files, r.pages.wide, r.rising = files, wide, 0
+	r.Turn(sensor)
 	for _, part := range parts {
 		r.parts = append(r.parts, openPart{Part: part})
+	}
+}
+
+// Turn points the reader at another sensor name of the same parts, and keeps what it has read ahead of the others.
+func (r *Reader) Turn(sensor string) {
+	r.sensor = sensor
+	r.pages.turn(sensor)
+	for i := range r.parts {
+		r.parts[i].from = keys.Max
 	}
 }
 
@@ -116,6 +128,7 @@ func (r *Reader) Seek(q Query) {
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
 			r.cluster = append(r.cluster, item{Window: p.Window, part: int32(i), level: partLevel})
+			widen(&r.pages.reach, max(p.Window.From, q.Window.From), min(p.Window.To, q.Window.To))
 		}
 	}
 	r.push(r.cluster)
@@ -147,17 +160,21 @@ func (r *Reader) Next() (Piece, error) {
 			top = max(top, r.pending[first-1].level)
 		}
 		next := r.pending[first:]
-		if len(next) == 1 && r.summarizes(&next[0]) {
+		switch q, x := &r.query, &next[0]; {
+		case q.Summaries && len(next) == 1 && r.summarizes(x):
 			r.pending = r.pending[:first]
-			return Piece{Summary: &next[0].row.Summary}, nil
-		}
-		if top == chunkLevel {
+			return Piece{Summary: &x.row.Summary}, nil
+		case q.Settles != nil && len(next) == 1 && r.summarizes(x) && q.Settles(&x.row.Summary):
+			r.pending = r.pending[:first]
+		case top == chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
 				return piece, err
 			}
-		} else if err := r.expand(first, top); err != nil {
-			return Piece{}, err
+		default:
+			if err := r.expand(first, top); err != nil {
+				return Piece{}, err
+			}
 		}
 	}
 	return Piece{}, nil
@@ -165,7 +182,7 @@ func (r *Reader) Next() (Piece, error) {
 
 func (r *Reader) summarizes(x *item) bool {
 	q := &r.query
-	return q.Summaries && x.row != nil && q.Window.From <= x.From && x.To <= q.Window.To && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
+	return x.row != nil && q.Window.From <= x.From && x.To <= q.Window.To && q.inOneBucket(x.Window) && len(r.deletedIn(x)) == 0
 }
 
 func (r *Reader) deletedIn(x *item) []scan.Window {

@@ -166,6 +166,25 @@ func checkQuery(t *testing.T, reader *Reader, q Query, all []reading) (summarize
 		at := scan.Window{From: r.time, To: r.time}
 		return !overlap(at, q.Window) || q.Deleted != nil && slices.ContainsFunc(q.Deleted(r.part), func(w scan.Window) bool { return overlap(w, at) })
 	})
+	take := func(n int) (next []reading) {
+		switch {
+		case n > len(want):
+			t.Fatalf("%+v gives too many readings", q)
+		case q.Backward:
+			next, want = want[len(want)-n:], want[:len(want)-n]
+		default:
+			next, want = want[:n], want[n:]
+		}
+		return next
+	}
+	if !q.Summaries && q.Width == 0 {
+		q.Settles = func(s *scan.Summary) bool {
+			if s.Count%2 == 0 {
+				checkSummary(t, s, take(int(s.Count)))
+			}
+			return s.Count%2 == 0
+		}
+	}
 	for reader.Seek(q); ; {
 		piece, err := reader.Next()
 		check(t, err)
@@ -176,15 +195,7 @@ func checkQuery(t *testing.T, reader *Reader, q Query, all []reading) (summarize
 		if piece.Summary != nil {
 			n = int(piece.Summary.Count)
 		}
-		if n > len(want) {
-			t.Fatalf("%+v gives too many readings", q)
-		}
-		next := want[:n]
-		if q.Backward {
-			next, want = want[len(want)-n:], want[:len(want)-n]
-		} else {
-			want = want[n:]
-		}
+		next := take(n)
 		if s := piece.Summary; s != nil {
 			if !q.Summaries || q.Width > 0 && floorDiv(s.FirstTime-q.Origin, q.Width) != floorDiv(s.LastTime-q.Origin, q.Width) {
 				t.Fatalf("%+v gives the summary %+v", q, *s)
@@ -245,8 +256,11 @@ func TestAnswersDoNotDependOnHowReadingsAreDealtToSegments(t *testing.T) {
 		var several, one Reader
 		ids := sortedIDs(all)
 		for i, id := range append(ids, ids[0], ids[len(ids)/2]) {
-			if i == 0 || id.name != several.sensor {
+			if i == 0 {
 				several.Reset(files, id.name, parts, seed%2 == 0)
+			}
+			if i == 0 || id.name != several.sensor {
+				several.Turn(id.name)
 				one.Reset(files, id.name, []Part{merged.Part()}, seed%2 == 0)
 			}
 			for range 1 + 200/len(ids) {
@@ -379,5 +393,34 @@ func TestAReadTakesOnlyWhatItNeeds(t *testing.T) {
 		if reads, perMill := source.reads.Load(), 1000*source.bytes.Load()/parts[0].Bytes; reads > test.reads || perMill > test.perMill {
 			t.Errorf("%s took %d reads, of %d thousandths of the file", name, reads, perMill)
 		}
+	}
+}
+
+func TestAReadOfDeviceAfterDeviceReadsAheadForEachSensorName(t *testing.T) {
+	const devices, hours = 100, 5
+	source, files := newFiles()
+	all, names := steady(int(hours*hour/5e6)), []string{"a", "b"}
+	device := func(i int) keys.Key { return keys.Device("p", "l", fmt.Sprintf("%03d", i)) }
+	parts := []Part{source.write(t, func(w *Writer) (err error) {
+		for i := range len(names) * devices {
+			err = errors.Join(err, w.Add(names[i/devices], device(i%devices), all.times, all.values))
+		}
+		return err
+	}).Part()}
+	var reader Reader
+	reader.Reset(files, names[0], parts, false)
+	count := 0
+	for i := range len(names) * devices {
+		reader.Turn(names[i%len(names)])
+		for reader.Seek(Query{Device: device(i / len(names)), Window: everyTime}); ; {
+			piece, err := reader.Next()
+			if check(t, err); piece.Done() {
+				break
+			}
+			count += len(piece.Times)
+		}
+	}
+	if chunks := len(names) * devices * hours; count != len(names)*devices*len(all.times) || int(source.reads.Load()) > chunks/10 {
+		t.Errorf("%d readings in %d chunks took %d reads", count, chunks, source.reads.Load())
 	}
 }

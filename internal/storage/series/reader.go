@@ -25,6 +25,8 @@ type History interface {
 	// Pieces visits a sealed slot's readings in the window, oldest first, with summaries in place of some that lie in one bucket.
 	// For any other slot it does nothing.
 	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
+	// Pass visits a sealed slot's readings in the window, and reports whether the visitor wants more. For any other slot it does nothing.
+	Pass(slot Slot, window scan.Window, pass scan.Pass) (sealed, more bool, _ error)
 	// Slots returns how many slots it can seek. The column may have gained more since.
 	Slots() int
 	// HeldFrom returns the time before which Seek fails.
@@ -231,27 +233,48 @@ func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
 
 // Readings is scan.Batch.Readings for one slot.
 func (r *Reader) Readings(slot Slot, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
-	return r.runs(slot, window, backward, visit, r.decode)
+	return r.Pass(slot, window, scan.Pass{Backward: backward, Visit: visit})
 }
 
-// Values is scan.ValueBatch.Values for one slot.
-func (r *Reader) Values(slot Slot, window scan.Window, visit func([]int64, []float64) bool) error {
-	return r.runs(slot, window, false, visit, r.decodeValues)
-}
-
-func (r *Reader) runs(slot Slot, window scan.Window, backward bool, visit func([]int64, []float64) bool, decode func(block.Block, int, int) ([]int64, []float64)) error {
+// Pass is scan.PassBatch.Pass for one slot.
+func (r *Reader) Pass(slot Slot, window scan.Window, pass scan.Pass) (err error) {
+	visit := func(b block.Block, i, j int) bool {
+		if pass.Untimed {
+			return pass.Visit(r.decodeValues(b, i, j))
+		}
+		return pass.Visit(r.decode(b, i, j))
+	}
+	visitOlder := func() (more bool) {
+		more, err = r.passOlder(slot, window, pass, visit)
+		return more && err == nil
+	}
+	visitTile := func() bool {
+		return visitBlocks(r.tile.blocksOf(slot), r.tile.payloads, r.visible(slot, window), pass.Backward, visit)
+	}
 	visitLog := func() bool {
 		times, values := r.logged(slot, window)
-		return len(times) == 0 || visit(times, values)
+		return len(times) == 0 || pass.Visit(times, values)
 	}
-	if backward && !visitLog() {
-		return nil
-	}
-	more, err := r.blocks(slot, window, backward, func(b block.Block, i, j int) bool {
-		return visit(decode(b, i, j))
-	})
-	if more && !backward {
-		visitLog()
+	if pass.Backward {
+		_ = visitLog() && visitTile() && visitOlder()
+	} else {
+		_ = visitOlder() && visitTile() && visitLog()
 	}
 	return err
+}
+
+// passOlder is Pass for what only History holds. It reports whether the pass goes on.
+func (r *Reader) passOlder(slot Slot, window scan.Window, pass scan.Pass, visit blockVisitor) (more bool, _ error) {
+	older, hasOlder := r.older(slot, r.visible(slot, window))
+	if !hasOlder {
+		return true, nil
+	}
+	sealed, err := r.uncachedSealed(slot, window)
+	if sealed {
+		sealed, more, err = r.history.Pass(slot, older, pass)
+	}
+	if sealed || err != nil {
+		return more, err
+	}
+	return r.archivedBlocks(slot, older, pass.Backward, visit)
 }

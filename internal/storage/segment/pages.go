@@ -1,0 +1,89 @@
+package segment
+
+import "shoal/internal/contract/scan"
+
+// maxPageBytes bounds what a wide reader holds of pages. Past that it reads single chunks.
+const maxPageBytes = 32 << 20
+
+// pages holds what follows the chunks that a wide reader has needed in their hours, since the next devices will need that.
+type pages struct {
+	wide bool
+	// reach covers the times that have been asked for. Each sensor name's hours in it get equal shares of maxPageBytes.
+	reach scan.Window
+	// sensors numbers the names, and sensor is the current one's number.
+	sensors map[string]int32
+	sensor  int32
+	held    map[pageKey]page
+	bytes   int64
+	// spare is memory for pages, and single that of the last chunk that was read alone.
+	spare  [][]byte
+	single []byte
+}
+
+// pageKey leaves out the run, so that the next run's pages take the places of this one's.
+type pageKey struct {
+	part         *openPart
+	sensor, page int32
+}
+
+// page is the data at an offset of a segment.
+type page struct {
+	offset       int64
+	data, memory []byte
+}
+
+func (s *pages) turn(sensor string) {
+	if s.held == nil {
+		s.held, s.sensors = map[pageKey]page{}, map[string]int32{}
+	}
+	var known bool
+	if s.sensor, known = s.sensors[sensor]; !known {
+		s.sensor = int32(len(s.sensors))
+		s.sensors[sensor] = s.sensor
+	}
+}
+
+// chunk returns the bytes of one of a part's current run. They are valid until the next call.
+func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err error) {
+	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, int64(r.size)}
+	held := s.held[key]
+	if end := held.offset + int64(len(held.data)); held.offset <= wanted.offset && wanted.end() <= end {
+		if wanted.end() == end {
+			s.drop(key)
+		}
+		return held.data[wanted.offset-held.offset:][:wanted.size], nil
+	}
+	share := maxPageBytes / (floorDiv(s.reach.To, hour) - floorDiv(s.reach.From, hour) + 1) / int64(len(s.sensors))
+	size := min(share, p.chunks.pages[r.page+1]-r.offset)
+	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
+		data, s.single, err = read(source, p.Ref, wanted, s.single)
+		return data, err
+	}
+	s.drop(key)
+	var memory []byte
+	if n := len(s.spare); n > 0 {
+		memory, s.spare = s.spare[n-1], s.spare[:n-1]
+	}
+	if data, memory, err = read(source, p.Ref, extent{wanted.offset, size}, memory); err != nil {
+		return nil, err
+	}
+	s.held[key], s.bytes = page{wanted.offset, data, memory}, s.bytes+int64(len(memory))
+	return data[:wanted.size], nil
+}
+
+func (s *pages) drop(key pageKey) {
+	const mostSpares = 32
+	memory := s.held[key].memory
+	delete(s.held, key)
+	if s.bytes -= int64(len(memory)); memory != nil && len(s.spare) < mostSpares && cap(memory) <= maxPageBytes/mostSpares {
+		s.spare = append(s.spare, memory)
+	}
+}
+
+func (s *pages) release() {
+	s.reach = noTimes
+	clear(s.sensors)
+	for key := range s.held {
+		s.drop(key)
+	}
+}
