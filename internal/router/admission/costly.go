@@ -31,8 +31,8 @@ type Work struct {
 // only a user who has more than a modest share of a backlog that is too long. Dear work goes before cheap reads do.
 func (c *Controller) AdmitCostly(scheduler *cpu.Scheduler, w Work) error {
 	crowd := scheduler.CrowdFor(w.User, w.Cost)
-	late := crowd.Own >= modestShare && w.Cost*time.Duration(crowd.All) >= MaxBacklog*time.Duration(crowd.Cores)
-	full := crowd.All >= maxServing*crowd.Cores
+	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
+	full := float64(crowd.All) >= maxServing*crowd.Cores
 	if w.Cost >= cpu.DearWork {
 		full = crowd.All >= maxDear || crowd.Own >= maxDearOfUser || c.gate.pressed() || c.moderate.pressed()
 	}

@@ -57,7 +57,7 @@ type Crowd struct {
 	// Own counts the user's that wait, and All everyone's.
 	Own, All int
 	// Cores is how many they can have at once.
-	Cores int
+	Cores float64
 }
 
 // CrowdFor returns the Crowd for work that is not cheap.
@@ -65,12 +65,15 @@ func (s *Scheduler) CrowdFor(user string, work time.Duration) Crowd {
 	if s == nil {
 		return Crowd{Cores: 1}
 	}
-	crowd, from, to := Crowd{Cores: s.cores}, moderate, moderate
+	crowd, from, to := Crowd{Cores: float64(s.cores)}, moderate, moderate
 	if work >= DearWork {
-		crowd.Cores, from, to = s.longCores, dear, dearest
+		crowd.Cores, from, to = float64(s.longCores), dear, dearest
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ration.cores > 0 && work >= rationedWork {
+		crowd.Cores, from, to = min(crowd.Cores, s.ration.cores), moderate, dearest
+	}
 	for _, f := range s.flows {
 		if f.tier >= from && f.tier <= to && !f.claims {
 			if crowd.All += len(f.waiting); f.user == user {

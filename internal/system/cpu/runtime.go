@@ -20,8 +20,6 @@ type Runtime interface {
 	Yield()
 	// Idle is a slower Yield, which also lets the core take over what waits behind a long step on another.
 	Idle()
-	// OfferCore lets any other thread of the machine have the core, and returns for how long one took it.
-	OfferCore() time.Duration
 	// Sleep is exact to well under a millisecond.
 	Sleep(time.Duration)
 	// Collecting reports whether the garbage collector is marking.
@@ -62,12 +60,6 @@ func (p *process) Yield() { p.Sleep(time.Nanosecond) }
 // Idle waits just long enough for Go to find nothing in the poller. Only then does it take goroutines
 // and timers from other threads.
 func (p *process) Idle() { p.Sleep(10 * time.Microsecond) }
-
-func (p *process) OfferCore() time.Duration {
-	began := p.Now()
-	_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // It cannot fail.
-	return p.Now() - began
-}
 
 // Sleep drops errors, as one that fails costs only time.
 func (p *process) Sleep(delay time.Duration) {

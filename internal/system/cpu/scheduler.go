@@ -115,10 +115,7 @@ type Scheduler struct {
 	// reader is the user of the last scan, and sharedAt when that last changed.
 	reader   string
 	sharedAt time.Duration
-	// excess is the costly queries' recent work beyond freeCores, as of excessAt.
-	excess, excessAt time.Duration
-	// credit is for how long they may stand back.
-	credit time.Duration
+	ration   ration
 	// markingSince is when the collector was first seen marking, or 0.
 	markingSince time.Duration
 }
@@ -141,7 +138,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
 	if next == cheap && t.worked == 0 {
-		s.scannedAt, s.credit = t.since, min(s.credit+creditPerScan, maxCredit)
+		s.scannedAt, s.ration.scans = t.since, s.ration.scans+1
 	}
 	if t.Reads && t.user != s.reader {
 		s.reader, s.sharedAt = t.user, t.since
@@ -161,7 +158,10 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	inTheWay := next > cheap || t.since-s.sharedAt < activeFor
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
-	polite := s.shouldStandBackLocked(t, worked)
+	var rest time.Duration
+	if t.rationed() {
+		rest = s.ration.spend(s.now(), worked)
+	}
 	if poll {
 		s.unpolled = 0
 	}
@@ -170,12 +170,12 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	}
 	s.mu.Unlock()
 	// The turn stays taken, so a core runs out of tasks and attends to everything else.
-	if polite {
-		s.standBack(t)
-	}
-	if idle {
+	switch {
+	case rest > 0:
+		s.runtime.Sleep(rest)
+	case idle:
 		s.runtime.Idle()
-	} else if poll {
+	case poll:
 		s.runtime.Yield()
 	}
 	return true

@@ -17,18 +17,11 @@ const step = 250 * time.Microsecond
 type testRuntime struct {
 	Runtime
 	marking atomic.Bool
-	// othersWant is for how long the rest of the machine takes a core that it is offered.
-	othersWant time.Duration
 }
 
 func newRuntime() *testRuntime { return &testRuntime{Runtime: RealRuntime()} }
 
 func (r *testRuntime) Collecting() bool { return r.marking.Load() }
-
-func (r *testRuntime) OfferCore() time.Duration {
-	time.Sleep(r.othersWant)
-	return r.othersWant
-}
 
 func (*testRuntime) Sleep(length time.Duration) { time.Sleep(length) }
 
@@ -281,40 +274,6 @@ func BenchmarkYield(b *testing.B) {
 	task := New(2, newRuntime()).Start(b.Context(), "grafana")
 	for b.Loop() {
 		_ = task.Yield()
-	}
-}
-
-func TestACostlyScanStandsBackOnlyOnAFullMachineBesideManyCheapOnes(t *testing.T) {
-	const long = time.Second
-	for name, test := range map[string]struct {
-		work, othersWant, betweenCheap time.Duration
-		// least and most are times its work.
-		least, most float64
-	}{
-		"an idle machine":      {long, 0, time.Millisecond, 1, 1},
-		"few cheap scans":      {long, time.Millisecond, 50 * time.Millisecond, 1, 1.1},
-		"a little work":        {freeBurst, time.Millisecond, time.Millisecond, 1, 1},
-		"a full machine":       {long, time.Millisecond, time.Millisecond, 1.4, politeRatio + 1},
-		"a machine with a hog": {long, 20 * time.Millisecond, time.Millisecond, 1.4, politeRatio + 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-				runtime := newRuntime()
-				runtime.othersWant = test.othersWant
-				s := New(2, runtime)
-				tasks.Go(func() {
-					for ; ctx.Err() == nil; time.Sleep(test.betweenCheap) {
-						finish(s.Start(ctx, "panel"), step)
-					}
-				})
-				scan := s.Start(ctx, "report")
-				scan.Reads = true
-				scan.Expect(test.work)
-				if ratio := float64(finish(scan, test.work)) / float64(test.work); ratio < test.least || ratio > test.most {
-					t.Errorf("it took %.2f times its work", ratio)
-				}
-			})
-		})
 	}
 }
 

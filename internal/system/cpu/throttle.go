@@ -61,19 +61,23 @@ func (t *throttle) note(p probe) {
 	}
 }
 
-// KeepThreadsFew runs the process on as few threads as keep queues short, for as long as busy reports true. It asks once a second.
+// KeepThreadsFew runs the process on as few threads as keep queues short, and rations costly queries, for as long as
+// busy reports true. It asks once a second.
 func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
 	threads.Lock()
 	most := Cores() + threads.spare
 	threads.Unlock()
 	t := throttle{threads: most, most: most, wantedAt: s.now()}
-	for most > leastThreads && ctx.Err() == nil && busy() {
+	s.endRation()
+	defer s.endRation()
+	for ctx.Err() == nil && busy() {
 		last, used := s.now(), ProcessTime()
 		for range time.Second / probeInterval {
 			began := s.now()
 			s.runtime.Sleep(probeInterval)
 			now, usedNow := s.now(), ProcessTime()
 			t.note(probe{now: now, late: now - began - probeInterval, busy: float64(usedNow-used) / float64(now-last), long: s.longDemand() + s.turnstile.demand()})
+			s.noteProbe(now-began-probeInterval, now-last)
 			last, used = now, usedNow
 			LimitThreads(t.threads)
 		}

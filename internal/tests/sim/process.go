@@ -162,8 +162,6 @@ func (p tasks) Yield() { p.sleep(0) }
 
 func (p tasks) Idle() { p.sleep(0) }
 
-func (tasks) OfferCore() time.Duration { return 0 }
-
 func (p tasks) Sleep(length time.Duration) { p.sleep(length) }
 
 func (tasks) Collecting() bool { return false }

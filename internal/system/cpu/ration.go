@@ -1,0 +1,81 @@
+package cpu
+
+import "time"
+
+// Turns keep costly queries behind cheap ones, but not the work that they cause outside any task, nor the threads
+// of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
+
+const (
+	// rationedWork is the cost from which a query is rationed.
+	rationedWork = 2 * CheapWork
+	// Each probe that meets a queue, or a long one, cuts the ration by these factors. Any other raises it.
+	// It thus settles where about one in twenty meets a queue.
+	queuedCut, jammedCut, rationRise = 0.8, 0.6, 1.01
+	// The ration is at least half of the cores at halvingScans cheap scans a second, and at least leastShare at any rate.
+	halvingScans, leastShare = 100, 1.0 / 8
+	// rationCredit is how much of an unused ration is saved up, and longestRest bounds one wait for more.
+	rationCredit, longestRest = 10 * time.Millisecond, maxHold / 2
+)
+
+// ration bounds the cores that costly queries take together.
+type ration struct {
+	// cores is the bound, or 0 while there is none. Their work so far has used it up until spentUntil.
+	cores      float64
+	spentUntil time.Duration
+	// worked is theirs since the last probe, and scans counts the cheap ones.
+	worked time.Duration
+	scans  int
+	// used and scanRate are moving averages of those, for each second.
+	used, scanRate float64
+}
+
+// note takes a probe, made so long after the last, of a node that has so many cores.
+func (r *ration) note(late, elapsed time.Duration, cores float64) {
+	const recent = 4
+	r.used += (float64(r.worked)/float64(elapsed) - r.used) / recent
+	r.scanRate += (float64(r.scans)/elapsed.Seconds() - r.scanRate) / recentProbes
+	r.worked, r.scans = 0, 0
+	least, current := cores*max(halvingScans/(halvingScans+r.scanRate), leastShare), r.used
+	if r.cores > 0 {
+		current = min(current, r.cores)
+	}
+	switch {
+	case late >= jammed && current >= least/2:
+		r.cores = max(current*jammedCut, least)
+	case late >= queued && current >= least/2:
+		r.cores = max(current*queuedCut, least)
+	case r.cores > 0:
+		r.cores = max(r.cores*rationRise, least)
+	}
+	if r.cores >= cores {
+		r.cores = 0
+	}
+}
+
+// spend charges some work, and returns how long to rest before any more.
+func (r *ration) spend(now, worked time.Duration) time.Duration {
+	if r.worked += worked; r.cores == 0 {
+		return 0
+	}
+	r.spentUntil = min(max(r.spentUntil, now-rationCredit)+time.Duration(float64(worked)/r.cores), now+longestRest)
+	return r.spentUntil - now
+}
+
+// rationed reports whether t is a costly query, or a scan for one.
+func (t *Task) rationed() bool {
+	return max(t.worked, t.expected) >= rationedWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
+}
+
+// noteProbe adjusts the ration.
+func (s *Scheduler) noteProbe(late, elapsed time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ration.note(late, elapsed, float64(s.cores))
+}
+
+// endRation comes before the first probe, and after the last.
+func (s *Scheduler) endRation() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ration = ration{}
+}

@@ -1,0 +1,70 @@
+package cpu
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
+	const cores = 5
+	for name, test := range map[string]struct {
+		// Probes are late while costly queries take more than room.
+		room         float64
+		betweenCheap time.Duration
+		// least and most are the cores that they should get.
+		least, most float64
+	}{
+		"an idle machine":      {cores, time.Millisecond, 3.9, 4},
+		"a shared machine":     {2, time.Millisecond, 1.4, 2},
+		"a machine with a hog": {0, time.Millisecond, 0.6, 0.65},
+		"few cheap scans":      {0, 50 * time.Millisecond, 3.9, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+				s := New(cores, newRuntime())
+				var total, room atomic.Int64
+				room.Store(int64(test.room * float64(probeInterval)))
+				tasks.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(test.betweenCheap) {
+						finish(s.Start(ctx, "panel"), step)
+					}
+				})
+				tasks.Go(func() {
+					for ctx.Err() == nil {
+						before, late := total.Load(), time.Duration(0)
+						if time.Sleep(probeInterval); total.Load()-before > room.Load() {
+							late = queued
+						}
+						s.noteProbe(late, probeInterval)
+					}
+				})
+				scan := func() *Task {
+					task := s.Start(ctx, "report")
+					task.Reads = true
+					return task
+				}
+				for range 20 {
+					tasks.Go(func() { spin(scan(), &total) })
+				}
+				coresAfter := func(settling time.Duration) float64 {
+					time.Sleep(settling)
+					before := total.Load()
+					time.Sleep(time.Second)
+					return time.Duration(total.Load() - before).Round(10 * time.Millisecond).Seconds()
+				}
+				if got := coresAfter(time.Second); got < test.least || got > test.most {
+					t.Errorf("they got %.2f cores", got)
+				}
+				if took := finish(scan(), rationedWork-step); took > rationedWork {
+					t.Errorf("a query that is merely not cheap took %v", took)
+				}
+				if room.Store(int64(time.Hour)); coresAfter(2*time.Second) < 3.9 {
+					t.Error("the ration outlasts its cause")
+				}
+			})
+		})
+	}
+}
