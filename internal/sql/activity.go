@@ -100,8 +100,7 @@ func (s *Session) end(task *cpu.Task) {
 
 func (s *Session) state() activity.State {
 	current, t := s.settings.current, &s.transaction
-	state := activity.State{InTransaction: t.explicit || t.HasWork(), Failed: t.failed, IdleTimeout: activity.Inherited}
-	state.Application, _ = current.Stored("application_name")
+	state := activity.State{Application: current.Application, InTransaction: t.explicit || t.HasWork(), Failed: t.failed, IdleTimeout: activity.Inherited}
 	if own := current.OwnTimeouts.IdleInTransaction; own != nil {
 		state.IdleTimeout = *own
 	}

@@ -111,7 +111,7 @@ func (x *execution) runNested(text string, inKeyOrder bool, take func(row []type
 	if next, _ := p.source.Scan(text, 0); parse.SkipEmpty(text, next) < len(text) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "a condition cannot hold another statement")
 	}
-	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog, inKeyOrder: inKeyOrder}
+	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, arrival: x.arrival, snapshot: x.snapshot, catalog: x.catalog, inKeyOrder: inKeyOrder}
 	defer inner.planning.Release()
 	inner.sink = divertedSink{x.sink, take}
 	if err := inner.replan(p); err != nil {

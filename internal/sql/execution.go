@@ -31,6 +31,7 @@ import (
 // execution is one run of one statement. It is the builtin.Session and the
 // system.Session of the statement's queries.
 type execution struct {
+	*arrival
 	session *Session
 	ctx     context.Context
 	source  *parse.Statement
@@ -41,9 +42,6 @@ type execution struct {
 	// inKeyOrder has every read return its devices in order, so that no sort need hold them.
 	inKeyOrder bool
 	sink       Sink
-	started    time.Time
-	// inherited is the part of its deadline that went to preparing the statement, or to the earlier ones of its message.
-	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 	// first is set if no earlier statement of the transaction took a snapshot.
@@ -97,15 +95,6 @@ type execution struct {
 	// writes is set once the statement has needed more than the right to read.
 	writes bool
 }
-
-func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
-	x := &execution{session: s, source: source, sink: sink, started: time.Now()}
-	x.ctx = backend.WithArrival(ctx, x)
-	return x
-}
-
-// Age implements backend.Arrival.
-func (x *execution) Age() time.Duration { return x.inherited + time.Since(x.started) }
 
 // continueFrom gives one deadline to the preparing of a statement and to a run that follows at
 // once. Drivers send them as one call, though some wait for a reply in between.

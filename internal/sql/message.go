@@ -49,7 +49,9 @@ func (s *Session) Expect(statements int) {
 // executeInMessage runs x as the next statement of the session's message.
 func (s *Session) executeInMessage(x *execution, p *Prepared, args []types.Value) error {
 	s.message.statements++
-	return s.inMessage(x, func() error { return x.execute(p, args) })
+	err := s.inMessage(x, func() error { return x.execute(p, args) })
+	x.recycle(p)
+	return err
 }
 
 // inMessage runs step, which prepares or executes x, as the next part of the session's message.

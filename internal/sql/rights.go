@@ -21,6 +21,17 @@ import (
 // acknowledged before then. A statement's own snapshot has one. The checks here are for what goes
 // on under an older snapshot: cursors, portals, COPY, REPEATABLE READ and commits.
 
+// rights is what one catalog lets a session do.
+type rights struct {
+	in     *catalog.Catalog
+	role   catalog.Role
+	plants catalog.Plants
+}
+
+func (s *Session) rightsIn(c *catalog.Catalog) rights {
+	return rights{c, s.role(c), c.PlantsOf(s.user, s.isToken)}
+}
+
 // authorize checks the session's rights in the newest catalog at hand.
 func (x *execution) authorize(needed catalog.Role) error {
 	if needed.Writes() {
@@ -30,10 +41,13 @@ func (x *execution) authorize(needed catalog.Role) error {
 	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
 		newest = c
 	}
-	if err := s.authorize(newest, needed); err != nil {
+	if s.rights.in != newest || s.rights.role == 0 {
+		s.rights = s.rightsIn(newest)
+	}
+	if err := s.rights.allow(s.user, needed); err != nil {
 		return err
 	}
-	if plants := newest.PlantsOf(s.user, s.isToken); x.role == 0 {
+	if plants := s.rights.plants; x.role == 0 {
 		x.plants = plants
 	} else if !plants.Covers(x.plants) {
 		return errNarrowed(s.user)
@@ -43,13 +57,17 @@ func (x *execution) authorize(needed catalog.Role) error {
 }
 
 func (s *Session) authorize(c *catalog.Catalog, needed catalog.Role) error {
-	switch role := s.role(c); {
+	return s.rightsIn(c).allow(s.user, needed)
+}
+
+func (r rights) allow(user string, needed catalog.Role) error {
+	switch role := r.role; {
 	case role == 0:
-		return errRevoked(s.user)
+		return errRevoked(user)
 	case !role.Has(needed &^ catalog.EveryPlant):
-		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, s.user, role)
-	case needed.Has(catalog.EveryPlant) && c.PlantsOf(s.user, s.isToken) != nil:
-		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", s.user)
+		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, user, role)
+	case needed.Has(catalog.EveryPlant) && r.plants != nil:
+		err := sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this concerns every plant, and %q is limited to some", user)
 		err.Hint = "Such a user cannot truncate, change a small table, read one that has a column plant, or read the views of shoal that name plants."
 		return err
 	}

@@ -60,6 +60,7 @@ type Session struct {
 	// the running statement has done so.
 	confirmed      *catalog.Catalog
 	rightsAreFresh bool
+	rights         rights
 	// changes is the memory of the transaction's writes, and prepared that of statements.
 	changes, prepared memory.Reservation
 	// timeouts are those of the session's user, as of that version of the catalog.
@@ -265,6 +266,7 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 		if err := s.inMessage(x, func() error { return x.describe(p) }); err != nil {
 			return nil, locate(err, text[:source.Offset])
 		}
+		x.recycle(p)
 	}
 	if err := s.chargePrepared(p, source); err != nil {
 		return nil, err

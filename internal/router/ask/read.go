@@ -2,7 +2,6 @@ package ask
 
 import (
 	"context"
-	"hash/crc32"
 	"math"
 	"math/bits"
 	"slices"
@@ -71,7 +70,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 
 // costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.
 func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
-	key := cpu.CostKey(crc32.ChecksumIEEE(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
+	key := cpu.CostKey(hashOf(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
 	return key.With(string(extent.Start)).With(string(extent.End))
 }
 

@@ -13,8 +13,13 @@ type workTable [512]usualWork
 // usualWork is a moving average. Updates that race may be lost.
 type usualWork struct{ average atomic.Int64 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// hashOf is the same on all nodes.
+func hashOf(fragment []byte) uint32 { return crc32.Checksum(fragment, castagnoli) }
+
 func (t *workTable) of(fragment []byte) *usualWork {
-	return &t[int(crc32.ChecksumIEEE(fragment))%len(t)]
+	return &t[int(hashOf(fragment))%len(t)]
 }
 
 func (u *usualWork) get() time.Duration { return time.Duration(u.average.Load()) }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/system/cpu"
 )
 
@@ -116,6 +117,8 @@ func (c *Conn) Rest(resume func()) error {
 }
 
 func (c *Conn) resume() {
+	prefetch.Value(c)
+	prefetch.Slice(c.arrived)
 	resume := c.onInput
 	if c.onInput = nil; c.Waiter != nil {
 		c.Waiter.EndWait()

@@ -40,7 +40,7 @@ var parameters = map[string]parameter{
 	"max_identifier_length":       {initial: "63"},
 	"max_index_keys":              {initial: "32"},
 	"password_encryption":         {initial: "scram-sha-256"},
-	"application_name":            {reported: true, set: anything},
+	"application_name":            {reported: true, set: setApplication},
 	"search_path":                 {initial: `"$user", public`, reported: true, set: anything},
 	"timezone":                    {initial: "UTC", reported: true, set: setZone},
 	"client_encoding":             {initial: "UTF8", reported: true, set: setEncoding},
@@ -197,4 +197,9 @@ func formatDuration(d time.Duration) string {
 		}
 	}
 	return strconv.FormatInt(d.Microseconds(), 10) + "us"
+}
+
+func setApplication(v *Values, value string) (string, error) {
+	v.Application = strings.Clone(value)
+	return value, nil
 }

@@ -42,6 +42,7 @@ const (
 // already parsed.
 type Values struct {
 	Zone        *types.Zone
+	Application string
 	OwnTimeouts catalog.TimeoutSettings
 	// Isolation and ReadOnly are the current transaction's.
 	Isolation string

@@ -219,7 +219,7 @@ func (t *Task) takeTurn(indivisible bool) {
 	if t.worked >= tiers[next].until {
 		next++
 	}
-	if t.worked >= turnLength || indivisible {
+	if t.worked >= turnLength || next > cheap {
 		StepAside(t.Context)
 	}
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
