@@ -74,6 +74,8 @@ type flowID struct {
 	tier tier
 	// claims is set for the tasks that wait to take a step which cannot yield.
 	claims bool
+	// known is set for those whose like have been costly. A query that is slow for once passes a flood of them.
+	known bool
 }
 
 // flow is the tasks of one user and tier that wait for a turn, in the order of their due.

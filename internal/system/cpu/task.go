@@ -239,4 +239,6 @@ func (t *Task) takeTurn(indivisible bool) {
 	}
 }
 
-func (t *Task) flowID() flowID { return flowID{t.user, t.tier, t.indivisible} }
+func (t *Task) flowID() flowID {
+	return flowID{t.user, t.tier, t.indivisible, t.expected >= rationedWork && t.tier < dearest}
+}

@@ -16,6 +16,8 @@ var threads struct {
 	sync.Mutex
 	// limit is 0 for all of them, which is Cores and spare.
 	limit, spare int
+	// collecting puts changes off.
+	collecting bool
 }
 
 func setThreadsLocked(limit int) {
@@ -23,7 +25,7 @@ func setThreadsLocked(limit int) {
 	if limit > 0 {
 		wanted = min(wanted, limit)
 	}
-	if wanted != runtime.GOMAXPROCS(0) {
+	if !threads.collecting && wanted != runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(wanted)
 	}
 }
@@ -54,6 +56,10 @@ func Collect() {
 	if threads.limit >= leastThreads {
 		setThreadsLocked(threads.limit + collectorThreads)
 	}
+	threads.collecting = true
+	threads.Unlock()
 	runtime.GC()
+	threads.Lock()
+	threads.collecting = false
 	setThreadsLocked(threads.limit)
 }
