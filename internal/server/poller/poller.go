@@ -126,7 +126,7 @@ func (in *Intake) release(b *batch) {
 func (in *Intake) run() {
 	defer close(in.ended)
 	var tempo tempo
-	beat := time.NewTimer(0)
+	timer, runtime := time.NewTimer(0), cpu.RealRuntime()
 	for last := time.Now(); ; {
 		ready, open := in.watcher.next()
 		if !open {
@@ -139,13 +139,18 @@ func (in *Intake) run() {
 		}
 		last = now
 		next.hurried = tempo.note(now, next.conns, int(in.engaged.Load()))
-		beat.Reset(in.config.Beat())
-		answered := in.start(next)
-		select {
-		case <-answered:
-		case <-beat.C:
-			in.awaitClock(next)
+		beat := in.config.Beat()
+		if answered := in.start(next); next.hurried {
+			timer.Reset(beat)
+			select {
+			case <-answered:
+			case <-timer.C:
+			}
+		} else if left := beat - time.Since(now); left > 0 {
+			// Go's own timers are late by up to a millisecond, and wake a second thread as they are set and as they fire.
+			runtime.Sleep(left)
 		}
+		in.awaitClock(next)
 	}
 }
 

@@ -84,11 +84,13 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 		own.jobs = append(own.jobs, job)
 	}
 	l.countLocked(len(jobs))
+	before := len(l.runners)
 	if hurried {
 		l.startLocked(min(len(jobs), l.cores-len(l.runners)))
 	}
-	l.staffLocked()
-	l.timeLocked()
+	if l.staffLocked(); l.waiting > len(l.runners)-before {
+		l.watchLocked()
+	}
 }
 
 // Backlog estimates how long it will take to begin all the jobs that wait. l may be nil.
@@ -136,18 +138,14 @@ func (l *Line) countLocked(jobs int) {
 	l.backlog.Store(int64(l.waiting) * int64(l.interval))
 }
 
-// timeLocked sees that overdue is set exactly while jobs wait.
-func (l *Line) timeLocked() {
-	switch wanted := l.waiting > 0; {
-	case wanted == l.timed:
-	case !wanted:
-		l.overdue.Stop()
-	case l.overdue == nil:
+// watchLocked sets overdue, unless it is set.
+func (l *Line) watchLocked() {
+	if l.overdue == nil {
 		l.overdue = time.AfterFunc(patience, l.unblock)
-	default:
+	} else if !l.timed {
 		l.overdue.Reset(patience)
 	}
-	l.timed = l.waiting > 0
+	l.timed = true
 }
 
 // staffLocked sees that there are enough runners for the jobs that wait.
@@ -165,8 +163,9 @@ func (l *Line) unblock() {
 		l.startLocked(min(4*before, l.waiting))
 	}
 	l.staffLocked()
-	l.timed = false
-	l.timeLocked()
+	if l.timed = false; l.waiting > 0 {
+		l.watchLocked()
+	}
 }
 
 func (l *Line) startLocked(count int) {
@@ -215,8 +214,10 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 	// A stall adds little.
 	l.interval, l.movedAt = l.interval+(min(now-l.movedAt, patience)-l.interval)/256, now
 	r.fresh, r.since, l.runners = false, now, append(l.runners, r)
-	l.countLocked(-1)
-	l.timeLocked()
+	if l.countLocked(-1); l.waiting == 0 && l.timed {
+		l.timed = false
+		l.overdue.Stop()
+	}
 	return l.nextLocked(), false
 }
 
