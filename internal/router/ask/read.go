@@ -45,9 +45,10 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	}
 	waits.Of(ctx).ReachBack(read.Window)
 	asked.Cost = costKey(read, asked.Extent)
-	// A statement's own part, such as a sort, may be most of its cost.
+	// Each page of a costly query may be cheap, and its statement's own part may be most of it.
 	if task := cpu.From(ctx); task != nil {
 		if expected := task.Resemble(asked.Cost); expected > 0 {
+			asked.Costly = expected >= cpu.CostlyWork
 			if err := a.admission.AdmitCostly(task.Scheduler(), admission.Work{User: asked.User, Cost: expected, Worked: asked.Worked}); err != nil {
 				a.admission.PaceRefusal(ctx, err)
 				return backend.ReadStats{}, err
@@ -103,6 +104,9 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 	j.hubs, j.forOther, j.ownReplicas = hubs, asked.Depth > 0, ownReplicas && asked.Depth == 0
 	j.query, j.snapshot, j.consume = *asked, snapshot, consume
 	err := j.run(ctx, j, waits.Network)
+	if snapshot != nil {
+		cpu.From(ctx).AddScans(j.work)
+	}
 	stats := backend.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
 	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0]}
 	a.readJobs.Put(j)
@@ -130,6 +134,8 @@ type readJob struct {
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 
+	// work is that of all replies.
+	work            time.Duration
 	ranges, relayed int
 	nodes           []topology.NodeID
 }
@@ -295,7 +301,7 @@ func (j *readJob) noteWaiting(answered *call, reply *protocol.ReadReply) {
 
 // absorb takes what a node made of a request. Its refusals are trouble since the given time.
 func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *protocol.ReadReply) error {
-	if reply.Failure != nil {
+	if j.work += reply.Work; reply.Failure != nil {
 		return reply.Failure
 	}
 	j.asker.learn(reply.Hints)

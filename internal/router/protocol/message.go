@@ -84,6 +84,8 @@ type Query struct {
 	Worked time.Duration
 	// Cost is the same for queries that should cost the same, or 0.
 	Cost cpu.CostKey
+	// Costly says that such queries have been, over all their parts.
+	Costly bool
 	// Depth is the number of relays that the read has passed.
 	Depth uint8
 	// Stamp is 0 if a relay is to read the clock.
@@ -117,7 +119,7 @@ type ReadRequest struct {
 func (m *ReadRequest) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.Task), m.Depth), int64(m.Age)), int64(m.Park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.Relay)
-	dst = wire.AppendInt(wire.AppendBytes(wire.AppendBool(dst, m.Long), m.User), int64(m.Worked))
+	dst = wire.AppendInt(wire.AppendBytes(wire.AppendBool(wire.AppendBool(dst, m.Long), m.Costly), m.User), int64(m.Worked))
 	dst = keys.AppendSpan(wire.AppendUint(wire.AppendUint(dst, m.Cost), m.Stamp), m.Extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.Fragment), m.Args)
 	dst = wire.AppendUint(dst, len(m.Pieces))
@@ -132,7 +134,7 @@ func (m *ReadRequest) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Task, m.Depth = Task(in.Byte()), in.Byte()
 	m.Age, m.Park = time.Duration(in.Int()), time.Duration(in.Int())
-	m.Ordered, m.Heavy, m.Relay, m.Long = in.Bool(), in.Bool(), in.Bool(), in.Bool()
+	m.Ordered, m.Heavy, m.Relay, m.Long, m.Costly = in.Bool(), in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	m.User, m.Worked, m.Cost = in.Text(), time.Duration(in.Int()), cpu.CostKey(in.Uint())
 	m.Stamp, m.Extent = topology.Stamp(in.Uint()), keys.ReadSpan(&in)
 	m.Fragment, m.Args = in.Bytes(), in.Bytes()

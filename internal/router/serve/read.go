@@ -113,6 +113,9 @@ func (srv *Server) takeServing(asked *protocol.Query, pieces []protocol.Piece) *
 		s.cost = asked.Cost.With(string(pieces[0].Span.Start)) + cpu.CostKey(len(pieces))
 		s.expected = srv.config.CPU.Expected(s.cost)
 	}
+	if asked.Costly {
+		s.expected = max(s.expected, cpu.CostlyWork)
+	}
 	return s
 }
 

@@ -71,7 +71,7 @@ func (s *Scheduler) CrowdFor(user string, work time.Duration) Crowd {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ration.cores > 0 && work >= rationedWork {
+	if s.ration.cores > 0 && work >= CostlyWork {
 		crowd.Cores, from, to = min(crowd.Cores, s.ration.cores), moderate, dearest
 	}
 	for _, f := range s.flows {
@@ -110,8 +110,15 @@ func (t *Task) Resemble(key CostKey) (expected time.Duration) {
 	return expected
 }
 
+// AddScans counts work that others did for t toward what its like are expected to cost. Any goroutine may call it.
+func (t *Task) AddScans(work time.Duration) {
+	if t != nil {
+		atomic.AddInt64(&t.scans, int64(work))
+	}
+}
+
 // End is a task's last Pause. whole says that it did all its work.
 func (t *Task) End(whole bool) {
 	t.Pause()
-	t.scheduler.NoteCost(t.key, t.worked, whole)
+	t.scheduler.NoteCost(t.key, t.worked+time.Duration(atomic.LoadInt64(&t.scans)), whole)
 }

@@ -6,8 +6,6 @@ import "time"
 // of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
 
 const (
-	// rationedWork is the cost from which a query is rationed.
-	rationedWork = 2 * CheapWork
 	// Each probe that meets a queue, or a long one, cuts the ration by these factors. Any other raises it.
 	// It thus settles where about one in twenty meets a queue.
 	queuedCut, jammedCut, rationRise = 0.8, 0.6, 1.01
@@ -63,7 +61,7 @@ func (r *ration) spend(now, worked time.Duration) time.Duration {
 
 // rationed reports whether t is a costly query, or a scan for one.
 func (t *Task) rationed() bool {
-	return max(t.worked, t.expected) >= rationedWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
+	return max(t.worked, t.expected) >= CostlyWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
 }
 
 // noteProbe adjusts the ration.

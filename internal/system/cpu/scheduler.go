@@ -63,10 +63,11 @@ var tiers = [...]struct{ until, weight time.Duration }{
 	background: {1<<63 - 1, 4},
 }
 
-// A task is cheap until it has worked for CheapWork, and dear from DearWork on.
+// A task is cheap until it has worked for CheapWork, and dear from DearWork on. A query is rationed from CostlyWork on.
 const (
-	CheapWork = 2 * time.Millisecond
-	DearWork  = 16 * time.Millisecond
+	CheapWork  = 2 * time.Millisecond
+	CostlyWork = 4 * time.Millisecond
+	DearWork   = 16 * time.Millisecond
 )
 
 type flowID struct {

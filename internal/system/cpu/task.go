@@ -27,6 +27,8 @@ type Task struct {
 	expected time.Duration
 	// worked is the work up to since. The clock runs if active is set.
 	worked, since time.Duration
+	// scans is the nanoseconds that others have worked for it.
+	scans int64
 	// began is when it first ran.
 	began time.Duration
 	// used is its thread's usage when it had worked for usedAt, unless it has paused since.
@@ -240,5 +242,5 @@ func (t *Task) takeTurn(indivisible bool) {
 }
 
 func (t *Task) flowID() flowID {
-	return flowID{t.user, t.tier, t.indivisible, t.expected >= rationedWork && t.tier < dearest}
+	return flowID{t.user, t.tier, t.indivisible, t.expected >= CostlyWork && t.tier < dearest}
 }
