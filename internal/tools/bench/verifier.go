@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,6 +68,10 @@ func (v *verifier) work(ctx context.Context) {
 		var workers sync.WaitGroup
 		for part := range slices.Chunk(batch, max(256, len(batch)/runtime.GOMAXPROCS(0))) {
 			workers.Go(func() {
+				// Alike answers find their devices in the core's caches.
+				slices.SortFunc(part, func(a, b *answer) int {
+					return cmp.Or(a.question.Devices.First-b.question.Devices.First, a.question.Devices.End-b.question.Devices.End)
+				})
 				for _, a := range part {
 					v.verify(a)
 				}

@@ -31,16 +31,29 @@ func (c *Checker) checkBounds(t *table) error {
 	least := tallies{t, make([]tally, t.count()), needLastTime}
 	most := tallies{t, make([]tally, t.count()), needLastTime}
 	onlyOpen := t.q.Kind.OnlyOpenOrders
+	var line *fleet.Line
+	sensors := make([]fleet.Series, 0, 8)
 	c.ledger.eachDevice(t.q, func(state *deviceState) {
 		if onlyOpen && state.mostOpen == 0 {
 			return
 		}
-		first := t.blockOf(state.line, state.device) * t.blockSize()
-		for sensor := t.firstSensor; sensor < t.endSensor; sensor++ {
-			series, group := c.fleet.Series(state.line, state.device, sensor), first+t.offset(sensor, 0)
-			most.add(group, &series, t.q.EarliestEdge, state.cuts[len(state.cuts)-1], state.device, state.mostOpen)
-			if !onlyOpen || state.fewestOpen > 0 {
-				least.add(group, &series, t.q.LatestEdge, state.cuts[0], state.device, state.fewestOpen)
+		if state.line != line {
+			line, sensors = state.line, sensors[:0]
+			for sensor := t.firstSensor; sensor < t.endSensor; sensor++ {
+				sensors = append(sensors, c.fleet.Series(line, state.device, sensor))
+			}
+		}
+		first, sure, possible := t.blockOf(line, state.device)*t.blockSize(), state.cuts[0], state.cuts[len(state.cuts)-1]
+		for i := range sensors {
+			series, group := &sensors[i], first+t.offset(t.firstSensor+i, 0)
+			series.MoveTo(c.fleet, state.device, t.firstSensor+i)
+			count := most.add(group, series, t.q.EarliestEdge, possible, state.device, state.mostOpen)
+			switch {
+			case onlyOpen && state.fewestOpen == 0:
+			case t.buckets == 1 && sure == possible && t.q.EarliestEdge == t.q.LatestEdge && !needLastTime:
+				least.byGroup[group].add(count, state.device, state.fewestOpen)
+			default:
+				least.add(group, series, t.q.LatestEdge, sure, state.device, state.fewestOpen)
 			}
 		}
 	})
@@ -80,24 +93,26 @@ func (c *Checker) checkChartBounds(t *table) error {
 	return nil
 }
 
-// add adds a series' readings to the buckets that start at group.
-func (s *tallies) add(group int, series *fleet.Series, after, until fleet.Time, device int, openOrders int64) {
+// add adds a series' readings to the buckets that start at group, and returns how many the last got.
+func (s *tallies) add(group int, series *fleet.Series, after, until fleet.Time, device int, openOrders int64) (count int64) {
 	for bucket := range s.buckets {
 		end := until
 		if bucket < s.buckets-1 {
 			end = min(until, s.firstBucket+fleet.Time(bucket+1)*s.bucketWidth-1)
 		}
-		if count := series.Count(after, end); count > 0 {
-			sum := &s.byGroup[group+bucket]
-			sum.count += count
-			if sum.lastDevice != device+1 {
-				sum.lastDevice, sum.openOrders = device+1, sum.openOrders+openOrders
-			}
-			if s.needLastTime {
-				sum.lastTime = max(sum.lastTime, series.Newest(end))
-			}
+		sum := &s.byGroup[group+bucket]
+		count = series.Count(after, end)
+		if sum.add(count, device, openOrders); s.needLastTime && count > 0 {
+			sum.lastTime = max(sum.lastTime, series.Newest(end))
 		}
 		after = max(after, end)
+	}
+	return count
+}
+
+func (t *tally) add(count int64, device int, openOrders int64) {
+	if t.count += count; count > 0 && t.lastDevice != device+1 {
+		t.lastDevice, t.openOrders = device+1, t.openOrders+openOrders
 	}
 }
 

@@ -127,7 +127,11 @@ func (l *Ledger) eachDevice(q *Question, visit func(*deviceState)) {
 			if own := l.fleet.GatewayOf(device); own != gateway {
 				gateway, state.cuts = own, l.gateways[own].appendCuts(state.cuts[:0], q)
 			}
-			certain, possible := l.orders[device].visible(q.Sent, q.Replied)
+			orders := &l.orders[device]
+			certain, possible := orders.settled, orders.writes
+			if len(possible) > 0 {
+				certain, possible = orders.visible(q.Sent, q.Replied)
+			}
 			state.device, state.fewestOpen, state.mostOpen = device, certain, certain
 			for _, write := range possible {
 				state.fewestOpen, state.mostOpen = min(state.fewestOpen, write.state), max(state.mostOpen, write.state)

@@ -31,19 +31,20 @@ type Reading struct {
 
 // Series returns one sensor of a device of line.
 func (f *Fleet) Series(line *Line, device, sensor int) Series {
-	s := Series{
-		key:    mix(f.seriesKey + uint64(device*len(f.Sensors)+sensor)),
-		step:   line.steps[sensor],
-		stride: int64(f.Workload.HotSpot.WriteFactor),
-		sensor: &f.Sensors[sensor],
-	}
+	s := Series{step: line.steps[sensor], stride: int64(f.Workload.HotSpot.WriteFactor), sensor: &f.Sensors[sensor]}
 	s.jitter = min(2*Time(f.Workload.Writes.Jitter.Milliseconds())*Millisecond, s.step-Millisecond)
+	s.MoveTo(f, device, sensor)
+	return s
+}
+
+// MoveTo makes s the same sensor of another device of its line.
+func (s *Series) MoveTo(f *Fleet, device, sensor int) {
+	s.key = mix(f.seriesKey + uint64(device*len(f.Sensors)+sensor))
 	phase := scale(uint32(s.key), int64(s.step/Millisecond)*s.stride)
 	s.start = f.Origin + Time(phase+1)*Millisecond
 	if s.stride > 1 {
 		s.hot = f.heat[device]
 	}
-	return s
 }
 
 // scale maps a random number to [0, n).
