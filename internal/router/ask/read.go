@@ -144,6 +144,8 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 	if j.query.Ordered && (len(unasked) == 0 || unasked[0].Start != j.tiling.Missing[0].Start) {
 		return nil
 	}
+	// A read that needs further pages after so much work is no cheap one.
+	j.query.Costly = j.query.Costly || j.work >= cpu.CheapWork && !j.inTrouble() && j.hedges == 0
 	j.assign(unasked)
 	if j.ranges == 0 {
 		j.ranges = j.plan.ranges

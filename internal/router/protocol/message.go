@@ -84,7 +84,7 @@ type Query struct {
 	Worked time.Duration
 	// Cost is the same for queries that should cost the same, or 0.
 	Cost cpu.CostKey
-	// Costly says that such queries have been, over all their parts.
+	// Costly says that the query is, over all its parts, or that its like have been.
 	Costly bool
 	// Depth is the number of relays that the read has passed.
 	Depth uint8

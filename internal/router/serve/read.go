@@ -113,7 +113,7 @@ func (srv *Server) takeServing(asked *protocol.Query, pieces []protocol.Piece) *
 		s.cost = asked.Cost.With(string(pieces[0].Span.Start)) + cpu.CostKey(len(pieces))
 		s.expected = srv.config.CPU.Expected(s.cost)
 	}
-	if asked.Costly {
+	if asked.Costly && asked.Task == protocol.TaskQuery {
 		s.expected = max(s.expected, cpu.CostlyWork)
 	}
 	return s

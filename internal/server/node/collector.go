@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// tuneInterval is the time between collections that a busy node aims for.
+	// tuneInterval is half the time between collections that a busy node aims for.
 	tuneInterval = 2 * time.Second
 	// A small heap may grow by up to maxSlackBytes between collections. A large one is
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
-	maxSlackBytes = 256 << 20
+	maxSlackBytes = 512 << 20
 	minPercent    = 25
 	// A node that allocates little collects quietFactor times less often, as long as that takes
 	// no more than quietSlackBytes. A collection costs it as much as hundreds of queries.
@@ -125,6 +125,6 @@ func (c *collector) tune(now heapSample, percent uint64) {
 
 // slackPercent returns by how much the heap should grow between collections.
 func slackPercent(liveBytes, recentBytes uint64) uint64 {
-	slack := max(min(recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
+	slack := max(min(2*recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
 	return max(100*slack/max(liveBytes, leastHeapBytes), minPercent)
 }

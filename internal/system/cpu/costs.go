@@ -101,10 +101,13 @@ func (t *Task) Expect(work time.Duration) {
 	}
 }
 
-// Resemble gives a paused task its key, unless it has one, and returns what it is then expected to cost. End records what it did.
+// Resemble gives a paused task its key, unless it has one, and returns what it is then expected to cost, if that is
+// at least CostlyWork. End records what it did.
 func (t *Task) Resemble(key CostKey) (expected time.Duration) {
 	if t != nil && t.key == 0 && !t.active {
-		t.key, expected = key, t.scheduler.Expected(key)
+		if t.key, expected = key, t.scheduler.Expected(key); expected < CostlyWork {
+			return 0
+		}
 		t.Expect(expected)
 	}
 	return expected

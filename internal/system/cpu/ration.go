@@ -20,11 +20,11 @@ type ration struct {
 	// cores is the bound, or 0 while there is none. Their work so far has used it up until spentUntil.
 	cores      float64
 	spentUntil time.Duration
-	// worked is theirs since the last probe, and scans counts the cheap ones.
-	worked time.Duration
-	scans  int
-	// used and scanRate are moving averages of those, for each second.
-	used, scanRate float64
+	// worked is theirs since the last probe, and cheapWork that of so many cheap scans.
+	worked, cheapWork time.Duration
+	scans             int
+	// These are moving averages of those, for each second.
+	used, cheapUsed, scanRate float64
 }
 
 // note takes a probe, made so long after the last, of a node that has so many cores.
@@ -32,8 +32,10 @@ func (r *ration) note(late, elapsed time.Duration, cores float64) {
 	const recent = 4
 	r.used += (float64(r.worked)/float64(elapsed) - r.used) / recent
 	r.scanRate += (float64(r.scans)/elapsed.Seconds() - r.scanRate) / recentProbes
-	r.worked, r.scans = 0, 0
-	least, current := cores*max(halvingScans/(halvingScans+r.scanRate), leastShare), r.used
+	r.cheapUsed += (float64(r.cheapWork)/float64(elapsed) - r.cheapUsed) / recentProbes
+	r.worked, r.cheapWork, r.scans = 0, 0, 0
+	// Where cheap scans take more than costly ones, those are not what fills the node.
+	least, current := max(cores*max(halvingScans/(halvingScans+r.scanRate), leastShare), r.cheapUsed), r.used
 	if r.cores > 0 {
 		current = min(current, r.cores)
 	}
@@ -62,6 +64,15 @@ func (r *ration) spend(now, worked time.Duration) time.Duration {
 // rationed reports whether t is a costly query, or a scan for one.
 func (t *Task) rationed() bool {
 	return max(t.worked, t.expected) >= CostlyWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
+}
+
+// restFor keeps t's place meanwhile, so that its like queue where admission counts them. Other flows may use that.
+func (s *Scheduler) restFor(t *Task, length time.Duration) {
+	if t.tier == moderate && t.flowID().known {
+		s.resting.Add(1)
+		defer s.resting.Add(-1)
+	}
+	s.runtime.Sleep(length)
 }
 
 // noteProbe adjusts the ration.

@@ -58,7 +58,7 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 				if got := coresAfter(time.Second); got < test.least || got > test.most {
 					t.Errorf("they got %.2f cores", got)
 				}
-				if took := finish(scan(), CostlyWork-step); took > rationedWork {
+				if took := finish(scan(), CostlyWork-step); took > CostlyWork {
 					t.Errorf("a query that is merely not cheap took %v", took)
 				}
 				if room.Store(int64(time.Hour)); coresAfter(2*time.Second) < 3.9 {

@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,7 +37,7 @@ const (
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
 	crowdPerCore = 16
-	// Within a moderate flow, a task lets cheaper ones pass for giveWayRatio times its cost, up to maxGiveWay.
+	// Within a cheap or moderate flow, a task lets cheaper ones pass for giveWayRatio times its cost, up to maxGiveWay.
 	// It does so once, or at each turn if it costs more than was expected.
 	giveWayRatio, maxGiveWay = 8, 40 * time.Millisecond
 	// maxMarking is how long the collector keeps tasks waiting.
@@ -96,6 +97,8 @@ type Scheduler struct {
 	costs     costTable
 	turnstile turnstile
 	line      Line
+	// resting counts the moderate tasks, known to be costly, that have a turn but wait for their ration.
+	resting atomic.Int32
 
 	mu sync.Mutex
 	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
@@ -175,7 +178,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	// The turn stays taken, so a core runs out of tasks and attends to everything else.
 	switch {
 	case rest > 0:
-		s.runtime.Sleep(rest)
+		s.restFor(t, rest)
 	case idle:
 		s.runtime.Idle()
 	case poll:
@@ -219,7 +222,9 @@ func (s *Scheduler) leave(t *Task, worked time.Duration) {
 
 // leaveLocked charges t's flow for some work, and frees t's core if it has one.
 func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
-	s.unpolled += worked
+	if s.unpolled += worked; t.tier == cheap {
+		s.ration.cheapWork += worked
+	}
 	if t.tier == background && worked > 0 {
 		s.upkeptAt = t.since
 	}
@@ -250,7 +255,11 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 		return s.short < s.cores
 	case wanted.tier == moderate:
 		// Cheap tasks may always fill their own places, so these get their share by weight beside those.
-		return len(s.running)-s.long < s.cores || len(s.running)-s.long-s.short < s.cores/3
+		taken := len(s.running) - s.long
+		if !wanted.known {
+			taken -= int(s.resting.Load())
+		}
+		return taken < s.cores || taken-s.short < s.cores/3
 	}
 	return s.long < s.longCores && len(s.running) < s.cores
 }
@@ -304,7 +313,7 @@ func (s *Scheduler) enqueueLocked(t *Task) {
 		t.due = t.began + min(giveWayRatio*t.expected, maxGiveWay)
 	}
 	place := len(f.waiting)
-	for place > 0 && t.tier == moderate && f.waiting[place-1].due > t.due {
+	for place > 0 && t.tier <= moderate && f.waiting[place-1].due > t.due {
 		place--
 	}
 	f.waiting = slices.Insert(f.waiting, place, t)

@@ -38,8 +38,6 @@ type Task struct {
 	// which it last did.
 	turnStart, turnEnd time.Duration
 	active, hasTurn    bool
-	// politeAt is the value of worked from which it stands back again.
-	politeAt time.Duration
 	// rests is set for a transfer, and owed is its work up to its last Pause.
 	rests bool
 	owed  time.Duration
