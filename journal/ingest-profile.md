@@ -21,6 +21,12 @@ So series ids in the log come first, and the receiving node second. Its profile 
 | --- | --- |
 | Finding separators and reading timestamps eight bytes at a time | 150 to 135 ns a line when warm, as the best of 1,000 passes in three alternating runs. That is about 1% of a flood |
 | Weighing a small request's readings once, in place of three times | At most 0.7% by the profile. Not measured by itself |
+| A run repeats neither its device nor its time | Two bytes less for most readings, of about ten. Decoding is no quicker: its time is spread over every instruction |
+| Sharing sensor names between lines, and filling readings in place | Slower: 221 to 256 ns a line against 195 to 229, on a busy host. Dropped |
+| Finding a device once for all its runs, and naming a column's archive only before a fold | Within the noise of `BenchmarkGateways`. Dropped |
+
+Series ids were not built after all. Finding devices and columns by name is 4% of a flood. The other 6% of that step loads the columns' memory, which an id would not spare.
+And every receiving node would need a table of the fleet's 2.4 million names, at one cache miss for each reading.
 
 One frame for each leader and beat was not built. Sending and receiving all messages, Raft's too, is about 5% of a flood.
 A second, fused loop for usual lines might halve decoding, which is 6% of a flood, but the scanner has only just become one.
