@@ -70,7 +70,15 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 	}
 	position := 0
 	held, overtaken := r.heldDevices(envelope)
-	result.Overtaken = overtaken
+	if result.Overtaken = overtaken; envelope.Deletion != nil {
+		deletion, _ := command.DecodeDeletion(envelope.Deletion) // The router has just made it.
+		for _, named := range deletion.Sensors {
+			s := &r.contents[deviceNumber(named.Device)].corrected
+			held[named.Device] = held[named.Device] || max(s.deleted, s.filled) > envelope.Checked
+		}
+		deletion.Sensors = slices.DeleteFunc(deletion.Sensors, func(named command.SensorTombstones) bool { return held[named.Device] })
+		r.deleteCorrected(deletion.Encode(nil))
+	}
 	for i, body := range bodies {
 		isLate := i == 0 && len(envelope.Late) > 0
 		for runs.Reset(body); runs.Next(); {
@@ -109,7 +117,8 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 				return (i == 0 && e.Since < e.Checked || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since)
 			})
 			overtaken = overtaken || deleted
-			if deleted || i == 0 && s.filled > e.Checked || i == 1 && e.Checked != 0 && runs.Times[0] <= left {
+			filled := s.filled > e.Checked && (s.deleted > e.Checked || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return slices.Contains(runs.Times, r.time) }))
+			if deleted || i == 0 && filled || i == 1 && e.Checked != 0 && runs.Times[0] <= left {
 				held[keys.Key(runs.Device)] = true
 			}
 		}
@@ -190,9 +199,12 @@ type corrector struct {
 	// states holds each device's after every change that was begun. The first settled were acknowledged.
 	states  [][deviceCount]sensorState
 	settled int
+	// erased marks the times that a deletion has covered.
+	erased [deviceCount][correctedTimes + 1]bool
 }
 
 func (c *simulation) startCorrecting() {
+	c.catalog.Tables["corrected"].StoresLate = c.setup.storesLate
 	client := &corrector{simulation: c, states: make([][deviceCount]sensorState, 1), settled: 1}
 	c.keepDoing(c.setup.writePause, client.correct)
 	c.keepDoing(c.setup.readPause, client.check)
@@ -201,6 +213,9 @@ func (c *simulation) startCorrecting() {
 func (c *corrector) correct() {
 	next, value := c.states[len(c.states)-1], float64(len(c.states))
 	kind := pick(c.world, "deletes", "backfills", "backfills", "writes")
+	if c.setup.storesLate {
+		kind = pick(c.world, kind, "writes late", "overwrites")
+	}
 	var doomed []backend.Erasure
 	var readings []backend.Reading
 	for device := 1 + c.random.IntN(deviceCount-1); device < deviceCount; device += 1 + c.random.IntN(4) {
@@ -214,7 +229,8 @@ func (c *corrector) correct() {
 		for time := window.From; time <= window.To; time++ {
 			if _, taken := state[time]; kind == "deletes" {
 				delete(state, time)
-			} else if !taken {
+				c.erased[device][time] = true
+			} else if kind == "overwrites" || !taken && (kind != "writes late" || !c.erased[device][time]) {
 				state[time], readings = value, append(readings, backend.Reading{Table: correctedTable, Device: deviceKey(device), Sensor: sensorNames()[0], Time: time, Value: value})
 			}
 		}
@@ -250,6 +266,11 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 		if err == nil {
 			err = stream.Finish(ctx)
 		}
+	case "overwrites":
+		for i := range readings {
+			readings[i].Detail = &backend.Detail{Overwrites: true}
+		}
+		fallthrough
 	default:
 		rejections, err = r.WriteReadings(ctx, readings, backend.WriteOptions{})
 	}

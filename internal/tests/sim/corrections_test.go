@@ -8,7 +8,13 @@ import (
 )
 
 // TestCorrections runs the seeds' faults beside a client that deletes and backfills.
-func TestCorrections(t *testing.T) {
+func TestCorrections(t *testing.T) { runCorrections(t, false) }
+
+// TestStoredLateReadings has that client also write late readings, and overwrite.
+func TestStoredLateReadings(t *testing.T) { runCorrections(t, true) }
+
+func runCorrections(t *testing.T, storesLate bool) {
+	name := t.Name()
 	var corrections atomic.Uint64
 	count := max(*seeds/2, 1)
 	t.Cleanup(func() {
@@ -25,9 +31,9 @@ func TestCorrections(t *testing.T) {
 				c.trace = os.Stdout
 			}
 			c.setup = drawSetup(c.world)
-			c.setup.corrections = true
+			c.setup.corrections, c.setup.storesLate = true, storesLate
 			if err := c.play(c.torment); err != nil {
-				t.Errorf("%v\nreplay: go test ./internal/tests/sim -run TestCorrections -seeds 1 -seed %d -narrate", err, seed)
+				t.Errorf("%v\nreplay: go test ./internal/tests/sim -run %s -seeds 1 -seed %d -narrate", err, name, seed)
 			}
 			corrections.Add(uint64(c.report.Corrections))
 		})

@@ -92,8 +92,8 @@ type setup struct {
 	hotSpots, followersPullHistory bool
 	// hubs has nodes work through others, while the catalog changes.
 	hubs bool
-	// corrections adds a client that deletes and backfills. No seed draws it.
-	corrections bool
+	// corrections adds a client that deletes and backfills, and with storesLate also writes late readings and overwrites. No seed draws them.
+	corrections, storesLate bool
 	// locks adds a client that locks the table of rows. No seed draws it.
 	locks bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.

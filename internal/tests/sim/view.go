@@ -102,7 +102,7 @@ func (b *batch) Readings(table catalog.TableID, sensor int, _ int32, window scan
 	return err
 }
 
-// Barred finds nothing, since no table of the model stores late readings.
+// Barred leaves it to the client to send no late reading for a time that it has deleted.
 func (*batch) Barred(catalog.TableID, int, int32) ([]scan.Window, error) { return nil, nil }
 
 // visible returns all of a sensor's readings, or else just the newest.
