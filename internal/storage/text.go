@@ -104,43 +104,44 @@ func dictionaryExpired(row []byte, before int64) bool {
 
 // textReader holds the dictionary that a view used last.
 type textReader struct {
-	table  catalog.TableID
-	sensor group.Sensor
-	group.Dictionary
+	sensor     group.Sensor
+	dictionary *group.Dictionary
 }
 
-func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []float64, dst []string) ([]string, error) {
-	t, last := b.layout.Table(table), &b.view.texts
+func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []float64, dst []string) (_ []string, err error) {
+	v, t := b.view, b.layout.Table(table)
+	last, kept, all := &v.texts, &v.store.lines, &v.store.caches.Indexes
 	if id := (group.Sensor{Column: t.Columns[sensor], Slot: b.slot(device)}); last.sensor != id {
-		last.table, last.sensor, last.Texts = table, id, last.Texts[:0]
+		*last = textReader{id, kept.Dictionary(id, all)}
 	}
 	for _, value := range codes {
-		code := int64(value)
-		if !last.Holds(code) {
-			if err := b.view.loadDictionary(b.group.SensorPrefix(table, b.Devices()[device], t.Sensors[sensor]), code); err != nil {
+		code, d := int64(value), last.dictionary
+		if d == nil || !d.Holds(code) {
+			if d, err = v.loadDictionary(table, b.group.SensorPrefix(table, b.Devices()[device], t.Sensors[sensor]), code); err != nil {
 				return nil, err
 			}
+			last.dictionary = d
+			kept.KeepDictionary(last.sensor, d, all)
 		}
-		dst = append(dst, last.Texts[code-last.First])
+		dst = append(dst, d.Texts[code-d.First])
 	}
 	return dst, nil
 }
 
-// loadDictionary makes the dictionary that holds a code the last one used.
-func (v *View) loadDictionary(prefix []byte, code int64) error {
-	last := &v.texts
-	last.Texts = last.Texts[:0]
+// loadDictionary returns the one that holds a code.
+func (v *View) loadDictionary(table catalog.TableID, prefix []byte, code int64) (*group.Dictionary, error) {
+	d := new(group.Dictionary)
 	err := v.scanChains(group.DictionaryKey(prefix, code), keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		// A forgotten sensor's dictionaries are empty chains until the next save, and may lie among its new ones.
 		if err := chain.Decode(encoded); err != nil || chain.Empty() {
 			return err == nil, err
 		}
-		return false, last.Decode(key, chain.At(noStamp))
+		return false, d.Decode(key, chain.At(noStamp))
 	})
-	err = cmp.Or(err, v.checkUnexpired(last.table))
-	if err == nil && !last.Holds(code) {
-		return fmt.Errorf("a reading of table %d has the code %d, which stands for no text", last.table, code)
+	err = cmp.Or(err, v.checkUnexpired(table))
+	if err == nil && !d.Holds(code) {
+		return nil, fmt.Errorf("a reading of table %d has the code %d, which stands for no text", table, code)
 	}
-	return err
+	return d, err
 }

@@ -1,4 +1,4 @@
-// Package lines keeps what readers have worked out about all the groups of a line together: its sensors, and its
+// Package lines keeps what readers have worked out about all the groups of a line together: its sensors, their texts, and its
 // devices' classes. The writer knows nothing of it. Any goroutine may use it.
 package lines
 
@@ -27,6 +27,7 @@ type Cache struct {
 	mu sync.RWMutex
 	// lines is keyed by each one's first group.
 	lines map[*group.Group]*Line
+	texts dictionaries
 }
 
 // Line is some neighbouring groups, each with one layout.
@@ -191,12 +192,15 @@ func (l *Line) sweep(all *series.Indexes) (bytes int) {
 
 // Sweep drops what has cooled, or everything if that takes too much. It follows each series.Indexes.Sweep.
 func (c *Cache) Sweep(all *series.Indexes) {
-	tick := int64(all.Tick())
+	oldest := int64(all.Tick()) - idleTicks
+	if all.LineRoom() < 0 {
+		oldest = math.MaxInt64
+	}
 	c.mu.Lock()
-	maps.DeleteFunc(c.lines, func(_ *group.Group, l *Line) bool { return l.used.Load() < tick-idleTicks || all.LineRoom() < 0 })
+	maps.DeleteFunc(c.lines, func(_ *group.Group, l *Line) bool { return l.used.Load() < oldest })
 	kept := slices.Collect(maps.Values(c.lines))
 	c.mu.Unlock()
-	bytes := 0
+	bytes := c.texts.sweep(oldest)
 	for _, l := range kept {
 		bytes += l.sweep(all)
 	}

@@ -45,6 +45,9 @@ func (x *Indexes) Tick() uint32 { return x.tick.Load() }
 // LineRoom returns how much more may be kept for whole lines. They can take half, and pages give way.
 func (x *Indexes) LineRoom() int64 { return x.limit.Load()/2 - x.lineBytes.Load() }
 
+// LinesAreCrowded reports whether half of that room is taken. The rest is for the hottest.
+func (x *Indexes) LinesAreCrowded() bool { return x.LineRoom() <= x.lineBytes.Load() }
+
 // AddLineBytes counts more that is kept for whole lines.
 func (x *Indexes) AddLineBytes(bytes int) { x.lineBytes.Add(int64(bytes)) }
 

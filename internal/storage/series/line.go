@@ -183,7 +183,7 @@ func (l *LineColumn) inMemory(from int64) bool {
 }
 
 func (x *Indexes) timelinePrice() uint32 {
-	if x.LineRoom() < x.lineBytes.Load() {
+	if x.LinesAreCrowded() {
 		return dearPrice
 	}
 	return timelinePrice
