@@ -3,7 +3,6 @@ package types
 import (
 	"math"
 	"math/big"
-	"math/bits"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -49,6 +48,9 @@ func (d Decimal) Add(other Decimal) (Decimal, error) {
 	}
 	if !d.IsFinite() || !other.IsFinite() {
 		return viaFloats(d, other, func(a, b float64) float64 { return a + b })
+	}
+	if sum, ok := addWide(d, other, scale); ok {
+		return sum, nil
 	}
 	sum := d.coefficientAt(scale)
 	return checkedDecimal(sum.Add(sum, other.coefficientAt(scale)), scale)
@@ -156,32 +158,13 @@ func (d Decimal) DivideAt(divisor Decimal, scale int, rounding Rounding) (Decima
 		return viaFloats(d, divisor, func(a, b float64) float64 { return a / b })
 	}
 	common := max(d.Scale(), divisor.Scale()+scale)
-	if b, ok := divisor.smallAt(common - scale); ok && d.form == formSmall && common-d.Scale() < len(powersOfTen) {
-		if quotient, ok := divideSmall(d.small, powersOfTen[common-d.Scale()], b, rounding); ok {
-			return NewDecimal(quotient, scale), nil
+	if b, ok := divisor.smallAt(common - scale); ok && scale <= maxDecimalScale {
+		if a, ok := d.wideAt(common); ok {
+			negative := d.Sign() < 0 != (b < 0)
+			return a.divided(magnitudeOf(b), negative, rounding).decimal(negative, scale), nil
 		}
 	}
 	return checkedDecimal(divideLarge(d.coefficientAt(common), divisor.coefficientAt(common-scale), rounding), scale)
-}
-
-// divideSmall returns a*factor/b for a positive factor, if that fits.
-func divideSmall(a, factor, b int64, rounding Rounding) (int64, bool) {
-	high, low := bits.Mul64(magnitudeOf(a), uint64(factor))
-	divisor, negative := magnitudeOf(b), a < 0 != (b < 0)
-	if high >= divisor {
-		return 0, false
-	}
-	quotient, remainder := bits.Div64(high, low, divisor)
-	if quotient >= math.MaxInt64 {
-		return 0, false
-	}
-	if remainder != 0 && rounding.away(negative, remainder >= divisor-remainder) {
-		quotient++
-	}
-	if negative {
-		return -int64(quotient), true
-	}
-	return int64(quotient), true
 }
 
 func divideLarge(a, b *big.Int, rounding Rounding) *big.Int {
@@ -213,9 +196,8 @@ func (d Decimal) Modulo(divisor Decimal) (Decimal, error) {
 // tens, hundreds and so on.
 func (d Decimal) Round(decimals int, rounding Rounding) (Decimal, error) {
 	if dropped := d.Scale() - decimals; decimals >= 0 && dropped > 0 && dropped < len(powersOfTen) && d.form == formSmall {
-		if quotient, ok := divideSmall(d.small, 1, powersOfTen[dropped], rounding); ok {
-			return NewDecimal(quotient, decimals), nil
-		}
+		rounded := wide{low: magnitudeOf(d.small)}.divided(uint64(powersOfTen[dropped]), d.small < 0, rounding)
+		return NewDecimal((d.small>>63|1)*int64(rounded.low), decimals), nil
 	} else if dropped <= 0 && decimals <= maxDecimalScale {
 		if coefficient, ok := d.smallAt(decimals); ok {
 			return NewDecimal(coefficient, decimals), nil
