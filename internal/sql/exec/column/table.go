@@ -15,7 +15,8 @@ import (
 const Absent = -1
 
 const (
-	minSlots = 64
+	// A table of largeSlots no longer fits the first cache.
+	minSlots, largeSlots = 64, 1 << 14
 	// maxSeeds is far more than chance can use up.
 	maxSeeds = 32
 )
@@ -35,8 +36,8 @@ type Table struct {
 	hasher hasher
 	// batch and numbers have an element for each row of the latest call, and added lists
 	// the rows whose keys were new.
-	batch          []uint64
-	numbers, added []int32
+	batch                  []uint64
+	numbers, added, unsure []int32
 }
 
 // NewTable returns an empty table for keys of the given kinds.
@@ -120,18 +121,48 @@ func (t *Table) probe(add bool) {
 		t.hashes = cpu.Grown(t.hashes, len(t.batch))
 	}
 	numbers := t.numbers[:len(t.batch)]
+	if len(t.slots) >= largeSlots {
+		t.probeLarge(add)
+		return
+	}
 	for row := 0; ; row++ {
 		found, slot := find(t.slots, t.hashes, t.batch[row:], numbers[row:])
 		if row += found; row == len(numbers) {
 			return
 		}
-		numbers[row] = Absent
-		if add {
-			numbers[row] = int32(len(t.hashes))
-			t.slots[slot], t.hashes, t.added = numbers[row]+1, append(t.hashes, t.batch[row]), append(t.added, int32(row))
-			if 2*len(t.hashes) > len(t.slots) {
-				t.rebuild(4 * len(t.slots))
-			}
+		t.miss(row, slot, add)
+	}
+}
+
+// probeLarge first tries each row's own slot, in loops with no branch to guess, so that their cache misses overlap.
+func (t *Table) probeLarge(add bool) {
+	numbers, slots, held, mask := t.numbers[:len(t.batch)], t.slots, t.hashes, uint64(len(t.slots)-1)
+	for row, hash := range t.batch {
+		numbers[row] = max(slots[hash&mask]-1, 0)
+	}
+	t.unsure = Sequence(t.unsure, len(numbers))
+	unsure := t.unsure
+	if n := 0; len(held) > 0 {
+		for row, hash := range t.batch {
+			differing := held[numbers[row]] ^ hash
+			unsure[n], n = int32(row), n+int((differing|-differing)>>63)
+		}
+		unsure = unsure[:n]
+	}
+	for _, row := range unsure {
+		if found, slot := find(t.slots, t.hashes, t.batch[row:row+1], numbers[row:]); found == 0 {
+			t.miss(int(row), slot, add)
+		}
+	}
+}
+
+// miss numbers a row whose hash the table lacks, given the slot for it.
+func (t *Table) miss(row int, slot uint64, add bool) {
+	if t.numbers[row] = Absent; add {
+		t.numbers[row] = int32(len(t.hashes))
+		t.slots[slot], t.hashes, t.added = t.numbers[row]+1, append(t.hashes, t.batch[row]), append(t.added, int32(row))
+		if 2*len(t.hashes) > len(t.slots) {
+			t.rebuild(4 * len(t.slots))
 		}
 	}
 }
