@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -283,4 +285,23 @@ func TestARestartedNodeAllowsForWhatItsForgottenMarkVouchesFor(t *testing.T) {
 	if w := c.finish(c.propose(c.leader(devices), devices, testKey(1))); w.Stamp <= held+markSlack {
 		t.Errorf("a write was stamped %d, and the old leader could have closed %d", w.Stamp, held+markSlack)
 	}
+}
+
+// The postponement is lost with its leader, so the next one stamps the write just above the last mark that it hears of.
+func TestAMarkThatRestsOnAPostponementInFlightNeedsItsMajority(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.passWrite(2)
+	c.lose = func(from, _ topology.NodeID, m message) bool {
+		return from == 1 && slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return kindOf(e) == commandPostpone })
+	}
+	c.canRead(2, testKey(1))
+	c.await("the postponement", time.Second, func() bool { return c.node(1).host.postponements.Load() > 0 })
+	c.isolate(1)
+	c.lose = nil
+	c.read(1, testKey(1), c.replica(1, devices).leading.closing+1, func(answered bool) {
+		if answered {
+			t.Error("the leader closed by itself")
+		}
+	})
+	c.run(2 * time.Second)
 }
