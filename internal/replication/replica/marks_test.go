@@ -295,6 +295,7 @@ func TestAMarkThatRestsOnAPostponementInFlightNeedsItsMajority(t *testing.T) {
 		return from == 1 && slices.ContainsFunc(m.raft.GetEntries(), func(e *raftpb.Entry) bool { return kindOf(e) == commandPostpone })
 	}
 	c.canRead(2, testKey(1))
+	c.replica(1, devices).heartbeat()
 	c.await("the postponement", time.Second, func() bool { return c.node(1).host.postponements.Load() > 0 })
 	c.isolate(1)
 	c.lose = nil
