@@ -252,6 +252,16 @@ func (c *Clock) Hurry() {
 	c.reader.hurryUntil = c.now + hurryFor
 }
 
+// Expedite says that a client will do nothing else until the clock has reached a stamp. The round for that
+// goes out when it is due, without regard to pace, unless such rounds would be over a third of all.
+func (c *Clock) Expedite(stamp topology.Stamp) {
+	c.lock()
+	defer c.unlock()
+	if r := &c.reader; stamp >= r.expedited+Ticks(2*r.pace()) {
+		r.expedited = stamp
+	}
+}
+
 // Pace returns the usual time between the rounds of a busy node.
 func (c *Clock) Pace() time.Duration {
 	c.mu.Lock()

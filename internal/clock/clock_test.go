@@ -208,6 +208,22 @@ func TestCommitWaitEndsSoonAfterItsStamp(t *testing.T) {
 	}
 }
 
+func TestAnExpeditedCommitWaitTakesOneRoundAndNoPause(t *testing.T) {
+	w := newWorld(t, 5, 4, 1, 2, 3)
+	w.readSteadily(2 * quietInterval)
+	c := w.node(4).clock
+	w.run(10 * time.Millisecond)
+	target := c.Estimate() + 10
+	c.Expedite(target)
+	rounds, ended := c.Stats().Rounds, false
+	c.AwaitFunc(target, func(error) { ended = true })
+	w.run(9 * Tick)
+	c.Prefetch(func() {})
+	if w.run(3 * Tick / 2); !ended || c.Stats().Rounds > rounds+2 {
+		t.Errorf("the wait has ended: %t, after %d rounds", ended, c.Stats().Rounds-rounds)
+	}
+}
+
 func TestRestartedKeeperDoesNotMakeTheClockJump(t *testing.T) {
 	w := newWorld(t, 6, 3, 1, 2, 3)
 	last := w.mustRead(2).Stamp

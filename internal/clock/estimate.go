@@ -16,6 +16,11 @@ func (e *estimator) projected(now time.Duration) topology.Stamp {
 	return e.anchor + topology.Stamp((now-e.anchorAt)/Tick)
 }
 
+// dueAt returns when the counters come to a stamp.
+func (e *estimator) dueAt(stamp topology.Stamp) time.Duration {
+	return e.anchorAt + time.Duration(min(max(stamp, e.anchor)-e.anchor, forgottenLeap))*Tick
+}
+
 // guess is at most limit above a stamp that was read, and 0 if nothing is known.
 func (e *estimator) guess(now time.Duration, read, limit topology.Stamp) topology.Stamp {
 	if e.anchor == 0 || read == 0 {

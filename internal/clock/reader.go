@@ -64,6 +64,8 @@ type reader struct {
 	prompt, lastWasPrompt bool
 	// Until hurryUntil, a round goes out as soon as the last has been answered.
 	hurryUntil time.Duration
+	// expedited is the last stamp for which a round may disregard the pace.
+	expedited topology.Stamp
 	// lastWasWide says whether round sent went to every source.
 	lastWasWide bool
 
@@ -181,6 +183,14 @@ func (c *Clock) tendReader() time.Duration {
 }
 
 func (c *Clock) nextRoundAt() time.Duration {
+	next, r := c.nextUsualRoundAt(), &c.reader
+	if due := r.dueAt(r.expedited); r.expedited > r.highest.stamp && due > r.sentAt {
+		return min(next, due)
+	}
+	return next
+}
+
+func (c *Clock) nextUsualRoundAt() time.Duration {
 	r := &c.reader
 	switch {
 	case r.pushNow:
@@ -201,8 +211,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
-		ahead := min(max(c.waiters.stamps[0].stamp, r.anchor)-r.anchor, Ticks(quietInterval))
-		next = min(max(r.anchorAt+time.Duration(ahead)*Tick, r.pacedAt()), r.sentAt+busyInterval)
+		next = min(max(r.dueAt(c.waiters.stamps[0].stamp), r.pacedAt()), r.sentAt+busyInterval)
 	}
 	return next
 }

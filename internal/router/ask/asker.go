@@ -60,6 +60,8 @@ type Clock interface {
 	Read(ctx context.Context) (clock.Reading, error)
 	// Await returns once some read of the clock has returned at least stamp.
 	Await(ctx context.Context, stamp topology.Stamp) error
+	// Expedite says that a client is about to wait for a stamp, and for nothing else.
+	Expedite(stamp topology.Stamp)
 	// Version returns the highest version of the catalog that a read has carried.
 	Version() uint64
 	// Raise makes later reads push the keepers to at least these values.

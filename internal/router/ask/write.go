@@ -241,6 +241,9 @@ func (j *Write) answer(answered *call, body []byte) error {
 			j.Doubtful = true
 			return nil
 		}
+		if j.Urgent && !j.Interim && !j.forOther {
+			j.asker.config.Clock.Expedite(reply.Stamp)
+		}
 		j.noteServed(answered)
 		answered.note.provenAt.Store(int64(answered.heard))
 		if seen := j.asker.visible.Load(); reply.Visible && (seen == nil || reply.Stamp > seen.Stamp) {

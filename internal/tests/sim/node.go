@@ -283,6 +283,8 @@ func (t taskClock) Await(ctx context.Context, stamp topology.Stamp) error {
 
 func (t taskClock) Raise(stamp topology.Stamp, version uint64) { t.clock.Raise(stamp, version) }
 
+func (t taskClock) Expedite(stamp topology.Stamp) { t.clock.Expedite(stamp) }
+
 func (t taskClock) Version() uint64 { return t.clock.Version() }
 
 func (t taskClock) Silence() time.Duration { return t.clock.Silence() }
