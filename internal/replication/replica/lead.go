@@ -22,12 +22,13 @@ const (
 	aheadLinger = 500 * time.Millisecond
 
 	// A node's ranges close for up to maxPeriod ticks at once, and so send that many fewer frames, if more
-	// than closesPerTick close ahead, or if their margins average slowMargin, which makes writes slow anyway.
+	// than closesPerTick close ahead, and for each marginPerTick of their mean margin, which makes writes slow anyway.
 	closesPerTick = 128
-	slowMargin    = 20 * time.Millisecond
+	marginPerTick = 2 * tickInterval
 	maxPeriod     = 3
-	// A range that has a short margin and waitedForWrites urgent writes a second closes every quickInterval. A client
+	// A range that has a margin under slowMargin and waitedForWrites urgent writes a second closes every quickInterval. A client
 	// that writes one statement at a time otherwise gets only one through in each tick.
+	slowMargin      = 20 * time.Millisecond
 	waitedForWrites = 20
 	quickInterval   = tickInterval / 6
 
@@ -74,7 +75,7 @@ func (c *closer) closesAhead() bool { return c.replica.host.now < c.aheadUntil }
 func (c *closer) lead() time.Duration {
 	if c.control.isWaitedFor() {
 		// Writes do not wait for the next mark, so they need no part of this.
-		return min(quickInterval+max(c.control.margin, c.control.markAllowance()), c.replica.host.settings.Lead)
+		return min(quickInterval+max(c.control.margin, c.control.roundTrip/2), c.replica.host.settings.Lead)
 	}
 	return min(time.Duration(1+c.control.skips)*tickInterval+c.control.currentMargin(), c.replica.host.settings.Lead)
 }
@@ -84,11 +85,11 @@ func (c *leadControl) currentMargin() time.Duration {
 	return max(c.margin, minMargin, c.commitTime.high()+c.markAllowance())
 }
 
-// writeMargin is how far ahead of the clock a write is stamped. Where clients wait for each, it covers only a usual
+// writeMargin is how far ahead of the clock a write is stamped. Where clients wait for each, it barely covers a usual
 // commit. Readers seldom notice the others, since the clock shows few stamps before some write has committed at them.
 func (c *leadControl) writeMargin() time.Duration {
 	if c.isWaitedFor() {
-		return max(c.margin, c.commitTime.mean+c.roundTrip/2)
+		return max(c.margin, c.commitTime.mean-clock.Tick, clock.Tick)
 	}
 	return c.currentMargin()
 }
@@ -149,9 +150,7 @@ func (c *closer) reviewLead() {
 func (c *closer) ticksToSkip() int {
 	led, limit := &c.replica.host.ledBefore, c.replica.host.settings.Lead
 	period := (led.ahead + closesPerTick - 1) / closesPerTick
-	if margin := led.margins / time.Duration(max(led.ahead, 1)); margin >= slowMargin {
-		period = max(period, 2, int((limit-margin)/tickInterval))
-	}
+	period = max(period, 1+int(led.margins/time.Duration(max(led.ahead, 1))/marginPerTick))
 	period = min(period, maxPeriod, int(limit*2/3/tickInterval))
 	if period <= 1 || c.control.isWaitedFor() {
 		return 0
