@@ -200,9 +200,31 @@ In the scripted case of every subset of voters, with and without a partition, ki
 
 One case is weaker. A folder that has run on another machine meanwhile, and is then started from its old copy on the first, trusts that machine's marks unless a peer exposes it. That is the known limit of a machine restored with its memory.
 
+## Marks that need no answer
+
+| | Rule | Without it |
+| --- | --- | --- |
+| 19 | A mark counts at once if a majority holds one of its term at most 50 ticks lower, it passes no write, and no postponement is in flight. An opening closes 50 ticks beyond the newest mark and beyond rule 8's bound, unless the last leader itself has answered | A new leader stamps a write under a mark that only the old one knew |
+
+Such a mark says nothing that the log does not: every entry in flight has a floor at or above it. So the successor need only keep new writes away, and rule 1's raised floors are now needed for safety.
+The price is that writes wait up to 50 ms longer after a failover. In the simulation, readers now wait 2 ms when their leader goes deaf.
+I first forgot the 50 ticks above rule 8's bound, which a reader of the code found: a leader that is cut off can still read the clock.
+
+Seeds below 100 catch a mark that passes a write, marks that shared memory loses, and a lost bound. Scripted cases catch the postponement, the successor's 50 ticks, and a voter that is taken for the last leader.
+
+## When all disks are slow
+
+The `58000`s of the independent check came while every sync took up to 2.4 s. In the simulation, slowing all disks in turn made reads fail with no other fault, for two reasons.
+
+| Cause | Change | Slowest read, with syncs of 0.3 and 2.4 s |
+| --- | --- | --- |
+| A peer that had nothing to sync reported a quick disk, and was handed leadership | A leader leaves for its disk only if the range has just committed quickly without it | 1.5 s and errors, then 3 and 23 ms |
+| Voters began a new term before the last one's syncs had ended: five terms and 1.6 s at 0.3 s | A voter waits three times as long as its own vote took to sync | An election takes one term |
+
+Those errors were `53000`, so this is the likely cause of the `58000`s, and not a proven one. If a keeper also dies while syncs take over a second, reads can still wait for another keeper's sync.
+
 ## What is left
 
 - Readers still wait for a disk if it stalls during an election, a change to the range or a pinned command. Commits across ranges pin one `Decide` each. That could yield too, if the coordinator took the stamp of the *answer* and `PendingFloor` left a margin.
-- A busy pair of nodes exchanges about five frames a tick each way: append, answer to a mark, answer to the append, commit with a mark, and its answer. Letting the answers to marks wait 1 ms for company should leave three, at 1 ms more margin.
 - The log writes zeros ahead of batches of up to 32 KiB, so it writes most bytes twice. With half the syncs, that may no longer repay itself.
 - The clock's rounds still have their own messages.
