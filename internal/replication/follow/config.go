@@ -59,7 +59,9 @@ type Tuning struct {
 	CoolAfter time.Duration
 	// KeepEntries is how long a feeder keeps entries for followers that come to it from another.
 	KeepEntries time.Duration
-	// MaxBytes bounds the snapshots of all a node's copies together.
+	// After loading a standing copy, a node pauses for StandingRest times as long as that took.
+	StandingRest float64
+	// MaxBytes bounds the snapshots of all a node's copies together, but for its standing ones.
 	MaxBytes int64
 	// MaxHistoryBytes bounds the history that one copy pulls. It also archives what it applies, and
 	// nothing expires in it, so at two to three times that size it is dropped, and loaded anew.

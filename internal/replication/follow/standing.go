@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +12,8 @@ import (
 const (
 	// standAgainAfter is the least time between two tries to load a standing copy of one range.
 	standAgainAfter = 3 * time.Second
-	// After loading one, a node pauses for restFactor times as long as that took, and at most maxRest.
-	restFactor, maxRest = 2, time.Second
+	// maxRest bounds the pause after loading one.
+	maxRest = 2 * time.Second
 	// rehomeInterval is how often a standing copy with another feeder than its own tries to return.
 	rehomeInterval = 10 * time.Second
 )
@@ -77,7 +78,8 @@ func (h *Host) loadMissing() {
 		if !f.removed && f.follower.data == nil {
 			return
 		}
-		h.loading, h.restUntil = nil, h.now+min(restFactor*(h.now-h.loadingSince-tickInterval), maxRest)
+		ended := cmp.Or(f.follower.savedAt, h.now)
+		h.loading, h.restUntil = nil, ended+min(time.Duration(h.config.Tuning.StandingRest*float64(ended-h.loadingSince)), maxRest)
 	}
 	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil {
 		if !h.place.HasRoom() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/directory"
@@ -269,9 +270,10 @@ func votes(node topology.NodeID, described *topology.Range) bool {
 func (j *readJob) oneOfMany() bool { return j.forOther || j.hubs == nil && j.asker.large.Load() }
 
 // staysOn reports whether local is a follower that is not left merely for being late. All hubs
-// would otherwise turn to the voters together. A quiet node hedges to another hub instead.
+// would otherwise turn to the voters together. A quiet node hedges to another hub instead. A copy that
+// is far behind has been cut off, and most likely the other hubs of its zone with it.
 func (j *readJob) staysOn(local *replica.Local) bool {
-	if local == nil || !j.oneOfMany() {
+	if local == nil || !j.oneOfMany() || local.Data != nil && local.Closed()+clock.Ticks(maxHold) < j.query.Stamp {
 		return false
 	}
 	_, isMember := local.Range.ReplicaOn(j.asker.config.Node)

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/topology"
 )
@@ -31,6 +32,7 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	n.onClose(loop.Close)
 	tuning := follow.DefaultTuning()
 	tuning.MaxBytes = n.config.memory.Share(copiesPercent, tuning.MaxBytes)
+	tuning.StandingRest = max(1/(loadingShare*float64(cpu.Cores()))-1, 0)
 	n.followers = follow.New(follow.Config{
 		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad,
 		Backlog:   func() time.Duration { return n.router.Backlog() },
@@ -46,6 +48,9 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	n.transport.OnDisconnect(n.followers.Disconnected)
 	return nil
 }
+
+// loadingShare is the part of a node's cores that may go to loading standing copies.
+const loadingShare = 0.2
 
 // copiesPercent is the share of a node's memory that the snapshots of its copies may take.
 const copiesPercent = 10
