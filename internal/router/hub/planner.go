@@ -68,6 +68,8 @@ type Plan struct {
 // Planner follows a cluster's members and load.
 type Planner struct {
 	Self topology.NodeID
+	// LeastShares is 0 except in tests.
+	LeastShares int
 
 	// traffic is as of measuredAt.
 	traffic            Traffic

@@ -81,7 +81,7 @@ func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 	if reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users)); reading <= crowdedShare*backend.WantedVoters*cores {
 		shares = 0
 	}
-	p.sizes.shares.follow(now, shares, copiesShrinkAfter)
+	p.sizes.shares.follow(now, max(shares, p.LeastShares), copiesShrinkAfter)
 }
 
 // spareCores counts the cores of the zone's machines that hold no data, and one for a machine that has not reported.

@@ -75,6 +75,8 @@ type Config struct {
 	Faults   *fault.Injector
 	Tuning   replica.Tuning
 	Segments segments.Tuning
+	// StandingShares, unless it is 0, has the hubs of a large cluster keep standing copies whatever the load.
+	StandingShares int
 	// Env leads to the bucket of old history.
 	Env objects.Env
 

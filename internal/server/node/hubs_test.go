@@ -11,14 +11,17 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/hub"
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/values/keys"
 )
 
 // startWithHubs returns a cluster, and the slots of its hubs and of the nodes that use them.
-func startWithHubs(t *testing.T) (c *nodetest.Cluster, hubs, quiet []int) {
+func startWithHubs(t *testing.T, adjust ...func(*node.Config)) (c *nodetest.Cluster, hubs, quiet []int) {
 	const nodes = hub.DirectLimit + 4
-	c = nodetest.Start(t, nodes)
+	c = nodetest.Start(t, nodes, adjust...)
 	c.Eventually(func(context.Context) error {
 		hubs, quiet = nil, nil
 		for slot := range nodes {
@@ -96,5 +99,33 @@ func TestQuietNodesWorkThroughHubs(t *testing.T) {
 		writeAndRead()
 		c.Restart(slot)
 		c.AwaitReplication()
+	}
+}
+
+func TestHubsKeepCopiesOfRangesThatNobodyHasRead(t *testing.T) {
+	c, _, quiet := startWithHubs(t, func(config *node.Config) { config.StandingShares = 1 })
+	client := c.Connect(quiet[len(quiet)-1])
+	for _, statement := range []string{
+		`SELECT shoal.split('p', 'l1', 'd')`,
+		`INSERT INTO readings SELECT 'p', 'l' || n, 'd', 's', now(), n FROM generate_series(0, 2) n`,
+	} {
+		if _, err := client.Exec(t.Context(), statement); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Eventually(func(context.Context) error {
+		for slot := range hub.DirectLimit + 4 {
+			for _, key := range []keys.Key{keys.Prefix("p", "l0").Start, keys.Prefix("p", "l2").Start} {
+				holds := func(local *replica.Local) bool { return local.Range.Span.Contains(key) }
+				if n := c.Node(slot); !n.Router().Forwards() && n.Host().Lookup(key) == nil && !slices.ContainsFunc(n.Copies(), holds) {
+					return fmt.Errorf("hub %d has no copy of %v", n.ID(), key)
+				}
+			}
+		}
+		return nil
+	})
+	var sum float64
+	if err := client.QueryRow(t.Context(), `SELECT sum(value) FROM readings`).Scan(&sum); err != nil || sum != 3 {
+		t.Errorf("the sum is %v, and the error %v", sum, err)
 	}
 }

@@ -65,7 +65,8 @@ func (n *Node) sessionPeers() *activity.Peers {
 func (n *Node) fill() (float64, backend.Room) {
 	held := n.config.memory.Usage()
 	// Copies go once memory is short.
-	held.Data = max(held.Data-n.copiedBytes(), 0)
+	copied, _ := n.copied()
+	held.Data = max(held.Data-copied, 0)
 	fill, room := held.Fill(), backend.Room{Measured: true, Bytes: math.MaxInt64, Sensors: math.MaxInt64}
 	if held.Limit > 0 {
 		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor

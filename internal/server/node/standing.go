@@ -50,9 +50,9 @@ func (p *standingPlace) Ranges() (ranges []*topology.Range) {
 }
 
 func (p *standingPlace) HasRoom() bool {
-	held := p.node.config.memory.Usage()
+	copied, _ := p.node.copied()
 	// What a collection last found lags behind copies that have just been loaded.
-	return max(held.Data, p.node.copiedBytes()) <= p.node.config.memory.Share(standingPercent, math.MaxInt64)
+	return max(p.node.config.memory.Usage().Data, copied) <= p.node.config.memory.Share(standingPercent, math.MaxInt64)
 }
 
 // Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and one of its own zone if it can.
@@ -75,17 +75,22 @@ func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
 	return best
 }
 
-// standingRoom returns hub.Traffic.Room.
+// standingRoom returns hub.Traffic.Room. Once the node has many copies, they show how large this fleet's sensors are.
 func (n *Node) standingRoom() int64 {
-	return max(n.config.memory.Share(plannedPercent, math.MaxInt64)/backend.BytesPerSensor-n.balancer.Load().Sensors, 0)
+	room, perSensor := n.config.memory.Share(plannedPercent, math.MaxInt64), int64(backend.BytesPerSensor)
+	if bytes, sensors := n.copied(); bytes > room/2 {
+		perSensor = max(perSensor, bytes/max(sensors, 1))
+	}
+	return max(room/perSensor-n.balancer.Load().Sensors, 0)
 }
 
-// copiedBytes estimates the memory of the node's copies.
-func (n *Node) copiedBytes() (bytes int64) {
+// copied sums up the node's copies.
+func (n *Node) copied() (bytes, sensors int64) {
 	for _, local := range n.followers.Copies() {
-		bytes += local.Data.(*storage.Range).RecentBytes()
+		data := local.Data.(*storage.Range)
+		bytes, sensors = bytes+data.RecentBytes(), sensors+data.Size().Sensors
 	}
-	return bytes
+	return bytes, sensors
 }
 
 // useStanding does not wake the followers of a node that has no part in any standing copies.

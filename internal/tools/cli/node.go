@@ -93,6 +93,9 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// for a recovery, so only tests should ask for it. See journal/segments.md.
 	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("seal-soon"))
+	// This lets a fault test with few reads meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
+	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares whatever the load, as shoal torture needs")
+	cobra.CheckErr(flags.MarkHidden("standing-shares"))
 }
 
 func (o *nodeOptions) run(command *cobra.Command) error {

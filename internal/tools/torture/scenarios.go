@@ -44,6 +44,7 @@ func scenarios() []scenario {
 		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
 		// Only a cluster of more than 16 nodes has hubs.
 		{name: "hubs", nodes: 19, script: (*lap).troubleHubs, endless: true},
+		{name: "standing", nodes: 19, args: []string{"--standing-shares", "2"}, script: (*lap).troubleHubs, endless: true},
 		// Here an outage is often long enough for repair to begin, and the node then returns.
 		{name: "repair", args: []string{"--dead-after", "1s"}, script: (*lap).storm, endless: true},
 		{name: "random", script: (*lap).storm, endless: true},

@@ -27,7 +27,7 @@ func TestPromisesHoldWithHistoryInABucketThatFails(t *testing.T) {
 func runScenarios(t *testing.T, bucket string, scenarios ...string) {
 	for _, scenario := range scenarios {
 		t.Run(scenario, func(t *testing.T) {
-			if scenario != "overload" && scenario != "hubs" { // Either would starve the others.
+			if scenario != "overload" && scenario != "hubs" && scenario != "standing" { // Each would starve the others.
 				t.Parallel()
 			}
 			// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
