@@ -244,7 +244,7 @@ func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
 // roundedTime returns the time that e rounds down by arguments that are the same for all rows, or nil.
 func roundedTime(e plan.Expr) plan.Expr {
 	call, ok := e.(*plan.Call)
-	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !call.Func.CanFollow(1) ||
+	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc", builtin.EpochBinName}, call.Func.Name) || !call.Func.CanFollow(1) ||
 		!plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant() {
 		return nil
 	}
