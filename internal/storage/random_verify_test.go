@@ -43,6 +43,7 @@ func (w *world) verify(view *View) {
 	err := w.verifyRows(view)
 	count, countErr := countSince(view, w.cutoff)
 	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
+		err = w.verifyLine(b, &view.pin)
 		for sensor := range b.Sensors(readingsTable) {
 			err = cmp.Or(err, w.verifySensor(b, sensor, &view.pin))
 		}
@@ -73,6 +74,43 @@ func (w *world) someWindow(id sensorID) scan.Window {
 	}
 	a, b := pick(w.random, all).time+w.random.Int64N(3)-1, pick(w.random, all).time+w.random.Int64N(3)-1
 	return scan.Window{From: max(min(a, b), w.cutoff), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
+}
+
+// verifyLine reads each sensor of the line that a batch starts, from several of its readings on. It draws no random numbers.
+func (w *world) verifyLine(b scan.Batch, at *pin) error {
+	line := b.(scan.LineBatch).WholeLine()
+	if line == nil {
+		return nil
+	}
+	var devices []keys.Key
+	read := scan.ClassRead{Need: scan.NeedCount}
+	batches, _ := line.Size()
+	for i := range batches {
+		for _, device := range allDevices(line.Batch(i)) {
+			devices = append(devices, deviceOf(line.Batch(i), device))
+		}
+		read.Classes = line.Reclassify(read.Classes, i, classesOf(allDevices(line.Batch(i)), 1))
+	}
+	names, _ := line.Sensors(readingsTable)
+	for sensor, name := range names {
+		var times []int64
+		for _, device := range devices {
+			own, _ := w.model.window(sensorID{readingsTable, device, name}, at, w.unexpired())
+			times = append(times, own...)
+		}
+		slices.Sort(times)
+		for rest := len(times); rest > 0; rest /= 4 {
+			first, _ := slices.BinarySearch(times, times[len(times)-rest])
+			read.Window = scan.Window{From: times[first], To: allTime.To}
+			var got [1]scan.Summary
+			if done, err := line.Summarize(readingsTable, sensor, read, got[:]); err != nil {
+				return err
+			} else if done && int(got[0].Count) != len(times)-first {
+				w.t.Fatalf("a line has %d readings of %s in %v at %d, want %d", got[0].Count, name, read.Window, at.stamp, len(times)-first)
+			}
+		}
+	}
+	return nil
 }
 
 func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {

@@ -16,9 +16,6 @@ import (
 	"shoal/internal/values/keys"
 )
 
-// leastLineDevices is how many make a line worth reading as a whole.
-const leastLineDevices = 8
-
 // wholeLine is a scan.Line.
 type wholeLine struct {
 	*lines.Line
@@ -47,7 +44,7 @@ func (b *batch) WholeLine() scan.Line {
 		return nil
 	}
 	l := v.store.lines.Get(groups, &v.store.caches.Indexes)
-	if l == nil || l.Devices < leastLineDevices {
+	if l == nil {
 		return nil
 	}
 	v.line.Line, v.line.view = l, v
@@ -116,12 +113,11 @@ func (l *wholeLine) Extent(table catalog.TableID, sensor int) scan.Window {
 func (l *wholeLine) Summarize(table catalog.TableID, sensor int, read scan.ClassRead, out []scan.Summary) (done bool, _ error) {
 	v, t := l.view, l.Table(table)
 	for i := 0; i < len(l.Groups) && l.mayBeCorrected(table); i++ {
-		all, err := l.enter(i).correctionsOf(table)
-		if err != nil {
-			return false, err
-		}
-		if column := all.Column(t.Sensors[sensor]); column != nil && read.Window.From <= column.Latest {
-			return false, nil
+		b := l.enter(i)
+		if own, found := slices.BinarySearch(b.Sensors(table), t.Sensors[sensor]); found {
+			if column, err := b.correctedColumn(table, own, read.Window); column != nil || err != nil {
+				return false, err
+			}
 		}
 	}
 	v.from, l.table, l.sensor = read.Window.From, table, t.Sensors[sensor]

@@ -47,7 +47,9 @@ type lineReader struct {
 func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 	f, r := e.fusion, e.x.replica
 	first, ok := batch.(scan.LineBatch)
-	if f == nil || !ok || len(f.scan.filter.where.conditions) > 0 {
+	// A line of fewer is not worth keeping.
+	const leastDevices = 8
+	if f == nil || !ok || len(r.names) < leastDevices || len(f.scan.filter.where.conditions) > 0 {
 		return false, nil
 	}
 	line := first.WholeLine()
