@@ -44,6 +44,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Why a larger cluster served less, and hubs](hubs.md)
 - [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
+- [Standing copies, zones and a placement that rests](standing-copies.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 

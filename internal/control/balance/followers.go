@@ -21,7 +21,8 @@ const (
 	followerEventInterval = 2 * time.Second
 )
 
-// measureCopiesLocked adds the node's follower copies to held and to reports, and returns their work.
+// measureCopiesLocked adds the node's follower copies to held and to reports, and returns their work. That of standing
+// copies is left out: it is what a hub is for, and would send a hub's voters away only for their size to bring them back.
 func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, reports map[topology.NodeID][]byte,
 	next func(replica.RangeStatus) (*replicaUsage, rangeload.Usage)) (work float64) {
 	for _, local := range b.Copies() {
@@ -30,9 +31,11 @@ func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, 
 		}
 		measured, used := next(replica.RangeStatus{Range: local.Range, Data: local.Data})
 		held[local.Range.ID] = measured
-		work += measured.read.value + measured.write.value
-		queries := measured.queries.value
-		measured.follows = !b.Stands(local.Range) || queries >= followingReads || measured.follows && queries >= followingReads/4
+		queries, stands := measured.queries.value, b.Stands(local.Range)
+		if !stands {
+			work += measured.read.value + measured.write.value
+		}
+		measured.follows = !stands || queries >= followingReads || measured.follows && queries >= followingReads/4
 		if leader := local.Leader(); leader != 0 && b.now() >= measured.nextReport && (measured.follows || queries > 0) {
 			measured.nextReport = (b.now() + copyReportInterval).Truncate(copyReportInterval)
 			used.Reads = used.Reads[:min(len(used.Reads), copySamples)]

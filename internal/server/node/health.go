@@ -162,7 +162,7 @@ func (n *Node) watchCertificate(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case _, asked = <-n.config.Reload:
-		case <-time.After(lookEvery):
+		case <-time.After(wait.UntilTick(lookEvery)):
 			asked = false
 		}
 	}
