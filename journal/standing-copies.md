@@ -20,7 +20,7 @@ their hub or its replica, and then for a queue.
 
 **The roofline.** A message costs about 25 µs to send and 30 to receive and wake for. Applying a reading takes 0.5 µs, so a copy of the whole fleet costs a quarter of a core. A request through a quiet node needs two more
 messages than on six nodes, and two wake-ups that nothing shares: about 170 µs, or 3.8 cores for `veltra`. With six nodes at 8 cores, the floor for 200 is thus about 12, if caches stayed warm. They do not:
-a quiet node takes 350 µs a request, where the same steps take about 130 on a busy one.
+a quiet node takes 350 µs a request.
 
 ## Placement
 
@@ -49,7 +49,7 @@ Cells also shrank from nine machines to one a zone. In the simulator, with all t
 Two first tries were wrong. A budget that also covered a hot range's pieces left hot writes 2.2 times uneven. And a range on its way to a cell stopped whenever that was busy, and was then split:
 37 pieces each moved their last voter half a minute later. It now goes on unless the cell is strained.
 
-I expected smaller cells to cut Raft's messages by three quarters. For each holder they did not fall at all, 990 a second and then 950: most came from ranges that closed on demand.
+I expected smaller cells to cut Raft's messages by three quarters. For each holder they did not fall at all, 990 a second and then 950. Ranges that closed on demand are the suspect.
 
 ## Standing copies
 
