@@ -16,6 +16,8 @@ const (
 	maxRest = 2 * time.Second
 	// rehomeInterval is how often a standing copy with another feeder than its own tries to return.
 	rehomeInterval = 10 * time.Second
+	// It does not while a report has hotReport reads, which would all wait for the search.
+	hotReport = 25
 )
 
 // Place is a node's part in its zone's standing copies. Those are kept whether or not they are

@@ -333,6 +333,9 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 func (h *Host) report(f *feed, gap bool) {
 	c := f.follower
 	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand})
+	if c.demand.Reads >= hotReport {
+		c.rehomeAt = max(c.rehomeAt, h.now+2*reportInterval)
+	}
 	c.demand, c.reportedAt = replica.Demand{Stamp: c.demand.Stamp}, h.now
 }
 
