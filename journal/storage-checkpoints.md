@@ -85,6 +85,9 @@ So the target of 30 in all is missed by far. Three things are left:
 - Pebble writes ten times what it archives. [Segments](segments.md) end that.
 - About 50 is in no file's growth. It should be the log's: the zeros ahead of it, and the pages that each sync writes again. `74a494ab` is from before nodes shared a tick, which halves the syncs.
 
+With segments, shorter commands and a log that uses its files again, one run of 200 s after a preload of 22 minutes wrote 83 to 147 MB/s for 40 s, and then 33 to 52. Checkpoints averaged 24 over it all.
+Its ten merges should account for 6 of those (arithmetic), so a merged range now takes over its neighbour's files. A split's pieces are still written whole, as each would use too little of the old files.
+
 The simulation's store is a model, and its contract is unchanged. The power-cut harness loads increments in a usual run. `TestRandomHistoriesWithManySaves` makes long chains of them.
 I broke six things in turn, and the tests caught five. The sixth, the archiving rule of further layers, only keeps blocks in memory until the next fold.
 

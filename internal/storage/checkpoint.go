@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"maps"
 	"weak"
 
 	"bufio"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -97,6 +99,34 @@ func (c *checkpoint) continued(m *image) (map[groupID]savedGroup, fileSizes) {
 		return nil, fileSizes{}
 	}
 	return groups, files
+}
+
+// inheritCheckpoints gives the checkpoint of each range that has ended to one that has its groups, so that a
+// merge writes none of them again. A file still belongs to one range.
+func (w *writer) inheritCheckpoints(ids []topology.RangeID, final map[topology.RangeID]*image) {
+	for _, ended := range ids {
+		if final[ended] != nil {
+			continue
+		}
+		left := w.checkpoints[ended]
+		isLeft := func(g groupImage) bool { return left.groups[g.id()].chunks != nil }
+		heir := slices.IndexFunc(ids, func(id topology.RangeID) bool {
+			return final[id] != nil && slices.ContainsFunc(final[id].groups, isLeft)
+		})
+		if heir < 0 {
+			continue
+		}
+		both := w.checkpoints[ids[heir]]
+		both.files, both.groups = joinMaps(left.files, both.files), joinMaps(left.groups, both.groups)
+		w.checkpoints[ids[heir]] = both
+		delete(w.checkpoints, ended)
+	}
+}
+
+func joinMaps[M ~map[K]V, K comparable, V any](first, second M) M {
+	both := maps.Clone(first)
+	maps.Copy(both, second)
+	return both
 }
 
 // checkpointWriter writes one file.

@@ -56,6 +56,31 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 	}
 }
 
+func TestAMergeGoesOnFromBothCheckpoints(t *testing.T) {
+	const each = 150
+	disk := vfs.NewCrashableMem()
+	left, right := splitAt(newWhole(t, disk), keys.Prefix("q").Start)
+	write := func(r *Range, plant string, from int64, count int) {
+		for device := range 100 {
+			appendReadings(r, 1, steady(keys.Device(plant, "l", fmt.Sprint(device)), epoch+from*5*second, count))
+		}
+	}
+	write(left, "p", 0, each)
+	write(right, "q", 0, each)
+	check(t, errors.Join(save(left), save(right)))
+	write(right, "q", each, 1)
+	check(t, await(func(done func(error)) {
+		left.Merge(right, statemachine.Part{ID: left.id, Span: keyspace.Everything}, done)
+	}))
+	c := left.store.writer.checkpoints[left.id]
+	if files := must(disk.List(left.store.checkpointDir())); len(files) != len(c.files) || c.files[c.file] > c.files.total()/10 {
+		t.Errorf("the merge wrote file %d of %v, and left %v", c.file, c.files, files)
+	}
+	if count := must(countFrom(reopen(t, disk.CrashClone(vfs.CrashCloneCfg{}))[0], 1, 0)); count != 100*(2*each+1) {
+		t.Errorf("%d readings came back", count)
+	}
+}
+
 func TestSavesWriteEachReadingAboutTwice(t *testing.T) {
 	const devices, saves, each = 128, 120, 10
 	r := newWhole(t, vfs.NewMem())

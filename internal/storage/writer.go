@@ -245,8 +245,9 @@ func (w *writer) measure() {
 // writeRecords writes the images' checkpoints, and adds their records to the batch. It
 // returns the files that the batch makes obsolete.
 func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*image) (obsolete []uint64, err error) {
-	created := false
-	for _, id := range slices.Sorted(maps.Keys(final)) {
+	created, ids := false, slices.Sorted(maps.Keys(final))
+	w.inheritCheckpoints(ids, final)
+	for _, id := range ids {
 		saved, old := final[id], w.checkpoints[id]
 		if saved == nil {
 			disk.Remove(batch, keyspace.RangeKey(keyspace.KindRange, id))
