@@ -30,6 +30,12 @@ func (f *fence) report(stamp topology.Stamp) bool {
 	return isNewest
 }
 
+func (f *fence) isNew(stamp topology.Stamp) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return stamp > f.newest
+}
+
 var errOutdated = errors.New("a newer census has begun")
 
 // obey runs a deletion if the census is the newest that the node has reported to since its start.

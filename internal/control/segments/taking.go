@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/clock"
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/wait"
@@ -117,7 +118,11 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		members[i].Up = members[i].Up || members[i].ID == asker
 	}
 	bins := s.bins()
+	// Nodes answer only a stamp that is new to them, and the clock moves in steps.
 	stamp, err := s.replicas.Stamp(ctx)
+	for err == nil && !s.fence.isNew(stamp) && wait.Sleep(ctx, 4*clock.Tick) {
+		stamp, err = s.replicas.Stamp(ctx)
+	}
 	if err != nil {
 		return err
 	}

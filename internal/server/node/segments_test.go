@@ -270,3 +270,23 @@ func TestANodeThatHistoryHasFilledComesBackOnceThatIsDropped(t *testing.T) {
 	}
 	lines.await(t, ended, "msg=started")
 }
+
+func TestCensusesThatFollowEachOtherAtOnceAllHearTheNodes(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	c.Crash(2)
+	c.Await(0, "1", "SELECT count(*) FROM shoal.nodes WHERE state <> 'live'")
+	// The drain of a node that is down asks for a new census each time.
+	relieved := func(ctx context.Context) error {
+		if done, err := c.Node(0).Admin().Relieved(ctx, 3); !done {
+			return errors.Join(err, errors.New("the census has failed"))
+		}
+		return nil
+	}
+	c.Eventually(relieved)
+	for range 50 {
+		if err := relieved(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
