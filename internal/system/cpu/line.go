@@ -30,6 +30,8 @@ type Line struct {
 	// users has those whose jobs wait, and users[turn] goes next.
 	users         []userJobs
 	turn, waiting int
+	// longest is the most that have waited since the last call of demand.
+	longest int
 	// interval is a moving average of the time from one job's start to that of the next that was waiting.
 	interval, movedAt time.Duration
 	// runners will soon take another job. spare ones are parked, the most recent last.
@@ -84,6 +86,7 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 		own.jobs = append(own.jobs, job)
 	}
 	l.countLocked(len(jobs))
+	l.longest = max(l.longest, l.waiting)
 	before := len(l.runners)
 	if hurried {
 		l.startLocked(min(len(jobs), l.cores-len(l.runners)))
@@ -112,6 +115,15 @@ func (l *Line) Waiting(user string) (own, all int) {
 		own = len(u.jobs) - u.next
 	}
 	return own, l.waiting
+}
+
+// demand returns how many threads the line has lately kept busy. Another must read the next batch meanwhile.
+func (l *Line) demand() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	longest := l.longest
+	l.longest = l.waiting
+	return min(longest/jobsPerRunner, l.cores)
 }
 
 // Dismiss ends the runners that are idle.

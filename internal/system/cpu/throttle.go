@@ -76,7 +76,7 @@ func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
 			began := s.now()
 			s.runtime.Sleep(probeInterval)
 			now, usedNow := s.now(), ProcessTime()
-			t.note(probe{now: now, late: now - began - probeInterval, busy: float64(usedNow-used) / float64(now-last), long: s.longDemand() + s.turnstile.demand()})
+			t.note(probe{now: now, late: now - began - probeInterval, busy: float64(usedNow-used) / float64(now-last), long: s.longDemand() + s.turnstile.demand() + s.line.demand()})
 			s.noteProbe(now-began-probeInterval, now-last)
 			last, used = now, usedNow
 			LimitThreads(t.threads)
