@@ -44,7 +44,7 @@ func KeepHugePages(ctx context.Context) {
 		if allocated-before < leastAllocatedBytes {
 			continue
 		}
-		full, err := residentStretches(now.mapped >= leastHeapBytes)
+		full, err := residentStretches(now.mapped >= leastHeapBytes, tried)
 		if err != nil {
 			return
 		}
@@ -60,8 +60,8 @@ func KeepHugePages(ctx context.Context) {
 }
 
 // residentStretches returns where a huge page could replace small ones that are nearly all in use.
-// That includes the program's code and constants, which all nodes of a machine share.
-func residentStretches(withHeap bool) (starts []uintptr, _ error) {
+// That includes the program's code and constants, which all nodes of a machine share. Known ones are not checked again.
+func residentStretches(withHeap bool, known map[uintptr]bool) (starts []uintptr, _ error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return nil, err
@@ -75,12 +75,16 @@ func residentStretches(withHeap bool) (starts []uintptr, _ error) {
 			continue
 		}
 		for start := (m.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); start+hugePageBytes <= m.EndAddr; start += hugePageBytes {
+			if code || known[start] {
+				starts = append(starts, start)
+				continue
+			}
 			_, _, failure := unix.Syscall(unix.SYS_MINCORE, start, hugePageBytes, uintptr(unsafe.Pointer(&resident[0])))
 			count := 0
 			for _, state := range resident {
 				count += int(state & 1)
 			}
-			if code || failure == 0 && count >= len(resident)*7/8 {
+			if failure == 0 && count >= len(resident)*7/8 {
 				starts = append(starts, start)
 			}
 		}

@@ -21,7 +21,7 @@ func TestOnlyResidentMemoryIsOfferedForHugePages(t *testing.T) {
 	for i := range uintptr(hugePageBytes * 3 / 2) {
 		mapped[skipped+i] = 1
 	}
-	starts, err := residentStretches(true)
+	starts, err := residentStretches(true, nil)
 	if full := address + skipped; err != nil || !slices.Contains(starts, full) || slices.Contains(starts, full+hugePageBytes) {
 		t.Errorf("%x is full and the next is half empty, but got %x and error %v", full, starts, err)
 	}
