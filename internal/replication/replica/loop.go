@@ -4,13 +4,15 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 )
 
 // Loop is the Scheduler of a real process. Its goroutine runs the steps that no caller of Run does.
 // The Host bounds what it posts.
 type Loop struct {
-	ended chan struct{}
+	workers cpu.Workers
+	ended   chan struct{}
 
 	mu           sync.Mutex
 	posted       sync.Cond
@@ -21,7 +23,7 @@ type Loop struct {
 
 // NewLoop starts a Loop.
 func NewLoop() *Loop {
-	l := &Loop{ended: make(chan struct{})}
+	l := &Loop{workers: cpu.NewWorkers(), ended: make(chan struct{})}
 	l.posted.L = &l.mu
 	go l.run()
 	return l
@@ -76,10 +78,10 @@ func (l *Loop) After(delay time.Duration, step func()) {
 }
 
 // Go implements Scheduler.
-func (*Loop) Go(work func()) { go work() }
+func (l *Loop) Go(work func()) { l.workers.Go(work) }
 
 // Compute implements Scheduler.
-func (*Loop) Compute(work func()) { go work() }
+func (l *Loop) Compute(work func()) { l.workers.Go(work) }
 
 // Close runs the steps already posted, and drops later ones.
 func (l *Loop) Close() {

@@ -26,43 +26,19 @@ type Scheduler interface {
 // Signal wakes one waiting task.
 type Signal = cpu.Signal
 
-// workerLinger is how long an idle goroutine keeps its grown stack for the next task.
-const workerLinger = time.Second
-
 // goroutines is the Scheduler of a real process.
 type goroutines struct {
 	cpu.Runtime
-	idle chan func()
+	cpu.Workers
 }
 
 // New returns a Scheduler that uses goroutines and real time.
 func New() Scheduler {
-	return &goroutines{Runtime: cpu.RealRuntime(), idle: make(chan func())}
+	return &goroutines{Runtime: cpu.RealRuntime(), Workers: cpu.NewWorkers()}
 }
 
 func (*goroutines) Random() uint64 { return rand.Uint64() }
 
 func (*goroutines) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, limit)
-}
-
-func (g *goroutines) Go(task func()) {
-	select {
-	case g.idle <- task:
-	default:
-		go g.work(task)
-	}
-}
-
-func (g *goroutines) work(task func()) {
-	linger := time.NewTimer(workerLinger)
-	defer linger.Stop()
-	for {
-		task()
-		select {
-		case task = <-g.idle:
-		case <-linger.C:
-			return
-		}
-	}
 }
