@@ -35,6 +35,11 @@ func (r *Reader) runFrom(slot Slot, from int64) (_ scan.Window, possible bool) {
 // worthCaching counts a miss of the cache, and reports whether it should be filled.
 func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	whole, possible := r.runFrom(slot, window.From)
+	// Filling takes a few times as long as reading, and the first read of a line may be the last.
+	if seen := &r.column.wideMisses; r.wide && int(seen.Load()) < len(r.tile.archived) && r.sealed.of(slot) != never {
+		seen.Add(1)
+		return false
+	}
 	r.misses++
 	// Reading on costs little if the window is a good part of the run.
 	cheap := uint64(window.To-window.From) >= uint64(whole.To-whole.From)/4
@@ -44,6 +49,11 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	period := uint(missesPerCopy)
 	if r.wide || r.caches.Blocks.roomy.Load() {
 		period = fewMissesPerCopy
+	}
+	// A long run takes many times as long, so it waits for as many more misses.
+	const longRunBytes, readBytes = 12 << 10, 1 << 10
+	if possible && r.wide && r.runSize(slot, whole) > longRunBytes {
+		period *= uint(r.runSize(slot, whole) / readBytes)
 	}
 	return possible && (kept != nil || r.wide && cheap || r.misses%period == 0)
 }
