@@ -79,6 +79,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Roll-ups: views that freeze what expires](rollups.md)
 - [Long reads of sealed history](long-reads.md)
 - [Deleting and backfilling](corrections.md)
+- [Stored late readings, and flattening layers](late-readings.md)
 - [Snapshots that last](held-snapshots.md)
 
 ## SQL

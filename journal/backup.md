@@ -37,3 +37,23 @@ The first step must also fit in a snapshot's life, which bounds the rows and sen
 | Users | One JSON value, imported in one change of the catalog | With statements, a token would exist for a moment without its limit to plants. The first test found the verifiers in the audit log, as a parameter |
 | One table | It is dropped with `CASCADE` and made again with its views, in one transaction | Loading into the emptied table would meet its retention. At first any view stopped the restore |
 | Another cluster's backup | Refused without `--take-over` | The independent check showed an empty replacement's nightly job making its backup the newest, after which a pruning deleted the real ones |
+
+## Segments in place of prefixes
+
+Corrections broke "readings only append", so any of them failed a backup. [Segments](segments.md) never change, which gives the same leisure.
+
+| Option | Verdict |
+| --- | --- |
+| Parts by line and day, skipped if a digest is the same | Immune to merges. But the digest reads everything, and a correction during the copy still spoils it |
+| The backup is a cut, and entries carry stamps | Each backup would seal every range, and merges mix the stamps |
+| **Export what a reader uses: each layer's sealed time and tombstones, the unsealed readings, and then the newest list of files** | Chosen. It needs no new state in a range, and the storage model checks it at every step |
+| The lease keeps retired entries | `DROP TABLE` retires nothing. So the lease is in the census, which reads it after its reports |
+| A restore adopts the files | Not built. It would be far quicker, but must rebuild columns and rows beside them |
+
+A merge gives old readings new ids, so skipping by id alone could store everything again. Each line therefore has a hash of its sensors' counts, ends and last deletions, and reuses the last backup's part if that is the same.
+The counts also let a restore check each sensor. They cost a pass over all daily summaries, which is the part of a backup that grows with history.
+
+`scripts/bench-cold`, one run, 84 million readings on three nodes and eight cores: a backup took 0.7 s for 142 MiB, a second one 0.3 s for 117 KiB, and a restore 13 s.
+At that rate 13 months of Veltra's would restore in about a month on those cores, so adopting files is the next step.
+
+Segments hold deleted readings until they are merged, and a lease holds disk. So a backup now needs an admin, where a reader could take one.

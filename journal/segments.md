@@ -164,42 +164,67 @@ It was attacked on paper before any of it was built.
 | The length of a stretch follows the number of files | Merges changed that number, and never ended | Final segments are never cut |
 | An increment's recovery archives by the usual rule | A cut suspends the rule | Increments say how many blocks stay |
 
-## What rests on it
+## When seals fall behind
 
-| Feature | How |
+Readings leave memory only once they are sealed, so something must slow writers.
+
+| Option | Verdict |
 | --- | --- |
-| Merging layers, and stored late readings | A `Replace` moves a sensor's sealed further layers to one **settled** layer, which exists only in segments and so needs no order. Like a `Reclaim`, it acts only if the sensor has had no correction since it was read, and counts as one. A `Delete` that was read before it must be refused and read again. The freed layers are used again, which ends the limit of 1,023 |
-| The sensor list | A command evicts a sensor that is wholly sealed and long silent to a hidden row, with its newest time and value. A write that finds no column looks there, as it does for deleted sensors. A read that reaches back to a group's newest evicted time sees those rows as columns with nothing in memory |
-| Roll-ups | While the readings exist, a roll-up is a query on their summaries, which may read past the hidden cutoff. Before they are freed, the leader writes its buckets to a segment of the view's own table, and commits that with a **frozen time**. Writes and corrections below it must be refused, also a silent sensor's ordinary backlog |
-| Backups | At one snapshot `T`: each range's rows, its entries that were live at `T`, and what the view shows after their sealed times as one more segment. So entries need the stamp of their cut, and the simplest way is for the backup to be a cut itself. Files are skipped by id, never by stamp. A lease holds back the dropping of retired entries. A restore gives new deadlines, and must clear the catalog's bins |
-| The bucket | A bin whose holder is a prefix, as one more `Source`. The census deletes objects only under the cluster's own prefix |
+| Applying the log waits, as it did for Pebble | The seal is itself in the log, and live readings would wait too |
+| Refuse at once | Each retry sends the whole command again, and a post gets 503 after 250 ms |
+| Gossip each voter's backlog | Replicas hold the same readings, so the leader already knows. A voter with less memory than its leaders is guarded only by the usual `53200` |
+| **The leader holds a backlog for up to 1 s** | Chosen. One range may use half of the node's allowance, so one that cannot be sealed stops no other |
 
-## The state of the patch
+A tenth of `flood` on three nodes and four cores took in 1.9 million readings a second before, and 2.0 with segments (one run each).
 
-Its first line names its base commit. It has the format, the three commands, reads, merges, migration, placement, repair, deletion, scrubbing, draining and readiness, all switched on.
+Reading the first version for this found three ways to stall for ever: a cut that outlived its leader kept every stamp, a range that could not finish its migration never sealed its migrated part again,
+and voters that had expired more than their leader refused each digest for up to two minutes. So a failed seal now gives up its cut, and digests start at the catalog's freed time.
 
-| Tested by | Result |
+## Cold reads
+
+`scripts/bench-cold`, through SQL, on three nodes and eight cores. Each figure is the first read of one of three lines after a restart.
+
+| ms | At first | Now | Target |
+| --- | --- | --- | --- |
+| An hour, 2 hours back | | 16 to 23 | 30 |
+| 9 hours back | 100 to 123 | 13 to 25 | 30 |
+| 15 hours back | 13 to 24 | 16 to 17 | 30 |
+| A day | 21 to 24 | 25 to 31 | 100 |
+
+I expected to need read-ahead and vector kernels. The fault was the cache of blocks, whose rule came from Pebble, where copying ten hours cost little more than a seek. Making blocks from a segment costs about 25 ns a reading.
+Now a line's first read fills nothing, and a long run waits for more misses. A stalled local disk is not hedged here, since the router already asks another replica.
+
+**`shift-review` from cold misses its 25 ms.** With no warm-up at all, on six nodes and 32 cores, it overloaded the cluster: 1.6% and 3.0% of the queries of its first 40 s failed, and none was wrong. At 0.15 of its size, on three nodes, the worst 10 s had a p99 of 12 ms.
+There, making blocks of segments was 6% of the CPU, building the index by time 14%, and reading blocks that had no index yet 14%. The next step is to build index pages straight from chunks.
+
+## Idle sensors
+
+| Option | Verdict |
 | --- | --- |
-| Every random history of `internal/storage`, run again with cuts, seals, merges and deletions of files at random moments, on two replicas that crash, split and take snapshots | Passes 40 seeds of each. Seven rules were broken in turn, and each made it fail |
-| A seeded simulation of overlapping censuses; models of the format and of merges; a failure and a power cut at each step of a copy | Pass. Four rules of the census were broken in turn, and each made it fail |
-| Real nodes: every disk's segments lost in turn, all lost, a drain. The suites of `node`, `acceptance`, `backup` and `recovery` | Pass. Three files of `durability` make holes in Pebble, and now switch sealing off. `TestANodeThatItsOwnDataHasFilled...` failed in one run of three, and I have not found why |
-| `shoal torture`, built with seals every 2 s and blocks of 16 readings | `kill-all`, `old-disk`, `old-volume`, `backup`, `repair` and `random` pass. `empty-disk` failed, and passes since readiness counts files. `catch-up` and `lost-majority` failed, on a host with a load average of 130: each had a plain query end with `72000` for a lost snapshot, and the first had three refusals for want of the clock at just over 3 s. None names a segment, but the cause is not known, and `lost-majority` passed once without the patch |
+| A command moves a silent sensor to a hidden row, and readers see such rows as columns | Not built. A batch lists its sensors before it knows the window, so every query would read those rows, or every caller would need a window |
+| Load a column from its checkpoint when it is read | Not built. The hot path has no way to fail or wait |
+| **Keep only its last reading** | Built, with the trim that [flattening](late-readings.md) needs anyway. 1,039 bytes of heap become 141, and 2,351 become 1,878 if no neighbour shares its name |
 
-It must not land before these are done:
+So memory still grows with every sensor name within the retention.
 
-1. **Backpressure.** Nothing slows writers when seals fall behind or cannot be placed, so memory only grows. Backlogs should wait, and live writes get `53200` last. Sealing beside a flood has not been measured.
-2. **`shoal recover`.** It must give up lost segments, by a `Replace` with nothing to add. After a recovery, unnamed files from before it must be set aside and not deleted. A revived replica may name files that are gone.
-3. **Operators.** `shoal.segments`, metrics and alerts for files that are short or lost, for digests that differ and for overdue bytes. `Service.Findings` has the counts. Docs, sizing and the changelog.
-4. **A full disk.** Dropping a table frees its files only after a census, which needs the ranges to commit. The discarding of a full node's replicas leaves `segments/` alone, and does not count it.
-5. **Tests.** The power-cut harness and the simulation's model store know no seal. `shoal torture` needs a way to seal often without a special build. Folders of the two older releases have not been migrated, nor one with a hole.
-6. **Reads.** A stalled local disk is not hedged, and a read holds its turn on a core while it waits for a holder. Remote frames are not cached, and a miss asks every node. `shift-review` from cold has not been measured.
-7. **The balancer** should stop cutting and weighing by history, and bins should even out disks. Repair has no limit but its share of CPU.
-8. New ranges should start as sealed, and the pulls, holes and doubts should move to one package for old folders.
+## Tests
 
-Known weak spots of the design:
+| By | Covers |
+| --- | --- |
+| Every random history of `internal/storage` | Cuts, seals, merges, exports and deletions of files at random moments, on two replicas that crash, split and take snapshots. Seven rules were broken in turn, and each made it fail |
+| The power-cut harness | The same under real Raft, with one safe copy of each file, and with every voter's digest compared |
+| A seeded simulation of overlapping censuses | Four rules were broken in turn, and each made it fail. The cluster's simulation has no files, and knows no seal |
+| `acceptance` | Folders of three releases, killed five times as they migrate |
+| `shoal torture` | Its nodes run with `--seal-soon` |
+
+Two torture scenarios once ended a plain query with `72000`, on a host with a load average of 130. No message named a segment. They pass now that replication has changed how it keeps snapshots across crashes, but I never reproduced the failures, so that cause is a guess.
+
+## Weak spots
 
 - Text dictionaries stay rows, so a sensor whose texts never repeat still makes its voters grow with history.
 - The hour for which unnamed files are kept doubled the disk of the small migration above. It is bounded by an hour's merges, and a full disk ends it.
 - A census moves every id through the meta leader: about 5 million at ten fleets. A digest for each bin would spare that.
 - The list of entries is written with every save, and each seek passes over a table's entries. Both are small at 420 a line.
 - A new node that waits hours for a repair is also kept from clients, since one address answers both questions.
+- A migration takes at least a group of 128 devices at a time, and starts again if readings of its table are purged meanwhile.
+- The pulls, holes and doubts stay, for history that is not yet migrated. A new cluster also starts that way, for about a second.

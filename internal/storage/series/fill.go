@@ -109,10 +109,19 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 		}
 		missing.From = kept.window.To + 1
 	}
-	fits, err := r.storedBlocks(slot, missing, false, func(b block.Block, _, _ int) bool {
+	keep := func(b block.Block, _, _ int) bool {
 		r.copied.add(b)
 		return r.copied.bytes() <= room
-	})
+	}
+	// Blocks that are made of segments end with their window, so a run can grow backward without decoding its readings again.
+	extends := kept != nil && kept.window.To == whole.To && r.sealed.of(slot) != never && len(kept.blocks) > 0 && kept.blocks[0].First >= kept.window.From
+	if extends {
+		missing.To = kept.window.From - 1
+	}
+	fits, err := r.storedBlocks(slot, missing, false, keep)
+	if fits && extends {
+		fits = visitBlocks(kept.blocks, kept.payloads, kept.window, false, keep)
+	}
 	if fits {
 		r.caches.Blocks.put(set, slot, newRun(whole, &r.copied))
 	}
