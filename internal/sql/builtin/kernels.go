@@ -177,6 +177,33 @@ func shortFloatsToNumerics(args []*types.Vector, out *types.Vector) bool {
 	return true
 }
 
+// roundingNumerics rounds short ones to one number of decimals, which is the argument at a position, if their
+// results have no more digits than mostDigits returns.
+//
+//go:noinline
+func roundingNumerics(position int, rounding types.Rounding, mostDigits func(args []*types.Vector) int64) kernel {
+	return func(args []*types.Vector, out *types.Vector) bool {
+		const longest = 15
+		values, decimals := args[0].Values, args[position].Ints
+		if len(values) != len(out.Values) || len(decimals) > 1 || len(args[1].Ints) > 1 || decimals[0] < 0 || decimals[0] > longest {
+			return false
+		}
+		limit := int64(math.Pow10(int(max(min(mostDigits(args), longest), 0))))
+		for i := range values {
+			d := values[i].Numeric()
+			if _, small := d.Small(); !small || d.Scale() > longest {
+				return false
+			}
+			d, err := d.Round(int(decimals[0]), rounding)
+			if coefficient, small := d.Small(); err != nil || !small || coefficient >= limit || coefficient <= -limit {
+				return false
+			}
+			out.Values[i] = types.NewNumeric(d)
+		}
+		return true
+	}
+}
+
 func smallNumericsToFloats(args []*types.Vector, out *types.Vector) bool {
 	const largest, mostScale = 1 << 53, 15
 	values := args[0].Values

@@ -91,7 +91,7 @@ func roundingFunctions() (all []*definition) {
 		if way.name == "round" || way.name == "trunc" {
 			all = append(all, try2(way.name+"(numeric, int4) numeric", func(d types.Decimal, decimals int64) (types.Decimal, error) {
 				return d.Round(int(decimals), way.decimal)
-			}))
+			}).first(roundingNumerics(1, way.decimal, func([]*types.Vector) int64 { return math.MaxInt64 })))
 		}
 	}
 	return all

@@ -111,6 +111,9 @@ func modifierFunctions() (all []*definition) {
 	for t, fit := range constraints {
 		const declaration = constrainName + "(%s, int4, int4) %[1]s"
 		d := try3(typed(declaration, t), func(v types.Value, first, second int64) (types.Value, error) { return fit(t, v, first, second) })
+		if t == types.Numeric {
+			d.tryFirst(roundingNumerics(2, types.HalfAwayFromZero, func(args []*types.Vector) int64 { return args[1].Ints[0] }))
+		}
 		all = append(all, d, rowwise(typed(declaration, t.Array()), eachElement(&d.Function)))
 	}
 	return all

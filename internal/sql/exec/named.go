@@ -52,9 +52,17 @@ func (j *join) runOnNamed() error {
 	}
 	all := r.devices
 	defer func() { r.devices = all }()
+	if r.devices = d.among(r.names, all); len(r.devices) == 0 {
+		return nil
+	}
+	return j.left.run(j)
+}
+
+// among returns those of some devices that are named, given all the batch's names.
+func (d *namedDevices) among(own []string, devices []int32) []int32 {
 	d.list = d.list[:0]
-	for names, rest := d.names, all; len(rest) > 0; {
-		skipped, found := slices.BinarySearch(names, r.names[rest[0]])
+	for names, rest := d.names, devices; len(rest) > 0; {
+		skipped, found := slices.BinarySearch(names, own[rest[0]])
 		if names = names[skipped:]; len(names) == 0 {
 			break
 		}
@@ -62,10 +70,7 @@ func (j *join) runOnNamed() error {
 			d.list, rest = append(d.list, rest[0]), rest[1:]
 			continue
 		}
-		rest = rest[sort.Search(len(rest), func(i int) bool { return r.names[rest[i]] >= names[0] }):]
+		rest = rest[sort.Search(len(rest), func(i int) bool { return own[rest[i]] >= names[0] }):]
 	}
-	if r.devices = d.list; len(d.list) == 0 {
-		return nil
-	}
-	return j.left.run(j)
+	return d.list
 }

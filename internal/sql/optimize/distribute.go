@@ -263,12 +263,32 @@ func (p placer) aggregate(n plan.Node, local *plan.Aggregate, r *region) placed 
 	if len(local.Groups) > 0 && r.separates(projected(local.Groups)) {
 		return placed{region: r.aggregate(local)}
 	}
-	if p.single || !all(local.Calls, canSplit) {
+	if p.single {
 		return p.above(n, p.finish(placed{region: r}))
+	}
+	if !all(local.Calls, canSplit) {
+		return p.aggregateRows(n, r)
 	}
 	lower, upper := p.o.splitAggregate(local)
 	upper.Input = p.collect(r, func(rows plan.Node) plan.Node { return withInputs(lower, rows) })
 	return placed{node: upper}
+}
+
+// aggregateRows places an aggregate at the receiving node. The replicas work out its buckets, which take far less to send than times.
+func (p placer) aggregateRows(n plan.Node, r *region) placed {
+	aggregate, _ := plan.Rewriter{}.InNode(n).(*plan.Aggregate)
+	own := r.node.Output()
+	columns := plan.Map(own, passThrough)
+	for i, group := range aggregate.Groups {
+		if time, ok := roundedTime(group.Expr).(plan.Column); ok && plan.Has(own, time.ID) && isPlain(group.Expr) {
+			bucket := p.o.newColumn(group.Expr.ResultType())
+			columns, aggregate.Groups[i].Expr = append(columns, plan.Projection{ID: bucket.ID, Expr: group.Expr}), bucket
+		}
+	}
+	if len(columns) > len(own) {
+		r = r.with(&plan.Project{Input: r.node, Columns: columns})
+	}
+	return p.above(aggregate, p.finish(placed{region: r}))
 }
 
 // limit has each replica send only as many rows as could be wanted.

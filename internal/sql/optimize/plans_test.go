@@ -2,9 +2,12 @@ package optimize_test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"shoal/internal/sql/sqltest"
 )
 
 var update = flag.Bool("update", false, "rewrite testdata with the plans that are made now")
@@ -34,6 +37,22 @@ func TestPlans(t *testing.T) {
 	if *update {
 		if err := os.WriteFile(path, []byte(strings.Join(cases, "\n\n")+"\n"), 0o600); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestBucketsOfAnEpochHoldAround1970(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd' || d, 's', to_timestamp(n / 4.0), n FROM generate_series(10, 29) d, generate_series(-40, 40) n ORDER BY d, n`)
+	for _, bucket := range []string{"%s::bigint / 2 * 2", "round(%s / 3)", "(%s * 1000)::bigint / 1500", "floor(trunc(%s) / 3)", "%s::int - %[1]s::int %% 4"} {
+		for _, where := range []string{"true", "ts >= to_timestamp(0)", "ts > to_timestamp(0.3) AND ts < to_timestamp(9)"} {
+			query := func(epoch string) string {
+				return "SELECT " + fmt.Sprintf(bucket, epoch) + ", count(*), min(value) FROM readings WHERE " + where + " GROUP BY 1 ORDER BY 1"
+			}
+			// No rule sees through the sum.
+			if got, want := s.Must(query("extract(epoch FROM ts)")).String(), s.Must(query("(extract(epoch FROM ts) + 0)")).String(); got != want {
+				t.Errorf("%s\ngot:\n%s\nwant:\n%s", query("epoch"), got, want)
+			}
 		}
 	}
 }

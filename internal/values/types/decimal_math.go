@@ -3,6 +3,7 @@ package types
 import (
 	"math"
 	"math/big"
+	"math/bits"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -120,6 +121,15 @@ func inexactScale(exponent int, a, b Decimal) int {
 func (d Decimal) leadingGroup() (weight, first int) {
 	if d.Sign() == 0 || !d.IsFinite() {
 		return 0, 0
+	}
+	if magnitude := magnitudeOf(d.small); d.form == formSmall && magnitude < 1e18 {
+		const log10Of2 = 1233 // in 4096ths
+		exponent := bits.Len64(magnitude) * log10Of2 >> 12
+		if magnitude < uint64(powersOfTen[exponent]) {
+			exponent--
+		}
+		groups, rest := FloorDivide(int64(exponent-d.Scale()), groupDigits)
+		return int(groups), int(magnitude / uint64(powersOfTen[max(exponent-int(rest), 0)]) * uint64(powersOfTen[max(int(rest)-exponent, 0)]))
 	}
 	var buffer [20]byte
 	digits := d.appendDigits(buffer[:0])

@@ -16,7 +16,7 @@ const mostRepeatedRows = 1 << 20
 // Encode appends v's rows. The reader must know their kind and number.
 //
 // A flag says whether a byte for each row follows, which is 1 for NULL. Integers are
-// then differences from the row before, and floats their bits. Strings are all their
+// then differences from the row before, with a count for each run of zeros, and floats their bits. Strings are all their
 // bytes, and then each one's length plus one, or 0 and a count of rows that repeat the one before.
 func Encode(dst []byte, v *types.Vector) []byte {
 	dst = wire.AppendBool(dst, len(v.Nulls) != 0)
@@ -25,10 +25,7 @@ func Encode(dst []byte, v *types.Vector) []byte {
 	}
 	switch v.Kind.Layout() {
 	case types.LayoutInts:
-		var last int64
-		for _, value := range v.Ints {
-			dst, last = wire.AppendInt(dst, value-last), value
-		}
+		dst = encodeInts(dst, v.Ints)
 	case types.LayoutFloats:
 		start := len(dst)
 		if start+8*len(v.Floats) > cap(dst) {
@@ -47,6 +44,37 @@ func Encode(dst []byte, v *types.Vector) []byte {
 		}
 	}
 	return dst
+}
+
+// encodeInts writes each one's difference from the last. A 0 is followed by how many more of those there are.
+func encodeInts(dst []byte, values []int64) []byte {
+	for last := int64(0); len(values) > 0; {
+		n := 1
+		if dst = wire.AppendInt(dst, values[0]-last); values[0] == last {
+			if len(values) > 1 && values[1] == last {
+				n = simd.RunLength(values)
+			}
+			dst = wire.AppendUint(dst, n-1)
+		}
+		last, values = values[0], values[n:]
+	}
+	return dst
+}
+
+func decodeInts(r *wire.Reader, values []int64) {
+	for i, last := 0, int64(0); i < len(values); i++ {
+		difference := r.Int()
+		last += difference
+		if values[i] = last; difference != 0 {
+			continue
+		}
+		repeats := r.Uint()
+		if repeats >= uint64(len(values)-i) {
+			r.Fail()
+			return
+		}
+		i = len(Extended(values[:i], i+1+int(repeats), last)) - 1
+	}
 }
 
 func encodeStrings(dst []byte, values []string) []byte {
@@ -84,19 +112,15 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 			v.Nulls = append(v.Nulls, null != 0)
 		}
 	}
-	// A batch of strings can take far less than a byte for each.
-	if n > r.Len() && (v.Kind != types.KindText || n > mostRepeatedRows) {
+	// A batch of strings or integers can take far less than a byte for each.
+	if n > r.Len() && (v.Kind != types.KindText && v.Kind.Layout() != types.LayoutInts || n > mostRepeatedRows) {
 		r.Fail()
 		return
 	}
 	switch v.Kind.Layout() {
 	case types.LayoutInts:
 		v.Ints = Resized(v.Ints, n)
-		var last int64
-		for i := range v.Ints {
-			last += r.Int()
-			v.Ints[i] = last
-		}
+		decodeInts(r, v.Ints)
 	case types.LayoutFloats:
 		data := r.Take(8 * n)
 		v.Floats = Resized(v.Floats, len(data)/8)

@@ -2,6 +2,7 @@ package column
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -125,6 +126,34 @@ func TestDecodeReturnsWhatWasEncodedOrFails(t *testing.T) {
 					t.Fatalf("row %d: got %v, want %v", row, decoded.Get(row), v.Get(row))
 				}
 			}
+		}
+	}
+}
+
+func TestLongListsSortAsTheirRowsCompare(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	draws := []func() types.Value{
+		func() types.Value {
+			return types.NewInt(int64(random.Uint64())>>(60*random.IntN(2)) | random.Int64N(4))
+		},
+		func() types.Value {
+			return types.NewFloat([]float64{math.NaN(), math.Inf(-1), 0, math.Copysign(0, -1), 1 + float64(random.IntN(9))*0x1p-52, random.NormFloat64()}[random.IntN(6)])
+		},
+		func() types.Value {
+			return types.NewText("line-" + strings.Repeat("\x00", random.IntN(2)*9) + fmt.Sprint(random.IntN(30))[1:])
+		},
+	}
+	for range 300 {
+		n, order, columns := 50+random.IntN(400), Order{{Descending: random.IntN(2) == 0}, {}}, []*types.Vector{{}, {}}
+		for _, v := range columns {
+			for draw := draws[random.IntN(len(draws))]; v.Len() < n; {
+				v.Append(draw())
+			}
+		}
+		want := Sequence(nil, n)
+		slices.SortStableFunc(want, func(i, j int32) int { return order.Compare(columns, int(i), columns, int(j)) })
+		if got, _ := order.Sorted(columns, Sequence(nil, n), n, func() error { return nil }); !slices.Equal(got, want) {
+			t.Fatalf("%v is sorted as %v, want %v", columns[0], got, want)
 		}
 	}
 }

@@ -2,7 +2,9 @@ package column
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -142,9 +144,72 @@ func inOrder[T int64 | string](values []T, from int, o Order, columns []*types.V
 // sort orders rows by the first column, and then each run of ties by the others. Rows that
 // are in order already cost one tight pass for each column.
 func (o Order) sort(columns []*types.Vector, rows []int32, pace *Pace) {
-	if len(o) == 0 || len(rows) < 2 {
-		return
+	const fewRows = 64
+	switch {
+	case len(o) == 0 || len(rows) < 2:
+	case len(rows) < fewRows || len(rows) >= longList || len(columns[0].Nulls) > 0 || columns[0].Kind.Layout() == types.LayoutValues:
+		o.sortByComparing(columns, rows, pace)
+	default:
+		o.sortByWords(columns, rows, pace)
 	}
+}
+
+// sortByWords sorts words that have the leading bits of each row's first key, and then its position. That takes no call
+// for a comparison. Only the rows that agree in those bits are compared.
+func (o Order) sortByWords(columns []*types.Vector, rows []int32, pace *Pace) {
+	words := leadingWords(columns[0], rows)
+	for i := 0; i < len(words) && o[0].Descending; i++ {
+		words[i] = ^words[i]
+	}
+	least, width := slices.Min(words), bits.Len(uint(slices.Max(rows)))
+	dropped := max(bits.Len64(slices.Max(words)-least)+width-64, 0)
+	for i, row := range rows {
+		words[i] = (words[i]-least)>>dropped<<width | uint64(row)
+	}
+	slices.Sort(words)
+	for i, word := range words {
+		rows[i] = int32(word & (1<<width - 1))
+	}
+	for start, end := 0, 0; start < len(rows) && pace.Pass(1); start = end {
+		for end < len(rows) && words[end]>>width == words[start]>>width {
+			end++
+		}
+		if end-start > 1 {
+			o.sortByComparing(columns, rows[start:end], pace)
+		}
+	}
+}
+
+// leadingWords returns a number for each row, which is lower only if its value is.
+func leadingWords(v *types.Vector, rows []int32) []uint64 {
+	const signBit, longestPrefix = 1 << 63, 256
+	words := make([]uint64, len(rows))
+	if v.Kind != types.KindText {
+		for i, row := range rows {
+			if v.Kind != types.KindFloat {
+				words[i] = uint64(v.Ints[row]) ^ signBit
+			} else {
+				words[i] = uint64(Rank(v.Floats[row])) ^ signBit
+			}
+		}
+		return words
+	}
+	shared := v.Strings[rows[0]]
+	shared = shared[:min(len(shared), longestPrefix)]
+	for _, row := range rows {
+		for !strings.HasPrefix(v.Strings[row], shared) {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	for i, row := range rows {
+		var head [8]byte
+		copy(head[:], v.Strings[row][len(shared):])
+		words[i] = binary.BigEndian.Uint64(head[:])
+	}
+	return words
+}
+
+func (o Order) sortByComparing(columns []*types.Vector, rows []int32, pace *Pace) {
 	switch first := columns[0]; {
 	case len(rows) >= longList && len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutInts:
 		sortLong(func(row int32) int64 { return first.Ints[row] }, rows, o, columns, pace)
