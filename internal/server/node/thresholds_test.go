@@ -34,6 +34,7 @@ func TestThresholdsOverSealedHistoryGiveWhatEveryReadingWould(t *testing.T) {
 		"SELECT device, sensor, time_bucket('1 day', ts, 'Europe/Berlin'), " + all + " FROM %s WHERE value BETWEEN -20 AND 45 GROUP BY 1, 2, 3",
 		"SELECT time_bucket('150 min', ts), count(*) FILTER (WHERE value <> 7), sum(value) FILTER (WHERE value < 0) FROM %s WHERE ts > '2024-03-29 01:17' GROUP BY 1",
 		"SELECT ts, value FROM %s WHERE device = 'd3' AND sensor = 's2' AND value < -49 ORDER BY ts DESC LIMIT 300",
+		"SELECT * FROM %s ORDER BY value DESC, ts, device, sensor LIMIT 20",
 		"SELECT * FROM %s WHERE value >= 52",
 	} {
 		var answers [2]string

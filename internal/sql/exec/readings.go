@@ -44,9 +44,6 @@ func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.timed = n.Backward || s.bounds.hasCurves() || b.x.replica.driver == plan.Node(n)
 	s.where, s.sieve, s.pass = b.predicate(n.Where, s), b.sieve(n), scan.Pass{Backward: n.Backward, Visit: s.addRun}
-	if len(s.bounds.values) > 0 {
-		s.pass.Settles = func(summary *scan.Summary) bool { return s.bounds.judge(summary) == nonePass }
-	}
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
 		case n.Time:
@@ -56,6 +53,9 @@ func (b builder) readingScan(n *plan.ReadingScan) operator {
 				s.byValue = b.contest
 			}
 		}
+	}
+	if len(s.bounds.values) > 0 || s.byValue != nil {
+		s.pass.Settles = s.rulesOut
 	}
 	return s
 }

@@ -135,7 +135,7 @@ func (s *readingScan) readSifted() error {
 // sift clears the flags of the devices whose readings of a sensor need not be read.
 func (s *readingScan) sift(sensor int32, devices []int32, open []bool) error {
 	v, window, need := s.sieve, s.bounds.window, scan.NeedExtremes
-	cutoff, byValue := s.byValue.cutoff()
+	_, byValue := s.byValue.cutoff()
 	last, byTime := s.byTime.cutoff()
 	if byTime {
 		narrowTo(&window, s.byTime.accepts(), last.Int())
@@ -155,14 +155,20 @@ func (s *readingScan) sift(sensor int32, devices []int32, open []bool) error {
 	}
 	v.test(s.names.vectors[0].Strings[sensor], devices, open)
 	for i := range v.summaries {
-		summary := &v.summaries[i]
-		ranks := scan.Window{From: rank(summary.Min), To: rank(summary.Max)}
-		if byValue {
-			narrowTo(&ranks, s.byValue.accepts(), rank(cutoff.Float()))
-		}
-		open[i] = open[i] && s.bounds.judge(summary) != nonePass && (!byValue || ranks.From <= ranks.To)
+		open[i] = open[i] && !s.rulesOut(&v.summaries[i])
 	}
 	return nil
+}
+
+// rulesOut reports whether the extremes of some readings show that none is wanted.
+func (s *readingScan) rulesOut(summary *scan.Summary) bool {
+	if cutoff, known := s.byValue.cutoff(); known {
+		ranks := scan.Window{From: rank(summary.Min), To: rank(summary.Max)}
+		if narrowTo(&ranks, s.byValue.accepts(), rank(cutoff.Float())); ranks.From > ranks.To {
+			return true
+		}
+	}
+	return s.bounds.judge(summary) == nonePass
 }
 
 // test clears the flags of the summaries that mayPass rules out.

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -53,6 +52,7 @@ type Folder struct {
 	dir    string
 	drafts atomic.Uint64
 	bytes  atomic.Int64
+	open   openFiles
 
 	// changing is held while a name changes on disk, and mu only while copies is used.
 	changing sync.Mutex
@@ -110,7 +110,7 @@ func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	if !found {
 		return fmt.Errorf("%w: %s", ErrAbsent, ref.ID)
 	}
-	err := readFrames(f.disk, f.path(c.File), ref, frames, offset)
+	err := f.open.readFrames(f.disk, f.path(c.File), ref, frames, offset)
 	if errors.Is(err, ErrDamaged) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -125,27 +125,12 @@ func (f *Folder) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	return err
 }
 
-// readFrames opens the file each time, which costs less than one frame's decoding, and needs no bound on open files.
-func readFrames(disk vfs.FS, path string, ref Ref, frames []byte, offset int64) error {
-	file, err := durable.Open(disk, path, ErrDamaged)
-	if err == nil {
-		defer file.Close() // It was only read.
-		var n int
-		if n, err = file.ReadAt(frames, offset); n == len(frames) {
-			return ref.CheckFrames(frames, offset)
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: %s is missing or cut short", ErrDamaged, path)
-	}
-	return err
-}
-
 // Draft is a file that is being written. It is a Source of that one segment, and must end with Keep or Discard.
 type Draft struct {
 	folder *Folder
 	path   string
 	file   vfs.File
+	open   openFiles
 }
 
 // NewDraft starts a file.
@@ -157,22 +142,26 @@ func (f *Folder) NewDraft() (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Draft{f, path, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})}, nil
+	return &Draft{folder: f, path: path, file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})}, nil
 }
 
 func (d *Draft) Write(data []byte) (int, error) { return d.file.Write(data) }
 
 // ReadFrames implements Source.
 func (d *Draft) ReadFrames(ref Ref, frames []byte, offset int64) error {
-	return readFrames(d.folder.disk, d.path, ref, frames, offset)
+	return d.open.readFrames(d.folder.disk, d.path, ref, frames, offset)
 }
 
 // Discard deletes the draft.
-func (d *Draft) Discard() error { return errors.Join(d.file.Close(), d.folder.disk.Remove(d.path)) }
+func (d *Draft) Discard() error {
+	d.open.closeAll()
+	return errors.Join(d.file.Close(), d.folder.disk.Remove(d.path))
+}
 
 // Keep makes the draft the folder's copy of a file, in place of any other. It is durable once that has returned nil.
 func (d *Draft) Keep(file File) error {
 	f := d.folder
+	d.open.closeAll()
 	if err := errors.Join(d.file.Sync(), d.file.Close()); err != nil {
 		return errors.Join(err, f.disk.Remove(d.path))
 	}
@@ -182,6 +171,7 @@ func (d *Draft) Keep(file File) error {
 	if err := f.disk.Rename(d.path, f.path(file)); err != nil {
 		return errors.Join(err, f.disk.Remove(d.path))
 	}
+	f.open.closeAll()
 	if err := durable.SyncDir(f.disk, f.dir); err != nil {
 		return err
 	}
@@ -231,6 +221,7 @@ func (f *Folder) Fetch(file File, source Source, pace func(bytes int) error) err
 
 // Scrub reads a copy, and so marks it if it is damaged.
 func (f *Folder) Scrub(ref Ref, pace func(bytes int) error) error {
+	f.open.closeAll() // An open file would hide that its name is gone.
 	return eachTransfer(f, ref, func(frames []byte) error { return pace(len(frames)) })
 }
 
@@ -279,6 +270,7 @@ func (f *Folder) Remove(id ID) error {
 	if !found {
 		return nil
 	}
+	defer f.open.closeAll()
 	f.bytes.Add(-c.Bytes)
 	if err := f.disk.Remove(f.path(c.File)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

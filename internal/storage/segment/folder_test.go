@@ -90,3 +90,25 @@ func TestCopiesThatAreAllDamagedMendEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileStaysOpenOnlyUntilItIsScrubbedOrReplaced(t *testing.T) {
+	source, info, file := someSegment(t)
+	disk, opens := vfs.NewMem(), 0
+	folder := openFolder(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen {
+			opens++
+		}
+		return nil
+	})), "segments")
+	for range 2 {
+		check(t, folder.Fetch(file, source, unpacedBytes))
+		opens = 0
+		if check(t, Verify(folder, info, unpaced)); opens != 1 {
+			t.Errorf("a new copy was opened %d times", opens)
+		}
+	}
+	check(t, disk.Remove(folder.path(file)))
+	if err := folder.Scrub(info.Ref, unpacedBytes); !errors.Is(err, ErrDamaged) {
+		t.Errorf("the scrub of a file that is gone gives %v", err)
+	}
+}
