@@ -149,20 +149,17 @@ func (r *Reader) addTimeline(f *frame, read *LineRead, classes *LineClasses) (do
 		}
 		break
 	}
-	const settlingTicks = 2
+	// Classes that have changed lately may soon do so again, and a timeline that is being read keeps its place.
+	const settlingTicks, busyTicks = 8, 2
 	tick, from := int64(all.Tick()), read.Window.From
-	if max(classes.changed, oldest)+settlingTicks > tick || !l.inMemory(from) {
+	if max(classes.changed+settlingTicks, oldest+busyTicks) > tick || !l.inMemory(from) {
 		return false, nil
-	}
-	price := all.timelinePrice()
-	if classes.changed+demandTicks > tick {
-		price = dearPrice
 	}
 	need := keptFor(scan.Need(l.needs.Or(uint32(f.need))) | f.need)
 	if wanted := l.wanted.Load(); wanted == 0 || from < wanted {
 		l.wanted.Store(from)
 	}
-	if _, due := all.noteMiss(classes.hash^maphash.Comparable(hashSeed, l), demandTicks, price, true); !due {
+	if _, due := all.noteMiss(classes.hash^maphash.Comparable(hashSeed, l), demandTicks, all.timelinePrice(), true); !due {
 		return false, nil
 	}
 	if wanted := l.wanted.Swap(0); wanted != 0 && wanted < from && l.inMemory(wanted) {

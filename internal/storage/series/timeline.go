@@ -39,8 +39,7 @@ type source struct {
 }
 
 // A timeline takes as long to build as some ten reads without it, so it is built at the read numbered timelinePrice within demandTicks.
-// It costs dearPrice if the classes may soon change again, and once memory must be saved for the hottest lines. It is kept while
-// it is read half as often.
+// It costs dearPrice once memory must be saved for the hottest lines. It is kept while it is read half as often.
 const (
 	timelinePrice, dearPrice = 16, 64
 	readCredit, mostCredit   = 2 * demandTicks, 2 * timelinePrice * demandTicks
