@@ -99,6 +99,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [Sharing a join's right side](shared-joins.md)
 - [What a small query costs](fixed-cost.md)
 - [One loop for a line](fusion.md)
+- [A line as a whole](whole-lines.md)
+- [Dashboards as their tools write them](dashboards.md)
 - [Single readings, four at a time](raw-readings.md)
 - [A shorter path for local reads](local-reads.md)
 - [Buckets when the clocks change](buckets.md)
