@@ -244,7 +244,7 @@ AND device IN (SELECT device FROM readings WHERE plant = 'p01' AND line = 'l3' A
 
 -- table/rounded_top
 SELECT device, model, round(avg(value)::numeric, 2) AS mean, round(max(value)::numeric, 2) AS peak, round(stddev(value)::numeric, 3), to_char(max(ts), 'HH24:MI:SS') FROM readings JOIN equipment USING (plant, line, device)
-WHERE plant = 'p01' AND line = 'l3' AND sensor = 'vibration' AND ts > now() - interval '10 minutes' GROUP BY 1, 2 ORDER BY mean DESC LIMIT 10
+WHERE plant = 'p01' AND line = 'l3' AND sensor = 'vibration' AND ts > now() - interval '10 minutes' GROUP BY 1, 2 ORDER BY mean DESC, device LIMIT 10
 
 -- table/plant_top
 SELECT line, device, max(value) FROM readings WHERE plant = 'p01' AND sensor = 'temperature' AND ts > now() - interval '10 minutes' GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
