@@ -129,35 +129,43 @@ func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (li
 	}
 	for _, table := range tables {
 		addComments("TABLE", table.Name, table.Comments)
-		var inherited, inheritedWindow, inheritedAge time.Duration
-		inheritsBackfill := false
-		if owner := c.Owner(table); owner != nil {
-			inherited, inheritsBackfill = c.Retention(owner.ID).Period, owner.Backfill && table.HoldsText()
-			inheritedWindow, inheritedAge = owner.ReorderWindow, owner.ArchiveAfter
-		}
-		if table.Backfill != inheritsBackfill {
-			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
-		}
-		if owner := c.Owner(table); table.StoresLate != (owner != nil && owner.StoresLate) && table.Kind == catalog.SeriesTable {
-			add("setting", table.Name+".late_readings", fmt.Sprintf("ALTER TABLE %s SET (late_readings = '%s')", pgcatalog.QuoteIdentifier(table.Name), table.LateReadings()))
-		}
-		if table.ReorderWindow != inheritedWindow && table.Kind == catalog.SeriesTable {
-			add("setting", table.Name+".reorder_window", fmt.Sprintf("ALTER TABLE %s SET (reorder_window = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ReorderWindow)))
-		}
-		if table.ArchiveAfter != inheritedAge && table.Kind == catalog.SeriesTable {
-			add("setting", table.Name+".archive_after", fmt.Sprintf("ALTER TABLE %s SET (archive_after = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(table.ArchiveAfter)))
-		}
-		// A companion is listed too, for clients to read.
-		if name := pgcatalog.QuoteIdentifier(table.Name); table.QualityCodes != quality.Unstated {
-			add("setting", table.Name+".quality_codes", fmt.Sprintf("ALTER TABLE %s SET (quality_codes = '%s')", name, table.QualityCodes))
-		} else if owner := c.Owner(table); table.HoldsText() && owner != nil && owner.QualityCodes != quality.Unstated {
-			add("setting", table.Name+".quality_codes", fmt.Sprintf("ALTER TABLE %s RESET (quality_codes)", name))
-		}
-		if period := c.Retention(table.ID).Period; period != inherited {
-			add("retention", table.Name, fmt.Sprintf("ALTER TABLE %s SET (retention = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(period)))
-		}
+		listOptions(c, table, add)
 	}
 	return list
+}
+
+// listOptions adds those that a table would not get from its owner, or by default.
+func listOptions(c *catalog.Catalog, table *catalog.Table, add func(kind, name, statement string)) {
+	alter, isSeries := "ALTER TABLE "+pgcatalog.QuoteIdentifier(table.Name), table.Kind == catalog.SeriesTable
+	set := func(option, value string) {
+		add("setting", table.Name+"."+option, fmt.Sprintf("%s SET (%s = %s)", alter, option, value))
+	}
+	var owner catalog.Table
+	var inherited time.Duration
+	if found := c.Owner(table); found != nil {
+		owner, inherited = *found, c.Retention(found.ID).Period
+	}
+	if table.Backfill != (owner.Backfill && table.HoldsText()) {
+		set("backfill", fmt.Sprint(table.Backfill))
+	}
+	if table.StoresLate != owner.StoresLate && isSeries {
+		set("late_readings", literal(table.LateReadings()))
+	}
+	if table.ReorderWindow != owner.ReorderWindow && isSeries {
+		set("reorder_window", literal(settings.FormatRetention(table.ReorderWindow)))
+	}
+	if table.ArchiveAfter != owner.ArchiveAfter && isSeries {
+		set("archive_after", literal(settings.FormatRetention(table.ArchiveAfter)))
+	}
+	// A companion is listed too, for clients to read.
+	if table.QualityCodes != quality.Unstated {
+		set("quality_codes", literal(string(table.QualityCodes)))
+	} else if table.HoldsText() && owner.QualityCodes != quality.Unstated {
+		add("setting", table.Name+".quality_codes", alter+" RESET (quality_codes)")
+	}
+	if period := c.Retention(table.ID).Period; period != inherited {
+		add("retention", table.Name, fmt.Sprintf("%s SET (retention = '%s')", alter, settings.FormatRetention(period)))
+	}
 }
 
 // tablesInOrder lists the tables by id, except that companions follow their owners, and frozen tables those.

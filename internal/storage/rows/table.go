@@ -223,10 +223,10 @@ func (b *Builder) Rows() int { return len(b.table.Device) }
 func (b *Builder) RepeatReading(times []int64, values []float64) {
 	t, count := b.table, len(times)
 	for i := range t.Columns {
-		switch c := &t.Columns[i]; {
-		case i == catalog.TimeColumn:
+		switch c := &t.Columns[i]; i {
+		case catalog.TimeColumn:
 			c.Ints = append(c.Ints, times...)
-		case i == catalog.ValueColumn:
+		case catalog.ValueColumn:
 			c.Floats = append(c.Floats, values...)
 		default:
 			c.Ints, c.Strings, c.Nulls = repeatLast(c.Ints, count), repeatLast(c.Strings, count), repeatLast(c.Nulls, count)
