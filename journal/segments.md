@@ -195,7 +195,7 @@ I expected to need read-ahead and vector kernels. The fault was the cache of blo
 Now a line's first read fills nothing, and a long run waits for more misses. A stalled local disk is not hedged here, since the router already asks another replica.
 
 **`shift-review` from cold misses its 25 ms.** With no warm-up at all, on six nodes and 32 cores, it overloaded the cluster: 1.6% and 3.0% of the queries of its first 40 s failed, and none was wrong. At 0.15 of its size, on three nodes, the worst 10 s had a p99 of 12 ms.
-There, making blocks of segments was 6% of the CPU, building the index by time 14%, and reading blocks that had no index yet 14%. The next step is to build index pages straight from chunks.
+There, making blocks of segments was 6% of the CPU, building the index by time 14%, and reading blocks that had no index yet 14%. On five nodes and eight cores, at 5,100 queries a second, the worst 10 s had 1,384 ms before segments and 12 now (one run each, and other work lies between them). The next step is to build index pages straight from chunks.
 
 ## Idle sensors
 
