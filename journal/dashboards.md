@@ -31,6 +31,6 @@ These are single runs, in µs, on overloaded cores and with no writes. A round t
 ## What is left
 
 - A percentile across a line's devices takes 4 to 6 ms, and a heat map 4. Both need each reading.
-- `time_bucket` of a shifted time takes 3 ms, a `CASE` of several thresholds 2.2, and `avg(value / rated)` 2. Summaries could serve most of each.
+- `time_bucket` of a time that is shifted by days takes about 3 ms, a `CASE` of several thresholds 2.2, and `avg(value / rated)` 2. Summaries could serve most of each.
 - Grouping 40,000 devices by name alone takes 5 ms, since equal names of different lines must be merged.
 - A fleet of very small lines costs about 4 µs a line.

@@ -105,6 +105,7 @@ func grammar() map[string][]string {
 			"r.sensor", "e.model", "r.line", "e.plant", "r.device", "time_bucket('2 minutes', r.ts)", "date_trunc('minute', r.ts)", "r.value > 5",
 			"extract(minute FROM r.ts AT TIME ZONE 'Asia/Kathmandu')", "r.ts::date", "to_char(r.ts, 'DD HH24:MI')", "extract(hour FROM r.ts)",
 			"floor(extract(epoch FROM r.ts) / 90) * 90", "floor(date_part('epoch', r.ts) / 60)::bigint % 3", "time_bucket('7 minutes', r.ts, 'Asia/Kathmandu')", "coalesce(r.sensor, e.model)",
+			"time_bucket('2 minutes', r.ts + interval '1 hour')", "time_bucket('2 minutes', r.ts - interval '150 s')",
 			"date_trunc('minute', r.ts) + interval '20 seconds' * floor(extract(second FROM r.ts) / 20)", "extract(minute FROM r.ts)::int / 4", "to_char(r.ts, 'MI:SS')",
 			"extract(epoch FROM r.ts)::bigint / 70 * 70", "to_timestamp(floor(extract(epoch FROM r.ts) / 90) * 90)", "round(extract(epoch FROM r.ts) / 100)",
 		},

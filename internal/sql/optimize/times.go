@@ -103,6 +103,7 @@ type rounder struct {
 
 // add reports whether e, and all that were added before, are constant within the buckets.
 func (r *rounder) add(e plan.Expr) (ok bool) {
+	e = r.unshifted(e)
 	unit, zone := r.clockUnit(e)
 	switch {
 	case unit != 0 && r.call == nil && isRounding(e, r.scan):
@@ -125,6 +126,36 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 		return operand
 	}}.InExpr(e)
 	return ok
+}
+
+// unshifted returns a rounding of the scan's times within whose buckets e is constant, if e is
+// time_bucket(width, ts + shift), as in a chart that overlays an earlier period. Otherwise it returns e.
+func (r *rounder) unshifted(e plan.Expr) plan.Expr {
+	bucket := callArgs(e, "time_bucket")
+	if len(bucket) != 2 {
+		return e
+	}
+	sum := slices.Concat(callArgs(bucket[1], "+"), callArgs(bucket[1], "-"))
+	if len(sum) != 2 || !isColumn(sum[0], r.scan.Time) {
+		return e
+	}
+	width, shift := wholeSeconds(bucket[0]), wholeSeconds(sum[1])
+	if width == 0 || shift == 0 {
+		return e
+	}
+	return call("time_bucket", intervalOf(gcd(width, shift)*types.Second), sum[0])
+}
+
+// wholeSeconds returns the length of a constant interval that is positive and the same in every zone, or 0.
+func wholeSeconds(e plan.Expr) int64 {
+	constant, _ := e.(plan.Const)
+	if constant.Value.Kind() != types.KindInterval {
+		return 0
+	}
+	if length := constant.Value.Interval(); length.Months == 0 && length.Days == 0 && length.Micros%types.Second == 0 {
+		return max(length.Micros/types.Second, 0)
+	}
+	return 0
 }
 
 func gcd(a, b int64) int64 {

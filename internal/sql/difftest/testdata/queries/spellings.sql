@@ -246,3 +246,7 @@ SELECT a.device, b.device FROM equipment a JOIN equipment b ON a.model = b.model
 SELECT device, sensor, count(*) FROM readings JOIN (VALUES ('vibration', 1, 7), ('temperature', NULL, 80)) l (sensor, low, high) USING (sensor) WHERE value < low OR value > high GROUP BY 1, 2
 SELECT device, sensor, count(*) FROM readings WHERE sensor = 'vibration' AND abs(value - 4) > 3 OR value * 1.8 + 32 > 190 OR value * 'Infinity' < 0 GROUP BY 1, 2
 SELECT device, (SELECT value FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND sensor = 'parts' ORDER BY ts DESC LIMIT 1), (SELECT 1 FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND sensor = 'parts' ORDER BY ts LIMIT 1) FROM equipment e
+SELECT time_bucket('2 hours', ts + interval '24 hours'), count(*), min(ts), max(value) FROM readings GROUP BY 1
+SELECT time_bucket('5 hours', ts - interval '90 minutes'), device, count(*), last(value, ts) FROM readings WHERE plant = 'p01' AND line = 'l1' AND sensor = 'vibration' GROUP BY 1, 2
+SELECT time_bucket('2 hours', ts + interval '1 hour'), date_trunc('day', ts), count(*) FROM readings GROUP BY 1, 2
+SET TIME ZONE 'Europe/Berlin'; SELECT time_bucket('2 hours', ts + interval '1 day'), count(*) FROM readings GROUP BY 1
