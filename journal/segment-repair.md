@@ -17,7 +17,7 @@ Three real nodes with 1.2 GB each, grown to six, had 563 to 641 MiB each within 
 | A repair would fill a disk | The census orders no copy past a tenth of it or 2 GiB, and moves the bin. A drain that cannot end is called off |
 | A draft meets a full disk | It gets none of the reserve |
 | All disks are full, and a `DELETE` should make room | Full nodes take files if too few others can. Writes have stopped by then, so a new file only replaces a larger one |
-| Unnamed files wait an hour | Not on a full disk, nor for seven minutes after a table is dropped or expires |
+| Unnamed files wait an hour | Not on a full disk, nor for seven minutes after a table is dropped or expires. An import left six times its size that way, so they also go once they are an eighth of a node's files, while all nodes are up. 217 MiB of imported history then took 218 after 160 s, where it stayed at 684 |
 | A node has stopped for want of room, so no census asks it | It asks for one, and deletes what that finds to be of no use |
 
 `TestANodeThatItsOwnDataHasFilled...` had failed in one run of three. It passed 74 runs of both its cases, 56 of them crowded on one core. The failures were most likely from before `416552ec`, which mended the test's own disk.

@@ -51,6 +51,8 @@ type Findings struct {
 	Orders map[topology.NodeID]*Orders
 	// Short counts the files with fewer sound copies than their bin has nodes, and Unplaced the copies that their nodes have no room for.
 	Short, Unplaced int
+	// Passing is the size of the files that are retired, or not yet named, and Bytes that of all.
+	Passing, Bytes int64
 	// Lost lists the files that reads need, and of which no node that answered has a sound copy.
 	Lost []segment.File
 	Usage
@@ -108,6 +110,9 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 	for _, h := range slices.SortedFunc(maps.Values(files), func(a, b *holding) int {
 		return cmp.Or(len(a.sound)-len(b.sound), cmp.Compare(b.file.Deadline, a.file.Deadline), slices.Compare(a.file.ID[:], b.file.ID[:]))
 	}) {
+		if f.Bytes += h.file.Bytes; !h.live && (h.named || h.file.Deadline > stamp) {
+			f.Passing += h.file.Bytes
+		}
 		switch heard := h.named || slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(h.span) }); {
 		case h.named:
 			// A newer one may have reached its nodes after they answered.

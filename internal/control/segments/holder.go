@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,7 +84,7 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	s.mu.Unlock()
 	due := request.Orders.Surplus
 	own, _ := find(s.knownMembers(), s.config.Node)
-	atOnce := own.Full || s.config.Room() <= 0 || s.stopped.Load() || s.isFreeing()
+	atOnce := own.Full || s.config.Room() <= 0 || s.stopped.Load() || s.isFreeing() || s.keepsTooMuch(request.Orders.Unnamed)
 	for _, id := range request.Orders.Unnamed {
 		// A recovery may go back to a replica that still names it.
 		if since[id] = cmp.Or(earlier[id], now); atOnce || now.Sub(since[id]) >= s.config.Tuning.KeepUnnamed {
@@ -101,6 +102,19 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 		err = s.fence.obey(request.Stamp, func() error { return s.config.Folder.Remove(due[i]) })
 	}
 	return struct{}{}, err
+}
+
+// isMuch reports whether some bytes are a good part of all.
+func isMuch(part, all int64) bool { return part > max(all/8, 16<<20) }
+
+// keepsTooMuch is true after an import, whose readings are written several times within minutes. Only a node that is down is far behind.
+func (s *Service) keepsTooMuch(unnamed []segment.ID) bool {
+	var bytes int64
+	for _, id := range unnamed {
+		held, _ := s.config.Folder.Find(id)
+		bytes += held.Bytes
+	}
+	return isMuch(bytes, s.Bytes()) && !slices.ContainsFunc(s.knownMembers(), func(m Member) bool { return !m.Up })
 }
 
 // isFreeing reports whether a table has lately been dropped or has given up readings. Whoever did that expects the room.

@@ -123,6 +123,8 @@ type Service struct {
 	countedAt time.Time
 	// ready says that Ready has returned nil, and counted that its last call had an answer.
 	ready, counted atomic.Bool
+	// reportedBytes is what the node held at its last report.
+	reportedBytes atomic.Int64
 	// stopped says that Shed has been called.
 	stopped atomic.Bool
 	counts  counts
@@ -169,7 +171,7 @@ func (s *Service) Serve(replicas Replicas) {
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.repair, s.scrub, s.takeCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

@@ -23,6 +23,7 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 		return Report{}, errOutdated
 	}
 	report, ranges := Report{Node: s.config.Node, Copies: s.copies(callTimeout / 20), Room: s.config.Room()}, s.ledRanges(ctx)
+	s.reportedBytes.Store(s.Bytes())
 	var fencing sync.WaitGroup
 	var mu sync.Mutex
 	for _, r := range ranges {
@@ -68,7 +69,7 @@ func (s *Service) takeCensuses(ctx context.Context) {
 		}
 		members, found, due := s.knownMembers(), s.findings.Load(), s.config.Tuning.CensusEvery
 		pressed := slices.ContainsFunc(members, func(m Member) bool { return m.Up && (m.Going || m.Full) })
-		if found == nil || !found.Settled || freeing || pressed || !reflect.DeepEqual(members, known) {
+		if found == nil || !found.Settled || isMuch(found.Passing, found.Bytes) || freeing || pressed || !reflect.DeepEqual(members, known) {
 			due = min(due, max(due/hurry, restShare*took))
 		}
 		if time.Since(last) < due && len(s.bins()) > 0 {
@@ -79,6 +80,16 @@ func (s *Service) takeCensuses(ctx context.Context) {
 			s.config.Log.Info("the census of segments is put off", "error", err)
 		}
 		took = time.Since(last)
+	}
+}
+
+// callCensuses asks for one when the node's files have grown much since the last, as merges then soon leave many unnamed.
+func (s *Service) callCensuses(ctx context.Context) {
+	s.reportedBytes.Store(s.Bytes())
+	for wait.Tick(ctx, s.config.Tuning.CensusEvery/20) {
+		if bytes := s.Bytes(); isMuch(bytes-s.reportedBytes.Load(), bytes) {
+			_, _ = s.askCensus(ctx, true) // The next tick asks again.
+		}
 	}
 }
 
