@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
@@ -102,25 +103,57 @@ func dictionaryExpired(row []byte, before int64) bool {
 	return in.Int() < before
 }
 
+// A view remembers up to so many bytes of the dictionaries of the sensor that it is reading.
+const loadedDictionaryBytes = 512 << 10
+
+// stringBytes is what a string takes beside its text.
+const stringBytes = 16
+
 // textReader holds the dictionary that a view used last.
 type textReader struct {
 	sensor     group.Sensor
 	dictionary *group.Dictionary
+	// loaded has others of the same sensor, in order, since corrected readings hop between them.
+	loaded []*group.Dictionary
+	bytes  int
+}
+
+// turnTo makes the dictionary that holds a code the current one.
+func (r *textReader) turnTo(code int64, load func() (*group.Dictionary, error)) error {
+	next := sort.Search(len(r.loaded), func(i int) bool { return r.loaded[i].First > code })
+	if next > 0 && r.loaded[next-1].Holds(code) {
+		r.dictionary = r.loaded[next-1]
+		return nil
+	}
+	d, err := load()
+	if err != nil {
+		return err
+	}
+	r.dictionary = d
+	if r.bytes += d.Bytes() + len(d.Texts)*stringBytes; r.bytes > loadedDictionaryBytes {
+		r.loaded, r.bytes = nil, 0
+	} else {
+		r.loaded = slices.Insert(r.loaded, next, d)
+	}
+	return nil
 }
 
 func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []float64, dst []string) (_ []string, err error) {
 	v, t := b.view, b.layout.Table(table)
 	last, kept, all := &v.texts, &v.store.lines, &v.store.caches.Indexes
 	if id := (group.Sensor{Column: t.Columns[sensor], Slot: b.slot(device)}); last.sensor != id {
-		*last = textReader{id, kept.Dictionary(id, all)}
+		*last = textReader{sensor: id, dictionary: kept.Dictionary(id, all)}
 	}
 	for _, value := range codes {
 		code, d := int64(value), last.dictionary
 		if d == nil || !d.Holds(code) {
-			if d, err = v.loadDictionary(table, b.group.SensorPrefix(table, b.Devices()[device], t.Sensors[sensor]), code); err != nil {
+			err = last.turnTo(code, func() (*group.Dictionary, error) {
+				return v.loadDictionary(table, b.group.SensorPrefix(table, b.Devices()[device], t.Sensors[sensor]), code)
+			})
+			if err != nil {
 				return nil, err
 			}
-			last.dictionary = d
+			d = last.dictionary
 			kept.KeepDictionary(last.sensor, d, all)
 		}
 		dst = append(dst, d.Texts[code-d.First])
