@@ -21,8 +21,8 @@ const (
 // much on a core that has just run another, so a node that began all that wait would be slowest when it is busiest.
 // Users take turns. No answer depends on the order. Any goroutine may call a Line.
 type Line struct {
-	cores int
-	now   func() time.Duration
+	cores   int
+	runtime Runtime
 	// backlog is the number of jobs that wait times interval.
 	backlog atomic.Int64
 
@@ -60,9 +60,9 @@ type Job struct {
 type runner struct {
 	line  *Line
 	woken chan struct{}
-	// Unless it is fresh, it took its job at since.
-	fresh bool
-	since time.Duration
+	// Unless it is fresh, it took its job at since, and has not paused after began.
+	fresh        bool
+	since, began time.Duration
 }
 
 // Line returns the one in which the node's statements wait to begin.
@@ -73,7 +73,7 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting == 0 {
-		l.movedAt = l.now()
+		l.movedAt = l.runtime.Now()
 	}
 	for _, job := range jobs {
 		own := l.jobsOfLocked(job.User)
@@ -169,7 +169,7 @@ func (l *Line) staffLocked() {
 func (l *Line) unblock() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, before := l.now(), len(l.runners)
+	now, before := l.runtime.Now(), len(l.runners)
 	l.runners = slices.DeleteFunc(l.runners, func(r *runner) bool { return !r.fresh && now-r.since >= patience/2 })
 	if len(l.runners) == 0 {
 		l.startLocked(min(4*before, l.waiting))
@@ -215,6 +215,7 @@ func (r *runner) run() {
 func (l *Line) take(r *runner) (_ *Job, parks bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.breatheLocked(r)
 	l.leaveLocked(r)
 	if l.waiting == 0 || !r.fresh && len(l.runners) >= l.cores {
 		if parks = len(l.spare) < maxSpareRunners; parks {
@@ -222,15 +223,30 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 		}
 		return nil, parks
 	}
-	now := l.now()
+	now := l.runtime.Now()
 	// A stall adds little.
 	l.interval, l.movedAt = l.interval+(min(now-l.movedAt, patience)-l.interval)/256, now
+	if r.fresh {
+		r.began = now
+	}
 	r.fresh, r.since, l.runners = false, now, append(l.runners, r)
 	if l.countLocked(-1); l.waiting == 0 && l.timed {
 		l.timed = false
 		l.overdue.Stop()
 	}
 	return l.nextLocked(), false
+}
+
+// breatheLocked lets all else on a runner's thread go first, now and then, while runners fill the cores. It gives up the lock meanwhile.
+func (l *Line) breatheLocked(r *runner) {
+	if r.fresh || r.since-r.began < pollInterval || l.waiting == 0 || len(l.runners) < l.cores || !slices.Contains(l.runners, r) {
+		return
+	}
+	r.fresh = true
+	l.mu.Unlock()
+	l.runtime.Yield()
+	l.mu.Lock()
+	r.fresh, r.began = false, l.runtime.Now()
 }
 
 func (l *Line) nextLocked() *Job {

@@ -16,7 +16,7 @@ const (
 // runAll adds a job for each of some users, and returns when each began.
 func runAll(t *testing.T, users []string, hurried bool, work func(*Line, *Job)) (began []time.Duration) {
 	synctest.Test(t, func(*testing.T) {
-		line := New(lineCores, RealRuntime()).Line()
+		line := New(lineCores, newRuntime()).Line()
 		defer line.Dismiss()
 		// The second batch meets spare runners.
 		for range 2 {

@@ -130,7 +130,7 @@ type Scheduler struct {
 func New(cores int, runtime Runtime) *Scheduler {
 	gauge, _ := runtime.(gauge)
 	return &Scheduler{
-		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, now: runtime.Now},
+		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, runtime: runtime},
 		scannedAt: -activeFor, sharedAt: -activeFor,
 	}
 }
