@@ -6,6 +6,8 @@ import "time"
 // of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
 
 const (
+	// Fewer tasks than leastFlood are not rationed. On a machine that others fill, that would only multiply their time.
+	leastFlood = 6
 	// Each probe that meets a queue, or a long one, cuts the ration by these factors. Any other raises it.
 	// It thus settles where about one in twenty meets a queue.
 	queuedCut, jammedCut, rationRise = 0.8, 0.6, 1.01

@@ -14,13 +14,15 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 		// Probes are late while costly queries take more than room.
 		room         float64
 		betweenCheap time.Duration
+		queries      int
 		// least and most are the cores that they should get.
 		least, most float64
 	}{
-		"an idle machine":      {cores, time.Millisecond, 3.9, 4},
-		"a shared machine":     {2, time.Millisecond, 1.4, 2},
-		"a machine with a hog": {0, time.Millisecond, 0.6, 0.65},
-		"few cheap scans":      {0, 50 * time.Millisecond, 3.9, 4},
+		"an idle machine":      {cores, time.Millisecond, 20, 3.9, 4},
+		"a shared machine":     {2, time.Millisecond, 20, 1.4, 2},
+		"a machine with a hog": {0, time.Millisecond, 20, 0.6, 0.65},
+		"few costly queries":   {0, time.Millisecond, 4, 3.9, 4},
+		"few cheap scans":      {0, 50 * time.Millisecond, 20, 3.9, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
@@ -46,7 +48,7 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 					task.Reads = true
 					return task
 				}
-				for range 20 {
+				for range test.queries {
 					tasks.Go(func() { spin(scan(), &total) })
 				}
 				coresAfter := func(settling time.Duration) float64 {

@@ -165,7 +165,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
 	var rest time.Duration
-	if t.rationed() {
+	if t.rationed() && s.waiting+len(s.running)-s.short >= leastFlood {
 		rest = s.ration.spend(s.now(), worked)
 	}
 	if poll {
