@@ -35,3 +35,16 @@ the host had to supply each new huge page first. At a twentieth of the time, tha
 
 Touching and freeing a huge page beforehand cut the median to 2.5 ms, but not the 90th percentile. So collapsing now takes at most a 300th of the time. Where it is quick, that is still
 tens of MiB a second.
+
+## Fetching the page first
+
+At that pace, nodes had 6 to 10 MiB of 1,100 in huge pages after 25 s, so no short run had ever seen the gain. With no rests, three nodes took 410 µs a query, and the three beside them 460.
+
+| 900 pages that the host had not supplied yet, ms | Median | 90% | 99% |
+| --- | --- | --- | --- |
+| Touching and freeing a huge page | 4.8 | 6.5 | 29 |
+| The collapse right after it, on the same thread | 1.4 | 3.9 | 6.9 |
+
+Sixteen collapses without that took 2 to 36 ms, and mostly over 6. Both steps are now one call of C: a touch in Go would hold a processor, and one by a system call the very lock in question.
+A node now rests for two to seven times as long, and has its heap in huge pages after about 15 s. On such a host that takes up to a third of a core meanwhile.
+Asking for huge pages as Go maps its heap was not built, since a query would then wait those 5 to 30 ms.
