@@ -66,7 +66,8 @@ func (v *verifier) work(ctx context.Context) {
 			continue
 		}
 		var workers sync.WaitGroup
-		for part := range slices.Chunk(batch, max(256, len(batch)/runtime.GOMAXPROCS(0))) {
+		// Checks that took every core would hold up the queries that fall due meanwhile.
+		for part := range slices.Chunk(batch, max(256, 1+len(batch)/max(runtime.GOMAXPROCS(0)*5/8, 1))) {
 			workers.Go(func() {
 				// Alike answers find their devices in the core's caches.
 				slices.SortFunc(part, func(a, b *answer) int {
