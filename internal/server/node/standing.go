@@ -20,9 +20,9 @@ const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
 	// standingPercent. Both are well short of where it counts as crowded.
 	plannedPercent, standingPercent = 25, 32
-	// A node with standing copies lists all ranges every listInterval, and listPausePerRange more. Its
-	// copies tell it of splits sooner.
-	listInterval, listPausePerRange = 3 * time.Second, 20 * time.Millisecond
+	// A node with standing copies lists all ranges every listInterval, and waits longer for each range and node, so that
+	// the meta range has little to do at any size. Its copies tell it of splits sooner.
+	listInterval, listPausePerRange, listPausePerNode = 3 * time.Second, 20 * time.Millisecond, 5 * time.Millisecond
 )
 
 // standingPlace turns a plan's shares into ranges. It implements follow.Place and ask.Standing, and never changes.
@@ -135,7 +135,8 @@ func (n *Node) listRanges(ctx context.Context) {
 		pause = hubInterval
 		if place := n.standing.Load(); place != nil {
 			_ = n.directory.Refresh(ctx, keys.Span{Start: keys.Min, End: keys.Max}) // The copies stay as they are.
-			pause = listInterval + (time.Duration(len(place.Ranges())) * listPausePerRange).Truncate(hubInterval)
+			ranges, nodes := time.Duration(len(place.Ranges())), time.Duration(len(place.live))
+			pause = listInterval + (ranges*listPausePerRange + nodes*listPausePerNode).Truncate(hubInterval)
 		}
 	}
 }
