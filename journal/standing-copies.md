@@ -88,6 +88,27 @@ So the least number now falls with a machine's cores, and the rest goes by what 
 Three jobs on every node looked at all nodes each second: gossip's round, the choice of hubs and the list of members for segments. With the collections that they caused, they were about a third of
 1,000 idle nodes' 2.3 cores. They now work from lists of changes. Letting the nodes of a machine hand each other their clients' sockets would save most of the rest, but a node would no longer be a unit of failure. It was not built.
 
+## The full load, on 32 cores
+
+Two minutes were preloaded on a real disk, and the hot spot jumped every 12 s. "Stolen" is how many cores the virtual machine's host withheld, on average.
+
+| Nodes | Code | Stolen | p50 | p99: a typical second; two jumps; the worst 10 s | Cores | Moves |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | Few hubs, and neither invitations nor standing copies | 0 | 2.9 | 8; 12; 8.3 | 8.0 | 0 |
+| 200 | The same | 0.3 | 9.3 | 20; 199, 229; 184 | 20.3 | 0 in 30 s |
+| 200 | The same | 0 | 7.7 | 18; 35, 96; 48 | 19.8 | 0 in 30 s |
+| 1,000 | The same, with three hubs | 0 | | Most queries timed out | 25.3 | 2 |
+| 200 | Invitations | 3.8 | 2,834 | 6% failed | 20.2 | 3 in 38 s |
+| 200 | Standing copies | 11.5 | 4,817 | 46% failed | 18.5 | 6 in 38 s |
+| 1,000 | Standing copies | 2.9 | | Most queries timed out | 24.0 | 9 |
+| 200, writes alone | Standing copies, so none | 0.4 | | A write's p99 was 13 | 7.9 | |
+
+At 200 nodes the quiet ones took 7.1 cores, five hubs and their relays 5.6, and 15 holders 6.3. The runs with stolen cores say only that neither design has that much to spare.
+
+1,000 nodes never got out of the backlog of their first seconds, when all caches are cold. Hubs then passed 11,000 to 15,000 requests a second, and the quiet nodes took 12 to 16 cores: a slow request wakes its node several times, and
+Go's monitor thread with it. They now sleep as long as their hub usually takes, and switches fell from 290,000 a second to 200,000, though not for each request. On 16 cores, 500 nodes held 8,000 queries a second
+with a p99 of 16 in the worst 10 s, on 9.6 cores. With 23 hubs, 1,000 nodes there had collapsed at 3,000. The next things to try are a load that rises in steps, and refusing at the quiet node before it plans.
+
 ## A zone's loss
 
 `scripts/bench-machines --scale 0.1 --query-rate 6000` on 16 cores: 60 nodes in 30 network namespaces, of which about two share a core. The worst second's p99:
@@ -98,7 +119,7 @@ Three jobs on every node looked at all nodes each second: gossip's round, the ch
 | A hub does not wait for a copy that is a second behind | 47 | 594 |
 | Loading takes a fifth of a node's cores | 100 | 62 |
 
-I took the return's slow second for stale copies. `shoal.slow_statements` showed queues instead: all the returning hubs reloaded everything at once. After each run all nodes were killed and restarted, and the audit found every acknowledged write.
+I took the return's slow second for stale copies. `shoal.slow_statements` showed queues instead: all the returning hubs reloaded everything at once. The last 100 came as hubs changed feeders, so a hot copy now keeps its own; that was not measured again. In each run all nodes were killed and restarted, and the audit found every acknowledged write.
 
 ## Two questions for real machines
 

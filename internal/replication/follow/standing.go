@@ -74,7 +74,7 @@ func (h *Host) feeders(described *topology.Range) []topology.NodeID {
 	return h.place.Feeders(described)
 }
 
-// loadMissing starts the next standing copy, if that is due.
+// loadMissing starts the next standing copy, if that is due. It would only deepen an overload.
 func (h *Host) loadMissing() {
 	if f := h.loading; f != nil {
 		if !f.removed && f.follower.data == nil {
@@ -83,7 +83,7 @@ func (h *Host) loadMissing() {
 		ended := cmp.Or(f.follower.savedAt, h.now)
 		h.loading, h.restUntil = nil, ended+min(time.Duration(h.config.Tuning.StandingRest*float64(ended-h.loadingSince)), maxRest)
 	}
-	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil {
+	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil && h.config.Backlog() < urgentBacklog {
 		if !h.place.HasRoom() {
 			h.missing = nil
 			return
