@@ -36,3 +36,17 @@ Nothing reads `segments/aside` yet.
 
 `BenchmarkCensus` has 134,000 files on 12 nodes: 0.67 s and 172 MB of garbage at the meta leader. So censuses take at most a tenth of the time, a node that is polled for readiness uses the last one,
 and a node that has just started reads indexes for only half a second of each. Ten such fleets would need a digest for each bin.
+
+## How fast a repair is
+
+`scripts/bench-repair` has 12 nodes in three zones on one machine, so three nodes fetch. At the default `shoal.repair_rate` their limit is 768 MiB/s, and the target was 480. Each row is one run.
+
+| Load and machine | Three voters again | History to repair | From the drain to the last copy | Query p99 in the repair's worst second |
+| --- | --- | --- | --- | --- |
+| Half of `veltra`, 16 cores, files in memory | 27.8 s | 967 MiB | 2.6 s, which is 372 MiB/s | 15 ms |
+| The same, while merges ran | 25.8 s | 270 MiB | 2.0 s | 11 ms |
+| All of `veltra`, 32 cores, a disk, while merges ran | 27.1 s | Not known | 2.3 s | 15 ms |
+
+Two more runs of the last kind were cut off by their time limit. The first two rows suggest that about 1.5 s pass before anything is copied, so these repairs are too short to show the rate.
+
+**The script first reported 599 and 893 MiB/s, and both were wrong.** It counted the node's files when it was killed, and merges had replaced most of them before the repair began. The second figure was above the limit, which gave that away.
