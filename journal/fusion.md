@@ -76,6 +76,8 @@ The sketch had neither cold lines nor changing rows.
 
 ## What should come next
 
+[A line as a whole](whole-lines.md) says what became of these.
+
 - Give the row cache the changed row when it is applied, so that no reader seeks for it.
 - A front page for charts. `control-room` reads each group's log, entry by entry, for every one.
 - Top-N by device and queries of one device are not fused. Warm they take 9 to 22 µs from text to rows, so their cost is cold caches and not operators.
