@@ -1,7 +1,6 @@
 package copyformat
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 	"math"
@@ -22,11 +21,20 @@ type Encoder struct {
 	output        io.Writer
 	zone          *types.Zone
 	record, field []byte
+	// special marks the bytes for which a field is escaped or quoted.
+	special [256]bool
 }
 
 // NewEncoder returns an Encoder whose output starts with the header, if there is one.
 func NewEncoder(output io.Writer, layout *Layout, zone *types.Zone) (*Encoder, error) {
 	e := &Encoder{Layout: layout, output: output, zone: zone}
+	special := []byte{'\r', '\n', e.quote}
+	if e.Format == Text {
+		special = []byte(controls + `\`)
+	}
+	for _, b := range append(special, e.delimiter) {
+		e.special[b] = true
+	}
 	switch {
 	case e.Format == Binary:
 		// The flags and the length of the header's extension are both zero.
@@ -98,8 +106,7 @@ func (e *Encoder) appendField(field []byte, forceQuote bool) {
 		e.appendEscaped(field)
 		return
 	}
-	special := bytes.ContainsAny(field, "\r\n") || bytes.IndexByte(field, e.delimiter) >= 0 || bytes.IndexByte(field, e.quote) >= 0
-	if !forceQuote && !special && string(field) != e.null && string(field) != endMarker {
+	if !forceQuote && e.isPlain(field) && string(field) != e.null && string(field) != endMarker {
 		e.record = append(e.record, field...)
 		return
 	}
@@ -113,7 +120,20 @@ func (e *Encoder) appendField(field []byte, forceQuote bool) {
 	e.record = append(e.record, e.quote)
 }
 
+func (e *Encoder) isPlain(field []byte) bool {
+	for _, b := range field {
+		if e.special[b] {
+			return false
+		}
+	}
+	return true
+}
+
 func (e *Encoder) appendEscaped(field []byte) {
+	if e.isPlain(field) {
+		e.record = append(e.record, field...)
+		return
+	}
 	for _, b := range field {
 		switch {
 		case '\b' <= b && b <= '\r':

@@ -44,23 +44,16 @@ func (d *DB) Iterate(from, end []byte, use func(*pebble.Iterator) error, filters
 
 // Each visits the keys from from up to end, and stops at the first error.
 func (d *DB) Each(from, end []byte, visit func(key, value []byte) error, filters ...pebble.BlockPropertyFilter) error {
-	return d.Iterate(from, end, func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid; valid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if err == nil {
-				err = visit(iterator.Key(), value)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}, filters...)
+	return d.Iterate(from, end, walk((*pebble.Iterator).First, (*pebble.Iterator).Next, visit), filters...)
 }
 
 func (d *DB) eachBackward(from, end []byte, visit func(key, value []byte) error) error {
-	return d.Iterate(from, end, func(iterator *pebble.Iterator) error {
-		for valid := iterator.Last(); valid; valid = iterator.Prev() {
+	return d.Iterate(from, end, walk((*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit))
+}
+
+func walk(start, step func(*pebble.Iterator) bool, visit func(key, value []byte) error) func(*pebble.Iterator) error {
+	return func(iterator *pebble.Iterator) error {
+		for valid := start(iterator); valid; valid = step(iterator) {
 			value, err := iterator.ValueAndErr()
 			if err == nil {
 				err = visit(iterator.Key(), value)
@@ -70,7 +63,7 @@ func (d *DB) eachBackward(from, end []byte, visit func(key, value []byte) error)
 			}
 		}
 		return nil
-	})
+	}
 }
 
 // EachPrefix visits the distinct prefixes of one length among the keys that start with

@@ -18,9 +18,6 @@ import (
 	"shoal/internal/tools/client"
 )
 
-// A restore sends readings in one statement up to either limit.
-const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
-
 // Restore loads a backup into a cluster that holds no data in the tables that it restores. It writes nothing unless the
 // whole backup is intact. If only some views, defaults or tables that it lacks cannot be made again for certain, it restores all
 // else, and returns the manifest with an error that lists them.
@@ -57,7 +54,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
 		part := manifest.Parts[i]
 		if part.Series {
-			return restoreSeries(ctx, target, i, store, part)
+			return restoreSeries(ctx, target, i, store, part, lanesFor(part, manifest, options.Streams))
 		}
 		retry := target.Retry
 		if !hasKey(manifest, part.Table) {
@@ -176,31 +173,4 @@ func copyRecord(ctx context.Context, table string, record []byte) func(*pgx.Conn
 		repeated = true
 		return err
 	}
-}
-
-func restoreSeries(ctx context.Context, target client.Target, nth int, store objects.Store, part Part) error {
-	var batch []client.Series
-	points, size := 0, 0
-	send := func() error {
-		defer func() { batch, points, size = nil, 0, 0 }()
-		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
-			if rejected > 0 {
-				return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
-			}
-			return err
-		})
-	}
-	err := part.eachSeries(ctx, store, func(series client.Series, bytes int) error {
-		batch = append(batch, series)
-		points, size = points+len(series.Points), size+bytes
-		if points >= pointsPerCopy || size >= bytesPerCopy {
-			return send()
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return send()
 }
