@@ -53,6 +53,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Access: a role for gateways, limits to plants, and an audit log](access.md)
 - [One scheduler, by measured cost](scheduler.md)
 - [Costly queries, bursts and backlogs](sharing.md)
+- [A ration for costly queries](ration.md)
 - [As few threads as keep queues short](threads.md)
 - [Saying where a slow statement waited](slow-statements.md)
 - [What stalls a small query on two cores](stalls.md)
@@ -103,6 +104,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Dashboards as their tools write them](dashboards.md)
 - [Single readings, four at a time](raw-readings.md)
 - [A shorter path for local reads](local-reads.md)
+- [Statements wait in line](statements-in-line.md)
 - [Buckets when the clocks change](buckets.md)
 
 ## Input

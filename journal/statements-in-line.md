@@ -27,7 +27,8 @@ I had suspected the common tick and the accounting. Neither was switched off to 
 | Prefetch the session, reuse a query's kilobyte of state, and remember rights and the application's name | Side by side, the session went from 19.1 to 16.1 |
 | The beat on a timer descriptor. Go's timers are up to 1 ms late in an idle process | Side by side, both ways round: 450 against 456, which is noise. It is kept for the exact beat |
 | Apply jobs and syncs on goroutines that keep their stacks | Growing those was 1.2% of a profile |
-| Collect every 4 s in place of 2, with up to 512 MiB of room | Not measured apart |
+| Collect every 4 s in place of 2 | Not measured apart. With the room also doubled, to 512 MiB, six nodes' peak at a quarter of the load was 5.3 to 6.0 GiB where it had been 3.9, so that was undone |
+| A thread more while the line is long, and runners that fill the cores read the network each millisecond | 200 `pgbench` clients of one node made 115,000, 115,000 and 98,000 queries a second (simple, prepared, unnamed) with the first, and 113,000, 93,000 and 96,000 without. 0.3.0 made 63,000 to 115,000. The one test of the second was limited by its clients |
 
 ## What gained nothing
 
@@ -40,5 +41,7 @@ I had suspected the common tick and the accounting. Neither was switched off to 
 | Giving each node two or three cores, switched every 4 s in one run | | | Nothing that showed in the noise |
 
 One thread in place of two took a fifth of `veltra` from 3.06 cores to 2.74, in one run each. But p99 went from 4.9 ms to 7.4, with one second at 67. It is `leastThreads = 1`.
+
+One runner more than the node has cores gave those 200 clients 125,000 to 139,000, on spare threads. It was left out, since it takes a neighbour's cores.
 
 Passing vectors within a process was again not built: encoding is about 5 µs. No function on the path has more than 1.2 of its 40.

@@ -16,7 +16,7 @@ const (
 	tuneInterval = 2 * time.Second
 	// A small heap may grow by up to maxSlackBytes between collections. A large one is
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
-	maxSlackBytes = 512 << 20
+	maxSlackBytes = 256 << 20
 	minPercent    = 25
 	// A node that allocates little collects quietFactor times less often, as long as that takes
 	// no more than quietSlackBytes. A collection costs it as much as hundreds of queries.

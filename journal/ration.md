@@ -1,0 +1,43 @@
+# A ration for costly queries
+
+## The problem
+
+[Standing back](sharing.md#costly-queries) had never been measured under its final rule. In `scripts/bench-event costly-queries` it left cheap queries at a p99 of 120 ms in the worst 10 s, at half the load on 16 cores, and 270 on eight.
+Each costly query took about 13 ms of CPU, in pages of about 2 ms that each looked cheap. It also shipped megabytes, so a node allocated 200 MB a second, and encrypting and collecting lay outside any task.
+A trace showed threads waiting 10 to 20 ms for the kernel.
+
+## The design
+
+Whatever the cause, it shows as messages that are read late, and the [probe for threads](threads.md) already measures that. So costly queries share a ration of cores, which a late probe cuts and a prompt one raises.
+Offering the core to the kernel is gone.
+
+| Step. One run each, at 0.4 of the load on eight cores of a busy host | Cheap p99 in the worst 10 s, ms | What it showed |
+| --- | --- | --- |
+| The ration | 279 | It hardly bound. Ordinary queries that were slow for once also queued behind the flood, and held their clients' connections |
+| Tasks that are known to be costly have a flow of their own. The probe goes on during a collection | 211 | Still not bound |
+| A query's cost is that of its statement and all its scans, and its scans are told | 281, with the last seconds at 42 to 69 | The calm part had 78, so this machine could say no more |
+| The same at the full load, on 32 idle cores | 138 | 196 and 56 in the first two seconds, and then 14 to 23. 1,328 refusals had a p99 of 70 |
+
+## Where it did harm
+
+| Seen | Change |
+| --- | --- |
+| A cold cluster that was offered 100,000 queries a second refused 115,000 as too costly | The ration is never less than cheap scans take. Only 4 ms or more marks a statement. A task that rests leaves its place to other flows |
+| With 18 nodes on six cores, three long scans had not ended after 5 s. The probe is always late there, so the ration is the likely cause | Fewer than six tasks are not rationed. The earlier rule had made the same mistake |
+
+## Cost is CPU time
+
+[I had thought](scheduler.md) that a thread's clock was of no use, since goroutines move. They seldom do within a turn. It costs 0.46 µs, so only a step of over a turn is checked against it, and only a task that has had a turn keeps a reading.
+A first long step, or one that changed threads, counts as one turn. One in which the thread read from a disk counts whole.
+
+## Half-done scans answer nobody
+
+A stricter count in `TestManyGatewaysCannotBuryARangesHolders` showed holders that scanned at full rate and answered 3% for a second: a moderate scan went to the back of its queue at each turn.
+Of a possible 4,800 answers it had 3,153. Ordering by a task's start gave 3,909, since its own work still put it behind those that had not begun. Keeping its place while it costs what was expected gave 4,673.
+
+## Tests that changed
+
+| Test | Now |
+| --- | --- |
+| `TestACostlyScanStandsBackOnlyOnAFullMachineBesideManyCheapOnes` | `TestCostlyQueriesTakeWhatKeepsCheapOnesQuick` |
+| The poller's two tests of runners | `cpu/line_test.go`, with the same limits and more cases |
