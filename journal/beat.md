@@ -86,3 +86,15 @@ It now takes one more tick for each 30 ms of margin. **Neither this nor the pace
 
 With hardly any queries, the same cluster took 5.1 cores for 960 posts a second. Each post cost 12 messages of the clock, 6 of Raft and 5 of the router, and its own syncs. Keeping writes to unread ranges for the tick would
 save most of Raft's part. It was not built, because a client that posts one request at a time would get 66 a second through.
+
+## Where it stands
+
+These are single runs of 15 s on the 32-core machine, at `f44c27cb`, which has many other changes too.
+
+| Load | Cores | Query p99, ms | Write p99 |
+| --- | --- | --- | --- |
+| A fifth of `veltra`, six nodes | 3.2, from 2.6 to 3.9 by the second | 5.3 | 29 |
+| All of it, 24 nodes | 23.8 | **3,080** | 147 |
+| Its writes alone, 200 nodes, on a host that was short of CPU | 9.1 | | 48 |
+
+The 24 nodes were overloaded in every second. The cause was not traced, and no older commit was run beside them.
