@@ -167,7 +167,7 @@ func TestCommandsOutliveAPausedNode(t *testing.T) {
 		{"import, not answered", `"readings" FROM STDIN`, true, importing, false, readings, wantReadings},
 		{"import of rows", `COPY "public"."keyless"`, true, []string{"import", "--table", "keyless", rows}, true, "SELECT count(*)::text FROM keyless", "2"},
 		{"backup of rows", `FROM "public"."keyed"`, false, []string{"backup", t.TempDir()}, false, everything, wantEverything},
-		{"backup of readings", `COPY (SELECT "device"`, true, []string{"backup", t.TempDir()}, false, everything, wantEverything},
+		{"backup of readings", "SELECT shoal.export(", true, []string{"backup", t.TempDir()}, false, everything, wantEverything},
 		{"restore of readings", `"readings" FROM STDIN`, true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore with a key", `"keyed" FROM STDIN`, true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore with no key", `"keyless" FROM STDIN`, true, []string{"restore", whole}, true, "SELECT count(*)::text FROM keyless", "100"},
