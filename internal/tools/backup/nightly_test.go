@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/control/segments"
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
@@ -21,11 +23,26 @@ import (
 
 func TestNightlyBackupsToABucketThatFailsShareWhatIsUnchanged(t *testing.T) {
 	t.Parallel()
+	// A seal between two nights would store its readings once more.
+	t.Run("sealed", func(t *testing.T) {
+		checkNightlyBackups(t, "SELECT sum(bytes) > 690000 FROM shoal.segments", func(tuning *segments.Tuning) { tuning.SealBytes = 16 << 10 })
+	})
+	t.Run("never sealed", func(t *testing.T) {
+		checkNightlyBackups(t, "SELECT true", func(tuning *segments.Tuning) { tuning.Step = time.Hour })
+	})
+}
+
+func checkNightlyBackups(t *testing.T, settled string, tune func(*segments.Tuning)) {
+	t.Parallel()
 	const address, count = s3test.Address + "/nightly", "SELECT count(*)::text FROM readings"
-	ctx, server, source := t.Context(), s3test.Start(t), nodetest.Start(t, 1)
+	ctx, server, source := t.Context(), s3test.Start(t), nodetest.Start(t, 1, func(config *node.Config) {
+		config.Segments = segments.DefaultTuning()
+		tune(&config.Segments)
+	})
 	server.SetFaults(s3test.Sometimes(1, 5, s3test.Passing...))
 	options := backup.Options{Env: server.Env, Streams: 4}
 	mustRun(t, source.Connect(0), "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), sin(n) FROM generate_series(1, 100000) n")
+	source.Await(0, "t", settled)
 	var taken []*backup.Manifest
 	for night := range 3 {
 		mustRun(t, source.Connect(0), fmt.Sprintf("INSERT INTO readings VALUES ('p', 'other', 'd', 's', to_timestamp(%d), 1)", night))
