@@ -46,5 +46,5 @@ At that pace, nodes had 6 to 10 MiB of 1,100 in huge pages after 25 s, so no sho
 | The collapse right after it, on the same thread | 1.4 | 3.9 | 6.9 |
 
 Sixteen collapses without that took 2 to 36 ms, and mostly over 6. Both steps are now one call of C: a touch in Go would hold a processor, and one by a system call the very lock in question.
-A node now rests for two to seven times as long, and has its heap in huge pages after about 15 s. On such a host that takes up to a third of a core meanwhile.
+A node now rests for two to seven times as long, and has its heap in huge pages after about 15 s. On such a host that takes up to a third of a core meanwhile, so a node that is short of CPU goes eight times more slowly.
 Asking for huge pages as Go maps its heap was not built, since a query would then wait those 5 to 30 ms.

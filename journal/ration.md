@@ -17,6 +17,9 @@ Offering the core to the kernel is gone.
 | Tasks that are known to be costly have a flow of their own. The probe goes on during a collection | 211 | Still not bound |
 | A query's cost is that of its statement and all its scans, and its scans are told | 281, with the last seconds at 42 to 69 | The calm part had 78, so this machine could say no more |
 | The same at the full load, on 32 idle cores | 138 | 196 and 56 in the first two seconds, and then 14 to 23. 1,328 refusals had a p99 of 70 |
+| With the first two changes below. Later pages of a read count as costly, and fresh scans pass those that have had turns | 125 | 246 in the first second, and then 13 to 24. 1,243 refusals had a p99 of 68 |
+
+Both runs on 32 cores had a flood of 10 s. **The first second is what misses the target of 25**: 320 queries arrive at once, and none is known yet. It was not traced.
 
 ## Where it did harm
 
@@ -24,6 +27,12 @@ Offering the core to the kernel is gone.
 | --- | --- |
 | A cold cluster that was offered 100,000 queries a second refused 115,000 as too costly | The ration is never less than cheap scans take. Only 4 ms or more marks a statement. A task that rests leaves its place to other flows |
 | With 18 nodes on six cores, three long scans had not ended after 5 s. The probe is always late there, so the ration is the likely cause | Fewer than six tasks are not rationed. The earlier rule had made the same mistake |
+| Two to four queries of plain `veltra` were refused as it warmed up. By reading, cold caches made a crowd of them costly, and admission counted on the ration's few cores | Admission goes by the ration only after 2 s. Not measured again on 32 cores |
+
+## The end of a shortage
+
+`cpu-shortage` took 4.1 and 4.9 s on 32 cores, the second on a host that withheld some. For 2 to 3 s the nodes take in five million waiting readings, and answer about as many queries as arrive.
+The clients' queue of 100,000 then goes in 1.5 s. To meet 2 s, those readings must give way to queries, as a backlog does. That was not built.
 
 ## Cost is CPU time
 

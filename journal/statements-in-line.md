@@ -45,3 +45,16 @@ One thread in place of two took a fifth of `veltra` from 3.06 cores to 2.74, in 
 One runner more than the node has cores gave those 200 clients 125,000 to 139,000, on spare threads. It was left out, since it takes a neighbour's cores.
 
 Passing vectors within a process was again not built: encoding is about 5 µs. No function on the path has more than 1.2 of its 40.
+
+## The peak
+
+One run each, with full ingest and six nodes.
+
+| Machine | Queries a second | p99, ms | The nodes' cores |
+| --- | --- | --- | --- |
+| 16 cores, with the generator | 40,000; 60,000; 70,000; 80,000 | 13; 34; 94; 174 | 8.5; 9.6; 10.4; 10.5 |
+| 24 cores of a slower host, and eight for the generator | 79,000; overloaded, 73,000 to 91,000 | 313; timeouts | 17 to 19 |
+
+**The target of 200,000 is missed by far.** On the first machine a further query costs 55 µs, and the machine is full. On the second, where all 32 virtual cores were busy, every part cost about twice as much, the kernel's too,
+and the generator was itself 160 ms late at its 99th percentile. That cluster also began cold at 40,000, and was 2 s behind after its warm-up.
+Outside its fragment a busy node's query still takes about 57 µs: 17 in the socket, 15 in the session, 16 in routing and 9 in merging.

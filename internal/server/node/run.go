@@ -34,7 +34,7 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	keepPrivate(config.Dir, config.Logger)
 	go tuneCollector(ctx, config.memoryLimit)
-	go memory.KeepHugePages(ctx)
+	go memory.KeepHugePages(ctx, config.scheduler.Short)
 	for ctx.Err() == nil {
 		err := runOnce(ctx, config)
 		switch {

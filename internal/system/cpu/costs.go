@@ -71,7 +71,7 @@ func (s *Scheduler) CrowdFor(user string, work time.Duration) Crowd {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ration.cores > 0 && work >= CostlyWork {
+	if s.ration.lasted >= lastingRation && work >= CostlyWork {
 		crowd.Cores, from, to = min(crowd.Cores, s.ration.cores), moderate, dearest
 	}
 	for _, f := range s.flows {

@@ -6,6 +6,8 @@ import "time"
 // of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
 
 const (
+	// Until a ration has been used for lastingRation, nothing is refused for it. Cold caches make any query costly for a moment.
+	lastingRation = 2 * time.Second
 	// Fewer tasks than leastFlood are not rationed. On a machine that others fill, that would only multiply their time.
 	leastFlood = 6
 	// Each probe that meets a queue, or a long one, cuts the ration by these factors. Any other raises it.
@@ -27,6 +29,10 @@ type ration struct {
 	scans             int
 	// These are moving averages of those, for each second.
 	used, cheapUsed, scanRate float64
+	// lateShare is that of the recent probes which met a queue.
+	lateShare float64
+	// lasted is for how long at least half of the bound has been used.
+	lasted time.Duration
 }
 
 // note takes a probe, made so long after the last, of a node that has so many cores.
@@ -50,8 +56,13 @@ func (r *ration) note(late, elapsed time.Duration, cores float64) {
 		r.cores = max(r.cores*rationRise, least)
 	}
 	if r.cores >= cores {
-		r.cores = 0
+		r.cores, r.lasted = 0, 0
+	} else if r.cores > 0 && r.used >= r.cores/2 {
+		r.lasted = min(r.lasted+elapsed, 2*lastingRation)
+	} else {
+		r.lasted = max(r.lasted-elapsed, 0)
 	}
+	r.lateShare += (float64(min(late/queued, 1)) - r.lateShare) / recentProbes
 }
 
 // spend charges some work, and returns how long to rest before any more.
@@ -82,6 +93,13 @@ func (s *Scheduler) noteProbe(late, elapsed time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ration.note(late, elapsed, float64(s.cores))
+}
+
+// Short reports whether the node's messages have lately often waited for a core.
+func (s *Scheduler) Short() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ration.lateShare > 2*mostQueued
 }
 
 // endRation comes before the first probe, and after the last.

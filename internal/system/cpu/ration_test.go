@@ -70,3 +70,23 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyALastingRationShortensTheQueueThatIsAdmitted(t *testing.T) {
+	s := New(8, newRuntime())
+	coresAfter := func(period, late time.Duration) float64 {
+		for range period / probeInterval {
+			s.ration.worked, s.ration.scans = probeInterval, 30
+			s.noteProbe(late, probeInterval)
+		}
+		return s.CrowdFor("a", CostlyWork).Cores
+	}
+	if got := coresAfter(time.Second, jammed); got != 8 || s.ration.cores != 1 || !s.Short() {
+		t.Errorf("after a second, admission counts on %v cores, and the ration is %v", got, s.ration.cores)
+	}
+	if got := coresAfter(lastingRation, jammed); got != 1 {
+		t.Errorf("in a lasting flood, admission counts on %v cores", got)
+	}
+	if got := coresAfter(3*time.Second, 0); got != 8 || s.Short() {
+		t.Errorf("afterwards, admission counts on %v cores", got)
+	}
+}

@@ -15,6 +15,8 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
+	// A node that is short of CPU rests shortRests times as long.
+	shortRests = 8
 	// A pass over all memory is made every passInterval, and after forgetPasses they check anew
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
@@ -30,7 +32,8 @@ const (
 //
 // It is for a kernel that gives huge pages only on request. It takes only stretches that are
 // resident already, so memory hardly grows and no allocation waits for a huge page.
-func KeepHugePages(ctx context.Context) {
+// It goes slowly while short reports that the node lacks CPU.
+func KeepHugePages(ctx context.Context, short func() bool) {
 	if !strings.Contains(read(os.DirFS("/"), "sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]") {
 		return
 	}
@@ -51,7 +54,14 @@ func KeepHugePages(ctx context.Context) {
 		next := make(map[uintptr]bool, len(full))
 		for _, start := range full {
 			next[start] = true
-			if !tried[start] && !wait.Sleep(ctx, collapse(start)) {
+			if tried[start] {
+				continue
+			}
+			rest := collapse(start)
+			if short() {
+				rest *= shortRests
+			}
+			if !wait.Sleep(ctx, rest) {
 				return
 			}
 		}
