@@ -28,7 +28,7 @@ func TestNightlyBackupsToABucketThatFailsShareWhatIsUnchanged(t *testing.T) {
 		checkNightlyBackups(t, "SELECT sum(bytes) > 690000 FROM shoal.segments", func(tuning *segments.Tuning) { tuning.SealBytes = 16 << 10 })
 	})
 	t.Run("never sealed", func(t *testing.T) {
-		checkNightlyBackups(t, "SELECT true", func(tuning *segments.Tuning) { tuning.Step = time.Hour })
+		checkNightlyBackups(t, "SELECT true", func(tuning *segments.Tuning) { tuning.Step = 1e6 * time.Hour })
 	})
 }
 
