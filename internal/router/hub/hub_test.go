@@ -249,3 +249,13 @@ func TestSomeNodesLeaveAHubWhoseMachineIsBusy(t *testing.T) {
 		t.Errorf("%d of about 180 nodes would leave a hub that is 65%% busy", left)
 	}
 }
+
+func TestANodesOwnStatementsCallForNoMoreHubs(t *testing.T) {
+	c := newCrowd(24)
+	for _, id := range c.Live {
+		plan := (&Planner{Self: id}).Plan(time.Second, c.Cluster, Traffic{Own: 1000, Routed: 1000, Reads: 1000, Cores: 1})
+		if plan.RoutingMillisPerSecond > 250 {
+			t.Errorf("node %d counts %.0f ms a second as a hub's work", id, plan.RoutingMillisPerSecond)
+		}
+	}
+}

@@ -162,7 +162,11 @@ func (p *Planner) measure(now time.Duration, traffic Traffic) {
 	rate := float64(traffic.Own-p.traffic.Own) / seconds
 	p.busy = rate >= busyRate || (p.busy && rate >= busyRate/2)
 	routed, work := time.Duration(traffic.Routed-p.traffic.Routed), traffic.Work-p.traffic.Work
-	spent := min(max(time.Duration(traffic.Cores*float64(now-p.measuredAt)), routed*leastCost+work), routed*mostCost+work)
+	spent := routed*leastCost + work
+	// A busy node's cores mostly go to its own clients' statements, which no hub would take over.
+	if p.place.IsHub && !p.busy {
+		spent = min(max(time.Duration(traffic.Cores*float64(now-p.measuredAt)), spent), routed*mostCost+work)
+	}
 	p.readShare = float64(traffic.Reads-p.traffic.Reads) / float64(max(routed, 1))
 	p.routing, p.traffic, p.measuredAt = spent.Seconds()*1000/seconds, traffic, now
 }
