@@ -109,9 +109,28 @@ At 200 nodes the quiet ones took 7.1 cores, five hubs and their relays 5.6, and 
 Go's monitor thread with it. They now sleep as long as their hub usually takes, and switches fell from 290,000 a second to 200,000, though not for each request. On 16 cores, 500 nodes held 8,000 queries a second
 with a p99 of 16 in the worst 10 s, on 9.6 cores. With 23 hubs, 1,000 nodes there had collapsed at 3,000. The next things to try are a load that rises in steps, and refusing at the quiet node before it plans.
 
+## Why standing copies are off by default
+
+I made them the default on the strength of the smaller runs. The first full-load runs on a host with no stolen cores showed that to be wrong:
+
+| Nodes | Code | p50 | p99: a typical second; the jumps; the worst 10 s | A write's p99 | Cores | GiB | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 24 | Invitations, `9e892a45` | 6.3 | 16; 193, 117; 134 | 79 | 16.5 | 11 | 33 |
+| 24 | Standing copies, `f44c27cb` | 39 | About 3,000 throughout | 147 | 23.8 | 27 | |
+| 24 | The same, once a busy node counted only its routing | 6.4 | 14 once loaded; 56, 14; 168 while loading | 96 | 19.2 | 19 | 0 |
+| 24 | **Neither** | 4.7 | 11; 102, 34; 63 | 45 | 13.5 | 11 | 0 |
+| 200 | Standing copies | 20 | 100; 373, 262, 668; 342 | 176 | 23.5 | 36 | 3 |
+| 200 | **Neither** | 4.6 | 10; 24, 14; 13.6 | 38 | 17.8 | 24 | 0 |
+
+They cost 5.7 cores at both sizes, where applying the readings should take under 2.5. The rest was not profiled. Loading, page faults and each hub's cold caches of every line are the suspects. That cost also
+counts as the hubs' load, so 200 nodes had ten hubs in place of five, and twice the copies. That loop is still there when they are on.
+
+At 24 nodes they did halve the jumps, once loaded. Whether they pay on one-core machines, where three voters cannot carry a hot spot for even a moment, is the first question below. The invitations were deleted before this comparison,
+so the default is untested there, and may be worse than release 0.3.0.
+
 ## A zone's loss
 
-`scripts/bench-machines --scale 0.1 --query-rate 6000` on 16 cores: 60 nodes in 30 network namespaces, of which about two share a core. The worst second's p99:
+`scripts/bench-machines --scale 0.1 --query-rate 6000` with standing copies, on 16 cores: 60 nodes in 30 network namespaces, of which about two share a core. The worst second's p99:
 
 | | The zone is cut off | It returns |
 | --- | --- | --- |
@@ -126,6 +145,7 @@ I took the return's slow second for stale copies. `shoal.slow_statements` showed
 `scripts/machine` is one machine's part in these runs. Neither has been made.
 
 1. **Do jumps and a zone's loss stay under 100 ms in every second when packets have a real cost?** About 90 one-core machines in three zones, two nodes each, at `--scale 0.3 --query-rate 20000 --faults`.
+   Run it with `--standing-copies`, without, and at `9e892a45`. That decides whether they become the default for small machines, or go.
 2. **Does the design hold at 1,000 machines, and at ten times the load?** One run of `veltra` on nearly 1,000 one-core machines with several nodes each, and one at `--scale 10` on the fewest four-core machines that hold it.
    Each has a zone's loss, and a power cut of all machines with the audit after it.
 

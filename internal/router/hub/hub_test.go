@@ -47,7 +47,7 @@ func (c *crowd) plans() map[topology.NodeID]Plan {
 }
 
 func (c *crowd) plan(id topology.NodeID) Plan {
-	return (&Planner{Self: id}).Plan(time.Second, c.Cluster, reading(time.Second))
+	return (&Planner{Self: id, StandingCopies: true}).Plan(time.Second, c.Cluster, reading(time.Second))
 }
 
 // reading is the traffic of a hub that has only ever read.
@@ -136,7 +136,7 @@ func TestOneLossMovesFewNodes(t *testing.T) {
 
 func TestAZonesSizesFollowItsLoad(t *testing.T) {
 	c := newCrowd(600)
-	decider := &Planner{Self: c.deciders()[0]}
+	decider := &Planner{Self: c.deciders()[0], StandingCopies: true}
 	wanted := func(now time.Duration, routingCores float64) backend.HubSizes {
 		return decider.Plan(now, c.load(1, 2_400_000, routingCores).Cluster, reading(now)).Sizes
 	}

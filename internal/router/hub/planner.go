@@ -68,6 +68,8 @@ type Plan struct {
 // Planner follows a cluster's members and load.
 type Planner struct {
 	Self topology.NodeID
+	// StandingCopies lets the zone have those, if this node decides its numbers.
+	StandingCopies bool
 	// LeastShares is 0 except in tests.
 	LeastShares int
 

@@ -78,7 +78,7 @@ func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 		sensors += known.Load(id).Sensors / backend.WantedVoters
 	}
 	shares := min(max(int(math.Ceil(float64(sensors)/max(min(float64(room), standingSensorsPerCore*cores), 1))), 1), hubs)
-	if reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users)); reading <= crowdedShare*backend.WantedVoters*cores {
+	if reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users)); !p.StandingCopies || reading <= crowdedShare*backend.WantedVoters*cores {
 		shares = 0
 	}
 	p.sizes.shares.follow(now, max(shares, p.LeastShares), copiesShrinkAfter)

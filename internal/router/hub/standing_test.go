@@ -2,6 +2,7 @@ package hub
 
 import (
 	"testing"
+	"time"
 
 	"shoal/internal/values/topology"
 )
@@ -58,5 +59,12 @@ func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
 	}
 	if !replaced {
 		t.Error("no hub took the lost share")
+	}
+}
+
+func TestThereAreNoStandingCopiesByDefault(t *testing.T) {
+	c := newCrowd(600).load(1, 2_400_000, 20)
+	if sizes := (&Planner{Self: c.deciders()[0]}).Plan(time.Second, c.Cluster, reading(time.Second)).Sizes; sizes.Hubs == 0 || sizes.Shares != 0 {
+		t.Errorf("the sizes are %+v", sizes)
 	}
 }

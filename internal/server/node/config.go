@@ -75,7 +75,9 @@ type Config struct {
 	Faults   *fault.Injector
 	Tuning   replica.Tuning
 	Segments segments.Tuning
-	// StandingShares, unless it is 0, has the hubs of a large cluster keep standing copies whatever the load.
+	// StandingCopies has the hubs of a large cluster keep those while reads are many. StandingShares,
+	// unless it is 0, has them keep so many shares in any case.
+	StandingCopies bool
 	StandingShares int
 	// Env leads to the bucket of old history.
 	Env objects.Env

@@ -27,7 +27,7 @@ type hubChooser struct {
 // newHubChooser makes its first choice at once. Otherwise each node of a crowd that is starting
 // would send its first round to the keepers.
 func (n *Node) newHubChooser() *hubChooser {
-	h := &hubChooser{node: n, planner: hub.Planner{Self: n.ID(), LeastShares: n.config.StandingShares}, started: time.Now()}
+	h := &hubChooser{node: n, planner: hub.Planner{Self: n.ID(), StandingCopies: n.config.StandingCopies, LeastShares: n.config.StandingShares}, started: time.Now()}
 	h.choose()
 	return h
 }

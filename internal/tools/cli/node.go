@@ -93,6 +93,9 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// for a recovery, so only tests should ask for it. See journal/segments.md.
 	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("seal-soon"))
+	// Standing copies spare a range's three voters a sudden hot spot. They are off because on a large machine they took 6 more cores
+	// for veltra, and made its p99 far worse. Turn them on where the voters have one or two cores. See journal/standing-copies.md.
+	flags.BoolVar(&o.config.StandingCopies, "standing-copies", false, "have hubs keep copies of all ranges, for large clusters of small machines; give it to every node")
 	// This lets a fault test with few reads meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
 	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares whatever the load, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("standing-shares"))
