@@ -86,7 +86,7 @@ func (s *Service) takeCensuses(ctx context.Context) {
 // callCensuses asks for one when the node's files have grown much since the last, as merges then soon leave many unnamed.
 func (s *Service) callCensuses(ctx context.Context) {
 	s.reportedBytes.Store(s.Bytes())
-	for wait.Tick(ctx, s.config.Tuning.CensusEvery/20) {
+	for wait.Tick(ctx, max(s.config.Tuning.Step, s.config.Tuning.CensusEvery/20)) {
 		if bytes := s.Bytes(); isMuch(bytes-s.reportedBytes.Load(), bytes) {
 			_, _ = s.askCensus(ctx, true) // The next tick asks again.
 		}
