@@ -44,9 +44,10 @@ and a node that has just started reads indexes for only half a second of each. T
 | Load and machine | Three voters again | History to repair | From the drain to the last copy | Query p99 in the repair's worst second |
 | --- | --- | --- | --- | --- |
 | Half of `veltra`, 16 cores, files in memory | 27.8 s | 967 MiB | 2.6 s, which is 372 MiB/s | 15 ms |
-| The same, while merges ran | 25.8 s | 270 MiB | 2.0 s | 11 ms |
+| The same, with tests on the host's other cores | 27.1 s | 1,081 MiB | 2.9 s; 438 MiB/s after the first file | 38 ms |
+| The first, while merges ran | 25.8 s | 270 MiB | 2.0 s | 11 ms |
 | All of `veltra`, 32 cores, a disk, while merges ran | 27.1 s | Not known | 2.3 s | 15 ms |
 
-Two more runs of the last kind were cut off by their time limit. The first two rows suggest that about 1.5 s pass before anything is copied, so these repairs are too short to show the rate.
+Two more runs of the last kind were cut off by their time limit. I guessed that 1.5 s passed before anything was copied, but the second row shows under 0.5 s. So the target is missed. The copying has not been profiled: each node fetches four files at once, and waits for each MiB before it asks for the next.
 
 **The script first reported 599 and 893 MiB/s, and both were wrong.** It counted the node's files when it was killed, and merges had replaced most of them before the repair began. The second figure was above the limit, which gave that away.
