@@ -114,6 +114,98 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check of sealed history
+
+A model that wrote none of the product's code made these runs, on one 32-core machine that other work kept at a load of 20 to 170. **The clusters kept their folders on tmpfs.**
+The standard runs are unchanged. Every run that was begun is listed. Deadlines were judged only where a run had cores of its own.
+
+### What it adds to the promises
+
+| # | Promise | Checked by |
+| --- | --- | --- |
+| 57 | Sealing, merging, flattening and repair change no answer, in a held snapshot too, and lose nothing to a lost disk or a flipped bit | The run `sealed`. `years`: random loads, corrections and retentions over 14 months of readings, with every answer compared with PostgreSQL's, and each replica's at the end |
+| 58 | A segment that no node gives is an error within 2 s. A drain, a return and a growth from one node leave all copies in place | Stories on up to eight nodes |
+| 59 | Folders of all three releases are migrated whole | The upgrades. `years`, begun on 0.3.0 |
+| 60 | A stored late reading is there once, and undoes no `DELETE`. An overwrite leaves no gap or double, and is not undone | `years`. `late`: racing gateways and overwriters |
+| 61 | A roll-up is exact before, while and after it is frozen, and after a restore | `years`, with four roll-ups. `rollups`: each reading is one bit of its bucket's sum, and is written or deleted within 0.3 s of a cutoff |
+| 62 | A backup is one snapshot beside corrections, and restores after a pruning | `years`, with backups that keep being paused. One that races changes is checked by sensor |
+| 63 | History in a bucket reads as before, and no other cluster deletes it | `years`, with SeaweedFS that keeps stopping. A copied cluster |
+| 64 | Timelines and standing copies change no answer | `differ`: a crowd's answers beside PostgreSQL's. The run `standing` |
+| 65 | Killing processes ends no young snapshot. A reboot may, and changes no answer | `marks`, unchanged. `reboots` is the same with the nodes' shared memory deleted, and only counts `72000` |
+
+### What was found
+
+| Found | By | Then |
+| --- | --- | --- |
+| **Lost data.** A copy of a cluster, started with `--trust-files`, deleted all of its original's history from the bucket | Reading the sweeper, and a story | Fixed, and the story passes. [One case remains](../docs/use/retention.md#old-history-in-a-bucket) |
+| **A wrong answer, with no fault.** A whole line's aggregate missed late readings that joined an existing layer. Two changes that were each right had landed together | The run `standing`. `years` and `differ` missed it | Fixed in `d62a0e63` |
+| A leader that is cut off could close 50 ticks beyond what a rebooted voter bounds | Reading | Fixed |
+| A `DELETE` of a sensor's first reading got a false `40003` beside a roll-up | `years` | Fixed |
+| A second cluster's backup to the same place became the newest, so that pruning deleted all of the first's. `restore --table` failed under a view | Stories | Fixed |
+| After scattered overwrites, a count of 400,000 readings took 5 to 17 s | `late` | Under 0.1 s |
+| A healthy node's first `/ready` was 503 | A known bug's case, which could no longer tell | Fixed |
+| For its first second, a flood got 74 answers where 0.3.0 gave 2,269. They came later, and so `TestManyGatewaysCannotBuryARangesHolders` counted 5,478 "of a possible 4,800" | Counting only the scans of the measured time, with the same limits | The test failed, and the scheduler was fixed |
+| Ignition's `Error_Configuration` and OPC UA's JSON statuses counted as good. Elements of an MQTT array merged. A column `"Plant"` escaped the limit to plants | 35 CSV files, 32 messages and stories | Fixed |
+
+I first blamed the flood's test on separate slots for cheap and moderate scans. Giving the simulation four real cores changed its count by nothing.
+
+### At `743e7bb5`, and after it
+
+The seed was 3601. **No run had a wrong answer or a lost write. One of the checker's five runs failed.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs`; `later`; `bench` | 6 | Passed: 264,431, 256,692 and 177,328 writes |
+| `sealed` | Shared, at a load of 110 | **Failed**: a drain did not end, and an emptied node was not ready within a minute, until the load stopped |
+| `reboots` | Shared | Passed. Four statements got `72000` |
+| `shoal torture`, but for `overload`, `wall-clock`, `upgrade`, `minority`, `hubs` and `standing` | 4 | All nine passed |
+| The cases of the known bugs | Shared | 118 of 119 were right. One could not tell, as at 0.3.0 |
+| `late` and `rollups`, at `766a36eb` | Shared | Passed |
+| `years` with the seed 13, and three upgrades that are killed as they start, at `db39db37` | Shared | Passed. These are the only upgrades that waited for the migration |
+
+**A drain waits, and does not say why, while a backup runs and for five minutes after one was killed.** The files that the backup spares count as needed. That was reproduced alone, is not fixed, and is the likely cause in `sealed`.
+All seven backups of that run failed: four lost their one node, and three outlasted the checker's limit, with pages of an export taking up to 15 s. So it restored none.
+With seals every 2 s, up to 66,000 files gathered on a node, 18,000 of them in one minute. That rate is not explained.
+
+Not repeated at these commits: `first`, `new`, `marks`, `standing`, `veltra` and the four starved runs. The changes to the ration and the hubs after `743e7bb5` met only the last row.
+Not checked at all: real disks, power cuts, separate machines, over 18 nodes, Amazon's S3, the default periods of sealing over hours, full disks with segments, a rolling upgrade between two builds, and Sparkplug.
+
+### At `d62a0e63`
+
+The seed was 29379. **No run had a wrong answer or a lost write. Two of twelve failed, on reads that had no reply in 5 s.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `hubs` | 6 | **Failed**: three such reads. The one in the logs that I read was a scan of much-corrected texts, on saturated cores. Lone scans have since been freed from the ration, and that scan made cheaper |
+| `later` | 6, and shared for its last 100 s | **Failed**: one such read, in those last seconds |
+| `first`; `bench` | 6 | Passed: 268,564 and 194,654 writes |
+| `veltra`: the full load on six nodes, under 21 faults | 16, with the load's generator | Passed: 3.8 million answers were checked, 161 million readings audited, and the replicas agreed |
+| `sealed`; `new`; `marks` | Shared | Passed |
+| `starved`; `starved-hubs`; `naps`; `zombies` | 2 | Passed. Nine late replies in `zombies` were not judged |
+
+`veltra` is not judged on speed. Its worst second had a p99 of 16 to 90 ms under a kill or a lost disk, and **294, 220, 70 and 72 ms under its four pauses**. With no fault it had 500 ms, in a span that includes the preload.
+About 40,000 attempts got `58000`. The checker's own queries failed in the two partitions that cut off nodes 3 and 4. Stalls of all disks were not told apart from those.
+
+### As changes landed
+
+All these shared their cores.
+
+| Code | Run, and its seeds | Result |
+| --- | --- | --- |
+| `9e892a45`; `9ff206d0` | `differ`: 90211; 90213 to 90216 | Passed: 13,426 random answers, and 392,557 of a crowd |
+| `acfd0056` | `RENAME`, `DROP COLUMN` and `CREATE TABLE AS` beside writers; `marks`, 7101 | Passed |
+| Segments, before they landed | `years`, 1 | **Failed** by my mistake: a deviation of values near 10⁹ differed in its seventh digit. They are now near 1,000 |
+| The same | `years`, 2 and 3; `sealed`, 7102 | Passed |
+| `2f9e2d7c`, `8800aa65`, `2aa0bc09`, `d71a4ec5`, `7a120517`, `c0370a35`, `1e9a1a57` | `years`, 4 to 12 | Passed, with 47 restores. Some backups failed, with an error: while all nodes were down, by my own signals, and beside corrections before they used segments |
+| `8800aa65` | `reboots`, 7103; `late`; three upgrades | Passed. Two young snapshots ended in `reboots` |
+| `d71a4ec5` | `rollups` | Passed |
+| `7a120517` | [Deploying](../docs/operate/deploy.md) and [recovering](../docs/operate/recovery.md), followed on six nodes in three zones, with one build | Worked as written |
+| `bcb2cf57` | The cases of the known bugs | 117 of 119 were right, and two could not tell |
+| `c0370a35` | `standing`, 7104, built so that copies always stand; its corrections alone, 7101 and 7102 | **All three failed**: the wrong answer above |
+| `f44c27cb` | That `standing` again; nine upgrades | Passed |
+
+The changed fault tests that I was told of were read, and the lists of those removed since 0.3.0. Only the flood's test had become looser. The full disk that measures itself at each call asserts what it did.
+
 ## The check of 0.4.0
 
 A model that wrote none of the product's code made these runs, on one 32-core machine whose other cores were overloaded by other work. The standard runs are those of
