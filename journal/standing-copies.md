@@ -155,3 +155,8 @@ These guesses are untested, and are where to look first:
 - 1,000 machines have more relays than may ask the keepers, so the clock has two levels.
 - A zone's numbers take about 5 s to reach all its nodes, and its copies half a minute to load. A load that starts from nothing meets neither.
 - The voters serve few reads, so their caches are cold when a hedge or a fallback reaches them.
+
+## Tests that changed
+
+`TestACrowdedVoterHasTheWholeTreeFollow` went with invitations, and the simulation's `standing_test.go` succeeds it. That was checked independently.
+The test of the hubs' tree was replaced, and those of their zones, their number and small cells were rewritten for the new rules. Nobody else has checked these.
