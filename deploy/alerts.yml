@@ -26,6 +26,10 @@ groups:
         expr: shoal_archive_failing > 0
         for: 5m
         annotations: {summary: "{{ $labels.instance }} cannot use the bucket of old history; see shoal status"}
+      - alert: ShoalArchiveUnclaimed
+        expr: max(shoal_archive_unclaimed_bytes) > 0
+        for: 1h
+        annotations: {summary: "Deleted history stays in the bucket, as another copy of the cluster may need it; see shoal status"}
       - alert: ShoalSealingBehind
         expr: shoal_ranges_behind_sealing > 0
         for: 15m

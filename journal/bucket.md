@@ -41,9 +41,20 @@ I had planned a flag on the old place, and a function to lift it. Copying to the
 | A new name at a start with `--trust-files` | Cloned machines need no flag |
 | Delete only ids that this cluster has named | A `TRUNCATE` in the clone still takes the shared objects |
 | Whoever renews a token first owns the place | The original may lose, and copy 31 TB for each clone |
-| **Each sweep leaves a sign, which the catalog records. Beside a sign that it does not know, a cluster deletes nothing and says so** | Chosen |
+| **Each sweep leaves a sign, which the catalog records. Beside a sign that it does not know, a cluster deletes nothing and says so** | Chosen at first, and kept to guard a running clone |
 
-A clone that drops data while its original has not run since the cloning is the same as a cluster that has moved, and does delete it.
+**That still lost data.** A clone that dropped a table before its original had run again looked like a cluster that had restarted, and deleted the objects. Nothing on the disks or in the bucket can tell the two apart.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for days before deleting | The original may be stopped for weeks |
+| Compare host names, addresses and inodes | A drill that starts images of the machines in a closed network keeps all of them |
+| Doubt after every stop of all nodes | Safe, but an upgrade or a restart of one node would need an operator each time |
+| **Doubt unless some voter of the meta range still has the inode and the token in shared memory that the catalog records** | Chosen |
+
+A cluster in doubt starts a new place, so the two copies never sweep each other's uploads. It leaves the earlier objects where they are, since a power cut must not copy 31 TB, and deletes none until `shoal.claim_archive()`.
+The price is that a cluster whose machines all lost power leaks what expires until then, with a warning and an alert. Signs no longer lapse after 30 days, for the same reason that no wait is long enough.
+An original can still delete what a clone that has never run names. The clone then shows `missing from the bucket`, and its reads of that fail. Machines that are cloned with their memory are told apart only by signs.
 
 ## Reads
 

@@ -13,6 +13,8 @@ type Admin interface {
 	Ranges(ctx context.Context) ([]RangeStatus, error)
 	Nodes(ctx context.Context) ([]NodeStatus, error)
 	Segments(ctx context.Context) ([]SegmentStatus, error)
+	// UnclaimedBytes returns how much stays in each of the catalog's Archives only because another copy of the cluster may need it.
+	UnclaimedBytes(ctx context.Context) map[int]int64
 	Events(ctx context.Context, log Log) ([]Event, error)
 	// Split makes at the start of a range, and returns that range.
 	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)

@@ -86,7 +86,7 @@ func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, 
 // leaveArchive keeps the cluster from deleting what is in its bucket now. The folders may also be copies, whose cluster goes on using that.
 func (s service) leaveArchive(ctx context.Context, done *Plan) error {
 	archives := s.meta.Catalog().Archives
-	if len(archives) == 0 || done.LeftArchive != "" {
+	if len(archives) == 0 || done.LeftArchives != nil {
 		return nil
 	}
 	err := s.awaitClock(ctx)
@@ -96,8 +96,10 @@ func (s service) leaveArchive(ctx context.Context, done *Plan) error {
 			return nil
 		})
 	}
-	if err == nil {
-		done.LeftArchive = archives[len(archives)-1].String()
+	for _, a := range archives {
+		if err == nil && a.Use != catalog.LeftArchive {
+			done.LeftArchives = append(done.LeftArchives, a.String())
+		}
 	}
 	return err
 }

@@ -63,9 +63,11 @@ func (s *Service) archiveRange(ctx context.Context, r led) (failure error) {
 			if e.Bin.IsArchive() {
 				err = s.bringBack(ctx, r, e)
 			}
-		case c.Settings.Archive == "" || e.Bin >= bin:
+		case c.Settings.Archive == "" || e.Bin >= bin || e.Bin.IsArchive() && c.Archives[e.Bin.Archive()].Use != catalog.LeftArchive:
 		// A new file may yet be merged.
 		case !e.Bin.IsArchive() && (!s.isOld(table, e) || stamp <= e.Deadline):
+		case !s.isOriginal(ctx, c):
+			return nil
 		default:
 			if err := s.upload(ctx, e, bin); err != nil {
 				failure, failures = err, failures+1

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,24 +14,25 @@ import (
 // A backup lists its files within a snapshot's life of its start, so none has a deadline that is listingTime later.
 const listingTime = 3 * time.Hour
 
-// spareBackups keeps a census from deleting the files that a running backup may have listed. It must follow the reports:
-// a backup that begins after those lists only files that they name, or newer ones.
-func (s *Service) spareBackups(ctx context.Context, reports []Report, findings *Findings) error {
+// Backups is what a census knows of those that run. They list only files that are named at some time after they begin.
+type Backups struct {
+	// Ended is a stamp from after the census's reports, and Began has those of the backups that ran after that.
+	Ended topology.Stamp
+	Began []topology.Stamp
+	// UnnamedAt has, for each file that earlier censuses found unnamed, the Ended of the first.
+	UnnamedAt map[segment.ID]topology.Stamp
+}
+
+// findBackups must follow the reports.
+func (s *Service) findBackups(ctx context.Context) (Backups, error) {
 	// Reading the clock brings the catalog up to date.
-	if _, err := s.replicas.Stamp(ctx); err != nil {
-		return err
-	}
-	began := s.config.Meta.Catalog().NewestBackup(s.Now())
-	if began == 0 {
-		return nil
-	}
-	for _, report := range reports {
-		listed := map[segment.ID]bool{}
-		for _, c := range report.Copies {
-			listed[c.ID] = c.Deadline <= began+topology.Stamp(listingTime/clock.Tick)
-		}
-		orders := findings.Orders[report.Node]
-		orders.Unnamed = slices.DeleteFunc(orders.Unnamed, func(id segment.ID) bool { return listed[id] })
-	}
-	return nil
+	stamp, err := s.replicas.Stamp(ctx)
+	return Backups{stamp, s.config.Meta.Catalog().RunningBackups(s.Now()), cmp.Or(s.findings.Load(), new(Findings)).UnnamedAt}, err
+}
+
+// mayList reports whether one may need a file that has a deadline, and was unnamed by a stamp.
+func (b Backups) mayList(deadline, unnamedAt topology.Stamp) bool {
+	return slices.ContainsFunc(b.Began, func(began topology.Stamp) bool {
+		return began <= unnamedAt && deadline <= began+topology.Stamp(listingTime/clock.Tick)
+	})
 }

@@ -56,6 +56,7 @@ type Findings struct {
 	// Lost lists the files that reads need, and of which no node that answered has a sound copy.
 	Lost []segment.File
 	Usage
+	Backups
 	// Named has the files that any range names, and Archived those that reads need of a bucket. Whole says that every range has answered.
 	Named    map[segment.ID]bool
 	Archived map[segment.Ref]bool
@@ -72,9 +73,10 @@ type holding struct {
 }
 
 // Judge works out what a census at a stamp calls for. A node that is missing among the reports is taken to hold nothing.
-func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
+func Judge(stamp topology.Stamp, bins Bins, reports []Report, backups Backups) Findings {
 	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}, room: map[topology.NodeID]int64{}}
 	f.Named, f.Archived = map[segment.ID]bool{}, map[segment.Ref]bool{}
+	f.Backups = Backups{backups.Ended, backups.Began, map[segment.ID]topology.Stamp{}}
 	files := map[segment.ID]*holding{}
 	holdingOf := func(file segment.File) *holding {
 		if files[file.ID] == nil {
@@ -119,29 +121,38 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report) Findings {
 			if h.live && len(h.sound) == 0 && h.file.Deadline <= stamp {
 				f.Lost = append(f.Lost, h.file)
 			}
-			f.keep(h, bins.of(h.file.Bin))
+			f.keep(h, bins.of(h.file.Bin), h.live)
 		case h.file.Deadline > stamp:
 			// It is being sealed, and its leader sees to its copies.
 		case heard:
+			at := cmp.Or(backups.UnnamedAt[h.file.ID], backups.Ended)
+			if f.UnnamedAt[h.file.ID] = at; backups.mayList(h.file.Deadline, at) {
+				f.keep(h, bins.of(h.file.Bin), false)
+				break
+			}
 			for _, node := range h.all {
 				f.Orders[node].Unnamed = append(f.Orders[node].Unnamed, h.file.ID)
 			}
 		default:
-			f.keep(h, bins.of(h.file.Bin))
+			f.keep(h, bins.of(h.file.Bin), true)
 		}
 	}
 	return f
 }
 
-// keep has a file's copies be those of its bin.
-func (f *Findings) keep(h *holding, wanted []topology.NodeID) {
+// keep has a file's copies be those of its bin. Only one that may be live counts as short of copies.
+func (f *Findings) keep(h *holding, wanted []topology.NodeID, live bool) {
 	f.BinBytes = append(f.BinBytes, make([]int64, max(0, int(h.file.Bin)+1-len(f.BinBytes)))...)
 	if len(h.all) == 0 {
 		return
 	}
 	f.BinBytes[h.file.Bin] += h.file.Bytes
 	lacking := slices.DeleteFunc(slices.Clone(wanted), func(node topology.NodeID) bool { return slices.Contains(h.sound, node) })
-	short := len(h.sound) < max(len(wanted), 1)
+	// One that will soon be deleted is copied only so that a node outside its bin can give it up.
+	if !live && !slices.ContainsFunc(h.all, func(node topology.NodeID) bool { return !slices.Contains(wanted, node) }) {
+		return
+	}
+	short := live && len(h.sound) < max(len(wanted), 1)
 	if short {
 		f.Short++
 	}

@@ -145,7 +145,7 @@ func (s *simulation) census() {
 				reports = append(reports, report)
 			}
 			if waiting--; waiting == 0 {
-				findings := Judge(stamp, bins, reports)
+				findings := Judge(stamp, bins, reports, Backups{})
 				for _, report := range reports {
 					s.soon(func() { s.obey(report.Node, stamp, findings.Orders[report.Node]) })
 				}
@@ -287,6 +287,6 @@ func BenchmarkCensus(b *testing.B) {
 		for i := range reports {
 			reports[i], _ = wire.Decode[Report](encoded[i])
 		}
-		Judge(1<<40, bins, reports)
+		Judge(1<<40, bins, reports, Backups{})
 	}
 }

@@ -46,7 +46,7 @@ func TestRepairNeverFillsADiskAndItsBinGoesElsewhere(t *testing.T) {
 	members, bins := someMembers(4), Bins{{1, 2, 3}}
 	file := segment.File{Ref: segment.Ref{Bytes: 1000}}
 	copies := []Copy{{segment.Copy{File: file}, keyspace.Everything}}
-	found := Judge(1, bins, []Report{{Node: 1, Room: 999}, {Node: 2, Copies: copies, Named: []segment.File{file}}, {Node: 3, Copies: copies}, {Node: 4, Room: 2000}})
+	found := Judge(1, bins, []Report{{Node: 1, Room: 999}, {Node: 2, Copies: copies, Named: []segment.File{file}}, {Node: 3, Copies: copies}, {Node: 4, Room: 2000}}, Backups{})
 	if len(found.Orders[1].Fetch) > 0 || found.Unplaced != 1 {
 		t.Errorf("the findings are %+v", found)
 	}

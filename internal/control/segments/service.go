@@ -39,6 +39,7 @@ const (
 	kindEntries
 	kindCopies
 	kindTrouble
+	kindSite
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -89,6 +90,8 @@ type Config struct {
 	Tuning    Tuning
 	// Room returns how many more bytes of segments the disk should take.
 	Room func() int64
+	// Site is not empty. It differs in any copy of the node's folder or machine, and may outlast a restart of the process.
+	Site string
 	// Archive needs no Address or Room.
 	Archive archive.Config
 }
@@ -166,12 +169,13 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindEntries, s.serveEntries)
 	transport.ServeValues(t, kindCopies, s.serveCopies)
 	transport.ServeValues(t, kindTrouble, s.serveTrouble)
+	transport.ServeValues(t, kindSite, s.serveSite)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

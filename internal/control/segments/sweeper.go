@@ -3,12 +3,14 @@ package segments
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"time"
 
+	"shoal/internal/storage/archive"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // sweeper deletes the objects that nothing names. It belongs to one goroutine.
@@ -17,96 +19,135 @@ import (
 // that began after it was listed has heard from all ranges, and not of its id. However late that deletion comes, it is right.
 type sweeper struct {
 	signer
-	// listed has the objects of the last sweep.
-	listed       map[segment.ID]int64
-	unnamedSince map[segment.ID]time.Time
+	// unnamed has when each object was first found to be that.
+	unnamed map[segment.ID]moment
+	// done has the earlier archives that need no further sweep.
+	done map[segment.Bin]bool
+}
+
+type moment struct {
+	time  time.Time
+	stamp topology.Stamp
 }
 
 // sweepArchive is for the meta range's leader. It runs until ctx ends.
 func (s *Service) sweepArchive(ctx context.Context) {
 	var w *sweeper
 	var last time.Time
-	for known := 0; wait.Tick(ctx, s.config.Tuning.Step); {
-		count, due := len(s.config.Meta.Catalog().Archives), s.config.Tuning.CensusEvery
-		if count == 0 || !s.leadsMeta() {
+	for known := new(catalog.Catalog); wait.Tick(ctx, s.config.Tuning.Step); {
+		c, due := s.config.Meta.Catalog(), s.config.Tuning.CensusEvery
+		if len(c.Archives) == 0 || !s.leadsMeta() {
 			w = nil
 			s.swept.Store(nil)
 			continue
 		} else if w == nil {
-			w = &sweeper{signer: signer{Service: s, quietSince: time.Now(), left: map[segment.Bin]bool{}}}
+			w = &sweeper{signer: signer{Service: s, quietSince: map[segment.Bin]time.Time{}}, done: map[segment.Bin]bool{}}
 		}
 		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
 			due /= 10
 		}
-		if count != known || time.Since(last) >= due {
-			missing, err := w.sweep(ctx, count)
-			if before := s.swept.Swap(&swept{missing, err}); err != nil && ctx.Err() == nil && (before == nil || before.failure == nil) {
-				s.config.Log.Warn("the bucket of old history cannot be used", "error", err)
+		changed := len(c.Archives) != len(known.Archives) || c.ArchivesClaimed != known.ArchivesClaimed
+		if (changed || time.Since(last) >= due) && s.isOriginal(ctx, c) && w.takeSign(ctx) == nil {
+			found := w.sweep(ctx, c.Archives)
+			if before := s.swept.Swap(&found); found.failure != nil && ctx.Err() == nil && (before == nil || before.failure == nil) {
+				s.config.Log.Warn("the bucket of old history cannot be used", "error", found.failure)
 			}
-			last, known = time.Now(), count
+			last, known = time.Now(), c
 		}
 	}
 }
 
 // swept is what a sweep has found.
 type swept struct {
+	// missing has the files that should be there and are not.
 	missing []segment.ID
-	failure error
+	// unclaimed has, by archive, the size of those that stay only for the sake of another copy of the cluster.
+	unclaimed map[int]int64
+	failure   error
 }
 
-// sweep looks at the last of some archives. It returns the files that should be there and are not, and any failure of the bucket.
-func (w *sweeper) sweep(ctx context.Context, archives int) (missing []segment.ID, _ error) {
-	bin, before := segment.ArchiveBin(archives-1), w.findings.Load()
-	if err := w.put(ctx, bin); errors.Is(err, errNoEffect) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	found, err := w.archive.List(ctx, bin)
-	if err != nil {
-		return nil, err
-	}
-	sizes := found.Sizes
-	alone, err := w.check(ctx, bin, found.Signs)
+func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found swept) {
+	before := w.findings.Load()
+	listings, err := w.list(ctx, archives, before)
 	if err != nil || w.takeCensus(ctx, w.config.Node) != nil {
-		return nil, err
+		return swept{failure: err}
 	}
 	after, c := w.findings.Load(), w.config.Meta.Catalog()
 	// A recovery leaves the archive before any range forgets a file.
-	if before == nil || after == nil || len(c.Archives) != archives {
-		return nil, nil
+	if before == nil || after == nil || len(c.Archives) != len(archives) {
+		return swept{}
 	}
 	for ref := range after.Archived {
-		if ref.Bin == bin && before.Archived[ref] && sizes[ref.ID] != ref.Bytes {
-			missing = append(missing, ref.ID)
+		if listing, listed := listings[ref.Bin]; listed && before.Archived[ref] && listing.Sizes[ref.ID] != ref.Bytes {
+			found.missing = append(found.missing, ref.ID)
 		}
 	}
-	if after.Whole {
-		w.tendEarlier(ctx, bin, after.Archived)
-	}
-	if w.listed != nil && !maps.Equal(w.listed, sizes) {
-		w.renew()
-	}
-	if w.listed = sizes; !alone || !after.Whole || c.NewestBackup(w.Now()) != 0 {
-		return missing, nil
-	}
-	earlier, freeing := w.unnamedSince, w.isFreeing()
-	w.unnamedSince = map[segment.ID]time.Time{}
-	for id := range sizes {
-		if after.Named[id] {
+	earlier, freeing := w.unnamed, w.isFreeing()
+	w.unnamed, found.unclaimed = map[segment.ID]moment{}, map[int]int64{}
+	for bin, listing := range listings {
+		use := archives[bin.Archive()].Use
+		foreign, err := w.clearSigns(ctx, bin, listing.Signs)
+		if use == catalog.LeftArchive {
 			continue
 		}
-		if w.unnamedSince[id] = cmp.Or(earlier[id], time.Now()); err == nil && (freeing || time.Since(w.unnamedSince[id]) >= w.config.Tuning.KeepUnnamed) {
-			err = w.archive.Delete(ctx, bin, id)
+		for id, bytes := range listing.Sizes {
+			if !after.Whole || after.Named[id] {
+				continue
+			} else if foreign || use == catalog.SharedArchive {
+				found.unclaimed[bin.Archive()] += bytes
+				continue
+			}
+			since := cmp.Or(earlier[id], moment{time.Now(), after.Ended})
+			due := w.isQuiet(bin) && (freeing || time.Since(since.time) >= w.config.Tuning.KeepUnnamed)
+			if w.unnamed[id] = since; err == nil && due && !after.mayList(0, since.stamp) {
+				err = w.archive.Delete(ctx, bin, id)
+			}
+		}
+		found.failure = cmp.Or(found.failure, err)
+	}
+	return found
+}
+
+// list signs the archives that the cluster uses, by the last census, and lists them. Those that it has left may be gone, or read-only.
+func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Findings) (map[segment.Bin]archive.Listing, error) {
+	listings, used := map[segment.Bin]archive.Listing{}, map[segment.Bin]bool{segment.ArchiveBin(len(archives) - 1): true}
+	last = cmp.Or(last, new(Findings))
+	for ref := range last.Archived {
+		used[ref.Bin] = true
+	}
+	for i, a := range archives {
+		bin := segment.ArchiveBin(i)
+		if w.done[bin] {
+			continue
+		}
+		listing, err := w.signAndList(ctx, bin, a.Use, used[bin] || !last.Whole)
+		if err != nil && a.Use != catalog.LeftArchive {
+			return nil, err
+		} else if err == nil {
+			listings[bin] = listing
+			w.done[bin] = !used[bin] && last.Whole && (a.Use == catalog.LeftArchive || len(listing.Sizes) == 0) && w.archive.SetSign(ctx, bin, w.sign, false) == nil
 		}
 	}
-	return missing, err
+	return listings, nil
+}
+
+func (w *sweeper) signAndList(ctx context.Context, bin segment.Bin, use catalog.ArchiveUse, used bool) (archive.Listing, error) {
+	if use == catalog.LeftArchive {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+	}
+	if err := w.archive.SetSign(ctx, bin, w.sign, used || use == catalog.OwnArchive); err != nil {
+		return archive.Listing{}, err
+	}
+	return w.archive.List(ctx, bin)
 }
 
 // archiveTrouble is what one node knows to be wrong with the bucket.
 type archiveTrouble struct {
-	Missing []segment.ID
-	Failure string
+	Missing   []segment.ID
+	Failure   string
+	Unclaimed map[int]int64
 }
 
 func (s *Service) archiveTrouble() (trouble archiveTrouble) {
@@ -114,6 +155,13 @@ func (s *Service) archiveTrouble() (trouble archiveTrouble) {
 	if err := cmp.Or(s.archive.Failure(), *cmp.Or(s.uploadFailure.Load(), new(error)), found.failure); err != nil {
 		trouble.Failure = err.Error()
 	}
-	trouble.Missing = found.missing
+	trouble.Missing, trouble.Unclaimed = found.missing, found.unclaimed
 	return trouble
+}
+
+// UnclaimedBytes implements backend.Admin.
+func (s *Service) UnclaimedBytes(ctx context.Context) map[int]int64 {
+	bytes := map[int]int64{}
+	gather(ctx, s, kindTrouble, func(_ topology.NodeID, trouble archiveTrouble) { maps.Copy(bytes, trouble.Unclaimed) })
+	return bytes
 }

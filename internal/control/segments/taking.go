@@ -146,10 +146,11 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 			reports = append(reports, report)
 		}
 	})
-	findings := Judge(stamp, bins, reports)
-	if err := s.spareBackups(ctx, reports, &findings); err != nil {
+	backups, err := s.findBackups(ctx)
+	if err != nil {
 		return err
 	}
+	findings := Judge(stamp, bins, reports, backups)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}

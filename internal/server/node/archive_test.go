@@ -182,7 +182,7 @@ func TestAClusterFromCopiedFoldersLeavesItsSourcesObjectsAlone(t *testing.T) {
 		a.RestoreFiles(slot, a.CopyDisk(slot))
 		a.Restart(slot)
 	}
-	if plan := a.recover(); plan.LeftArchive != source.String() || plan.LostHistory != nil {
+	if plan := a.recover(); !slices.Contains(plan.LeftArchives, source.String()) || plan.LostHistory != nil {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	a.Await(0, "f", "SELECT bool_or(object LIKE '"+source.String()+"%') FROM shoal.segments")
@@ -193,42 +193,100 @@ func TestAClusterFromCopiedFoldersLeavesItsSourcesObjectsAlone(t *testing.T) {
 	a.Await(0, wholeHistory, readHistory)
 }
 
-func TestACloneThatCannotTellDeletesNothingBesideItsOriginal(t *testing.T) {
-	a := startArchiving(t, s3test.Always(s3test.None))
-	store := a.awaitMoved()
-	// swap goes on from other disks, which leaves no trace on them, and returns the present ones.
-	swap := func(next []*vfs.MemFS) (present []*vfs.MemFS) {
-		a.Crash(0, 1, 2)
-		for slot := range 3 {
-			if present = append(present, a.CopyDisk(slot)); next != nil {
-				a.RollBackVolume(slot, next[slot])
-			}
+// swap cuts the power and goes on from other disks, if any, which leaves no trace on them. It returns the present ones.
+func (a archiving) swap(next []*vfs.MemFS) (present []*vfs.MemFS) {
+	a.Crash(0, 1, 2)
+	for slot := range 3 {
+		if present = append(present, a.CopyDisk(slot)); next != nil {
+			a.RollBackVolume(slot, next[slot])
 		}
-		for slot := range 3 {
-			a.Restart(slot)
-		}
-		return present
 	}
-	clone := swap(nil)
-	a.SealHistory(0, "readings", "d", "2025-01-01")
-	a.awaitMoved()
-	a.awaitObjects(store, 2)
+	for slot := range 3 {
+		a.Restart(slot)
+	}
+	return present
+}
 
-	original := swap(clone)
-	a.Await(0, "t", "SELECT bool_and(problem LIKE '%a copy of this cluster%') FROM shoal.segments")
+// sweepAll deletes all history, and returns once the cluster has deleted what it dares to. An object of its own shows that.
+func (a archiving) sweepAll() {
+	a.t.Helper()
+	a.Await(0, "", "DELETE FROM readings")
+	a.Await(0, "0", "SELECT count(*) FROM shoal.segments")
+	a.SealHistory(0, "readings", "e", "2023-01-01")
+	own := a.awaitMoved()
+	a.Await(0, "", "DELETE FROM readings")
+	a.awaitObjects(own, 0)
+}
+
+const someUnclaimed = "SELECT sum(unclaimed_bytes) > 0 FROM shoal.archives"
+
+func TestACloneDeletesNothingOfAnOriginalThatHasNotRunSince(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	original := a.swap(nil)
+	a.sweepAll()
+	a.swap(original)
+	a.Await(0, wholeHistory, readHistory)
+}
+
+func TestACloneAndItsOriginalKeepWhatEachHasAdded(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	other := a.swap(nil)
+	for range 2 {
+		a.SealHistory(0, "readings", "d", "2025-01-01")
+		a.awaitMoved()
+		other = a.swap(other)
+	}
+	a.sweepAll()
+	a.swap(other)
 	a.Await(0, "", "ALTER SYSTEM SET shoal.archive = '"+s3test.Address+"/staging'")
 	a.Await(0, "t", "SELECT bool_and(object LIKE '%/staging/%' AND problem IS NULL) FROM shoal.segments")
-	a.Eventually(func(ctx context.Context) error {
-		if listed, err := store.List(ctx, ""); len(listed) != 3 {
-			return fmt.Errorf("want two objects and the original's sign, got %v: %w", listed, err)
-		}
-		return nil
-	})
-
-	swap(original)
 	a.Await(0, fmt.Sprint(2*nodetest.HistoryReadings), readHistory)
-	a.Await(0, "", "ALTER TABLE readings RESET (archive_after)")
+}
+
+func TestAnHeirDeletesWhatItHasClaimedAndTheOtherCopyThenSaysSo(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	other := a.swap(nil)
+	a.Await(0, "", "DELETE FROM readings")
+	a.Await(0, "t", someUnclaimed)
+	a.Await(0, "", "SELECT shoal.claim_archive()")
 	a.awaitObjects(store, 0)
+	a.Await(0, "f", someUnclaimed)
+
+	a.swap(other)
+	a.Await(1, "missing from the bucket", "SELECT problem FROM shoal.segments")
+	if _, err := a.Connect(0).Exec(t.Context(), readHistory); client.Code(err) != sqlstate.Unavailable {
+		t.Fatalf("a read of it gives %v", err)
+	}
+}
+
+func TestAClusterDeletesNothingBesideTheSignOfACopyUntilItIsToldTo(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	if err := objects.Write(t.Context(), store, archive.SignPrefix+"copy", nil); err != nil {
+		t.Fatal(err)
+	}
+	a.Await(0, "", "DELETE FROM readings")
+	a.Await(0, "t", someUnclaimed)
+	a.awaitObjects(store, 1)
+	a.Await(0, "f", "SELECT shoal.claim_archive() AND ("+someUnclaimed+")")
+	a.awaitObjects(store, 0)
+}
+
+func TestAClusterKeepsItsBucketThroughRestartsThatNoCopyCouldHave(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	a.Crash(0)
+	a.Stop(1)
+	a.Stop(2)
+	for slot := range 3 {
+		a.Restart(slot)
+	}
+	a.Await(0, "", "DELETE FROM readings")
+	a.awaitObjects(store, 0)
+	a.Await(0, "own", "SELECT state FROM shoal.archives")
 }
 
 func TestAnObjectThatIsGoneIsShownAndCanBeGivenUp(t *testing.T) {

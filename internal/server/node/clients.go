@@ -31,6 +31,10 @@ func (a ownAdmin) Segments(ctx context.Context) ([]backend.SegmentStatus, error)
 	return a.node.segments.List(ctx)
 }
 
+func (a ownAdmin) UnclaimedBytes(ctx context.Context) map[int]int64 {
+	return a.node.segments.UnclaimedBytes(ctx)
+}
+
 // countingWriter counts the readings that statements save.
 type countingWriter struct {
 	backend.Writer

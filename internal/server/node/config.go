@@ -71,6 +71,8 @@ type Config struct {
 	// if FS is nil.
 	FS       vfs.FS
 	Identify wal.IdentifyFunc
+	// Site stands in, with FS, for what tells this folder and machine from copies.
+	Site string
 	// Faults is nil outside of fault tests.
 	Faults   *fault.Injector
 	Tuning   replica.Tuning

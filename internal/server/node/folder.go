@@ -22,7 +22,9 @@ const (
 	lockName     = "lock"
 	identityName = "identity"
 	// spareName is a copy of the identity, without which all else in the folder is useless.
-	spareName  = "identity.spare"
+	spareName = "identity.spare"
+	// siteName is an empty file that is never changed, so only a copy of it has another identity.
+	siteName   = "site"
 	viewName   = "view"
 	clockName  = "clock"
 	metaName   = "meta"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -104,6 +105,32 @@ func TestADrainedNodeHandsOverItsSegments(t *testing.T) {
 	for name := range c.SegmentCopies(drained) {
 		t.Errorf("the drained node still has %s, of which the others have %d copies", name, staying[name])
 	}
+}
+
+func TestADrainHandsOverWhatOnlyABackupNeeds(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepRetired = time.Second })
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	kept := c.SegmentCopies(0, 1, 2)
+	c.Await(0, "", "SELECT shoal.keep_segments('first', true)")
+	c.Await(0, "", "DELETE FROM readings")
+	c.Await(0, "0", "SELECT count(*) FROM shoal.segments")
+	// The file is then past its deadline, and unnamed.
+	time.Sleep(5 * time.Second)
+	added := c.Add()
+	c.Await(0, "", fmt.Sprintf("SELECT shoal.drain(%d)", c.Node(2).ID()))
+	if staying := c.SegmentCopies(0, 1, added); !maps.Equal(staying, kept) {
+		t.Fatalf("the copies were %v, and are %v", kept, staying)
+	}
+
+	// A backup that begins now cannot list it.
+	c.Await(0, "", "SELECT shoal.keep_segments('second', true), shoal.keep_segments('first', false)")
+	c.Eventually(func(context.Context) error {
+		if left := c.SegmentCopies(0, 1, added); len(left) > 0 {
+			return fmt.Errorf("the disks still have %v", left)
+		}
+		return nil
+	})
 }
 
 func TestBacklogsWaitForSealsAndLiveReadingsGoOn(t *testing.T) {

@@ -55,6 +55,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "keep_segments":
 		run = keepSegments
 		overload(types.Bool, text, types.Bool)
+	case "claim_archive":
+		run = claimArchive
+		overload(types.Bool)
 	case "free_expired":
 		run = freeExpired
 		overload(types.Timestamptz, text)

@@ -111,3 +111,18 @@ func corrections() *View {
 	view.ShowsCatalog = true
 	return view
 }
+
+func claimArchive(s Session, _ []types.Value) (types.Value, error) {
+	now, err := s.SafeNow()
+	if err != nil {
+		return types.Null(), err
+	}
+	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		if len(c.Archives) == 0 {
+			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "shoal.archive has never been set, so there is nothing to claim")
+		}
+		c.ClaimArchives(now)
+		c.Note("retention", "the history in the bucket was claimed by command")
+		return nil
+	})
+}

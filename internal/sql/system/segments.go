@@ -37,3 +37,28 @@ func segments() *View {
 		optional("problem", row.Problem),
 	)
 }
+
+type archiveRow struct {
+	catalog.Archive
+	unclaimed int64
+}
+
+func listArchives(s Session) (rows []archiveRow, _ error) {
+	if len(s.Catalog().Archives) == 0 {
+		return nil, nil
+	}
+	unclaimed := s.Admin().UnclaimedBytes(s.Context())
+	for i, a := range s.Catalog().Archives {
+		rows = append(rows, archiveRow{a, unclaimed[i]})
+	}
+	return rows, nil
+}
+
+func archives() *View {
+	uses := [...]string{catalog.OwnArchive: "own", catalog.SharedArchive: "shared", catalog.LeftArchive: "left"}
+	return newView(catalog.ReadRole, listArchives,
+		text("place", archiveRow.String),
+		text("state", func(r archiveRow) string { return uses[r.Use] }),
+		count("unclaimed_bytes", func(r archiveRow) int64 { return r.unclaimed }),
+	)
+}

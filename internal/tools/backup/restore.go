@@ -50,7 +50,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if err != nil {
 		return nil, err
 	}
-	omitted = append(omitted, dropShadowed(manifest)...)
+	ctx, omitted = client.Reached(ctx), append(omitted, dropShadowed(manifest)...)
 	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
 		part := manifest.Parts[i]
 		if part.Series {

@@ -87,3 +87,21 @@ func TestABackupStoresNoReadingAgainThatHasOnlyBeenSealedOrAddedTo(t *testing.T)
 		t.Errorf("the restore gives %v", err)
 	}
 }
+
+func TestABackupWaitsForItsOnlyNodeToRestart(t *testing.T) {
+	t.Parallel()
+	source, restarted := nodetest.Start(t, 1, nodetest.SealSoon), make(chan struct{})
+	source.SealHistory(0, "readings", "d", "2024-01-01")
+	_, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), backup.Options{Progress: func(done, _ int) {
+		if done == 1 {
+			source.Crash(0)
+			time.AfterFunc(time.Second, func() {
+				defer close(restarted)
+				source.Restart(0)
+			})
+		}
+	}})
+	if <-restarted; err != nil {
+		t.Fatal(err)
+	}
+}

@@ -60,7 +60,7 @@ func Write(ctx context.Context, target client.Target, address string, options Op
 		return nil, err
 	}
 	for tries := 1; ; tries++ {
-		manifest, err := options.write(ctx, target, dest)
+		manifest, err := options.write(client.Reached(ctx), target, dest)
 		// The snapshot has been lost, or one of its tables dropped.
 		if code := client.Code(err); code != sqlstate.SnapshotTooOld && code != pgerrcode.UndefinedTable || tries == backupTries {
 			return manifest, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -128,8 +129,8 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	if len(plan.SetAside) > 0 {
 		fmt.Fprintf(out, "Nodes %v keep segments that the restarted ranges do not know in segments/aside, until you delete them.\n", plan.SetAside)
 	}
-	if plan.LeftArchive != "" {
-		fmt.Fprintf(out, "Nothing more is deleted under %s. Old history is copied from there; delete it yourself once shoal.segments, of any cluster, shows no object there.\n", plan.LeftArchive)
+	if len(plan.LeftArchives) > 0 {
+		fmt.Fprintf(out, "Nothing more is deleted under %s. Old history is copied from there; delete it yourself once shoal.segments, of any cluster, shows no object there.\n", strings.Join(plan.LeftArchives, " or "))
 	}
 	if plan.RaiseSequences {
 		fmt.Fprintln(out, "Each sequence goes on after the highest value in its column, unless it is further already.")

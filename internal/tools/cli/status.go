@@ -38,7 +38,10 @@ const (
 			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
 		UNION ALL SELECT format('the zone %s holds %s of the clock''s %s keepers, so its loss stops the whole cluster; use three zones', zone, count(*), total)
 			FROM shoal.nodes, (SELECT count(*) FILTER (WHERE keeper) AS total, count(DISTINCT zone) AS zones FROM shoal.nodes WHERE state <> 'removed') counts
-			WHERE keeper AND zones > 1 GROUP BY zone, total HAVING 2 * count(*) > total`
+			WHERE keeper AND zones > 1 GROUP BY zone, total HAVING 2 * count(*) > total
+		UNION ALL SELECT format('%s MiB stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
+				unclaimed_bytes / 1048576, place)
+			FROM shoal.archives WHERE unclaimed_bytes > 0`
 )
 
 // section is a table of the status, with its key in JSON.

@@ -116,6 +116,11 @@ func (t Target) RetryUnlessSilent(ctx context.Context, nth int, work func(*pgx.C
 	return t.retry(ctx, nth, false, work)
 }
 
+type reachedKey struct{}
+
+// Reached returns a context for work on a cluster that has answered. In it, retries also wait for nodes that take no connection.
+func Reached(ctx context.Context) context.Context { return context.WithValue(ctx, reachedKey{}, true) }
+
 func (t Target) retry(ctx context.Context, nth int, afterSilence bool, work func(*pgx.Conn) error) error {
 	for deadline := (time.Time{}); ; nth++ {
 		lost := false
@@ -124,6 +129,9 @@ func (t Target) retry(ctx context.Context, nth int, afterSilence bool, work func
 			lost = err != nil && connection.IsClosed() && !errors.As(err, new(visitError))
 			return err
 		})
+		if _, unreached := errors.AsType[*pgconn.ConnectError](err); unreached && Code(err) == "" {
+			lost = ctx.Value(reachedKey{}) != nil
+		}
 		if errors.Is(err, ErrSilent) {
 			lost = afterSilence
 		}
@@ -143,7 +151,7 @@ func (t Target) retry(ctx context.Context, nth int, afterSilence bool, work func
 
 func isPassing(err error) bool {
 	switch Code(err) {
-	case sqlstate.Unavailable, sqlstate.OutcomeUnknown, sqlstate.Overloaded, pgerrcode.AdminShutdown:
+	case sqlstate.Unavailable, sqlstate.OutcomeUnknown, sqlstate.Overloaded, pgerrcode.AdminShutdown, pgerrcode.CannotConnectNow:
 		return true
 	}
 	return false

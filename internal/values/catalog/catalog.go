@@ -40,10 +40,14 @@ type Catalog struct {
 	Pending map[uint64]*Pending `json:",omitempty"`
 	// Bins has the nodes that should hold each bin of sealed segments. It is replaced, not changed.
 	Bins [][]topology.NodeID `json:",omitempty"`
-	// Archives only grows. The cluster writes to the last and deletes there, and only reads the others.
+	// Archives only grows. The cluster writes to the last.
 	Archives []Archive `json:",omitempty"`
 	// ArchiveSigns has the newest names under which the cluster has shown in its archives that it uses them. It is replaced, not changed.
 	ArchiveSigns []string `json:",omitempty"`
+	// ArchiveSites has where the meta range's voters ran when the last archive was known to be the cluster's own. It is replaced, not changed.
+	ArchiveSites map[topology.NodeID]string `json:",omitempty"`
+	// ArchivesClaimed is the time of the last ClaimArchives, in Unix microseconds.
+	ArchivesClaimed int64 `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.
 	CountersInDoubt bool `json:",omitempty"`
 	// ColumnsInDoubt says that a recovery may have lost columns whose values rows still have. No table can gain one meanwhile.

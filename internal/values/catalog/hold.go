@@ -43,11 +43,11 @@ func (c *Catalog) KeepSegments(backup string, keep bool, stamp topology.Stamp, n
 	c.Backups = holds
 }
 
-// NewestBackup returns the stamp at which the last of the running backups began, or 0.
-func (c *Catalog) NewestBackup(now int64) (began topology.Stamp) {
+// RunningBackups returns the stamps at which they began.
+func (c *Catalog) RunningBackups(now int64) (began []topology.Stamp) {
 	for _, h := range c.Backups {
 		if h.Until > now {
-			began = max(began, h.Stamp)
+			began = append(began, h.Stamp)
 		}
 	}
 	return began
