@@ -185,7 +185,7 @@ func (w *world) takeCensus() {
 		}
 		reports = append(reports, report)
 	}
-	findings := segments.Judge(stamp, nil, reports)
+	findings := segments.Judge(stamp, nil, reports, segments.Backups{})
 	for _, p := range running {
 		for _, id := range findings.Orders[p.node.id].Unnamed {
 			w.deleted.Store(id, true)
