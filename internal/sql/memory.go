@@ -99,7 +99,7 @@ func parseWithin(held *memory.Reservation, source *parse.Statement) (*pg.Node, e
 // endTransaction lets go of all that the transaction holds.
 func (s *Session) endTransaction() {
 	t := &s.transaction
-	s.abandonPending(false)
+	s.abandonPending(0)
 	s.changes.Release()
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
 	t.held.drop()

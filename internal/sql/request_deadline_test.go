@@ -361,3 +361,32 @@ func TestALongScriptIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) {
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
+
+// fading is a node whose meta range stops answering after so many changes.
+type fading struct {
+	*sqltest.Cluster
+	changes atomic.Int32
+}
+
+func (c *fading) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if c.changes.Add(-1) >= 0 {
+		return c.Cluster.ChangeCatalog(ctx, edit)
+	}
+	time.Sleep(backend.EndAfter)
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "the meta range did not answer")
+}
+
+func TestACommitThatAnOutageCutsShortDoesNotWaitToGiveUpItsLocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := &fading{Cluster: c}
+		node.changes.Store(1)
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		began := time.Now()
+		_, err := c.Session(t).Run("DROP TABLE equipment; CREATE TABLE notes (n int PRIMARY KEY); INSERT INTO notes VALUES (1)")
+		if took := time.Since(began); !sqlstate.Is(err, sqlstate.Conflict) || took > backend.RefusalLimit {
+			t.Errorf("after %v it got %v", took, err)
+		}
+	})
+}

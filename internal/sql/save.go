@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
@@ -54,11 +55,11 @@ func (s *Session) save(ctx context.Context) error {
 }
 
 // abandonPending gives up the transaction's locks, as Committer.Abandon does.
-func (s *Session) abandonPending(patient bool) {
+func (s *Session) abandonPending(patience time.Duration) {
 	if s.transaction.Pending != nil {
 		s.recent = sharedSnapshot{}
 		s.Pause()
-		s.engine.committer.Abandon(&s.transaction.Work, patient)
+		s.engine.committer.Abandon(&s.transaction.Work, patience)
 	}
 }
 

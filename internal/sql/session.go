@@ -343,7 +343,7 @@ func (s *Session) Close() {
 func (s *Session) Fail() {
 	if s.transaction.explicit {
 		if s.transaction.failed = true; len(s.transaction.savepoints) == 0 {
-			s.abandonPending(false)
+			s.abandonPending(0)
 		}
 	} else {
 		s.rollback()

@@ -194,7 +194,7 @@ func (x *execution) end(node *pg.TransactionStmt) (tag string, err error) {
 		x.warn(pgerrcode.NoActiveSQLTransaction, "there is no transaction in progress")
 	}
 	if s.transaction.failed || node.Kind == pg.TransactionStmtKind_TRANS_STMT_ROLLBACK {
-		s.abandonPending(true)
+		s.abandonPending(backend.Forever)
 		s.rollback()
 		return "ROLLBACK", nil
 	}

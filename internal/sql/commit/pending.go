@@ -99,8 +99,9 @@ func (w *Work) forgetPending() {
 	}
 }
 
-// Abandon removes the entry of a transaction that goes no further with it. If patient, it waits for the first attempt at that.
-func (e *Committer) Abandon(t *Work, patient bool) {
+// Abandon removes the entry of a transaction that goes no further with it. It waits for the first attempt at that,
+// for up to patience or settleWait, whichever is longer.
+func (e *Committer) Abandon(t *Work, patience time.Duration) {
 	p := t.Pending
 	if p == nil {
 		return
@@ -119,9 +120,5 @@ func (e *Committer) Abandon(t *Work, patient bool) {
 			noteTried()
 		}
 	}()
-	if patient {
-		<-tried.Done()
-	} else {
-		wait.Sleep(tried, settleWait)
-	}
+	wait.Sleep(tried, max(patience, settleWait))
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -94,7 +95,7 @@ func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 func (v *saver) begin(ctx context.Context) error {
 	if v.draft = v.Draft(); v.Catalog == nil || len(v.draft.Removed())+len(v.Pending.named()) == 0 {
 		// Its locks were taken under savepoints that it has rolled back to.
-		v.abandon(ctx, true)
+		v.abandon(ctx, backend.Forever)
 	}
 	if v.Catalog == nil {
 		return nil
@@ -148,7 +149,7 @@ func unseen(err error) error {
 		return err
 	}
 	failure := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a step that prepares for it was cut short")
-	failure.Detail, failure.Hint = sqlstate.From(err).Message, sqlstate.RetryHint
+	failure.Detail, failure.Hint = "Nobody can see what that step did. It reported: "+sqlstate.From(err).Message, sqlstate.RetryHint
 	return failure
 }
 
@@ -320,10 +321,10 @@ func (v *saver) saveDefinitions(ctx context.Context) error {
 	})
 }
 
-func (v *saver) abandon(ctx context.Context, patient bool) {
+func (v *saver) abandon(ctx context.Context, patience time.Duration) {
 	if v.Pending != nil {
 		cpu.From(ctx).Pause()
-		v.Abandon(v.Work, patient)
+		v.Abandon(v.Work, patience)
 	}
 }
 
@@ -332,6 +333,11 @@ func (v *saver) fail(ctx context.Context, err error) error {
 	if len(v.saved) > 0 {
 		err = sqlstate.Partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
 	}
-	v.abandon(ctx, sqlstate.Is(err, sqlstate.Conflict))
+	var patience time.Duration
+	if sqlstate.Is(err, sqlstate.Conflict) {
+		// A retry should not meet these locks, but an outage may be the cause, or have begun since.
+		patience = backend.EndAfter - backend.TimesheetOf(ctx).Age()
+	}
+	v.abandon(ctx, patience)
 	return err
 }
