@@ -110,6 +110,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	defer cluster.Close()
 	defer context.AfterFunc(ctx, config.Team.Close)()
 	r := &run{Config: config, clock: newClock(), cluster: cluster, recorder: newRecorder(0, 0)}
+	if err := r.adoptStoreTime(ctx); err != nil {
+		return nil, err
+	}
 	r.nodes = newNodes(r.clock, len(cluster.Nodes), r.Team)
 	if err := r.agree(ctx); err != nil {
 		return nil, err

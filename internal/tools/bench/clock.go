@@ -2,25 +2,71 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"shoal/internal/tools/bench/check"
 	"shoal/internal/tools/bench/fleet"
 	"shoal/internal/tools/bench/workload"
 )
 
-// clock is the wall time at its creation plus monotonic time, so it never steps.
-type clock struct{ base time.Time }
-
-func newClock() clock { return clock{time.Now()} }
-
-func (c clock) now() fleet.Time {
-	return fleet.Time(c.base.UnixMicro()) + fleet.Length(time.Since(c.base))
+// clock is a time at its creation plus monotonic time, so it never steps.
+type clock struct {
+	base   time.Time
+	atBase fleet.Time
 }
 
+func newClock() clock {
+	now := time.Now()
+	return clock{now, fleet.Time(now.UnixMicro())}
+}
+
+func (c clock) now() fleet.Time { return c.atBase + fleet.Length(time.Since(c.base)) }
+
 // deadline converts t for use with timers.
-func (c clock) deadline(t fleet.Time) time.Time {
-	return c.base.Add((t - fleet.Time(c.base.UnixMicro())).Duration())
+func (c clock) deadline(t fleet.Time) time.Time { return c.base.Add((t - c.atBase).Duration()) }
+
+// offsetTo returns how far another clock is ahead, by the quickest of some readings. That is 0 unless the reading
+// shows that they differ.
+func (c clock) offsetTo(read func() (fleet.Time, error)) (offset fleet.Time, _ error) {
+	const readings = 32
+	quickest := fleet.Never
+	for range readings {
+		sent := c.now()
+		theirs, err := read()
+		replied := c.now()
+		if err != nil {
+			return 0, err
+		}
+		if replied-sent >= quickest {
+			continue
+		}
+		if quickest, offset = replied-sent, 0; theirs < sent || theirs > replied {
+			offset = theirs - sent - quickest/2
+		}
+	}
+	return offset, nil
+}
+
+// adoptStoreTime sets the clock to that of a store on other machines. It does so once, before any load, so a now() that
+// strays later is still caught.
+func (r *run) adoptStoreTime(ctx context.Context) error {
+	if len(r.Processes) > 0 {
+		return nil
+	}
+	offset, err := r.clock.offsetTo(func() (fleet.Time, error) {
+		result, err := r.cluster.Query(ctx, 0, "SELECT now()")
+		if err != nil {
+			return 0, err
+		}
+		now, err := time.Parse(check.TimeLayout, result.Rows[0][0])
+		return fleet.Time(now.UnixMicro()), err
+	})
+	if r.clock.atBase += offset; offset != 0 {
+		fmt.Fprintf(r.Progress, "using the store's time, which is this machine's plus %v\n", offset.Duration())
+	}
+	return err
 }
 
 func (c clock) sleepUntil(ctx context.Context, t fleet.Time) error {

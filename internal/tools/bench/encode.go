@@ -16,6 +16,7 @@ import (
 // encoder holds the buffers of one request.
 type encoder struct {
 	text, prefix []byte
+	counters     []fleet.Counter
 	packed       bytes.Buffer
 }
 
@@ -87,15 +88,21 @@ func (e *encoder) encode(f *fleet.Fleet, gateway *fleet.Gateway, after, until fl
 	separators [5]string, finish func([]byte, fleet.Reading) []byte) int64 {
 	e.text = e.text[:0]
 	var count int64
-	line := &f.Lines[0]
+	line := new(fleet.Line)
 	for _, number := range gateway.Devices {
 		device := int(number)
 		if device < line.First || device >= line.End {
-			line = f.LineOf(device)
+			line, e.counters = f.LineOf(device), e.counters[:0]
+			for sensor := range f.Sensors {
+				e.counters = append(e.counters, f.Counter(line, sensor, after, until))
+			}
 		}
 		plantName, lineName, deviceName := f.Names(line, device)
 		for sensor, sensorName := range f.SensorNames {
-			series := f.Series(line, device, sensor)
+			if e.counters[sensor].Count(device) == 0 {
+				continue
+			}
+			series := e.counters[sensor].Series(device)
 			e.prefix = e.prefix[:0]
 			for reading := range series.Readings(after, until) {
 				if len(e.prefix) == 0 {

@@ -30,6 +30,44 @@ func (c *Checker) checkBounds(t *table) error {
 	needLastTime := t.q.Kind.Has(workload.ColumnLastTime)
 	least := tallies{t, make([]tally, t.count()), needLastTime}
 	most := tallies{t, make([]tally, t.count()), needLastTime}
+	if t.buckets == 1 && !needLastTime && t.q.Devices.Len() > 1 && t.q.Sensor != AllSensors {
+		c.tallyOneSensor(t, least.byGroup, most.byGroup)
+	} else {
+		c.tallySeries(t, &least, &most)
+	}
+	for group := range t.rowOf {
+		if err := t.checkRow(group, &least.byGroup[group], &most.byGroup[group]); err != nil {
+			return fmt.Errorf("%s %w", t.describe(group), err)
+		}
+	}
+	return nil
+}
+
+// tallyOneSensor is tallySeries for many devices, each of which adds a count to one group.
+func (c *Checker) tallyOneSensor(t *table, least, most []tally) {
+	q := t.q
+	c.ledger.eachRun(q, func(line *fleet.Line, devices fleet.Span, cuts []fleet.Time) {
+		sure, possible := c.fleet.Counter(line, q.Sensor, q.LatestEdge, cuts[0]), c.fleet.Counter(line, q.Sensor, q.EarliestEdge, cuts[len(cuts)-1])
+		exact := len(cuts) == 1 && q.EarliestEdge == q.LatestEdge
+		for device := devices.First; device < devices.End; device++ {
+			fewestOpen, mostOpen := c.ledger.orders[device].extremes(q)
+			if q.Kind.OnlyOpenOrders && mostOpen == 0 {
+				continue
+			}
+			group, count := t.blockOf(line, device), possible.Count(device)
+			most[group].add(count, device, mostOpen)
+			if q.Kind.OnlyOpenOrders && fewestOpen == 0 {
+				continue
+			}
+			if !exact {
+				count = sure.Count(device)
+			}
+			least[group].add(count, device, fewestOpen)
+		}
+	})
+}
+
+func (c *Checker) tallySeries(t *table, least, most *tallies) {
 	onlyOpen := t.q.Kind.OnlyOpenOrders
 	var line *fleet.Line
 	sensors := make([]fleet.Series, 0, 8)
@@ -50,19 +88,13 @@ func (c *Checker) checkBounds(t *table) error {
 			count := most.add(group, series, t.q.EarliestEdge, possible, state.device, state.mostOpen)
 			switch {
 			case onlyOpen && state.fewestOpen == 0:
-			case t.buckets == 1 && sure == possible && t.q.EarliestEdge == t.q.LatestEdge && !needLastTime:
+			case t.buckets == 1 && sure == possible && t.q.EarliestEdge == t.q.LatestEdge && !least.needLastTime:
 				least.byGroup[group].add(count, state.device, state.fewestOpen)
 			default:
 				least.add(group, series, t.q.LatestEdge, sure, state.device, state.fewestOpen)
 			}
 		}
 	})
-	for group := range t.rowOf {
-		if err := t.checkRow(group, &least.byGroup[group], &most.byGroup[group]); err != nil {
-			return fmt.Errorf("%s %w", t.describe(group), err)
-		}
-	}
-	return nil
 }
 
 // checkChartBounds is checkBounds for buckets in which only counts have bounds. It counts the

@@ -119,27 +119,43 @@ type deviceState struct {
 // The state is reused between calls.
 func (l *Ledger) eachDevice(q *Question, visit func(*deviceState)) {
 	var state deviceState
-	for device := q.Devices.First; device < q.Devices.End; {
-		state.line = l.fleet.LineOf(device)
-		lock := &l.locks[state.line.Plant]
-		lock.RLock()
-		for end, gateway := min(q.Devices.End, state.line.End, device+devicesPerLock), -1; device < end; device++ {
-			if own := l.fleet.GatewayOf(device); own != gateway {
-				gateway, state.cuts = own, l.gateways[own].appendCuts(state.cuts[:0], q)
-			}
-			orders := &l.orders[device]
-			certain, possible := orders.settled, orders.writes
-			if len(possible) > 0 {
-				certain, possible = orders.visible(q.Sent, q.Replied)
-			}
-			state.device, state.fewestOpen, state.mostOpen = device, certain, certain
-			for _, write := range possible {
-				state.fewestOpen, state.mostOpen = min(state.fewestOpen, write.state), max(state.mostOpen, write.state)
-			}
+	l.eachRun(q, func(line *fleet.Line, devices fleet.Span, cuts []fleet.Time) {
+		state.line, state.cuts = line, cuts
+		for state.device = devices.First; state.device < devices.End; state.device++ {
+			state.fewestOpen, state.mostOpen = l.orders[state.device].extremes(q)
 			visit(&state)
 		}
+	})
+}
+
+// eachRun visits a question's devices in runs that share a line and a gateway, with their deviceState.cuts. visit may read their orders.
+func (l *Ledger) eachRun(q *Question, visit func(line *fleet.Line, devices fleet.Span, cuts []fleet.Time)) {
+	var cuts []fleet.Time
+	for first, end := q.Devices.First, 0; first < q.Devices.End; first = end {
+		line, gateway := l.fleet.LineOf(first), l.fleet.GatewayOf(first)
+		most := min(q.Devices.End, line.End, first+devicesPerLock)
+		for end = first + 1; end < most && l.fleet.GatewayOf(end) == gateway; {
+			end++
+		}
+		lock := &l.locks[line.Plant]
+		lock.RLock()
+		cuts = l.gateways[gateway].appendCuts(cuts[:0], q)
+		visit(line, fleet.Span{First: first, End: end}, cuts)
 		lock.RUnlock()
 	}
+}
+
+// extremes returns the least and the greatest state that a question may see.
+func (h *history) extremes(q *Question) (least, most int64) {
+	if len(h.writes) == 0 {
+		return h.settled, h.settled
+	}
+	least, possible := h.visible(q.Sent, q.Replied)
+	most = least
+	for _, write := range possible {
+		least, most = min(least, write.state), max(most, write.state)
+	}
+	return least, most
 }
 
 // devicesPerLock bounds how long a check keeps a plant's writers waiting.

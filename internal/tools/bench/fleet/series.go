@@ -39,12 +39,19 @@ func (f *Fleet) Series(line *Line, device, sensor int) Series {
 
 // MoveTo makes s the same sensor of another device of its line.
 func (s *Series) MoveTo(f *Fleet, device, sensor int) {
-	s.key = mix(f.seriesKey + uint64(device*len(f.Sensors)+sensor))
-	phase := scale(uint32(s.key), int64(s.step/Millisecond)*s.stride)
-	s.start = f.Origin + Time(phase+1)*Millisecond
+	s.key = f.keyOf(device, sensor)
+	s.start = f.Origin + Millisecond + s.phaseOf(s.key)
 	if s.stride > 1 {
 		s.hot = f.heat[device]
 	}
+}
+
+func (f *Fleet) keyOf(device, sensor int) uint64 {
+	return mix(f.seriesKey + uint64(device*len(f.Sensors)+sensor))
+}
+
+func (s *Series) phaseOf(key uint64) Time {
+	return Time(scale(uint32(key), int64(s.step/Millisecond)*s.stride)) * Millisecond
 }
 
 // scale maps a random number to [0, n).
