@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
 )
 
 // review reads one line as a look back over a shift does: a window of up to two hours, which
@@ -35,13 +36,31 @@ func (p *plant) review(b *testing.B, line, turn int, out []scan.Summary) {
 	})
 }
 
+// seal moves all that the plant has to segments.
+func (p *plant) seal(b *testing.B) {
+	apply := func(c *command.Sealing) {
+		p.stamp++
+		p.Apply(p.stamp, c.Encode(nil))
+	}
+	for range 2 {
+		apply(&command.Sealing{Kind: command.Cut, Span: p.span})
+	}
+	seal, _, err := p.WriteUnsealed(b.Context(), must(p.SealTerms(p.store.expired.Load().of)), 0, folderOutput{p.folder, p.stamp + 1})
+	check(b, err)
+	apply(seal)
+}
+
 // BenchmarkReview measures lines with three hours of history, from caches that are empty.
 func BenchmarkReview(b *testing.B) {
 	const lines = 8
 	defer func(all []string) { benchSensors = all }(benchSensors)
 	benchSensors = benchSensors[:2]
 	p, out := newPlant(b, lines*lineDevices), make([]scan.Summary, scan.MaxBatchDevices)
-	p.run(3*time.Hour, 10*time.Minute)
+	p.seal(b)
+	for range 4 {
+		p.run(45*time.Minute, 15*time.Minute)
+		p.seal(b)
+	}
 	p.run(20*time.Second, time.Second)
 	check(b, save(p.Range))
 	caches := &p.store.caches

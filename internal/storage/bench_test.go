@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -37,6 +39,7 @@ var benchSensors = []string{"current", "pressure", "speed", "temperature", "vibr
 type plant struct {
 	*Range
 	dir     string
+	folder  *segment.Folder
 	devices []keys.Key
 	random  *rand.Rand
 	stamp   topology.Stamp
@@ -49,7 +52,8 @@ type plant struct {
 
 func newPlant(b *testing.B, devices int) *plant {
 	p := &plant{dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
-	p.Range = must(openOn(vfs.Default, p.dir)).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
+	p.folder = must(segment.OpenFolder(vfs.Default, filepath.Join(p.dir, "segments")))
+	p.Range = must(Open(Options{FS: vfs.Default, Dir: p.dir, Logger: slog.New(slog.DiscardHandler), Segments: p.folder})).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	b.Cleanup(func() { check(b, p.store.Close()) })
 	for i := range devices {
 		p.devices = append(p.devices, keys.Device("p01", fmt.Sprintf("l%03d", i/lineDevices), fmt.Sprintf("d%04d", i%lineDevices)))

@@ -3,6 +3,8 @@ package block
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"shoal/internal/system/simd"
 )
 
 const (
@@ -34,7 +36,8 @@ func packedSize(count int, width uint8) int { return (count*int(width) + 7) >> 3
 
 // pack appends the distance of each number from the line base + i*step.
 func pack(dst []byte, numbers []int64, base, step int64, width uint8) []byte {
-	return packAfter(dst, 0, 0, numbers, base, step, width)
+	dst, done := simd.Pack(dst, numbers, base, step, uint(width))
+	return packAfter(dst, 0, 0, numbers[done:], base+int64(done)*step, step, width)
 }
 
 // packAfter is pack after a few bits that are already filled in word.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/wire"
 )
 
@@ -49,32 +50,23 @@ func (e *Encoder) encodeTimes(dst []byte, h *Header, times []int64) []byte {
 		}
 	}
 	var base int64
-	base, h.timeWidth = frame(bounds(ticks, int64(h.period)))
+	base, h.timeWidth = frame(simd.Bounds(ticks, int64(h.period)))
 	return pack(dst, ticks, base, int64(h.period), h.timeWidth)
 }
 
 // toTicks counts units from the first time, and reports whether all counts are whole.
-// It is small enough to inline, which turns the division into a multiplication.
 func toTicks(ticks, times []int64, first int64, unit uint64) bool {
-	for i, t := range times {
-		elapsed := uint64(t - first)
+	if uint64(times[len(times)-1]-first)%unit != 0 {
+		return false
+	}
+	for i := simd.Ticks(ticks, times, first, uint32(unit)); i < len(times); i++ {
+		elapsed := uint64(times[i] - first)
 		if elapsed%unit != 0 {
 			return false
 		}
 		ticks[i] = int64(elapsed / unit)
 	}
 	return true
-}
-
-// bounds returns the extremes of the numbers' distances from the line i*step.
-func bounds(numbers []int64, step int64) (low, high int64) {
-	low, high = numbers[0], numbers[0]
-	var line int64
-	for _, number := range numbers {
-		low, high = min(low, number-line), max(high, number-line)
-		line += step
-	}
-	return low, high
 }
 
 // scale finds the fewest decimal places at which every value is an integer that
@@ -89,9 +81,12 @@ func (e *Encoder) scale(h *Header, values []float64) bool {
 }
 
 func toIntegers(integers []int64, values []float64, decimals uint8) Scaling {
-	for i, value := range values {
+	if _, result := Scale(values[0], decimals); result != Exact {
+		return result
+	}
+	for i := simd.Scale(integers, values, powersOfTen[decimals&MaxDecimals]); i < len(values); i++ {
 		var result Scaling
-		integers[i], result = Scale(value, decimals)
+		integers[i], result = Scale(values[i], decimals)
 		if result != Exact {
 			return result
 		}
@@ -101,11 +96,11 @@ func toIntegers(integers []int64, values []float64, decimals uint8) Scaling {
 
 func (e *Encoder) encodeScaled(dst []byte, h *Header) []byte {
 	integers := e.integers
-	least, most := bounds(integers, 0)
+	least, most := simd.Bounds(integers, 0)
 	h.base, h.valueWidth = frame(least, most)
 	if gaps := int64(len(integers) - 1); gaps > 0 {
 		if step := (integers[gaps] - integers[0]) / gaps; step != 0 && step == int64(int32(step)) {
-			if base, width := frame(bounds(integers, step)); width < h.valueWidth {
+			if base, width := frame(simd.Bounds(integers, step)); width < h.valueWidth {
 				h.base, h.step, h.valueWidth = base, int32(step), width
 			}
 		}
@@ -161,7 +156,7 @@ func (e *Encoder) encodeUnscaled(dst []byte, h *Header, values []float64) []byte
 	}
 	var all scan.Summary
 	AddValues(&all, values, scan.NeedSum|scan.NeedSpread|scan.NeedExtremes)
-	low, high := bounds(e.integers, 0)
+	low, high := simd.Bounds(e.integers, 0)
 	h.base, h.valueWidth, h.total = low, widthFor(uint64(high-low)), int64(math.Float64bits(all.Sum))
 	dst = pack(dst, e.integers, low, 0, h.valueWidth)
 	return appendTrailer(dst, h, all.Spread, integer(all.Min), integer(all.Max))

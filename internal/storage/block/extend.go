@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"shoal/internal/system/simd"
 )
 
 // Extend is Encode for the readings of b followed by newer ones, at a cost that depends
@@ -25,7 +27,7 @@ func (e *Encoder) Extend(dst []byte, b Block, times []int64, values []float64) (
 	dst = packMore(dst, b.valueBits(), held, integers, valueLine, int64(b.step), b.valueWidth)
 
 	spread, least, most := b.readTrailer()
-	low, high := bounds(integers, 0)
+	low, high := simd.Bounds(integers, 0)
 	sum, squares := distances(integers)
 	// Both means are taken from the same integer, so their gap loses no digits.
 	gap := (float64(sum)/float64(added) - float64(b.total-integers[0]*int64(held))/float64(held)) / powersOfTen[b.scale]

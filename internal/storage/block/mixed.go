@@ -1,6 +1,10 @@
 package block
 
-import "slices"
+import (
+	"slices"
+
+	"shoal/internal/system/simd"
+)
 
 // Mixed is readings of many sensors, packed as a block's are. It is kept only in memory, and has no
 // summary. The readings may come in any order, and take least room if their times nearly rise.
@@ -20,36 +24,24 @@ func (e *Encoder) Mix(times []int64, values []float64) Mixed {
 	h := Header{First: times[0], Count: uint16(len(times))}
 	e.integers = slices.Grow(e.integers[:0], len(times))[:len(times)]
 	ticks := e.integers
-	if toSignedTicks(ticks, times, 1e3) {
+	if earliest, _ := simd.Bounds(times, 0); toTicks(ticks, times, earliest, 1e3) {
 		h.unit = 1
 	} else {
-		toSignedTicks(ticks, times, 1)
+		toTicks(ticks, times, earliest, 1)
 	}
-	h.period = uint32(min(max(ticks[len(ticks)-1], 0)/int64(len(ticks)), 1<<31))
-	low, high := bounds(ticks, int64(h.period))
+	h.period = uint32(min(ticks[len(ticks)-1]/int64(len(ticks)), 1<<31))
+	low, high := simd.Bounds(ticks, int64(h.period))
 	h.timeWidth = widthFor(uint64(high - low))
 	e.packed = pack(e.packed[:0], ticks, low, int64(h.period), h.timeWidth)
 	if !e.scale(&h, values) && !e.nudge(&h, values) {
 		e.shift(&h, values)
 	}
-	low, high = bounds(e.integers, 0)
+	low, high = simd.Bounds(e.integers, 0)
 	h.base, h.valueWidth = low, widthFor(uint64(high-low))
 	e.packed = pack(e.packed, e.integers, low, 0, h.valueWidth)
 	payload := make([]byte, len(e.packed)+loadBytes)
 	copy(payload, e.packed)
 	return Mixed{h, payload}
-}
-
-// toSignedTicks is toTicks for times that may come before the first.
-func toSignedTicks(ticks, times []int64, unit int64) bool {
-	for i, t := range times {
-		elapsed := t - times[0]
-		if elapsed%unit != 0 {
-			return false
-		}
-		ticks[i] = elapsed / unit
-	}
-	return true
 }
 
 // Bytes returns the size of the packed readings.

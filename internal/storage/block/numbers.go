@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/wire"
 )
 
@@ -68,8 +69,11 @@ func appendRice(dst []byte, batch []int64, width uint8) []byte {
 }
 
 // ReadNumbers fills numbers with what AppendNumbers wrote.
-func ReadNumbers(in *wire.Reader, numbers []int64) {
-	for len(numbers) > 0 && in.Err() == nil {
+func ReadNumbers(in *wire.Reader, numbers []int64) { readAlongLine(in, numbers, 0, 0) }
+
+// readAlongLine is ReadNumbers, and adds base + i*step to number i.
+func readAlongLine(in *wire.Reader, numbers []int64, base, step int64) {
+	for ; len(numbers) > 0 && in.Err() == nil; base += batchNumbers * step {
 		batch := numbers[:min(len(numbers), batchNumbers)]
 		numbers = numbers[len(batch):]
 		head := in.Byte()
@@ -78,13 +82,11 @@ func ReadNumbers(in *wire.Reader, numbers []int64) {
 			in.Fail()
 			return
 		}
-		readLowBits(in, batch, width)
-		if head&riceFlag != 0 {
-			readHighBits(in, batch, width)
+		var high highBits
+		if readLowBits(in, batch, width); head&riceFlag != 0 {
+			high.read(in, batch, width)
 		}
-		for i, folded := range batch {
-			batch[i] = int64(uint64(folded)>>1) ^ -(folded & 1)
-		}
+		simd.Unfold(batch, high[:], uint(width), base, step)
 	}
 }
 
@@ -99,47 +101,53 @@ func readLowBits(in *wire.Reader, batch []int64, width uint8) {
 		copy(padded[:], packed)
 		packed = padded[:]
 	}
-	k := 0
-	if w := uint(width) & 63; width <= loadBits/4 {
-		for mask := uint64(1)<<w - 1; k+4 <= len(batch); k += 4 {
-			word, four := load(packed, uint(k)*w), (*[4]int64)(batch[k:])
-			four[0], four[1] = int64(word&mask), int64(word>>w&mask)
-			word = word >> w >> w
-			four[2], four[3] = int64(word&mask), int64(word>>w&mask)
-		}
-	}
-	for ; k < len(batch); k++ {
+	for k := (simd.Packed{Bytes: packed, Width: uint(width)}).UnpackTimes(batch, 0, 1); k < len(batch); k++ {
 		batch[k] = int64(unpack(packed, width, k))
 	}
 }
 
-func readHighBits(in *wire.Reader, batch []int64, width uint8) {
-	ahead := *in
-	unary := ahead.Take(ahead.Len())
-	// end is the position after the last bit that was set.
-	i, end := 0, 0
-	for at := 0; i < len(batch); at += 64 {
-		var word uint64
-		switch rest := unary[min(at/8, len(unary)):]; {
-		case len(rest) >= loadBytes:
-			word = binary.LittleEndian.Uint64(rest)
-		case len(rest) == 0:
-			in.Fail()
-			return
-		default:
-			var padded [loadBytes]byte
-			copy(padded[:], rest)
-			word = binary.LittleEndian.Uint64(padded[:])
+// highBits holds the lowest byte of each number that is stored in unary.
+type highBits [batchNumbers + loadBytes]uint8
+
+// unaryByte is what a byte of unary says: how many zeros come before each of its ones, and after the last.
+type unaryByte struct {
+	before      uint64
+	ones, after uint32
+}
+
+var unaryBytes = func() (all [256]unaryByte) {
+	for value := range all {
+		for u, bit := &all[value], 0; bit < 8; bit++ {
+			if u.after++; value>>bit&1 != 0 {
+				u.before, u.ones, u.after = u.before|uint64(u.after-1)<<(8*u.ones), u.ones+1, 0
+			}
 		}
-		some := batch[i:min(i+bits.OnesCount64(word), len(batch))]
-		for k := range some {
-			position := at + bits.TrailingZeros64(word)
-			some[k] |= int64(position-end) << (width & 63)
-			word, end = word&(word-1), position+1
-		}
-		i += len(some)
 	}
-	in.Take((end + 7) / 8)
+	return all
+}()
+
+// read takes a byte at a time, since a loop over its bits would mispredict. What h has no room for goes straight to the batch.
+func (h *highBits) read(in *wire.Reader, batch []int64, width uint8) {
+	ahead := *in
+	var count, zeros uint64
+	for i, value := range ahead.Take(ahead.Len()) {
+		if value == 0 {
+			zeros += 8
+			continue
+		}
+		u := &unaryBytes[value]
+		word := u.before + zeros
+		if zeros >= 128 {
+			beyond := (zeros + u.before&0xff) &^ 0xff
+			batch[count], word = batch[count]|int64(beyond<<width), word-beyond
+		}
+		binary.LittleEndian.PutUint64(h[count%batchNumbers:], word)
+		if count, zeros = count+uint64(u.ones), uint64(u.after); count >= uint64(len(batch)) {
+			in.Take(i + 1)
+			return
+		}
+	}
+	in.Fail()
 }
 
 // AppendDifferences is AppendNumbers for numbers that are near their neighbours.
@@ -184,9 +192,7 @@ func Values(values []float64, integers []int64, scale uint8) {
 		}
 		return
 	}
-	for i, integer := range integers {
-		values[i] = Unscale(integer, scale)
-	}
+	simd.Unscale(values, integers, powersOfTen[scale&MaxDecimals])
 }
 
 // TimeUnit returns the largest of a block's units of time that divides all of some lengths.

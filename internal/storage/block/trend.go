@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/wire"
 )
 
@@ -44,7 +45,7 @@ func choosePredictor(numbers []int64) (predictor int, base, step int64) {
 	}
 	whole := numbers[gaps] - first
 	step = (whole + (whole>>63|1)*(gaps/2)) / gaps
-	low, high := bounds(numbers, step)
+	low, high := simd.Bounds(numbers, step)
 	middle := low + int64(uint64(high-low)/2)
 	// One outage spoils the mean step, and not the usual one.
 	var some [5]int64
@@ -106,22 +107,28 @@ func Prefix(n, count int) int { return min((n+batchNumbers-1)/batchNumbers*batch
 // ReadTrend fills numbers with what AppendTrend wrote, or with a Prefix of it.
 func ReadTrend(in *wire.Reader, numbers []int64) {
 	predictor, base, step := in.Byte(), in.Int(), in.Int()
-	ReadNumbers(in, numbers)
-	switch expected := base; {
+	switch {
 	case predictor == predictLine:
-		for i := range numbers {
-			numbers[i], expected = numbers[i]+expected, expected+step
-		}
+		readAlongLine(in, numbers, base, step)
 	case predictor == predictLast:
-		for i, miss := range numbers {
-			numbers[i], expected = expected+miss, expected+miss+step
+		readAlongLine(in, numbers, step, 0)
+		last := base - step
+		for i, change := range numbers {
+			last += change
+			numbers[i] = last
 		}
 	case predictor < predictors:
-		s, gain := newSmoother(step), uint(predictor-predictSmooth+1)
-		for i, miss := range numbers {
-			numbers[i], s = base+s.expected()+miss, s.after(miss, gain)
-		}
+		ReadNumbers(in, numbers)
+		unsmooth(numbers, base, newSmoother(step), uint(predictor-predictSmooth+1))
 	default:
 		in.Fail()
+	}
+}
+
+// unsmooth turns misses into numbers. A smoother is linear, and multiplying is quicker than shifting by a variable.
+func unsmooth(misses []int64, base int64, s smoother, gain uint) {
+	each := smoother{}.after(1, gain)
+	for i, miss := range misses {
+		misses[i], s = base+s.expected()+miss, smoother{s.level + s.slope + miss*each.level, s.slope + miss*each.slope}
 	}
 }

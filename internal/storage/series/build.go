@@ -20,6 +20,7 @@ type pageBuilder struct {
 	slots    []Slot
 	times    []int64
 	values   []float64
+	order    []uint16
 	encoder  block.Encoder
 	quarters tally.Table
 }

@@ -93,7 +93,13 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	} else if kept != nil {
 		reach = max(reach, 2*uint64(kept.window.To-kept.window.From))
 	}
-	if longer, possible := r.runFrom(slot, max(whole.To-int64(reach), r.history.HeldFrom())); possible && longer.From < whole.From {
+	from := whole.To - int64(reach)
+	// A segment's chunk is decoded from its start, which is on the hour unless the sensor is fast.
+	if r.sealed.of(slot) != never && from > -farthest && uint64(h.Last-h.First)/uint64(h.Count) >= uint64(hour)/block.MaxCount {
+		from = min(from, whole.From)
+		from -= floorMod(from, hour)
+	}
+	if longer, possible := r.runFrom(slot, max(from, r.history.HeldFrom())); possible && longer.From < whole.From {
 		whole = longer
 	}
 	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]

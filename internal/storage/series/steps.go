@@ -125,25 +125,38 @@ func (r *Reader) buildSteps(key pageKey, need scan.Need) *page {
 	p := &page{pageKey: key}
 	p.bins, p.slots = make([]uint16, steps*stepBins+1), make([]Slot, len(b.slots))
 	bins, times, values := r.scratch(len(b.slots))
-	for i, time := range b.times {
-		bins[i] = int32((time - key.window.From) * stepBins >> (c.shift & 63))
-		p.bins[bins[i]]++
+	starts, shift := p.bins, c.shift&63
+	for i, time := range b.times[:len(bins)] {
+		bins[i] = int32((time - key.window.From) * stepBins >> shift)
+		starts[bins[i]]++
 	}
 	for bin := range steps * stepBins {
-		p.bins[bin+1] += p.bins[bin]
+		starts[bin+1] += starts[bin]
 	}
 	// Each bin is filled from its end, which leaves bins with their starts.
-	for i, bin := range slices.Backward(bins) {
-		p.bins[bin]--
-		at := p.bins[bin]
-		p.slots[at], times[at], values[at] = b.slots[i], b.times[i], b.values[i]
+	b.order = slices.Grow(b.order[:0], len(bins))[:len(bins)]
+	for i := len(bins) - 1; i >= 0; i-- {
+		at := &starts[bins[i]]
+		*at--
+		b.order[*at] = uint16(i)
 	}
+	permute(p.slots, b.slots, b.order)
+	permute(times, b.times, b.order)
+	permute(values, b.values, b.order)
 	p.readings = b.encoder.Mix(times, values)
 	r.caches.Indexes.add(r.column, r.tile, p)
 	if steps > 1 {
 		r.buildQuarters(key.window, bins, need)
 	}
 	return p
+}
+
+// permute sets dst[i] to from[order[i]]. Scattered reads overlap, where scattered writes would wait for each other.
+func permute[T any](dst, from []T, order []uint16) {
+	dst = dst[:len(order)]
+	for i, at := range order {
+		dst[i] = from[at]
+	}
 }
 
 // buildQuarters makes the slot pages of a stretch and of its quarters, from the builder's readings,
@@ -182,8 +195,9 @@ func (r *Reader) decodeAll(window scan.Window, limit int) bool {
 			b.slots, b.times, b.values = slices.Grow(b.slots, j-i)[:to], slices.Grow(b.times, j-i)[:to], slices.Grow(b.values, j-i)[:to]
 			held.DecodeTimes(i, b.times[from:])
 			held.DecodeValues(i, b.values[from:])
-			for k := from; k < to; k++ {
-				b.slots[k] = m.From
+			owners, slot := b.slots[from:], m.From
+			for k := range owners {
+				owners[k] = slot
 			}
 			return to <= limit
 		})

@@ -58,3 +58,21 @@ func allNormalWide(values *float64, n int) bool
 
 //go:noescape
 func logWide(dst *float64, n int, xs *float64, series *[10]float64, high, low float64)
+
+//go:noescape
+func boundsWide(numbers *int64, n int, step int64) (low, high int64)
+
+//go:noescape
+func packWide(dst *byte, numbers *int64, n int, base, step int64, width uint)
+
+//go:noescape
+func unfoldWide(numbers *int64, high *uint8, n int, base, step int64, width uint)
+
+//go:noescape
+func unscaleWide(dst *float64, integers *int64, n int, divisor float64)
+
+//go:noescape
+func scaleWide(integers *int64, values *float64, n int, factor float64) int
+
+//go:noescape
+func ticksWide(ticks, times *int64, n int, origin int64, unit, reciprocal float64) int

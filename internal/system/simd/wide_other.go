@@ -67,3 +67,27 @@ func allNormalWide(values *float64, n int) bool {
 func logWide(dst *float64, n int, xs *float64, series *[10]float64, high, low float64) {
 	panic(unreachable)
 }
+
+func boundsWide(numbers *int64, n int, step int64) (low, high int64) {
+	panic(unreachable)
+}
+
+func packWide(dst *byte, numbers *int64, n int, base, step int64, width uint) {
+	panic(unreachable)
+}
+
+func unfoldWide(numbers *int64, high *uint8, n int, base, step int64, width uint) {
+	panic(unreachable)
+}
+
+func unscaleWide(dst *float64, integers *int64, n int, divisor float64) {
+	panic(unreachable)
+}
+
+func scaleWide(integers *int64, values *float64, n int, factor float64) int {
+	panic(unreachable)
+}
+
+func ticksWide(ticks, times *int64, n int, origin int64, unit, reciprocal float64) int {
+	panic(unreachable)
+}
