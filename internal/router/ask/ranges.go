@@ -20,9 +20,10 @@ type rangeNote struct {
 	// provenAt is when the range last showed a majority to a write or a Watch, and outageAt when it was last found without.
 	provenAt, outageAt atomic.Int64
 	// onDemand means that the last read had to wait for the range to close its stamp.
-	onDemand  atomic.Bool
-	pacer     pacer
-	absentees absentees
+	onDemand     atomic.Bool
+	pacer        pacer
+	absentees    absentees
+	historyReads leakyBucket
 }
 
 // of takes nil for keys whose range is left to a hub.

@@ -55,7 +55,44 @@ func everything(seed uint64) (results []string) {
 	least, most, ordinary := Extremes(a)
 	note("Extremes", ordinary, least+0, most+0)
 	note("sums", true, sum, lost, SumProducts(a, floats(random, n), 1, 2))
+	integers, high, line := slices.Clone(Words(a)), make([]uint8, n), random.Int64()>>random.IntN(64)
+	for i := range high {
+		high[i] = uint8(random.Uint32())
+	}
+	low, top := Bounds(integers, line)
+	Unfold(integers, high, random.UintN(65), top, line)
+	note("Bounds and Unfold", true, low, top, integers)
+	for i := range integers {
+		integers[i] >>= 13
+	}
+	Unscale(dst, integers, 1000)
+	note("Unscale", true, dst)
 	return results
+}
+
+func TestPackingLoopsStopBeforeWhatTheyCannotGiveBack(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		n, origin, width := 1+random.IntN(70), int64(random.Uint64()), random.UintN(18)
+		values, back, got, times, numbers := floats(random, n), make([]float64, n), make([]int64, n), make([]int64, n), make([]int64, n)
+		done := Scale(got, values, 3)
+		if Unscale(back, got[:done], 3); !slices.Equal(Words(back[:done]), Words(values[:done])) {
+			t.Fatalf("%v were scaled to %v", values, got[:done])
+		}
+		for i := range times {
+			times[i], numbers[i] = origin+1000*random.Int64N(1<<41), origin-7*int64(i)+random.Int64N(1<<width)
+		}
+		times[random.IntN(n)] += []int64{0, 1, -1000 << 41, 1000 << 42}[random.IntN(4)]
+		for i, tick := range got[:Ticks(got, times, origin, 1000)] {
+			if tick < 0 || origin+1000*tick != times[i] {
+				t.Fatalf("%d became %d ticks from %d", times[i], tick, origin)
+			}
+		}
+		packed, done := Pack([]byte{9}, numbers, origin, -7, width)
+		if (Packed{append(packed[1:], make([]byte, 8)...), width, origin, -7}).UnpackTimes(got[:done], 0, 1); packed[0] != 9 || !slices.Equal(got[:done], numbers[:done]) {
+			t.Fatalf("%v came back as %v", numbers, got[:done])
+		}
+	}
 }
 
 func TestAssemblyGivesTheBitsOfPlainGo(t *testing.T) {

@@ -1,0 +1,54 @@
+package ask
+
+import (
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/directory"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// A replica that is asked for many devices' history decodes, caches and indexes it, which costs as much as some hundred
+// later reads. So such reads meet at the range's leader, unless there are enough to repay that at every copy.
+
+const (
+	// recentWindow is about how long readings stay in memory.
+	recentWindow = 15 * time.Minute
+	// A node sends a range's leader one such read in historyGap, after a burst of historyBurst.
+	historyGap, historyBurst = 8 * time.Millisecond, 32
+)
+
+func readsWideHistory(read *backend.Read) bool {
+	first := read.Spans[0]
+	return read.Window > recentWindow && first.End != first.Start.Next()
+}
+
+// leakyBucket holds the time at which it will be empty.
+type leakyBucket struct{ emptyAt atomic.Int64 }
+
+// add counts a read, and reports whether they come too fast. Those that do count too, so a hot range stays hot.
+func (b *leakyBucket) add(now time.Duration) (overflows bool) {
+	held := min(max(time.Duration(b.emptyAt.Load())-now, 0)+historyGap, 2*historyBurst*historyGap)
+	b.emptyAt.Store(int64(now + held))
+	return held > historyBurst*historyGap
+}
+
+// historyHolder returns the node at which the read should meet others, or 0 if it is to go the usual way.
+func (j *readJob) historyHolder(key keys.Key, entry directory.Entry, hasCopy bool, now time.Duration) topology.NodeID {
+	a := j.asker
+	if !j.query.WideHistory || entry.Range == nil || hasCopy && j.oneOfMany() || a.ranges.of(entry.Range).historyReads.add(now) {
+		return 0
+	}
+	switch leader := entry.Leader(); {
+	case leader == 0 || !j.mayAsk(leader, key, now):
+	case leader == a.config.Node:
+		if a.admission.Backlog() < forwardAbove {
+			return leader
+		}
+	case !a.peers.full(leader, now, false) && a.peers.cost(leader, now, a.work.of(j.query.Fragment).get())+a.farCost(leader, now) < forwardAbove:
+		return leader
+	}
+	return 0
+}
