@@ -19,14 +19,7 @@ INSERT INTO equipment SELECT 'p01', line, 'd' || to_char(n, 'FM0000'), 'model-' 
 FROM generate_series(0, 215) n, (VALUES ('l2'), ('l3')) l (line) WHERE n % 41 <> 5;
 INSERT INTO work_orders SELECT 'p01', 'l3', 'd' || to_char(n * n % 215, 'FM0000'), n, (ARRAY['open', 'closed'])[1 + n % 2], n % 3, now() - n * interval '7 s', 'order ' || n
 FROM generate_series(0, 150) n;
-CREATE TABLE limits (sensor text PRIMARY KEY, low float8, high float8);
-INSERT INTO limits VALUES ('temperature', 43, 77), ('vibration', 0, 4.4), ('pressure', 3.8, 8.2);
-CREATE TABLE setpoints (plant text, line text, device text, sensor text, unit text, high float8, PRIMARY KEY (plant, line, device, sensor));
-INSERT INTO setpoints SELECT plant, line, device, sensor, left(sensor, 1), high - right(device, 1)::int / 4.0 FROM equipment, limits;
-CREATE TABLE assets (plant text, line text, device text, zone int, rated float8, PRIMARY KEY (plant, line, device));
-INSERT INTO assets SELECT plant, line, device, right(device, 4)::int / 40, 20 + right(device, 1)::int FROM equipment;
-CREATE TABLE zones (id int PRIMARY KEY, name text);
-INSERT INTO zones SELECT n, 'zone ' || n FROM generate_series(0, 4) n`
+`
 
 // plantReadings returns the readings of two lines up to end. Their sums are exact, and times and values seldom tie.
 func plantReadings(random *rand.Rand, end time.Time) string {
@@ -70,10 +63,13 @@ func TestDashboardsMatchPostgres(t *testing.T) {
 		t.Skip("needs -postgres")
 	}
 	end := time.Now().UTC().Truncate(time.Minute).Add(-7 * time.Second)
-	file, err := os.ReadFile("../exec/testdata/dashboards.sql")
-	must(t, err)
+	read := func(name string) string {
+		file, err := os.ReadFile("../exec/testdata/" + name)
+		must(t, err)
+		return string(file)
+	}
 	var queries []query
-	for form := range strings.SplitSeq(string(file), "\n\n") {
+	for form := range strings.SplitSeq(read("dashboards.sql")+"\n"+read("operations.sql"), "\n\n") {
 		// PostgreSQL cannot fill gaps, and loses digits of a slope over whole epochs.
 		if name, text, _ := strings.Cut(form, "\n"); !strings.Contains(text, "gapfill") && !strings.Contains(text, "regr_slope") {
 			queries = append(queries, query{origin: name, text: stopClock(text, end)})
@@ -89,8 +85,9 @@ func TestDashboardsMatchPostgres(t *testing.T) {
 			must(t, conn.Exec(t.Context(), statement).Close())
 		}
 	}
-	load(shoal, plantTables)
-	load(postgres, plantTables+";\nANALYZE")
+	tables := plantTables + read("plant_tables.sql")
+	load(shoal, tables)
+	load(postgres, tables+";\nANALYZE")
 	wanted := askAll(t, postgres, queries)
 	for round := 0; round < 24 && !t.Failed(); round++ {
 		if round == 12 {

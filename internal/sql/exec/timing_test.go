@@ -2,6 +2,7 @@ package exec_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -21,6 +22,24 @@ import (
 // loadPlant fills plant p01 with lines of devices that have five sensors, and for each
 // line the given number of readings of each sensor, 4.8 s apart and up to now.
 func loadPlant(t testing.TB, c backend.Writer, schema backend.Schema, devices int, samples ...int) {
+	loadValues(t, c, schema, devices, samples, func(random *rand.Rand, _ string, _ float64) float64 { return float64(random.IntN(1000)) / 1000 })
+}
+
+// usualValue keeps near a level of the device's own, within the range of a sensor name.
+func usualValue(random *rand.Rand, sensor string, level float64) float64 {
+	low, width := 5.0, 20.0
+	switch sensor {
+	case "pressure":
+		low, width = 3.5, 5
+	case "temperature":
+		low, width = 40, 38
+	case "vibration":
+		low, width = 0, 4.5
+	}
+	return math.Round(1000*(low+width*(0.9*level+0.1*random.Float64()))) / 1000
+}
+
+func loadValues(t testing.TB, c backend.Writer, schema backend.Schema, devices int, samples []int, value func(_ *rand.Rand, sensor string, level float64) float64) {
 	const period = 4800 * types.Millisecond
 	random, tables, now := rand.New(rand.NewPCG(1, 1)), schema.Catalog().Tables, schema.Now()
 	for line, samples := range samples {
@@ -39,9 +58,9 @@ func loadPlant(t testing.TB, c backend.Writer, schema backend.Schema, devices in
 			}
 			key := keys.Device(names[0].Text(), names[1].Text(), names[2].Text())
 			for _, sensor := range []string{"current", "flow", "pressure", "temperature", "vibration"} {
-				first := now - int64(samples)*period + random.Int64N(4800)*types.Millisecond
+				first, level := now-int64(samples)*period+random.Int64N(4800)*types.Millisecond, math.Mod(float64(device*len(sensor))*math.Phi, 1)
 				for i := range int64(samples) {
-					readings = append(readings, backend.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
+					readings = append(readings, backend.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: value(random, sensor, level)})
 				}
 			}
 			if len(readings) < 100_000 && device < devices-1 {
@@ -82,19 +101,12 @@ const formSchema = `CREATE TABLE models (model text PRIMARY KEY, limit_value flo
 	INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
 	CREATE TABLE limits (sensor text PRIMARY KEY, low float8, high float8);
 	INSERT INTO limits VALUES ('temperature', 0, 77), ('vibration', 0, 4.4), ('pressure', 0.001, 8.2);
-	CREATE TABLE setpoints (plant text, line text, device text, sensor text, unit text, high float8, PRIMARY KEY (plant, line, device, sensor));
-	INSERT INTO setpoints SELECT 'p01', 'l3', 'd' || to_char(n, 'FM0000'), sensor, left(sensor, 1), high - n % 7 * 0.1 FROM generate_series(0, 1499) n, limits;
-	CREATE TABLE assets (plant text, line text, device text, zone int, rated float8, PRIMARY KEY (plant, line, device));
-	INSERT INTO assets SELECT 'p01', 'l3', 'd' || to_char(n, 'FM0000'), n / 200, 20 + n % 10 FROM generate_series(0, 1499) n;
-	CREATE TABLE zones (id int PRIMARY KEY, name text);
-	INSERT INTO zones SELECT n, 'zone ' || n FROM generate_series(0, 20) n;
 	CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`
 
 // eachForm visits the forms and their spellings.
 func eachForm(b *testing.B, visit func(name, query string)) {
 	eachQuery(b, "testdata/forms.sql", visit)
 	eachQuery(b, "testdata/spellings.sql", visit)
-	eachQuery(b, "testdata/dashboards.sql", visit)
 }
 
 // eachQuery visits the queries in a file.
@@ -116,6 +128,17 @@ func BenchmarkForms(b *testing.B) {
 	s := c.Session(b)
 	s.Must(formSchema)
 	eachForm(b, func(name, query string) { measure(b, s, name, query) })
+}
+
+// BenchmarkDashboards does the same for queries as tools and plant engineers write them.
+func BenchmarkDashboards(b *testing.B) {
+	c := sqltest.New(b)
+	loadValues(b, c, c, 1500, formLines, usualValue)
+	s := c.Session(b)
+	eachQuery(b, "testdata/plant_tables.sql", func(_, script string) { s.Must(script) })
+	for _, path := range []string{"testdata/dashboards.sql", "testdata/operations.sql"} {
+		eachQuery(b, path, func(name, query string) { measure(b, s, name, query) })
+	}
 }
 
 // BenchmarkProtocols times each form as one client of three nodes sees it: sent as text, parsed
