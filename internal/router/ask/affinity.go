@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -20,9 +19,8 @@ const (
 	historyGap, historyBurst = 8 * time.Millisecond, 32
 )
 
-func readsWideHistory(read *backend.Read) bool {
-	first := read.Spans[0]
-	return read.Window > recentWindow && first.End != first.Start.Next()
+func (j *readJob) readsWideHistory() bool {
+	return j.query.Window > recentWindow && j.query.Extent != keys.Point(j.query.Extent.Start)
 }
 
 // leakyBucket holds the time at which it will be empty.
@@ -38,7 +36,7 @@ func (b *leakyBucket) add(now time.Duration) (overflows bool) {
 // historyHolder returns the node at which the read should meet others, or 0 if it is to go the usual way.
 func (j *readJob) historyHolder(key keys.Key, entry directory.Entry, hasCopy bool, now time.Duration) topology.NodeID {
 	a := j.asker
-	if !j.query.WideHistory || entry.Range == nil || hasCopy && j.oneOfMany() || a.ranges.of(entry.Range).historyReads.add(now) {
+	if !j.readsWideHistory() || entry.Range == nil || hasCopy && j.oneOfMany() || a.ranges.of(entry.Range).historyReads.add(now) {
 		return 0
 	}
 	switch leader := entry.Leader(); {

@@ -105,7 +105,7 @@ func (j *readJob) assign(spans tiling.SpanSet) {
 // once. It comes to what choose would, in one search for each span and none for each range.
 func (j *readJob) assignLocally(spans tiling.SpanSet, now time.Duration) bool {
 	config := &j.asker.config
-	if len(spans) == 0 || j.query.Heavy || j.query.WideHistory || j.asker.admission.Backlog() >= forwardAbove || !j.mayAsk(config.Node, spans[0].Start, now) {
+	if len(spans) == 0 || j.query.Heavy || j.readsWideHistory() || j.asker.admission.Backlog() >= forwardAbove || !j.mayAsk(config.Node, spans[0].Start, now) {
 		return false
 	}
 	assigned := j.plan.addShare(config.Node)

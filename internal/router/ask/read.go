@@ -37,7 +37,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	}
 	defer a.admission.EndRead()
 	asked := protocol.Query{
-		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy, WideHistory: readsWideHistory(read),
+		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy, Window: read.Window,
 		User: cpu.From(ctx).User(), Worked: deadline.Of(ctx).Worked(),
 		Stamp:    read.Snapshot.Stamp,
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},

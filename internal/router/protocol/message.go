@@ -79,8 +79,8 @@ const (
 type Query struct {
 	Task           Task
 	Ordered, Heavy bool
-	// WideHistory means that it reads many devices further back than memory goes.
-	WideHistory bool
+	// Window is that of a backend.Read.
+	Window time.Duration
 	// User is whom the read is for, and Worked what its statement has cost so far.
 	User   string
 	Worked time.Duration
@@ -120,8 +120,8 @@ type ReadRequest struct {
 // Append encodes the message.
 func (m *ReadRequest) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.Task), m.Depth), int64(m.Age)), int64(m.Park))
-	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.WideHistory)
-	dst = wire.AppendBool(dst, m.Relay)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.Relay)
+	dst = wire.AppendInt(dst, int64(m.Window))
 	dst = wire.AppendInt(wire.AppendBytes(wire.AppendBool(wire.AppendBool(dst, m.Long), m.Costly), m.User), int64(m.Worked))
 	dst = keys.AppendSpan(wire.AppendUint(wire.AppendUint(dst, m.Cost), m.Stamp), m.Extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.Fragment), m.Args)
@@ -137,7 +137,7 @@ func (m *ReadRequest) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Task, m.Depth = Task(in.Byte()), in.Byte()
 	m.Age, m.Park = time.Duration(in.Int()), time.Duration(in.Int())
-	m.Ordered, m.Heavy, m.WideHistory, m.Relay, m.Long, m.Costly = in.Bool(), in.Bool(), in.Bool(), in.Bool(), in.Bool(), in.Bool()
+	m.Ordered, m.Heavy, m.Relay, m.Window, m.Long, m.Costly = in.Bool(), in.Bool(), in.Bool(), time.Duration(in.Int()), in.Bool(), in.Bool()
 	m.User, m.Worked, m.Cost = in.Text(), time.Duration(in.Int()), cpu.CostKey(in.Uint())
 	m.Stamp, m.Extent = topology.Stamp(in.Uint()), keys.ReadSpan(&in)
 	m.Fragment, m.Args = in.Bytes(), in.Bytes()

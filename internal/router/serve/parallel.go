@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/router/sched"
@@ -11,6 +12,9 @@ import (
 
 // maxParallelism bounds the cores that one read uses at once.
 const maxParallelism = 8
+
+// longHistory is how far back a read must go for one line to be worth several cores.
+const longHistory = 72 * time.Hour
 
 // parallelism leaves out the cores that other costly reads have. More parts would only take more turns and memory.
 func (s *serving) parallelism() int {
@@ -47,7 +51,7 @@ func (s *serving) scanInParallel(ctx context.Context, slots int) {
 	}
 }
 
-// appendLines appends whole, cut where each of its lines begins.
+// appendLines appends whole, cut where each of its lines begins, or for much work each of its batches.
 func (s *serving) appendLines(spans []held, whole held) []held {
 	view, err := s.server.openView(whole, s.query, nil, nil)
 	if err != nil {
@@ -59,11 +63,17 @@ func (s *serving) appendLines(spans []held, whole held) []held {
 	// Whatever stops this walk will stop the scan too, and is reported there.
 	_ = view.Batches(func(batch scan.Batch) error {
 		plant, line := batch.Line()
-		if !first && (plant != lastPlant || line != lastLine) {
-			if cut := keys.Prefix(plant, line).Start; rest.span.Start < cut && cut < rest.span.End {
-				spans = append(spans, held{keys.Span{Start: rest.span.Start, End: cut}, rest.local})
-				rest.span.Start = cut
-			}
+		var cut keys.Key
+		switch {
+		case first:
+		case plant != lastPlant || line != lastLine:
+			cut = keys.Prefix(plant, line).Start
+		case s.query.Costly || s.query.Window >= longHistory:
+			cut = keys.Device(plant, line, batch.Devices()[0])
+		}
+		if rest.span.Start < cut && cut < rest.span.End {
+			spans = append(spans, held{keys.Span{Start: rest.span.Start, End: cut}, rest.local})
+			rest.span.Start = cut
 		}
 		lastPlant, lastLine, first = plant, line, false
 		return nil

@@ -87,7 +87,7 @@ func (b builder) eachBatch(n *plan.EachBatch) operator {
 	e.visit = e.runBatch
 	plan.Visitor{Node: func(n plan.Node) {
 		summary, _ := n.(*plan.SummaryScan)
-		if _, raw := n.(*plan.ReadingScan); raw || summary != nil && summary.Rounding != nil && !summary.MergesDevices {
+		if _, raw := n.(*plan.ReadingScan); raw || summary != nil && len(summary.Roundings) > 0 && !summary.MergesDevices {
 			e.firstStep = 1
 		}
 	}}.WalkNode(n.Input)

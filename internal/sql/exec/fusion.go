@@ -240,7 +240,7 @@ func (f *fusion) pushCells(next sink) error {
 				continue
 			}
 			s.kept, s.owners = append(s.kept, int32(cell)), append(s.owners, int32(class))
-			if s.function != nil {
+			if s.roundings != nil {
 				times := s.times.vectors[0]
 				times.Ints = append(times.Ints, max(f.grid.Start+int64(bucket)*f.grid.Width, f.from))
 			}

@@ -51,7 +51,7 @@ type extents interface {
 // gridOf returns a window that has all the readings of the scan's, with its buckets. Their count is 0 if that
 // is empty, or if they are uneven or too many.
 func (s *summaryScan) gridOf(devices extents, sensor int32) (window scan.Window, buckets scan.Buckets, count int) {
-	if window = s.bounds.window; s.function == nil {
+	if window = s.bounds.window; s.roundings == nil {
 		return window, buckets, 1
 	}
 	if buckets, count = s.bucketsOf(window); count == 0 {
@@ -70,10 +70,7 @@ func (s *summaryScan) bucketsOf(window scan.Window) (_ scan.Buckets, count int) 
 		s.cells = s.cellsFrom(window.From)
 	}
 	width := s.cells.width
-	_, phase := types.FloorDivide(s.cells.origin, width)
-	_, into := types.FloorDivide(window.From, width)
-	_, into = types.FloorDivide(into-phase, width)
-	start, ok := types.SubtractInts(window.From, into)
+	start, ok := types.SubtractInts(window.From, s.cells.into(window.From))
 	last := uint64(window.To-start) / uint64(width)
 	if !ok || window.To > s.cells.until || last >= uint64(mostCells/s.classes.Count) {
 		return scan.Buckets{}, 0
@@ -121,7 +118,7 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 				s.owners, s.kept = append(s.owners, owner), append(s.kept, int32(cell))
 			}
 		}
-		if s.function != nil {
+		if s.roundings != nil {
 			times := s.times.vectors[0]
 			times.Ints = column.Extended(times.Ints, len(s.owners), max(buckets.Start+int64(bucket)*buckets.Width, s.cells.from))
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
@@ -38,14 +37,11 @@ type summaryScan struct {
 	// summaries holds those that have not been copied to stats yet.
 	summaries, refined []scan.Summary
 
-	// rounding holds the arguments of the node's Rounding, with NULL for the time.
-	rounding operands
-	args     []types.Value
-	function *builtin.Function
-	cells    cells
-	times    outputs
-	visit    func(start int64, summary *scan.Summary)
-	held     account
+	roundings []rounding
+	cells     cells
+	times     outputs
+	visit     func(start int64, summary *scan.Summary)
+	held      account
 }
 
 func (b builder) summaryScan(n *plan.SummaryScan) operator {
@@ -77,13 +73,11 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	if s.need == 0 {
 		s.need = scan.NeedLast
 	}
-	if call, ok := n.Rounding.(*plan.Call); ok {
-		args := slices.Clone(call.Args)
-		args[1] = plan.Const{Type: n.Time.Type}
+	if len(n.Roundings) > 0 {
 		if len(s.sets) > 1 || n.Values != nil || s.bounds.hasCurves() {
 			s.need |= scan.NeedEnds
 		}
-		s.function, s.rounding = call.Func, b.operands(args, sources{})
+		s.roundings = plan.Map(n.Roundings, b.rounding)
 		times := s.times.add(n.Time)
 		s.visit = func(start int64, summary *scan.Summary) {
 			times.Ints, s.summaries = append(times.Ints, max(start, s.cells.from)), append(s.summaries, *summary)
@@ -115,9 +109,9 @@ func (s *summaryScan) run(next sink) error {
 	}
 	s.clearRows()
 	switch batch, merges := s.x.replica.batch.(scan.ClassBatch); {
-	case merges && (s.node.MergesDevices || s.function != nil && len(s.devices) >= manyDevices):
+	case merges && (s.node.MergesDevices || s.roundings != nil && len(s.devices) >= manyDevices):
 		err = s.readMerged(batch)
-	case s.function != nil:
+	case s.roundings != nil:
 		err = s.eachSeries(s.readSeries)
 	default:
 		err = s.readWhole()
@@ -135,10 +129,13 @@ func (s *summaryScan) settleStats() (err error) {
 			return err
 		}
 	}
-	if s.function != nil {
-		if s.args, err = s.rounding.values(s.args[:0]); err != nil {
+	for i := range s.roundings {
+		r := &s.roundings[i]
+		if r.values, err = r.operands.values(r.values[:0]); err != nil {
 			return err
 		}
+	}
+	if s.roundings != nil {
 		s.cells = s.cellsFrom(s.bounds.window.From)
 	}
 	return nil
@@ -204,18 +201,6 @@ func (s *summaryScan) dropBeaten(summaries []scan.Summary, cutoff types.Value) {
 			summaries[i].Count = 0
 		}
 	}
-}
-
-// cells cuts the times from from to until so that no cell crosses the edge of a bucket.
-type cells struct {
-	origin, width, from, until int64
-}
-
-func (s *summaryScan) cellsFrom(from int64) cells {
-	if origin, width, until, ok := s.function.Grid(s.x.functions, s.args, from); ok {
-		return cells{origin, width, from, until}
-	}
-	return cells{0, 1, from, types.Infinity}
 }
 
 func (s *summaryScan) readSeries(device, sensor int32) error {
@@ -286,7 +271,7 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 	for i, set := range s.sets {
 		s.refined = s.refined[:0]
 		unrefined, window := summaries, s.bounds.window
-		if cut := set.cut(window); s.function == nil && cut != window && cut.From <= cut.To && len(summaries) > 0 {
+		if cut := set.cut(window); s.roundings == nil && cut != window && cut.From <= cut.To && len(summaries) > 0 {
 			var err error
 			if unrefined, err = s.refiner.summarize(set.checkedNeed()|set.judging(), sensor, s.owners[first:][:len(summaries)], cut); err != nil {
 				return 0, err
@@ -295,7 +280,7 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 		}
 		for position, summary := range unrefined {
 			row := first + position
-			if s.function != nil {
+			if s.roundings != nil {
 				window = scan.Window{From: summary.FirstTime, To: summary.LastTime}
 			}
 			if err := s.refiner.refine(&summary, set, s.owners[row], sensor, window); err != nil {
@@ -306,7 +291,7 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 			}
 			to := len(s.refined)
 			s.refined, summaries[to], s.owners[first+to] = append(s.refined, summary), summaries[position], s.owners[row]
-			if s.function != nil {
+			if s.roundings != nil {
 				starts[0].Ints[first+to] = starts[0].Ints[row]
 			}
 		}
@@ -316,7 +301,7 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 		}
 	}
 	s.owners = s.owners[:first+len(summaries)]
-	if s.function != nil {
+	if s.roundings != nil {
 		starts[0].Ints = starts[0].Ints[:len(s.owners)]
 	}
 	return len(summaries), nil

@@ -94,6 +94,9 @@ func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 				return result
 			}
 		case *plan.Case:
+			if result := maker.fromBranches(c.Func, arg); result != nil {
+				return result
+			}
 			if c.Func == plan.Sum && len(arg.Whens) == 1 && c.Result.Type != types.Numeric && isNumber(arg.Else, 0) {
 				return maker.sumOrZero(arg.Whens[0], cast(arg.Else, c.Result.Type))
 			}
@@ -194,6 +197,33 @@ func (m callMaker) fromCounts(c plan.AggregateCall) plan.Expr {
 		result = operator("/", result, cast(rows, c.Result.Type))
 	}
 	return onlyIfGreater(rows, bigint(0), result)
+}
+
+// fromBranches returns the sum or the mean of a choice between two constants in terms of counts, or nil. They are numerics,
+// or floats that add up exactly.
+func (m callMaker) fromBranches(f plan.AggregateFunc, choice *plan.Case) plan.Expr {
+	t := choice.ResultType()
+	addsExactly := func(e plan.Expr) bool {
+		k, _ := e.(plan.Const)
+		if t == types.Float8 {
+			return isNumber(k, 0) || isNumber(k, 1) || isNumber(k, 100)
+		}
+		return t == types.Numeric && !k.Value.IsNull()
+	}
+	if f != plan.Sum && f != plan.Avg || len(choice.Whens) != 1 || !addsExactly(choice.Whens[0].Result) || !addsExactly(choice.Else) {
+		return nil
+	}
+	rows := m.add(plan.Count, types.Int8)
+	m.filter = plan.Conjoin(m.filter, choice.Whens[0].Condition)
+	taken := m.add(plan.Count, types.Int8)
+	// A branch that no row takes must not lend the sum its scale.
+	some := onlyIfGreater(taken, bigint(0), operator("*", choice.Whens[0].Result, cast(taken, t)))
+	others := onlyIfGreater(rows, taken, operator("*", choice.Else, cast(operator("-", rows, taken), t)))
+	sum := &plan.Coalesce{Args: []plan.Expr{operator("+", some, others), some, others}}
+	if f == plan.Avg {
+		return operator("/", sum, cast(rows, t))
+	}
+	return sum
 }
 
 // sumOrZero returns the sum of a CASE whose other branch is zero.

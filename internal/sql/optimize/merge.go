@@ -114,7 +114,7 @@ func (own perDevice) weighted(c plan.AggregateCall, devices plan.Column) plan.Ag
 // countingDevices returns what merging has returned, with a column for the devices that a row stands for. It may return nil.
 func countingDevices(n plan.Node, devices plan.Column) plan.Node {
 	if scan, ok := n.(*plan.SummaryScan); ok {
-		if scan.Rounding != nil {
+		if len(scan.Roundings) > 0 {
 			return nil
 		}
 		counting := *scan

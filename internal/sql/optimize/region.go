@@ -183,7 +183,7 @@ func isUnbounded(n plan.Node) bool {
 	case *plan.ReadingScan:
 		return n.Limit == nil
 	case *plan.SummaryScan:
-		return n.Rounding != nil
+		return len(n.Roundings) > 0
 	case *plan.RollupScan:
 		return true
 	default:

@@ -44,7 +44,7 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 			return upper
 		}
 		// With no Stats, no call counts rows.
-		summary.AnyDevice = len(summary.Stats) == 0 && summary.Rounding == nil && n.Input == plan.Node(p.scan) &&
+		summary.AnyDevice = len(summary.Stats) == 0 && len(summary.Roundings) == 0 && n.Input == plan.Node(p.scan) &&
 			!plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Devices.Key[plan.DevicePart])
 		upper.Input = p.rebuild(filtered(summary, plan.Conjuncts(p.scan.Where)))
 		return o.labelBucketsLast(upper, summary)
@@ -75,7 +75,7 @@ func (o *optimizer) mergeSummaries(summary *plan.SummaryScan, where plan.Expr, c
 	parts := &partials{o: o, notNull: scan.Output()}
 	merged := &plan.Aggregate{Calls: plan.Map(calls, parts.split)}
 	lower := summarize(scan, nil, parts.calls)
-	lower.Rounding = summary.Rounding
+	lower.Roundings = summary.Roundings
 	merged.Input = filtered(lower, plan.Conjuncts(where))
 	for _, c := range scan.Output() {
 		// With no group at all, there would be a row for no readings.
@@ -90,10 +90,10 @@ func (o *optimizer) mergeSummaries(summary *plan.SummaryScan, where plan.Expr, c
 // as by to_char. It merges the buckets first, so that each is labelled once.
 func (o *optimizer) labelBucketsLast(n *plan.Aggregate, summary *plan.SummaryScan) *plan.Aggregate {
 	isLabel := func(group plan.Projection) bool {
-		return uses(group.Expr, summary.Time) && usesOnly(group.Expr, []plan.Column{summary.Time}, n.Input.Output()) && !same(group.Expr, summary.Rounding)
+		return uses(group.Expr, summary.Time) && usesOnly(group.Expr, []plan.Column{summary.Time}, n.Input.Output()) && indexOf(summary.Roundings, group.Expr) < 0
 	}
 	byDevice := plan.ExprTraits(projected(n.Groups)...).Uses(summary.Devices.Key[plan.DevicePart])
-	if summary.Rounding == nil || byDevice || !slices.ContainsFunc(n.Groups, func(g plan.Projection) bool { return isLabel(g) && namesDate(g.Expr) }) || !all(n.Calls, canSplit) {
+	if len(summary.Roundings) == 0 || byDevice || !slices.ContainsFunc(n.Groups, func(g plan.Projection) bool { return isLabel(g) && namesDate(g.Expr) }) || !all(n.Calls, canSplit) {
 		return n
 	}
 	lower, upper := o.splitAggregate(n)
@@ -222,7 +222,7 @@ func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.Aggregat
 	if !all(slices.Concat(groups, plan.Conjuncts(scan.Where)), func(e plan.Expr) bool { return isPlain(e) && rounder.add(e) }) {
 		return nil
 	}
-	summary.Rounding = rounder.call
+	summary.Roundings = rounder.calls
 	return summary
 }
 

@@ -91,34 +91,18 @@ func switchedBound(bound *plan.Compare, switches []plan.Expr) plan.Expr {
 	return &plan.Compare{Op: bound.Op, Left: bound.Left, Right: edge}
 }
 
-// rounder finds one rounding of a scan's times within whose buckets some expressions are constant.
+// rounder finds roundings of a scan's times within whose buckets some expressions are constant.
 type rounder struct {
-	scan *plan.ReadingScan
-	// call is the rounding, once there is one. If unit is not 0, it is to so many microseconds, or to a day or more, on the wall
-	// clock of zone, which is nil for the session's.
-	call plan.Expr
-	unit int64
-	zone plan.Expr
+	scan  *plan.ReadingScan
+	calls []plan.Expr
 }
 
 // add reports whether e, and all that were added before, are constant within the buckets.
 func (r *rounder) add(e plan.Expr) (ok bool) {
-	e = r.unshifted(e)
-	unit, zone := r.clockUnit(e)
-	switch {
-	case unit != 0 && r.call == nil && isRounding(e, r.scan):
-		r.call, r.unit, r.zone = e, unit, zone
-		return true
-	case unit != 0 && (r.call == nil || r.unit != 0 && same(zone, r.zone)):
-		// Weeks and months do not nest, so nothing longer than a day serves two expressions.
-		unit = gcd(min(unit, types.Day), min(r.unit, types.Day))
-		if r.call == nil || unit < r.unit && !same(r.call, e) {
-			r.call, r.unit, r.zone = truncation(unit, zone, r.scan.Time), unit, zone
-		}
-		return true
-	case isRounding(e, r.scan) && (r.call == nil || same(r.call, e)):
-		r.call = e
-		return true
+	const mostRoundings = 32
+	if roundings := r.roundingsFor(e); roundings != nil {
+		r.calls = appendNew(r.calls, roundings...)
+		return len(r.calls) <= mostRoundings
 	}
 	ok = !isColumn(e, r.scan.Time) && !isColumn(e, r.scan.Value)
 	plan.Rewriter{Expr: func(operand plan.Expr) plan.Expr {
@@ -128,41 +112,43 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 	return ok
 }
 
-// unshifted returns a rounding of the scan's times within whose buckets e is constant, if e is
-// time_bucket(width, ts + shift), as in a chart that overlays an earlier period. Otherwise it returns e.
-func (r *rounder) unshifted(e plan.Expr) plan.Expr {
-	bucket := callArgs(e, "time_bucket")
-	if len(bucket) != 2 {
-		return e
+// roundingsFor returns some within whose buckets e is constant, or nil.
+func (r *rounder) roundingsFor(e plan.Expr) []plan.Expr {
+	if args := callArgs(e, "date_trunc"); len(args) == 3 && types.UnitNamed(textOf(args[0])) >= types.Seconds {
+		e = call("date_trunc", args[0], call("timezone", args[2], args[1]))
 	}
-	sum := slices.Concat(callArgs(bucket[1], "+"), callArgs(bucket[1], "-"))
-	if len(sum) != 2 || !isColumn(sum[0], r.scan.Time) {
-		return e
+	if r.isTime(roundedTime(e)) {
+		return []plan.Expr{e}
 	}
-	width, shift := wholeSeconds(bucket[0]), wholeSeconds(sum[1])
-	if width == 0 || shift == 0 {
-		return e
+	if unit, time := clockUnit(e); unit != 0 && r.isTime(time) {
+		return []plan.Expr{truncation(min(unit, types.Day), time)}
 	}
-	return call("time_bucket", intervalOf(gcd(width, shift)*types.Second), sum[0])
+	test, ok := e.(*plan.Compare)
+	if !ok || test.Op < plan.Less || test.Op > plan.GreaterOrEqual || test.Left.ResultType() != types.Time {
+		return nil
+	}
+	if plan.ExprTraits(test.Left).Constant() {
+		test = &plan.Compare{Op: test.Op.Swapped(), Left: test.Right, Right: test.Left}
+	}
+	time := callArgs(test.Left, builtin.CastName)
+	if len(time) != 1 || !r.isTime(time[0]) || !plan.ExprTraits(test.Right).Constant() {
+		return nil
+	}
+	edge := cast(test.Right, types.Interval)
+	if test.Op == plan.LessOrEqual || test.Op == plan.Greater {
+		edge = operator("+", edge, intervalOf(1))
+	}
+	local := cast(time[0], types.Timestamp)
+	return []plan.Expr{truncation(types.Day, local), call("time_bucket", intervalOf(types.Day), local, edge)}
 }
 
-// wholeSeconds returns the length of a constant interval that is positive and the same in every zone, or 0.
-func wholeSeconds(e plan.Expr) int64 {
-	constant, _ := e.(plan.Const)
-	if constant.Value.Kind() != types.KindInterval {
-		return 0
+// isTime reports whether e is the scan's time, shifted a few times at most.
+func (r *rounder) isTime(e plan.Expr) bool {
+	const mostShifts = 4
+	for i := 0; i < mostShifts && !isColumn(e, r.scan.Time); i++ {
+		e, _ = plan.Shifted(e)
 	}
-	if length := constant.Value.Interval(); length.Months == 0 && length.Days == 0 && length.Micros%types.Second == 0 {
-		return max(length.Micros/types.Second, 0)
-	}
-	return 0
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
+	return isColumn(e, r.scan.Time)
 }
 
 // lengthOf returns a unit's microseconds. For one that is longer than a day, that is just some larger number.
@@ -192,11 +178,11 @@ func fieldSteps(e plan.Expr) (field *plan.Call, n int64) {
 	if divisor <= 0 || divisor%types.Second != 0 {
 		return nil, 0
 	}
-	return field, gcd(divisor/types.Second, count)
+	return field, types.GCD(divisor/types.Second, count)
 }
 
-// clockUnit returns the length of the finest unit of the wall clock that e reads from the scan's times, or 0.
-func (r *rounder) clockUnit(e plan.Expr) (length int64, zone plan.Expr) {
+// clockUnit returns the length of the finest unit of the wall clock that e reads from some time, or 0.
+func clockUnit(e plan.Expr) (length int64, time plan.Expr) {
 	call, steps := fieldSteps(e)
 	if call == nil {
 		call, _ = e.(*plan.Call)
@@ -216,15 +202,10 @@ func (r *rounder) clockUnit(e plan.Expr) (length int64, zone plan.Expr) {
 		// The field has a fraction.
 		return 0, nil
 	}
-	if args := callArgs(time, "timezone"); args != nil && args[0].ResultType() == types.Text && plan.ExprTraits(args[0]).Constant() {
-		zone, time = args[0], args[1]
-	} else if args := callArgs(time, builtin.CastName); args != nil && time.ResultType() == types.Timestamp {
-		time = args[0]
-	}
-	if unit < types.Seconds || !isColumn(time, r.scan.Time) {
+	if unit < types.Seconds {
 		return 0, nil
 	}
-	return lengthOf(unit) * max(steps, 1), zone
+	return lengthOf(unit) * max(steps, 1), time
 }
 
 // fieldUnit returns the unit of the field that a call extracts, or 0.
@@ -256,20 +237,14 @@ func templateUnit(template string) types.Unit {
 	return types.Days
 }
 
-func truncation(unit int64, zone, time plan.Expr) plan.Expr {
-	if zone != nil {
-		return call("time_bucket", intervalOf(unit), time, zone)
+func truncation(unit int64, time plan.Expr) plan.Expr {
+	if time.ResultType() == types.Timestamp {
+		return call("time_bucket", intervalOf(unit), time)
 	}
 	if name, ok := map[int64]string{types.Minute: "minute", types.Hour: "hour", types.Day: "day"}[unit]; ok {
 		return call("date_trunc", plan.Const{Value: types.NewText(name), Type: types.Text}, time)
 	}
 	return call(builtin.ClockBinName, intervalOf(unit), time)
-}
-
-// isRounding reports whether e rounds a scan's times down, by arguments that are known
-// wherever the scan runs.
-func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
-	return isColumn(roundedTime(e), scan.Time)
 }
 
 // roundedTime returns the time that e rounds down by arguments that are the same for all rows, or nil.

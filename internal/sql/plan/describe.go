@@ -203,7 +203,7 @@ func (d *describer) scan(n Node) string {
 			return d.name(s.Column.ID, s.Kind.String()+clause("FILTER", d.expr(Conjoin(s.Filter.Times, s.Filter.Values))))
 		})
 		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + series + clause("as", strings.Join(stats, ", ")) +
-			clause("by", d.expr(n.Rounding)) + map[bool]string{true: ", merging devices"}[n.MergesDevices]
+			clause("by", d.list(n.Roundings)) + map[bool]string{true: ", merging devices"}[n.MergesDevices]
 	default:
 		return fmt.Sprintf("%T", n)
 	}

@@ -152,11 +152,11 @@ type ReadingScan struct {
 // SummaryScan has one row for each sensor of each device that has readings.
 type SummaryScan struct {
 	Series
-	// Rounding is nil, or a call such as time_bucket with Time as its second argument.
-	// There is then a row for each part of a bucket that has readings, and Time is
-	// some time in that bucket. Otherwise Time is not returned.
-	Rounding Expr
-	Stats    []Stat
+	// Roundings are calls such as time_bucket, whose second argument is Time, Shifted any number of times.
+	// If there are some, there is a row for each part of their buckets that has readings, and Time is
+	// some time in those buckets. Otherwise Time is not returned.
+	Roundings []Expr
+	Stats     []Stat
 	// AnyDevice lets the scan leave a sensor once it has a row for some device of the batch.
 	AnyDevice bool
 	// MergesDevices lets one row stand for several devices of a line. The joins above say which devices they
@@ -188,7 +188,7 @@ const (
 	LastTimeStat
 	FirstStat
 	LastStat
-	// DevicesStat is how many devices a row stands for, in a scan with no Rounding.
+	// DevicesStat is how many devices a row stands for, in a scan with no Roundings.
 	DevicesStat
 )
 
@@ -240,7 +240,7 @@ func (n *ReadingScan) Output() []Column {
 // Output implements Node.
 func (n *SummaryScan) Output() []Column {
 	columns := append(n.Devices.Columns(), n.Sensor)
-	if n.Rounding != nil {
+	if len(n.Roundings) > 0 {
 		columns = append(columns, n.Time)
 	}
 	return append(columns, Map(n.Stats, func(s Stat) Column { return s.Column })...)

@@ -187,5 +187,5 @@ func (n *ReadingScan) rewrite(r Rewriter) Node {
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
 	stats := Map(n.Stats, func(s Stat) Stat { return Stat{s.Column, s.Kind, r.bounds(s.Filter)} })
-	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), stats, n.AnyDevice, n.MergesDevices, n.Final}
+	return &SummaryScan{r.series(n.Series), r.exprs(n.Roundings), stats, n.AnyDevice, n.MergesDevices, n.Final}
 }

@@ -14,7 +14,7 @@ func OneRowEach(n Node, keys []Expr) (device Column, ok bool) {
 		return n.Devices.Number, n.Devices.Columns() != nil && len(n.Key) == 0
 	case *SummaryScan:
 		oneSensor := slices.Contains(keys, Expr(n.Sensor)) || slices.ContainsFunc(Conjuncts(n.Sensors), func(e Expr) bool { return fixes(e, n.Sensor) })
-		oneBucket := n.Rounding == nil || slices.ContainsFunc(keys, func(key Expr) bool { return isEvenRounding(key, n.Rounding) })
+		oneBucket := len(n.Roundings) == 0 || len(n.Roundings) == 1 && slices.ContainsFunc(keys, func(key Expr) bool { return isEvenRounding(key, n.Roundings[0]) })
 		return n.Devices.Number, oneSensor && oneBucket && !n.MergesDevices
 	case *Filter:
 		return OneRowEach(n.Input, keys)
@@ -40,7 +40,7 @@ func isEvenRounding(e, rounding Expr) bool {
 		return false
 	}
 	width, _ := call.Args[0].(Const)
-	if width.Value.Kind() != types.KindInterval || width.Value.Interval().Months != 0 || len(call.Args) > 3 {
+	if _, plain := call.Args[1].(Column); !plain || width.Value.Kind() != types.KindInterval || width.Value.Interval().Months != 0 || len(call.Args) > 3 {
 		return false
 	}
 	origin, _ := call.Args[len(call.Args)-1].(Const)

@@ -105,6 +105,9 @@ func (b Block) Value(i int) float64 {
 	return b.value(b.base + int64(i)*int64(b.step) + int64(unpack(b.valueBits(), b.valueWidth, i)))
 }
 
+// LastValueByte returns where the last value is stored, for prefetching.
+func (b Block) LastValueByte() *byte { return &b.valueBits()[int(b.Count-1)*int(b.valueWidth)/8] }
+
 // Through returns how many readings are at or before t.
 func (b Block) Through(t int64) int {
 	if t >= b.Last {

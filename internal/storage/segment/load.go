@@ -4,8 +4,12 @@ import (
 	"slices"
 	"sync"
 
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/values/keys"
 )
+
+// tablePieceBytes is how much is read at once of neighbouring runs' small tables.
+const tablePieceBytes = 8 * FrameBytes
 
 // openPart is a part, with what has been loaded of the run that was read last.
 type openPart struct {
@@ -17,6 +21,8 @@ type openPart struct {
 	chunks, days *table
 	// position is that of the last device that was found in the run.
 	position int
+	// wide says that the next runs will likely be read too.
+	wide bool
 }
 
 func (p *openPart) isAt(device keys.Key) bool {
@@ -62,7 +68,11 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 		held, at, level = &p.days, p.run.days, dayLevel
 	}
 	if *held == nil {
-		if *held, err = files.table(p.Ref, at); err != nil {
+		source := files
+		if p.wide && at.size < tablePieceBytes/2 {
+			source = Files{Source: Buffered{files, files.Cache, tablePieceBytes}, Cache: files.Cache}
+		}
+		if *held, err = source.table(p.Ref, at); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -74,6 +84,10 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 	}
 	if !found {
 		return nil, 0, nil
+	}
+	// A reader of many parts comes back to each only after all the others.
+	if next := int(t.starts[p.position+1]); next < len(t.rows) {
+		prefetch.Slice(t.rows[next : next+1])
 	}
 	return t.rows[t.starts[p.position]:t.starts[p.position+1]], level, nil
 }

@@ -8,8 +8,10 @@ const maxPageBytes = 32 << 20
 // pages holds what follows the chunks that a wide reader has needed in their hours, since the next devices will need that.
 type pages struct {
 	wide bool
-	// reach covers the times that have been asked for. Each sensor name's hours in it get equal shares of maxPageBytes.
-	reach scan.Window
+	// reach covers the times that have been asked for. Each sensor name's hours in it get equal shares of maxPageBytes,
+	// or only as many as the last query needed chunks. needed counts the current one's.
+	reach              scan.Window
+	needed, lastNeeded int64
 	// sensors numbers the names, and sensor is the current one's number.
 	sensors map[string]int32
 	sensor  int32
@@ -47,14 +49,18 @@ func (s *pages) turn(sensor string) {
 func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err error) {
 	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, int64(r.size)}
 	held := s.held[key]
+	s.needed++
 	if end := held.offset + int64(len(held.data)); held.offset <= wanted.offset && wanted.end() <= end {
 		if wanted.end() == end {
 			s.drop(key)
 		}
 		return held.data[wanted.offset-held.offset:][:wanted.size], nil
 	}
-	share := maxPageBytes / (floorDiv(s.reach.To, hour) - floorDiv(s.reach.From, hour) + 1) / int64(len(s.sensors))
-	size := min(share, p.chunks.pages[r.page+1]-r.offset)
+	shares := floorDiv(s.reach.To, hour) - floorDiv(s.reach.From, hour) + 1
+	if s.lastNeeded > 0 {
+		shares = min(shares, 2*s.lastNeeded)
+	}
+	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.chunks.pages[r.page+1]-r.offset)
 	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
 		data, s.single, err = read(source, p.Ref, wanted, s.single)
 		return data, err
@@ -81,7 +87,7 @@ func (s *pages) drop(key pageKey) {
 }
 
 func (s *pages) release() {
-	s.reach = noTimes
+	s.reach, s.needed, s.lastNeeded = noTimes, 0, 0
 	clear(s.sensors)
 	for key := range s.held {
 		s.drop(key)

@@ -124,10 +124,12 @@ func (r *Reader) Seek(q Query) {
 		r.rising++
 		r.pages.wide = r.pages.wide || r.rising >= wideFrom
 	}
+	r.pages.needed, r.pages.lastNeeded = 0, r.pages.needed
 	r.query, r.pending, r.cluster, r.ahead = q, r.pending[:0], r.cluster[:0], 1
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
 			r.cluster = append(r.cluster, item{Window: p.Window, part: int32(i), level: partLevel})
+			p.wide = r.pages.wide
 			widen(&r.pages.reach, max(p.Window.From, q.Window.From), min(p.Window.To, q.Window.To))
 		}
 	}

@@ -57,6 +57,13 @@ func (f *selection) setClasses(wanted []Slot, of []uint8, count int) {
 	f.lowest, f.highest = int(lowest), int(highest)
 }
 
+func (f *selection) slots(room *[slots]Slot) []Slot {
+	for i, m := range f.members {
+		room[i] = m.From
+	}
+	return room[:len(f.members)]
+}
+
 func (f *selection) copy(from *selection) {
 	f.classes, f.lowest, f.highest, f.members = from.classes, from.lowest, from.highest, append(f.members[:0], from.members...)
 }
@@ -94,32 +101,31 @@ func (r *Reader) SummarizeClasses(wanted []Slot, classes scan.Classes, window sc
 	f.setClasses(wanted, classes.Of, classes.Count)
 	f.start(&r.cells, len(out), buckets, need)
 	clear(classes.Present)
-	// A slot's readings in the log are newer than all those in the tile.
-	err := r.addColumn(f, window, classes.Present, f.need == scan.NeedLast && classes.Of == nil)
+	err := r.addColumn(f, window, classes.Present)
 	r.cells.Summaries(out)
 	return err
 }
 
 // addColumn adds all the readings in a window. If present is not nil, it counts there each class's slots that have some.
-func (r *Reader) addColumn(f *frame, window scan.Window, present []int64, lastOfEach bool) error {
+func (r *Reader) addColumn(f *frame, window scan.Window, present []int64) error {
 	r.wide = len(f.members) > fewSlots
 	if f.buckets.Width == 0 {
+		if f.need == scan.NeedLast {
+			return r.addLasts(f, window, present)
+		}
 		if front := r.frontFor(window, f.need); front != nil {
 			r.addFront(f, front, window, present)
 			return nil
 		}
 	}
 	if present == nil {
-		return r.addCovered(f, window, lastOfEach)
+		return r.addCovered(f, window)
 	}
 	var room [slots]Slot
-	apart, wanted := &r.apart, room[:len(f.members)]
-	for i, m := range f.members {
-		wanted[i] = m.From
-	}
+	apart, wanted := &r.apart, f.slots(&room)
 	apart.setClasses(wanted, nil, len(wanted))
 	apart.start(&r.slotCells, len(wanted), f.buckets, f.need)
-	err := r.addCovered(apart, window, f.need == scan.NeedLast)
+	err := r.addCovered(apart, window)
 	moves := apart.members[:len(wanted)]
 	for i, m := range f.members {
 		moves[i] = tally.Move{From: uint8(i), To: m.To}
@@ -129,24 +135,18 @@ func (r *Reader) addColumn(f *frame, window scan.Window, present []int64, lastOf
 	return err
 }
 
-// addCovered adds the readings in a window from any pages but a front page. With lastOfEach, it may leave out all but each slot's last.
-func (r *Reader) addCovered(f *frame, window scan.Window, lastOfEach bool) error {
+// addCovered adds the readings in a window from any pages but a front page.
+func (r *Reader) addCovered(f *frame, window scan.Window) error {
 	r.openIndex(len(f.members))
 	defer r.coverer.close()
 	if f.buckets.Width == 0 {
 		defer r.missFront(window, f.need)
 	}
 	r.coverLog(f, window)
-	if lastOfEach {
-		r.addLog(f, window)
-		f.members = slices.DeleteFunc(f.members, func(m tally.Move) bool { return f.cells.Count(int(m.To)) > 0 })
-	}
 	if err := r.addTile(f, window); err != nil {
 		return err
 	}
-	if !lastOfEach {
-		r.addLog(f, window)
-	}
+	r.addLog(f, window)
 	return nil
 }
 

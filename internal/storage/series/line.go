@@ -124,7 +124,7 @@ func (r *Reader) addColumns(f *frame, read *LineRead, classes *LineClasses) erro
 		}
 		f.copy(classes.groups[i])
 		f.classes.count = classes.count
-		if err := r.addColumn(f, read.Window, read.Present, false); err != nil {
+		if err := r.addColumn(f, read.Window, read.Present); err != nil {
 			return err
 		}
 	}

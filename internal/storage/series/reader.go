@@ -57,10 +57,11 @@ type Reader struct {
 	frame frame
 	cells tally.Table
 	// apart and slotCells have a cell for each slot, on its way to that of its class.
-	apart     frame
-	slotCells tally.Table
-	coverer   coverer
-	builder   pageBuilder
+	apart      frame
+	slotCells  tally.Table
+	lastPoints [slots]point
+	coverer    coverer
+	builder    pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run

@@ -19,10 +19,11 @@ const (
 // No slot may be wanted twice.
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
 	out = out[:len(wanted)]
-	if len(wanted) > fewSlots {
+	if r.wide = len(wanted) > fewSlots; r.wide && need == scan.NeedLast {
+		return r.summarizeLasts(wanted, window, out)
+	} else if r.wide {
 		return r.SummarizeClasses(wanted, scan.Classes{Count: len(wanted)}, window, scan.Buckets{}, need, out)
 	}
-	r.wide = false
 	clear(out)
 	for i, slot := range wanted {
 		if need == scan.NeedLast && r.lastLogged(slot, window, &out[i]) {
@@ -92,11 +93,17 @@ func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *sca
 }
 
 // findEnds reads only the blocks at the ends of the window.
-func (r *Reader) findEnds(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
-	_, err := r.blocks(slot, window, true, func(b block.Block, _, j int) bool {
-		s.Count, s.LastTime, s.Last = 1, b.Time(j-1), b.Value(j-1)
-		return false
-	})
+func (r *Reader) findEnds(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) (err error) {
+	if blocks := r.tile.blocksOf(slot); len(blocks) > 0 && !r.limited && blocks[len(blocks)-1].Last <= window.To {
+		if b := r.tile.block(&blocks[len(blocks)-1]); b.Last >= window.From {
+			s.Count, s.LastTime, s.Last = 1, b.Last, b.Value(int(b.Count)-1)
+		}
+	} else {
+		_, err = r.blocks(slot, window, true, func(b block.Block, _, j int) bool {
+			s.Count, s.LastTime, s.Last = 1, b.Time(j-1), b.Value(j-1)
+			return false
+		})
+	}
 	if err != nil || s.Count == 0 || need&scan.NeedEnds == 0 {
 		return err
 	}

@@ -47,3 +47,11 @@ func FloorDivide(n, divisor int64) (quotient, remainder int64) {
 	}
 	return quotient, remainder
 }
+
+// GCD returns the greatest common divisor of two numbers that are not negative.
+func GCD(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}

@@ -57,15 +57,15 @@ SELECT device, avg(r.value - s.high) AS excess FROM readings r JOIN setpoints s 
 WHERE plant = 'p01' AND line = 'l3' AND sensor = 'temperature' AND ts > now() - interval '10 minutes' GROUP BY 1 ORDER BY 2 DESC LIMIT 10
 
 -- batch/means
-SELECT b.id, b.product, avg(r.value), stddev(r.value) FROM batches b JOIN readings r ON r.plant = b.site AND r.line = b.cell AND r.ts >= b.starts AND r.ts < b.ends
+SELECT b.id, b.product, avg(r.value), stddev(r.value) FROM lots b JOIN readings r ON r.plant = b.site AND r.line = b.cell AND r.ts >= b.starts AND r.ts < b.ends
 WHERE b.site = 'p01' AND b.cell = 'l3' AND b.ends > now() - interval '10 minutes' AND r.sensor = 'temperature' GROUP BY 1, 2 ORDER BY 1
 
 -- batch/one
-SELECT r.sensor, min(r.value), max(r.value) FROM batches b JOIN readings r ON r.plant = b.site AND r.line = b.cell AND r.ts BETWEEN b.starts AND b.ends WHERE b.id = 1 GROUP BY 1
+SELECT r.sensor, min(r.value), max(r.value) FROM lots b JOIN readings r ON r.plant = b.site AND r.line = b.cell AND r.ts BETWEEN b.starts AND b.ends WHERE b.id = 1 GROUP BY 1
 
 -- batch/cpk
 SELECT r.sensor, least(l.high - avg(r.value), avg(r.value) - l.low) / (3 * stddev(r.value)) FROM readings r JOIN limits l USING (sensor)
-WHERE plant = 'p01' AND line = 'l3' AND ts >= (SELECT max(starts) FROM batches WHERE cell = 'l3') GROUP BY r.sensor, l.low, l.high
+WHERE plant = 'p01' AND line = 'l3' AND ts >= (SELECT max(starts) FROM lots WHERE cell = 'l3') GROUP BY r.sensor, l.low, l.high
 
 -- alarm/active
 SELECT n.device, n.sensor, n.value, s.high FROM (SELECT DISTINCT ON (plant, line, device, sensor) * FROM readings WHERE plant = 'p01' AND line = 'l3' AND ts > now() - interval '2 minutes'

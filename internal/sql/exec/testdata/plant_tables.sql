@@ -10,5 +10,5 @@ INSERT INTO zones SELECT n, 'zone ' || n FROM generate_series(0, 4) n;
 CREATE TABLE stops (plant text, line text, device text, started timestamptz, ended timestamptz, reason text, PRIMARY KEY (plant, line, device, started));
 INSERT INTO stops SELECT plant, line, device, started, started + (20 + d % 70) * interval '1 s', 'reason ' || (d + n) % 9
 FROM equipment, generate_series(0, 4) n, LATERAL (SELECT right(device, 4)::int AS d) a, LATERAL (SELECT now() - (100 + d * 37 % 1499 + n * 1700) * interval '1 s' AS started) b;
-CREATE TABLE batches (id int PRIMARY KEY, site text, cell text, product text, starts timestamptz, ends timestamptz);
-INSERT INTO batches SELECT n, 'p01', 'l' || 3 - n / 100, 'product ' || n % 4, now() - (n % 100 + 1) * interval '3 min', now() - n % 100 * interval '3 min' FROM generate_series(0, 199) n
+CREATE TABLE lots (id int PRIMARY KEY, site text, cell text, product text, starts timestamptz, ends timestamptz);
+INSERT INTO lots SELECT n, 'p01', 'l' || 3 - n / 100, 'product ' || n % 4, now() - (n % 100 + 1) * interval '3 min', now() - n % 100 * interval '3 min' FROM generate_series(0, 199) n
