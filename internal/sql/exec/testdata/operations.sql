@@ -97,7 +97,7 @@ SELECT r.device, r.ts, r.value FROM readings r JOIN base USING (device)
 WHERE plant = 'p01' AND line = 'l3' AND sensor = 'pressure' AND ts > now() - interval '1 minute' AND abs(r.value - mu) > 1.7 * sigma ORDER BY ts DESC LIMIT 20
 
 -- alarm/flatline
-SELECT device, sensor FROM readings WHERE plant = 'p01' AND line = 'l3' AND ts > now() - interval '2 minutes' GROUP BY 1, 2 HAVING count(DISTINCT value) < 4
+SELECT device, sensor FROM readings WHERE plant = 'p01' AND line = 'l3' AND ts > now() - interval '2 minutes' GROUP BY 1, 2 ORDER BY count(DISTINCT value), 1, 2 LIMIT 20
 
 -- alarm/gaps
 SELECT device, max(gap) FROM (SELECT device, ts - lag(ts) OVER (PARTITION BY device ORDER BY ts) AS gap FROM readings
