@@ -48,12 +48,28 @@ Corrections broke "readings only append", so any of them failed a backup. [Segme
 | The backup is a cut, and entries carry stamps | Each backup would seal every range, and merges mix the stamps |
 | **Export what a reader uses: each layer's sealed time and tombstones, the unsealed readings, and then the newest list of files** | Chosen. It needs no new state in a range, and the storage model checks it at every step |
 | The lease keeps retired entries | `DROP TABLE` retires nothing. So the lease is in the census, which reads it after its reports |
-| A restore adopts the files | Not built. It would be far quicker, but must rebuild columns and rows beside them |
 
 A merge gives old readings new ids, so skipping by id alone could store everything again. Each line therefore has a hash of its sensors' counts, ends and last deletions, and reuses the last backup's part if that is the same.
 The counts also let a restore check each sensor. They cost a pass over all daily summaries, which is the part of a backup that grows with history.
 
 `scripts/bench-cold`, one run, 84 million readings on three nodes and eight cores: a backup took 0.7 s for 142 MiB, a second one 0.3 s for 117 KiB, and a restore 13 s.
-At that rate 13 months of Veltra's would restore in about a month on those cores, so adopting files is the next step.
+At that rate 13 months of Veltra's would restore in about a month on those cores.
 
 Segments hold deleted readings until they are merged, and a lease holds disk. So a backup now needs an admin, where a reader could take one.
+
+## A restore that adopts the files
+
+A backup's files have more than its snapshot: readings that were sealed later, deleted or expired, and layers of their own.
+
+| Option | Verdict |
+| --- | --- |
+| Adopt every file, and rebuild layers and tombstones beside them | Readings after a sensor's sealed time, or of a sensor that the snapshot lacks, would appear once that sensor was written again |
+| Nodes fetch the files from the backup | It would use all their links, but each needs the keys, and a folder is on one machine |
+| **The program passes a file on if it has exactly the snapshot's readings, and writes the others again** | Chosen. The tables of days tell which. A cluster then needs only names, dictionaries and each sensor's last reading |
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Order | Files, then sensors | A sensor appears whole at one stamp, behind a mark. The other order would let writes go on, but each file would change what open snapshots and caches show |
+| Other writers | Refused until the table is whole | A write would uncover files that are half adopted. Before, one such reading failed the restore at its end |
+| Ids | New, with the first 10 bytes kept | A census may have condemned the old id. The shared bytes make a second upload harmless, and let the next backup use the files that it has |
+| Copies | The receiving node passes each MiB to all three holders | Writing it there first would be a fourth copy, and with one address all of it on one disk |

@@ -179,6 +179,8 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applyReclamation(stamp, encoded)
 	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten, command.Archive:
 		return r.appender.applySealing(stamp, encoded)
+	case command.Adopt:
+		return r.appender.applyAdoption(stamp, encoded)
 	case command.Reject, command.Unreject:
 		return r.applyRejection(stamp, encoded)
 	case command.Stage, command.Reveal:

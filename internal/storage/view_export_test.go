@@ -32,5 +32,8 @@ func (w *world) verifyExport(view *View) error {
 			w.t.Fatalf("the export of %v at %d has times %v, want %v", id, view.stamp, times[id], wantTimes)
 		}
 	}
+	if view.stamp%61 == 0 {
+		return w.verifyAdoption(view)
+	}
 	return nil
 }

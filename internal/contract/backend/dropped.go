@@ -32,6 +32,9 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 // of the tables. Every write is checked against a catalog that was read after the write arrived.
 func AdmitWrite(c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
 	for _, id := range tables {
+		if slices.Contains(c.Restoring, id) && c.TableByID(id) != nil {
+			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(id).Name)
+		}
 		if key := c.LockHolder(id); key != 0 && key != holder {
 			return errLocked("table %q is locked by a transaction that drops or truncates it", c.TableByID(id).Name)
 		}

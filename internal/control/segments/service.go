@@ -40,6 +40,7 @@ const (
 	kindCopies
 	kindTrouble
 	kindSite
+	kindWrite
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -117,6 +118,8 @@ type Service struct {
 	// uploadFailure and swept are those of the last round of each.
 	uploadFailure atomic.Pointer[error]
 	swept         atomic.Pointer[swept]
+	// arriving has an *arriving for each id.
+	arriving sync.Map
 	// limit paces all the node's copying but that of new files.
 	limit *rate.Limiter
 	// repairs has room for one signal.
@@ -160,6 +163,7 @@ func (s *Service) Serve(replicas Replicas) {
 	s.replicas = replicas
 	t := s.config.Transport
 	t.Serve(kindFrames, s.serveFrames)
+	t.Serve(kindWrite, s.serveWrite)
 	transport.ServeValues(t, kindFetch, s.fetch)
 	transport.ServeValues(t, kindDigest, s.serveDigest)
 	transport.ServeValues(t, kindReport, s.report)
@@ -184,7 +188,14 @@ func (s *Service) Run(ctx context.Context) {
 		s.archive.Probe()
 	}
 	s.archive.Close()
+	for id := range s.arriving.Range {
+		s.dropUpload(id)
+	}
 	running.Wait()
+}
+
+func (s *Service) metaVoters() []topology.NodeID {
+	return led{Range: s.config.Meta.View().Meta}.voters()
 }
 
 func (s *Service) bins() Bins { return s.config.Meta.Catalog().Bins }

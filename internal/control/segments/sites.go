@@ -66,7 +66,7 @@ func (s *Service) followSites(ctx context.Context) {
 // tendSites records where the voters are now. While none has stayed, it waits for those that may only be slow to start.
 func (s *Service) tendSites(ctx context.Context) error {
 	c := s.config.Meta.Catalog()
-	voters, recorded := led{Range: s.config.Meta.View().Meta}.voters(), slices.Collect(maps.Keys(c.ArchiveSites))
+	voters, recorded := s.metaVoters(), slices.Collect(maps.Keys(c.ArchiveSites))
 	sites := s.askSites(ctx, slices.Concat(voters, recorded))
 	original := anyStayed(c.ArchiveSites, sites)
 	for node, site := range c.ArchiveSites {

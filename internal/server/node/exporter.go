@@ -3,16 +3,22 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/export"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -61,6 +67,34 @@ func (x exporter) ReadSegment(ctx context.Context, encoded []byte, offset int64)
 		return nil, sqlstate.Errorf(sqlstate.Unavailable, "%v", err)
 	}
 	return frames, nil
+}
+
+func (x exporter) WriteSegment(ctx context.Context, encoded, frames []byte) ([]byte, error) {
+	in := wire.NewReader(encoded)
+	u := export.ReadUpload(&in)
+	if in.End() != nil || len(frames) == 0 || len(frames) > segment.TransferBytes || u.Offset < 0 || u.Source.CheckFrames(frames, u.Offset) != nil {
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "those are not the next frames of a segment")
+	}
+	cpu.StepAside(ctx)
+	cpu.From(ctx).Pause()
+	u, err := x.segments.Write(ctx, u, frames)
+	return u.Append(nil), err
+}
+
+func (x exporter) Adopt(ctx context.Context, table catalog.TableID, encoded []byte) error {
+	a, err := command.DecodeAdoption(encoded)
+	if err != nil || a.Span().Empty() || !keys.Prefix().Covers(a.Span()) || slices.ContainsFunc(a.Entries, func(e sealed.Entry) bool { return e.Bin.IsArchive() || e.Span.Empty() }) {
+		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "that is no step of a restore")
+	}
+	now, err := x.router.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(now.Catalog.Restoring, table) || now.Catalog.TableByID(table) == nil {
+		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the table is no longer being restored, or has been dropped or truncated")
+	}
+	a.Table, a.Deadline = table, now.Stamp+topology.Stamp(time.Minute/clock.Tick)
+	return x.router.Adopt(ctx, now.Stamp, a)
 }
 
 func (x exporter) Snapshot(ctx context.Context) (backend.Snapshot, error) {

@@ -9,7 +9,21 @@ import (
 	"shoal/internal/values/types"
 )
 
-// These functions are for shoal backup. docs/internals/formats/backup.md describes them.
+// backupFunctions are for shoal backup and shoal restore. docs/internals/formats/backup.md describes them.
+var backupFunctions = map[string]struct {
+	run    func(Session, []types.Value) (types.Value, error)
+	result types.Type
+	args   []types.Type
+}{
+	"export_lines":  {exportLines, types.Bytea, []types.Type{types.Text}},
+	"export":        {exportPage, types.Bytea, []types.Type{types.Bytea}},
+	"read_segment":  {readSegment, types.Bytea, []types.Type{types.Bytea, types.Int8}},
+	"keep_segments": {keepSegments, types.Bool, []types.Type{types.Text, types.Bool}},
+	"begin_restore": {beginRestore, types.Int8, []types.Type{types.Text}},
+	"write_segment": {writeSegment, types.Bytea, []types.Type{types.Bytea, types.Bytea}},
+	"adopt":         {adopt, types.Bool, []types.Type{types.Int8, types.Bytea}},
+	"end_restore":   {endRestore, types.Bool, []types.Type{types.Int8}},
+}
 
 func withExporter(s Session, get func(backend.Exporter) ([]byte, error)) (types.Value, error) {
 	if s.Exporter() == nil {

@@ -43,18 +43,6 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "backfill":
 		run = backfill
 		overload(types.Int8, text, text)
-	case "export_lines":
-		run = exportLines
-		overload(types.Bytea, text)
-	case "export":
-		run = exportPage
-		overload(types.Bytea, types.Bytea)
-	case "read_segment":
-		run = readSegment
-		overload(types.Bytea, types.Bytea, types.Int8)
-	case "keep_segments":
-		run = keepSegments
-		overload(types.Bool, text, types.Bool)
 	case "claim_archive":
 		run = claimArchive
 		overload(types.Bool)
@@ -84,6 +72,11 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "drop_token":
 		run = dropToken
 		overload(types.Bool, text)
+	default:
+		if f, found := backupFunctions[name]; found {
+			run = f.run
+			overload(f.result, f.args...)
+		}
 	}
 	name = Schema + "." + name
 	_, chosen, err := builtin.Choose(name, overloads, args)

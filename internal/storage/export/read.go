@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"shoal/internal/contract/scan"
@@ -21,6 +20,17 @@ type Visit func(s *Sensor, times []int64, values []float64) error
 
 // Each visits all the page's readings, each sensor's oldest first. It fails unless every sensor has as many as its outline says.
 func (p *Page) Each(files segment.Files, visit Visit) error {
+	counts, err := p.each(files, visit)
+	for i, s := range p.Sensors {
+		if err == nil && counts[i] != s.Outline.Count {
+			return fmt.Errorf("the sensor %q of %s has %d readings, and should have %d", s.Name, s.Device, counts[i], s.Outline.Count)
+		}
+	}
+	return err
+}
+
+// each sorts the sensors by name, and counts their readings.
+func (p *Page) each(files segment.Files, visit Visit) ([]int64, error) {
 	slices.SortFunc(p.Sensors, func(a, b Sensor) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Device, b.Device)) })
 	r, counts := pageReader{Page: p, files: files}, make([]int64, len(p.Sensors))
 	for _, window := range p.stretches() {
@@ -30,16 +40,11 @@ func (p *Page) Each(files segment.Files, visit Visit) error {
 				return visit(&p.Sensors[i], times, values)
 			})
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	for i, s := range p.Sensors {
-		if counts[i] != s.Outline.Count {
-			return fmt.Errorf("the sensor %q of %s has %d readings, and should have %d", s.Name, s.Device, counts[i], s.Outline.Count)
-		}
-	}
-	return nil
+	return counts, nil
 }
 
 // stretches tiles the page's time where segments start, so that few are read at once.
@@ -53,17 +58,6 @@ func (p *Page) stretches() []scan.Window {
 		}
 	}
 	return all
-}
-
-// Text returns what one of a text sensor's values stands for.
-func (s *Sensor) Text(value float64) (string, error) {
-	code := int64(value)
-	// The newest come first.
-	i := sort.Search(len(s.Texts), func(i int) bool { return s.Texts[i].First <= code })
-	if i == len(s.Texts) || code-s.Texts[i].First >= int64(len(s.Texts[i].List)) {
-		return "", fmt.Errorf("the sensor %q of %s has no text for the code %d", s.Name, s.Device, code)
-	}
-	return s.Texts[i].List[code-s.Texts[i].First], nil
 }
 
 type pageReader struct {

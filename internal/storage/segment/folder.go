@@ -185,31 +185,14 @@ func (d *Draft) Keep(file File) error {
 	return nil
 }
 
-// transferBytes is how much of a file is copied or scrubbed at once.
-const transferBytes = 256 * FrameBytes
-
-// eachTransfer reads a whole segment.
-func eachTransfer(source Source, ref Ref, visit func(frames []byte) error) error {
-	buffer := make([]byte, min(transferBytes, ref.Bytes))
-	for offset := int64(0); offset < ref.Bytes; offset += transferBytes {
-		frames := buffer[:min(transferBytes, ref.Bytes-offset)]
-		if err := source.ReadFrames(ref, frames, offset); err != nil {
-			return err
-		}
-		if err := visit(frames); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Fetch copies a file from a source. pace is told of each piece, and stops it with an error.
 func (f *Folder) Fetch(file File, source Source, pace func(bytes int) error) error {
+	const ahead = 2
 	draft, err := f.NewDraft()
 	if err != nil {
 		return err
 	}
-	err = eachTransfer(source, file.Ref, func(frames []byte) error {
+	err = EachTransfer(source, file.Ref, ahead, func(frames []byte) error {
 		_, err := draft.Write(frames)
 		return errors.Join(err, pace(len(frames)))
 	})
@@ -222,7 +205,7 @@ func (f *Folder) Fetch(file File, source Source, pace func(bytes int) error) err
 // Scrub reads a copy, and so marks it if it is damaged.
 func (f *Folder) Scrub(ref Ref, pace func(bytes int) error) error {
 	f.open.closeAll() // An open file would hide that its name is gone.
-	return eachTransfer(f, ref, func(frames []byte) error { return pace(len(frames)) })
+	return EachTransfer(f, ref, 0, func(frames []byte) error { return pace(len(frames)) })
 }
 
 // DamagedFrames returns the offsets of a copy's frames that cannot be read, in order.

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	numbers, texts, orders, rejected catalog.TableID = 1, 2, 3, 4
+	numbers, texts, orders, rejected, restored catalog.TableID = 1, 2, 3, 4, 5
 
 	second = int64(1e6)
 	hour   = 3600 * second
@@ -44,7 +44,7 @@ type sensor struct {
 
 var sensors = []sensor{
 	{numbers, "a", 7 * second, 10}, {numbers, "b", 20 * second, 10}, {numbers, "c", 90 * second, 10}, {numbers, "d", 1000 * second, 0},
-	{numbers, "e", 150 * second, 2}, {numbers, "f", 150 * second, 2}, {texts, "t", 30 * second, 10},
+	{numbers, "e", 150 * second, 2}, {numbers, "f", 150 * second, 2}, {texts, "t", 30 * second, 10}, {restored, "r", 60 * second, 10},
 }
 
 type point struct {
@@ -58,7 +58,7 @@ func textOf(value float64) string {
 
 // contents is what a device should hold. Nothing in it is changed in place.
 type contents struct {
-	points   [7][]point
+	points   [8][]point
 	rows     map[string][]types.Value
 	rejected []int64
 }
@@ -77,8 +77,9 @@ type owner struct {
 	now      version
 	versions []version
 	// cutoff is the time before which the owner neither reads nor writes.
-	cutoff atomic.Int64
-	silent map[string]int64
+	cutoff   atomic.Int64
+	silent   map[string]int64
+	restored map[keys.Key]bool
 	// barred has the last barrier that was acknowledged for each device.
 	barred map[keys.Key]uint64
 }
@@ -119,7 +120,7 @@ func (o *owner) send(key keys.Key, encoded []byte) command.Result {
 func (o *owner) step() {
 	o.cutoff.Store(o.w.hidden())
 	o.now.devices = maps.Clone(o.now.devices)
-	device, s := pick(o.devices...), rand.IntN(len(sensors))
+	device, s := pick(o.devices...), rand.IntN(restoredSensor)
 	switch roll := rand.IntN(100); {
 	case roll < 55:
 		o.appendAll()
@@ -131,6 +132,8 @@ func (o *owner) step() {
 		o.reject(device)
 	case roll < 86:
 		o.bar(device)
+	case roll < 89 && o.w.canAdopt(device):
+		o.restore(device)
 	default:
 		o.commit()
 	}
@@ -166,7 +169,7 @@ func within(points []point, w scan.Window) []point {
 func (o *owner) visible() scan.Window { return scan.Window{From: o.cutoff.Load(), To: math.MaxInt64} }
 
 // Reads implements scan.Scope.
-func (o *owner) Reads(table catalog.TableID) (int64, bool) { return o.cutoff.Load(), table <= rejected }
+func (o *owner) Reads(table catalog.TableID) (int64, bool) { return o.cutoff.Load(), table <= restored }
 
 func (o *owner) appendAll() {
 	var all []backend.Reading
@@ -178,7 +181,7 @@ func (o *owner) appendAll() {
 			if rand.IntN(150) == 0 {
 				o.silent[name] = now + rand.Int64N(30*hour)
 			}
-			if o.silent[name] > now {
+			if o.silent[name] > now || i == restoredSensor && !o.restored[device] {
 				continue
 			}
 			at := max(origin-6*hour, o.cutoff.Load(), o.silent[name])

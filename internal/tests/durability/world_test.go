@@ -77,7 +77,7 @@ func newWorld(t *testing.T) *world {
 	}
 	w.nodes[1].fragile = rand.IntN(2) == 0
 	for i := range 6 {
-		o := &owner{w: w, now: version{devices: map[keys.Key]contents{}}, silent: map[string]int64{}}
+		o := &owner{w: w, now: version{devices: map[keys.Key]contents{}}, silent: map[string]int64{}, restored: map[keys.Key]bool{}}
 		for k := range 3 {
 			device := keys.Device("p", fmt.Sprint("l", (i+k/2)%3), fmt.Sprint("d", k, i))
 			o.devices, o.now.devices[device] = append(o.devices, device), contents{rows: map[string][]types.Value{}}

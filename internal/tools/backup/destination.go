@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/storage/export"
+	"shoal/internal/storage/segment"
 	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
@@ -119,7 +122,9 @@ type destination struct {
 	cluster string
 	// present has the size of each object, by its name.
 	present sync.Map
-	added   atomic.Int64
+	// segments has one of the ids that were present at the start, for each origin.
+	segments map[segment.Origin]segment.ID
+	added    atomic.Int64
 	// earlier has those of the last backup's series parts that are there whole, by their outlines.
 	earlier map[string]Part
 }
@@ -144,8 +149,12 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 		d.lock.release()
 		return nil, err
 	}
+	d.segments = map[segment.Origin]segment.ID{}
 	for _, info := range listed {
 		d.present.Store(info.Name, info.Bytes)
+		if id, err := hex.DecodeString(path.Base(info.Name)); err == nil && len(id) == len(segment.ID{}) {
+			d.segments[segment.ID(id).Origin()] = segment.ID(id)
+		}
 	}
 	if len(manifests) > 0 {
 		d.noteEarlier(ctx, manifests[len(manifests)-1])
@@ -192,6 +201,15 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 func (d *destination) has(name string, size int64) bool {
 	known, _ := d.present.Load(name)
 	return known == size
+}
+
+// renameSegments points a page at the files that its cluster was restored from, where those are present.
+func (d *destination) renameSegments(page *export.Page) {
+	for i, part := range page.Segments {
+		if id, found := d.segments[part.ID.Origin()]; found && d.has(segmentObject(id.String()), part.Bytes) {
+			page.Segments[i].ID = id
+		}
+	}
 }
 
 // put skips an object that is there already.

@@ -73,6 +73,8 @@ type Part struct {
 	Segments map[string]int64 `json:"segments,omitempty"`
 }
 
+func (p Part) hasSegments() bool { return p.Outline != "" }
+
 // Totals returns the number of rows, of readings, and of bytes in the files.
 func (m *Manifest) Totals() (rows, readings, bytes int64) {
 	for _, o := range m.objects() {

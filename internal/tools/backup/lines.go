@@ -12,8 +12,6 @@ import (
 
 	"shoal/internal/storage/export"
 	"shoal/internal/storage/segment"
-	"shoal/internal/system/objects"
-	"shoal/internal/tools/client"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
@@ -49,15 +47,15 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string) (lines [
 }
 
 // exportLines drafts the lines' parts through all nodes, while holder keeps their snapshot.
-func (o Options) exportLines(ctx context.Context, target client.Target, holder *pgx.Conn, dest *destination, lines []*line) error {
+func (o Options) exportLines(ctx context.Context, links streams, holder *pgx.Conn, dest *destination, lines []*line) error {
 	// Each draft is an open file.
 	const mostDrafts, idleTime = 500, 20 * time.Second
 	done := make(chan error, 1)
 	go func() {
 		done <- Options{Streams: o.Streams}.each(ctx, len(lines), func(ctx context.Context, i int) error {
 			l := lines[i]
-			err := target.Retry(ctx, i, func(connection *pgx.Conn) error {
-				return l.draft.write(l.Part, func(w *partWriter) error { return l.export(ctx, connection, w) })
+			err := links.run(ctx, func(connection *pgx.Conn) error {
+				return l.draft.write(l.Part, func(w *partWriter) error { return l.export(ctx, connection, dest, w) })
 			})
 			if err != nil {
 				return err
@@ -86,7 +84,7 @@ func (o Options) exportLines(ctx context.Context, target client.Target, holder *
 }
 
 // export writes each page as a record.
-func (l *line) export(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
+func (l *line) export(ctx context.Context, connection *pgx.Conn, dest *destination, w *partWriter) error {
 	outline := sha256.New()
 	outline.Write(wire.AppendBytes(nil, l.source))
 	l.refs = map[string]segment.Ref{}
@@ -109,6 +107,8 @@ func (l *line) export(ctx context.Context, connection *pgx.Conn, w *partWriter) 
 				outline.Write(s.AppendOutline(nil))
 			}
 		}
+		dest.renameSegments(page)
+		copy(record, page.AppendHead(nil))
 		for _, part := range slices.Concat(page.Segments, page.Layered) {
 			l.refs[part.ID.String()] = part.Ref
 		}
@@ -127,61 +127,4 @@ func (l *line) storePart(ctx context.Context, dest *destination) error {
 	defer l.draft.discard()
 	_, err := l.draft.store(ctx, dest)
 	return err
-}
-
-// eachSeries visits a series part's readings, each sensor's oldest first.
-func (p Part) eachSeries(ctx context.Context, store objects.Store, visit func(series client.Series, bytes int) error) error {
-	if p.Outline == "" {
-		return p.eachRecord(ctx, store, func(record []byte) error {
-			series, err := readSeries(record, p.Text)
-			if err != nil {
-				return err
-			}
-			return visit(series, len(record))
-		})
-	}
-	files, held := storedSegments(ctx, store), new(export.Page)
-	flush := func() error {
-		return held.Each(files, func(s *export.Sensor, times []int64, values []float64) error {
-			return p.asSeries(s, times, values, visit)
-		})
-	}
-	err := p.eachRecord(ctx, store, func(record []byte) error {
-		page, err := export.ReadPage(slices.Clone(record))
-		if err != nil {
-			return err
-		}
-		if len(page.Sensors) > 0 && page.Sensors[0].Layers == nil && len(held.Sensors) > 0 {
-			last := &held.Sensors[len(held.Sensors)-1]
-			last.Texts, page.Sensors = append(last.Texts, page.Sensors[0].Texts...), page.Sensors[1:]
-		}
-		if len(page.Sensors) > 0 {
-			err, held = flush(), page
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-func (p Part) asSeries(s *export.Sensor, times []int64, values []float64, visit func(client.Series, int) error) error {
-	plant, line, device := s.Device.Names()
-	series, bytes := client.Series{Sensor: client.Sensor{plant, line, device, s.Name}, Points: make([]client.Point, 0, len(times))}, 0
-	for i, time := range times {
-		if !p.Text {
-			series.Points = append(series.Points, client.Point{Time: time, Value: values[i]})
-			continue
-		}
-		text, err := s.Text(values[i])
-		if err != nil {
-			return err
-		}
-		series.AddText(time, text)
-	}
-	for _, text := range series.Texts {
-		bytes += len(text)
-	}
-	return visit(series, bytes+len(s.Device)+len(s.Name))
 }

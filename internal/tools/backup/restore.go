@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
@@ -38,7 +39,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		}
 		// History that was in a bucket may not fit on the disks.
 		archiving := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool {
-			return d.Name != "shoal.archive" && !strings.HasSuffix(d.Name, ".archive_after")
+			return d.Name != "shoal.archive" && !isArchiveAfter(d)
 		})
 		if err := define(ctx, connection, archiving, client.Setting); err != nil || isPartial {
 			return err
@@ -51,19 +52,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		return nil, err
 	}
 	ctx, omitted = client.Reached(ctx), append(omitted, dropShadowed(manifest)...)
-	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
-		part := manifest.Parts[i]
-		if part.Series {
-			return restoreSeries(ctx, target, i, store, part, lanesFor(part, manifest, options.Streams))
-		}
-		retry := target.Retry
-		if !hasKey(manifest, part.Table) {
-			// A paused node could save its rows a second time after they were counted.
-			retry = target.RetryUnlessSilent
-		}
-		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
-	})
-	if err == nil {
+	if err = options.loadParts(ctx, target, store, manifest); err == nil {
 		err = checkCounts(ctx, target, manifest, options.Streams)
 	}
 	if err != nil {
@@ -100,6 +89,39 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	return manifest, err
 }
 
+func isArchiveAfter(d client.Definition) bool { return strings.HasSuffix(d.Name, ".archive_after") }
+
+// loadParts tells Progress of the bytes that are done.
+func (o Options) loadParts(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest) error {
+	var mu sync.Mutex
+	var done int64
+	_, _, all := manifest.Totals()
+	progress := func(bytes int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		if done += bytes; o.Progress != nil {
+			o.Progress(int(min(done, all)), int(all))
+		}
+	}
+	if err := o.adoptSeries(ctx, target, store, manifest, progress); err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(slices.Clone(manifest.Parts), Part.hasSegments)
+	return Options{Streams: o.Streams}.each(ctx, len(others), func(ctx context.Context, i int) error {
+		part := others[i]
+		defer progress(part.Bytes)
+		if part.Series {
+			return replaySeries(ctx, target, i, store, part, lanesFor(part, manifest, o.Streams))
+		}
+		retry := target.Retry
+		if !hasKey(manifest, part.Table) {
+			// A paused node could save its rows a second time after they were counted.
+			retry = target.RetryUnlessSilent
+		}
+		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
+	})
+}
+
 // prepare returns what is to be restored, having checked every byte of it.
 func (o Options) prepare(ctx context.Context, address string) (objects.Store, *Manifest, error) {
 	store, names, err := o.openBackups(ctx, address)
@@ -111,7 +133,7 @@ func (o Options) prepare(ctx context.Context, address string) (objects.Store, *M
 		err = manifest.narrow(o.Tables)
 	}
 	if err == nil {
-		err = (&verifier{store, Options{Streams: o.Streams}, map[string]error{}}).verify(ctx, manifest)
+		err = (&verifier{store, Options{Streams: o.Streams, SkipVerify: o.SkipVerify}, map[string]error{}}).verify(ctx, manifest)
 	}
 	if err == nil {
 		err = nameVectors(ctx, store, manifest)

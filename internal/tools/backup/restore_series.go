@@ -51,7 +51,8 @@ func (l *lane) send() error {
 	return err
 }
 
-func restoreSeries(ctx context.Context, target client.Target, nth int, store objects.Store, part Part, count int) error {
+// replaySeries writes the readings of a part from before format 4, which has no segments.
+func replaySeries(ctx context.Context, target client.Target, nth int, store objects.Store, part Part, count int) error {
 	lanes := make([]lane, count)
 	for i := range lanes {
 		lanes[i].save = func(batch []client.Series) error {
@@ -66,8 +67,12 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, store obj
 			})
 		}
 	}
-	err := part.eachSeries(ctx, store, func(series client.Series, bytes int) error {
-		return lanes[xxhash.Sum64String(series.Sensor[catalog.DeviceColumn])%uint64(count)].add(series, bytes)
+	err := part.eachRecord(ctx, store, func(record []byte) error {
+		series, err := readSeries(record, part.Text)
+		if err != nil {
+			return err
+		}
+		return lanes[xxhash.Sum64String(series.Sensor[catalog.DeviceColumn])%uint64(count)].add(series, len(record))
 	})
 	for i := 0; i < count && err == nil; i++ {
 		err = lanes[i].send()

@@ -57,7 +57,7 @@ func keepSegments(ctx context.Context, target client.Target) (release func(), _ 
 func segmentObject(id string) string { return path.Join(segmentsDir, id) }
 
 // copySegment stores one, unless the destination has it. It goes on through another node where one has stopped.
-func copySegment(ctx context.Context, target client.Target, nth int, dest *destination, ref segment.Ref) error {
+func copySegment(ctx context.Context, links streams, dest *destination, ref segment.Ref) error {
 	name := segmentObject(ref.ID.String())
 	if dest.has(name, ref.Bytes) {
 		return nil
@@ -68,7 +68,7 @@ func copySegment(ctx context.Context, target client.Target, nth int, dest *desti
 	}
 	defer file.Close() // Its bytes are no longer needed.
 	var offset int64
-	err = target.Retry(ctx, nth, func(connection *pgx.Conn) error {
+	err = links.run(ctx, func(connection *pgx.Conn) error {
 		for offset < ref.Bytes {
 			var frames []byte
 			if err := connection.QueryRow(ctx, "SELECT shoal.read_segment($1, $2)", ref.Append(nil), offset).Scan(&frames); err != nil {
@@ -88,15 +88,12 @@ func copySegment(ctx context.Context, target client.Target, nth int, dest *desti
 	return dest.put(ctx, name, file, ref.Bytes)
 }
 
-// pieceBytes is how much of a segment is read at once.
-const pieceBytes = 256 * segment.FrameBytes
-
 func checkSegment(id string, bytes int64, file io.Reader) error {
-	ref, buffer := segment.Ref{Bytes: bytes}, make([]byte, min(bytes, pieceBytes))
+	ref, buffer := segment.Ref{Bytes: bytes}, make([]byte, min(bytes, segment.TransferBytes))
 	decoded, err := hex.DecodeString(id)
 	copy(ref.ID[:], decoded)
-	for offset := int64(0); offset < bytes && err == nil; offset += pieceBytes {
-		frames := buffer[:min(pieceBytes, bytes-offset)]
+	for offset := int64(0); offset < bytes && err == nil; offset += segment.TransferBytes {
+		frames := buffer[:min(segment.TransferBytes, bytes-offset)]
 		if _, err = io.ReadFull(file, frames); err == nil {
 			err = ref.CheckFrames(frames, offset)
 		}
@@ -112,7 +109,7 @@ func storedSegments(ctx context.Context, store objects.Store) segment.Files {
 	const cacheBytes = 96 << 20
 	cache := new(segment.Cache)
 	cache.SetLimit(cacheBytes)
-	return segment.Files{Source: segment.Buffered{Source: segmentStore{ctx, store}, Cache: cache, Bytes: pieceBytes}, Cache: cache}
+	return segment.Files{Source: segment.Buffered{Source: segmentStore{ctx, store}, Cache: cache, Bytes: segment.TransferBytes}, Cache: cache}
 }
 
 type segmentStore struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
 	all := manifest.objects()
 	var unchecked []object
 	for _, o := range all {
-		if _, done := v.checked[o.name]; !done {
+		if _, done := v.checked[o.name]; !done && (!v.options.SkipVerify || path.Dir(o.name) != segmentsDir) {
 			unchecked, v.checked[o.name] = append(unchecked, o), nil
 		}
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	NoUsers bool
 	// TakeOver lets a backup follow one of another cluster.
 	TakeOver bool
+	// SkipVerify has a restore check segments only as it loads them. That reads them once, but may stop it part way.
+	SkipVerify bool
 	// At, if set, chooses the newest backup from no later than that.
 	At time.Time
 	// Tables, if set, limits a restore to those and their companions.
@@ -76,6 +78,8 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 		return nil, err
 	}
 	defer release()
+	links := newStreams(target, o.Streams)
+	defer links.close()
 	var manifest Manifest
 	var lines []*line
 	var rows drafts
@@ -94,7 +98,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
 		}
 		if err == nil {
-			err = o.exportLines(ctx, target, connection, dest, lines)
+			err = o.exportLines(ctx, links, connection, dest, lines)
 		}
 		return err
 	})
@@ -102,7 +106,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 		manifest.Parts, err = rows.store(ctx, dest)
 	}
 	if err == nil {
-		err = o.storeLines(ctx, target, dest, lines)
+		err = o.storeLines(ctx, links, dest, lines)
 	}
 	for _, l := range lines {
 		manifest.Parts = append(manifest.Parts, l.Part)
@@ -117,7 +121,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 }
 
 // storeLines stores their parts and their segments.
-func (o Options) storeLines(ctx context.Context, target client.Target, dest *destination, lines []*line) error {
+func (o Options) storeLines(ctx context.Context, links streams, dest *destination, lines []*line) error {
 	needed := map[string]segment.Ref{}
 	for _, l := range lines {
 		maps.Copy(needed, l.refs)
@@ -127,7 +131,7 @@ func (o Options) storeLines(ctx context.Context, target client.Target, dest *des
 		if i < len(lines) {
 			return lines[i].storePart(ctx, dest)
 		}
-		return copySegment(ctx, target, i, dest, refs[i-len(lines)])
+		return copySegment(ctx, links, dest, refs[i-len(lines)])
 	})
 }
 

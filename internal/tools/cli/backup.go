@@ -48,6 +48,7 @@ first, and nothing is written from a backup that is damaged or incomplete.` + de
   shoal restore --cluster ./cluster ./backups --at 2026-03-01 --table work_orders`,
 	})
 	addAtFlag(command, options)
+	command.Flags().BoolVar(&options.SkipVerify, "skip-verify", false, "check history only as it is loaded, which reads it once in place of twice")
 	command.Flags().StringArrayVar(&options.Tables, "table", nil, "restore only this table, which must be absent or empty; may be repeated")
 	return command
 }
@@ -88,7 +89,7 @@ type transfer func(context.Context, client.Target, string, backup.Options) (*bac
 
 func withTransfer(run transfer, verb string, options *backup.Options, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
-	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "lines that are copied at once")
+	command.Flags().IntVar(&options.Streams, "streams", options.Streams, "files that are copied at once")
 	command.Flags().BoolVar(&options.NoUsers, "no-users", false, "leave out users and tokens")
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, args []string) error {
 		var manifest *backup.Manifest

@@ -36,6 +36,8 @@ type Catalog struct {
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
 	Backups map[string]Hold `json:",omitempty"`
+	// Restoring has the tables that take no write, as a restore may have given them segments that it has yet to show. It is replaced, not changed.
+	Restoring []TableID `json:",omitempty"`
 	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
 	// Bins has the nodes that should hold each bin of sealed segments. It is replaced, not changed.

@@ -1,0 +1,104 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/clock"
+	"shoal/internal/network/transport"
+	"shoal/internal/storage/export"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// A restore's files come through any node, which passes each piece to all their holders. One that fails starts again under a new id.
+
+// Write adds an upload's next frames, which have passed CheckFrames.
+func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
+	if u.Offset == 0 {
+		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes}}
+		if u.File.Bin, u.Holders = s.bins().Place(s.knownMembers(), s.metaVoters(), false, rand.Uint64()); u.Holders == nil {
+			return u, sqlstate.Errorf(sqlstate.Unavailable, "%v", errNoHolders)
+		}
+	}
+	if u.Offset+int64(len(frames)) == u.File.Bytes {
+		stamp, err := s.replicas.Stamp(ctx)
+		if err != nil {
+			return u, err
+		}
+		u.File.Deadline = stamp + topology.Stamp(s.lifetime(u.File.Bytes)/clock.Tick)
+	}
+	request := append(u.Append(nil), frames...)
+	u.File.Relabel(request[len(request)-len(frames):], u.Offset)
+	sending, ctx := errgroup.WithContext(ctx)
+	for _, node := range u.Holders {
+		sending.Go(func() error {
+			hasRoom, err := transport.WhileAnswering(ctx, func(context.Context) bool { return s.allUp([]topology.NodeID{node}) }, func(ctx context.Context) ([]byte, error) {
+				return s.config.Transport.Call(ctx, node, kindWrite|transport.Bulk, request)
+			})
+			if err != nil {
+				return sqlstate.Errorf(sqlstate.Unavailable, "node %d cannot take a segment: %v", node, err)
+			} else if len(hasRoom) == 0 {
+				return sqlstate.Errorf(pgerrcode.DiskFull, "the disk of node %d has no room for further history", node)
+			}
+			return nil
+		})
+	}
+	u.Offset += int64(len(frames))
+	return u, sending.Wait()
+}
+
+// arriving is a holder's part of an upload. Whoever takes it out of Service.arriving owns it.
+type arriving struct {
+	*segment.Draft
+	offset int64
+	expiry *time.Timer
+}
+
+// serveWrite answers nothing if the node has no room.
+func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byte) (hasRoom []byte, err error) {
+	in := wire.NewReader(request)
+	u := export.ReadUpload(&in)
+	frames, a := in.Take(in.Len()), new(arriving)
+	if held, found := s.arriving.LoadAndDelete(u.File.ID); found {
+		a = held.(*arriving)
+		a.expiry.Stop()
+	} else if u.Offset == 0 && s.config.Room() < 2*u.File.Bytes {
+		return nil, nil
+	} else if a.Draft, err = s.config.Folder.NewDraft(); err != nil {
+		return nil, err
+	}
+	if err = errors.Join(in.Err(), u.File.CheckFrames(frames, u.Offset)); a.offset != u.Offset {
+		err = fmt.Errorf("it has %d bytes of it, and not %d", a.offset, u.Offset)
+	} else if err == nil {
+		_, err = a.Write(frames)
+	}
+	switch a.offset += int64(len(frames)); {
+	case err != nil:
+		return nil, errors.Join(err, a.Discard())
+	case a.offset == u.File.Bytes:
+		err = a.Keep(u.File)
+	default:
+		a.expiry = time.AfterFunc(uploadPatience, func() { s.dropUpload(u.File.ID) })
+		s.arriving.Store(u.File.ID, a)
+	}
+	return wire.AppendBool(nil, true), err
+}
+
+// uploadPatience is how long a holder waits for the next piece.
+const uploadPatience = 2 * time.Minute
+
+func (s *Service) dropUpload(id any) {
+	if held, found := s.arriving.LoadAndDelete(id); found {
+		held.(*arriving).expiry.Stop()
+		_ = held.(*arriving).Discard() // A start deletes it.
+	}
+}

@@ -1,0 +1,51 @@
+package readings
+
+import (
+	"context"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/router/deadline"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// Adopt logs a step of a restore, above a stamp that was read after it arrived. It is safe to repeat.
+func (w *Writer) Adopt(ctx context.Context, floor topology.Stamp, a *command.Adoption) error {
+	if err := w.admission.BeginWrite(); err != nil {
+		return err
+	}
+	defer w.admission.EndWrite()
+	s := readingStream{writer: w, large: true, bulk: true}
+	if err := s.log(deadline.WithArrival(ctx, w.scheduler, true), adoptions{a}, floor, a.Span()); err != nil || len(a.Sensors) == 0 {
+		return err
+	}
+	return w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, true), s.highest)
+}
+
+// adoptions is the commands of one Adopt.
+type adoptions struct{ whole *command.Adoption }
+
+func (a adoptions) First(from keys.Key) keys.Key {
+	return a.whole.Within(keys.Span{Start: from, End: keys.Max}).Span().Start
+}
+
+func (a adoptions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	part := a.whole.Within(within)
+	return part.Encode(dst), within, len(part.Entries) + len(part.Sensors)
+}
+
+func (adoptions) Applied(span keys.Span, result *command.Result, _ topology.Stamp) error {
+	switch result.Status {
+	case command.Done:
+		return nil
+	case command.Conflicted:
+		return sqlstate.Errorf(pgerrcode.ObjectInUse, "something else has written to the table in %s, or has dropped it", span)
+	case command.Held:
+		return sqlstate.Errorf(sqlstate.Unavailable, "the history of %s is still being migrated from an earlier release", span)
+	default:
+		return sqlstate.Errorf(sqlstate.Unavailable, "a step of the restore has reached %s too late", span)
+	}
+}

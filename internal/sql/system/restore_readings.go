@@ -1,0 +1,49 @@
+package system
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// beginRestore returns the table's id, so that no later step reaches another of the same name.
+func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
+	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
+		table := c.Tables[args[0].Text()]
+		if table == nil || table.Kind != catalog.SeriesTable {
+			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings is named %q", args[0].Text())
+		}
+		id, c.Restoring = types.NewInt(int64(table.ID)), append(othersRestoring(c, table.ID), table.ID)
+		return nil
+	})
+	return id, err
+}
+
+func endRestore(s Session, args []types.Value) (types.Value, error) {
+	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		c.Restoring = othersRestoring(c, catalog.TableID(args[0].Int()))
+		return nil
+	})
+}
+
+func othersRestoring(c *catalog.Catalog, table catalog.TableID) []catalog.TableID {
+	return slices.DeleteFunc(slices.Clone(c.Restoring), func(id catalog.TableID) bool { return id == table || c.TableByID(id) == nil })
+}
+
+func writeSegment(s Session, args []types.Value) (types.Value, error) {
+	return withExporter(s, func(x backend.Exporter) ([]byte, error) {
+		return x.WriteSegment(s.Context(), []byte(args[0].Text()), []byte(args[1].Text()))
+	})
+}
+
+func adopt(s Session, args []types.Value) (types.Value, error) {
+	_, err := withExporter(s, func(x backend.Exporter) ([]byte, error) {
+		return nil, x.Adopt(s.Context(), catalog.TableID(args[0].Int()), []byte(args[1].Text()))
+	})
+	return types.NewBool(true), err
+}
