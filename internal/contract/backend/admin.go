@@ -96,6 +96,9 @@ type NodeLoad struct {
 	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
 	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
 	MachineBusy, Fill float64
+	// MachineStolen is the share of the time that a virtual machine wants for which its host keeps it waiting.
+	// Every wake-up is then late, however little the machine has to do.
+	MachineStolen float64
 	// Weight measures the data of the node's voters, in the balancer's unit.
 	Weight      int64
 	MemoryBytes int64

@@ -15,30 +15,39 @@ const (
 	quietShare, quietInterval = 0.02, 10 * time.Second
 	// busyMemory is the time over which it is averaged. Voters move too slowly to help with a burst.
 	busyMemory = 20 * time.Second
+	// leastSample keeps a few stolen ticks of an idle machine from counting for much.
+	leastSample = 0.05
 )
 
 // machineMeter measures the cores that this process may run on, whoever uses them: the
 // kernel for packets, other nodes, other programs, or a virtual machine's host.
 type machineMeter struct {
-	measuredAt  time.Duration
-	idle, total float64
+	measuredAt time.Duration
+	spent      coreSeconds
 	// last and mean are shares of the cores' time.
 	last, mean float64
-	readings   int
+	// stolen is averaged likewise, as a share of the time that was not idle.
+	stolen   float64
+	readings int
 }
 
 // busy returns a share that rises slowly and falls at once. It is at least the share of its own
 // cores that the node uses, and 0 on a system with no /proc.
 func (m *machineMeter) busy(now time.Duration, own float64) float64 {
 	if elapsed := now - m.measuredAt; elapsed >= quietInterval || elapsed >= machineInterval && own >= quietShare {
-		idle, total := coreSeconds()
-		if m.total > 0 && total > m.total {
-			m.last = max(1-(idle-m.idle)/(total-m.total), min(own, 1))
-			m.mean += (m.last - m.mean) * -math.Expm1(-elapsed.Seconds()/busyMemory.Seconds())
-		}
-		m.measuredAt, m.idle, m.total, m.readings = now, idle, total, m.readings+1
+		m.record(now, readCores(), own)
 	}
 	return min(m.last, m.mean)
+}
+
+func (m *machineMeter) record(now time.Duration, spent coreSeconds, own float64) {
+	if total := spent.total - m.spent.total; m.spent.total > 0 && total > 0 {
+		weight := -math.Expm1(-(now - m.measuredAt).Seconds() / busyMemory.Seconds())
+		m.last = max(1-(spent.idle-m.spent.idle)/total, min(own, 1))
+		m.mean += (m.last - m.mean) * weight
+		m.stolen += ((spent.stolen-m.spent.stolen)/total/max(m.last, leastSample) - m.stolen) * weight
+	}
+	m.measuredAt, m.spent, m.readings = now, spent, m.readings+1
 }
 
 // latest returns the share with no averaging, and 1 until that is known. For a while after a
@@ -50,18 +59,22 @@ func (m *machineMeter) latest() float64 {
 	return m.last
 }
 
-func coreSeconds() (idle, total float64) {
+// coreSeconds is how some cores have spent their time.
+type coreSeconds struct{ idle, stolen, total float64 }
+
+func readCores() (sum coreSeconds) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
+		return sum
 	}
 	stat, _ := proc.Stat() // It then lists no cores.
 	for core, spent := range stat.CPU {
 		if allowed.IsSet(int(core)) {
-			idle += spent.Idle + spent.Iowait
-			total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
+			sum.idle += spent.Idle + spent.Iowait
+			sum.stolen += spent.Steal
+			sum.total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
 		}
 	}
-	return idle, total
+	return sum
 }

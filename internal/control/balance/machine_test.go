@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -27,6 +28,22 @@ func TestARestartedNodeGivesReliefOnlyIfItsMachineIsQuiet(t *testing.T) {
 		reply, err := b.serveClaim(t.Context(), claimCall{Claim: policy.Claim{Range: 5, Purpose: policy.ForRelief}, Side: policy.Target})
 		if err != nil || reply.Admitted != each.admits {
 			t.Errorf("%s: got %+v, %v", name, reply, err)
+		}
+	}
+}
+
+func TestStolenTimeIsAShareOfWhatTheMachineWanted(t *testing.T) {
+	for name, each := range map[string]struct{ idle, stolen, want float64 }{
+		"busy":  {0.2, 0.4, 0.5},
+		"quiet": {0.8, 0.1, 0.5},
+		"idle":  {0.995, 0.0025, 0.05},
+	} {
+		var m machineMeter
+		for second := 2.0; second < 200; second += 2 {
+			m.record(time.Duration(second)*time.Second, coreSeconds{idle: each.idle * second, stolen: each.stolen * second, total: second}, 0)
+		}
+		if math.Abs(m.stolen-each.want) > 0.01 {
+			t.Errorf("%s: got %.2f, want %.2f", name, m.stolen, each.want)
 		}
 	}
 }

@@ -107,6 +107,7 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()
 	own.Fill, own.Room = b.Fill()
 	own.DiskBytes, own.MachineBusy = b.DiskBytes(), b.machine.busy(b.now(), own.CPUMillisPerSecond/float64(1000*own.Cores))
+	own.MachineStolen = b.machine.stolen
 	b.held, b.own = held, own
 	return reports
 }

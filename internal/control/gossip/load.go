@@ -9,7 +9,7 @@ import (
 type gist struct {
 	exact
 	work, weight, routing float32
-	busy, fill            float32
+	busy, fill, stolen    float32
 }
 
 // exact is the part of which any change is news.
@@ -32,7 +32,7 @@ func gistOf(load *backend.NodeLoad) gist {
 			int16(load.Standing.Nth), int16(load.Standing.Of), load.Hub, load.MemoryFull, load.DiskFull,
 		},
 		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
-		float32(load.MachineBusy), float32(load.Fill),
+		float32(load.MachineBusy), float32(load.Fill), float32(load.MachineStolen),
 	}
 }
 
@@ -41,7 +41,7 @@ func (g gist) isSpare() bool { return g.exact == exact{} && g.routing < leastWor
 func (g gist) differs(other gist) bool {
 	apart := func(a, b, least float32) bool { return max(a-b, b-a) > max(least, max(a, b)/4) }
 	return g.exact != other.exact ||
-		max(g.busy-other.busy, other.busy-g.busy, g.fill-other.fill, other.fill-g.fill) > leastShare ||
+		max(g.busy-other.busy, other.busy-g.busy, g.fill-other.fill, other.fill-g.fill) > leastShare || apart(g.stolen, other.stolen, 2*leastShare) ||
 		apart(g.routing, other.routing, leastWork) || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
 }
 
@@ -49,7 +49,7 @@ func appendLoad(dst []byte, load backend.NodeLoad) []byte {
 	for _, count := range [...]int64{int64(load.Cores), int64(load.MachineCores), int64(load.Replicas), int64(load.Leaders), load.MemoryBytes, load.DiskBytes, load.Sensors, load.Weight} {
 		dst = wire.AppendInt(dst, count)
 	}
-	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis, load.MachineBusy, load.Fill, load.FarthestPeerMillis} {
+	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis, load.MachineBusy, load.MachineStolen, load.Fill, load.FarthestPeerMillis} {
 		dst = wire.AppendFloat(dst, figure)
 	}
 	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
@@ -66,7 +66,8 @@ func readLoad(in *wire.Reader) backend.NodeLoad {
 		Cores: int(in.Int()), MachineCores: int(in.Int()), Replicas: int(in.Int()), Leaders: int(in.Int()),
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
-		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(), FarthestPeerMillis: in.Float(),
+		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(),
+		MachineBusy: in.Float(), MachineStolen: in.Float(), Fill: in.Float(), FarthestPeerMillis: in.Float(),
 		MemoryFull: in.Bool(), DiskFull: in.Bool(), Room: backend.Room{Measured: in.Bool(), Bytes: in.Int(), Sensors: in.Int()},
 		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(),
 		HubSizes: backend.HubSizes{Hubs: int(in.Uint()), Shares: int(in.Uint())},

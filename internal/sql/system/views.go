@@ -232,6 +232,8 @@ func nodes() *View {
 		text("peer_address", func(n status) string { return n.PeerAddress }),
 		field[status]{"hub", types.Bool, func(n status) types.Value { return types.NewBool(n.Hub) }},
 		optional("problem", func(n status) string { return n.Problem() }),
+		rate("machine_busy", func(n status) float64 { return n.MachineBusy }),
+		rate("machine_stolen", func(n status) float64 { return n.MachineStolen }),
 		rate("farthest_peer_ms", func(n status) float64 { return n.FarthestPeerMillis }),
 		optional("version", func(n status) string { return n.Program.Release }),
 		count("newest_cluster_version", func(n status) int64 { return int64(n.Program.Newest) }),
