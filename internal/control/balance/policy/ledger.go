@@ -16,6 +16,8 @@ const (
 	RenewEvery, claimLife = time.Second, 5 * time.Second
 	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
 	reliefEcho = 5 * time.Second
+	// A node that has needed relief takes no range that could stay where it is for relievedFor. It is light because it is slow.
+	relievedFor = 10 * time.Minute
 	// Moves for load and for packing can undo each other, and those for size. So a node has a budget for them:
 	// it takes moveBurst replicas at once, and then one in every moveEvery.
 	moveBurst, moveEvery = 3, time.Minute
@@ -97,7 +99,8 @@ func (s Step) Parties() []Party {
 type Ledger struct {
 	entries map[topology.RangeID]ledgerEntry
 	// spentUntil is when the node's budget for moves will be whole again.
-	spentUntil time.Duration
+	spentUntil    time.Duration
+	relievedUntil time.Duration
 }
 
 type ledgerEntry struct {
@@ -140,6 +143,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	case arriving && (arrivals >= maxArrivals || !own.Fits(claim.Range, bytes, sensors)):
 	case side == Target && claim.MostWork > 0 && work+claim.Work > claim.MostWork:
 	case side == Target && claim.budgeted() && l.spentUntil-now > (moveBurst-1)*moveEvery:
+	case arriving && now < l.relievedUntil && (claim.Purpose == ForWeight || claim.Purpose == ForPacking || claim.Purpose == ForRelief):
 	case claim.Purpose == ForPacking:
 		// Packing leaves the rest of the burst to a hot range.
 		helps = l.spentUntil <= now
@@ -199,6 +203,9 @@ func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, take
 	entry.released, entry.expires = true, now+claimEcho[side]
 	if entry.Purpose == ForRelief {
 		entry.expires = now + reliefEcho
+		if side == Source {
+			l.relievedUntil = now + relievedFor
+		}
 	}
 	l.entries[id] = entry
 }

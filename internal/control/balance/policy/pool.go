@@ -37,6 +37,8 @@ const (
 	// For CPU that also takes a lead over the quiet machines, since it only helps to
 	// move to one that is less busy.
 	strainedLead, roomyLead = 0.25, 0.12
+	// A range leaves a busy machine only for ones that are reliefGap less so. Moves cost more than a smaller gap does.
+	reliefGap = 0.35
 	// quietQuantile picks the quiet machine.
 	quietQuantile = 0.25
 )
@@ -63,10 +65,10 @@ func usefulCores(node *backend.NodeStatus) int {
 	return max(1, node.Cores, min(node.MachineCores, coresPerThread*node.Cores))
 }
 
-// mostCaused bounds the share of its machine that a node keeps busy. On a machine with hundreds of
-// nodes, their readings of it differ by more than any one of them uses.
+// mostCaused bounds the share of its machine that a node's replicas keep busy. The rest is
+// its clients, its work as a hub, or other nodes.
 func mostCaused(node *backend.NodeStatus) float64 {
-	return coresPerThread * node.CPUMillisPerSecond / 1000 / float64(usefulCores(node))
+	return coresPerThread * node.WorkMillisPerSecond / 1000 / float64(usefulCores(node))
 }
 
 func holdsData(node *backend.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
@@ -155,10 +157,18 @@ func (c *Cluster) isRoomy(node *backend.NodeStatus) bool {
 func (p *Planner) moveForRelief(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	for _, id := range voters(r.Range) {
 		from := c.node(id)
-		if !c.isStrained(from) || r.Sensors == 0 || from.Fill < strainedFill && r.Bytes > maxQuickMoveBytes {
+		cramped := from.Fill >= strainedFill
+		if !c.isStrained(from) || r.Sensors == 0 || !cramped && (r.Bytes > maxQuickMoveBytes || c.outage) {
 			continue
 		}
-		if to := c.placeVoter(r, id, p.random, byWeight, c.isRoomy); to != nil {
+		relieves := func(node *backend.NodeStatus) bool {
+			return c.isRoomy(node) && (cramped || node.MachineBusy < from.MachineBusy-reliefGap)
+		}
+		// The other voters will follow it.
+		suits := func(node *backend.NodeStatus) bool {
+			return relieves(node) && (cramped || !slices.ContainsFunc(c.companions(r, node), func(id topology.NodeID) bool { return !relieves(c.node(id)) }))
+		}
+		if to := c.placeVoter(r, id, p.random, byWeight, suits); to != nil {
 			return Step{
 				Kind: Move, From: id, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForRelief, Work: r.share(), Weight: r.weight()},
 				Reason: fmt.Sprintf("load: node %d's machine is %.0f%% busy, and its memory or disk %.0f%% full", id, 100*from.MachineBusy, 100*from.Fill),
