@@ -34,6 +34,14 @@ func (s *Session) enlist() {
 // ProcessID returns the value of pg_backend_pid, which is unique in the cluster.
 func (s *Session) ProcessID() uint32 { return s.entry.PID() }
 
+// CancelKey returns the secret with which the session's client can cancel its statement.
+func (s *Session) CancelKey() []byte { return s.entry.Key() }
+
+// Cancel ends the statement of a session on any node, if the key is that session's.
+func (e *Engine) Cancel(ctx context.Context, pid uint32, key []byte) {
+	_, _ = e.sessions.Send(ctx, activity.Signal{PID: pid, Key: key}) // The protocol has no reply.
+}
+
 // Attach lets the session be canceled and ended from outside.
 func (s *Session) Attach(client activity.Client, address string) {
 	s.address = address

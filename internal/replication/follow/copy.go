@@ -38,9 +38,9 @@ type follower struct {
 	// early holds the subscriptions to the pieces of a split that is still queued.
 	early []*message
 
-	waiters []waiter
-	savedAt time.Duration
-	history historyPull
+	waiters         []waiter
+	savedAt, readAt time.Duration
+	history         historyPull
 }
 
 type queuedEntry struct {
@@ -73,13 +73,13 @@ func (h *Host) advance(f *feed) {
 	}
 	for c.data != nil && !c.busy && !c.dropped {
 		switch {
-		case f.exporting:
+		case f.exporting && (len(c.queued) == 0 || c.applied.Index > f.base.index):
 			h.startSnapshot(f, c.applied, c.data.Export())
 		case c.applied.Oldest > c.local.Oldest() && c.local.RaiseOldest(c.applied.Oldest):
 			// A copy that is dropped loses its Local at once, even during a job.
 			oldest := c.local.Oldest()
 			h.startJob(f, func() { c.data.Forget(oldest) }, func() {})
-		case len(c.queued) == 0:
+		case len(c.queued) == 0 || h.defersWrites(f):
 			return
 		case c.queued[0].Range != c.applied.Range:
 			h.applyChange(f)
@@ -221,7 +221,9 @@ func (h *Host) tickFollower(f *feed) {
 	c := f.follower
 	if c.local != nil {
 		reads := c.local.TakeReads()
-		c.demand.Reads += reads
+		if reads > 0 {
+			c.demand.Reads, c.readAt = c.demand.Reads+reads, h.now
+		}
 		// Each read pays for a while, so that a chance burst does not keep a copy that is seldom read.
 		keepAbove := max(h.config.Tuning.FewestReads*2, min(c.wish.reads, h.config.Tuning.ProfitableReads)) / 3
 		f.usedAt = min(f.usedAt+time.Duration(float64(reads)/keepAbove*float64(time.Second)), h.now)

@@ -83,6 +83,10 @@ type child struct {
 	sentAt       time.Duration
 	// resends counts the times that chunks were sent again.
 	resends int
+	// From readUntil the child is idle. It then has yet to be sent the last unsent entries.
+	readUntil   time.Duration
+	unsent      uint64
+	unsentBytes int
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }
@@ -124,7 +128,9 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp) {
 	before := f.head.Closed
 	f.head.Closed = closed
 	for _, c := range f.children {
-		h.queue(c.node, f.closedMessage())
+		if h.keepsUp(c) {
+			h.queue(c.node, f.closedMessage())
+		}
 	}
 	h.flushFor(f, before)
 }
@@ -150,7 +156,7 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	e.Writes, e.Pieces, e.Closed = nil, nil, max(e.Closed, f.head.Closed)
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
-		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
+		h.passOn(f, c, encoded, e.Range != before.Range)
 	}
 	if h.flushFor(f, before.Closed); e.Range != before.Range || e.Ahead != before.Ahead {
 		h.flushSoon()
@@ -168,6 +174,7 @@ func (h *Host) sendEntriesAfter(f *feed, c *child, index uint64) {
 		h.send(c.node, message{kind: kindEntry, rangeID: f.id, payload: kept.encoded})
 	}
 	h.send(c.node, f.closedMessage())
+	c.unsent, c.unsentBytes = 0, 0
 }
 
 func (f *feed) child(node topology.NodeID) *child {
@@ -273,7 +280,7 @@ func (h *Host) subscribe(f *feed, m *message) {
 }
 
 func (h *Host) addChild(f *feed, node topology.NodeID) *child {
-	c := &child{node: node, heardAt: h.now}
+	c := &child{node: node, heardAt: h.now, readUntil: h.now + idleAfter}
 	f.children = append(f.children, c)
 	return c
 }
@@ -347,7 +354,7 @@ func (h *Host) redirect(f *feed, m *message) bool {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A follower that has no feeder is level with all others while the range is quiet.
-	if len(others) == 0 && len(f.children) >= h.config.Tuning.FanOut && m.hops < maxHops && f.isAheadOf(m) {
+	if len(others) == 0 && len(f.children) >= h.fanOut(f, m) && m.hops < maxHops && f.isAheadOf(m) {
 		for _, c := range f.children {
 			others = append(others, c.node)
 		}
@@ -359,6 +366,14 @@ func (h *Host) redirect(f *feed, m *message) bool {
 	f.nextChild++
 	h.send(m.from, message{kind: kindRedirect, rangeID: f.id, node: others[f.nextChild%len(others)], hops: m.hops})
 	return true
+}
+
+// fanOut allows more followers in a tree of standing copies, which do not all load at once.
+func (h *Host) fanOut(f *feed, subscription *message) int {
+	if f.stands() || subscription.urgent {
+		return 3 * h.config.Tuning.FanOut
+	}
+	return h.config.Tuning.FanOut
 }
 
 func votes(described *topology.Range, node topology.NodeID) bool {
@@ -413,7 +428,9 @@ func (h *Host) handleReport(f *feed, c *child, m *message) {
 	default:
 		f.removeChild(c.node)
 		h.send(c.node, message{kind: kindGone, rangeID: f.id})
+		return
 	}
+	h.answerIdle(f, c, m)
 }
 
 func (h *Host) tickChildren(f *feed) {

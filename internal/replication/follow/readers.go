@@ -22,6 +22,8 @@ const (
 	// A range with less than leastShare of a node's remote reads is followed only for profit. When the whole
 	// cluster is short of CPU, every range is late and seems hot, and copies of all would only add to that.
 	leastShare = 0.125
+	// One with less than mainShare needs warmFactor times the fewest reads. A copy's frames would cost more than those reads do.
+	mainShare, warmFactor = 1.0 / 3, 4
 	// forgetInterestAfter is how long a range that is no longer asked for is remembered.
 	forgetInterestAfter = 5 * time.Second
 )
@@ -123,10 +125,12 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 		f.follower.waiters = append(f.follower.waiters, waiter{stamp, h.now + waitTimeout, done})
 		h.counters.waits.Add(1)
 		demand := replica.Demand{Stamp: stamp}
-		if f.head.Ahead && f.follower.load == nil {
+		if c := f.follower; f.head.Ahead && c.load == nil && h.now < c.fedUntil && h.now-c.fedSince >= wakeTime {
 			demand.Waits = 1
 		}
 		h.addDemand(f, demand)
+		f.follower.readAt = h.now
+		h.advance(f)
 	})
 }
 
@@ -217,7 +221,7 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	if x.keenest == nil || reads > x.keenest.reads.add(now, 0) {
 		x.keenest = i
 	}
-	if reads < max(min(total*leastShare, tuning.ProfitableReads), tuning.FewestReads) {
+	if reads < max(min(max(total*leastShare, min(total*mainShare, warmFactor*tuning.FewestReads)), tuning.ProfitableReads), tuning.FewestReads) {
 		i.since = 0
 		return wish{}, false
 	}

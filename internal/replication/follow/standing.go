@@ -27,7 +27,7 @@ type Place interface {
 	Ranges() []*topology.Range
 	// Keeps reports whether the node should have a standing copy of a range.
 	Keeps(*topology.Range) bool
-	// HasRoom reports whether the node has memory for one more.
+	// HasRoom reports whether the node has memory and time for one more.
 	HasRoom() bool
 	// Feeders returns the nodes to follow a range through, best first. They follow it for this node's sake.
 	Feeders(*topology.Range) []topology.NodeID

@@ -65,6 +65,8 @@ type subscription struct {
 	// lateSince is when that stamp was first not closed, or 0.
 	lateSince                      time.Duration
 	reportedAt, standbyAt, entryAt time.Duration
+	// From fedSince to fedUntil the feeder knows of readers.
+	fedSince, fedUntil time.Duration
 }
 
 // follow subscribes to a range and returns its feed, or nil if the node has a copy of it or no room for one.
@@ -324,7 +326,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 	}
 	unasked := demand.Stamp > max(c.demand.Stamp, f.head.Closed)
 	c.demand = c.demand.Add(demand)
-	if unasked && (!f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
+	if unasked && (!f.head.Ahead || h.now >= c.fedUntil || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
 		h.report(f, false)
 	}
 	h.checkLate(f)
@@ -332,7 +334,14 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 
 func (h *Host) report(f *feed, gap bool) {
 	c := f.follower
-	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand})
+	report := message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand}
+	h.tellFeeder(f, report)
+	if report.tellsOfReaders() {
+		if h.now >= c.fedUntil {
+			c.fedSince = h.now
+		}
+		c.fedUntil = h.now + idleAfter - reportInterval
+	}
 	if c.demand.Reads >= hotReport {
 		c.rehomeAt = max(c.rehomeAt, h.now+2*reportInterval)
 	}
@@ -347,7 +356,7 @@ func (h *Host) checkLate(f *feed) {
 		return
 	}
 	if c.lateSince == 0 {
-		c.lateSince = h.now
+		c.lateSince = max(h.now, c.fedSince+wakeTime-lateAfter)
 	}
 	if h.now-c.switchedAt > calmFor {
 		c.switches = 0

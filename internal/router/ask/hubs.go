@@ -18,6 +18,8 @@ const (
 	// usualHubs is how many of a node's hubs get its requests, and have their links kept open.
 	// The rest stand in for those that are down.
 	usualHubs = 2
+	// The second hub is asked while the first is slower than secondHubHandicap percent of it. So a slow machine gets less work.
+	secondHubHandicap = 175
 	// keepWarm is how long the link to a usual hub may be idle.
 	keepWarm = 20 * time.Second
 	// guessSlack is how far a guess of the wall time may lie outside the wait for its stamp.
@@ -55,7 +57,7 @@ func (a *Asker) currentHubs() []topology.NodeID {
 }
 
 // Reaches reports whether any of the nodes is thought to be up. It probes those that are not.
-func (a *Asker) Reaches(nodes []topology.NodeID) bool {
+func (a *Asker) Reaches(nodes ...topology.NodeID) bool {
 	if slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return !a.peers.isSuspect(node) }) {
 		return true
 	}
@@ -70,7 +72,7 @@ func (a *Asker) Reaches(nodes []topology.NodeID) bool {
 // that has no room for a bounded request, or 0.
 func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen, full topology.NodeID) {
 	peers, considered := &e.asker.peers, 0
-	var far topology.NodeID
+	var quick, far topology.NodeID
 	for _, hub := range e.hubs {
 		if considered == usualHubs {
 			break
@@ -87,9 +89,12 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 			chosen = cmp.Or(chosen, hub)
 		case !bounded && e.asker.farCost(hub, now) > 0:
 			far = cmp.Or(far, hub)
-		default:
-			return hub, 0
+		case quick == 0 || peers.cost(hub, now, 0)*secondHubHandicap/100 < peers.cost(quick, now, 0):
+			quick = hub
 		}
+	}
+	if quick != 0 {
+		return quick, 0
 	}
 	return cmp.Or(far, chosen), full
 }

@@ -89,8 +89,10 @@ func (j *readJob) assign(spans tiling.SpanSet) {
 			if entry.Range != previous {
 				previous = entry.Range
 				j.plan.ranges++
-				if copies := j.asker.config.Copies; j.ranges == 0 && previous != nil && copies.Lookup(next.Span.Start) == nil {
-					copies.Asked(previous)
+				if copies := j.asker.config.Copies; j.ranges == 0 && previous != nil {
+					if j.noteRead(previous, now); copies.Lookup(next.Span.Start) == nil {
+						copies.Asked(previous)
+					}
 				}
 			}
 			if full && j.ranges > 0 {
@@ -114,10 +116,11 @@ func (j *readJob) assignLocally(spans tiling.SpanSet, now time.Duration) bool {
 		whole, reached := protocol.Piece{Span: span}, span.Start
 		j.plan.locals = config.Copies.Overlapping(span, j.plan.locals[:0])
 		for _, local := range j.plan.locals {
-			if local.Range.Span.Start > reached || local.Closed() < j.query.Stamp {
+			if local.Range.Span.Start > reached || local.Closed() < j.query.Stamp || j.leavesIdle(local, now) {
 				break
 			}
 			if local != previous {
+				j.noteRead(local.Range, now)
 				j.plan.ranges++
 			}
 			previous, reached, whole.Generation = local, local.Range.Span.End, max(whole.Generation, local.Range.Generation)
@@ -230,6 +233,9 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	}
 	if holder := j.historyHolder(key, entry, local != nil, now); holder != 0 {
 		return holder, holder == self && local != nil && local.Closed() >= j.query.Stamp
+	}
+	if entry.Range != nil && j.leavesIdle(local, now) {
+		local = nil
 	}
 	if local != nil {
 		_, isMember := local.Range.ReplicaOn(self)

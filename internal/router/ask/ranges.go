@@ -15,8 +15,9 @@ type rangeTable [1024]rangeNote
 type rangeNote struct {
 	// servedAt is when some node last answered for the range.
 	servedAt atomic.Int64
-	// askedAt is when a standing copy was last considered for it. None is asked before lackingUntil.
-	askedAt, lackingUntil atomic.Int64
+	// No standing copy is asked before lackingUntil.
+	lackingUntil atomic.Int64
+	heat         heat
 	// provenAt is when the range last showed a majority to a write or a Watch, and outageAt when it was last found without.
 	provenAt, outageAt atomic.Int64
 	// onDemand means that the last read had to wait for the range to close its stamp.

@@ -131,6 +131,8 @@ type readJob struct {
 	// heldSince is when a pacer first held the read back, or 0.
 	heldSince time.Duration
 	toldLate  bool
+	// counted is the last range whose heat has this read.
+	counted topology.RangeID
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 

@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/replication/replica"
@@ -12,8 +13,8 @@ import (
 const (
 	// lackingFor is how long a hub that lacked its standing copy of a range is not asked for it.
 	lackingFor = time.Second
-	// seldomGap is the time since a range's last read from which it counts as seldom read.
-	seldomGap = 250 * time.Millisecond
+	// A range is hot from the read after hotBurst close ones. It cools once mostHeat reads are missing.
+	hotBurst, mostHeat = 3, 12
 )
 
 // Standing says where the standing copies of the node's zone are. Any goroutine may call it.
@@ -22,9 +23,11 @@ type Standing interface {
 	Holder(*topology.Range) topology.NodeID
 	// Keeps reports whether this node should have one itself.
 	Keeps(*topology.Range) bool
+	// HotGap is the time between this node's reads of a range below which all nodes' together would crowd its voters.
+	HotGap() time.Duration
 }
 
-// UseStanding makes the node's light reads go to standing copies, unless it is given nil.
+// UseStanding makes the node's light reads of hot ranges go to standing copies, unless it is given nil.
 func (a *Asker) UseStanding(standing Standing) { a.standing.Store(&standing) }
 
 func (a *Asker) currentStanding() Standing {
@@ -34,18 +37,46 @@ func (a *Asker) currentStanding() Standing {
 	return nil
 }
 
+// heat is a leaky bucket of a range's reads, as the time at which it will be empty. Races only blur it.
+type heat struct{ until atomic.Int64 }
+
+func (h *heat) isHot(now, gap time.Duration) bool {
+	return time.Duration(h.until.Load())-now > hotBurst*gap+gap/2
+}
+
+// noteRead counts a read of a range, once.
+func (j *readJob) noteRead(described *topology.Range, now time.Duration) {
+	if standing := j.asker.currentStanding(); standing != nil && described.ID != j.counted {
+		heat, gap := &j.asker.ranges.of(described).heat, standing.HotGap()
+		heat.until.Store(int64(min(max(time.Duration(heat.until.Load()), now)+gap, now+mostHeat*gap)))
+		j.counted = described.ID
+	}
+}
+
+// leavesIdle reports whether local is a standing copy of a range that is not hot. Reading it would have
+// each mark sent down its tree, and every hub index the same lines.
+func (j *readJob) leavesIdle(local *replica.Local, now time.Duration) bool {
+	a, standing := j.asker, j.asker.currentStanding()
+	if standing == nil || local == nil || j.inTrouble() || a.ranges.of(local.Range).heat.isHot(now, standing.HotGap()) {
+		return false
+	}
+	_, isMember := local.Range.ReplicaOn(a.config.Node)
+	return !isMember && standing.Keeps(local.Range)
+}
+
 // standingHolder returns the node with the standing copy that a read should ask, or 0 if it should ask the replicas.
-// So a range that becomes hot brings its voters next to no reads, and a read stays in its zone. One that is seldom read
-// is still asked for at its leader, since the copy would have to ask that.
+// So a range that becomes hot brings its voters only each hub's first few reads.
 func (j *readJob) standingHolder(key keys.Key, entry directory.Entry, now time.Duration) topology.NodeID {
 	a, standing := j.asker, j.asker.currentStanding()
 	if standing == nil || entry.Range == nil || j.query.Heavy {
 		return 0
 	}
-	note, holder := a.ranges.of(entry.Range), standing.Holder(entry.Range)
-	seldom := now-time.Duration(note.askedAt.Swap(int64(now))) >= seldomGap
-	if holder == 0 || seldom && note.onDemand.Load() || now < time.Duration(note.lackingUntil.Load()) ||
-		!j.mayAsk(holder, key, now) || a.peers.full(holder, now, false) {
+	note := a.ranges.of(entry.Range)
+	if !note.heat.isHot(now, standing.HotGap()) || now < time.Duration(note.lackingUntil.Load()) {
+		return 0
+	}
+	holder := standing.Holder(entry.Range)
+	if holder == 0 || !j.mayAsk(holder, key, now) || a.peers.full(holder, now, false) {
 		return 0
 	}
 	return holder

@@ -28,7 +28,7 @@ const (
 const rankOrder, pairOrder, leaveOrder, zoneOrder = 100, 101, 102, 103
 
 // rank orders nodes by how fit they are to be hubs. Each machine comes once before any comes
-// twice. Data fills the machines that joined first, so the later half come before those, and the
+// twice. Data fills the machines that joined first, so the later half come before those, the earliest last, and the
 // machines of the clock's keepers come last. A node that comes or goes hardly changes the order.
 // The first fittest nodes are all equally fit.
 func rank(live []topology.Node, keepers clock.Set) (nodes []topology.Node, fittest int) {
@@ -49,10 +49,7 @@ func rank(live []topology.Node, keepers clock.Set) (nodes []topology.Node, fitte
 	}
 	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(a.hash, b.hash) })
 	for i := range all {
-		all[i].tier = 2 * taken[all[i].Machine]
-		if 2*joined[all[i].Machine] < len(joined) {
-			all[i].tier++
-		}
+		all[i].tier = len(joined)*taken[all[i].Machine] + max((len(joined)+1)/2-joined[all[i].Machine], 0)
 		taken[all[i].Machine]++
 	}
 	slices.SortStableFunc(all, func(a, b ranked) int { return a.tier - b.tier })

@@ -47,7 +47,7 @@ func (c *crowd) plans() map[topology.NodeID]Plan {
 }
 
 func (c *crowd) plan(id topology.NodeID) Plan {
-	return (&Planner{Self: id, StandingCopies: true}).Plan(time.Second, c.Cluster, reading(time.Second))
+	return (&Planner{Self: id, StandingCopies: true}).Plan(wantedFor, c.Cluster, reading(wantedFor))
 }
 
 // reading is the traffic of a hub that has only ever read.
@@ -140,7 +140,7 @@ func TestAZonesSizesFollowItsLoad(t *testing.T) {
 	wanted := func(now time.Duration, routingCores float64) backend.HubSizes {
 		return decider.Plan(now, c.load(1, 2_400_000, routingCores).Cluster, reading(now)).Sizes
 	}
-	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*copiesShrinkAfter, 0)
+	idle, busy, lull, after := wanted(0, 0), wanted(wantedFor, 36), wanted(wantedFor+time.Second, 0), wanted(2*copiesShrinkAfter, 0)
 	if idle != (backend.HubSizes{Hubs: 25}) || busy.Hubs != 34 || busy.Shares != 5 || lull != busy || after != idle {
 		t.Errorf("the sizes were %v, then %v under load, %v in a lull, and %v long after", idle, busy, lull, after)
 	}
@@ -256,6 +256,25 @@ func TestANodesOwnStatementsCallForNoMoreHubs(t *testing.T) {
 		plan := (&Planner{Self: id}).Plan(time.Second, c.Cluster, Traffic{Own: 1000, Routed: 1000, Reads: 1000, Cores: 1})
 		if plan.RoutingMillisPerSecond > 250 {
 			t.Errorf("node %d counts %.0f ms a second as a hub's work", id, plan.RoutingMillisPerSecond)
+		}
+	}
+}
+
+func TestLoadingCopiesCallsForNoMoreHubs(t *testing.T) {
+	c := newCrowd(60)
+	p := &Planner{Self: c.deciders()[0]}
+	p.Plan(0, c.Cluster, Traffic{})
+	calm := p.Plan(time.Second, c.Cluster, Traffic{Routed: 1000, Cores: 0.3}).RoutingMillisPerSecond
+	loading := p.Plan(2*time.Second, c.Cluster, Traffic{Routed: 2000, Cores: 0.9, Loaded: 5}).RoutingMillisPerSecond
+	if calm != 300 || loading != calm {
+		t.Errorf("a hub's work was %.0f ms a second, and %.0f while it loaded copies", calm, loading)
+	}
+}
+
+func TestHubsLeaveTheEarliestMachinesToTheData(t *testing.T) {
+	for id, plan := range newCrowd(180).load(1, 0, 18).plans() {
+		if (plan.IsHub || plan.IsRelay) && id <= 60 {
+			t.Errorf("node %d has a role", id)
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Traffic struct {
 	Work time.Duration
 	// Cores is how many cores are in use just now, by the node or by a machine that is its own.
 	Cores float64
+	// Loaded counts the copies that it has loaded.
+	Loaded uint64
 	// Room is for how many sensors the node has memory in standing copies.
 	Room int64
 }
@@ -77,11 +79,15 @@ type Planner struct {
 	traffic            Traffic
 	measuredAt         time.Duration
 	routing, readShare float64
-	busy               bool
+	// cost is what a request took, besides its scan, when the hub last loaded no copy.
+	cost time.Duration
+	busy bool
 	// swapped means that the node's second hub comes first.
 	swapped bool
 
 	sizes sizes
+	// unwantedAt is when the zone last had no use or no cores for standing copies.
+	unwantedAt time.Duration
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are
 	// made from live and keepers, and place and hubs from them and placedCount.
@@ -110,7 +116,8 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	} else if decided := known.Load(p.ranked[0].ID).HubSizes; decided.Hubs > 0 {
 		p.sizes.adopt(now, decided)
 	}
-	sizes := backend.HubSizes{Hubs: cmp.Or(p.sizes.hubs.value, p.leastHubs(float64(max(known.Load(p.Self).MachineCores, 2)))), Shares: p.sizes.shares.value}
+	own := known.Load(p.Self)
+	sizes := backend.HubSizes{Hubs: cmp.Or(p.sizes.hubs.value, p.leastHubs(float64(max(own.Cores, 1)), float64(max(own.MachineCores, 2)))), Shares: p.sizes.shares.value}
 	if sizes.Hubs != p.placedCount {
 		p.place, p.placedCount = p.locate(sizes.Hubs), sizes.Hubs
 	}
@@ -125,6 +132,9 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 			like = plan.Hubs[0]
 		}
 		plan.Standing = newStanding(p.Self, like, p.hubs, sizes.Shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing })
+		if plan.Standing != nil {
+			plan.Standing.HotGap = time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(own.Cores, 1))
+		}
 		return plan.Alone()
 	}
 	if len(plan.Hubs) < 2 || known.Node(plan.Hubs[0]).Machine == known.Node(plan.Hubs[1]).Machine {
@@ -164,11 +174,13 @@ func (p *Planner) measure(now time.Duration, traffic Traffic) {
 	rate := float64(traffic.Own-p.traffic.Own) / seconds
 	p.busy = rate >= busyRate || (p.busy && rate >= busyRate/2)
 	routed, work := time.Duration(traffic.Routed-p.traffic.Routed), traffic.Work-p.traffic.Work
-	spent := routed*leastCost + work
-	// A busy node's cores mostly go to its own clients' statements, which no hub would take over.
-	if p.place.IsHub && !p.busy {
-		spent = min(max(time.Duration(traffic.Cores*float64(now-p.measuredAt)), spent), routed*mostCost+work)
+	// A busy node's cores mostly go to its own clients' statements, which no hub would take over. And more hubs would only load more copies.
+	if !p.place.IsHub || p.busy {
+		p.cost = 0
+	} else if traffic.Loaded == p.traffic.Loaded {
+		p.cost = (time.Duration(traffic.Cores*float64(now-p.measuredAt)) - work) / max(routed, 1)
 	}
+	spent := routed*min(max(p.cost, leastCost), mostCost) + work
 	p.readShare = float64(traffic.Reads-p.traffic.Reads) / float64(max(routed, 1))
 	p.routing, p.traffic, p.measuredAt = spent.Seconds()*1000/seconds, traffic, now
 }

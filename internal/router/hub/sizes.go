@@ -11,10 +11,16 @@ const (
 	// usualShare is the part of its core that a hub should spend on requests. The rest is for
 	// bursts and for the nodes of a hub that fails. With several cores, requests queue less.
 	usualShare, multicoreShare = 0.35, 0.5
-	// There are standing copies if all reads, turned to one range, would take over crowdedShare of its voters' cores.
-	crowdedShare = 0.35
-	// standingSensorsPerCore take about a seventh of that core to keep up to date, at a reading every five seconds.
-	standingSensorsPerCore = 1_500_000
+	// There are standing copies if all reads, turned to one range, would take over crowdedShare of its voters' machines.
+	crowdedShare = 0.6
+	// They begin once requests have taken under easyShare of the zone's spare cores for wantedFor, and end at tightShare.
+	easyShare, tightShare, wantedFor = 0.35, 0.6, 8 * time.Second
+	// standingSensorsPerCore take up to a tenth of that core to keep up to date, at a reading every five seconds.
+	standingSensorsPerCore = 750_000
+	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
+	leastCopies = 3
+	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.
+	reservePerShare, mostReserve = 0.1, 0.6
 	// Hubs of one core take at most mostHubCores of the spare ones.
 	mostHubCores = 0.9
 	// The numbers grow at once, and shrink only after these times, since a new hub must first make its links and copies.
@@ -47,10 +53,11 @@ func (s *sizes) adopt(now time.Duration, decided backend.HubSizes) {
 
 // leastHubs is the number with which a zone of machines with so many cores meets a sudden load. Nodes
 // that crowd a large machine gain nothing from more, and each hub has rounds of the clock and caches of its own.
-func (p *Planner) leastHubs(cores float64) int {
+// But together they must be able to use it, since clients that were passed to a hub stay there.
+func (p *Planner) leastHubs(nodeCores, machineCores float64) int {
 	const mostHubThreads = 16
 	share := float64(len(p.users)) / float64(len(p.live))
-	return max(int(math.Ceil(3*math.Sqrt(float64(len(p.live)))*share/min(cores, mostHubThreads))), usualHubs+1)
+	return max(int(math.Ceil(3*math.Sqrt(float64(len(p.live)))*share/min(machineCores, mostHubThreads))), min(int(machineCores/nodeCores), len(p.users)/8), usualHubs+1)
 }
 
 // decide sizes the zone from its nodes' loads. room is Traffic.Room. Other hubs are taken to be like this one.
@@ -69,19 +76,31 @@ func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 	hubs := int(math.Round(routing / multicoreShare / cores))
 	if cores < 2 {
 		// Hubs that crowd the machines of the data, or each other, only add copies to keep.
-		hubs = min(int(routing/usualShare/cores), int(mostHubCores*float64(p.spareCores(known))))
+		reserve := 1 + min(reservePerShare*float64(max(p.sizes.shares.value-1, 0)), mostReserve)
+		hubs = min(int(reserve*routing/usualShare/cores), int(mostHubCores*float64(p.spareCores(known))))
 	}
-	hubs = p.sizes.hubs.follow(now, max(hubs, p.leastHubs(machineCores)), hubsShrinkAfter)
+	p.sizes.hubs.follow(now, max(hubs, p.leastHubs(cores, machineCores)), hubsShrinkAfter)
+	p.decideShares(now, known, min(float64(room), standingSensorsPerCore*cores), routing, machineCores)
+}
 
+// decideShares gives the zone standing copies if it needs them and can afford them. A share has up to so many sensors.
+func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, routing, machineCores float64) {
 	var sensors int64
 	for _, id := range p.live {
 		sensors += known.Load(id).Sensors / backend.WantedVoters
 	}
-	shares := min(max(int(math.Ceil(float64(sensors)/max(min(float64(room), standingSensorsPerCore*cores), 1))), 1), hubs)
-	if reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users)); !p.StandingCopies || reading <= crowdedShare*backend.WantedVoters*cores {
+	shares := max(int(math.Ceil(float64(sensors)/max(shareSensors, 1))), 1)
+	reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users))
+	needed := p.StandingCopies && reading > crowdedShare*backend.WantedVoters*machineCores && p.sizes.hubs.value >= leastCopies*shares
+	switch used, kept := routing/float64(p.spareCores(known)), p.sizes.shares.value > 0; {
+	case p.LeastShares > 0:
+		shares = max(shares, p.LeastShares)
+	case used > tightShare || !kept && (!needed || used > easyShare):
+		p.sizes.shares, p.unwantedAt, shares = level{}, now, 0
+	case !needed || !kept && now-p.unwantedAt < wantedFor:
 		shares = 0
 	}
-	p.sizes.shares.follow(now, max(shares, p.LeastShares), copiesShrinkAfter)
+	p.sizes.shares.follow(now, shares, copiesShrinkAfter)
 }
 
 // spareCores counts the cores of the zone's machines that hold no data, and one for a machine that has not reported.

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"slices"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
@@ -9,6 +10,9 @@ import (
 
 // treeFanOut is how many hubs of its share each one feeds.
 const treeFanOut = 4
+
+// easyReads is how many reads a second of one range its voters take from a zone, for each core that they have.
+const easyReads = 400
 
 // Standing says which hubs of a zone keep copies of which ranges before anyone reads them. The ranges are dealt
 // into shares by the cell that holds them, so a holder feeds one hub of the zone, and that feeds the others.
@@ -20,6 +24,8 @@ type Standing struct {
 	// Own is the node's share, if it has one, and position its place among that share's hubs.
 	Own      backend.Share
 	position int
+	// HotGap is the time between a hub's reads of a range below which it turns to the copies.
+	HotGap time.Duration
 }
 
 // dealShares gives each share to equally many hubs. A hub keeps the share that it says it has, so

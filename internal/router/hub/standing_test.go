@@ -2,7 +2,6 @@ package hub
 
 import (
 	"testing"
-	"time"
 
 	"shoal/internal/values/topology"
 )
@@ -62,9 +61,19 @@ func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
 	}
 }
 
-func TestThereAreNoStandingCopiesByDefault(t *testing.T) {
-	c := newCrowd(600).load(1, 2_400_000, 20)
-	if sizes := (&Planner{Self: c.deciders()[0]}).Plan(time.Second, c.Cluster, reading(time.Second)).Sizes; sizes.Hubs == 0 || sizes.Shares != 0 {
-		t.Errorf("the sizes are %+v", sizes)
+func TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		crowd *crowd
+		keeps bool
+	}{
+		"many small machines": {newCrowd(600).load(1, 2_400_000, 20), true},
+		"few reads":           {newCrowd(600).load(1, 2_400_000, 1), false},
+		"large machines":      {newCrowd(600).load(16, 400_000, 20), false},
+		"no cores to spare":   {newCrowd(120).load(1, 400_000, 25), false},
+		"too little memory":   {newCrowd(600).load(1, 24_000_000, 20), false},
+	} {
+		if sizes := test.crowd.plan(test.crowd.deciders()[0]).Sizes; sizes.Hubs == 0 || sizes.Shares > 0 != test.keeps {
+			t.Errorf("with %s, the sizes are %+v", name, sizes)
+		}
 	}
 }

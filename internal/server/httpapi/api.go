@@ -42,6 +42,8 @@ const (
 
 // Config is what the API needs.
 type Config struct {
+	// Around, if set, wraps the handler of all requests.
+	Around  func(http.Handler) http.Handler
 	Node    topology.NodeID
 	Reader  backend.Reader
 	Saver   *ingest.Saver
@@ -101,9 +103,13 @@ func NewServer(config Config) *http.Server {
 	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
 	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))
 
+	// A browser may remember Basic credentials, so other sites' requests are refused.
+	handler := http.NewCrossOriginProtection().Handler(mux)
+	if config.Around != nil {
+		handler = config.Around(handler)
+	}
 	return &http.Server{
-		// A browser may remember Basic credentials, so other sites' requests are refused.
-		Handler:           noteRequests(http.NewCrossOriginProtection().Handler(mux)),
+		Handler:           noteRequests(handler),
 		ConnContext:       withConn,
 		ConnState:         noteState,
 		ReadTimeout:       transferTimeout,

@@ -56,6 +56,8 @@ type Config struct {
 	// Machine is the host name by default.
 	Machine, Zone string
 	TLS           TLSMode
+	// PassClients has the node pass the connections that it accepts to its hub, if that is on the same host.
+	PassClients bool
 	// AnchorDir holds a note of how far the log went, and should not be rolled back with Dir. On the
 	// real disk the node finds a place if it is empty.
 	AnchorDir string

@@ -47,8 +47,8 @@ func (h *hubChooser) choose() {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Room: n.standingRoom()})
-	if plan.Hubs != nil && !n.router.Reaches(plan.Hubs) {
+	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Loaded: n.followers.Stats().Snapshots, Room: n.standingRoom()})
+	if plan.Hubs != nil && !n.router.Reaches(plan.Hubs...) {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()
 	}

@@ -20,6 +20,8 @@ const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
 	// standingPercent. Both are well short of where it counts as crowded.
 	plannedPercent, standingPercent = 25, 32
+	// None is loaded on a machine that is over loadingBusy.
+	loadingBusy = 0.65
 	// A node with standing copies lists all ranges every listInterval, and waits longer for each range and node, so that
 	// the meta range has little to do at any size. Its copies tell it of splits sooner.
 	listInterval, listPausePerRange, listPausePerNode = 3 * time.Second, 20 * time.Millisecond, 5 * time.Millisecond
@@ -40,6 +42,8 @@ func (p *standingPlace) Keeps(r *topology.Range) bool { return p.shares.Keeps(p.
 
 func (p *standingPlace) Holder(r *topology.Range) topology.NodeID { return p.shares.Holder(p.cell(r)) }
 
+func (p *standingPlace) HotGap() time.Duration { return p.shares.HotGap }
+
 func (p *standingPlace) Ranges() (ranges []*topology.Range) {
 	for entry := range p.node.directory.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
 		if entry.Span == entry.Range.Span && entry.Range.ID != topology.MetaRange {
@@ -50,6 +54,9 @@ func (p *standingPlace) Ranges() (ranges []*topology.Range) {
 }
 
 func (p *standingPlace) HasRoom() bool {
+	if p.node.config.StandingShares == 0 && p.node.balancer.Load().MachineBusy > loadingBusy {
+		return false
+	}
 	copied, _ := p.node.copied()
 	// What a collection last found lags behind copies that have just been loaded.
 	return max(p.node.config.memory.Usage().Data, copied) <= p.node.config.memory.Share(standingPercent, math.MaxInt64)

@@ -88,7 +88,7 @@ func (n *Node) start(ctx context.Context) error {
 	n.transport.Listen(n.peerPort.open())
 	n.onClose(n.transport.Close)
 	n.startUpkeep(isNew, hubs)
-	if err := n.startServers(); err != nil {
+	if err := n.startServers(hubs); err != nil {
 		return err
 	}
 	n.log.Info("started", "cluster", n.identity.Cluster, "peer", n.peerPort.advertised, "sql", n.sqlPort.advertised, "http", n.httpPort.advertised)
@@ -286,7 +286,11 @@ func (n *Node) startEngine() {
 	})
 }
 
-func (n *Node) startServers() error {
+func (n *Node) startServers(hubs *hubChooser) error {
+	ports, err := n.openClientPorts(hubs)
+	if err != nil {
+		return err
+	}
 	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry, Line: n.config.scheduler.Line()})
 	if err != nil {
 		return err
@@ -296,14 +300,14 @@ func (n *Node) startServers() error {
 		Intake: clients, Lobby: n.sqlPort.lobby, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
 	n.addMetrics()
-	go n.sqlServer.Serve(n.sqlPort.open())
+	go n.sqlServer.Serve(ports.sql)
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow}, Schema: n.meta, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
-		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})
-	var listener net.Listener = cpu.Listener{TCPListener: n.httpPort.open()}
+	var listener net.Listener = cpu.Listener{Acceptor: ports.http}
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
 		listener = httpapi.NewTLSListener(listener, config)
 	}

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -37,9 +36,6 @@ const (
 type connection struct {
 	server *Server
 	guest  *lobby.Guest
-	// id is the session's, and is set once it has begun.
-	id        atomic.Uint32
-	cancelKey [4]byte
 	// raw is the TCP socket, and socket is it or the TLS stream over it.
 	raw    *poller.Conn
 	socket net.Conn
@@ -81,7 +77,6 @@ type connection struct {
 
 func newConnection(server *Server, socket *poller.Conn) *connection {
 	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
-	rand.Read(c.cancelKey[:])
 	c.base = cpu.WithJob(context.Background(), &socket.Job)
 	c.statement, c.cancel = context.WithCancelCause(c.base)
 	c.simple.connection, c.resume = c, c.serve

@@ -8,7 +8,6 @@ package pgwire
 import (
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -16,15 +15,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgproto3"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/audit"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/lobby"
-	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -58,7 +54,7 @@ type Server struct {
 	running     sync.WaitGroup
 
 	mu          sync.Mutex
-	listener    net.Listener
+	listener    cpu.Acceptor
 	connections map[*connection]struct{}
 	closing     bool
 }
@@ -69,7 +65,7 @@ func NewServer(config Config) *Server {
 }
 
 // Serve accepts connections until Shutdown, which closes the listener.
-func (s *Server) Serve(listener *net.TCPListener) {
+func (s *Server) Serve(listener cpu.Acceptor) {
 	s.mu.Lock()
 	s.listener = listener
 	if s.closing {
@@ -88,7 +84,7 @@ func (s *Server) Serve(listener *net.TCPListener) {
 	}
 }
 
-func (s *Server) accept(listener *net.TCPListener) error {
+func (s *Server) accept(listener cpu.Acceptor) error {
 	accepted, err := listener.AcceptTCP()
 	if err != nil {
 		return err
@@ -152,12 +148,4 @@ func (s *Server) forEachConnection(do func(*connection)) {
 	for c := range s.connections {
 		do(c)
 	}
-}
-
-func (s *Server) cancel(request *pgproto3.CancelRequest) {
-	s.forEachConnection(func(c *connection) {
-		if c.id.Load() == request.ProcessID && subtle.ConstantTimeCompare(c.cancelKey[:], request.SecretKey) == 1 {
-			c.Cancel(sqlstate.Errorf(pgerrcode.QueryCanceled, "canceling statement due to user request"))
-		}
-	})
 }

@@ -55,12 +55,11 @@ func (c *connection) startUp() error {
 	if c.session, err = start(checked, user, startup.Parameters); err != nil {
 		return err
 	}
-	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
 	c.audit(audit.Login, user)
 	c.raw.Job.User = user
 	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
-	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
+	c.send(&pgproto3.BackendKeyData{ProcessID: c.session.ProcessID(), SecretKey: c.session.CancelKey()})
 	c.sendReady()
 	return c.broken
 }
@@ -76,7 +75,7 @@ func (c *connection) receiveStartup() (*pgproto3.StartupMessage, error) {
 		case *pgproto3.StartupMessage:
 			return message, nil
 		case *pgproto3.CancelRequest:
-			c.server.cancel(message)
+			c.server.config.Engine.Cancel(c.statement, message.ProcessID, message.SecretKey)
 			return nil, io.EOF
 		case *pgproto3.SSLRequest:
 			if c.server.config.TLS != nil && c.socket == c.raw {

@@ -7,6 +7,7 @@
 package activity
 
 import (
+	"crypto/rand"
 	"strings"
 	"sync"
 	"time"
@@ -68,6 +69,7 @@ type State struct {
 
 // Entry is one session.
 type Entry struct {
+	key [4]byte
 	// Memory counts what the session holds on this node.
 	Memory memory.Owner
 
@@ -130,6 +132,7 @@ func (e *Entry) Caller() Caller { return e.caller }
 func (r *Registry) Add(caller Caller, valid func(*catalog.Catalog) bool) *Entry {
 	now := time.Now()
 	e := &Entry{registry: r, caller: caller, valid: valid, started: now, changed: now}
+	rand.Read(e.key[:])
 	e.Memory.Budget, e.Memory.User = r.config.Memory, caller.Name
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -157,6 +160,9 @@ func (e *Entry) Remove() {
 
 // PID returns the value of pg_backend_pid.
 func (e *Entry) PID() uint32 { return e.pid }
+
+// Key returns the secret that lets a Signal reach the session.
+func (e *Entry) Key() []byte { return e.key[:] }
 
 // Attach lets the session be watched and stopped.
 func (e *Entry) Attach(client Client, address string) {

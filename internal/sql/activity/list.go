@@ -3,6 +3,7 @@ package activity
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"maps"
 	"slices"
 	"strings"
@@ -141,6 +142,8 @@ type Signal struct {
 	// From may signal its own sessions, and with Admin anyone's.
 	From  Caller
 	Admin bool
+	// Key, if it is the session's, does instead.
+	Key []byte
 }
 
 // Send delivers a signal, and reports whether there is such a session.
@@ -163,7 +166,7 @@ func (r *Registry) deliver(_ context.Context, signal Signal) (found bool, err er
 	client := e.client
 	e.mu.Unlock()
 	switch {
-	case !signal.Admin && signal.From != e.caller:
+	case !signal.Admin && signal.From != e.caller && subtle.ConstantTimeCompare(signal.Key, e.Key()) == 0:
 		return false, sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: stopping another user's session needs the role admin")
 	case client == nil:
 		return false, nil

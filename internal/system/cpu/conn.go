@@ -68,8 +68,15 @@ func (c *Conn) run(call *ioCall, op string, data []byte, await func(func(uintptr
 	return call.count, nil
 }
 
+// Acceptor is a source of TCP connections, such as a *net.TCPListener.
+type Acceptor interface {
+	AcceptTCP() (*net.TCPConn, error)
+	Addr() net.Addr
+	Close() error
+}
+
 // Listener accepts connections as Conns.
-type Listener struct{ *net.TCPListener }
+type Listener struct{ Acceptor }
 
 // Accept implements net.Listener.
 func (l Listener) Accept() (net.Conn, error) {

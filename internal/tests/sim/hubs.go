@@ -45,6 +45,7 @@ type place struct {
 }
 
 func (p *place) Keeps(r *topology.Range) bool              { return p.every > 0 && r.ID%p.every == 0 }
+func (p *place) HotGap() time.Duration                     { return 100 * time.Millisecond }
 func (p *place) HasRoom() bool                             { return true }
 func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
 

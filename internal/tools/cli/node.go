@@ -76,6 +76,9 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// There are none by default, since they gain only while other cores are idle, and cost CPU otherwise. Give one or two to a
 	// node with under five cores, on a machine that has more. See journal/stalls.md and journal/wake-ups.md.
 	flags.IntVar(&o.spareThreads, "spare-threads", 0, "threads beyond --cores, for a machine whose other cores are often idle")
+	// Passing clients on lets hundreds of nodes on one machine sleep. It is off because a hub that stops then takes other nodes'
+	// connections along. Turn it on where nodes far outnumber a machine's cores. See journal/crowded-machines.md.
+	flags.BoolVar(&c.PassClients, "pass-clients", false, "pass clients' connections to this node's hub, if that is on the same host and has this flag too")
 	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
 	// Pinning keeps wake-ups from interrupting other cores: 200 nodes on one machine took 14.6 cores in place of 18.1. It is off
 	// because two busy nodes may land on one core. Turn it on when nodes share a machine and each can have cores of its own.
@@ -93,9 +96,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// for a recovery, so only tests should ask for it. See journal/segments.md.
 	flags.BoolVar(&o.sealSoon, "seal-soon", false, "seal, merge and repair history within seconds, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("seal-soon"))
-	// Standing copies spare a range's three voters a sudden hot spot. They are off because on a large machine they took 6 more cores
-	// for veltra, and made its p99 far worse. Turn them on where the voters have one or two cores. See journal/standing-copies.md.
-	flags.BoolVar(&o.config.StandingCopies, "standing-copies", false, "have hubs keep copies of all ranges, for large clusters of small machines; give it to every node")
+	flags.BoolVar(&o.config.StandingCopies, "standing-copies", true, "let hubs keep copies of all ranges, once a hot spot would crowd three of the cluster's machines")
 	// This lets a fault test with few reads meet standing copies. Otherwise they would only cost memory and CPU. See journal/standing-copies.md.
 	flags.IntVar(&o.config.StandingShares, "standing-shares", 0, "keep standing copies in this many shares whatever the load, as shoal torture needs")
 	cobra.CheckErr(flags.MarkHidden("standing-shares"))

@@ -24,6 +24,10 @@ import (
 // A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
 const maxSpareThreads, enoughThreads = 2, 5
 
+// A machine is crowded from crowdNodes nodes, if they also outnumber its cores. Its clients are then served by about
+// crowdHubs of them, which share its cores as a cluster of that size would.
+const crowdNodes, crowdHubs = 48, 6
+
 const (
 	layoutName   = "layout"
 	logsDir      = "logs"
@@ -152,11 +156,15 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	if bytes := l.config.MemoryPerNode; bytes > 0 {
 		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
 	}
+	working := l.Nodes
+	if l.Nodes >= max(crowdNodes, runtime.NumCPU()) && l.config.CoresPerNode == 0 && os.Getenv("SHOAL_PASS_CLIENTS") == "" {
+		node.Argv, working = append(node.Argv, "--pass-clients"), crowdHubs
+	}
 	if cores := l.config.CoresPerNode; cores > 0 {
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
 	} else if os.Getenv("SHOAL_CORES") == "" {
 		// A node's long work keeps to its share of the machine, and its collections and syncs may borrow a little.
-		share := max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)
+		share := max(2, (runtime.NumCPU()+working-1)/working)
 		spare := max(min(maxSpareThreads, enoughThreads-share, runtime.NumCPU()-share), 0)
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(share), "--spare-threads", strconv.Itoa(spare))
 	}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"errors"
+	"net/http"
+
+	"shoal/internal/server/handover"
+	"shoal/internal/system/cpu"
+)
+
+// clientPorts are where the node's servers get their connections.
+type clientPorts struct {
+	sql, http cpu.Acceptor
+	// around goes around the HTTP port's handler, unless it is nil.
+	around func(http.Handler) http.Handler
+}
+
+func (n *Node) openClientPorts(hubs *hubChooser) (clientPorts, error) {
+	if !n.config.PassClients {
+		return clientPorts{sql: n.sqlPort.open(), http: n.httpPort.open()}, nil
+	}
+	sql, sqlErr := n.passToHub(hubs, "sql", n.sqlPort, nil)
+	web, webErr := n.passToHub(hubs, "http", n.httpPort, handover.IsWrite)
+	return clientPorts{sql, web, web.Handler}, errors.Join(sqlErr, webErr)
+}
+
+// passToHub names ports by their nodes' peer addresses, which a cloned cluster does not share. Those that differ in TLS never meet.
+func (n *Node) passToHub(hubs *hubChooser, kind string, p *port, passes func([]byte) bool) (*handover.Listener, error) {
+	if p.secured(n.config.TLS, n.keys.ServerTLS()) != nil {
+		kind += "+tls"
+	}
+	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, Taker: func() string {
+		for _, id := range hubs.plan.Load().Hubs {
+			if hub, known := n.meta.View().Node(id); known && n.router.Reaches(id) {
+				return kind + "/" + hub.PeerAddress
+			}
+		}
+		return ""
+	}})
+	if err == nil {
+		n.onClose(func() { _ = listener.Close() }) // Its server may have closed it.
+	}
+	return listener, err
+}
