@@ -62,6 +62,8 @@ type entry struct {
 	accused bool
 	// relayed counts the beats that came since the node's own last message, or since it became a neighbour.
 	relayed int
+	// misses says that the node, by its last message, hears this one only through others.
+	misses bool
 	// news is how many more rounds will mention the entry.
 	news int
 }
@@ -145,20 +147,23 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 	return e.down && now-e.downAt < keepSuspect
 }
 
-// cutOff reports whether this node is surely no part of a majority whose nodes all reach each other: it hears nobody,
-// or half of all members only through others. That holds only if every node beats to every other. In a ring, most
-// of a sound node's neighbours may be among the faulty.
+// cutOff reports whether this node is surely no part of a majority whose nodes all reach each other: it hears nobody, though
+// it keeps finding new neighbours, or has lost its links, either way, to half of all members. The second holds only if every node
+// beats to every other. In a ring, most of a sound node's neighbours may be among the faulty.
 func (t *table) cutOff(view *meta.View) bool {
 	members, lost := 0, 0
-	for i := range view.Nodes {
+	for i := 0; i < len(view.Nodes) && members <= meshLimit; i++ {
 		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced {
 			members++
-			if e := t.entry(node.ID); !e.down && e.relayed >= lostAfter {
+			if e := t.entry(node.ID); !e.down && (e.relayed >= lostAfter || e.misses) {
 				lost++
 			}
 		}
 	}
-	return members > 1 && members <= meshLimit && (t.unanswered >= lostAfter || 2*lost >= members)
+	if members > meshLimit {
+		return t.unanswered >= 2*lostAfter
+	}
+	return members > 1 && (t.unanswered >= lostAfter || 2*lost >= members)
 }
 
 // round beats once, and returns the message and the nodes to send it to.
@@ -250,9 +255,15 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 	return down[(int(t.self)+t.probeCursor)%len(down)]
 }
 
-// message holds the sender's entry, the news, and some other entries in turn.
+// message holds the nodes that the sender misses, its own entry, the news, and some other entries in turn.
 func (t *table) message(now time.Duration, revision uint64) []byte {
-	dst := t.appendEntry(wire.AppendUint(nil, revision), now, t.self, true)
+	dst := wire.AppendUint(nil, revision)
+	for _, id := range slices.Concat(t.neighbours, t.down) {
+		if t.live <= meshLimit && t.entry(id).relayed >= lostAfter {
+			dst = wire.AppendUint(dst, id)
+		}
+	}
+	dst = t.appendEntry(wire.AppendUint(dst, 0), now, t.self, true)
 	for _, id := range t.news[:min(len(t.news), maxNews)] {
 		t.entry(id).news--
 		dst = t.appendEntry(dst, now, id, false)
@@ -301,7 +312,11 @@ func (t *table) receive(now time.Duration, from topology.NodeID, message []byte)
 		t.strangers = append(t.strangers, from)
 	}
 	in := wire.NewReader(message)
-	revision := in.Uint()
+	revision, misses := in.Uint(), false
+	for id := in.Uint(); id != 0; id = in.Uint() {
+		misses = misses || topology.NodeID(id) == t.self
+	}
+	t.entry(from).misses = misses
 	for in.Len() > 0 {
 		id, heard := topology.NodeID(in.Uint()), entry{beat: in.Uint(), down: in.Bool()}
 		if in.Bool() {

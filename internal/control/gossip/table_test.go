@@ -234,19 +234,22 @@ func TestTheLastTwoNodesKeepEachOtherUp(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A node judges its links only by what it hears from its neighbours.
 func TestANodeThatOnlyOneOtherHearsCountsAsDown(t *testing.T) {
 	c := newCrowd(5)
 	c.rounds(20)
 	c.blocked = func(from, to topology.NodeID) bool { return from == 1 && to > 2 }
 	c.rounds(60)
-	if !c.tables[3].entry(1).down {
-		t.Skip("expected to fail: the node is up")
+	for range 60 {
+		if c.rounds(1); !c.tables[3].entry(1).down {
+			t.Fatal("the node is up")
+		}
 	}
-	t.Error("the known issue is fixed, so make this a plain test")
+	c.blocked = func(_, _ topology.NodeID) bool { return false }
+	if c.rounds(20); c.tables[3].entry(1).down {
+		t.Error("the node is still down once its links are back")
+	}
 }
 
-// This is a known issue, so the test is expected to fail. A node's few neighbours in a ring do not show on which side of a fault it is.
 func TestADeafNodeOfALargeClusterCountsAsDown(t *testing.T) {
 	c := newCrowd(60)
 	c.rounds(20)
@@ -254,10 +257,13 @@ func TestADeafNodeOfALargeClusterCountsAsDown(t *testing.T) {
 	c.rounds(60)
 	for range 60 {
 		if c.rounds(1); !c.tables[3].entry(1).down {
-			t.Skip("expected to fail: the node is up")
+			t.Fatal("the node is up")
 		}
 	}
-	t.Error("the known issue is fixed, so make this a plain test")
+	c.blocked = func(_, _ topology.NodeID) bool { return false }
+	if c.rounds(20); c.tables[3].entry(1).down {
+		t.Error("the node is still down once its links are back")
+	}
 }
 
 func TestAConnectedMajorityKeepsBeating(t *testing.T) {
@@ -280,4 +286,19 @@ func TestAConnectedMajorityKeepsBeating(t *testing.T) {
 			}
 		}
 	}
+}
+
+// This is a known issue, so the test is expected to fail. A node's few neighbours in a ring do not show on which side of a fault it is.
+func TestANodeOfALargeClusterThatFewHearCountsAsDown(t *testing.T) {
+	c := newCrowd(60)
+	c.rounds(20)
+	hearer := c.tables[1].neighbours[0]
+	c.blocked = func(from, to topology.NodeID) bool { return from == 1 && to != hearer }
+	c.rounds(120)
+	for range 60 {
+		if c.rounds(1); !c.tables[3].entry(1).down {
+			t.Skip("expected to fail: the node is up")
+		}
+	}
+	t.Error("the known issue is fixed, so make this a plain test")
 }
