@@ -34,14 +34,13 @@ type level struct {
 }
 
 // follow raises the level once it is a fifth too low, and lowers it once it has been a third too high for hold.
-func (l *level) follow(now time.Duration, needed int, hold time.Duration) int {
+func (l *level) follow(now time.Duration, needed int, hold time.Duration) {
 	switch {
 	case needed > l.value+l.value/5 || 4*needed <= 3*l.value && now-l.neededAt >= hold:
 		*l = level{needed, now}
 	case 4*needed > 3*l.value:
 		l.neededAt = now
 	}
-	return l.value
 }
 
 // sizes holds a zone's backend.HubSizes.
