@@ -24,19 +24,22 @@ const (
 	// A process that allocates less than leastAllocatedBytes between passes is idle, and has nothing to gain.
 	leastAllocatedBytes = 4 << 20
 	// A heap under leastHeapBytes is left as it is.
-	leastHeapBytes = 96 << 20
+	leastHeapBytes = 64 << 20
+	// A larger one has 1/stockRatio of its size in stock, up to maxStockBytes, which is made up every stockInterval.
+	stockRatio, maxStockBytes = 16, 32 << 20
+	stockInterval             = 250 * time.Millisecond
 )
 
 // KeepHugePages moves the process's memory and code into huge pages until ctx ends. A query touches many
 // places once each, and in a virtual machine much of that time goes on translating addresses.
 //
-// It is for a kernel that gives huge pages only on request. It takes only stretches that are
-// resident already, so memory hardly grows and no allocation waits for a huge page.
-// It goes slowly while short reports that the node lacks CPU.
+// It is for a kernel that gives huge pages only on request. The heap grows into a small stock of them. Other memory is
+// collapsed once it is resident, slowly while short reports that the node lacks CPU.
 func KeepHugePages(ctx context.Context, short func() bool) {
 	if !strings.Contains(read(os.DirFS("/"), "sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]") {
 		return
 	}
+	go keepStock(ctx)
 	tried, allocated := map[uintptr]bool{}, takeSample().allocated
 	for pass := 1; wait.Tick(ctx, passInterval); pass++ {
 		if pass%forgetPasses == 0 {
@@ -66,6 +69,20 @@ func KeepHugePages(ctx context.Context, short func() bool) {
 			}
 		}
 		tried = next
+	}
+}
+
+func keepStock(ctx context.Context) {
+	for interval := stockInterval; wait.Tick(ctx, interval); {
+		mapped := takeSample().mapped
+		if interval = stockInterval; mapped < leastHeapBytes {
+			interval = passInterval
+			continue
+		}
+		// It leaves a lone core half of its time.
+		for began := time.Now(); addToStock(min(mapped/stockRatio, maxStockBytes)) && wait.Sleep(ctx, time.Since(began)); {
+			began = time.Now()
+		}
 	}
 }
 

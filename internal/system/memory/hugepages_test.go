@@ -26,3 +26,20 @@ func TestOnlyResidentMemoryIsOfferedForHugePages(t *testing.T) {
 		t.Errorf("%x is full and the next is half empty, but got %x and error %v", full, starts, err)
 	}
 }
+
+func TestTheHeapGrowsIntoTheStock(t *testing.T) {
+	const stock = 4 * hugePageBytes
+	for addToStock(stock) {
+	}
+	var kept [][]byte
+	for !addToStock(stock) {
+		if len(kept) == 32 {
+			t.Fatal("the heap has grown, and the stock is whole")
+		}
+		grown := make([]byte, 2*stock)
+		if slices.Max(grown) != 0 {
+			t.Fatal("new memory is not zero")
+		}
+		kept = append(kept, grown)
+	}
+}
