@@ -57,8 +57,8 @@ type Conn struct {
 	batch  *batch
 	unread time.Duration
 
-	// talkedIn belongs to the Intake's tempo.
-	talkedIn uint64
+	// These belong to the Intake's tempo. The connection was in each batch from firstBeat to lastBeat.
+	talkedIn, firstBeat, lastBeat uint64
 }
 
 // Waiter follows a Conn's waits, on the Conn's goroutine.

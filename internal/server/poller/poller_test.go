@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -151,6 +152,26 @@ func TestOnlyClientsThatWaitForEachAnswerAreHurried(t *testing.T) {
 			if batch := c.batch(beat); tempo.note(now, batch, len(batch)) != c.hurry && beat >= fullBeats {
 				t.Fatalf("%s: at beat %d, hurry is not %v", name, beat, c.hurry)
 			}
+		}
+	}
+}
+
+func TestClientsThatWaitForEachAnswerAreHurriedBesideFewOtherRequests(t *testing.T) {
+	conns := make([]*Conn, 104)
+	for i := range conns {
+		conns[i] = new(Conn)
+	}
+	for others, wanted := range map[int]bool{2: true, 10: false} {
+		var tempo tempo
+		now, hurried := time.Unix(1, 0), 0
+		for beat := range 1000 {
+			now = now.Add(2 * time.Millisecond)
+			if batch := slices.Concat(conns[100:], conns[beat*others%100:][:others]); tempo.note(now, batch, len(batch)) {
+				hurried++
+			}
+		}
+		if wanted && hurried < 700 || !wanted && hurried > fullBeats {
+			t.Errorf("beside %d other requests in each, %d batches of 1,000 were hurried", others, hurried)
 		}
 	}
 }

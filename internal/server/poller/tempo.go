@@ -9,10 +9,13 @@ const (
 	// each other without a pause for hurryFor.
 	fullBeats = 3
 	hurryFor  = 250 * time.Millisecond
+	// They also do if most of each of those batches had been in the last boundBeats too.
+	boundBeats = 32
 )
 
 // tempo decides whether waiting for the next beat would gather anything. It does not when
-// each client sends its next request only after the last answer, and all have sent theirs.
+// each client sends its next request only after the last answer, and all have sent theirs. Nor does it gather
+// much when most requests come from clients that the beat holds back.
 type tempo struct {
 	// window numbers the periods of talkWindow from 1.
 	window      uint64
@@ -20,6 +23,8 @@ type tempo struct {
 	talkers     int
 	lastTalkers int
 
+	// beat counts the batches.
+	beat       uint64
 	full       int
 	hurryUntil time.Time
 }
@@ -34,7 +39,15 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 		}
 		t.window, t.windowEnds, t.talkers = t.window+1, now.Add(talkWindow), 0
 	}
+	t.beat++
+	bound, hurried := 0, now.Before(t.hurryUntil)
 	for _, c := range batch {
+		if c.lastBeat+1 != t.beat || hurried {
+			c.firstBeat = t.beat
+		}
+		if c.lastBeat = t.beat; c.lastBeat-c.firstBeat >= boundBeats {
+			bound++
+		}
 		if c.talkedIn != t.window {
 			c.talkedIn = t.window
 			t.talkers++
@@ -42,7 +55,7 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 	}
 	// One talker may be a passing client, such as a health check.
 	t.full++
-	if 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) {
+	if 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) && 2*bound <= len(batch) {
 		t.full = 0
 	}
 	if t.full >= fullBeats {
