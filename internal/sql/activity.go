@@ -101,6 +101,7 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 
 func (s *Session) end(task *cpu.Task) {
 	task.End(!s.lastFailed)
+	task.Recycle()
 	s.task = nil
 	s.chargeText()
 	s.entry.End(s.state(), time.Now())

@@ -329,7 +329,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if p.rows != nil {
 		return s.run(x)
 	}
-	x.args = append(make([]types.Value, 0, len(args)+len(x.source.Literals)), args...)
+	x.args = append(slices.Grow(x.args[len(x.args):], len(args)+len(x.source.Literals)), args...)
 	if x.args, err = s.literals.Append(x.session.task, x.args, &x.env, x.source); err != nil {
 		return "", err
 	}

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/parse"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/system/cpu"
 )
 
 // Most of a small query's time outside its scans goes on waiting for memory: its session's, which no core has used
@@ -36,19 +37,29 @@ type arrival struct {
 // Age implements backend.Arrival.
 func (a *arrival) Age() time.Duration { return a.inherited + time.Since(a.started) }
 
-var spareExecutions = sync.Pool{New: func() any { return new(execution) }}
+var spareExecutions = sync.Pool{New: func() any { return &execution{arrival: new(arrival)} }}
 
 func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
 	x, _ := spareExecutions.Get().(*execution)
-	x.arrival, x.session, x.source, x.sink = &arrival{started: time.Now()}, s, source, sink
+	x.started, x.session, x.source, x.sink = time.Now(), s, source, sink
 	x.ctx, x.sheet.Context, x.sheet.Arrival = &x.sheet, ctx, x.arrival
 	return x
 }
 
 // recycle ends the use of an execution that has run or described p. Only a plain query is sure to be kept by nothing.
 func (x *execution) recycle(p *Prepared) {
-	if p.statement != nil && p.statement.onlyReads {
-		*x = execution{}
-		spareExecutions.Put(x)
+	task := cpu.From(x.sheet.Context)
+	if p.statement == nil || !p.statement.onlyReads {
+		task.Keep()
+		return
 	}
+	if task.Kept() {
+		x.arrival = new(arrival)
+	}
+	const usualArgs = 64
+	if clear(x.args); cap(x.args) > usualArgs {
+		x.args = nil
+	}
+	*x.arrival, *x = arrival{}, execution{arrival: x.arrival, args: x.args[:0]}
+	spareExecutions.Put(x)
 }

@@ -138,6 +138,7 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 		return s.failed(err)
 	}
 	if !found {
+		s.task.Keep()
 		return s.runEmpty(ctx, sink, true)
 	}
 	later, err := s.checkSyntax(text, next)

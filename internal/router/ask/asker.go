@@ -117,7 +117,11 @@ func New(config Config) *Asker {
 	a.peers.nodes = map[topology.NodeID]*peer{}
 	// Replies to an earlier run of this node must not match this run's calls.
 	a.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
-	a.readJobs.New = func() any { return new(readJob) }
+	a.readJobs.New = func() any {
+		j := new(readJob)
+		j.useInline = j.absorbInline
+		return j
+	}
 	a.background, a.stop = context.WithCancel(context.Background())
 	return a
 }

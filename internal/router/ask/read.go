@@ -55,12 +55,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 			}
 		}
 	}
-	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, func(served protocol.Part) error {
-		// A client may take any time over a result, and must not keep others' reads out meanwhile.
-		a.admission.EndRead()
-		defer a.admission.ResumeRead()
-		return consume(served.Result)
-	})
+	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, consumer{result: consume})
 	if sqlstate.Is(err, sqlstate.Overloaded) {
 		a.admission.PaceRefusal(ctx, err)
 	}
@@ -77,11 +72,11 @@ func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
 
 // Gather has a query run over spans, and hands consume parts that tile them.
 func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
-	return a.gather(ctx, asked, nil, spans, consume)
+	return a.gather(ctx, asked, nil, spans, consumer{part: consume})
 }
 
 // gather takes the query's stamp from snapshot, unless that is nil.
-func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *backend.Snapshot, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
+func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *backend.Snapshot, spans []keys.Span, consume consumer) (backend.ReadStats, error) {
 	var hubs []topology.NodeID
 	ownReplicas := a.config.OwnReplicas != nil && a.config.OwnReplicas()
 	// A relay never asks a hub, so no read makes a loop.
@@ -102,13 +97,13 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 	j, _ := a.readJobs.Get().(*readJob)
 	j.reset(a, spans, asked.Ordered)
 	j.hubs, j.forOther, j.ownReplicas = hubs, asked.Depth > 0, ownReplicas && asked.Depth == 0
-	j.query, j.snapshot, j.consume = *asked, snapshot, consume
+	j.query, j.snapshot, j.consumer = *asked, snapshot, consume
 	err := j.run(ctx, j, waits.Network)
 	if snapshot != nil {
 		cpu.From(ctx).AddScans(j.work)
 	}
 	stats := backend.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
-	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0]}
+	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0], useInline: j.useInline}
 	a.readJobs.Put(j)
 	return stats, err
 }
@@ -121,8 +116,10 @@ type readJob struct {
 	query       protocol.Query
 	// snapshot is the guess that the first result confirms, if query has no stamp.
 	snapshot *backend.Snapshot
-	consume  func(protocol.Part) error
-	plan     plan
+	consumer consumer
+	// useInline is absorbInline, bound once.
+	useInline func(*protocol.ReadReply) error
+	plan      plan
 	// direct means that a relay has failed, so no more are used.
 	direct  bool
 	verdict verdict
@@ -176,10 +173,28 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 	}
 	j.again = true
 	j.noteAttempt(j.asker.now())
-	return j.asker.config.ServeInline(ctx, &j.query, inline.pieces, func(reply *protocol.ReadReply) error {
-		j.asker.counters.localWork.Add(int64(reply.Work))
-		return j.absorb(inline.node, j.asker.now(), reply)
-	})
+	return j.asker.config.ServeInline(ctx, &j.query, inline.pieces, j.useInline)
+}
+
+func (j *readJob) absorbInline(reply *protocol.ReadReply) error {
+	j.asker.counters.localWork.Add(int64(reply.Work))
+	return j.absorb(j.asker.config.Node, j.asker.now(), reply)
+}
+
+// consumer has one of its fields set: result for a client's read.
+type consumer struct {
+	part   func(protocol.Part) error
+	result func([]byte) error
+}
+
+func (j *readJob) consume(served protocol.Part) error {
+	if j.consumer.part != nil {
+		return j.consumer.part(served)
+	}
+	// A client may take any time over a result, and must not keep others' reads out meanwhile.
+	j.asker.admission.EndRead()
+	defer j.asker.admission.ResumeRead()
+	return j.consumer.result(served.Result)
 }
 
 // runsInline reports whether a share is best served on the caller's goroutine.

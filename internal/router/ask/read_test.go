@@ -25,7 +25,7 @@ func TestASecondHubCannotUndoAConfirmedGuess(t *testing.T) {
 		a, span, consumed := New(Config{Scheduler: sched.New()}), keys.Point(keys.Device("p", "l", "d")), 0
 		j := &readJob{snapshot: &backend.Snapshot{Now: now, Catalog: new(catalog.Catalog), Guess: new(backend.Guess)}}
 		j.reset(a, []keys.Span{span}, false)
-		j.hubs, j.consume = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
+		j.hubs, j.consumer.part = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
 		for i, reading := range []clock.Reading{{Stamp: stamp, Wall: now}, second} {
 			reply := protocol.ReadReply{Reading: reading, Parts: []protocol.Part{{Spans: []keys.Span{span}}}}
 			if err := j.answer(&call{node: j.hubs[i], note: a.ranges.of(nil)}, reply.Append(nil)); err != nil || consumed != 1 {
@@ -76,7 +76,7 @@ func TestPartsOfAnotherStampAreDropped(t *testing.T) {
 	spans := []keys.Span{keys.Point(keys.Device("p", "l", "d1")), keys.Point(keys.Device("p", "l", "d3"))}
 	j := &readJob{snapshot: &backend.Snapshot{Catalog: new(catalog.Catalog), Guess: new(backend.Guess)}}
 	j.reset(a, spans, false)
-	j.hubs, j.consume = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
+	j.hubs, j.consumer.part = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
 	for i, hub := range j.hubs {
 		reply := protocol.ReadReply{Reading: clock.Reading{Stamp: topology.Stamp(i + 1)}, Parts: []protocol.Part{{Spans: spans[i : i+1]}}}
 		if err := j.answer(&call{node: hub, note: a.ranges.of(nil)}, reply.Append(nil)); err != nil || consumed != 1 {

@@ -56,6 +56,7 @@ type connection struct {
 	statement, base context.Context
 	simple          resultSink
 	portals         map[string]*portal
+	unnamed         portal
 	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
 	portalMemory memory.Reservation
 	unopened     *portal

@@ -43,11 +43,16 @@ type portal struct {
 	done    bool
 }
 
-func (c *connection) addPortal(name string, p *portal) error {
+func (c *connection) addPortal(name string, bound portal) error {
 	c.closePortal(name)
 	if err := c.openPortal(); err != nil {
 		return err
 	}
+	p := &c.unnamed
+	if name != "" {
+		p = new(portal)
+	}
+	*p = bound
 	p.bound = int64(len(name)+2*len(p.sink.formats)) + sql.Footprint([][]types.Value{p.arguments}) + p.rounded.Footprint()
 	if err := c.resizePortal(p, p.bound); err != nil {
 		return err
@@ -183,6 +188,7 @@ func (c *connection) closePortal(name string) {
 	_ = c.resizePortal(p, 0) // Shrinking cannot fail.
 	c.session.Release(p.statement)
 	delete(c.portals, name)
+	*p = portal{sink: resultSink{connection: c}} // Its transaction may still send notices.
 }
 
 // followSavepoints comes after a RELEASE or a ROLLBACK. Portals cannot be closed while that still runs.

@@ -3,6 +3,8 @@ package cpu
 import (
 	"cmp"
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/system/waits"
@@ -29,6 +31,8 @@ type Task struct {
 	worked, since time.Duration
 	// scans is the nanoseconds that others have worked for it.
 	scans int64
+	// kept is set once something may use the task as a context after its end.
+	kept uint32
 	// began is when it first ran.
 	began time.Duration
 	// used is its thread's usage when it had worked for usedAt, unless it has paused since.
@@ -62,9 +66,31 @@ type Watcher interface {
 // Start returns a paused task that works for a user. Its first turn is free: it takes no lock, and
 // waits for nothing.
 func (s *Scheduler) Start(ctx context.Context, user string) *Task {
-	t := new(Task)
+	t, _ := spareTasks.Get().(*Task)
 	t.Reset(ctx, s, user, 0)
 	return t
+}
+
+var spareTasks = sync.Pool{New: func() any { return new(Task) }}
+
+// Keep says that t may be used as a context after its end.
+func (t *Task) Keep() { atomic.StoreUint32(&t.kept, 1) }
+
+// Kept reports whether Keep or Done has been called.
+func (t *Task) Kept() bool { return atomic.LoadUint32(&t.kept) != 0 }
+
+// Done implements context.Context. Whatever waits for t, or can be canceled with it, may outlast it.
+func (t *Task) Done() <-chan struct{} {
+	t.Keep()
+	return t.Context.Done()
+}
+
+// Recycle follows End, and lets Start return t again unless it is kept.
+func (t *Task) Recycle() {
+	if !t.Kept() {
+		t.Context, t.Trace = nil, nil
+		spareTasks.Put(t)
+	}
 }
 
 // Reset is Start in place, for a request that has already worked that long elsewhere. t must be
