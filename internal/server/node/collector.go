@@ -18,9 +18,9 @@ const (
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
 	maxSlackBytes = 256 << 20
 	minPercent    = 25
-	// A node that allocates little collects quietFactor times less often, as long as that takes
-	// no more than quietSlackBytes. A collection costs it as much as hundreds of queries.
-	quietFactor, quietSlackBytes = 8, 16 << 20
+	// A node collects up to quietFactor times less often, as long as that takes no more than quietSlackBytes or
+	// quietPercent of its heap. A collection costs as much as hundreds of queries, and on one core it delays them.
+	quietFactor, quietSlackBytes, quietPercent = 8, 16 << 20, 75
 	// leastHeapBytes is the size that Go assumes of any smaller heap.
 	leastHeapBytes = 4 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
@@ -34,6 +34,8 @@ const (
 	// One under smallHeapBytes is marked too quickly to matter, and is sampled only to be tuned.
 	busyInterval, calmInterval = 10 * time.Millisecond, 100 * time.Millisecond
 	smallHeapBytes             = 48 << 20
+	// A larger one is marked on up to collectorThreads more threads.
+	collectorThreads = 2
 )
 
 // heapSample is the heap at one moment.
@@ -43,15 +45,19 @@ type heapSample struct {
 	allocated, cycles uint64
 	// live is what the last collection kept, and goal the size by which Go would end the next.
 	live, goal uint64
+	// overhead is what counts toward Go's limit and holds no object: stacks, the runtime's tables, and gaps in spans.
+	overhead uint64
 }
 
 func sampleHeap() heapSample {
 	values := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
 	}
 	metrics.Read(values)
 	at := func(i int) uint64 { return values[i].Value.Uint64() }
-	return heapSample{at: time.Now(), allocated: at(0), cycles: at(1), live: at(2), goal: at(3)}
+	return heapSample{at: time.Now(), allocated: at(0), cycles: at(1), live: at(2), goal: at(3), overhead: at(4) - at(5) - at(6) - at(7)}
 }
 
 // collector decides when garbage is collected.
@@ -86,7 +92,7 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 		room := int64(min(allowed, max(now.live, leastHeapBytes)/100*percent)) - int64(now.allocated-collected.allocated)
 		if room <= 0 && os.Getenv("GOGC") == "" && !cpu.Collecting() {
 			// This comes first, or a lower goal could find the heap past it already.
-			cpu.Collect()
+			cpu.Collect(int(min(now.live/smallHeapBytes, collectorThreads)))
 			collected = sampleHeap()
 		}
 		c.tune(now, 2*percent)
@@ -111,7 +117,7 @@ func (c *collector) recentBytes(now heapSample) uint64 {
 func (c *collector) tune(now heapSample, percent uint64) {
 	if now.at.Sub(c.window.at) >= tuneInterval {
 		c.window, c.previous = now, now.allocated-c.window.allocated
-		limit := max(c.memoryLimit()/100*heapPercent, int64(now.live)/100*(100+minRoomPercent))
+		limit := max(c.memoryLimit()/100*heapPercent, int64(now.live)/100*(100+minRoomPercent)+int64(now.overhead))
 		if os.Getenv("GOMEMLIMIT") == "" && max(limit-c.limit, c.limit-limit) > c.limit/50 {
 			c.limit = limit
 			debug.SetMemoryLimit(limit)
@@ -125,6 +131,6 @@ func (c *collector) tune(now heapSample, percent uint64) {
 
 // slackPercent returns by how much the heap should grow between collections.
 func slackPercent(liveBytes, recentBytes uint64) uint64 {
-	slack := max(min(2*recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
+	slack := min(max(2*recentBytes, min(quietFactor*recentBytes, max(quietSlackBytes, liveBytes/100*quietPercent))), maxSlackBytes)
 	return max(100*slack/max(liveBytes, leastHeapBytes), minPercent)
 }

@@ -127,7 +127,11 @@ func (c Config) withDefaults() (Config, error) {
 	if c.FS == nil {
 		c.FS, c.Identify = vfs.Default, wal.IdentifyFile
 	}
-	c.reserve = reserve.Open(c.FS, c.FS.PathJoin(c.Dir, reserveName))
+	disk := c.FS
+	if disk == vfs.Default {
+		disk = cpu.Disk
+	}
+	c.reserve = reserve.Open(disk, c.FS.PathJoin(c.Dir, reserveName))
 	return c, nil
 }
 

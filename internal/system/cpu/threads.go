@@ -47,14 +47,12 @@ func LimitThreads(limit int) {
 	setThreadsLocked(limit)
 }
 
-const collectorThreads = 2
-
-// Collect collects garbage on a few more threads, since none can be added meanwhile.
-func Collect() {
+// Collect collects garbage on so many more threads, since none can be added meanwhile.
+func Collect(more int) {
 	threads.Lock()
 	defer threads.Unlock()
-	if threads.limit >= leastThreads {
-		setThreadsLocked(threads.limit + collectorThreads)
+	if threads.limit > 0 {
+		setThreadsLocked(threads.limit + more)
 	}
 	threads.collecting = true
 	threads.Unlock()

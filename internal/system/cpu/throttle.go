@@ -13,12 +13,12 @@ const (
 	queued, jammed = 2 * time.Millisecond, 8 * time.Millisecond
 	// A thread is added once over mostQueued of the recent probes have met a queue, or the threads are busier than mostBusy.
 	mostQueued, mostBusy = 0.1, 0.65
-	// leastThreads leaves one for when another is in a sync. A single one saved little more, and raised p99.
-	leastThreads = 2
+	// A lone thread wakes no other, which saves a fifth of its CPU. But all else waits for it, so it may be only loneBusy.
+	loneBusy = 0.45
 	// recentProbes is about how many count as recent.
 	recentProbes = 25
 	// A thread is given up after each keepFor in which it was not wanted.
-	keepFor = 500 * time.Millisecond
+	keepFor = 200 * time.Millisecond
 )
 
 // throttle works out how many threads are enough, from probes.
@@ -45,10 +45,10 @@ func (t *throttle) note(p probe) {
 	if p.late >= queued {
 		t.queued += 1.0 / recentProbes
 	}
-	wanted := max(int(math.Ceil(t.busy/mostBusy)), p.long+1, leastThreads)
+	wanted := max(int(math.Ceil(t.busy/mostBusy)), p.long+1, min(int(t.busy/loneBusy)+1, 2))
 	switch {
 	case p.late >= jammed:
-		wanted = t.most
+		wanted = max(wanted, 2*t.threads+1)
 	case t.queued > mostQueued:
 		wanted, t.queued = max(wanted, t.threads+1), mostQueued/2
 	case t.queued > mostQueued/4:

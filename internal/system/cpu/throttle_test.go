@@ -13,13 +13,15 @@ func TestThreadsComeAtOnceWithAQueueAndGoSlowlyWithoutOne(t *testing.T) {
 		seen        probe
 		least, most int
 	}{
-		{"light load", 5 * time.Second, probe{busy: 0.4}, leastThreads, leastThreads},
-		{"one late probe", probeInterval, probe{busy: 0.4, late: queued}, leastThreads, leastThreads},
+		{"light load", 5 * time.Second, probe{busy: 0.4}, 1, 1},
+		{"one late probe", probeInterval, probe{busy: 0.4, late: queued}, 1, 1},
+		{"half a core's load", time.Second, probe{busy: 0.5}, 2, 2},
 		{"three cores' load", time.Second, probe{busy: 3}, 5, 5},
 		{"long work", probeInterval, probe{busy: 3, long: 7}, 8, 8},
-		{"light load again", 5 * time.Second, probe{busy: 0.4}, leastThreads, leastThreads},
+		{"light load again", 5 * time.Second, probe{busy: 0.4}, 1, 1},
+		{"one stall", probeInterval, probe{busy: 0.4, late: jammed}, 3, 3},
 		{"a machine that others fill", 200 * time.Millisecond, probe{busy: 0.4, late: queued}, 8, 32},
-		{"a jam", probeInterval, probe{late: jammed}, 32, 32},
+		{"a jam", 2 * probeInterval, probe{late: jammed}, 32, 32},
 		{"a moment's calm", keepFor / 2, probe{}, 32, 32},
 	} {
 		for end := now + step.lasts; now < end; now += probeInterval {
