@@ -21,6 +21,8 @@ const (
 	maxReasonBytes = 300
 	// maxTags is more than a sensor's name has room for.
 	maxTags = 1000
+	// mostNamesRoom bounds what one name that is kept for long holds on to.
+	mostNamesRoom = 32 << 10
 	// MaxBadLines is how many malformed lines a Batch lists.
 	MaxBadLines = 1000
 )
@@ -64,9 +66,12 @@ type Rules struct {
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
 type Decoder struct {
 	batch Batch
-	// names holds the batch's device keys and sensor names in one allocation.
-	names   strings.Builder
-	scratch []byte
+	// names holds the latest device keys and sensor names, which share allocations of namesRoom.
+	// nameBytes is what all the batch's would take if no lines shared a form.
+	names                strings.Builder
+	namesRoom, nameBytes int
+	forms                *forms
+	scratch              []byte
 	// texts holds the batch's strings.
 	texts  map[string]*backend.Detail
 	judged map[statusKey]status
@@ -92,6 +97,11 @@ type Decoder struct {
 	intoText, markedBad bool
 	// unkept says why one of its fields is left out.
 	unkept error
+	// numbers lists its values that are no strings, and numbersMatter says that one of those has decided more
+	// than its own reading's value. fieldsEnd is where its last field ends.
+	numbers       []numberToken
+	numbersMatter bool
+	fieldsEnd     int
 }
 
 type tag struct {
@@ -139,8 +149,7 @@ func (d *Decoder) begin(bodyBytes int, rules Rules) {
 	d.rules, d.clock, d.table, d.device = rules, newTimestamps(rules.Precision, rules.Now), nil, ""
 	d.texts = nil
 	d.entry.forget()
-	d.names.Reset()
-	d.names.Grow(bodyBytes / 4)
+	d.namesRoom, d.nameBytes = min(bodyBytes/16, mostNamesRoom), 0
 }
 
 func goOn(int, int) bool { return true }
@@ -150,6 +159,8 @@ func trimByteOrderMark(body []byte) []byte { return bytes.TrimPrefix(body, []byt
 // decodeLines calls next after each line, with its offset and number. It stops if that returns
 // false, and reports whether it came to the end.
 func (d *Decoder) decodeLines(body []byte, next func(offset, number int) bool) bool {
+	d.borrowForms()
+	defer d.returnForms()
 	for offset, number := 0, 1; offset < len(body); {
 		length, lines := d.decodeFirstEntry(body[offset:], number)
 		if !next(offset, number) {
@@ -163,6 +174,9 @@ func (d *Decoder) decodeLines(body []byte, next func(offset, number int) bool) b
 // decodeFirstEntry returns the entry's length in bytes and in lines.
 func (d *Decoder) decodeFirstEntry(text []byte, number int) (length, lines int) {
 	if start, isEntry := entryStart(text); isEntry {
+		if length := d.fillForm(text[start:], number); length > 0 {
+			return start + length, 1
+		}
 		err := d.decodeEntry(d.entry.start(text[start:]), number)
 		if err == nil {
 			return start + d.entry.at, 1 + d.entry.breaks
@@ -201,32 +215,55 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	if err := d.readTags(); err != nil {
 		return err
 	}
-	first, at := len(d.batch.Readings), d.clock.now
-	var digits []byte
-	err := d.decodeFields(line)
+	first, nameBytes := len(d.batch.Readings), d.nameBytes
+	var time int64
+	var timed bool
+	err := d.decodeFields()
 	if err == nil {
-		digits, err = d.entry.timestamp()
-	}
-	if len(digits) > 0 {
-		at, err = d.clock.parse(digits)
+		time, timed, err = d.readTime(&d.entry.cursor)
 	}
 	if err != nil {
 		d.batch.Readings = d.batch.Readings[:first]
 		return err
 	}
+	d.finishEntry(first, line, time, timed)
+	if d.unkept != nil {
+		d.reportMalformed(line, d.unkept)
+	} else {
+		d.learnForm(d.batch.Readings[first:], d.nameBytes-nameBytes)
+	}
+	return nil
+}
+
+// readTime moves from an entry's last field past its end. timed is false if it gets the present time.
+func (d *Decoder) readTime(s *cursor) (time int64, timed bool, err error) {
+	// Most timestamps are as long as the one before.
+	if end := s.at + d.clock.digits; s.ended == ' ' && end < len(s.text) && s.text[end] == '\n' {
+		if time, timed = d.clock.parseRecent(s.text[s.at:end]); timed {
+			s.take(d.clock.digits)
+			return time, true, nil
+		}
+	}
+	digits, err := s.timestamp()
+	if len(digits) == 0 {
+		return d.clock.now, false, err
+	}
+	d.clock.digits = len(digits)
+	time, err = d.clock.parse(digits)
+	return time, true, err
+}
+
+// finishEntry gives the readings from first on what they share.
+func (d *Decoder) finishEntry(first, line int, time int64, timed bool) {
 	for i := first; i < len(d.batch.Readings); i++ {
 		r := &d.batch.Readings[i]
-		if r.Time = at; r.IsStatus() {
+		if r.Device, r.Time, r.Line = d.device, time, int32(line); r.IsStatus() {
 			d.batch.Statuses++
 		}
 	}
-	if len(digits) == 0 {
+	if !timed {
 		d.batch.Untimed++
 	}
-	if d.unkept != nil {
-		d.reportMalformed(line, d.unkept)
-	}
-	return nil
 }
 
 func (d *Decoder) decodeTable() error {
@@ -349,6 +386,15 @@ func (d *Decoder) appendSensorName(name, field []byte) []byte {
 }
 
 func (d *Decoder) keep(name []byte) string {
+	d.reserve(len(name))
 	d.names.Write(name)
 	return d.names.String()[d.names.Len()-len(name):]
+}
+
+// reserve comes before a name is written.
+func (d *Decoder) reserve(length int) {
+	if d.nameBytes += length; d.names.Cap()-d.names.Len() < length {
+		d.names.Reset()
+		d.names.Grow(max(d.namesRoom, length))
+	}
 }

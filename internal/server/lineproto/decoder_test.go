@@ -129,7 +129,7 @@ func FuzzScanner(f *testing.F) {
 		f.Add(line)
 	}
 	f.Fuzz(func(t *testing.T, line string) {
-		library, s := lineprotocol.NewDecoderWithBytes([]byte(line)), scanner{text: []byte(line)}
+		library, s := lineprotocol.NewDecoderWithBytes([]byte(line)), scanner{cursor: cursor{text: []byte(line)}}
 		if strings.ContainsAny(strings.TrimSuffix(line, "\r"), "\r\n") || len(line) > maxTokenBytes || !library.Next() || line[0] <= ' ' {
 			return
 		}

@@ -6,7 +6,7 @@ import "bytes"
 // unclosed quote does not swallow others. whole is false if more text could continue the entry.
 func EntryLength(text []byte) (length int, whole bool) {
 	start, isEntry := entryStart(text)
-	s := scanner{text: text, at: start}
+	s := scanner{cursor: cursor{text: text, at: start}}
 	if isEntry && s.skip() == nil {
 		return s.at, text[s.at-1] == '\n'
 	}

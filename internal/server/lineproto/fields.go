@@ -1,9 +1,11 @@
 package lineproto
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"strings"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
@@ -15,8 +17,9 @@ import (
 )
 
 // decodeFields appends a reading for each field of the line, and then their statuses.
-func (d *Decoder) decodeFields(line int) error {
-	first, own, nameBytes := len(d.batch.Readings), -1, d.names.Len()
+func (d *Decoder) decodeFields() error {
+	first, own, nameBytes := len(d.batch.Readings), -1, d.nameBytes
+	d.numbers, d.numbersMatter = d.numbers[:0], false
 	for {
 		field, value, err := d.entry.field()
 		if err != nil {
@@ -25,25 +28,29 @@ func (d *Decoder) decodeFields(line int) error {
 		if field == nil {
 			break
 		}
-		if len(d.batch.Readings)-first == mostReadings || d.names.Len()-nameBytes > mostNameBytes {
+		if len(d.batch.Readings)-first == mostReadings || d.nameBytes-nameBytes > mostNameBytes {
 			return fmt.Errorf("the line has over %d fields, or over %d MiB of sensor names; send it as several lines", mostReadings, mostNameBytes>>20)
 		}
 		d.scratch = d.appendSensorName(d.scratch[:0], field)
 		if err := keys.CheckNames(d.scratch); err != nil {
 			return err
 		}
-		reading := backend.Reading{Device: d.device, Sensor: d.keep(d.scratch), Table: d.table.ID, Line: int32(line)}
+		reading := backend.Reading{Sensor: d.keep(d.scratch), Table: d.table.ID}
+		d.fieldsEnd = d.entry.valueAt + len(value)
 		isString := value[0] == '"'
 		if isString {
 			value = value[1 : len(value)-1]
 			reading.Detail = d.text(value)
 		} else if reading.Value, reading.Detail, err = parseNumber(value); err != nil {
 			return d.entry.errorf("the field %.80q is %.80q: %v", field, value, err)
+		} else {
+			d.numbers = append(d.numbers, numberToken{d.entry.valueAt, d.fieldsEnd, len(d.batch.Readings) - first})
+			d.numbersMatter = d.numbersMatter || reading.Detail != nil
 		}
 		// A number may be a measured quality, unless the table has said that it takes codes.
 		if isQuality(field) && (isString || d.table.QualityCodes != quality.Unstated) {
 			if !isString {
-				value = trimIntegerMark(value)
+				value, d.numbersMatter = trimIntegerMark(value), true
 			}
 			own, d.markedBad = len(d.batch.Readings), d.judge(value).bad || d.markedBad
 		}
@@ -101,7 +108,9 @@ func parseNumber(text []byte) (number float64, rejected *backend.Detail, _ error
 		return number, nil, nil
 	}
 	kind, digits := lineprotocol.Float, trimIntegerMark(text)
-	switch {
+	switch whole := digitsOf(digits); {
+	case whole >= 0 && len(digits) > 0 && len(digits) <= mostDigits:
+		return float64(whole), nil, nil
 	case len(text) > maxTokenBytes:
 		return 0, nil, errNoValue
 	case !strings.ContainsRune("-.0123456789", rune(text[0])):
@@ -142,15 +151,37 @@ func trimIntegerMark(number []byte) []byte {
 	return number
 }
 
+// mostDigits is how many any double holds exactly.
+const mostDigits = 15
+
 // shortDecimal reads a number such as -12.345. Its digits and their power of ten are both
 // exact as floats, so their quotient is rounded as strconv would round it.
 func shortDecimal(text []byte) (value float64, ok bool) {
-	const mostDigits = 15
 	negative := text[0] == '-'
 	if negative {
 		text = text[1:]
 	}
-	var digits int64
+	if len(text) == 0 || len(text) > mostDigits {
+		return 0, false
+	}
+	digits, decimals, ok := withoutPoint(text)
+	if value = block.Unscale(digits, uint8(decimals)); negative {
+		value = -value
+	}
+	return value, ok
+}
+
+// withoutPoint reads digits that may have one point between them, and counts those after it.
+func withoutPoint(text []byte) (digits int64, decimals int, ok bool) {
+	if len(text) <= 8 && cap(text) >= 8 {
+		// The text ends the word, behind zeros. What precedes the point then moves up over it.
+		word := (binary.LittleEndian.Uint64(text[:8]) ^ ones*'0') << ((8 - len(text)) * 8 & 63)
+		if points := equal(word, '.'^'0'); points != 0 {
+			upToPoint := points ^ (points - 1)
+			word, decimals = word&^upToPoint|word<<8&upToPoint, bits.LeadingZeros64(upToPoint)/8
+		}
+		return eightDigits(word), decimals, allDigits(word) && text[0] != '.' && text[len(text)-1] != '.'
+	}
 	point := len(text) - 1
 	for i, c := range text {
 		switch {
@@ -159,15 +190,8 @@ func shortDecimal(text []byte) (value float64, ok bool) {
 		case c == '.' && i > 0 && i < point && point == len(text)-1:
 			point = i
 		default:
-			return 0, false
+			return 0, 0, false
 		}
 	}
-	if len(text) == 0 || len(text) > mostDigits {
-		return 0, false
-	}
-	value = block.Unscale(digits, uint8(len(text)-1-point))
-	if negative {
-		value = -value
-	}
-	return value, true
+	return digits, len(text) - 1 - point, true
 }

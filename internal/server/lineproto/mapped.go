@@ -32,3 +32,22 @@ func (d *Decoder) mapTags(named *[otherTag][]byte) error {
 	}
 	return nil
 }
+
+// deviceKey returns the key of the tag whose value is a device's own name and decides nothing else, or "".
+func (r *Rules) deviceKey() string {
+	if r.Tags == nil {
+		return roleKeys[deviceTag]
+	}
+	parts := slices.Collect(r.Tags.Names[deviceTag].Parts())
+	if len(parts) != 1 || parts[0].Tag == roleKeys[sensorTag] || isQuality([]byte(parts[0].Tag)) {
+		return ""
+	}
+	for _, template := range r.Tags.Names[:deviceTag] {
+		for part := range template.Parts() {
+			if part.Tag == parts[0].Tag {
+				return ""
+			}
+		}
+	}
+	return parts[0].Tag
+}

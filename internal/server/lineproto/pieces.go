@@ -46,18 +46,18 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, rules Rules) iter.Seq[*Bat
 	return func(yield func(*Batch) bool) {
 		defer task.Pause()
 		body = trimByteOrderMark(body)
-		d.begin(min(len(body), wholeBytes), rules)
+		d.begin(len(body), rules)
 		fits := func(_, number int) bool { return !d.full() && (number%yieldLines != 0 || task.Yield() == nil) }
 		if len(body) <= wholeBytes && d.decodeLines(body, fits) {
 			d.finish(task, true)
 			yield(&d.batch)
 			return
 		}
-		d.begin(0, rules)
+		d.begin(len(body), rules)
 		entries, devices, whole := d.survey(task, body)
 		totals := d.batch
 		decode := func(entries []lineEntry) (rest []lineEntry) {
-			d.begin(usualReadings*64, rules)
+			d.begin(len(body), rules)
 			rest = d.decodePiece(task, body, entries, devices)
 			d.finish(task, len(rest) == 0)
 			return rest
@@ -95,7 +95,7 @@ func parts(task *cpu.Task, entries []lineEntry, decode func([]lineEntry) []lineE
 }
 
 func (d *Decoder) full() bool {
-	return len(d.batch.Readings) > mostReadings || d.names.Len() > mostNameBytes
+	return len(d.batch.Readings) > mostReadings || d.nameBytes > mostNameBytes
 }
 
 func (d *Decoder) finish(task *cpu.Task, last bool) {
@@ -116,15 +116,12 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 				devices[hash], totals = device, cpu.Append(totals, deviceTotals{})
 			}
 			t := &totals[device]
-			t.lines, t.readings, t.nameBytes = t.lines+1, t.readings+len(d.batch.Readings), t.nameBytes+len(d.device)+d.names.Len()-namesBefore
+			t.lines, t.readings, t.nameBytes = t.lines+1, t.readings+len(d.batch.Readings), t.nameBytes+len(d.device)+d.nameBytes-namesBefore
 			t.statuses += d.batch.Statuses
 			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
 		d.batch.Readings, d.batch.Statuses, d.texts = d.batch.Readings[:0], 0, nil
-		if d.names.Len() > 64<<10 {
-			d.names.Reset()
-		}
-		namesBefore = d.names.Len()
+		namesBefore = d.nameBytes
 		return task.Yield() == nil
 	})
 	comparisons := 0
@@ -140,16 +137,18 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 
 // decodePiece decodes the first few entries again, and returns the rest.
 func (d *Decoder) decodePiece(task *cpu.Task, body []byte, entries []lineEntry, devices []deviceTotals) []lineEntry {
+	d.borrowForms()
+	defer d.returnForms()
 	deviceStart := 0
 	for i, entry := range entries {
 		count := len(d.batch.Readings)
 		if i > 0 && entry.device != entries[i-1].device {
 			deviceStart = count
-			if count >= usualReadings || d.names.Len()+devices[entry.device].nameBytes > mostNameBytes {
+			if count >= usualReadings || d.nameBytes+devices[entry.device].nameBytes > mostNameBytes {
 				return entries[i:]
 			}
 		}
-		if count-deviceStart >= mostReadings || d.names.Len() > mostNameBytes {
+		if count-deviceStart >= mostReadings || d.nameBytes > mostNameBytes {
 			return entries[i:]
 		}
 		d.decodeFirstEntry(body[entry.offset:], int(entry.number))

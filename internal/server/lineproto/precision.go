@@ -47,12 +47,14 @@ type timestamps struct {
 	// now is in Unix microseconds. Counts between low and high are from 15 years before it to
 	// a year after.
 	now, low, high int64
+	// digits is the length of the last one.
+	digits int
 }
 
 func newTimestamps(p Precision, now int64) timestamps {
 	const year = 365 * 24 * time.Hour
 	at := time.UnixMicro(now)
-	return timestamps{p, now, at.Add(-15*year).UnixNano() / int64(p), at.Add(year).UnixNano() / int64(p)}
+	return timestamps{p, now, at.Add(-15*year).UnixNano() / int64(p), at.Add(year).UnixNano() / int64(p), 0}
 }
 
 func (t timestamps) isRecent(count int64) bool { return count > t.low && count < t.high }
@@ -60,8 +62,8 @@ func (t timestamps) isRecent(count int64) bool { return count > t.low && count <
 // parse returns a line's time in Unix microseconds. It refuses a
 // number that is a recent time only in another unit, which would otherwise be saved in 1970.
 func (t *timestamps) parse(text []byte) (micros int64, _ error) {
-	if count := digitsOf(text); count > 0 && t.isRecent(count) {
-		return toMicros(count * int64(t.precision)), nil
+	if micros, ok := t.parseRecent(text); ok {
+		return micros, nil
 	}
 	count, err := strconv.ParseInt(string(text[:min(len(text), maxTokenBytes)]), 10, 64)
 	if err != nil || len(text) > maxTokenBytes {
@@ -80,6 +82,14 @@ func (t *timestamps) parse(text []byte) (micros int64, _ error) {
 	return toMicros(count * int64(t.precision)), nil
 }
 
+// parseRecent is parse for plain digits that make a recent time.
+func (t *timestamps) parseRecent(text []byte) (micros int64, ok bool) {
+	if count := digitsOf(text); count > 0 && t.isRecent(count) {
+		return toMicros(count * int64(t.precision)), true
+	}
+	return 0, false
+}
+
 // digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other
 // text, or a number that is too large, it returns one below zero.
 func digitsOf(text []byte) (number int64) {
@@ -88,13 +98,10 @@ func digitsOf(text []byte) (number int64) {
 	}
 	for ; len(text) >= 8; text = text[8:] {
 		word := binary.LittleEndian.Uint64(text) ^ ones*'0'
-		if (word|(word+ones*(0x7F-9)))&highBits != 0 {
+		if !allDigits(word) {
 			return -1
 		}
-		// Neighbouring digits join in pairs, the pairs in fours, and those in one number.
-		word = (word*10 + word>>8) & 0x00FF00FF00FF00FF
-		word = (word*100 + word>>16) & 0x0000FFFF0000FFFF
-		number = number*1e8 + int64(uint32(word*10000+word>>32))
+		number = number*1e8 + eightDigits(word)
 	}
 	for _, c := range text {
 		if c-'0' > 9 {
@@ -103,4 +110,14 @@ func digitsOf(text []byte) (number int64) {
 		number = number*10 + int64(c-'0')
 	}
 	return number
+}
+
+// allDigits reports whether each byte of a word is below ten.
+func allDigits(word uint64) bool { return (word|(word+ones*(0x7F-9)))&highBits == 0 }
+
+// eightDigits joins neighbouring digits in pairs, the pairs in fours, and those in one number.
+func eightDigits(word uint64) int64 {
+	word = (word*10 + word>>8) & 0x00FF00FF00FF00FF
+	word = (word*100 + word>>16) & 0x0000FFFF0000FFFF
+	return int64(uint32(word*10000 + word>>32))
 }

@@ -17,17 +17,24 @@ const maxTokenBytes = 4 << 10
 // It reads what InfluxDB's server does. The line-protocol library, against which it is fuzzed, refuses
 // a whole line for one byte that is not UTF-8, and takes \n, \r and \t in a string for escapes.
 type scanner struct {
-	// text runs from the entry's start to the body's end, and text[at:] is what remains.
-	text []byte
-	at   int
+	cursor
 	// ends holds the positions after the measurement and each tag, and their separators.
 	ends []int
-	// ended is the byte after the last token. The end of the text counts as a line break.
-	ended byte
 	// inFields is set once a field has been read, and unclosed if a string has run to the end of the text.
 	inFields, unclosed bool
 	// breaks counts the line breaks in the entry's strings.
 	breaks int
+	// valueAt is where the last field's value starts.
+	valueAt int
+}
+
+// cursor is a position in an entry.
+type cursor struct {
+	// text runs from the entry's start to the body's end, and text[at:] is what remains.
+	text []byte
+	at   int
+	// ended is the byte after the last token. The end of the text counts as a line break.
+	ended byte
 }
 
 // start moves to a new entry. It skips the measurement and the leading tags as far as they
@@ -57,13 +64,13 @@ func sharedPrefix(a, b []byte) (n int) {
 	return n
 }
 
-func (s *scanner) errorf(format string, args ...any) error {
+func (s *cursor) errorf(format string, args ...any) error {
 	column := s.at - bytes.LastIndexByte(s.text[:max(s.at-1, 0)], '\n') - 1
 	return fmt.Errorf("column %d: %s", column, fmt.Sprintf(format, args...))
 }
 
 // take returns the next few bytes, and moves past the one after them.
-func (s *scanner) take(length int) []byte {
+func (s *cursor) take(length int) []byte {
 	token := s.text[s.at : s.at+length]
 	s.at, s.ended = s.at+length, '\n'
 	if s.at < len(s.text) {
@@ -97,7 +104,7 @@ func below(word uint64, c byte) uint64 { return (word - ones*uint64(c)) &^ word 
 func equal(word uint64, c byte) uint64 { return below(word^ones*uint64(c), 1) }
 
 // name returns the text up to a line break, or to one of the separators that no backslash escapes.
-func (s *scanner) name(separators string) []byte {
+func (s *cursor) name(separators string) []byte {
 	rest, length, plain := s.text[s.at:], 0, true
 	for ; length+8 <= len(rest); length += 8 {
 		word := binary.LittleEndian.Uint64(rest[length:])
@@ -213,7 +220,7 @@ func (s *scanner) field() (key, value []byte, err error) {
 		return nil, nil, err
 	}
 	rest := s.text[s.at:]
-	if len(rest) == 0 || rest[0] != '"' {
+	if s.valueAt = s.at; len(rest) == 0 || rest[0] != '"' {
 		if value = s.word(); len(value) == 0 {
 			return nil, nil, s.errorf("the field %.80q has no value", key)
 		}
@@ -234,7 +241,7 @@ func (s *scanner) field() (key, value []byte, err error) {
 }
 
 // word returns the text up to a comma, a blank or a line break.
-func (s *scanner) word() []byte {
+func (s *cursor) word() []byte {
 	rest, length := s.text[s.at:], 0
 	for ; length+8 <= len(rest); length += 8 {
 		word := binary.LittleEndian.Uint64(rest[length:])
@@ -249,7 +256,7 @@ func (s *scanner) word() []byte {
 }
 
 // timestamp returns one that is empty if the entry has none, and moves past the entry's end.
-func (s *scanner) timestamp() (digits []byte, err error) {
+func (s *cursor) timestamp() (digits []byte, err error) {
 	if s.ended == ' ' {
 		s.at += blanks(s.text[s.at:])
 		digits = s.word()

@@ -64,7 +64,7 @@ func (d *Decoder) applyQuality(first, own int) {
 			case err != nil:
 				d.unkept = fmt.Errorf("the quality is not kept, because %w", err)
 			default:
-				d.batch.Readings = append(d.batch.Readings, backend.Reading{Device: reading.Device, Sensor: d.keep(d.scratch), Table: table, Line: reading.Line, Detail: detail})
+				d.batch.Readings = append(d.batch.Readings, backend.Reading{Sensor: d.keep(d.scratch), Table: table, Detail: detail})
 			}
 		}
 	}
