@@ -105,7 +105,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable)
 	resumed := 0
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
-	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
+	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times)+a.appendPlain(stamp), 0 {
 		if runs.Current == 0 {
 			a.finder.Find(a.r.groups, runs)
 		}
@@ -133,7 +133,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 				return err
 			}
 		}
-		if len(a.envelope.TextTables) > 0 && a.envelope.HoldsText(a.runTable()) {
+		if a.open[runs.Sensor].HoldsText {
 			fresh := group.Sensor{Column: column, Slot: slot}.CountBehind(runs.Times[resumed:])
 			if err := a.encodeTexts(group.Sensor{Column: column, Slot: slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
 				return err
@@ -142,6 +142,26 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 		a.appendTo(group.Sensor{Column: column, Slot: slot}, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
 	}
 	return runs.Err()
+}
+
+// appendPlain adds the batch's runs after the current one for as long as they are only newer numbers for open columns,
+// as nearly all are. It moves the batch past them, and returns how many readings they had.
+func (a *appender) appendPlain(stamp topology.Stamp) (count int) {
+	runs, found := &a.runs, a.finder.Runs
+	for i := runs.Current + 1; i < len(found) && len(a.held) == 0; i++ {
+		run := runs.Batch[i]
+		if found[i].Column == group.NotFound || int(run.Sensor) >= len(a.open) {
+			break
+		}
+		// A column belongs to one group, in which a device keeps its slot.
+		open := &a.open[run.Sensor]
+		times, values := runs.Readings(run)
+		if open.Column != a.finder.Columns[found[i].Column].Column || open.HoldsText || !open.TryAppend(found[i].Slot, times, values, stamp) {
+			break
+		}
+		runs.Current, count = i, count+len(times)
+	}
+	return count
 }
 
 // appendTo is series.Writer.Append for a sensor of the current group.
@@ -171,7 +191,7 @@ func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 		a.open = append(a.open, group.OpenColumn{})
 	}
 	if open := &a.open[number]; open.Column == nil {
-		switch position := a.finder.Runs[a.runs.Current]; {
+		switch position := a.finder.Runs[a.runs.Current].Column; {
 		case !a.r.noteTable(a.runs.Sensors[number].Table):
 			return nil, 0
 		case found && position != group.NotFound:
@@ -179,7 +199,7 @@ func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 		default:
 			*open = a.findOrAddColumn(a.runs.Sensors[number])
 		}
-		open.BytesBefore = open.Bytes()
+		open.BytesBefore, open.HoldsText = open.Bytes(), a.envelope.HoldsText(open.Table)
 		a.used = append(a.used, number)
 	}
 	return a.open[number].Column, a.group.Current().Slots[a.device]

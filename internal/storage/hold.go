@@ -52,7 +52,7 @@ func (a *appender) isPlainlyNewest() bool {
 	if a.runs.Current == 0 {
 		a.finder.Find(a.r.groups, &a.runs)
 	}
-	position := a.finder.Runs[a.runs.Current]
+	position := a.finder.Runs[a.runs.Current].Column
 	if position == group.NotFound || !a.moveToFound() {
 		return false
 	}

@@ -18,54 +18,53 @@ type sensorName struct {
 
 // sensorNumbers numbers the sensors of a command in the order of their first use.
 type sensorNumbers struct {
-	first [16]sensorName
 	count int
-	// last is the number that was given last. Devices mostly have the same sensors, so the next one is tried first.
-	last int
+	// hinted holds sensors near their hints, and rest those that found no room there.
+	hinted [64]struct {
+		first  *backend.Reading
+		number int
+	}
 	rest map[sensorName]int
 }
 
-func (s *sensorNumbers) number(sensor sensorName) (number int, isNew bool) {
-	if s.last++; s.last >= min(s.count, len(s.first)) || s.first[s.last] != sensor {
-		s.last, isNew = s.search(sensor)
-	}
-	return s.last, isNew
-}
-
-func (s *sensorNumbers) search(sensor sensorName) (number int, isNew bool) {
-	for i := range min(s.count, len(s.first)) {
-		// Names that differ nearly always do so in their length or their last byte.
-		if known := &s.first[i]; len(known.name) == len(sensor.name) && lastByte(known.name) == lastByte(sensor.name) && *known == sensor {
-			return i, false
+func (s *sensorNumbers) number(r *backend.Reading) (number int, isNew bool) {
+	const tries = 3
+	for try, hint := 0, hintOf(r.Sensor); try < tries; try++ {
+		known := &s.hinted[(hint+uint(try))%uint(len(s.hinted))]
+		if known.first == nil {
+			known.first, known.number = r, s.count
+			s.count++
+			return known.number, true
+		}
+		if known.first.Table == r.Table && known.first.Sensor == r.Sensor {
+			return known.number, false
 		}
 	}
+	sensor := sensorName{r.Table, r.Sensor}
 	if number, ok := s.rest[sensor]; ok {
 		return number, false
 	}
-	if s.count < len(s.first) {
-		s.first[s.count] = sensor
-	} else {
-		if s.rest == nil {
-			s.rest = map[sensorName]int{}
-		}
-		s.rest[sensor] = s.count
+	if s.rest == nil {
+		s.rest = map[sensorName]int{}
 	}
+	s.rest[sensor] = s.count
 	s.count++
 	return s.count - 1, true
 }
 
-func lastByte(name string) byte {
+// hintOf tells most of a device's sensors apart.
+func hintOf(name string) uint {
 	if name == "" {
 		return 0
 	}
-	return name[len(name)-1]
+	return uint(len(name))*29 + uint(name[0])*11 + uint(name[len(name)/2])*23 + uint(name[len(name)-1])*3
 }
 
 // EncodeReadings appends an Append command to dst. The readings must not be empty,
 // and must be sorted by device. Each sensor's are applied in the order given, and
 // cost least when they are side by side.
 func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
-	const usualBytes = 8
+	const usualBytes = 12
 	dst = append(slices.Grow(dst, usualBytes*len(readings)), formatVersion, shortAppend)
 	dst = wire.AppendBytes(dst, readings[0].Device)
 	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
@@ -89,7 +88,7 @@ func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 		if count == 1 && head.Time == time*unit {
 			flags |= sameTime
 		}
-		number, isNew := sensors.number(sensorName{head.Table, head.Sensor})
+		number, isNew := sensors.number(head)
 		dst = wire.AppendUint(dst, number<<flagBits|flags)
 		if flags&hasDevice != 0 {
 			shared := sharedPrefix(device, head.Device)
@@ -108,7 +107,7 @@ func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 				ticks /= millisecond
 			}
 			if flags&sameTime == 0 {
-				dst, time = wire.AppendInt(dst, ticks-time), ticks
+				dst, time = wire.AppendVarying(dst, ticks-time), ticks
 			}
 			dst, decimals = appendValue(dst, readings[i].Value, decimals)
 		}
@@ -167,7 +166,7 @@ func appendValue(dst []byte, value float64, decimals uint8) ([]byte, uint8) {
 	if result != block.Exact {
 		return wire.AppendFloat(wire.AppendInt(dst, rawValue), value), 0
 	}
-	dst = wire.AppendInt(dst, integer<<decimalsBits|int64(decimals))
+	dst = wire.AppendVarying(dst, integer<<decimalsBits|int64(decimals))
 	// One long value must not make all that follow long.
 	return dst, min(decimals, mostToKeep)
 }

@@ -28,6 +28,9 @@ type Run struct {
 // Len returns the number of its readings.
 func (r Run) Len() int { return int(r.to - r.from) }
 
+// deviceKey is a part of Runs.keys.
+type deviceKey struct{ from, to, shared int32 }
+
 // Runs reads an Append as runs. It decodes a batch of them at a time, so that its caller can
 // look ahead. It reuses its memory from batch to batch and from command to command.
 type Runs struct {
@@ -46,9 +49,9 @@ type Runs struct {
 	Times  []int64
 	Values []float64
 
-	// The key of the batch's device i is keys[keyBounds[i]:keyBounds[i+1]]. lastKey is the one before the batch.
+	// keys holds those of the batch's devices, and lastKey is the one before the batch.
 	keys, lastKey []byte
-	keyBounds     []int32
+	devices       []deviceKey
 	times         []int64
 	values        []float64
 
@@ -75,83 +78,135 @@ func (r *Runs) Next() bool {
 	}
 	run := &r.Batch[r.Current]
 	r.Device, r.Sensor = r.DeviceAt(int(run.Device)), int(run.Sensor)
-	r.Times, r.Values = r.times[run.from:run.to], r.values[run.from:run.to]
+	r.Times, r.Values = r.Readings(*run)
 	return true
 }
 
+// Readings returns those of one of the batch's runs.
+func (r *Runs) Readings(run Run) (times []int64, values []float64) {
+	return r.times[run.from:run.to], r.values[run.from:run.to]
+}
+
 // Devices returns how many devices the batch has.
-func (r *Runs) Devices() int { return len(r.keyBounds) - 1 }
+func (r *Runs) Devices() int { return len(r.devices) }
 
 // DeviceAt returns the key of one of the batch's devices.
-func (r *Runs) DeviceAt(i int) []byte { return r.keys[r.keyBounds[i]:r.keyBounds[i+1]] }
+func (r *Runs) DeviceAt(i int) []byte { return r.keys[r.devices[i].from:r.devices[i].to] }
 
-func (r *Runs) decodeBatch() bool {
-	r.Batch, r.Current, r.keys, r.keyBounds = r.Batch[:0], 0, r.keys[:0], append(r.keyBounds[:0], 0)
-	r.times, r.values = r.times[:0], r.values[:0]
-	for key := r.lastKey; r.next < len(r.encoded); {
-		head, shared, count := r.uint(), uint64(len(key)), uint64(1)
-		var suffix []byte
-		if !r.short {
-			shared, suffix, head = head, r.bytes(), r.uint()
-			head = head>>1<<flagBits | head&hasCount
-		} else if head&hasDevice != 0 {
-			shared, suffix = r.uint(), r.bytes()
-		}
-		if head&hasCount != 0 {
-			count = r.uint()
-		}
-		sensor := head >> flagBits
-		if sensor == uint64(len(r.Sensors)) {
-			r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
-		}
-		if shared > uint64(len(key)) || sensor >= uint64(len(r.Sensors)) {
-			r.fail()
-			break
-		}
-		if start := len(r.keys); len(suffix) > 0 || int(shared) < len(key) || len(r.Batch) == 0 {
-			// Each statement that changes only a slice's length needs no write barrier.
-			r.keys = append(r.keys, key[:shared]...)
-			r.keys = append(r.keys, suffix...)
-			r.keyBounds = append(r.keyBounds, int32(len(r.keys)))
-			key = r.keys[start:]
-		}
-		from := len(r.times)
-		r.decodeReadings(count, head&sameTime == 0)
-		r.Batch = append(r.Batch, Run{int32(r.Devices() - 1), int32(sensor), int32(from), int32(len(r.times))})
-		if len(r.Batch) == batchRuns || len(r.times) >= batchReadings {
-			r.lastKey = append(r.lastKey[:0], key...)
-			break
-		}
-	}
-	if r.Err() != nil {
-		r.Batch = r.Batch[:0]
-	}
-	return len(r.Batch) > 0
-}
+// SharedAt returns a length up to which a device's key is that of the one before.
+func (r *Runs) SharedAt(i int) int { return int(r.devices[i].shared) }
 
 // The rest reads what package wire appends. Every reading passes through it on every replica,
 // and moving an index costs under half of moving a wire.Reader.
 
-func (r *Runs) decodeReadings(count uint64, timed bool) {
+func (r *Runs) decodeBatch() bool {
+	r.Batch, r.Current, r.keys, r.devices = r.Batch[:0], 0, r.keys[:0], r.devices[:0]
+	r.times, r.values = r.times[:0], r.values[:0]
 	encoded, next, ticks := r.encoded, r.next, r.ticks
-	for ; count > 0 && next <= len(encoded); count-- {
-		var elapsed, number uint64
-		if timed {
-			elapsed, next = uintAt(encoded, next)
+	for next < len(encoded) && len(r.Batch) < batchRuns && len(r.times) < batchReadings {
+		head, count := uint64(encoded[next]), uint64(1)
+		switch {
+		case head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || !r.short || len(r.Batch) == 0:
+			r.next = next
+			head, count = r.decodeHead()
+			next = r.next
+		case head&hasDevice != 0:
+			next = r.decodeDevice(next + 1)
+		default:
+			next++
 		}
-		number, next = uintAt(encoded, next)
-		ticks += signed(elapsed)
-		value := block.Unscale(signed(number)>>decimalsBits, uint8(signed(number)&rawValue))
-		if signed(number) == rawValue {
-			next += 8
-			if next <= len(encoded) {
-				value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[next-8:]))
+		from := len(r.times)
+		for ; count > 0 && next <= len(encoded); count-- {
+			var elapsed, number uint64
+			if next+16 <= len(encoded) {
+				elapsed, number, next = pairAt(encoded, next, head&sameTime == 0)
+			} else {
+				elapsed, number, next = lastPairAt(encoded, next, head&sameTime == 0)
 			}
+			ticks += signed(elapsed)
+			value := block.Unscale(signed(number)>>decimalsBits, uint8(signed(number)&rawValue))
+			if signed(number) == rawValue {
+				if next += 8; next <= len(encoded) {
+					value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[next-8:]))
+				}
+			}
+			// Each statement that changes only a slice's length needs no write barrier.
+			r.times = append(r.times, ticks*r.unit)
+			r.values = append(r.values, value)
 		}
-		r.times = append(r.times, ticks*r.unit)
-		r.values = append(r.values, value)
+		r.Batch = append(r.Batch, Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(from), int32(len(r.times))})
 	}
-	r.next, r.ticks = next, ticks
+	if r.next, r.ticks = next, ticks; r.Err() != nil {
+		r.Batch = r.Batch[:0]
+	} else if next < len(encoded) {
+		r.lastKey = append(r.lastKey[:0], r.DeviceAt(len(r.devices)-1)...)
+	}
+	return len(r.Batch) > 0
+}
+
+// decodeHead reads all that any run has before its readings.
+func (r *Runs) decodeHead() (head, count uint64) {
+	if !r.short {
+		r.next = r.decodeDevice(r.next)
+		head = r.uint()
+		head = head>>1<<flagBits | head&hasCount
+	} else if head = r.uint(); head&hasDevice != 0 {
+		r.next = r.decodeDevice(r.next)
+	}
+	if len(r.devices) == 0 {
+		r.keys, r.devices = append(r.keys, r.lastKey...), append(r.devices, deviceKey{to: int32(len(r.lastKey))})
+	}
+	if count = 1; head&hasCount != 0 {
+		count = r.uint()
+	}
+	if sensor := head >> flagBits; sensor == uint64(len(r.Sensors)) {
+		r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
+	} else if sensor > uint64(len(r.Sensors)) {
+		r.fail()
+	}
+	return head, count
+}
+
+// decodeDevice adds a device to the batch, unless it is the last one again. It returns the position after it.
+func (r *Runs) decodeDevice(next int) int {
+	key := r.lastKey
+	if n := len(r.devices); n > 0 {
+		key = r.DeviceAt(n - 1)
+	}
+	shared, next := uintAt(r.encoded, next)
+	length, next := uintAt(r.encoded, next)
+	if next > len(r.encoded) || length > uint64(len(r.encoded)-next) || shared > uint64(len(key)) {
+		return len(r.encoded) + 1
+	}
+	if from := len(r.keys); length > 0 || int(shared) < len(key) {
+		r.keys = append(r.keys, key[:shared]...)
+		r.keys = append(r.keys, r.encoded[next:next+int(length)]...)
+		r.devices = append(r.devices, deviceKey{int32(from), int32(len(r.keys)), int32(shared)})
+	}
+	return next + int(length)
+}
+
+// lastPairAt reads a reading's two numbers, or only its value.
+func lastPairAt(encoded []byte, next int, timed bool) (elapsed, value uint64, _ int) {
+	if timed {
+		elapsed, next = uintAt(encoded, next)
+	}
+	value, next = uintAt(encoded, next)
+	return elapsed, value, next
+}
+
+// pairAt is lastPairAt where 16 bytes remain. No branch depends on the numbers' usual lengths, which a processor cannot guess.
+func pairAt(encoded []byte, next int, timed bool) (elapsed, value uint64, _ int) {
+	room := (*[16]byte)(encoded[next:])
+	elapsed, first := wire.ShortUint(binary.LittleEndian.Uint64(room[:]))
+	if !timed {
+		elapsed, first = 0, 0
+	}
+	value, second := wire.ShortUint(binary.LittleEndian.Uint64(room[first&7:]))
+	if max(first, second) > wire.ShortBytes {
+		return lastPairAt(encoded, next, timed)
+	}
+	return elapsed, value, next + first + second
 }
 
 func signed(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }

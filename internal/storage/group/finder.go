@@ -1,6 +1,7 @@
 package group
 
 import (
+	"math"
 	"slices"
 
 	"shoal/internal/storage/command"
@@ -18,11 +19,12 @@ type Finder struct {
 	Visits []groupVisit
 	// Devices has an element for each of the batch's.
 	Devices []foundDevice
-	// Columns lists those that the batch uses, and runs gives each run's position in that, or NotFound.
+	// Columns lists those that the batch uses, and Runs has an element for each of its runs.
 	Columns []usedColumn
-	Runs    []int32
+	Runs    []foundRun
 	// latest holds the last column that was looked for, for each of the command's sensors.
 	latest []foundColumn
+	newest prefetch.Graph
 }
 
 // groupVisit is a group that the batch names, with the layout and the position in the index that it had.
@@ -32,11 +34,25 @@ type groupVisit struct {
 	Position int
 }
 
-// foundDevice is at a position in its visit's layout. visit is NotFound for one that the appender must seek.
-type foundDevice struct{ Visit, Position int32 }
+// foundDevice is at a position in its visit's layout. Visit is NotFound for one that the appender must seek.
+type foundDevice struct {
+	Visit, Position int32
+	slot            series.Slot
+	// guessed says that only a hash of its name has been compared.
+	guessed bool
+}
+
+// foundRun belongs in a slot of the column at a position in Finder.Columns, unless that is NotFound.
+type foundRun struct {
+	Column int32
+	Slot   series.Slot
+}
 
 // prefetchedColumns is how many of a group's first columns a Finder starts to load.
 const prefetchedColumns = 16
+
+// A batch that names more than fewVisits groups most likely names many.
+const fewVisits = 3
 
 // NotFound stands for a position.
 const NotFound = -1
@@ -57,97 +73,113 @@ func (f *Finder) Find(groups Index, runs *command.Runs) {
 		v := &f.Visits[i]
 		v.Layout = v.Group.Current()
 		prefetch.Value(v.Layout)
-		prefetch.Value(v.Group.Line)
 	}
 	for _, v := range f.Visits {
-		prefetch.Slice(v.Layout.hashes)
-		prefetch.Slice(v.Layout.Slots)
 		prefetch.Slice(v.Layout.sorted)
-		prefetch.Text(v.Group.Line.Prefix)
-	}
-	f.guessDevices(runs)
-	for i, d := range f.Devices {
-		// The names lie side by side, so near ones share a cache line.
-		if d.Visit != NotFound && (i == 0 || d.Visit != f.Devices[i-1].Visit || d.Position/8 != f.Devices[i-1].Position/8) {
-			prefetch.Text(f.Visits[d.Visit].Layout.Names[d.Position])
-		}
+		prefetch.Text(v.Layout.stem)
+		prefetch.Slice(v.Layout.Slots)
+		prefetch.Slice(v.Layout.digests)
 	}
 	for _, v := range f.Visits {
-		if tables := v.Layout.sorted; len(tables) > 0 && len(tables[0].Sensors) > 0 {
-			prefetch.Text(tables[0].Sensors[len(tables[0].Sensors)/2])
+		if tables := v.Layout.sorted; len(tables) > 0 {
+			prefetch.Slice(tables[0].Sensors[:min(len(tables[0].Sensors), prefetchedColumns)])
+			prefetch.Slice(tables[0].Columns[:min(len(tables[0].Columns), prefetchedColumns)])
 		}
+	}
+	if guessed := f.findDevices(runs); guessed {
+		f.checkGuesses(runs)
 	}
 	f.findColumns(runs)
 	for i := range f.Columns {
 		f.Columns[i].PrefetchLog(f.Columns[i].readings)
 	}
-	for i, position := range f.Runs {
-		if position != NotFound {
-			d := f.Devices[runs.Batch[i].Device]
-			f.Columns[position].PrefetchNewest(f.Visits[d.Visit].Layout.Slots[d.Position])
+	for _, run := range f.Runs {
+		if run.Column != NotFound {
+			f.newest = append(f.newest, f.Columns[run.Column].NewestAddress(run.Slot))
 		}
 	}
+	f.newest.Prefetch()
 }
 
 func (f *Finder) findGroups(groups Index, runs *command.Runs) {
-	// next is the first group that starts after the device before.
-	next := max(Locate(groups, runs.DeviceAt(0)), 0)
-	for _, e := range groups[next:min(next+runs.Devices()/2, len(groups))] {
-		prefetch.Text(string(e.Start))
-	}
+	// next is the first group that starts after the device before, whose key has only its first agreed bytes.
+	next, agreed := max(Locate(groups, runs.DeviceAt(0)), 0), math.MaxInt
 	for i := range runs.Devices() {
-		if key := runs.DeviceAt(i); next < len(groups) && string(key) >= string(groups[next].Start) {
-			next++
-			if next < len(groups) && string(key) >= string(groups[next].Start) {
-				next += Locate(groups[next:], key) + 1
+		if next < len(groups) && runs.SharedAt(i) <= agreed {
+			key := runs.DeviceAt(i)
+			if string(key) >= string(groups[next].Start) {
+				if next++; len(f.Visits) == fewVisits {
+					for _, e := range groups[next:min(next+runs.Devices()/2, len(groups))] {
+						prefetch.Text(string(e.Start))
+					}
+				}
+				if next < len(groups) && string(key) >= string(groups[next].Start) {
+					next += Locate(groups[next:], key) + 1
+				}
+				f.Visits = append(f.Visits, groupVisit{Group: groups[next-1].Group, Position: next - 1})
+				prefetch.Value(&groups[next-1].Layout)
+				prefetch.Value(&groups[next-1].Draft)
 			}
-			f.Visits = append(f.Visits, groupVisit{Group: groups[next-1].Group, Position: next - 1})
-			prefetch.Value(groups[next-1].Group)
+			if next < len(groups) {
+				agreed = sharedLength(key, string(groups[next].Start))
+			}
 		}
 		f.Devices = append(f.Devices, foundDevice{Visit: int32(len(f.Visits) - 1)})
 	}
 }
 
-// guessDevices goes by the hashes of names. Devices come in the order of the layout.
-func (f *Finder) guessDevices(runs *command.Runs) {
-	visit, next := int32(NotFound), 0
+// findDevices goes by the digests of names, and reports whether any was a hash. Devices come in the order of the layout.
+func (f *Finder) findDevices(runs *command.Runs) (guessed bool) {
+	var l *Layout
+	visit, next, hasStem := int32(NotFound), 0, false
 	for i := range f.Devices {
-		d := &f.Devices[i]
+		d, key := &f.Devices[i], runs.DeviceAt(i)
 		if d.Visit == NotFound {
 			continue
 		}
-		v := &f.Visits[d.Visit]
 		if d.Visit != visit {
-			visit, next = d.Visit, 0
-			if tables := v.Layout.sorted; len(tables) > 0 {
-				prefetch.Slice(tables[0].Sensors[:min(len(tables[0].Sensors), prefetchedColumns)])
-				prefetch.Slice(tables[0].Columns[:min(len(tables[0].Columns), prefetchedColumns)])
-			}
+			l, visit, next, hasStem = f.Visits[d.Visit].Layout, d.Visit, 0, false
 		}
-		name, inLine := NameIn(v.Group.Line, runs.DeviceAt(i))
-		skipped := slices.Index(v.Layout.hashes[next:], hashName(name))
-		if !inLine || skipped < 0 {
+		skipped := -1
+		if hasStem = len(key) > len(l.stem) && (hasStem && runs.SharedAt(i) >= len(l.stem) || string(key[:len(l.stem)]) == l.stem); hasStem {
+			skipped = slices.Index(l.digests[next:], digestOf(key[len(l.stem):len(key)-1]))
+		}
+		if skipped < 0 {
 			d.Visit = NotFound
 			continue
 		}
-		d.Position, next = int32(next+skipped), next+skipped+1
-		prefetch.Value(&v.Layout.Names[d.Position])
+		next += skipped
+		if d.Position, d.slot, d.guessed = int32(next), l.Slots[next], l.digests[next]&hashed != 0; d.guessed {
+			guessed = true
+			prefetch.Value(&l.Names[next])
+		}
+		next++
+	}
+	return guessed
+}
+
+func (f *Finder) checkGuesses(runs *command.Runs) {
+	for _, d := range f.Devices {
+		if d.guessed {
+			prefetch.Text(f.Visits[d.Visit].Layout.Names[d.Position])
+		}
+	}
+	for i, d := range f.Devices {
+		if !d.guessed {
+			continue
+		}
+		if v := &f.Visits[d.Visit]; v.Layout.Names[d.Position] != string(OwnName(v.Group.Line, runs.DeviceAt(i))) {
+			f.Devices[i].Visit = NotFound
+		}
 	}
 }
 
-// findColumns also checks the guesses.
 func (f *Finder) findColumns(runs *command.Runs) {
 	for range runs.Sensors {
 		f.latest = append(f.latest, foundColumn{visit: NotFound})
 	}
-	for i, run := range runs.Batch {
+	for _, run := range runs.Batch {
 		d, position := &f.Devices[run.Device], int32(NotFound)
-		if d.Visit != NotFound && (i == 0 || run.Device != runs.Batch[i-1].Device) {
-			v := &f.Visits[d.Visit]
-			if v.Layout.Names[d.Position] != string(OwnName(v.Group.Line, runs.DeviceAt(int(run.Device)))) {
-				d.Visit = NotFound
-			}
-		}
 		if d.Visit != NotFound {
 			latest := &f.latest[run.Sensor]
 			if latest.visit != d.Visit {
@@ -158,7 +190,7 @@ func (f *Finder) findColumns(runs *command.Runs) {
 		if position != NotFound {
 			f.Columns[position].readings += run.Len()
 		}
-		f.Runs = append(f.Runs, position)
+		f.Runs = append(f.Runs, foundRun{position, d.slot})
 	}
 }
 
@@ -186,6 +218,7 @@ func (f *Finder) Release() {
 	clear(f.Visits)
 	clear(f.Columns)
 	f.Visits, f.Devices, f.Columns, f.Runs, f.latest = f.Visits[:0], f.Devices[:0], f.Columns[:0], f.Runs[:0], f.latest[:0]
+	f.newest = f.newest[:0]
 }
 
 // OpenColumn is a column that a command uses.
@@ -195,4 +228,5 @@ type OpenColumn struct {
 	Sensor string
 	// BytesBefore is the column's size when it was opened.
 	BytesBefore int
+	HoldsText   bool
 }

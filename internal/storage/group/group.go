@@ -4,7 +4,6 @@
 package group
 
 import (
-	"hash/maphash"
 	"math"
 	"slices"
 	"sort"
@@ -63,8 +62,9 @@ type Layout struct {
 	// Names are in order, and Slots gives each device's slot in the columns.
 	Names []string
 	Slots []series.Slot
-	// hashes holds hashName of each name. A draft has none.
-	hashes []uint16
+	// stem is what all the devices' keys start with, and digests holds digestOf the rest of each name. A draft has neither.
+	stem    string
+	digests []uint64
 	columnSet
 }
 
@@ -98,10 +98,7 @@ func (g *Group) Publish() {
 		g.setTables(g.Draft.Tables())
 	}
 	packStrings(g.Draft.Names)
-	g.Draft.hashes = make([]uint16, len(g.Draft.Names))
-	for i, name := range g.Draft.Names {
-		g.Draft.hashes[i] = hashName([]byte(name))
-	}
+	g.Draft.digest(g.Line)
 	g.Layout.Store(g.Draft)
 	g.Draft = nil
 }
@@ -115,10 +112,6 @@ func cutStrings(all []string, packed string) {
 		all[i], packed = packed[:len(s)], packed[len(s):]
 	}
 }
-
-var nameSeed = maphash.MakeSeed()
-
-func hashName(name []byte) uint16 { return uint16(maphash.Bytes(nameSeed, name)) }
 
 // AddDevice adds a device at a position among the names.
 func (g *Group) AddDevice(position int, name string) {
@@ -206,22 +199,11 @@ func (l *Layout) Below(in *Line, bound keys.Key) int {
 		return len(l.Names)
 	}
 	name, tail, _ := strings.Cut(rest, "\x00")
-	position, found := l.search(name)
+	position, found := l.search(in, name)
 	if found && (tail != "" || in.Global() && rest != "") {
 		position++
 	}
 	return position
-}
-
-// search is slices.BinarySearch of the names. Their hashes spare it a chain of cache misses.
-func (l *Layout) search(name string) (position int, found bool) {
-	if name == "" {
-		return 0, len(l.Names) > 0 && l.Names[0] == ""
-	}
-	if guess := slices.Index(l.hashes, hashName([]byte(name))); guess >= 0 && l.Names[guess] == name {
-		return guess, true
-	}
-	return slices.BinarySearch(l.Names, name)
 }
 
 // Search returns where a name is or would be in a sorted list, without copying it.

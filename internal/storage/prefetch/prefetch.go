@@ -21,3 +21,8 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
+
+// Address returns that of an element of s, for a Graph. The element need not exist.
+func Address[T any](s []T, i int) uintptr {
+	return uintptr(unsafe.Pointer(unsafe.SliceData(s))) + uintptr(i)*unsafe.Sizeof(s[0])
+}

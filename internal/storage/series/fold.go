@@ -73,6 +73,27 @@ func (w *Writer) Append(c *Column, slot Slot, times []int64, values []float64, s
 	}
 }
 
+// TryAppend is Writer.Append for readings that follow each other and the slot's newest, and that fit the log.
+// It reports false, and adds none, in any other case.
+func (c *Column) TryAppend(slot Slot, times []int64, values []float64, stamp topology.Stamp) bool {
+	from, to := len(c.log.slots), len(c.log.slots)+len(times)
+	if int(slot) >= len(c.newest) || c.newest[slot] == never || to > c.capacity || c.borrowed {
+		return false
+	}
+	newest, slots, points, stamps := c.newest[slot], c.log.slots[:to], c.log.points[:to], c.log.stamps[:to]
+	for i, time := range times {
+		if time <= newest {
+			return false
+		}
+		newest, slots[from+i], points[from+i], stamps[from+i] = time, slot, point{time, values[i]}, stamp
+	}
+	c.newest[slot] = newest
+	c.log.slots = c.log.slots[:to]
+	c.log.points = c.log.points[:to]
+	c.log.stamps = c.log.stamps[:to]
+	return true
+}
+
 // Publish shows readers what was appended to c. No reader will be below oldest.
 // It reports whether a burst left c with enough archived blocks to be worth a Shed.
 func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {

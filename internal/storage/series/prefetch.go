@@ -49,12 +49,8 @@ func (c *Column) PrefetchLog(readings int) {
 	}
 }
 
-// PrefetchNewest starts to load the rest of what an Append to a slot uses.
-func (c *Column) PrefetchNewest(slot Slot) {
-	if int(slot) < len(c.newest) {
-		prefetch.Value(&c.newest[slot])
-	}
-}
+// NewestAddress returns where the rest of what an Append to a slot uses is, if the slot has readings.
+func (c *Column) NewestAddress(slot Slot) uintptr { return prefetch.Address(c.newest, int(slot)) }
 
 // PrefetchLast is PrefetchSlot for a read of only the slot's last readings.
 func PrefetchLast(columns []*Column, slot Slot) {
