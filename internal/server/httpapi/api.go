@@ -34,6 +34,8 @@ import (
 const (
 	// transferTimeout bounds the sending of a request and of its reply, unless its handler allows more.
 	transferTimeout = 30 * time.Second
+	// idleTimeout is how long a connection is kept between requests.
+	idleTimeout = 5 * time.Minute
 	// refusalTimeout is how long a client that has been refused may go on sending.
 	refusalTimeout = time.Second
 	// maxFormBytes bounds the body of an InfluxQL query.
@@ -79,8 +81,8 @@ type caller struct {
 }
 
 // NewServer returns the server of a node's HTTP port. The caller gives it a listener from NewListener.
-func NewServer(config Config) *http.Server {
-	a := &api{Config: config}
+func NewServer(config Config) *Server {
+	a, server := &api{Config: config}, &Server{repeaters: map[*repeater]bool{}}
 	a.posts.New = func() any { return new(post) }
 	a.decodings.New = func() any { return new(decoding) }
 
@@ -90,8 +92,6 @@ func NewServer(config Config) *http.Server {
 		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
 	})
 	mux.HandleFunc("GET /ready", a.serveReady)
-	mux.Handle("POST /api/v2/write", a.require(catalog.IngestRole, a.serveWrite))
-	mux.Handle("POST /write", a.require(catalog.IngestRole, a.serveWrite))
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
 	mux.Handle("/query", a.require(catalog.AnyRole, serveInfluxQuery))
 	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
@@ -103,36 +103,52 @@ func NewServer(config Config) *http.Server {
 	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
 	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))
 
-	// A browser may remember Basic credentials, so other sites' requests are refused.
-	handler := http.NewCrossOriginProtection().Handler(mux)
-	if config.Around != nil {
-		handler = config.Around(handler)
+	around := func(handler http.Handler) http.Handler {
+		// A browser may remember Basic credentials, so other sites' requests are refused.
+		if handler = http.NewCrossOriginProtection().Handler(handler); config.Around != nil {
+			return config.Around(handler)
+		}
+		return handler
 	}
-	return &http.Server{
-		Handler:           noteRequests(handler),
+	outer, write := http.NewServeMux(), a.require(catalog.IngestRole, a.serveWrite)
+	outer.Handle("/", around(mux))
+	for _, pattern := range [...]string{"POST /api/v2/write", "POST /write"} {
+		mux.Handle(pattern, write) // So other methods get 405.
+		outer.Handle(pattern, server.servingRepeats(around(write)))
+	}
+	server.Server = &http.Server{
+		Handler:           noteRequests(outer),
 		ConnContext:       withConn,
 		ConnState:         noteState,
 		ReadTimeout:       transferTimeout,
 		WriteTimeout:      transferTimeout,
 		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
+		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}
+	return server
 }
 
 // require runs serve only for a caller who has the role.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		arrived := time.Now().Add(-connOf(r).queued)
+		conn := connOf(r)
+		arrived := time.Now().Add(-conn.queued)
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
 			return
 		}
+		taken := time.Now()
+		arrival := ingest.Arrival{Snapshot: judge, Taken: taken, Waited: taken.Sub(arrived)}
+		if last := &conn.admitted; last.request == r && last.by == judge.Catalog && taken.Sub(last.at) < admittedFor {
+			serve(w, r, caller{last.identity, arrival, current})
+			return
+		}
 		sent, offered := credentialsOf(r)
 		identity, known, err := a.identify(r, sent, judge.Catalog)
-		if known && !connOf(r).guest.TakeSeat() {
+		if known && !conn.guest.TakeSeat() {
 			// The request is still served, so connections that others leave open shut nobody out.
 			w.Header().Set("Connection", "close")
 		}
@@ -153,7 +169,8 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		default:
 			a.audit(r, audit.Login, identity.Name)
 			identity.Client = r.RemoteAddr
-			serve(w, r, caller{identity, ingest.Arrival{Snapshot: judge, Taken: time.Now(), Waited: time.Since(arrived)}, current})
+			conn.admitted, arrival.Taken, arrival.Waited = admission{r, judge.Catalog, taken, identity}, time.Now(), time.Since(arrived)
+			serve(w, r, caller{identity, arrival, current})
 		}
 	})
 }

@@ -19,6 +19,17 @@ type credentials struct {
 	user, secret string
 }
 
+// admission is a request whose credentials a catalog has accepted. Its repeats need no check while
+// that is the newest. They get one after admittedFor, so that the audit log sees them.
+type admission struct {
+	request  *http.Request
+	by       *catalog.Catalog
+	at       time.Time
+	identity auth.Identity
+}
+
+const admittedFor = time.Minute
+
 // isInflux1 reports whether a request is for InfluxDB 1's API.
 func isInflux1(r *http.Request) bool { return r.URL.Path == "/write" || r.URL.Path == "/query" }
 

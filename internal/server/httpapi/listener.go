@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -52,17 +54,36 @@ type clientConn struct {
 	// serving is set from the end of a request's headers to the end of its reply. Otherwise lines counts what is read.
 	serving atomic.Bool
 	lines   atomic.Int64
+	// ahead is what is read before the socket.
+	ahead []byte
+	streak
+	admitted admission
+}
+
+// unread takes back what a reader of the connection has buffered.
+func (c *clientConn) unread(reader *bufio.Reader) {
+	buffered, _ := reader.Peek(reader.Buffered())
+	c.ahead = slices.Concat(buffered, c.ahead)
+}
+
+func (c *clientConn) readOn(into []byte) (int, error) {
+	if len(c.ahead) == 0 {
+		return c.Conn.Read(into)
+	}
+	n := copy(into, c.ahead)
+	c.ahead = append([]byte(nil), c.ahead[n:]...)
+	return n, nil
 }
 
 func (c *clientConn) Read(into []byte) (int, error) {
 	if c.serving.Load() {
-		return c.Conn.Read(into)
+		return c.readOn(into)
 	}
 	// The read that ends the headers may bring lines of the body too, but no other follows it.
 	if c.lines.Load() > maxHeaderLines {
 		return 0, errTooManyHeaders
 	}
-	n, err := c.Conn.Read(into)
+	n, err := c.readOn(into)
 	if c.lines.Load() == 0 && bytes.HasPrefix(into[:n], []byte(http.MethodPost)) {
 		c.queued = c.cores.AwaitEntry()
 	}
@@ -106,7 +127,7 @@ func noteRequests(next http.Handler) http.Handler {
 }
 
 func noteState(socket net.Conn, state http.ConnState) {
-	if c, ok := socket.(*clientConn); ok && state == http.StateIdle {
+	if c, ok := socket.(*clientConn); ok && (state == http.StateIdle || state == http.StateNew) {
 		c.queued = 0
 		c.lines.Store(0)
 		c.serving.Store(false)

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"shoal/internal/server/httpapi"
 	"shoal/internal/server/ingest"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
@@ -52,5 +54,27 @@ func TestAPostThatIsKeptBackEndsWithItsToken(t *testing.T) {
 		if saved := admin.Must("SELECT count(*) FROM readings").String() == "1"; got.Code != want || saved != (want == http.StatusNoContent) {
 			t.Errorf("after %s: got %d %s, and saved is %t", meanwhile, got.Code, got.Body, saved)
 		}
+	}
+}
+
+func TestAGatewayThatKeepsPostingIsRefusedOnceItsTokenIsDropped(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	for i := range 12 {
+		body, want := fmt.Sprint(tags, " s", i, "=1"), http.StatusNoContent
+		switch i {
+		case 7:
+			body, want = body+"\nbad", http.StatusBadRequest
+		case 11:
+			queryText(t, admin, "SELECT shoal.drop_token('gateway')")
+			want = http.StatusUnauthorized
+		}
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/api/v2/write", body, "Authorization", token); got.status != want {
+			t.Fatalf("post %d: got %+v", i, got)
+		}
+	}
+	if saved := queryText(t, admin, "SELECT count(*) FROM readings"); saved != "11" {
+		t.Errorf("%s readings were saved", saved)
 	}
 }

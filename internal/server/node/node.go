@@ -12,10 +12,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/server/httpapi"
 
 	"shoal/internal/clock"
 	"shoal/internal/control/balance"
@@ -79,7 +80,7 @@ type Node struct {
 	audit      audit.Log
 	engine     *sql.Engine
 	sqlServer  *pgwire.Server
-	httpServer *http.Server
+	httpServer *httpapi.Server
 
 	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
 	rebuilt atomic.Bool
