@@ -57,20 +57,63 @@ func BenchmarkSubscriber(b *testing.B) {
 			b.Run(fmt.Sprint(format, "/", perMessage), func(b *testing.B) { benchmarkSubscriber(b, format, perMessage, 0) })
 		}
 	}
+	for _, format := range []string{"json", "line", "sparkplug"} {
+		b.Run("unbounded/"+format+"/1", func(b *testing.B) { benchmarkSubscriber(b, format, 1, unbounded) })
+	}
 	for _, window := range []int{20, 20_000} {
 		b.Run(fmt.Sprint("3.1.1/json/10/window=", window), func(b *testing.B) { benchmarkSubscriber(b, "json", 10, window) })
 	}
 }
 
-// oldWindow, unless it is 0, is that of a broker that lacks MQTT 5.
+// unbounded, as a window, stands for a broker that takes no time. Mosquitto's one thread is otherwise the limit.
+const unbounded = -1
+
+// replay is such a broker. It sends some messages, once it has them, to the first client that subscribes.
+func replay(listener net.Listener, messages <-chan string) {
+	conn, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	for in := bufio.NewReader(conn); ; {
+		if head, err := in.Peek(1); err == nil && head[0]>>4 == packets.PUBACK {
+			_, _ = in.Discard(4)
+			continue
+		}
+		got, err := packets.ReadPacket(in)
+		if err != nil {
+			return
+		}
+		switch request := got.Content.(type) {
+		case *packets.Connect:
+			_, _ = (&packets.Connack{Properties: &packets.Properties{}}).WriteTo(conn)
+		case *packets.Publish:
+			_, _ = (&packets.Puback{PacketID: request.PacketID, Properties: &packets.Properties{}}).WriteTo(conn)
+		case *packets.Subscribe:
+			_, _ = (&packets.Suback{PacketID: request.PacketID, Reasons: make([]byte, len(request.Subscriptions)), Properties: &packets.Properties{}}).WriteTo(conn)
+			go func() { _, _ = io.WriteString(conn, <-messages) }()
+		}
+	}
+}
+
+// oldWindow, if it is above 0, is that of a broker that lacks MQTT 5.
 func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int) {
 	broker, cluster := mqtttest.Start(b, "persistence false", fmt.Sprint("max_inflight_messages ", max(oldWindow, 20))), nodetest.Start(b, 3)
 	subscribed := make(chan struct{})
 	ready := sync.OnceFunc(func() { close(subscribed) })
 	config := Config{Broker: &url.URL{Scheme: "mqtt", Host: broker.Address}, Topics: []string{"f/#", "spBv1.0/#"}, Format: format, Table: "readings", Precision: 1, HostID: "h",
 		Cluster: Cluster{URLs: []string{cluster.HTTPURL(0)}, Token: cluster.Keys.Admin.Token}, Log: slog.New(slog.NewTextHandler(writerFunc(func([]byte) { ready() }), nil))}
-	if oldWindow != 0 {
+	replayed := make(chan string, 1)
+	if oldWindow > 0 {
 		config.Broker.Host = broker.Old("")
+	} else if oldWindow == unbounded {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			b.Fatal(err)
+		}
+		defer listener.Close()
+		config.Broker.Host = listener.Addr().String()
+		go replay(listener, replayed)
 	}
 	if format != "sparkplug" {
 		config.Topics = config.Topics[:1]
@@ -84,6 +127,7 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	var stream strings.Builder
 	messages, devices, sent, start := b.N/perMessage+1, rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 10, 999), map[int]int{}, time.Now().UnixMilli()
 	_, _ = (&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, ClientID: "publisher", CleanStart: true, Properties: &packets.Properties{}}).WriteTo(&stream)
+	greeting := stream.Len()
 	for n := range messages {
 		device := int(devices.Uint64())
 		topic, payload := encoded(format, device, sent[device], perMessage, start+int64(sent[device]))
@@ -99,7 +143,11 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	connection := cluster.Connect(1)
 	<-subscribed
 	b.ResetTimer()
-	go func() { _, _ = io.WriteString(publisher, stream.String()) }()
+	if oldWindow == unbounded {
+		replayed <- stream.String()[greeting:]
+	} else {
+		go func() { _, _ = io.WriteString(publisher, stream.String()) }()
+	}
 	for saved := 0; saved != messages*perMessage; time.Sleep(100 * time.Millisecond) {
 		if err := connection.QueryRow(ctx, "SELECT count(*) FROM readings").Scan(&saved); err != nil || b.Elapsed() > 5*time.Minute {
 			b.Fatal(saved, err)

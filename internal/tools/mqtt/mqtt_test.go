@@ -36,7 +36,7 @@ type rig struct {
 
 func newRig(t *testing.T, format string, topics ...string) *rig {
 	t.Parallel()
-	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 1)}
+	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3)}
 	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada",
 		Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
 	return r
@@ -240,15 +240,15 @@ func TestMessagesWaitForASubscriberABrokerAndAClusterThatWereAway(t *testing.T) 
 		}
 		send()
 		r.mustStart()
-		// A lone node goes on answering for a moment after Crash has copied its disk.
-		r.await("SELECT count(*)::text FROM readings", fmt.Sprint(sent))
-		r.cluster.Crash(0)
+		r.cluster.Crash(0, 1, 2)
 		send()
 		r.broker.Stop()
 		r.broker.Restart()
 		client = r.broker.Connect(nil)
 		send()
-		r.cluster.Restart(0)
+		for i := range 3 {
+			r.cluster.Restart(i)
+		}
 		r.await("SELECT count(*) || ' ' || sum(value) || ' ' || (SELECT count(*) FROM rejected_readings) FROM readings", fmt.Sprint(sent, sent*(sent+1)/2, 0))
 	})
 }

@@ -21,9 +21,6 @@ const (
 	namespace = "spBv1.0"
 	// rebirthEvery is how often one edge node may be asked for its births.
 	rebirthEvery = 5 * time.Second
-	// An edge node sends what it has stored only after its birth, whose values are newer. So after a birth its live values
-	// wait until historyPause has passed with no historical one, but no longer than holdAtMost, and only up to holdBytes in all.
-	historyPause, holdAtMost, holdBytes = time.Second, time.Minute, 64 << 20
 )
 
 // sparkplugHost is the primary host of some edge nodes, for one connection.
@@ -36,10 +33,8 @@ type sparkplugHost struct {
 	isOnline atomic.Bool
 
 	nodes map[[2]string]*edgeNode
-	// holding has the nodes whose live values wait, and heldBytes their size.
-	holding   map[*edgeNode]bool
-	heldBytes int
-	payload   payload
+	hold
+	payload payload
 }
 
 type edgeNode struct {
@@ -48,9 +43,8 @@ type edgeNode struct {
 	lastRequested time.Time
 	// devices has the node's own metrics under "".
 	devices map[string]*edgeDevice
-	// held has the lines of live values since bornAt. lastHistory is then, or when the last historical value came.
-	held                []byte
-	bornAt, lastHistory time.Time
+	// heardAt is the time of its last message, which is by its own clock.
+	heardAt int64
 }
 
 type edgeDevice struct {
@@ -58,14 +52,22 @@ type edgeDevice struct {
 	key     []byte
 	keyErr  error
 	aliases map[uint64]string
-	// types has the data type of each metric that its birth named. diedAt is when they were marked as stale, or 0.
-	types  map[string]uint64
-	diedAt int64
+	// types has the data type of each metric that its birth named.
+	types map[string]uint64
+	// isAlive says that this connection has ended their status STALE, and markedAt is the time of the last such change.
+	isAlive  bool
+	markedAt int64
+}
+
+// mark returns the time for the statuses of a birth or a death. It is no whole millisecond, so that they belong to no value.
+func (d *edgeDevice) mark(node *edgeNode, isAlive bool) int64 {
+	d.isAlive, d.markedAt = isAlive, max(d.markedAt, node.heardAt)+int64(time.Microsecond)
+	return d.markedAt
 }
 
 func newSparkplugHost(config *Config, publish func(*paho.Publish)) *sparkplugHost {
 	return &sparkplugHost{Config: config, publish: publish, stateTopic: namespace + "/STATE/" + config.HostID, since: time.Now().UnixMilli(),
-		nodes: map[[2]string]*edgeNode{}, holding: map[*edgeNode]bool{}}
+		nodes: map[[2]string]*edgeNode{}, hold: hold{holding: map[*edgeNode]*heldNode{}}}
 }
 
 func (h *sparkplugHost) state(online bool) []byte {
@@ -118,12 +120,16 @@ func (h *sparkplugHost) take(m *message, out *batch, group, kind, nodeID, device
 		node.devices[deviceID] = device
 	}
 	isKnown := true
+	if kind != "NDEATH" {
+		// A will says nothing of when the node died, and what it stores starts at its last message.
+		node.heardAt = max(node.heardAt, p.sentAt(m.arrived))
+	}
 	switch kind {
 	case "NDEATH":
 		// A will can come after the node's next birth.
 		if node.isBorn && p.birthNumber() == node.bdSeq {
 			for _, each := range node.devices {
-				h.bury(out, node, each, m.arrived)
+				h.bury(out, node, each)
 			}
 			node.isBorn = false
 		}
@@ -136,19 +142,17 @@ func (h *sparkplugHost) take(m *message, out *batch, group, kind, nodeID, device
 		node.isBorn, node.bdSeq, node.next = true, p.birthNumber(), p.seq
 		fallthrough
 	case "DBIRTH":
-		if node.lastHistory = time.Now(); !h.holding[node] {
-			h.holding[node], node.bornAt = true, node.lastHistory
-		}
+		h.noteBirth(node)
 		device.aliases, device.types = map[uint64]string{}, map[string]uint64{}
 		fallthrough
 	case "NDATA", "DDATA":
 		c := metricContext{message: m, out: out, node: node, device: device, isBirth: strings.HasSuffix(kind, "BIRTH")}
-		isKnown = h.takeMetrics(&c, "", &metric{millis: p.millis}, p.metrics, 0) && device.aliases != nil
-		if c.isBirth {
-			device.diedAt = 0
+		if c.isBirth && !device.isAlive {
+			c.aliveAt = device.mark(node, true)
 		}
+		isKnown = h.takeMetrics(&c, "", &metric{millis: p.millis}, p.metrics, 0) && device.aliases != nil
 	case "DDEATH":
-		h.bury(out, node, device, cmp.Or(nanosOf(p.millis), m.arrived))
+		h.bury(out, node, device)
 	default:
 		return fmt.Errorf("Sparkplug B has no message %q", kind) //nolint:staticcheck // It is a name.
 	}
@@ -174,6 +178,18 @@ func (p *payload) birthNumber() uint64 {
 	return 0
 }
 
+// sentAt returns the newest of a payload's times, unless it has none or that lies well in the future.
+func (p *payload) sentAt(arrived int64) int64 {
+	newest := p.millis
+	for i := range p.metrics {
+		newest = max(newest, p.metrics[i].millis)
+	}
+	if newest == 0 || nanosOf(newest) > arrived+int64(time.Minute) {
+		return arrived
+	}
+	return nanosOf(newest)
+}
+
 func nanosOf(millis uint64) int64 { return int64(min(millis, math.MaxInt64/1_000_000) * 1e6) }
 
 // metricContext is where some metrics come from, and where they go.
@@ -183,6 +199,8 @@ type metricContext struct {
 	node    *edgeNode
 	device  *edgeDevice
 	isBirth bool
+	// aliveAt is 0 unless the birth may follow a death, which an earlier connection may have seen.
+	aliveAt int64
 }
 
 // takeMetrics adds the metrics of a payload or, under a prefix, the members of a template. It reports whether births have named them all.
@@ -245,15 +263,14 @@ func (h *sparkplugHost) takeValue(c *metricContext, name string, m *metric, data
 	if m.millis == 0 && c.retained {
 		err = errRetained
 	}
-	lines := h.destination(c.out, c.node, m.isHistorical)
-	if err == nil && c.isBirth && c.device.diedAt != 0 {
+	if err == nil && c.aliveAt != 0 {
 		// The value may be older than the death, which it must still end.
-		h.setLines(c.node, lines, appendTime(appendStatus(append(*lines, c.device.key...), name, cmp.Or(status, "192")), max(c.device.diedAt+1000, nanosOf(m.millis))))
+		h.addStatus(c.out, c.node, deviceMetric{c.device, name}, cmp.Or(status, "192"), c.aliveAt)
 	}
 	if err != nil || !hasValue && status == "" {
 		return err
 	}
-	line := append(*lines, c.device.key...)
+	line := append(c.out.lines, c.device.key...)
 	if hasValue {
 		line = appendTag(appendTag(line, "sensor", name), "quality", status)
 		line, err = m.appendValue(append(line, " value="...), dataType)
@@ -261,7 +278,7 @@ func (h *sparkplugHost) takeValue(c *metricContext, name string, m *metric, data
 		line = appendStatus(line, name, status)
 	}
 	if err == nil {
-		h.setLines(c.node, lines, appendTime(line, cmp.Or(nanosOf(m.millis), c.arrived)))
+		h.add(c.out, c.node, deviceMetric{c.device, name}, line, cmp.Or(nanosOf(m.millis), c.arrived), m.isHistorical)
 	}
 	return err
 }
@@ -270,45 +287,20 @@ func appendStatus(line []byte, name, status string) []byte {
 	return appendString(append(appendTag(line, "sensor", quality.Sensor(name)), " value="...), status)
 }
 
+func (h *sparkplugHost) addStatus(out *batch, node *edgeNode, of deviceMetric, status string, nanos int64) {
+	h.add(out, node, of, appendStatus(append(out.lines, of.device.key...), of.name, status), nanos, false)
+}
+
 // bury marks the metrics of a device that has died as stale.
-func (h *sparkplugHost) bury(out *batch, node *edgeNode, device *edgeDevice, nanos int64) {
-	lines := h.destination(out, node, false)
+func (h *sparkplugHost) bury(out *batch, node *edgeNode, device *edgeDevice) {
+	if device.aliases = nil; !device.isAlive {
+		return
+	}
+	diedAt := device.mark(node, false)
 	for name, dataType := range device.types {
 		const lastPlainType = 15
-		if device.diedAt == 0 && !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
-			h.setLines(node, lines, appendTime(appendStatus(append(*lines, device.key...), name, "STALE"), nanos))
+		if !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
+			h.addStatus(out, node, deviceMetric{device, name}, "STALE", diedAt)
 		}
 	}
-	if device.aliases = nil; device.types != nil {
-		device.diedAt = cmp.Or(device.diedAt, nanos)
-	}
-}
-
-// destination returns the lines that a node's next value joins.
-func (h *sparkplugHost) destination(out *batch, node *edgeNode, isHistorical bool) *[]byte {
-	if isHistorical {
-		node.lastHistory = time.Now()
-	} else if h.holding[node] {
-		return &node.held
-	}
-	return &out.lines
-}
-
-func (h *sparkplugHost) setLines(node *edgeNode, lines *[]byte, longer []byte) {
-	if lines == &node.held {
-		h.heldBytes += len(longer) - len(*lines)
-	}
-	*lines = longer
-}
-
-// release returns the lines that need wait no longer, or all of them.
-func (h *sparkplugHost) release(all bool) (lines []byte) {
-	all = all || h.heldBytes > holdBytes
-	for node := range h.holding {
-		if all || time.Since(node.lastHistory) > historyPause || time.Since(node.bornAt) > holdAtMost {
-			lines, h.heldBytes, node.held = append(lines, node.held...), h.heldBytes-len(node.held), nil
-			delete(h.holding, node)
-		}
-	}
-	return lines
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"shoal/internal/tools/mqtt/mqtttest"
 )
 
 // everyType is a birth that the package sparkplug-payload of Eclipse Tahu encoded.
@@ -53,7 +55,8 @@ func TestSparkplugsTypesAndQualities(t *testing.T) {
 	writer.Close()
 	client.Send("spBv1.0/g/NDATA/n", text(payloadUUID, "SPBV1.0_COMPRESSED")+text(payloadBody, packed.String()))
 	client.Send("spBv1.0/g/NDATA/n", "{}")
-	r.await(everything, "g/n/n M1/rpm 0 -900", "g/n/n bad 0 bad:-9999", "g/n/n bad.quality 0 '0 (Bad)'", "g/n/n d 1 0.1", "g/n/n f 0 21.3", "g/n/n i16 0 -300", "g/n/n i32 0 -70000", "g/n/n i64 0 -5000000000",
+	r.await("SELECT count(*) || ' ' || count(*) FILTER (WHERE value = '192') FROM text_readings WHERE ts = '2024-03-13 10:00:01.000001Z'", "13 11")
+	r.await("SELECT * FROM ("+everything+") e(r) WHERE r NOT LIKE '% 1.000001 %' ORDER BY 1", "g/n/n M1/rpm 0 -900", "g/n/n bad 0 bad:-9999", "g/n/n bad.quality 0 '0 (Bad)'", "g/n/n d 1 0.1", "g/n/n f 0 21.3", "g/n/n i16 0 -300", "g/n/n i32 0 -70000", "g/n/n i64 0 -5000000000",
 		"g/n/n i8 0 -5", "g/n/n i8 2 -6", "g/n/n null.quality 0 '500'", "g/n/n on 0 1", `g/n/n s 0 'a "b"'`, "g/n/n u32 0 4000000000", "g/n/n u8 0 200")
 	r.awaitRefused("no readings | blob", "not a Sparkplug B payload | e30=")
 }
@@ -81,8 +84,9 @@ func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
 			edge.Send("spBv1.0/g/"+m[0], m[1])
 		}
 		expect("spBv1.0/g/NCMD/m", "Node Control/Rebirth")
-		r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12", "g/n/d a.quality 5 'STALE'", "g/n/d a.quality 5.000001 '192'", "g/n/d a.quality now 'STALE'",
-			"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 5 'STALE'")
+		r.await(everything, "g/m/m c 0 1", "g/m/m c 1 2", "g/m/m c.quality 0.000001 '192'", "g/n/d a 1 10", "g/n/d a 2 -11", "g/n/d a 3 12",
+			"g/n/d a.quality 1.000001 '192'", "g/n/d a.quality 5.000001 'STALE'", "g/n/d a.quality 6.000001 '192'", "g/n/d a.quality 6.000002 'STALE'",
+			"g/n/d b 1 20", "g/n/d b 3 21", "g/n/d b 4 22", "g/n/d b.quality 1.000001 '192'", "g/n/d b.quality 5.000001 'STALE'")
 		r.awaitRefused("no birth has named the alias 1 | alias 1 at 1710324000000 ms: 5", "a gap: 3 messages")
 
 		if _, err := edge.Publish(t.Context(), &paho.Publish{Topic: "spBv1.0/STATE/scada", Payload: []byte(`{"online":false,"timestamp":1}`), QoS: 1, Retain: true}); err != nil {
@@ -100,7 +104,7 @@ func TestThePrimaryHostAsksForBirthsAndCountsGaps(t *testing.T) {
 func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
 	host, out := newSparkplugHost(&Config{Table: "readings"}, nil), new(batch)
 	send := func(kind, payload string) {
-		host.decode(&message{topic: "spBv1.0/g/" + kind + "/n", payload: []byte(payload)}, out)
+		host.decode(&message{topic: "spBv1.0/g/" + kind + "/n", payload: []byte(payload), arrived: 1710324100e9}, out)
 	}
 	send("NBIRTH", payloadOf(60, 0, integer("a", 1, 60)))
 	send("NDATA", payloadOf(61, 1, aliased(1, 61)))
@@ -111,10 +115,39 @@ func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
 	if string(out.lines) != line(1) {
 		t.Errorf("at once: %s", out.lines)
 	}
-	for node := range host.holding {
-		node.lastHistory = node.lastHistory.Add(-2 * historyPause)
+	for _, held := range host.holding {
+		held.lastHistory = held.lastHistory.Add(-2 * historyPause)
 	}
-	if later := host.release(false); string(later) != line(60)+line(61) || host.heldBytes != 0 {
+	const alive = `readings,plant=g,line=n,device=n,sensor=a.quality value="192" 1710324060000001000` + "\n"
+	if later := host.release(false); string(later) != alive+line(60)+line(61) || host.heldBytes != 0 {
 		t.Errorf("later: %s", later)
 	}
+}
+
+func TestAFlappingEdgeNodeLosesNothing(t *testing.T) {
+	r := newRig(t, "sparkplug", "spBv1.0/#")
+	good := text(metricProperties, text(propertyKey, "Quality")+text(propertyValue, number(propertyInt, 192)))
+	both := func(second int, more string) string {
+		value := number(metricInt, second) + number(metricTime, (1710324000+second)*1000) + more
+		return valueOf("plain", 1, 3, value) + valueOf("judged", 2, 3, value+good)
+	}
+	const statuses = "SELECT string_agg(value, ' ' ORDER BY ts) FROM text_readings WHERE sensor = 'plain.quality' HAVING count(*) > 0"
+	life := func(edge *mqtttest.Client, n int) {
+		edge.Send("spBv1.0/g/NBIRTH/n", payloadOf(10*n, 0, bdSeq(n), both(10*n, "")))
+		edge.Send("spBv1.0/g/NDATA/n", payloadOf(10*n, 1, both(10*n-8, number(metricHistorical, 1)), both(10*n, number(metricHistorical, 1))))
+		edge.Send("spBv1.0/g/NDATA/n", payloadOf(10*n+1, 2, both(10*n+1, "")))
+		edge.Send("spBv1.0/g/NDEATH/n", bdSeq(n))
+	}
+	edge := r.mustStart()
+	for n := 1; n <= 3; n++ {
+		life(edge, n)
+		r.await(fmt.Sprint("SELECT count(*)::text FROM readings WHERE value = ", 10*n), "2")
+	}
+	r.await(statuses, "192 STALE 192 STALE 192 STALE")
+	if _, err := r.stop(); err != nil {
+		t.Fatal(err)
+	}
+	life(r.mustStart(), 4)
+	r.await(statuses, "192 STALE 192 STALE 192 STALE 192 STALE")
+	r.await("SELECT count(*) || ' ' || (SELECT count(*) FROM rejected_readings) + (SELECT count(*) FROM rejected_text_readings) FROM readings", "24 0")
 }
