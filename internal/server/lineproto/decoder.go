@@ -10,6 +10,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
@@ -68,7 +69,7 @@ type Decoder struct {
 	batch Batch
 	// names holds the latest device keys and sensor names, which share allocations of namesRoom.
 	// nameBytes is what all the batch's would take if no lines shared a form.
-	names                strings.Builder
+	names                []byte
 	namesRoom, nameBytes int
 	forms                *forms
 	scratch              []byte
@@ -386,15 +387,17 @@ func (d *Decoder) appendSensorName(name, field []byte) []byte {
 }
 
 func (d *Decoder) keep(name []byte) string {
-	d.reserve(len(name))
-	d.names.Write(name)
-	return d.names.String()[d.names.Len()-len(name):]
+	room, kept := d.reserve(len(name))
+	copy(room, name)
+	return kept
 }
 
-// reserve comes before a name is written.
-func (d *Decoder) reserve(length int) {
-	if d.nameBytes += length; d.names.Cap()-d.names.Len() < length {
-		d.names.Reset()
-		d.names.Grow(max(d.namesRoom, length))
+// reserve returns zeroed room for a name, and the name that it will be once that is filled. The room is never used again.
+func (d *Decoder) reserve(length int) (room []byte, name string) {
+	if d.nameBytes += length; cap(d.names)-len(d.names) < length {
+		d.names = make([]byte, 0, max(d.namesRoom, length))
 	}
+	d.names = d.names[:len(d.names)+length]
+	room = d.names[len(d.names)-length:]
+	return room, unsafe.String(unsafe.SliceData(room), length)
 }

@@ -2,6 +2,7 @@ package lineproto
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ type form struct {
 	head, end []byte
 	// line is its devices' keys up to their own name.
 	line keys.Key
+	// start is the text between the device's name and the next blank.
+	start []byte
 	// hash is formHash, and slot is where forms.slots has it.
 	hash, slot uint32
 	// numbers and readings are parts of those in forms. nameBytes is what the readings' sensor names took.
@@ -32,7 +35,7 @@ type form struct {
 
 type part struct{ from, to int32 }
 
-// blankNumber is the value of one of a form's readings, and the text since the blank before.
+// blankNumber is the value of one of a form's readings, and the text since the number before, if any.
 type blankNumber struct {
 	before  []byte
 	reading int
@@ -48,6 +51,9 @@ type forms struct {
 	readings []backend.Reading
 	// slots is a hash table of positions in list. One is empty unless that form names it.
 	slots [2 * mostForms]uint16
+	// guesses holds the positions that were last found for each guessFor. No starts have been seen to differ before agreed.
+	guesses [256]uint16
+	agreed  int
 	// deviceKey is the key of the tag whose value is the device's name, or is empty if there is none such.
 	// marker is the text that leads up to that value.
 	deviceKey string
@@ -85,8 +91,35 @@ func (f *forms) setHead(head []byte) { f.head, f.headHash = head, maphash.Bytes(
 
 // formHash covers the head, and what follows the device's name up to the first field's value.
 func (f *forms) formHash(rest []byte) uint32 {
+	rest = rest[:min(len(rest), searchedBytes)]
 	fields := bytes.IndexByte(rest, ' ') + 1
 	return uint32(f.headHash ^ maphash.Bytes(formSeed, rest[:fields+bytes.IndexByte(rest[fields:], '=')+1]))
+}
+
+// guessFor is a hash that is far cheaper than formHash, and mostly tells a few forms apart.
+func (f *forms) guessFor(rest []byte) uint8 {
+	if len(rest) < f.agreed+8 {
+		return 0
+	}
+	return uint8((binary.LittleEndian.Uint64(rest[f.agreed:]) ^ f.headHash) * 0x9E3779B97F4A7C15 >> 56)
+}
+
+// match returns the form that has the last line's head and that starts the text after its device's name, or nil.
+func (f *forms) match(rest []byte) *form {
+	guess := &f.guesses[f.guessFor(rest)]
+	if int(*guess) < len(f.list) && f.fits(&f.list[*guess], rest) {
+		return &f.list[*guess]
+	}
+	found, slot := f.find(f.formHash(rest))
+	if found == nil || !f.fits(found, rest) {
+		return nil
+	}
+	*guess = f.slots[slot]
+	return found
+}
+
+func (f *forms) fits(one *form, rest []byte) bool {
+	return bytes.HasPrefix(rest, one.start) && bytes.Equal(one.head, f.head)
 }
 
 // find returns the form that has a hash, or nil, and its slot.
@@ -121,12 +154,19 @@ func (d *Decoder) learnForm(readings []backend.Reading, nameBytes int) {
 		f.marker = head[tagStart-1:]
 		f.setHead(head)
 	}
-	hash := f.formHash(s.text[at:min(len(s.text), searchedBytes+at)])
+	hash := f.formHash(s.text[at:])
 	learned, slot := f.find(hash)
 	if learned == nil {
 		f.slots[slot], f.list = uint16(len(f.list)), append(f.list, form{hash: hash, slot: slot})
 		learned = &f.list[len(f.list)-1]
 	}
+	if learned.start = s.text[at:d.fieldsEnd]; len(d.numbers) > 0 {
+		learned.start = s.text[at:d.numbers[0].from]
+	}
+	if at += len(learned.start); len(f.list) == 1 {
+		f.agreed = max(len(learned.start)-8, 0)
+	}
+	f.agreed = min(f.agreed, sharedPrefix(f.list[0].start, learned.start))
 	learned.numbers = part{int32(len(f.numbers)), int32(len(f.numbers) + len(d.numbers))}
 	for _, n := range d.numbers {
 		f.numbers, at = append(f.numbers, blankNumber{s.text[at:n.from], n.reading}), n.to
@@ -157,17 +197,22 @@ func (d *Decoder) fillForm(text []byte, line int) int {
 	s := cursor{text: text, at: len(f.head)}
 	name := s.name(tagSeparators)
 	at := s.at - 1
-	filled, _ := f.find(f.formHash(text[at:min(len(text), searchedBytes+at)]))
-	if filled == nil || s.ended == '\n' || len(name) == 0 || len(name) > keys.MaxNameBytes || !bytes.Equal(filled.head, f.head) {
+	filled := f.match(text[at:])
+	if filled == nil || s.ended == '\n' || len(name) == 0 || len(name) > keys.MaxNameBytes {
 		return 0
 	}
-	readings, first := d.batch.Readings, len(d.batch.Readings)
-	for i := filled.readings.from; i < filled.readings.to; i++ {
-		readings = append(readings, f.readings[i])
+	at += len(filled.start)
+	made, first := f.readings[filled.readings.from:filled.readings.to], len(d.batch.Readings)
+	if cap(d.batch.Readings)-first < len(made) {
+		d.batch.Readings = slices.Grow(d.batch.Readings, len(made))
+	}
+	readings := d.batch.Readings[first : first+len(made)]
+	for i := range made {
+		readings[i] = made[i]
 	}
 	for i := filled.numbers.from; i < filled.numbers.to; i++ {
 		blank := &f.numbers[i]
-		if !bytes.HasPrefix(text[at:], blank.before) {
+		if len(blank.before) > 0 && !bytes.HasPrefix(text[at:], blank.before) {
 			return 0
 		}
 		s.at = at + len(blank.before)
@@ -179,7 +224,7 @@ func (d *Decoder) fillForm(text []byte, line int) int {
 		if rejected != nil || err != nil {
 			return 0
 		}
-		readings[first+blank.reading].Value = value
+		readings[blank.reading].Value = value
 	}
 	if len(filled.end) > 0 {
 		if !bytes.HasPrefix(text[at:], filled.end) {
@@ -196,7 +241,8 @@ func (d *Decoder) fillForm(text []byte, line int) int {
 		return 0
 	}
 	d.moveToDevice(filled.line, name)
-	d.batch.Readings, d.nameBytes = readings, d.nameBytes+int(filled.nameBytes)
+	d.batch.Readings = d.batch.Readings[:first+len(made)]
+	d.nameBytes += int(filled.nameBytes)
 	d.finishEntry(first, line, time, timed)
 	return s.at
 }
@@ -206,10 +252,7 @@ func (d *Decoder) moveToDevice(line keys.Key, name []byte) {
 	if old := d.device; len(old) == len(line)+len(name)+1 && old[len(old)-2] == name[len(name)-1] && string(old[len(line):len(old)-1]) == string(name) && old[:len(line)] == line {
 		return
 	}
-	length := len(line) + len(name) + 1
-	d.reserve(length)
-	d.names.WriteString(string(line))
-	d.names.Write(name)
-	d.names.WriteByte(0)
-	d.device = keys.Key(d.names.String()[d.names.Len()-length:])
+	room, kept := d.reserve(len(line) + len(name) + 1)
+	copy(room[copy(room, line):], name)
+	d.device = keys.Key(kept)
 }

@@ -96,12 +96,16 @@ func digitsOf(text []byte) (number int64) {
 	if len(text) > 19 {
 		return -1
 	}
-	for ; len(text) >= 8; text = text[8:] {
-		word := binary.LittleEndian.Uint64(text) ^ ones*'0'
-		if !allDigits(word) {
+	if n := len(text); n >= 8 {
+		// Three words, of which the first two may overlap the next. They are shifted to drop what does.
+		word := func(end int) uint64 {
+			return (binary.LittleEndian.Uint64(text[max(end-8, 0):]) ^ ones*'0') << uint(8*max(8-end, 0))
+		}
+		high, middle, low := word(n-16), word(n-8), binary.LittleEndian.Uint64(text[n-8:])^ones*'0'
+		if !allDigits(high) || !allDigits(middle) || !allDigits(low) {
 			return -1
 		}
-		number = number*1e8 + eightDigits(word)
+		return eightDigits(high)*1e16 + eightDigits(middle)*1e8 + eightDigits(low)
 	}
 	for _, c := range text {
 		if c-'0' > 9 {

@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"shoal/internal/storage/block"
 	"shoal/internal/values/catalog"
@@ -102,46 +103,71 @@ func (r *Runs) SharedAt(i int) int { return int(r.devices[i].shared) }
 func (r *Runs) decodeBatch() bool {
 	r.Batch, r.Current, r.keys, r.devices = r.Batch[:0], 0, r.keys[:0], r.devices[:0]
 	r.times, r.values = r.times[:0], r.values[:0]
-	encoded, next, ticks := r.encoded, r.next, r.ticks
-	for next < len(encoded) && len(r.Batch) < batchRuns && len(r.times) < batchReadings {
-		head, count := uint64(encoded[next]), uint64(1)
-		switch {
-		case head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || !r.short || len(r.Batch) == 0:
-			r.next = next
-			head, count = r.decodeHead()
-			next = r.next
-		case head&hasDevice != 0:
-			next = r.decodeDevice(next + 1)
-		default:
-			next++
-		}
+	for r.next < len(r.encoded) && len(r.Batch) < batchRuns && len(r.times) < batchReadings {
+		head, count := r.decodeHead()
 		from := len(r.times)
-		for ; count > 0 && next <= len(encoded); count-- {
-			var elapsed, number uint64
-			if next+16 <= len(encoded) {
-				elapsed, number, next = pairAt(encoded, next, head&sameTime == 0)
-			} else {
-				elapsed, number, next = lastPairAt(encoded, next, head&sameTime == 0)
-			}
-			ticks += signed(elapsed)
-			value := block.Unscale(signed(number)>>decimalsBits, uint8(signed(number)&rawValue))
-			if signed(number) == rawValue {
-				if next += 8; next <= len(encoded) {
-					value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[next-8:]))
-				}
-			}
-			// Each statement that changes only a slice's length needs no write barrier.
-			r.times = append(r.times, ticks*r.unit)
-			r.values = append(r.values, value)
-		}
+		r.decodeReadings(count, head&sameTime == 0)
 		r.Batch = append(r.Batch, Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(from), int32(len(r.times))})
+		if r.short && r.next < len(r.encoded) && r.encoded[r.next]&hasCount == 0 {
+			r.decodeUsualRuns()
+		}
 	}
-	if r.next, r.ticks = next, ticks; r.Err() != nil {
+	if r.Err() != nil {
 		r.Batch = r.Batch[:0]
-	} else if next < len(encoded) {
+	} else if r.next < len(r.encoded) {
 		r.lastKey = append(r.lastKey[:0], r.DeviceAt(len(r.devices)-1)...)
 	}
 	return len(r.Batch) > 0
+}
+
+// Keys are copied in steps of keyStep bytes. A usual run ends well within runRoom.
+const keyStep, runRoom = 16, 64
+
+// decodeUsualRuns adds runs for as long as each is one short reading of a sensor that has been named, on a device that differs
+// from the last in its end. It calls nothing, and no branch depends on the numbers' lengths, which a processor cannot guess.
+func (r *Runs) decodeUsualRuns() {
+	most, last := batchRuns-len(r.Batch), r.devices[len(r.devices)-1]
+	r.Batch, r.devices, r.keys = slices.Grow(r.Batch, most), slices.Grow(r.devices, most), slices.Grow(r.keys, most*keyStep)
+	r.times, r.values = slices.Grow(r.times, most), slices.Grow(r.values, most)
+	first, next, count := len(r.times), r.next, 0
+	runs, times, values := r.Batch[len(r.Batch):][:most], r.times[first:][:most], r.values[first:][:most]
+	for ; count < most && next+runRoom <= len(r.encoded); count++ {
+		room := (*[runRoom]byte)(r.encoded[next:])
+		head, at := room[0], uint(1)
+		if head&hasDevice != 0 {
+			at = 3 + uint(room[2])
+		}
+		elapsed, timeBytes := wire.ShortUint(binary.LittleEndian.Uint32(room[at&31:]))
+		if head&sameTime != 0 {
+			elapsed, timeBytes = 0, 0
+		}
+		number, valueBytes := wire.ShortUint(binary.LittleEndian.Uint32(room[(at+timeBytes)&31:]))
+		value := signed(uint64(number))
+		if head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || max(timeBytes, valueBytes) > 4 || value == rawValue {
+			break
+		}
+		if head&hasDevice != 0 {
+			shared, length, keys := int32(room[1]), int32(room[2]), r.keys[:cap(r.keys)]
+			if shared > min(0x7f, last.to-last.from) || uint32(length-1) >= keyStep || int(last.to+shared+keyStep) > len(keys) {
+				break
+			}
+			for i := int32(0); i < shared; i += keyStep {
+				step := [keyStep]byte(keys[last.from+i:])
+				*(*[keyStep]byte)(keys[last.to+i:]) = step
+			}
+			step := [keyStep]byte(room[3:])
+			*(*[keyStep]byte)(keys[last.to+shared:]) = step
+			last = deviceKey{last.to, last.to + shared + length, shared}
+			r.devices = r.devices[:len(r.devices)+1]
+			r.devices[len(r.devices)-1] = last
+		}
+		next += int(at + timeBytes + valueBytes)
+		r.ticks += signed(uint64(elapsed))
+		times[count], values[count] = r.ticks*r.unit, block.Unscale(value>>decimalsBits, uint8(value&rawValue))
+		runs[count] = Run{int32(len(r.devices) - 1), int32(head >> flagBits), int32(first + count), int32(first + count + 1)}
+	}
+	r.next, r.keys, r.Batch = next, r.keys[:last.to], r.Batch[:len(r.Batch)+count]
+	r.times, r.values = r.times[:first+count], r.values[:first+count]
 }
 
 // decodeHead reads all that any run has before its readings.
@@ -186,27 +212,27 @@ func (r *Runs) decodeDevice(next int) int {
 	return next + int(length)
 }
 
-// lastPairAt reads a reading's two numbers, or only its value.
-func lastPairAt(encoded []byte, next int, timed bool) (elapsed, value uint64, _ int) {
-	if timed {
-		elapsed, next = uintAt(encoded, next)
+func (r *Runs) decodeReadings(count uint64, timed bool) {
+	encoded, next, ticks := r.encoded, r.next, r.ticks
+	for ; count > 0 && next <= len(encoded); count-- {
+		var elapsed, number uint64
+		if timed {
+			elapsed, next = uintAt(encoded, next)
+		}
+		number, next = uintAt(encoded, next)
+		ticks += signed(elapsed)
+		value := block.Unscale(signed(number)>>decimalsBits, uint8(signed(number)&rawValue))
+		if signed(number) == rawValue {
+			next += 8
+			if next <= len(encoded) {
+				value = math.Float64frombits(binary.LittleEndian.Uint64(encoded[next-8:]))
+			}
+		}
+		// Each statement that changes only a slice's length needs no write barrier.
+		r.times = append(r.times, ticks*r.unit)
+		r.values = append(r.values, value)
 	}
-	value, next = uintAt(encoded, next)
-	return elapsed, value, next
-}
-
-// pairAt is lastPairAt where 16 bytes remain. No branch depends on the numbers' usual lengths, which a processor cannot guess.
-func pairAt(encoded []byte, next int, timed bool) (elapsed, value uint64, _ int) {
-	room := (*[16]byte)(encoded[next:])
-	elapsed, first := wire.ShortUint(binary.LittleEndian.Uint64(room[:]))
-	if !timed {
-		elapsed, first = 0, 0
-	}
-	value, second := wire.ShortUint(binary.LittleEndian.Uint64(room[first&7:]))
-	if max(first, second) > wire.ShortBytes {
-		return lastPairAt(encoded, next, timed)
-	}
-	return elapsed, value, next + first + second
+	r.next, r.ticks = next, ticks
 }
 
 func signed(zigzag uint64) int64 { return int64(zigzag>>1) ^ -int64(zigzag&1) }
