@@ -3,8 +3,10 @@ package command
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"shoal/internal/contract/backend"
@@ -40,6 +42,32 @@ func TestReadingsComeBackInOrder(t *testing.T) {
 	}
 	if _, err := decodeReadings(command[:len(command)-1]); err == nil {
 		t.Fatal("a command that was cut short was accepted")
+	}
+}
+
+func TestRunsOfAnyShapeComeBackAndDamageIsSurvived(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		stem, tail, sensors, longest := strings.Repeat("x", random.IntN(140)), random.IntN(20), 1+random.IntN(1<<random.IntN(8)), 1+random.IntN(3)
+		var readings []backend.Reading
+		for device := range 1 + random.IntN(400) {
+			key := keys.Device("p", stem, fmt.Sprintf("%03d%s", device, strings.Repeat("y", random.IntN(1+tail))))
+			for range 1 + random.IntN(3) {
+				r := backend.Reading{Device: key, Sensor: fmt.Sprint("s", random.IntN(sensors))}
+				for range 1 + random.IntN(longest) {
+					r.Time, r.Value = 1000*random.Int64N(1<<random.IntN(32)), float64(random.Int64N(1<<random.IntN(30))-50)/[]float64{1, 100, 100, 100, 7}[random.IntN(5)]
+					readings = append(readings, r)
+				}
+			}
+		}
+		command := EncodeReadings(nil, readings)
+		if got, err := decodeReadings(command); err != nil || !slices.Equal(got, readings) {
+			t.Fatalf("seed %d: got %d of %d readings, or other ones, with error %v", seed, len(got), len(readings), err)
+		}
+		for range 5 {
+			command[random.IntN(len(command))] = byte(random.Uint32())
+			_, _ = decodeReadings(command)
+		}
 	}
 }
 

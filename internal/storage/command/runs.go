@@ -143,7 +143,7 @@ func (r *Runs) decodeUsualRuns() {
 		}
 		number, valueBytes := wire.ShortUint(binary.LittleEndian.Uint32(room[(at+timeBytes)&31:]))
 		value := signed(uint64(number))
-		if head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || max(timeBytes, valueBytes) > 4 || value == rawValue {
+		if head&(0x80|hasCount) != 0 || int(head>>flagBits) >= len(r.Sensors) || max(timeBytes, valueBytes) == wire.NotShort || value == rawValue {
 			break
 		}
 		if head&hasDevice != 0 {

@@ -117,8 +117,7 @@ func (f *Finder) findGroups(groups Index, runs *command.Runs) {
 					next += Locate(groups[next:], key) + 1
 				}
 				f.Visits = append(f.Visits, groupVisit{Group: groups[next-1].Group, Position: next - 1})
-				prefetch.Value(&groups[next-1].Layout)
-				prefetch.Value(&groups[next-1].Draft)
+				prefetch.Value(groups[next-1].Group)
 			}
 			if next < len(groups) {
 				agreed = sharedLength(key, string(groups[next].Start))

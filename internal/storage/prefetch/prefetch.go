@@ -12,6 +12,12 @@ func Value[T any](p *T) {
 	}
 }
 
+// Field prefetches the words of *p from one offset to another, and the start of *p, which Go reads to test for nil.
+func Field[T any](p *T, first, last uintptr) {
+	lines(unsafe.Pointer(p), 1)
+	lines(unsafe.Add(unsafe.Pointer(p), first), last-first+1)
+}
+
 // Text prefetches the bytes of s.
 func Text(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
 

@@ -74,22 +74,22 @@ type version struct {
 	unsealed atomic.Pointer[Unsealed]
 }
 
-// fill shows readers the entries whose stamps these are.
-func (v *version) fill(stamps []topology.Stamp) {
-	if shown := int(v.length.Load()); len(stamps) > shown {
+// fill shows readers the entries of a log that its own starts with.
+func (v *version) fill(l *log) {
+	if shown := int(v.length.Load()); len(l.stamps) > shown {
 		earliest, latest := v.earliest.Load(), v.latest.Load()
 		if shown == 0 {
 			earliest, latest = math.MaxInt64, never
 		}
-		for _, p := range v.log.points[shown:len(stamps)] {
+		for _, p := range l.points[shown:] {
 			earliest, latest = min(earliest, p.time), max(latest, p.time)
 		}
 		if earliest != v.earliest.Load() {
 			v.earliest.Store(earliest)
 		}
 		v.latest.Store(latest)
-		v.lastStamp.Store(uint64(stamps[len(stamps)-1]))
-		v.length.Store(int32(len(stamps)))
+		v.lastStamp.Store(uint64(l.stamps[len(l.stamps)-1]))
+		v.length.Store(int32(len(l.stamps)))
 	}
 }
 
@@ -232,7 +232,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 	copy(v.log.slots, tail.slots)
 	copy(v.log.points, tail.points)
 	copy(v.log.stamps, tail.stamps)
-	v.fill(tail.stamps)
+	v.fill(&tail)
 	c.log, c.borrowed = v.log.prefix(len(tail.slots)), false
 	c.share(v)
 }

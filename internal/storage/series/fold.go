@@ -100,7 +100,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	const mostSpares, mostSpareEntries = 16, 1 << 16
 	v := c.shared.Load()
 	if !c.borrowed {
-		v.fill(c.log.stamps)
+		v.fill(&c.log)
 		return false
 	}
 	t := w.fold(&v.tile, c.log, c.phase, c.sealed, oldest, archive)
@@ -147,7 +147,7 @@ func (w *Writer) Shed(c *Column) bool {
 		return false
 	}
 	shed := &version{tile: w.shed(&v.tile), log: v.log}
-	shed.fill(c.log.stamps)
+	shed.fill(&c.log)
 	c.share(shed)
 	return true
 }
@@ -233,11 +233,7 @@ func (t *tile) staying(slot Slot) []block.Header {
 
 // fold returns a tile that holds the readings of both old and tail.
 func (w *Writer) fold(old *tile, tail log, phase uint8, sealed Progress, oldest topology.Stamp, archive Archive) tile {
-	for i, stamp := range tail.stamps {
-		if stamp > oldest {
-			w.marks.add(mark{stamp, tail.slots[i], tail.points[i].time})
-		}
-	}
+	w.marks.addLog(tail, oldest)
 	starts, used := w.groupBySlot(tail)
 	return w.foldSlots(old, used, func(slot Slot) []point { return w.grouped[starts[slot]:starts[slot+1]] }, phase, oldest,
 		func(slot Slot, blocks []block.Header) *atomic.Bool {

@@ -74,6 +74,7 @@ type increment struct {
 	// A slot starts before the first, which stands for any stamp that no reader is below.
 	stamps, ranks []int64
 
+	marks  log
 	times  []int64
 	values []float64
 	// starts[s] is where slot s's readings are in times, values and ranks.
@@ -101,7 +102,9 @@ func (w *Incrementer) AppendIncrement(dst []byte, s Snapshot, earlier Progress, 
 		x.scales, x.firstValues = append(x.scales, int64(scale)), append(x.firstValues, integers[0])
 		for i := 1; i < len(times); i++ {
 			next := times[i] / unit
-			x.gaps, x.changes, ticks = append(x.gaps, next-ticks-period), append(x.changes, integers[i]-integers[i-1]), next
+			x.gaps = append(x.gaps, next-ticks-period)
+			x.changes = append(x.changes, integers[i]-integers[i-1])
+			ticks = next
 		}
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, len(x.counts)), len(x.stamps)), uint64(unit))
@@ -130,7 +133,8 @@ func (w *Incrementer) gatherReadings(s Snapshot, earlier Progress) {
 		logged := w.grouped[starts[slot]:starts[slot+1]]
 		for _, p := range logged {
 			if p.time > known {
-				x.times, x.values = append(x.times, p.time), append(x.values, p.value)
+				x.times = append(x.times, p.time)
+				x.values = append(x.values, p.value)
 			}
 		}
 		x.starts[slot+1], x.staying = len(x.times), append(x.staying, int64(len(s.staying(slot))))
@@ -143,24 +147,32 @@ func (x *increment) gatherStamps(s Snapshot, earlier Progress, oldest topology.S
 	clear(x.ranks)
 	// A slot's marks come in the order of its readings.
 	next, rank := x.starts, [slots]int{}
-	note := func(m mark) {
-		if m.stamp <= oldest || m.time <= earlier.of(m.slot) {
-			return
-		}
-		if n := len(x.stamps); n == 0 || x.stamps[n-1] != int64(m.stamp) {
-			x.stamps = append(x.stamps, int64(m.stamp))
-		}
-		for x.times[next[m.slot]] < m.time {
-			next[m.slot]++
-		}
-		x.ranks[next[m.slot]], rank[m.slot] = int64(len(x.stamps)-rank[m.slot]), len(x.stamps)
-	}
 	for _, fold := range after(s.marks, oldest) {
+		x.marks = x.marks.prefix(0)
 		for m := range fold.all() {
-			note(m)
+			x.marks.add(m.slot, point{time: m.time}, m.stamp)
 		}
+		x.rankStamps(x.marks, earlier, oldest, &next, &rank)
 	}
-	for i, stamp := range s.log.stamps[:s.filled] {
-		note(mark{stamp, s.log.slots[i], s.log.points[i].time})
+	x.rankStamps(s.log.prefix(s.filled), earlier, oldest, &next, &rank)
+}
+
+// rankStamps takes each slot on from a position in times, and from the rank of its last stamp.
+func (x *increment) rankStamps(l log, earlier Progress, oldest topology.Stamp, next *[slots + 1]int, rank *[slots]int) {
+	times, ranks, stamps := x.times, x.ranks, x.stamps
+	for i, stamp := range l.stamps {
+		slot, time := l.slots[i]%slots, l.points[i].time
+		if stamp <= oldest || time <= earlier.of(slot) {
+			continue
+		}
+		if n := len(stamps); n == 0 || stamps[n-1] != int64(stamp) {
+			stamps = append(stamps, int64(stamp))
+		}
+		at := next[slot]
+		for times[at] < time {
+			at++
+		}
+		ranks[at], rank[slot], next[slot] = int64(len(stamps)-rank[slot]), len(stamps), at
 	}
+	x.stamps = stamps
 }

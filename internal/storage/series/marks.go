@@ -2,6 +2,7 @@ package series
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 
 	"shoal/internal/values/topology"
@@ -32,8 +33,23 @@ func (b *marksBuilder) add(m mark) {
 	if len(b.encoded) > 0 && m.stamp == b.last.stamp && m.slot == b.last.slot {
 		return
 	}
-	b.encoded = wire.AppendInt(append(wire.AppendUint(b.encoded, m.stamp-b.last.stamp), m.slot), m.time-b.last.time)
+	b.encoded = m.appendAfter(b.encoded, b.last)
 	b.last = m
+}
+
+// addLog adds the marks of a log's entries whose stamps are above oldest.
+func (b *marksBuilder) addLog(l log, oldest topology.Stamp) {
+	encoded, last := b.encoded, b.last
+	for i, stamp := range l.stamps {
+		if m := (mark{stamp, l.slots[i], l.points[i].time}); stamp > oldest && (stamp != last.stamp || m.slot != last.slot) {
+			encoded, last = m.appendAfter(encoded, last), m
+		}
+	}
+	b.encoded, b.last = encoded, last
+}
+
+func (m mark) appendAfter(dst []byte, last mark) []byte {
+	return wire.AppendVarying(append(wire.AppendUint(dst, m.stamp-last.stamp), m.slot), m.time-last.time)
 }
 
 // finish appends what was added to all, and resets the builder.
@@ -48,8 +64,19 @@ func (b *marksBuilder) finish(all []marks) []marks {
 func (m marks) all() iter.Seq[mark] {
 	return func(yield func(mark) bool) {
 		var next mark
-		for in := wire.NewReader(m.encoded); in.Len() > 0; {
-			next = mark{next.stamp + topology.Stamp(in.Uint()), in.Byte() % slots, next.time + in.Int()}
+		for rest := m.encoded; len(rest) > 0; {
+			var elapsed uint32
+			length := uint(wire.NotShort)
+			if len(rest) >= 6 && rest[0] == 0 {
+				elapsed, length = wire.ShortUint(binary.LittleEndian.Uint32(rest[2:]))
+			}
+			if length != wire.NotShort {
+				next.slot, next.time, rest = rest[1]%slots, next.time+(int64(elapsed>>1)^-int64(elapsed&1)), rest[2+length:]
+			} else {
+				in := wire.NewReader(rest)
+				next = mark{next.stamp + topology.Stamp(in.Uint()), in.Byte() % slots, next.time + in.Int()}
+				rest = rest[len(rest)-in.Len():]
+			}
 			if !yield(next) {
 				return
 			}

@@ -3,6 +3,7 @@ package series
 import (
 	"bytes"
 	"math"
+	"unsafe"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -40,7 +41,8 @@ func PrefetchForRead(columns []*Column, from int64, need scan.Need) {
 // PrefetchLog starts to load what appending and publishing some readings uses, whatever their slots.
 func (c *Column) PrefetchLog(readings int) {
 	const mostEntries = 64
-	prefetch.Value(&c.shared.Load().length)
+	v := c.shared.Load()
+	prefetch.Field(v, unsafe.Offsetof(v.length), unsafe.Offsetof(v.latest))
 	if from := len(c.log.slots); !c.borrowed {
 		to := min(from+min(readings, mostEntries), c.capacity)
 		prefetch.Slice(c.log.slots[from:to])

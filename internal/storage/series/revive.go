@@ -6,6 +6,6 @@ func (c *Column) ForgetRollups() {
 	v := c.shared.Load()
 	next := &version{tile: v.tile, log: v.log}
 	next.rollups = nil
-	next.fill(c.log.stamps)
+	next.fill(&c.log)
 	c.share(next)
 }

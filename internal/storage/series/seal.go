@@ -79,7 +79,7 @@ func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, arc
 		}
 	}
 	next := &version{tile: t, log: s.log}
-	next.fill(c.log.stamps)
+	next.fill(&c.log)
 	c.share(next)
 	return true
 }

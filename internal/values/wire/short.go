@@ -5,7 +5,10 @@ import (
 	"math/bits"
 )
 
-// ShortUint reads what AppendUint wrote at the start of a little-endian word. length is 5 if it goes on past that.
+// NotShort is the length of a number that goes on past its word.
+const NotShort = 5
+
+// ShortUint reads what AppendUint wrote at the start of a little-endian word.
 func ShortUint(word uint32) (v uint32, length uint) {
 	ends := ^word & 0x80808080
 	word &= ends ^ (ends - 1)
