@@ -163,7 +163,7 @@ func TestATakenOverConnectionEndsAsAnyOther(t *testing.T) {
 			e.getTakenOver(t)
 			end(t, e)
 			_ = e.SetReadDeadline(time.Now().Add(time.Second))
-			if _, err := e.replies.ReadByte(); err != io.EOF { //nolint:errorlint // It is not wrapped.
+			if _, err := e.replies.ReadByte(); err != io.EOF {
 				t.Errorf("%s: got %v", name, err)
 			}
 		})

@@ -55,7 +55,7 @@ func (s *Server) stopRepeaters(evenBusy bool) (drained <-chan struct{}) {
 	for p := range s.repeaters {
 		if p.state.Swap(closed) == idle || evenBusy {
 			p.cancel()
-			go p.conn.Close() //nolint:errcheck // TLS may wait for the client, and nothing depends on it.
+			go p.conn.Close() // TLS may wait for the client, and nothing depends on it.
 		}
 	}
 	if s.drained == nil {

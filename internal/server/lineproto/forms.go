@@ -207,7 +207,7 @@ func (d *Decoder) fillForm(text []byte, line int) int {
 		d.batch.Readings = slices.Grow(d.batch.Readings, len(made))
 	}
 	readings := d.batch.Readings[first : first+len(made)]
-	for i := range made {
+	for i := range made { //nolint:staticcheck // There is mostly one, and copy would be a call.
 		readings[i] = made[i]
 	}
 	for i := filled.numbers.from; i < filled.numbers.to; i++ {

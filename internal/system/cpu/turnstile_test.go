@@ -17,7 +17,7 @@ func (r seldomIdle) Idle() { <-r.idle }
 
 func TestACrowdEntersInOrderAsThreadsRunOutOfWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const crowd = 100
+		const crowd = turnstileGroup + 3*crowdPerThread
 		process := seldomIdle{RealRuntime(), make(chan struct{})}
 		s := New(4, process)
 		var entered, highest atomic.Int64

@@ -87,6 +87,8 @@ func replay(listener net.Listener, messages <-chan string) {
 		switch request := got.Content.(type) {
 		case *packets.Connect:
 			_, _ = (&packets.Connack{Properties: &packets.Properties{}}).WriteTo(conn)
+		case *packets.Disconnect:
+			return
 		case *packets.Publish:
 			_, _ = (&packets.Puback{PacketID: request.PacketID, Properties: &packets.Properties{}}).WriteTo(conn)
 		case *packets.Subscribe:

@@ -39,6 +39,13 @@ const maxWrittenOffset = 16 * Hour
 var uncommonDate = regexp.MustCompile(`^\s*([Jj]\d|\d{4}[-./ ]\d{3}\b)|(?i)\b(dst|allballs)\b`)
 
 func parseDateTime(t Type, input string, zone *Zone) (int64, error) {
+	if micros, ok := parseISO(t, input, zone); ok {
+		return micros, nil
+	}
+	return scanDateTime(t, input, zone)
+}
+
+func scanDateTime(t Type, input string, zone *Zone) (int64, error) {
 	f := dateTimeFields{scanner: scanner{rest: trimSpace(input)}, timeOnly: t == Time}
 	if special, ok := specialDateTime(f.rest); ok && t != Time {
 		return special, nil
