@@ -28,7 +28,7 @@ const (
 )
 
 // The data types that matter. Those from int8Type to int64Type are signed.
-const int8Type, int64Type, booleanType = 1, 4, 11
+const int8Type, int64Type, booleanType, lastPlainType = 1, 4, 11, 15
 
 // maxUnpacked bounds the size of a payload that came compressed.
 const maxUnpacked = 32 << 20

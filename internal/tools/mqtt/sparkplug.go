@@ -263,7 +263,7 @@ func (h *sparkplugHost) takeValue(c *metricContext, name string, m *metric, data
 	if m.millis == 0 && c.retained {
 		err = errRetained
 	}
-	if err == nil && c.aliveAt != 0 {
+	if err == nil && c.aliveAt != 0 && dataType <= lastPlainType {
 		// The value may be older than the death, which it must still end.
 		h.addStatus(c.out, c.node, deviceMetric{c.device, name}, cmp.Or(status, "192"), c.aliveAt)
 	}
@@ -298,7 +298,6 @@ func (h *sparkplugHost) bury(out *batch, node *edgeNode, device *edgeDevice) {
 	}
 	diedAt := device.mark(node, false)
 	for name, dataType := range device.types {
-		const lastPlainType = 15
 		if !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
 			h.addStatus(out, node, deviceMetric{device, name}, "STALE", diedAt)
 		}
