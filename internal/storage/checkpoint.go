@@ -1,13 +1,12 @@
 package storage
 
 import (
-	"maps"
-	"weak"
-
 	"bufio"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,11 +21,12 @@ import (
 const recentName = "recent"
 
 // A save writes a group whole only if it must. Otherwise it refers to the chunks that older files have of the group, and adds
-// an increment for each column that has gained readings. That is right because, under one layout, columns do nothing else.
+// an increment for each column that has gained readings or been sealed. Under one layout, columns do nothing else.
+// The ranges that a split or a merge makes go on from the old ones' files, so several may share one.
 //
-// Everything is written whole again once those files are more than maxOlderFiles, or take maxGrowth times as much as
-// the groups did whole. That bounds the disk that they take, and the time that a start needs for them.
-const maxOlderFiles, maxGrowth = 32, 2
+// A range is written whole again once its chunks take about maxGrowth times as much as that would, or their files maxWaste times as
+// much, or those are more than maxOlderFiles. That bounds the disk that they take, and the time that a start needs for them.
+const maxOlderFiles, maxGrowth, maxWaste = 32, 2, 6
 
 // checkpoint is where a range's memory was last saved.
 type checkpoint struct {
@@ -34,8 +34,7 @@ type checkpoint struct {
 	file   uint64
 	change uint64
 	// files holds the checkpoint's own, and those that it refers to.
-	files fileSizes
-	// groups is empty until the first save after a start, which therefore writes everything.
+	files  fileSizes
 	groups map[groupID]savedGroup
 }
 
@@ -58,11 +57,31 @@ func (g *groupImage) id() groupID { return groupID{g.Start, weak.Make(g.layout)}
 
 // savedGroup is what some files hold of a group. It is immutable.
 type savedGroup struct {
-	// chunks has those of the whole group, which took wholeBytes, and then those of its increments.
-	chunks     []chunkPlace
-	wholeBytes int64
-	// progress is by column.
-	progress []series.Progress
+	// chunks has those of the whole group, and then those of its increments. They take bytes.
+	chunks  []chunkPlace
+	bytes   int64
+	columns []savedColumn
+}
+
+type savedColumn struct{ newest, sealed series.Progress }
+
+func savedColumns(columns []series.Snapshot) []savedColumn {
+	saved := make([]savedColumn, len(columns))
+	for i, column := range columns {
+		saved[i] = savedColumn{column.Progress(), column.SealedTimes()}
+	}
+	return saved
+}
+
+func (g *savedGroup) add(place chunkPlace, bytes int) {
+	g.chunks, g.bytes = append(g.chunks, place), g.bytes+int64(bytes)
+}
+
+// wholeBytes returns about what it would take to write the group whole.
+func (g *groupImage) wholeBytes() int64 {
+	const columnBytes = 16
+	names := g.layout.Names
+	return g.Bytes.Load() + int64(chunkHeaderLength+2*len(g.Start)+len(names)*(2+len(names[0]))+len(g.columns)*columnBytes)
 }
 
 type chunkPlace struct {
@@ -78,55 +97,49 @@ func (s *Store) checkpointPath(file uint64) string {
 
 // continued returns the groups of an image that need only increments, and the files that those rest on.
 func (c *checkpoint) continued(m *image) (map[groupID]savedGroup, fileSizes) {
-	groups, files, wholeBytes := map[groupID]savedGroup{}, fileSizes{}, int64(0)
+	groups, files := map[groupID]savedGroup{}, fileSizes{}
+	var wholeBytes, savedBytes int64
 	var pacer cpu.Pacer
 	for i := range m.groups {
 		g := &m.groups[i]
 		saved, found := c.groups[g.id()]
 		for k := 0; found && k < len(g.columns); k++ {
 			pacer.Step()
-			found = g.columns[k].Continues(saved.progress[k])
+			found = g.columns[k].Continues(saved.columns[k].newest)
 		}
 		if !found {
 			continue
 		}
-		groups[g.id()], wholeBytes = saved, wholeBytes+saved.wholeBytes
+		groups[g.id()], wholeBytes, savedBytes = saved, wholeBytes+g.wholeBytes(), savedBytes+saved.bytes
 		for _, place := range saved.chunks {
 			files[place.file] = c.files[place.file]
 		}
 	}
-	if len(files) > maxOlderFiles || files.total() > maxGrowth*wholeBytes {
+	// Each range has its own limit, so that those which were loaded together are not written together for ever.
+	early := wholeBytes / 32 * int64(m.id*7%16)
+	if len(files) > maxOlderFiles || savedBytes+early > maxGrowth*wholeBytes || files.total() > maxWaste*wholeBytes {
 		return nil, fileSizes{}
 	}
 	return groups, files
 }
 
-// inheritCheckpoints gives the checkpoint of each range that has ended to one that has its groups, so that a
-// merge writes none of them again. A file still belongs to one range.
-func (w *writer) inheritCheckpoints(ids []topology.RangeID, final map[topology.RangeID]*image) {
-	for _, ended := range ids {
-		if final[ended] != nil {
-			continue
-		}
-		left := w.checkpoints[ended]
-		isLeft := func(g groupImage) bool { return left.groups[g.id()].chunks != nil }
-		heir := slices.IndexFunc(ids, func(id topology.RangeID) bool {
-			return final[id] != nil && slices.ContainsFunc(final[id].groups, isLeft)
-		})
-		if heir < 0 {
-			continue
-		}
-		both := w.checkpoints[ids[heir]]
-		both.files, both.groups = joinMaps(left.files, both.files), joinMaps(left.groups, both.groups)
-		w.checkpoints[ids[heir]] = both
-		delete(w.checkpoints, ended)
+// joined returns a checkpoint with the groups and files of some ranges'.
+func (w *writer) joined(ids []topology.RangeID) checkpoint {
+	all := checkpoint{files: fileSizes{}, groups: map[groupID]savedGroup{}}
+	for _, id := range ids {
+		maps.Copy(all.files, w.checkpoints[id].files)
+		maps.Copy(all.groups, w.checkpoints[id].groups)
 	}
+	return all
 }
 
-func joinMaps[M ~map[K]V, K comparable, V any](first, second M) M {
-	both := maps.Clone(first)
-	maps.Copy(both, second)
-	return both
+// files returns those that any range's checkpoint needs.
+func (w *writer) files() fileSizes {
+	all := fileSizes{}
+	for _, c := range w.checkpoints {
+		maps.Copy(all, c.files)
+	}
+	return all
 }
 
 // checkpointWriter writes one file.
@@ -180,16 +193,12 @@ func (f *checkpointWriter) writeChunk(chunk []byte) chunkPlace {
 }
 
 func (f *checkpointWriter) writeWhole(position int) (saved savedGroup) {
-	start := f.next.offset
 	for encoder, more := (imageEncoder{groups: f.image.groups[position:][:1], oldest: f.image.keepFrom()}), true; more; {
 		f.pace(f.task)
 		f.buffer, more = encoder.appendRecords(startChunk(f.buffer), chunkBytes)
-		saved.chunks = append(saved.chunks, f.writeChunk(f.buffer))
+		saved.add(f.writeChunk(f.buffer), len(f.buffer))
 	}
-	for _, column := range f.image.groups[position].columns {
-		saved.progress = append(saved.progress, column.Progress())
-	}
-	saved.wholeBytes = f.next.offset - start
+	saved.columns = savedColumns(f.image.groups[position].columns)
 	return saved
 }
 
@@ -197,15 +206,22 @@ func (f *checkpointWriter) writeIncrements(g *groupImage, old savedGroup) savedG
 	for _, place := range old.chunks {
 		f.writeChunk(wire.AppendUint(wire.AppendUint(append(startChunk(f.buffer), recordReference), place.file), uint64(place.offset)))
 	}
-	saved, chunk := savedGroup{slices.Clip(old.chunks), old.wholeBytes, make([]series.Progress, len(g.columns))}, startChunk(f.buffer)
+	saved, chunk := savedGroup{slices.Clip(old.chunks), old.bytes, savedColumns(g.columns)}, startChunk(f.buffer)
 	for i, column := range g.columns {
 		f.pace(f.task)
-		if saved.progress[i] = column.Progress(); !slices.Equal(saved.progress[i], old.progress[i]) {
-			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.progress[i], f.image.keepFrom())
+		resealed := !slices.Equal(saved.columns[i].sealed, old.columns[i].sealed)
+		if resealed {
+			f.increment = column.AppendSealed(f.increment[:0])
+			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordResealed), i), f.increment)
+		}
+		// An increment also says which blocks a seal has let go.
+		if resealed || !slices.Equal(saved.columns[i].newest, old.columns[i].newest) {
+			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.columns[i].newest, f.image.keepFrom())
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordIncrement), i), f.increment)
 		}
 		if len(chunk) >= chunkBytes || i == len(g.columns)-1 && len(chunk) > chunkHeaderLength {
-			saved.chunks, chunk = append(saved.chunks, f.writeChunk(chunk)), startChunk(chunk)
+			saved.add(f.writeChunk(chunk), len(chunk))
+			chunk = startChunk(chunk)
 		}
 	}
 	return saved

@@ -24,18 +24,41 @@ type checkpointReader struct {
 	open    map[uint64]vfs.File
 	files   fileSizes
 	chunk   []byte
+	// saved is by group. mixed says that some chunk is of several, as in the first release.
+	saved []savedGroup
+	mixed bool
 }
 
-// readCheckpoint returns a checkpoint's groups, and the files that they lie in.
-func (s *Store) readCheckpoint(file uint64, oldest topology.Stamp) (group.Index, fileSizes, error) {
+// loadedCheckpoint is a checkpoint's groups, and the files that they lie in.
+type loadedCheckpoint struct {
+	groups group.Index
+	files  fileSizes
+	// saved is by group, and lacks their columns. It is nil if no save can refer to the chunks.
+	saved []savedGroup
+}
+
+// checkpoint returns what the next save goes on from, given an image of the groups as they were loaded.
+func (l *loadedCheckpoint) checkpoint(file uint64, m *image) checkpoint {
+	c := checkpoint{file, m.change, l.files, map[groupID]savedGroup{}}
+	for i, saved := range l.saved {
+		saved.columns = savedColumns(m.groups[i].columns)
+		c.groups[m.groups[i].id()] = saved
+	}
+	return c
+}
+
+func (s *Store) readCheckpoint(file uint64, oldest topology.Stamp) (loadedCheckpoint, error) {
 	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: fileSizes{}}
 	r.decoder.oldest = oldest
 	err := r.readAll(file)
 	groups := r.decoder.finish()
 	if err := r.finish(file, cmp.Or(err, r.decoder.err)); err != nil {
-		return nil, nil, err
+		return loadedCheckpoint{}, err
 	}
-	return groups, r.files, nil
+	if r.mixed {
+		r.saved = nil
+	}
+	return loadedCheckpoint{groups, r.files, r.saved}, nil
 }
 
 // checkFile checks the checksums of a file that should have some size.
@@ -63,25 +86,33 @@ func (r *checkpointReader) finish(file uint64, err error) error {
 }
 
 func (r *checkpointReader) readAll(file uint64) error {
-	for place := (chunkPlace{file: file}); ; {
+	for next := (chunkPlace{file: file}); ; {
+		place, first := next, true
 		in, err := r.readChunk(place)
-		place.offset += int64(len(r.chunk))
+		next.offset += int64(len(r.chunk))
 		for err == nil && in.Len() > 0 {
-			switch kind := in.Byte(); kind {
+			kind := in.Byte()
+			r.mixed = r.mixed || !first && (kind == recordEnd || kind == recordReference || kind == recordGroup)
+			switch kind {
 			case recordEnd:
 				return nil
 			case recordReference:
-				older := chunkPlace{in.Uint(), int64(in.Uint())}
-				if in.Err() != nil || older.file >= file {
+				if place = (chunkPlace{in.Uint(), int64(in.Uint())}); in.Err() != nil || place.file >= file {
 					return wire.ErrMalformed
 				}
-				in, err = r.readChunk(older)
-			default:
-				r.decoder.readRecord(kind, &in)
+				in, err = r.readChunk(place)
+				continue
+			case recordGroup:
+				r.saved = append(r.saved, savedGroup{})
 			}
+			r.decoder.readRecord(kind, &in)
+			first = false
 		}
 		if err = errors.Join(err, in.Err()); err != nil {
 			return err
+		}
+		if !first {
+			r.saved[len(r.saved)-1].add(place, len(r.chunk))
 		}
 	}
 }

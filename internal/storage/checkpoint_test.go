@@ -7,11 +7,15 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -117,5 +121,58 @@ func TestARevivalSavesThatRollupsWereForgotten(t *testing.T) {
 	column := reopen(t, files.CrashClone(vfs.CrashCloneCfg{}))[0].groups[0].Current().Tables()[0].Columns[0]
 	if rollup := column.Snapshot().Unfinished(0); rollup.Count > 0 {
 		t.Errorf("a rollup of %d readings came back", rollup.Count)
+	}
+}
+
+func TestNeitherASealNorASplitNorAStartWritesReadingsAgain(t *testing.T) {
+	const devices, each = 200, 150
+	r := newSealedRange(t)
+	for i := range devices {
+		r.do(command.EncodeReadings(nil, steady(keys.Device([]string{"p", "q"}[i%2], "l", fmt.Sprint(i)), epoch, each)))
+	}
+	check(t, save(r.Range))
+	whole := r.store.writer.files().total()
+	expectSmall := func(after string, ranges ...*Range) {
+		count := int64(0)
+		for _, saved := range ranges {
+			check(t, save(saved))
+			if c := saved.store.writer.checkpoints[saved.id]; c.files[c.file] > whole/10 {
+				t.Errorf("the save after a %s wrote %d bytes of %d", after, c.files[c.file], whole)
+			}
+			if count += must(countFrom(saved, r.stamp, 0)); saved.Unsealed(saved.span).Bytes > whole/10 {
+				t.Errorf("after a %s, range %d has unsealed readings", after, saved.id)
+			}
+		}
+		if count != devices*each {
+			t.Errorf("after a %s there are %d readings", after, count)
+		}
+	}
+	r.sealAll()
+	expectSmall("seal", r.Range)
+	left, right := splitAt(r.Range, keys.Prefix("q").Start)
+	expectSmall("split", left, right)
+	started := r.restart()
+	appendReadings(started[0], r.stamp+1, steady(keys.Device("p", "l", "0"), epoch+each*5*second, 1))
+	expectSmall("start", started...)
+	check(t, await(started[0].Drop))
+	expectCount(t, r.restart()[0], r.stamp, 0, devices/2*each)
+}
+
+func TestASaveWritesOnlyTheEntriesThatChanged(t *testing.T) {
+	const days, day = 400, 24 * 3600 * second
+	var entries []sealed.Entry
+	for i := range int64(days) {
+		entries = append(entries, sealed.Entry{Table: readingsTable, Span: keyspace.Everything, Window: scan.Window{From: (i - 30) * day, To: (i-29)*day - 1}})
+	}
+	db, saved, whole := newWhole(t, vfs.NewMem()).store.db, []sealed.Entry(nil), 0
+	for _, next := range [][]sealed.Entry{entries[:days-1], entries, entries[40:], nil} {
+		batch, state := db.NewBatch(), new(sealed.State)
+		if saveEntries(batch, 7, saved, next); whole > 0 && batch.Len() > whole/10 {
+			t.Errorf("going from %d entries to %d wrote %d bytes of %d", len(saved), len(next), batch.Len(), whole)
+		}
+		whole, saved = max(whole, batch.Len()), next
+		if check(t, errors.Join(db.Commit(batch, pebble.Sync), loadEntries(db, 7, state))); !slices.Equal(state.Entries, next) {
+			t.Errorf("%d entries came back, of %d", len(state.Entries), len(next))
+		}
 	}
 }

@@ -43,6 +43,8 @@ const (
 	recordIncrement
 	// recordSealed holds the sealed times of the last column.
 	recordSealed
+	// recordResealed replaces those of a column of the last group.
+	recordResealed
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
@@ -142,6 +144,10 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		}
 	case kind == recordSealed && len(d.columns) > 0:
 		if d.columns[len(d.columns)-1].column.ReadSealed(in.Bytes()) != nil {
+			in.Fail()
+		}
+	case kind == recordResealed:
+		if position := in.Uint(); position >= uint64(len(d.columns)) || d.columns[position].column.ReadSealed(in.Bytes()) != nil {
 			in.Fail()
 		}
 	case kind == recordIncrement:

@@ -44,7 +44,7 @@ func check(t testing.TB, err error) {
 }
 
 func openOn(fs vfs.FS, dir string) (*Store, error) {
-	return Open(Options{FS: fs, Dir: dir, Logger: slog.New(slog.DiscardHandler)})
+	return Open(Options{FS: fs, Dir: dir, Logger: slog.New(slog.DiscardHandler), Unmigrated: true})
 }
 
 // newWhole returns a new store's one range, which holds every key.

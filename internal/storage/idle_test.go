@@ -27,11 +27,24 @@ type sealedRange struct {
 
 func newSealedRange(t testing.TB) *sealedRange {
 	r := &sealedRange{t: t, output: folderOutput{must(segment.OpenFolder(vfs.Default, t.TempDir())), noStamp}}
-	store := must(Open(Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: r.output.Folder}))
+	store := must(Open(Options{FS: vfs.NewCrashableMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: r.output.Folder}))
 	t.Cleanup(func() { check(t, store.Close()) })
 	r.Range = store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
-	r.sealAll()
 	return r
+}
+
+// restart cuts the power, and goes on with the first of the ranges that come back.
+func (r *sealedRange) restart() (ranges []*Range) {
+	options := r.store.options
+	options.FS = options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	store := must(Open(options))
+	r.t.Cleanup(func() { check(r.t, store.Close()) })
+	for _, recovered := range must(store.Recover()) {
+		check(r.t, recovered.Damage)
+		ranges = append(ranges, recovered.Data.(*Range))
+	}
+	r.Range = ranges[0]
+	return ranges
 }
 
 func (r *sealedRange) do(encoded []byte) {
@@ -44,9 +57,7 @@ func (r *sealedRange) do(encoded []byte) {
 }
 
 func (r *sealedRange) sealAll() {
-	for range 2 {
-		r.do((&command.Sealing{Kind: command.Cut, Span: r.span}).Encode(nil))
-	}
+	r.do((&command.Sealing{Kind: command.Cut, Span: r.span}).Encode(nil))
 	seal, _, err := r.WriteUnsealed(r.t.Context(), must(r.SealTerms(r.store.expired.Load().of)), 0, r.output)
 	check(r.t, err)
 	r.do(seal.Encode(nil))

@@ -169,7 +169,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) open(fs vfs.FS) *Store {
-	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder}))
+	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder, Unmigrated: true}))
 }
 
 func (w *world) close() {

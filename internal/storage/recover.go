@@ -13,7 +13,6 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/disk"
-	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/keys"
@@ -26,8 +25,7 @@ type savedRange struct {
 	statemachine.Part
 	file uint64
 	header
-	groups group.Index
-	files  fileSizes
+	loadedCheckpoint
 	// damage, if set, is why the range has no groups.
 	damage error
 }
@@ -84,7 +82,7 @@ func (s *Store) loadGroups(record *savedRange) error {
 	case err != nil:
 		return err
 	case record.file != 0:
-		record.groups, record.files, err = s.readCheckpoint(record.file, record.keepFrom())
+		record.loadedCheckpoint, err = s.readCheckpoint(record.file, record.keepFrom())
 	}
 	if errors.Is(err, ErrDamaged) || isMalformed(err) {
 		record.damage = err
@@ -104,7 +102,7 @@ func readRecords(db *disk.DB) (saved []*savedRange, err error) {
 			return wire.ErrMalformed
 		}
 		saved = append(saved, record)
-		return in.Err()
+		return errors.Join(in.Err(), loadEntries(db, id, record.sealed))
 	})
 	slices.SortFunc(saved, func(a, b *savedRange) int { return strings.Compare(string(a.Span.Start), string(b.Span.Start)) })
 	return saved, err
@@ -114,7 +112,7 @@ func readRecords(db *disk.DB) (saved []*savedRange, err error) {
 func (s *Store) revive(record *savedRange) (*Range, error) {
 	r := s.newRange(record.ID, record.Span, record.header, record.groups)
 	r.damage, r.retired = record.damage, record.damage != nil
-	s.writer.checkpoints[r.id] = checkpoint{file: record.file, change: r.memoryChange, files: record.files}
+	s.writer.checkpoints[r.id], s.writer.entries[r.id] = record.checkpoint(record.file, r.image(nil)), record.sealed.Copy().Entries
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}

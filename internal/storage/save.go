@@ -218,8 +218,14 @@ func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 	return err
 }
 
+// appendRecord leaves out the entries of segments.
 func (m *image) appendRecord(dst []byte, file uint64) []byte {
-	return m.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(dst, m.span), m.state), file))
+	h := m.header
+	if h.sealed != nil {
+		h.sealed = h.sealed.Copy()
+		h.sealed.Entries = nil
+	}
+	return h.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(dst, m.span), m.state), file))
 }
 
 func (h *header) appendHeader(dst []byte) []byte {

@@ -111,19 +111,16 @@ func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 	defer a.archiver.flush()
 	r.memoryChange = r.store.nextChange()
 	for _, e := range r.groups.Overlapping(span) {
-		l, risen := e.Current(), false
+		l := e.Current()
 		among := l.Slots[l.Below(e.Line, span.Start):l.Below(e.Line, span.End)]
 		for _, t := range l.Tables() {
 			for i, column := range t.Columns {
 				a.pacer.Step()
 				before := column.Bytes()
 				a.archiver.target, a.archiver.sealed = target{e.Line, l, t.ID, t.Sensors[i]}, r.sealed
-				risen = a.writer.Seal(column, among, stamp, r.horizon, &a.archiver) || risen
+				a.writer.Seal(column, among, stamp, r.horizon, &a.archiver)
 				e.Bytes.Add(int64(column.Bytes() - before))
 			}
-		}
-		if risen {
-			e.Renew()
 		}
 	}
 }

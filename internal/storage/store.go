@@ -36,6 +36,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/lines"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
@@ -70,6 +71,8 @@ type Options struct {
 	NeedsSave func(topology.RangeID)
 	// Segments has the files that ranges name.
 	Segments segment.Source
+	// Unmigrated makes new ranges as releases up to 0.3.0 did, with their history in Pebble. It is for tests.
+	Unmigrated bool
 	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It
 	// syncs nothing, and its saves write only rows.
 	Volatile bool
@@ -173,7 +176,11 @@ func (s *Store) Close() error {
 
 // Create implements statemachine.Store.
 func (s *Store) Create(part statemachine.Part, done func(error)) statemachine.Range {
-	r := s.newRange(part.ID, part.Span, header{shelves: []keyspace.Shelf{s.newShelf()}}, nil)
+	h := header{shelves: []keyspace.Shelf{s.newShelf()}}
+	if !s.options.Unmigrated {
+		h.sealed = &sealed.State{Spans: keyspace.Runs{part.Span}}
+	}
+	r := s.newRange(part.ID, part.Span, h, nil)
 	r.history.complete.Store(true)
 	r.Save(part.State, done)
 	return r

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/topology"
@@ -69,9 +70,10 @@ type writer struct {
 	fillBytes int64
 	stopped   bool
 
-	// checkpoints holds what each range's record names. It belongs to the
-	// writer's goroutine, once Recover has filled it.
+	// checkpoints and entries hold what each range's records name. They belong to the
+	// writer's goroutine, once Recover has filled them.
 	checkpoints map[topology.RangeID]checkpoint
+	entries     map[topology.RangeID][]sealed.Entry
 	buffer      []byte
 	// published is a copy of checkpoints for the scrub.
 	published atomic.Pointer[map[topology.RangeID]checkpoint]
@@ -79,6 +81,7 @@ type writer struct {
 
 func (w *writer) start(s *Store) {
 	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
+	w.entries = map[topology.RangeID][]sealed.Entry{}
 	w.published.Store(new(map[topology.RangeID]checkpoint))
 	w.maxBacklog = int(s.options.Memory.Share(backlogPercent, maxBacklogBytes))
 	w.running.Go(w.run)
@@ -234,41 +237,42 @@ func (w *writer) write(jobs []*job) error {
 }
 
 func (w *writer) measure() {
-	total := int64(w.store.db.Metrics().DiskSpaceUsage())
-	for _, c := range w.checkpoints {
-		total += c.files.total()
-	}
-	w.diskBytes.Store(total)
+	w.diskBytes.Store(int64(w.store.db.Metrics().DiskSpaceUsage()) + w.files().total())
 	w.published.Store(new(maps.Clone(w.checkpoints)))
 }
 
 // writeRecords writes the images' checkpoints, and adds their records to the batch. It
 // returns the files that the batch makes obsolete.
 func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*image) (obsolete []uint64, err error) {
+	if len(final) == 0 {
+		return nil, nil
+	}
 	created, ids := false, slices.Sorted(maps.Keys(final))
-	w.inheritCheckpoints(ids, final)
+	old := w.joined(ids)
 	for _, id := range ids {
-		saved, old := final[id], w.checkpoints[id]
+		saved := final[id]
 		if saved == nil {
 			disk.Remove(batch, keyspace.RangeKey(keyspace.KindRange, id))
+			saveEntries(batch, id, w.entries[id], nil)
 			delete(w.checkpoints, id)
-		} else {
-			if saved.change != old.change {
-				if w.checkpoints[id], err = w.writeCheckpoint(saved, old); err != nil {
-					return nil, err
-				}
-				created = created || w.checkpoints[id].file != 0
-			}
-			disk.Set(batch, keyspace.RangeKey(keyspace.KindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
+			delete(w.entries, id)
+			continue
 		}
-		for _, file := range slices.Sorted(maps.Keys(old.files)) {
-			if _, needed := w.checkpoints[id].files[file]; !needed {
-				obsolete = append(obsolete, file)
+		if saved.change != w.checkpoints[id].change {
+			if w.checkpoints[id], err = w.writeCheckpoint(saved, old); err != nil {
+				return nil, err
 			}
+			created = created || w.checkpoints[id].file != 0
 		}
+		disk.Set(batch, keyspace.RangeKey(keyspace.KindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
+		saveEntries(batch, id, w.entries[id], saved.sealed.Copy().Entries)
+		w.entries[id] = saved.sealed.Copy().Entries
 	}
 	if created {
 		err = durable.SyncDir(w.store.options.FS, w.store.checkpointDir())
 	}
-	return obsolete, err
+	for file := range w.files() {
+		delete(old.files, file)
+	}
+	return slices.Sorted(maps.Keys(old.files)), err
 }

@@ -26,7 +26,7 @@ const (
 // withRealStorage also keeps no entries for members that lag.
 func withRealStorage(t *testing.T) func(*Config) {
 	return func(config *Config) {
-		store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+		store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Unmigrated: true})
 		if err != nil {
 			t.Fatal(err)
 		}

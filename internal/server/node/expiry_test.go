@@ -69,7 +69,7 @@ func TestExpiryWaitsForEarlierSnapshots(t *testing.T) {
 }
 
 func TestForgettingIsDoneOnlyOnceItHasSucceeded(t *testing.T) {
-	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Unmigrated: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -97,7 +97,7 @@ func TestForgettingIsDoneOnlyOnceItHasSucceeded(t *testing.T) {
 }
 
 func TestRejectedReadingsExpireAsFastAsTheDiskHasRoom(t *testing.T) {
-	options := storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+	options := storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Unmigrated: true}
 	store, err := storage.Open(options)
 	if err != nil {
 		t.Fatal(err)

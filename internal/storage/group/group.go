@@ -256,11 +256,7 @@ func (g *Group) ForgetRollups() {
 			column.ForgetRollups()
 		}
 	}
-	g.Renew()
-}
-
-// Renew publishes another layout. Under one layout columns only gain readings, so it must follow any other change to them.
-func (g *Group) Renew() {
+	// Under one layout, columns only gain readings and are sealed.
 	g.edit()
 	g.Publish()
 }

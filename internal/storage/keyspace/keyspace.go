@@ -26,6 +26,7 @@ const (
 	KindDamaged   = 'g'
 	KindHole      = 'h'
 	KindAhead     = 'i'
+	KindEntries   = 'j'
 	KindUnsettled = 'q'
 	KindRow       = 'r'
 	KindBlock     = 't'

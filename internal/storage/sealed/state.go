@@ -196,12 +196,15 @@ func AppendEntries(dst []byte, entries []Entry) []byte {
 
 // ReadEntries undoes AppendEntries.
 func ReadEntries(in *wire.Reader) (entries []Entry) {
+	// Most spans are those of a few lines.
+	spans := map[keys.Span]keys.Span{}
 	for range in.Count() {
 		var e Entry
 		e.Ref, e.Deadline = segment.ReadRef(in), topology.Stamp(in.Uint())
 		e.Table, e.Span, e.Window = catalog.TableID(in.Uint()), keys.ReadSpan(in), scan.Window{From: in.Int(), To: in.Int()}
 		e.Purged, e.Retired, e.Final = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Bool()
-		entries = append(entries, e)
+		e.Span = cmp.Or(spans[e.Span], e.Span)
+		entries, spans[e.Span] = append(entries, e), e.Span
 	}
 	return entries
 }

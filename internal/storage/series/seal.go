@@ -18,6 +18,9 @@ import (
 // Sealed returns a slot's sealed time, or math.MinInt64.
 func (s Snapshot) Sealed(slot Slot) int64 { return s.sealed.of(slot) }
 
+// SealedTimes returns those of all slots.
+func (s Snapshot) SealedTimes() Progress { return s.sealed }
+
 // SealedSlots counts those that have a sealed time.
 func (s Snapshot) SealedSlots() (count int) {
 	for _, time := range s.sealed {
@@ -51,10 +54,10 @@ func (s Snapshot) VisibleThrough(slot Slot, stamp topology.Stamp) int64 {
 	return s.limitsAt(stamp)[slot]
 }
 
-// Seal raises some slots' sealed times to cover their readings at a stamp, and reports whether any has risen. The column
+// Seal raises some slots' sealed times to cover their readings at a stamp. The column
 // must have nothing unpublished, and must have kept all the stamps above that one. No reader will be below oldest.
-func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, archive Archive) (risen bool) {
-	s := c.Snapshot()
+func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, archive Archive) {
+	s, risen := c.Snapshot(), false
 	limits := s.limitsAt(stamp)
 	sealed := slices.Clone(c.sealed)
 	for len(sealed) < len(c.newest) {
@@ -66,7 +69,7 @@ func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, arc
 		}
 	}
 	if !risen {
-		return false
+		return
 	}
 	c.sealed = sealed
 	t := s.tile
@@ -81,7 +84,6 @@ func (w *Writer) Seal(c *Column, among []Slot, stamp, oldest topology.Stamp, arc
 	next := &version{tile: t, log: s.log}
 	next.fill(&c.log)
 	c.share(next)
-	return true
 }
 
 // AppendSealed appends the snapshot's sealed times, or nothing if it has none.

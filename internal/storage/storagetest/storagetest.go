@@ -33,7 +33,7 @@ type Store struct {
 
 // New returns an empty store, which is closed when the test ends.
 func New(t testing.TB) *Store {
-	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Unmigrated: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -70,6 +70,7 @@ func newWorld(t *testing.T) *world {
 		sealsAfter: pick(0, 0, *duration/3, *duration*2/3),
 		faultEvery: pick(400*time.Millisecond, time.Second, 3*time.Second),
 	}
+	w.unmigrated = w.sealsAfter > 0 || rand.IntN(2) == 0
 	w.lastRange.Store(10)
 	w.bucket, _ = segment.OpenFolder(vfs.NewMem(), "bucket") // Memory takes every write.
 	for id := range pick(4, 5) {
