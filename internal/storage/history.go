@@ -60,9 +60,6 @@ type history struct {
 	damaged atomic.Bool
 	// settled, once no voter can fill the hole, covers all that the range lacks.
 	settled atomic.Pointer[gap]
-	// partFrom, if set, is the time from which a range that is not complete has every block.
-	partFrom atomic.Pointer[int64]
-	misses   misses
 	// refilled says that blocks have come since the last purge began.
 	refilled atomic.Bool
 	// flushed is a count of appends whose old blocks have all gone to the archive.
@@ -72,8 +69,6 @@ type history struct {
 	mu    sync.Mutex
 	gaps  []gap
 	ended bool
-	// wantsAll says that a volatile range is pulling all of its last gap.
-	wantsAll bool
 }
 
 // History implements statemachine.Range.
@@ -164,8 +159,7 @@ func readGaps(db *disk.DB, kind byte, id topology.RangeID) (gaps []gap, _ error)
 
 func (h *history) Complete() bool { return h.complete.Load() }
 
-// A want is whether it is urgent, a gap, the time from which the range has every block, the key before
-// which to stop (or none), and hashes of the keys to skip.
+// A want is a gap, the spans that the range has sealed, the key before which to stop (or none), and hashes of the keys to skip.
 func (h *history) Want() []byte {
 	h.mu.Lock()
 	gaps := h.gaps
@@ -173,18 +167,8 @@ func (h *history) Want() []byte {
 	if len(gaps) == 0 {
 		return nil
 	}
-	g, s := gaps[0], h.owner.store
-	until := h.heldFrom()
-	if g.hole {
-		until = math.MaxInt64
-	}
-	want := wire.AppendInt(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), until)
-	want = h.owner.Sealed().Copy().Spans.Append(want)
-	var stop, listed []byte
-	// A volatile range has next to nothing before heldFrom.
-	if !s.options.Volatile {
-		stop, listed = h.listBlocks(g)
-	}
+	want := h.owner.Sealed().Copy().Spans.Append(gaps[0].append(startChunk(nil)))
+	stop, listed := h.listBlocks(gaps[0])
 	return finishChunk(append(wire.AppendBytes(want, stop), listed...))
 }
 
@@ -193,7 +177,7 @@ func (h *history) listBlocks(g gap) (stop, listed []byte) {
 	s := h.owner.store
 	task := s.transfer(false)
 	defer task.Pause()
-	err := h.eachBlock(task, g, math.MaxInt64, func(key []byte, _ *pebble.Iterator) (bool, error) {
+	err := h.eachBlock(task, g, func(key []byte, _ *pebble.Iterator) (bool, error) {
 		if len(listed) == 8*maxListed {
 			stop = bytes.Clone(key)
 			return false, nil
@@ -243,8 +227,8 @@ func readGap(in *wire.Reader) gap {
 	return g
 }
 
-// eachBlock visits the keys of a gap's blocks that end by a time, while visit returns true.
-func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
+// eachBlock visits the keys of a gap's blocks, while visit returns true.
+func (h *history) eachBlock(task *cpu.Task, g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
 	s, p := h.owner.store, diskPin(g.span)
 	if err := s.pins.add(p, h.owner); err != nil {
 		return err
@@ -262,15 +246,12 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 		for valid := iterator.First(); valid; {
 			prefix := bytes.Clone(iterator.Key()[:keyspace.BlockPrefixLength])
 			start, end := keyspace.Bounds(prefix, g.span)
-			wanted := keyspace.BlockPartition(prefix) >= keyspace.PartitionOf(g.since) && keyspace.BlockPartition(prefix) <= keyspace.PartitionOf(until)
+			wanted := keyspace.BlockPartition(prefix) >= keyspace.PartitionOf(g.since)
 			for valid = iterator.SeekGE(start); wanted && valid && bytes.Compare(iterator.Key(), end) < 0; {
 				yield(task)
 				if key := iterator.Key(); keyspace.BlockTime(key) < g.since {
 					later = keyspace.AppendTime(append(later[:0], key[:len(key)-keyspace.TimeLength]...), g.since)
 					valid = iterator.SeekGE(later)
-					continue
-				} else if keyspace.BlockTime(key) > until {
-					valid = iterator.SeekGE(keyspace.PrefixEnd(key[:len(key)-keyspace.TimeLength]))
 					continue
 				}
 				more, err := visit(iterator.Key(), iterator)
@@ -296,12 +277,10 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	volatile := in.Bool()
-	task, g, until, peerSealed, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), &sealed.State{Spans: keyspace.ReadRuns(&in)}, in.Bytes()
+	task, g, peerSealed, stop := h.owner.store.transfer(false), readGap(&in), &sealed.State{Spans: keyspace.ReadRuns(&in)}, in.Bytes()
 	// Keys only stop being lost, so those from before the blocks are read are enough.
 	own := h.lastGap()
-	// A volatile range would not find the hole in what it got.
-	if h.heldFrom() > g.since && (volatile || !h.Holed()) {
+	if !h.Complete() && !h.Holed() {
 		return nil, scan.ErrHistoryMissing
 	}
 	enter(task)
@@ -315,7 +294,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	}
 	var next []byte
 	blocks := make([]byte, 0, chunkBytes+chunkBytes/16)
-	err = h.eachBlock(task, g, until, func(key []byte, at *pebble.Iterator) (bool, error) {
+	err = h.eachBlock(task, g, func(key []byte, at *pebble.Iterator) (bool, error) {
 		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
 			next = bytes.Clone(key)
 			return false, nil
@@ -399,7 +378,7 @@ func (h *history) Fill(piece []byte) error {
 	if err != nil {
 		return err
 	}
-	j, task := newJob(nil), h.owner.store.transfer(h.owner.store.options.Volatile)
+	j, task := newJob(nil), h.owner.store.transfer(false)
 	enter(task)
 	defer task.Pause()
 	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
@@ -422,7 +401,7 @@ func (h *history) Fill(piece []byte) error {
 	task.Pause()
 	h.owner.store.raiseExpired(j, expired)
 	h.noteUnmet(asked, next, peer)
-	if len(next) > 0 || h.owner.store.options.Volatile {
+	if len(next) > 0 {
 		return h.advance(j, asked, next, nil)
 	}
 	// The gap stays open until all that was pulled is on disk, and has been checked.
@@ -503,12 +482,6 @@ func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() 
 	}
 	j.durable = len(next) == 0
 	if j.durable {
-		if h.owner.store.options.Volatile {
-			j.onWritten = append(j.onWritten, func() {
-				h.partFrom.Store(&asked.since)
-				h.misses.forget()
-			})
-		}
 		if h.gaps = h.gaps[1:]; hole != nil {
 			h.gaps = withHole(h.gaps, *hole)
 		}

@@ -151,7 +151,7 @@ func (r *Range) audit(task *cpu.Task, within gap) (audit, error) {
 	}
 	defer v.Close()
 	// The audit reads whatever is on disk, and allows for expiry itself.
-	v.historyFrom, v.hole, v.from = math.MinInt64, nil, math.MaxInt64
+	v.partial, v.hole, v.from = false, nil, math.MaxInt64
 	a := audit{view: v, since: within.since, until: map[catalog.TableID]int64{}, newest: map[catalog.TableID]int64{}}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)

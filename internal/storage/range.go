@@ -370,7 +370,6 @@ func (r *Range) inherit(from *Range) {
 	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
 	r.intents.Inherit(&from.intents, r.span)
-	r.history.partFrom.Store(from.history.partFrom.Load())
 	r.unswept = r.unswept || from.unswept
 	used := r.shelves[:1]
 	for _, e := range r.groups {

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -161,7 +160,7 @@ func (r *Range) Salvage(since int64, from []byte) (piece, next []byte, err error
 	task := s.transfer(true)
 	defer task.Pause()
 	var blocks []byte
-	err = r.history.eachBlock(task, gap{span: r.span, since: since, from: from}, math.MaxInt64, func(key []byte, at *pebble.Iterator) (bool, error) {
+	err = r.history.eachBlock(task, gap{span: r.span, since: since, from: from}, func(key []byte, at *pebble.Iterator) (bool, error) {
 		if len(blocks) >= chunkBytes {
 			next = bytes.Clone(key)
 			return false, nil

@@ -106,8 +106,6 @@ type Store struct {
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
-	// reads counts those of a volatile store, each once however many ranges it crosses.
-	reads atomic.Int64
 	// change numbers the changes to memory, across all ranges.
 	change atomic.Uint64
 	// unsavedBytes is about what the ranges' changed rows take, which maxUnsaved bounds.

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 
@@ -50,11 +49,10 @@ type View struct {
 	scope    scan.Scope
 	// flattenings is from before contents.
 	flattenings *flatteningLink
-	// The range's history holds every archived reading from historyFrom on.
 	history     *history
-	historyFrom int64
-	// hole, if set, covers the exceptions.
-	hole *gap
+	// partial says that any of the range's blocks in Pebble may be missing. Otherwise hole, if set, covers those that are.
+	partial bool
+	hole    *gap
 	// from is the start of the window that was read last.
 	from int64
 
@@ -99,10 +97,8 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
-	v.history, v.historyFrom = &r.history, r.history.heldFrom()
-	if v.hole = r.history.settled.Load(); v.hole != nil {
-		v.historyFrom = math.MinInt64
-	}
+	v.history, v.hole = &r.history, r.history.settled.Load()
+	v.partial = v.hole == nil && !r.history.Complete() && !r.Sealed().Covers(r.span)
 	v.flattenings = s.flattenings.end.Load()
 	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
 	if err := s.Err(); err != nil {
@@ -156,9 +152,6 @@ func (v *View) Batches(visit func(scan.Batch) error) error {
 }
 
 func (v *View) eachBatch(visit func(scan.Batch) error) error {
-	if v.next == nil && v.store.options.Volatile {
-		v.store.reads.Add(1)
-	}
 	outer := v.scratch
 	v.scratch = scratches.Get().(*scratch)
 	b := &v.batch

@@ -56,8 +56,7 @@ func (c *blockCursor) release() {
 
 // Seek implements series.History.
 func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, backward bool) error {
-	if window.From < c.view.historyFrom {
-		c.view.history.misses.add(window.From, c.view.store.reads.Load())
+	if c.view.partial {
 		return scan.ErrHistoryMissing
 	}
 	if hole := c.view.hole; hole != nil && hole.hides(c.table, c.line.Device(c.layout.NameOf(slot)), window.From) {

@@ -54,7 +54,12 @@ func (b *batch) slotsOf(devices []int32) []series.Slot {
 func (c *blockCursor) Slots() int { return len(c.layout.Slots) }
 
 // HeldFrom implements series.History.
-func (c *blockCursor) HeldFrom() int64 { return c.view.historyFrom }
+func (c *blockCursor) HeldFrom() int64 {
+	if c.view.partial {
+		return math.MaxInt64
+	}
+	return math.MinInt64
+}
 
 // Indexes returns the cache that holds the indexes by time.
 func (s *Store) Indexes() memory.Cache { return &s.caches.Indexes }

@@ -42,9 +42,6 @@ type Store interface {
 	Reset()
 	// Size estimates a replica's or a copy's snapshot, and what it has on disk beside that.
 	Size(data statemachine.Range) (snapshotBytes, diskBytes int64)
-	// NeedsHistory reports whether a copy's reads keep reaching back past its readings. Its
-	// History then wants the part that they need.
-	NeedsHistory(data statemachine.Range) bool
 }
 
 // Tuning holds the sizes that tests shrink in order to reach rare states.
@@ -63,15 +60,12 @@ type Tuning struct {
 	StandingRest float64
 	// MaxBytes bounds the snapshots of all a node's copies together, but for its standing ones.
 	MaxBytes int64
-	// MaxHistoryBytes bounds the history that one copy pulls. It also archives what it applies, and
-	// nothing expires in it, so at two to three times that size it is dropped, and loaded anew.
-	MaxHistoryBytes int64
 }
 
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
 	return Tuning{
 		FanOut: 4, ProfitableReads: 200, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 5 * time.Second,
-		MaxBytes: 256 << 20, MaxHistoryBytes: 512 << 20,
+		MaxBytes: 256 << 20,
 	}
 }

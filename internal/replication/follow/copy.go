@@ -40,7 +40,6 @@ type follower struct {
 
 	waiters         []waiter
 	savedAt, readAt time.Duration
-	history         historyPull
 }
 
 type queuedEntry struct {
@@ -239,7 +238,6 @@ func (h *Host) tickFollower(f *feed) {
 	case c.load != nil:
 		h.tickLoad(f)
 	case c.data != nil:
-		h.tickHistory(f)
 		if !c.busy && h.now-c.savedAt >= saveInterval {
 			c.savedAt = h.now
 			h.startJob(f, func() { c.data.Save(nil, func(error) {}) }, func() {})
@@ -247,11 +245,14 @@ func (h *Host) tickFollower(f *feed) {
 	}
 }
 
+// maxDiskBytes bounds what a copy keeps on disk, where nothing expires. Past that it is dropped, and loaded anew.
+const maxDiskBytes = 1 << 30
+
 // unwanted returns why a copy should go, or "".
 func (h *Host) unwanted(f *feed) string {
 	tuning, idle := &h.config.Tuning, h.now-f.usedAt
 	// The nodes of a tree grow alike, and must not all start again at once.
-	diskLimit := 2*tuning.MaxHistoryBytes + int64(h.config.Node.Hash(0)%uint64(tuning.MaxHistoryBytes))
+	diskLimit := maxDiskBytes + int64(h.config.Node.Hash(0)%(maxDiskBytes/2))
 	switch {
 	case f.stands() && idle > pieceGrace && h.config.Crowded():
 		return "the node is short of memory"

@@ -41,9 +41,8 @@ type Host struct {
 	leaving []*follower
 	outbox  []frame
 	scratch []byte
-	// jobs counts the background work that has not reported back, and servingHistory the part
-	// of it that reads history for other nodes.
-	jobs, servingHistory                     int
+	// jobs counts the background work that has not reported back.
+	jobs                                     int
 	flushPosted, gathering, ticking, stopped bool
 	onIdle                                   func()
 }
@@ -167,8 +166,6 @@ func (h *Host) handle(m *message) {
 	switch m.kind {
 	case kindSubscribe, kindStandby:
 		h.handleSubscriber(f, m)
-	case kindWantHistory:
-		h.serveHistory(f, m)
 	case kindReport, kindPull, kindLeave:
 		h.handleFromChild(f, m)
 	default:

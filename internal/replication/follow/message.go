@@ -27,8 +27,6 @@ const (
 	kindPull
 	// kindLeave ends a subscription.
 	kindLeave
-	// kindWantHistory is request number for the piece that payload describes.
-	kindWantHistory
 )
 
 // From a feeder.
@@ -48,8 +46,6 @@ const (
 	kindChunk
 	// kindEntry has an entry in payload.
 	kindEntry
-	// kindHistory answers request number. flag says that payload is the piece.
-	kindHistory
 	// kindClosed says that entry index of term closes number by now. node is the leader, and flag says that the range closes ahead.
 	kindClosed
 )

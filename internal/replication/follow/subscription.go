@@ -221,8 +221,6 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 	// An entry ends a search, but its last attempt may yet find a quicker feeder.
 	searching := c != nil && c.candidate != 0
 	switch {
-	case m.kind == kindHistory && c != nil:
-		h.handleHistory(f, m)
 	case m.kind == kindEntry && fed:
 		h.handleEntry(f, m.payload)
 	case m.kind == kindClosed && fed:

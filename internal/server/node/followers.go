@@ -100,7 +100,3 @@ func (c *copyStore) Err() error {
 func (*copyStore) Size(data statemachine.Range) (snapshotBytes, diskBytes int64) {
 	return data.(*storage.Range).SizeByPlace()
 }
-
-func (*copyStore) NeedsHistory(data statemachine.Range) bool {
-	return data.(*storage.Range).NeedsHistory()
-}

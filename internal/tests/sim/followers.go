@@ -37,10 +37,6 @@ func (copyStore) Err() error                             { return nil }
 func (copyStore) Reset()                                 {}
 func (copyStore) Size(statemachine.Range) (int64, int64) { return 1, 0 }
 
-func (c copyStore) NeedsHistory(data statemachine.Range) bool {
-	return c.store.server.cluster.setup.followersPullHistory && !data.History().Complete()
-}
-
 func drawFollowing(w *world) follow.Tuning {
 	const ms = time.Millisecond
 	tuning := follow.DefaultTuning()

@@ -87,9 +87,9 @@ type setup struct {
 	weather weather
 	faults  []fault
 	// diskLosses come one after another, each once the cluster has healed.
-	diskLosses                     []diskLoss
-	absences, replaceKeepers       bool
-	hotSpots, followersPullHistory bool
+	diskLosses               []diskLoss
+	absences, replaceKeepers bool
+	hotSpots                 bool
 	// hubs has nodes work through others, while the catalog changes.
 	hubs bool
 	// corrections adds a client that deletes and backfills, and with storesLate also writes late readings and overwrites. No seed draws them.
@@ -116,7 +116,7 @@ func drawSetup(w *world) setup {
 		wholeReads: pick(w, 0, 0.3), aimedFaults: pick(w, 0, 0.1, 0.3), slowSaves: pick(w, 0, 0.3),
 		weather:  pick(w, weather{}, weather{straggling: 0.01}, weather{loss: 0.005, duplication: 0.01, straggling: 0.02}),
 		absences: w.chance(0.4), replaceKeepers: w.chance(0.2), recentReadings: pick(w, 0, 4, 4, 16),
-		following: drawFollowing(w), hotSpots: w.chance(0.7), followersPullHistory: w.chance(0.5),
+		following: drawFollowing(w), hotSpots: w.chance(0.7),
 	}
 	for range pick(w, 0, 0, 0, 1, 1, 3) {
 		s.diskLosses = append(s.diskLosses, pick(w, emptyDisk, oldFiles, oldVolume, oldStore))
