@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -53,6 +54,9 @@ type appender struct {
 func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, err error) {
 	if inSpan, err := a.begin(encoded); err != nil || !inSpan {
 		return status(command.OutOfSpan), err
+	}
+	if len(a.envelope.Late) > 0 {
+		defer a.r.noteLateCost(len(encoded), time.Now())
 	}
 	defer a.end()
 	if err := a.findHeld(); err != nil {

@@ -45,6 +45,8 @@ type Range struct {
 	// publishedAppends is header.appends for readers.
 	publishedAppends atomic.Uint64
 	applyNanos       atomic.Int64
+	// lateNanos is what a KiB of commands with late readings has lately taken to apply.
+	lateNanos atomic.Int64
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 

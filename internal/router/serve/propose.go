@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"context"
 	"errors"
 
 	"shoal/internal/replication/replica"
@@ -76,6 +77,18 @@ func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answe
 		srv.config.Scheduler.Go(func() { srv.proposeOnceSealed(local.Range.ID, request, encoded, answer) })
 		return
 	}
+	if delay := srv.lateDelay(local, encoded); delay > 0 {
+		srv.config.Scheduler.Go(func() {
+			srv.config.Scheduler.NewSignal().Wait(context.Background(), delay)
+			srv.proposeTo(local, request, encoded, answer)
+		})
+		return
+	}
+	srv.proposeTo(local, request, encoded, answer)
+}
+
+// proposeTo is propose for a command that waits for nothing more. The replica refuses it if it no longer leads those keys.
+func (srv *Server) proposeTo(local *replica.Local, request *protocol.WriteRequest, encoded []byte, answer func(*protocol.WriteReply)) {
 	allowed, refusal := srv.screen(local, encoded)
 	if allowed.command == nil || refusal != nil {
 		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: refusal}

@@ -88,6 +88,7 @@ type Server struct {
 	staged  stagedLedger
 	queues  queues.Queues
 	held    *reorder.Buffer
+	late    latePace
 	// parked counts the reads that wait here for a stamp to be closed.
 	parked   atomic.Int64
 	servings sync.Pool
