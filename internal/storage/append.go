@@ -34,6 +34,8 @@ type appender struct {
 	pacer cpu.Pacer
 
 	r *Range
+	// failure is that of findColumn.
+	failure error
 	// The current device is at position device in r.groups[position], which is group.
 	group    *group.Group
 	position int
@@ -213,7 +215,7 @@ func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 func (a *appender) findOrAddColumn(sensor command.Sensor) group.OpenColumn {
 	for {
 		g := a.group
-		column, name := g.FindColumn(sensor.Table, sensor.Name)
+		column, name := a.findColumn(sensor.Table, sensor.Name)
 		if column == nil && !a.sparse() {
 			a.pacer.Step()
 			name = string(sensor.Name)

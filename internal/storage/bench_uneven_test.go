@@ -112,7 +112,7 @@ func BenchmarkForgetSensors(b *testing.B) {
 		}
 		b.StartTimer()
 		for _, span := range p.SmallSpans() {
-			check(b, p.forgetSensors(readingsTable, span, epoch+1))
+			check(b, p.forgetSensors(readingsTable, span, epoch+1, 0))
 		}
 		p.publish()
 	}

@@ -80,7 +80,7 @@ func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (comma
 			c.forgetRejected(change)
 		default:
 			r.noteFreed(freeing{change.Table, change.Before, stamp})
-			c.Note(r.forgetSensors(change.Table, change.Span, change.Before))
+			c.Note(r.forgetSensors(change.Table, change.Span, change.Before, stamp))
 		}
 		return status(command.Done)
 	})

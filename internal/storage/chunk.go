@@ -45,6 +45,8 @@ const (
 	recordSealed
 	// recordResealed replaces those of a column of the last group.
 	recordResealed
+	// recordIdle holds the last group's IdleThrough.
+	recordIdle
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
@@ -110,6 +112,9 @@ func appendGroup(dst []byte, g *groupImage) []byte {
 	for _, name := range g.layout.Names {
 		dst = wire.AppendBytes(dst, name)
 	}
+	if through := g.layout.IdleThrough; through != nil {
+		dst = wire.AppendInt(append(dst, recordIdle), *through)
+	}
 	return dst
 }
 
@@ -146,6 +151,8 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		if d.columns[len(d.columns)-1].column.ReadSealed(in.Bytes()) != nil {
 			in.Fail()
 		}
+	case kind == recordIdle && len(d.groups) > 0:
+		d.groups[len(d.groups)-1].Draft.IdleThrough = new(in.Int())
 	case kind == recordResealed:
 		if position := in.Uint(); position >= uint64(len(d.columns)) || d.columns[position].column.ReadSealed(in.Bytes()) != nil {
 			in.Fail()

@@ -49,7 +49,7 @@ func (a *appender) storeCorrections(s correctedSensor, stamp topology.Stamp) {
 // findLayer returns the current group's column for a layer, or nil.
 func (a *appender) findLayer(s correctedSensor, layer int) *series.Column {
 	table, name := corrections.LayerColumn(s.table, s.name, layer)
-	column, _ := a.group.FindColumn(table, []byte(name))
+	column, _ := a.findColumn(table, []byte(name))
 	return column
 }
 
@@ -179,7 +179,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 		var sensor group.Sensor
 		named := runs.Sensors[runs.Sensor]
 		if _, found := a.enter(runs.Device); found {
-			sensor.Column, _ = a.group.FindColumn(named.Table, named.Name)
+			sensor.Column, _ = a.findColumn(named.Table, named.Name)
 			sensor.Slot = a.group.Current().Slots[a.device]
 		}
 		if sensor.Column == nil || sensor.Column.Newest(sensor.Slot) < runs.Times[len(runs.Times)-1] {

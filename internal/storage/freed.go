@@ -66,6 +66,9 @@ func (r *Range) noteFreed(f freeing) {
 
 // noteFreedRows is noteFreed for rows, which the next save also takes from under the views that are open.
 func (r *Range) noteFreedRows(f freeing) {
+	if f.table == 0 {
+		return
+	}
 	r.noteFreed(f)
 	r.publish()
 	r.store.pins.each(r.span, func(p *pin) {
@@ -97,7 +100,8 @@ func (v *View) checkFreed(all freeings) error {
 
 // checkUnscoped is checkFreed for a view that has no scope, and so may have read any readings.
 func (v *View) checkUnscoped() error {
-	if slices.ContainsFunc(v.contents.freed, func(f freeing) bool { return v.stamp < f.stamp && !rowtxn.HasPacks(v.contents.tables, f.table) }) {
+	takes := func(f freeing) bool { return v.stamp < f.stamp && !rowtxn.HasPacks(v.contents.tables, f.table) }
+	if late := v.freed.Load(); slices.ContainsFunc(v.contents.freed, takes) || v.contents.hasIdle && late != nil && slices.ContainsFunc(*late, takes) {
 		return ErrTooOld
 	}
 	return nil

@@ -83,7 +83,7 @@ func (a *appender) passOverHeld(position int, held *[]int) bool {
 func (a *appender) isRunHeld() (bool, error) {
 	times, named := a.runs.Times, a.runs.Sensors[a.runs.Sensor]
 	newest := int64(math.MinInt64)
-	if column, _ := a.group.FindColumn(named.Table, named.Name); column != nil {
+	if column, _ := a.findColumn(named.Table, named.Name); column != nil {
 		newest = column.Newest(a.group.Current().Slots[a.device])
 	}
 	if newest != math.MinInt64 && times[0] > newest {

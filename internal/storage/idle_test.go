@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
@@ -71,12 +74,58 @@ func TestAnIdleSensorKeepsOnlyItsLastReadingInMemory(t *testing.T) {
 	}
 	r.sealAll()
 	before := r.RecentBytes()
-	r.do(command.EncodeReadings(nil, steady(deviceA, epoch+7*3600*second, 1)))
-	if r.sealAll(); r.RecentBytes() > before/4 {
+	if r.evict(math.MaxInt64); r.RecentBytes() > before/4 || r.Size().Sensors != devices {
 		t.Errorf("idle sensors take %d bytes, and took %d", r.RecentBytes(), before)
 	}
 	r.do(command.EncodeReadings(nil, steady(keys.Device("p", "l", "idle0000"), epoch+7*3600*second, 3)))
-	expectCount(t, r.Range, r.stamp, math.MinInt64, devices*each+4)
+	expectCount(t, r.Range, r.stamp, math.MinInt64, devices*each+3)
+}
+
+func (r *sealedRange) evict(leastBytes int64) {
+	for _, c := range r.NextEvictions(epoch+3600*second, leastBytes) {
+		r.do(c.Encode(nil))
+	}
+	if left := r.NextEvictions(epoch+3600*second, leastBytes); len(left) > 0 {
+		r.t.Errorf("%d evictions are left", len(left))
+	}
+}
+
+func TestManyIdleSensorsLeaveMemoryAndComeBack(t *testing.T) {
+	const names, each = 3000, 10
+	r := newSealedRange(t)
+	named := func(i int, from int64) []backend.Reading {
+		readings := steady(keys.Device("p", "l", fmt.Sprint(i%10)), from, each)
+		for k := range readings {
+			readings[k].Sensor = fmt.Sprint("batch", i/2)
+		}
+		return readings
+	}
+	for i := range names {
+		r.do(command.EncodeReadings(nil, named(i, epoch)))
+	}
+	r.sealAll()
+	r.evict(1 << 20)
+	check(t, save(r.Range))
+	if r.restart(); r.Size().Sensors > 0 {
+		t.Errorf("%d sensors are in memory", r.Size().Sensors)
+	}
+	expectCount(t, r.Range, r.stamp, math.MinInt64, names*each)
+
+	recent := openAt(r.Range, r.stamp)
+	recent.Narrow(scan.TableScope{Table: readingsTable, Cutoff: epoch + 3600*second})
+	check(t, recent.Batches(func(b scan.Batch) error {
+		if loaded := b.Sensors(readingsTable); len(loaded) > 0 {
+			t.Errorf("a read of later times loads %d sensors", len(loaded))
+		}
+		return nil
+	}))
+	recent.Close()
+
+	r.stamp++
+	if result := appendReadings(r.Range, r.stamp, named(0, epoch+5*second)); len(result.Skipped) != each-1 || r.Size().Sensors != 2 {
+		t.Errorf("a sensor that comes back skips %v, and %d are in memory", result.Skipped, r.Size().Sensors)
+	}
+	expectCount(t, r.Range, r.stamp, math.MinInt64, names*each+1)
 }
 
 func TestASensorTakesAnyNumberOfBackfillsNewestFirst(t *testing.T) {
@@ -94,4 +143,27 @@ func TestASensorTakesAnyNumberOfBackfillsNewestFirst(t *testing.T) {
 		t.Errorf("the sensor still has %d layers", layers)
 	}
 	expectCount(t, r.Range, r.stamp, math.MinInt64, loads+1)
+}
+
+// TestRandomHistoriesWithSensorsOnDisk has most sensors leave memory between any two commands.
+func TestRandomHistoriesWithSensorsOnDisk(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			defer w.close()
+			for range 200 {
+				pick(w.random, []func(){w.correctSome, w.deleteSomeWhole})()
+				w.sealingStep()
+				if n := pick(w.random, w.nodes); w.random.IntN(3) == 0 {
+					r := pick(w.random, n.ranges)
+					w.tend(r)
+					w.evict(r)
+				}
+			}
+			if !slices.ContainsFunc(w.nodes[0].ranges, func(r *Range) bool { return r.published.Load().hasIdle }) {
+				t.Error("no sensor left memory")
+			}
+		})
+	}
 }

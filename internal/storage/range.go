@@ -110,6 +110,8 @@ type contents struct {
 	sealed          *sealed.State
 	// corrected says that some table has had a deletion or a backfill.
 	corrected bool
+	// hasIdle says that some sensors may have left memory.
+	hasIdle bool
 	// change is the number of the last change that it includes.
 	change uint64
 	// oldest is the lowest stamp for which freed is whole.
@@ -134,7 +136,7 @@ func (r *Range) publish() {
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, freed: r.freed, sealed: r.sealed, oldest: r.oldest, change: r.store.change.Load(),
-		corrected: slices.ContainsFunc(r.tables, keyspace.IsLayerTable),
+		corrected: slices.ContainsFunc(r.tables, keyspace.IsLayerTable), hasIdle: slices.ContainsFunc(r.tables, keyspace.IsIdleTable),
 	})
 }
 
@@ -172,6 +174,11 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 	}
 	r.beginChange()
 	defer r.endChange()
+	result, err := r.applyKind(stamp, kind, encoded)
+	return result, cmp.Or(r.appender.failure, err)
+}
+
+func (r *Range) applyKind(stamp topology.Stamp, kind command.Kind, encoded []byte) (command.Result, error) {
 	switch kind {
 	case command.Append, command.Write:
 		return r.appender.apply(stamp, encoded)
@@ -183,6 +190,8 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applySealing(stamp, encoded)
 	case command.Adopt:
 		return r.appender.applyAdoption(stamp, encoded)
+	case command.Evict:
+		return r.appender.applyEviction(encoded)
 	case command.Reject, command.Unreject:
 		return r.applyRejection(stamp, encoded)
 	case command.Stage, command.Reveal:
@@ -206,7 +215,7 @@ func (r *Range) unusable() error {
 // beginChange borrows an appender. Its memory is too large to keep one for every range.
 func (r *Range) beginChange() {
 	r.appender = r.store.appenders.Get().(*appender)
-	r.appender.r, r.appender.pacer = r, cpu.Pacer{}
+	r.appender.r, r.appender.pacer, r.appender.failure = r, cpu.Pacer{}, nil
 }
 
 func (r *Range) endChange() {
@@ -388,8 +397,10 @@ func (r *Range) inherit(from *Range) {
 
 // dropTable forgets a table. The next save deletes it from the disk.
 func (r *Range) dropTable(table catalog.TableID) {
-	if !keyspace.IsLayerTable(table) && slices.Contains(r.tables, keyspace.LayerTable(table)) {
-		defer r.dropTable(keyspace.LayerTable(table))
+	for _, hidden := range [...]catalog.TableID{keyspace.LayerTable(table), keyspace.IdleTable(table)} {
+		if table < keyspace.LayerBit && slices.Contains(r.tables, hidden) {
+			defer r.dropTable(hidden)
+		}
 	}
 	held := slices.Contains(r.tables, table)
 	r.dropped = union(r.dropped, table)
@@ -415,7 +426,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
 	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool {
-		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsPackMarker(t)
+		return t == keyspace.RequestTable || keyspace.IsLayerTable(t) || keyspace.IsIdleTable(t) || keyspace.IsPackMarker(t)
 	})
 }
 

@@ -90,6 +90,10 @@ func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, n
 			s.Layers[layer] = []corrections.Tombstone{{Window: scan.Window{From: corrections.Earliest, To: last}}}
 		}
 	}
+	if g.Current().IdleThrough != nil && slices.Contains(r.tables, keyspace.IdleTable(c.Table)) {
+		r.noteFreedRows(freeing{c.Table, allTimes, s.Deleted})
+		r.setHidden(g, idleKey(g, c.Table, g.Current().Names[a.device], named.Sensor), nil)
+	}
 	a.saveCorrections(s, stamp)
 	return r.scanHidden(prefix, keyspace.PrefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
 		r.freeHidden(g, key, len(chain.At(noStamp)))

@@ -98,6 +98,7 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 	newest := make([]int64, len(c.Layers))
 	for layer := range newest {
 		newest[layer] = math.MinInt64
+		b.loadIdle()
 		if column := b.layout.Find(corrections.LayerColumn(table, sensor, layer)); column != nil {
 			newest[layer] = column.Snapshot().Newest(b.layout.Slots[device])
 		}

@@ -3,13 +3,10 @@ package storage
 import (
 	"math"
 	"slices"
-	"time"
 
 	"shoal/internal/storage/command"
-	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
-	"shoal/internal/storage/series"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -83,7 +80,6 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 	r.publish()
 	if c.Kind == command.Seal {
 		a.sealColumns(c.Span, c.Stamp)
-		a.trimIdle(c)
 	}
 	if r.unswept && r.store.options.NeedsSave != nil {
 		r.store.options.NeedsSave(r.id)
@@ -123,32 +119,6 @@ func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 			}
 		}
 	}
-}
-
-// trimIdle leaves only their last reading to the sensors that lie idleAfter behind those of a Seal. That copies a group and drops its index, so it waits
-// until it frees a good part of one. No answer depends on it, so replicas need not agree.
-func (a *appender) trimIdle(seal *command.Sealing) {
-	const idleAfter, leastShare, mostGroups = int64(6 * time.Hour / time.Microsecond), 4, 64
-	r, since, left := a.r, int64(math.MinInt64), mostGroups
-	for _, e := range seal.Added {
-		since = max(since, e.Window.To-idleAfter)
-	}
-	for i := 0; i < len(r.groups) && left > 0; i++ {
-		g, trims, freed := r.groups[i].Group, map[*series.Column]map[series.Slot]series.Trim{}, 0
-		for _, t := range g.Current().Tables() {
-			for _, column := range t.Columns {
-				a.pacer.Step()
-				if own, bytes := column.Idle(since, r.horizon); len(own) > 0 {
-					trims[column], freed = own, freed+bytes
-				}
-			}
-		}
-		if freed > 0 && int64(leastShare*freed) >= g.Bytes.Load() {
-			r.replaceGroup(i, g.Part(g.Current().Names, group.Expiry{Trimmed: trims}, &a.writer))
-			left--
-		}
-	}
-	r.publish()
 }
 
 // Sealed returns what the range knows of its segments. Any goroutine may call it.

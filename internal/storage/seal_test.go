@@ -99,12 +99,26 @@ func (w *world) sealingStep() {
 	case roll >= 87 && roll < 90 && len(r.sealed.Copy().Entries) > 0:
 		// The folder finds a file whatever its bin.
 		s.written = append(s.written, command.NewArchive(r.span, pick(w.random, r.sealed.Entries), segment.ArchiveBin(w.random.IntN(2))))
+	case roll < 85:
+		w.evict(r)
 	case roll < 90:
 		w.deleteUnnamed()
 	case roll >= 91:
 		w.flatten(r, purged, output)
 	default:
 		w.proposeSealing(&command.Sealing{Kind: command.Uncut, Span: r.span, Stamp: r.sealed.Copy().Cut.Stamp})
+	}
+}
+
+// evict is mostly on one replica alone, as they need not agree.
+func (w *world) evict(r *Range) {
+	since := pick(w.random, []int64{math.MaxInt64, epoch + w.random.Int64N(5000*second)})
+	encoded := command.Eviction{Span: r.span, Since: since, ToDisk: w.random.IntN(4) > 0}.Encode(nil)
+	if w.random.IntN(3) == 0 {
+		w.propose(entry{stamp: w.stamp + 1, key: r.span.Start, command: encoded})
+	} else {
+		r.Forget(w.stamp)
+		r.Apply(w.stamp+1, encoded)
 	}
 }
 

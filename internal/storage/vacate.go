@@ -13,6 +13,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // mostExamined bounds the groups that one call of vacate looks into. Each costs a seek for
@@ -25,7 +26,7 @@ const mostExamined = 2
 // It must be a command. A sensor that comes back starts a new block, and all replicas have
 // to cut blocks alike. A reading that the sensor would have refused as late is older than
 // that time too, so no snapshot shows it.
-func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int64) error {
+func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int64, stamp topology.Stamp) error {
 	if table != 0 {
 		r.store.noteExpired(table, before)
 	}
@@ -33,11 +34,11 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 		g, l := r.groups[i].Group, r.groups[i].Current()
 		x := group.Expiry{First: l.Below(g.Line, span.Start), End: l.Below(g.Line, span.End), Before: before, Table: table}
 		err := r.sweepHidden(g, table, x.First, x.End, func(device int, sensor string, row []byte) bool {
-			return !l.Has(table, sensor, device, before) || dictionaryExpired(row, before)
+			return !r.appender.hasReading(g, table, sensor, device, before) || dictionaryExpired(row, before)
 		})
 		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.First, x.End, func(_ int, _ string, row []byte) bool {
 			return corrections.Expired(row, before)
-		}))
+		}), r.forgetIdle(g, x, stamp))
 		if err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -34,7 +35,7 @@ type Read struct {
 	Known map[command.RequestID]command.Decision
 	// Task, if set, yields between archived blocks, of which one read may need any number.
 	Task *cpu.Task
-	// sealing admits the stamp of the range's cut, however old that is.
+	// sealing admits the stamp of the range's cut, however old that is. The view then lacks the sensors that have left memory.
 	sealing bool
 }
 
@@ -47,6 +48,7 @@ type View struct {
 	task     *cpu.Task
 	known    map[command.RequestID]command.Decision
 	scope    scan.Scope
+	sealing  bool
 	// flattenings is from before contents.
 	flattenings *flatteningLink
 	history     *history
@@ -77,6 +79,8 @@ type scratch struct {
 	segments segmentCursor
 	wanted   []series.Slot
 	cells    []scan.Summary
+	// idleMemory is for the columns that the batch has loaded.
+	idleMemory memory.Reservation
 	// Visits of rows nest, so several of spareRows may be in use.
 	spareRows []*scan.Rows
 }
@@ -97,6 +101,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
+	v.sealing = read.sealing
 	v.history, v.hole = &r.history, r.history.settled.Load()
 	v.partial = v.hole == nil && !r.history.Complete() && !r.Sealed().Covers(r.span)
 	v.flattenings = s.flattenings.end.Load()
@@ -180,7 +185,12 @@ func (v *View) eachBatch(visit func(scan.Batch) error) error {
 		if b.first >= b.end {
 			continue
 		}
-		if err := visit(b); err != nil {
+		err := visit(b)
+		if b.layout != l {
+			v.idleMemory.Release()
+			err = cmp.Or(b.failure, err)
+		}
+		if err != nil {
 			return err
 		}
 		if skipped := len(groups) - len(b.rest); skipped > i {
@@ -292,6 +302,8 @@ type batch struct {
 	startsLine bool
 	reading    reading
 	held       heldCorrections
+	// failure is that of loadIdle.
+	failure error
 }
 
 func (b *batch) Line() (plant, line string) { return b.group.Line.Plant, b.group.Line.Name }
@@ -299,6 +311,9 @@ func (b *batch) Line() (plant, line string) { return b.group.Line.Plant, b.group
 func (b *batch) Devices() []string { return b.layout.Names[b.first:b.end:b.end] }
 
 func (b *batch) Sensors(table catalog.TableID) []string {
+	if b.layout.IdleThrough != nil {
+		b.loadIdle()
+	}
 	if t := b.layout.Table(table); t != nil {
 		return t.Sensors
 	}

@@ -44,7 +44,7 @@ func (b *batch) WholeLine() scan.Line {
 		return nil
 	}
 	l := v.store.lines.Get(groups, &v.store.caches.Indexes)
-	if l == nil {
+	if l == nil || v.contents.hasIdle && slices.ContainsFunc(l.Layouts, v.needsIdle) {
 		return nil
 	}
 	v.line.Line, v.line.view = l, v

@@ -52,6 +52,8 @@ type Tuning struct {
 	SealBytes int64
 	// FlattenAge is how old late readings must be to join the others, whose neighbours leave memory for that. If it is 0, none do.
 	FlattenAge time.Duration
+	// IdleAge is how old a sensor's last reading must be for it to leave memory. If it is 0, none does.
+	IdleAge time.Duration
 	// CensusEvery is the longest time between two.
 	CensusEvery time.Duration
 	// ReplaceAfter is how long a node is dead before its bins go to others.
@@ -65,7 +67,7 @@ type Tuning struct {
 // DefaultTuning returns the Tuning of real clusters.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute,
+		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute, IdleAge: 6 * time.Hour,
 		CensusEvery: 5 * time.Minute, ReplaceAfter: 10 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
 	}
 }
@@ -73,7 +75,7 @@ func DefaultTuning() Tuning {
 // HurriedTuning returns one for tests, with which all of it happens within seconds.
 func HurriedTuning() Tuning {
 	return Tuning{
-		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10, FlattenAge: 2 * time.Second,
+		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10, FlattenAge: 2 * time.Second, IdleAge: 3 * time.Second,
 		CensusEvery: 6 * time.Second, ReplaceAfter: 5 * time.Second, Lifetime: 10 * time.Second,
 	}
 }
@@ -179,7 +181,7 @@ func (s *Service) Serve(replicas Replicas) {
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
@@ -267,9 +269,13 @@ var errNoEffect = errors.New("the range has changed meanwhile")
 
 // propose returns nil once the node's own replica has applied a command, with a stamp above floor.
 func (s *Service) propose(ctx context.Context, id topology.RangeID, floor topology.Stamp, c *command.Sealing) error {
+	return s.proposeEncoded(ctx, id, floor, c.Span, c.Encode(nil))
+}
+
+func (s *Service) proposeEncoded(ctx context.Context, id topology.RangeID, floor topology.Stamp, span keys.Span, c []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, encoded, err := s.replicas.Host.Write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c.Encode(nil), Span: c.Span})
+	_, encoded, err := s.replicas.Host.Write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c, Span: span})
 	if err != nil {
 		return err
 	}

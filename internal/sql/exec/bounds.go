@@ -34,8 +34,10 @@ type bounds struct {
 	// A reading passes if its time is in window, the rank of its value is in ranks and not in
 	// excluded, and it passes the bounds in unsure.
 	window, ranks scan.Window
-	excluded      []int64
-	unsure        []*bound
+	// from is where window started, before its scan changed it.
+	from     int64
+	excluded []int64
+	unsure   []*bound
 
 	flags      []int64
 	positions  []int32
@@ -62,7 +64,7 @@ func (b *bounds) settle() (bool, error) {
 		if err := b.evaluate(); err != nil {
 			return false, err
 		}
-		b.epoch = b.x.epoch
+		b.epoch, b.from = b.x.epoch, b.window.From
 	}
 	return b.window.From <= b.window.To && b.ranks.From <= b.ranks.To, nil
 }

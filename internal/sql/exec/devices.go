@@ -18,6 +18,7 @@ const stepReadings = 1 << 15
 // replica is the state of a fragment's run.
 type replica struct {
 	views []scan.View
+	scans []*seriesScan
 	// single says that the fragment reads one device.
 	single bool
 	// batch is the current batch, and names its devices. devices lists those that scans

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"math"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -58,6 +59,23 @@ func (t *fragmentTree) Reads(table catalog.TableID) (int64, bool) {
 		}
 	}
 	return cutoff, slices.Contains(t.scanned, table)
+}
+
+// Earliest implements scan.WindowedScope.
+func (t *fragmentTree) Earliest(table catalog.TableID) int64 {
+	from := int64(math.MaxInt64)
+	for _, s := range t.state.scans {
+		if len(t.rollups) > 0 || s.table == table && !s.bounds.fixed {
+			return math.MinInt64
+		} else if s.table != table {
+			continue
+		}
+		if _, err := s.bounds.settle(); err != nil {
+			return math.MinInt64
+		}
+		from = min(from, s.bounds.from)
+	}
+	return from
 }
 
 // appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.

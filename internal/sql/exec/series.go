@@ -44,6 +44,7 @@ func (b builder) seriesScan(n plan.Series) *seriesScan {
 	}
 	s.sensorFilter = b.predicate(n.Sensors, &s.names)
 	s.bounds = b.bounds(n.Bounds)
+	b.x.replica.scans = append(b.x.replica.scans, s)
 	return s
 }
 

@@ -65,6 +65,8 @@ type Layout struct {
 	// stem is what all the devices' keys start with, and digests holds digestOf the rest of each name. A draft has neither.
 	stem    string
 	digests []uint64
+	// IdleThrough is nil unless some columns have left memory. None of those has a reading after it.
+	IdleThrough *int64
 	columnSet
 }
 
@@ -83,7 +85,7 @@ func (g *Group) Current() *Layout {
 func (g *Group) edit() *Layout {
 	if g.Draft == nil {
 		old := g.Layout.Load()
-		g.Draft = &Layout{Names: slices.Clone(old.Names), Slots: slices.Clone(old.Slots)}
+		g.Draft = &Layout{Names: slices.Clone(old.Names), Slots: slices.Clone(old.Slots), IdleThrough: old.IdleThrough}
 		g.Draft.sorted, g.Draft.added = old.sorted, old.added
 	}
 	return g.Draft
@@ -161,6 +163,7 @@ func (g *Group) Part(names []string, x Expiry, w *series.Writer) *Group {
 	}
 	l, part, selection := g.Current(), New(g.Line, g.Shelf), make([]series.Selected, len(names))
 	positions := make([]int, len(names))
+	part.Draft.IdleThrough = l.IdleThrough
 	for i, name := range names {
 		position, _ := slices.BinarySearch(l.Names, name)
 		positions[i] = position

@@ -10,7 +10,8 @@ import (
 //
 //	001  a LayerTable          100  a RollupTable
 //	010  a PackMarker          101  the RollupTable of a LayerTable
-//	011  a GuardMarker         111  the row tables below
+//	011  a GuardMarker         110  an IdleTable
+//	                           111  the row tables below
 
 // RequestTable is the row table that holds the records of requests.
 const RequestTable catalog.TableID = math.MaxUint32
@@ -61,3 +62,16 @@ func IsPackMarker(table catalog.TableID) bool { return table/PackBit == 1 }
 // GuardMarker returns the number that a range lists among its tables once it remembers that
 // table's deletions for command.RejectLifetime. Unlike PackMarker, all replicas list it alike.
 func GuardMarker(table catalog.TableID) catalog.TableID { return PackMarker(LayerTable(table)) }
+
+const idleBits = 0b110 * LayerBit
+
+// IdleTable returns the number under which a series table lists the sensors that have left memory, as hidden rows.
+func IdleTable(table catalog.TableID) catalog.TableID { return table | idleBits }
+
+// IsIdleTable tells an IdleTable from all others.
+func IsIdleTable(table catalog.TableID) bool { return table/LayerBit == idleBits/LayerBit }
+
+// IdleOwner undoes IdleTable.
+func IdleOwner(table catalog.TableID) (owner catalog.TableID, isIdle bool) {
+	return table % LayerBit, IsIdleTable(table)
+}

@@ -237,8 +237,10 @@ func (c *Column) install(t tile, tail log, stretch int) {
 	c.share(v)
 }
 
+// These are about what the parts of a column take on disk.
+const storedHeaderBytes, storedEntryBytes, rollupBytes = 24, 13, 56
+
 func (c *Column) share(v *version) {
-	const storedHeaderBytes, rollupBytes = 24, 56
 	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
 	v.sealed = c.sealed
 	c.shared.Store(v)
@@ -258,6 +260,5 @@ func (c *Column) Snapshot() Snapshot {
 
 // Bytes returns about how much of the disk a snapshot of the column takes.
 func (c *Column) Bytes() int {
-	const entryBytes = 13
-	return c.tileBytes + len(c.log.slots)*entryBytes
+	return c.tileBytes + len(c.log.slots)*storedEntryBytes
 }

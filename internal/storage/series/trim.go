@@ -59,9 +59,9 @@ func (w *Writer) Trim(c *Column, trims map[Slot]Trim) *Column {
 	return restore(c.phase, w.next.finish(v.leaving, v.marks), tail, c.sealed)
 }
 
-// Idle returns trims that leave only the last reading of each slot that is wholly sealed and has had none from a time on, and about the
-// bytes that those free. No reader will be below oldest. c must have nothing unpublished.
-func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim, bytes int) {
+// Idle returns trims that leave only the last reading of each slot that is wholly sealed and has had none from a time on.
+// No reader will be below oldest. c must have nothing unpublished.
+func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim) {
 	s := c.Snapshot()
 	var limits [slots]int64
 	for slot := range Slot(len(c.newest)) {
@@ -73,10 +73,32 @@ func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim, 
 			trims, limits = map[Slot]Trim{}, s.limitsAt(oldest)
 		}
 		if newest <= limits[slot] {
-			trims[slot], bytes = Trim{Through: newest, Stays: true, Value: s.lastValue(slot)}, bytes+c.Bytes()/c.sensors
+			trims[slot] = Trim{Through: newest, Stays: true, Value: s.lastValue(slot)}
 		}
 	}
-	return trims, bytes
+	return trims
+}
+
+// Idleness counts the slots that are wholly sealed and have had no reading from a time on, and about the bytes that trimming them frees.
+func (s Snapshot) Idleness(since int64) (idle, bytes int) {
+	if !slices.ContainsFunc(s.sealed, func(time int64) bool { return time != never && time < since }) {
+		return 0, 0
+	}
+	var spare [slots]bool
+	for slot, newest := range s.Progress() {
+		if newest != never && newest < since && newest == s.sealed.of(Slot(slot)) {
+			idle, spare[slot] = idle+1, !s.isTrimmed(Slot(slot)) || s.archived[slot] != newest-1
+		}
+		for i, blocks := 0, s.blocksOf(Slot(slot)); spare[slot] && i < len(blocks); i++ {
+			bytes += int(blocks[i].Size) + storedHeaderBytes
+		}
+	}
+	for _, slot := range s.log.slots[:s.filled] {
+		if spare[slot] {
+			bytes += storedEntryBytes
+		}
+	}
+	return idle, bytes
 }
 
 // isTrimmed reports whether a slot has only the reading that a Trim has left.
@@ -94,4 +116,47 @@ func (s Snapshot) lastValue(slot Slot) float64 {
 	blocks := s.blocksOf(slot)
 	last := s.block(&blocks[len(blocks)-1])
 	return last.Value(int(last.Count) - 1)
+}
+
+// Last is a slot's newest reading.
+type Last struct {
+	Slot  Slot
+	Time  int64
+	Value float64
+}
+
+// Lasts returns the newest readings of a column that is wholly sealed, has had none from a time on, and has none above
+// the stamp oldest. Otherwise it returns nil. c must have nothing unpublished.
+func (c *Column) Lasts(since int64, oldest topology.Stamp) (all []Last) {
+	for slot, newest := range c.newest {
+		if newest != never && (newest >= since || newest != c.sealed.of(Slot(slot))) {
+			return nil
+		}
+	}
+	s := c.Snapshot()
+	limits := s.limitsAt(oldest)
+	for slot, newest := range c.newest {
+		if newest > limits[slot] {
+			return nil
+		} else if newest != never {
+			all = append(all, Last{Slot(slot), newest, s.lastValue(Slot(slot))})
+		}
+	}
+	return all
+}
+
+// Revive undoes Lasts, but for the blocks that memory had.
+func (w *Writer) Revive(phase uint8, all []Last) *Column {
+	slices.SortFunc(all, func(a, b Last) int { return int(a.Slot) - int(b.Slot) })
+	w.next.reset()
+	var sealed Progress
+	for _, last := range all {
+		for ; len(sealed) < int(last.Slot); sealed = append(sealed, never) {
+			w.next.endSlot(never, scan.Summary{})
+		}
+		w.next.encode(&w.encoder, []int64{last.Time}, []float64{last.Value})
+		w.next.endSlot(last.Time-1, scan.Summary{})
+		sealed = append(sealed, last.Time)
+	}
+	return restore(phase, w.next.finish(nil, nil), log{}, sealed)
 }
