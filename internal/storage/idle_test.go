@@ -153,7 +153,7 @@ func TestRandomHistoriesWithSensorsOnDisk(t *testing.T) {
 			w := newWorld(t, seed)
 			defer w.close()
 			for range 200 {
-				pick(w.random, []func(){w.correctSome, w.deleteSomeWhole})()
+				[]func(){w.correctSome, w.deleteSomeWhole}[seed/2%2]()
 				w.sealingStep()
 				if n := pick(w.random, w.nodes); w.random.IntN(3) == 0 {
 					r := pick(w.random, n.ranges)

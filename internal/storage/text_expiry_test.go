@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -156,7 +157,8 @@ func (h *textHistory) step() {
 		left, right := splitAt(h.r, keys.Device("p", "l", "1"))
 		h.r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	default:
-		h.r = reopen(h.T, h.r.store.options.FS.(*vfs.MemFS), h.r)[0]
+		check(h, save(h.r))
+		h.r = (&sealedRange{Range: h.r, t: h}).restart()[0]
 	}
 }
 
@@ -204,6 +206,22 @@ func TestRandomTextsOutlastCorrectionsAndExpiry(t *testing.T) {
 		}
 		for range 400 {
 			h.step()
+			h.verify()
+		}
+	}
+}
+
+func TestRandomTextsOutlastTheirSensorsLeavingMemory(t *testing.T) {
+	for seed := range uint64(3) {
+		r := newSealedRange(t)
+		h := textHistory{T: t, random: rand.New(rand.NewPCG(seed, 0)), r: r.Range, model: map[sensorID][]textPoint{}, now: epoch, cutoff: epoch - 1, stamp: 1}
+		for range 300 {
+			if h.step(); h.random.IntN(4) == 0 {
+				r.Range, r.stamp = h.r, h.stamp
+				r.sealAll()
+				r.do(command.Eviction{Span: r.span, Since: math.MaxInt64, ToDisk: true}.Encode(nil))
+				h.stamp = r.stamp
+			}
 			h.verify()
 		}
 	}

@@ -39,6 +39,7 @@ type progress struct {
 	since time.Time
 	// running says that it has a job, and migrates that this is a first seal.
 	running, migrates bool
+	began             time.Time
 	// After failures in a row, the next try is at retry.
 	failures int
 	retry    time.Time
@@ -70,6 +71,8 @@ type schedule map[topology.RangeID]*progress
 func (s *Service) sealRanges(ctx context.Context) {
 	// Steps are hurry times as short while there is a backlog. Pauses after failures double, up to 1<<mostDoublings of those.
 	const hurry, mostDoublings = 10, 7
+	// After a bulk load all ranges are due at once. So a job that is not urgent waits for the others, unless they take over usualSteps.
+	const usualSteps = 5
 	type ending struct {
 		*progress
 		err error
@@ -100,10 +103,12 @@ func (s *Service) sealRanges(ctx context.Context) {
 		if pause = step; backlog.Overdue > backlog.Limit/64 {
 			pause /= hurry
 		}
-		due := s.dueJobs(all, backlog)
-		for _, job := range due[:min(len(due), free)] {
+		for _, job := range s.dueJobs(all, backlog) {
+			if free == 0 || !job.urgent && all.hasJobSince(time.Now().Add(-usualSteps*step)) {
+				continue
+			}
 			p := all[job.ID]
-			p.running, p.migrates, free = true, job.span != p.fullest, free-1
+			p.running, p.began, p.migrates, free = true, time.Now(), job.span != p.fullest, free-1
 			running.Go(func() {
 				var err error
 				if job.span.Empty() {
@@ -117,6 +122,15 @@ func (s *Service) sealRanges(ctx context.Context) {
 			})
 		}
 	}
+}
+
+func (all schedule) hasJobSince(since time.Time) bool {
+	for _, p := range all {
+		if p.running && p.began.After(since) {
+			return true
+		}
+	}
+	return false
 }
 
 // measure brings a schedule up to date with the node's replicas.
