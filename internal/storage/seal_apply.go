@@ -2,7 +2,6 @@ package storage
 
 import (
 	"math"
-	"slices"
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
@@ -19,56 +18,15 @@ import (
 // applySealing carries out a command.Sealing.
 func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.Result, error) {
 	c, err := command.DecodeSealing(encoded)
-	r := a.r
-	switch {
-	case err != nil:
+	if err != nil {
 		return command.Result{}, err
-	case c.Span.Empty() || !r.span.Covers(c.Span):
-		return status(command.OutOfSpan), nil
-	case c.Kind == command.Archive:
-		if !slices.EqualFunc(c.Retired, c.Added, func(old, moved sealed.Entry) bool {
-			old.Bin = moved.Bin
-			return old == moved && moved.Bin.IsArchive()
-		}) {
-			return status(command.Conflicted), nil
-		}
-	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool { return stamp > e.Deadline }):
-		return status(command.Expired), nil
-	case slices.ContainsFunc(c.Added, func(e sealed.Entry) bool {
-		named := slices.ContainsFunc(r.sealed.Copy().Entries, func(own sealed.Entry) bool { return own.ID == e.ID })
-		return named || !c.Span.Covers(e.Span) || !slices.Contains(r.tables, e.Table)
-	}):
-		return status(command.Conflicted), nil
 	}
-	next := r.sealed.Copy()
-	switch c.Kind {
-	case command.Cut:
-		if next.Cut.Span != c.Span {
-			next.Cut = sealed.Cut{Span: c.Span, Since: stamp}
-		}
-		next.Cut.Stamp = stamp - 1
-	case command.Uncut:
-		if next.Cut.Stamp != c.Stamp {
-			return status(command.Conflicted), nil
-		}
-		next.Cut = sealed.Cut{}
-	case command.Seal:
-		if next.Cut.Span != c.Span || next.Cut.Stamp != c.Stamp || !canSeal(next) {
-			return status(command.Conflicted), nil
-		}
-		r.unswept = r.unswept || !next.Covers(c.Span)
-		next = next.Change(c.Added, stamp, func(*sealed.Entry) bool { return false })
-		next.Cut, next.Spans = sealed.Cut{}, next.Spans.Union(keyspace.Runs{c.Span})
-	default:
-		if len(c.Sensors) > 0 {
-			next = next.CutAt(c.Retired[0].Table, c.Span)
-		}
-		if slices.ContainsFunc(c.Retired, func(e sealed.Entry) bool { return e.Retired != 0 || !slices.Contains(next.Entries, e) }) {
-			return status(command.Conflicted), nil
-		}
-		next = next.Change(c.Added, stamp, func(e *sealed.Entry) bool { return slices.Contains(c.Retired, *e) })
-		next.Entries = slices.DeleteFunc(next.Entries, func(e sealed.Entry) bool { return e.Retired != 0 && e.Retired <= c.Stamp })
+	r := a.r
+	next, outcome := c.Apply(r.sealed, stamp, r.span, r.tables)
+	if outcome != command.Done {
+		return status(outcome), nil
 	}
+	r.unswept = r.unswept || c.Kind == command.Seal && !r.sealed.Covers(c.Span)
 	if len(c.Sensors) > 0 {
 		return a.applyFlatten(stamp, c, next)
 	}
@@ -86,9 +44,6 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 	}
 	return status(command.Done), nil
 }
-
-// canSeal is false while Pebble may have blocks of the cut's span with readings above its stamp, which no segment would get.
-func canSeal(s *sealed.State) bool { return s.Covers(s.Cut.Span) || s.Cut.Since <= s.Cut.Stamp }
 
 // noteOmitted makes the views fail that would miss what is given up.
 func (r *Range) noteOmitted(o command.Omission, stamp topology.Stamp) {

@@ -101,7 +101,7 @@ type SealTerms struct {
 // Any goroutine may call it.
 func (r *Range) SealTerms(freed func(catalog.TableID) int64) (SealTerms, error) {
 	contents := r.published.Load()
-	if s := contents.sealed; s == nil || s.Cut.Span.Empty() || !canSeal(s) {
+	if s := contents.sealed; s == nil || s.Cut.Span.Empty() || !s.CanSeal() {
 		return SealTerms{}, ErrCutAgain
 	}
 	terms := SealTerms{contents.sealed.Cut, map[catalog.TableID]int64{}}

@@ -61,6 +61,9 @@ func (s *State) Covers(span keys.Span) bool {
 	return s != nil && slices.ContainsFunc(s.Spans, func(own keys.Span) bool { return own.Covers(span) })
 }
 
+// CanSeal is false while Pebble may have blocks of the cut's span with readings above its stamp, which no segment would get.
+func (s *State) CanSeal() bool { return s.Covers(s.Cut.Span) || s.Cut.Since <= s.Cut.Stamp }
+
 // Copy returns a state that the caller may change until it shares it, but for the elements of its lists.
 func (s *State) Copy() *State {
 	if s == nil {

@@ -29,6 +29,8 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		result = r.appendReadings(encoded)
 	} else if kind == command.Delete {
 		result = r.deleteCorrected(encoded)
+	} else if kind >= command.Cut && kind <= command.Uncut {
+		result = r.applySealing(encoded)
 	} else if kind == command.Reject {
 		result = r.change(asInsert(encoded))
 	} else if change, err := command.DecodeChange(encoded); err == nil {

@@ -71,6 +71,8 @@ type device struct {
 	corrected correctedSensor
 	rows      []row
 	barrier   uint64
+	// sealed counts each sensor's first readings that lie in segments.
+	sealed [sensorCount]int
 	// appends counts those of the ranges that have held the device.
 	appends int
 	// origin is the snapshot that the device last came in.

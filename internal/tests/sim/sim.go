@@ -51,6 +51,8 @@ type Report struct {
 	Corrections int
 	// Locked counts the barriers behind which rows were compared.
 	Locked int
+	// Seals counts the segments that were named, and Deletions those that a census has deleted.
+	Seals, Deletions int
 	// Verdicts counts those that were asked for.
 	Verdicts int
 	// Postponements counts the times that late writes gave way, KeptStamps the writes that then kept their stamps because
@@ -96,6 +98,8 @@ type setup struct {
 	corrections, storesLate bool
 	// locks adds a client that locks the table of rows. No seed draws it.
 	locks bool
+	// seals puts history in segments, and adds clients that seal, merge and delete those. No seed draws it.
+	seals bool
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
@@ -167,6 +171,7 @@ type simulation struct {
 	sealing bool
 	// parcels holds the snapshots that have been exported.
 	parcels []*storedRange
+	files   []*segmentFile
 
 	// These stand for the meta range.
 	catalog *catalog.Catalog
@@ -310,6 +315,9 @@ func (c *simulation) torment() {
 	c.keepDoing(s.length/4, func() { c.forgetVerdicts(c.anyServer()) })
 	if s.corrections {
 		c.startCorrecting()
+	}
+	if s.seals {
+		c.startSealing()
 	}
 	if s.locks {
 		c.keepDoing(s.length/40, c.lockAtRandom)

@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/replication/replica"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -30,6 +31,7 @@ type store struct {
 type savedRange struct {
 	part     statemachine.Part
 	contents contents
+	sealed   *sealed.State
 }
 
 // storedRange is a statemachine.Range.
@@ -38,6 +40,7 @@ type storedRange struct {
 	id       topology.RangeID
 	span     keys.Span
 	contents contents
+	sealed   *sealed.State
 	// Stamps below oldest have been forgotten, and last is the newest applied.
 	oldest, last         topology.Stamp
 	retired, leftRemnant bool
@@ -104,13 +107,15 @@ func (s *store) write(removed []*storedRange, saved []savedRange, done func(erro
 }
 
 func (r *storedRange) saved(state []byte) savedRange {
-	return savedRange{statemachine.Part{ID: r.id, Span: r.span, State: bytes.Clone(state)}, r.contents}
+	return savedRange{statemachine.Part{ID: r.id, Span: r.span, State: bytes.Clone(state)}, r.contents, r.sealed}
 }
 
 func (s *store) Recover() (recovered []statemachine.Recovered, _ error) {
 	for _, id := range slices.Sorted(maps.Keys(s.disk().ranges)) {
 		saved := s.disk().ranges[id]
-		recovered = append(recovered, statemachine.Recovered{Part: saved.part, Data: s.add(id, saved.part.Span, &saved.contents)})
+		data := s.add(id, saved.part.Span, &saved.contents)
+		data.sealed = saved.sealed
+		recovered = append(recovered, statemachine.Recovered{Part: saved.part, Data: data})
 	}
 	s.sweep(everything())
 	return recovered, nil
@@ -145,7 +150,7 @@ func (r *storedRange) Forget(oldest topology.Stamp) {
 
 // archive moves a sensor's oldest recent readings to the node's archive.
 func (r *storedRange) archive(device, sensor, count int) {
-	if held := &r.contents[device].sensors[sensor]; count > 0 {
+	if held := &r.contents[device].sensors[sensor]; count > 0 && !r.store.server.cluster.setup.seals {
 		r.store.disk().archive.put(device, sensor, held.archived, held.recent[:count])
 		*held = series{held.archived + count, held.recent[count:]}
 	}
@@ -157,7 +162,7 @@ func (r *storedRange) Split(parts []statemachine.Part, done func(error)) (childr
 	var saved []savedRange
 	for _, part := range parts {
 		child := r.store.add(part.ID, part.Span, &r.contents)
-		child.oldest = r.oldest
+		child.oldest, child.sealed = r.oldest, r.sealed.Within(part.Span)
 		children, saved = append(children, child), append(saved, child.saved(part.State))
 	}
 	r.store.write([]*storedRange{r}, saved, done)
@@ -174,7 +179,7 @@ func (r *storedRange) Merge(other statemachine.Range, part statemachine.Part, do
 		both[device] = right.contents[device]
 	}
 	merged := r.store.add(part.ID, part.Span, &both)
-	merged.oldest = max(r.oldest, right.oldest)
+	merged.oldest, merged.sealed = max(r.oldest, right.oldest), r.sealed.Join(right.sealed)
 	r.store.write([]*storedRange{r, right}, []savedRange{merged.saved(part.State)}, done)
 	r.store.noteReshaping(merged.span)
 	return merged
@@ -261,7 +266,7 @@ func (s *staging) Install(state []byte, replaces []statemachine.Range, done func
 		removed[len(removed)-1].retire()
 	}
 	installed := s.store.add(s.id, s.span, &sent.contents)
-	installed.oldest = sent.oldest
+	installed.oldest, installed.sealed = sent.oldest, sent.sealed
 	for _, device := range devicesIn(s.span) {
 		installed.contents[device].origin = origin{s.span, sent.contents[device].appends}
 	}

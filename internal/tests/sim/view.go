@@ -34,6 +34,7 @@ func openView(data statemachine.Range, read storage.Read) (serve.View, error) {
 	if server := r.store.server; !r.span.Covers(read.Span) || read.Stamp < r.oldest {
 		server.failf("node %d reads %s at %d from range %d %s, whose oldest stamp is %d", server.node.id, read.Span, read.Stamp, r.id, r.span, r.oldest)
 	}
+	r.checkSegments()
 	return &view{server: r.store.server, read: read, contents: r.contents, archive: r.store.disk().archive}, nil
 }
 
