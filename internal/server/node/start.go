@@ -167,7 +167,7 @@ func (n *Node) startReplicas() (err error) {
 	}
 	var opened atomic.Pointer[replica.Host]
 	n.store, err = storage.Open(storage.Options{
-		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Segments: n.segments,
+		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Segments: n.segments, Unmigrated: n.config.Unmigrated,
 		Failed: func(err error) {
 			n.fail(err)
 			if host := opened.Load(); host != nil {

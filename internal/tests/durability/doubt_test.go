@@ -39,7 +39,7 @@ func awaitCount(c *nodetest.Cluster, slot int, right func(count int) bool) {
 func startWithoutTheHolder(t *testing.T, deadAfter time.Duration) *nodetest.Cluster {
 	c := nodetest.Start(t, 3, func(config *server.Config) {
 		// The holes are made in Pebble, so nothing may be sealed.
-		config.DeadAfter, config.Segments.Step = deadAfter, time.Hour
+		config.DeadAfter, config.Segments.Step, config.Unmigrated = deadAfter, time.Hour, true
 	})
 	connection := c.Connect(0)
 	for _, statement := range []string{

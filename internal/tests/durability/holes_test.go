@@ -51,7 +51,7 @@ func TestReplicasWithHolesAreRebuiltFromTheirPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step = time.Hour })
+			c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step, config.Unmigrated = time.Hour, true })
 			ask := func(slot int, query string, want int) {
 				t.Helper()
 				connection := c.Connect(slot)

@@ -18,7 +18,7 @@ import (
 func TestReadingsThatOnlyASilentVoterMayHaveAreRefusedAsUnavailable(t *testing.T) {
 	t.Parallel()
 	const scan = "SELECT count(*) FROM readings WHERE value + 0 * random() >= 0"
-	c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step = time.Hour })
+	c := nodetest.Start(t, 3, func(config *server.Config) { config.Segments.Step, config.Unmigrated = time.Hour, true })
 	expectAll := func(slot int) {
 		t.Helper()
 		var count int
