@@ -6,9 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/wire"
 )
@@ -50,10 +52,10 @@ func (r *Range) limitRows() {
 // writeAhead leaves its errors to the store, which fails. The rows then stay in memory.
 func (r *Range) writeAhead() {
 	// The chains to put back are read from the disk, which must have the earlier saves.
-	if r.store.writer.submit(unsyncedJob())() != nil {
+	if r.store.writer.Submit(writer.UnsyncedJob())() != nil {
 		return
 	}
-	j := unsyncedJob()
+	j := writer.UnsyncedJob()
 	layer := r.seal(j)
 	r.ahead.writes++
 	// What was published holds on to the layer.
@@ -61,7 +63,7 @@ func (r *Range) writeAhead() {
 	if err := r.recordUndo(layer); err != nil {
 		_ = r.store.db.Fail(err)
 	}
-	_ = r.store.writer.submit(j)()
+	_ = r.store.writer.Submit(j)()
 	// The log is no measure of these rows, and a start would undo and redo them all.
 	if needsSave := r.store.options.NeedsSave; needsSave != nil {
 		needsSave(r.id)
@@ -78,11 +80,11 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 	var record []byte
 	prefix, count := binary.BigEndian.AppendUint32(keyspace.RangeKey(keyspace.KindUndo, r.id), r.ahead.writes), uint32(0)
 	flush := func() error {
-		j := unsyncedJob()
-		disk.Set(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id), []byte{1})
-		disk.Set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
+		j := writer.UnsyncedJob()
+		disk.Set(j.Batch, keyspace.RangeKey(keyspace.KindAhead, r.id), []byte{1})
+		disk.Set(j.Batch, binary.BigEndian.AppendUint32(prefix, count), record)
 		record, count = record[:0], count+1
-		return s.writer.submit(j)()
+		return s.writer.Submit(j)()
 	}
 	err := s.db.Iterate(nil, nil, func(stored *pebble.Iterator) error {
 		var pacer cpu.Pacer
@@ -90,7 +92,7 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 			pacer.Step()
 			old, err := disk.Seek(stored, []byte(key))
 			record = wire.AppendBytes(wire.AppendBytes(record, key), old)
-			if err == nil && len(record) >= chunkBytes {
+			if err == nil && len(record) >= chunks.Bytes {
 				err = flush()
 			}
 			return err
@@ -103,11 +105,11 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 }
 
 // keepAhead has j, which saves or ends the range, drop its undo records.
-func (r *Range) keepAhead(j *job) {
+func (r *Range) keepAhead(j *writer.Job) {
 	if r.ahead.writes > 0 {
 		prefix := keyspace.RangeKey(keyspace.KindUndo, r.id)
-		_ = j.batch.DeleteRange(prefix, keyspace.PrefixEnd(prefix), nil) // As for set.
-		disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindAhead, r.id))
+		_ = j.Batch.DeleteRange(prefix, keyspace.PrefixEnd(prefix), nil) // As for set.
+		disk.Remove(j.Batch, keyspace.RangeKey(keyspace.KindAhead, r.id))
 		r.ahead.writes = 0
 	}
 }

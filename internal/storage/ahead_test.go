@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/writer"
 )
 
 // One replica writes nearly every row ahead of its save. It must agree with the other and with
@@ -48,7 +49,7 @@ func TestACrashTakesBackTheRowsThatWentAheadOfASave(t *testing.T) {
 	}
 	replay(r)
 	// Any other range's save makes them durable.
-	check(t, r.store.writer.submit(newJob(nil))())
+	check(t, r.store.writer.Submit(writer.NewJob(nil))())
 	if keysOnDisk(r.store, keyspace.KindUndo) == 0 {
 		t.Fatal("no row went ahead")
 	}

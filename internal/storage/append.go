@@ -16,6 +16,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -372,7 +373,7 @@ type archiver struct {
 	target
 	sealed *sealed.State
 
-	job        *job
+	job        *writer.Job
 	written    *atomic.Bool
 	key, value []byte
 }
@@ -405,16 +406,16 @@ func (a *archiver) AddRollup(slot series.Slot, b block.Block, s scan.Summary) {
 func (a *archiver) set(t target, slot series.Slot, last int64) {
 	if a.job == nil {
 		written := new(atomic.Bool)
-		a.job, a.written = &job{batch: new(pebble.Batch), onWritten: []func(){func() { written.Store(true) }}}, written
+		a.job, a.written = &writer.Job{Batch: new(pebble.Batch), OnWritten: []func(){func() { written.Store(true) }}}, written
 	}
 	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.NameOf(slot)), last)
-	disk.Set(a.job.batch, a.key, a.value)
+	disk.Set(a.job.Batch, a.key, a.value)
 }
 
 // flush hands the gathered blocks to the writer. It waits if the disk is far behind.
 func (a *archiver) flush() {
 	if a.job != nil {
-		a.store.writer.add(a.job)
+		a.store.writer.Add(a.job)
 	}
 	a.job, a.target, a.sealed = nil, target{}, nil
 }

@@ -186,8 +186,8 @@ func BenchmarkSaves(b *testing.B) {
 		start := time.Now()
 		check(b, save(p.Range))
 		saving += time.Since(start)
-		for _, name := range must(vfs.Default.List(p.store.checkpointDir())) {
-			size := must(vfs.Default.Stat(filepath.Join(p.store.checkpointDir(), name))).Size()
+		for _, name := range must(vfs.Default.List(p.store.checkpoints.Dir)) {
+			size := must(vfs.Default.Stat(filepath.Join(p.store.checkpoints.Dir, name))).Size()
 			if held += size; !seen[name] {
 				seen[name], written = true, written+size
 			}

@@ -13,12 +13,24 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/writer"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
+
+// savedFiles is all of a store's, and the newest of one range.
+type savedFiles struct {
+	files checkpoint.Sizes
+	file  uint64
+}
+
+func savedOf(r *Range) savedFiles {
+	return savedFiles{r.store.checkpoints.Files(), r.store.checkpoints.Newest(r.id)}
+}
 
 func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 	const lines, each = 100, 100
@@ -32,16 +44,16 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 		write(line, 0)
 	}
 	check(t, save(r))
-	whole := s.writer.checkpoints[1].files[s.writer.checkpoints[1].file]
+	whole := s.checkpoints.Files().Total()
 	for line := range lines {
 		write(line, 1)
 		check(t, save(r))
-		c := s.writer.checkpoints[1]
+		c := savedOf(r)
 		if written := c.files[c.file]; line < 5 && written > whole/5 {
 			t.Fatalf("a change to one group of %d wrote %d bytes, and all of them %d", lines, written, whole)
 		}
-		if files := must(disk.List(s.checkpointDir())); len(files) != len(c.files) || len(files) > maxOlderFiles+1 || c.files.total() > 4*whole {
-			t.Fatalf("after %d saves, %d files take %d bytes, and the first took %d", line, len(files), c.files.total(), whole)
+		if files := must(disk.List(s.checkpoints.Dir)); len(files) != len(c.files) || len(files) > 33 || c.files.Total() > 4*whole {
+			t.Fatalf("after %d saves, %d files take %d bytes, and the first took %d", line, len(files), c.files.Total(), whole)
 		}
 	}
 	check(t, s.Close())
@@ -52,7 +64,7 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 		t.Fatalf("%d readings came back", count)
 	}
 	check(t, s.Close())
-	check(t, disk.Remove(disk.PathJoin(s.checkpointDir(), slices.Min(must(disk.List(s.checkpointDir()))))))
+	check(t, disk.Remove(disk.PathJoin(s.checkpoints.Dir, slices.Min(must(disk.List(s.checkpoints.Dir))))))
 	s = must(openOn(disk, "data"))
 	defer s.Close()
 	if err := must(s.Recover())[0].Damage; !errors.Is(err, ErrDamaged) {
@@ -76,8 +88,8 @@ func TestAMergeGoesOnFromBothCheckpoints(t *testing.T) {
 	check(t, await(func(done func(error)) {
 		left.Merge(right, statemachine.Part{ID: left.id, Span: keyspace.Everything}, done)
 	}))
-	c := left.store.writer.checkpoints[left.id]
-	if files := must(disk.List(left.store.checkpointDir())); len(files) != len(c.files) || c.files[c.file] > c.files.total()/10 {
+	c := savedOf(left)
+	if files := must(disk.List(left.store.checkpoints.Dir)); len(files) != len(c.files) || c.files[c.file] > c.files.Total()/10 {
 		t.Errorf("the merge wrote file %d of %v, and left %v", c.file, c.files, files)
 	}
 	if count := must(countFrom(reopen(t, disk.CrashClone(vfs.CrashCloneCfg{}))[0], 1, 0)); count != 100*(2*each+1) {
@@ -101,8 +113,8 @@ func TestSavesWriteEachReadingAboutTwice(t *testing.T) {
 		r.Forget(topology.Stamp(max(round-6, 0)))
 		if round%each == each-1 {
 			check(t, save(r))
-			c := r.store.writer.checkpoints[r.id]
-			written, mostHeld = written+c.files[c.file], max(mostHeld, c.files.total())
+			c := savedOf(r)
+			written, mostHeld = written+c.files[c.file], max(mostHeld, c.files.Total())
 		}
 	}
 	// Whole saves would write 70 bytes for each.
@@ -131,12 +143,12 @@ func TestNeitherASealNorASplitNorAStartWritesReadingsAgain(t *testing.T) {
 		r.do(command.EncodeReadings(nil, steady(keys.Device([]string{"p", "q"}[i%2], "l", fmt.Sprint(i)), epoch, each)))
 	}
 	check(t, save(r.Range))
-	whole := r.store.writer.files().total()
+	whole := r.store.checkpoints.Files().Total()
 	expectSmall := func(after string, ranges ...*Range) {
 		count := int64(0)
 		for _, saved := range ranges {
 			check(t, save(saved))
-			if c := saved.store.writer.checkpoints[saved.id]; c.files[c.file] > whole/10 {
+			if c := savedOf(saved); c.files[c.file] > whole/10 {
 				t.Errorf("the save after a %s wrote %d bytes of %d", after, c.files[c.file], whole)
 			}
 			if count += must(countFrom(saved, r.stamp, 0)); saved.Unsealed(saved.span).Bytes > whole/10 {
@@ -167,11 +179,11 @@ func TestASaveWritesOnlyTheEntriesThatChanged(t *testing.T) {
 	db, saved, whole := newWhole(t, vfs.NewMem()).store.db, []sealed.Entry(nil), 0
 	for _, next := range [][]sealed.Entry{entries[:days-1], entries, entries[40:], nil} {
 		batch, state := db.NewBatch(), new(sealed.State)
-		if saveEntries(batch, 7, saved, next); whole > 0 && batch.Len() > whole/10 {
+		if writer.SaveEntries(batch, 7, saved, next); whole > 0 && batch.Len() > whole/10 {
 			t.Errorf("going from %d entries to %d wrote %d bytes of %d", len(saved), len(next), batch.Len(), whole)
 		}
 		whole, saved = max(whole, batch.Len()), next
-		if check(t, errors.Join(db.Commit(batch, pebble.Sync), loadEntries(db, 7, state))); !slices.Equal(state.Entries, next) {
+		if check(t, errors.Join(db.Commit(batch, pebble.Sync), writer.LoadEntries(db, 7, state))); !slices.Equal(state.Entries, next) {
 			t.Errorf("%d entries came back, of %d", len(state.Entries), len(next))
 		}
 	}

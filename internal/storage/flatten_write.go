@@ -89,7 +89,7 @@ func (r *Range) WriteFlattened(ctx context.Context, step FlattenStep, unused top
 	defer v.Close()
 	layers := keyspace.LayerTable(step.Table)
 	f := flattener{FlattenStep: step, own: v.contents.sealed.Live(step.Table, step.Span, nil), moved: map[layerID]int64{}}
-	f.page.From = max(r.store.expired.Load().of(step.Table), corrections.Earliest)
+	f.page.From = max(r.store.expired.Load().Of(step.Table), corrections.Earliest)
 	v.Narrow(scan.TableScope{Table: step.Table, Cutoff: f.page.From})
 	err = v.Batches(func(visited scan.Batch) error { return f.addBatch(ctx, visited.(*batch)) })
 	// After a seal, the columns would say that more is in segments than the view's list has.

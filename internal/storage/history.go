@@ -14,10 +14,13 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -76,7 +79,7 @@ func (r *Range) History() statemachine.History { return &r.history }
 
 // begin gives a new range its share of some gaps, and has j save them. If wasComplete is
 // false, the blocks that closed earlier gaps may not be durable before j is.
-func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
+func (h *history) begin(j *writer.Job, gaps []gap, wasComplete bool) {
 	var holes []gap
 	for _, g := range gaps {
 		switch g.span = g.span.Intersect(h.owner.span); {
@@ -94,16 +97,16 @@ func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
 }
 
 // end stops the range from taking more history, and returns its gaps.
-func (h *history) end(j *job) []gap {
+func (h *history) end(j *writer.Job) []gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ended = true
-	disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindMissing, h.owner.id))
-	disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindHole, h.owner.id))
+	disk.Remove(j.Batch, keyspace.RangeKey(keyspace.KindMissing, h.owner.id))
+	disk.Remove(j.Batch, keyspace.RangeKey(keyspace.KindHole, h.owner.id))
 	return h.gaps
 }
 
-func (h *history) save(j *job) {
+func (h *history) save(j *writer.Job) {
 	for _, kind := range gapKinds {
 		var record []byte
 		for _, g := range h.gaps {
@@ -112,13 +115,13 @@ func (h *history) save(j *job) {
 			}
 		}
 		if key := keyspace.RangeKey(kind, h.owner.id); record == nil {
-			disk.Remove(j.batch, key)
+			disk.Remove(j.Batch, key)
 		} else {
-			disk.Set(j.batch, key, record)
+			disk.Set(j.Batch, key, record)
 		}
 	}
 	gaps := h.gaps
-	j.onWritten = append(j.onWritten, func() { h.show(gaps) })
+	j.OnWritten = append(j.OnWritten, func() { h.show(gaps) })
 }
 
 // gapKinds are those of the keys that hold a range's gaps, in the order in which they are pulled.
@@ -167,9 +170,9 @@ func (h *history) Want() []byte {
 	if len(gaps) == 0 {
 		return nil
 	}
-	want := h.owner.Sealed().Copy().Spans.Append(gaps[0].append(startChunk(nil)))
+	want := h.owner.Sealed().Copy().Spans.Append(gaps[0].append(chunks.Start(nil)))
 	stop, listed := h.listBlocks(gaps[0])
-	return finishChunk(append(wire.AppendBytes(want, stop), listed...))
+	return chunks.Finish(append(wire.AppendBytes(want, stop), listed...))
 }
 
 // listBlocks returns hashes of the first keys that the range has in a gap, and the key after them, if any.
@@ -273,7 +276,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, visit func(key []byte, at *pe
 // A piece is the gap that was asked for, the key at which to go on (or none), the times
 // below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole and whether that is excused, and then keys and blocks.
 func (h *history) Serve(want []byte) ([]byte, error) {
-	in, err := openChunk(want)
+	in, err := chunks.Open(want)
 	if err != nil {
 		return nil, err
 	}
@@ -293,9 +296,9 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	var next []byte
-	blocks := make([]byte, 0, chunkBytes+chunkBytes/16)
+	blocks := make([]byte, 0, chunks.Bytes+chunks.Bytes/16)
 	err = h.eachBlock(task, g, func(key []byte, at *pebble.Iterator) (bool, error) {
-		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
+		if len(blocks) >= chunks.Bytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
 			next = bytes.Clone(key)
 			return false, nil
 		}
@@ -314,8 +317,8 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 			return nil, scan.ErrHistoryMissing
 		}
 	}
-	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
-	return finishChunk(append(own.appendLoss(piece), blocks...)), nil
+	piece := h.owner.store.expired.Load().Append(wire.AppendBytes(g.append(chunks.Start(nil)), next))
+	return chunks.Finish(append(own.appendLoss(piece), blocks...)), nil
 }
 
 // prepare makes sure that the disk has every block that a gap needs. Replicas fold at
@@ -351,7 +354,7 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 		yield(task)
 	}
 	task.Pause()
-	if err := errors.Join(r.store.writer.submit(newJob(nil))(), r.store.awaitArchived(leaving)); err != nil {
+	if err := errors.Join(r.store.writer.Submit(writer.NewJob(nil))(), r.store.awaitArchived(leaving)); err != nil {
 		return err
 	}
 	h.flushed.Store(appends)
@@ -374,15 +377,15 @@ func (s *Store) awaitArchived(snapshots []series.Snapshot) error {
 }
 
 func (h *history) Fill(piece []byte) error {
-	in, err := openChunk(piece)
+	in, err := chunks.Open(piece)
 	if err != nil {
 		return err
 	}
-	j, task := newJob(nil), h.owner.store.transfer(false)
+	j, task := writer.NewJob(nil), h.owner.store.transfer(false)
 	enter(task)
 	defer task.Pause()
-	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
-	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
+	j.Batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
+	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), expiry.Read(&in)
 	var peer gap
 	peer.readLoss(&in)
 	if in.Len() > 0 && h.lastGap().excused {
@@ -393,7 +396,7 @@ func (h *history) Fill(piece []byte) error {
 		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
 			in.Fail()
 		}
-		disk.Set(j.batch, key, value)
+		disk.Set(j.Batch, key, value)
 	}
 	if err := in.Err(); err != nil {
 		return err
@@ -413,7 +416,7 @@ func (h *history) Fill(piece []byte) error {
 	task.Pause()
 	if err == nil {
 		hole = h.withUnmet(hole)
-		err = h.advance(newJob(nil), asked, nil, hole)
+		err = h.advance(writer.NewJob(nil), asked, nil, hole)
 	}
 	if err == nil && hole != nil {
 		if !hole.excused {
@@ -463,7 +466,7 @@ func (h *history) wants(asked gap) bool {
 }
 
 // advance writes j, and moves the first gap on to next. If that is empty it closes the gap, but for any hole.
-func (h *history) advance(j *job, asked gap, next []byte, hole *gap) error {
+func (h *history) advance(j *writer.Job, asked gap, next []byte, hole *gap) error {
 	wait, err := h.queue(j, asked, next, hole)
 	if err != nil {
 		return err
@@ -471,7 +474,7 @@ func (h *history) advance(j *job, asked gap, next []byte, hole *gap) error {
 	return wait()
 }
 
-func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() error, err error) {
+func (h *history) queue(j *writer.Job, asked gap, next []byte, hole *gap) (wait func() error, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.ended {
@@ -480,8 +483,8 @@ func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() 
 	if !h.wants(asked) {
 		return nil, errors.New("the piece of history is not the one that is wanted now")
 	}
-	j.durable = len(next) == 0
-	if j.durable {
+	j.Durable = len(next) == 0
+	if j.Durable {
 		if h.gaps = h.gaps[1:]; hole != nil {
 			h.gaps = withHole(h.gaps, *hole)
 		}
@@ -490,5 +493,5 @@ func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() 
 		h.gaps = slices.Clone(h.gaps)
 		h.gaps[0].from = next
 	}
-	return h.owner.store.writer.submit(j), nil
+	return h.owner.store.writer.Submit(j), nil
 }

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -67,7 +68,7 @@ func (h *history) settle(keepDoubt bool) error {
 		if a.hole == nil && keepDoubt {
 			return h.excuse(hole)
 		} else if a.hole == nil {
-			return h.advance(newJob(nil), hole, nil, nil)
+			return h.advance(writer.NewJob(nil), hole, nil, nil)
 		}
 		lost, span = suspect, a.hole.span
 	}
@@ -75,7 +76,7 @@ func (h *history) settle(keepDoubt bool) error {
 	if keepDoubt {
 		left.span, left.doubted = hole.span, true
 	}
-	if err := h.advance(newJob(nil), hole, nil, &left); err != nil {
+	if err := h.advance(writer.NewJob(nil), hole, nil, &left); err != nil {
 		return err
 	}
 	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
@@ -120,7 +121,7 @@ func (h *history) warnOf(hole *gap) {
 // mayHideHoles reports whether a retention or a purge may have taken some of the range's blocks.
 func (r *Range) mayHideHoles() bool {
 	expired := *r.store.expired.Load()
-	has := func(table catalog.TableID) bool { return expired.of(table) != math.MinInt64 }
+	has := func(table catalog.TableID) bool { return expired.Of(table) != math.MinInt64 }
 	return r.Corrected() || has(anyTable) || slices.ContainsFunc(r.published.Load().tables, has)
 }
 
@@ -236,7 +237,7 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 	c := &a.view.blocks
 	archived, _ := snapshot.Archived(slot)
 	times := a.view.store.expired.Load()
-	expired := max(times.of(keyspace.LayerOwner(column.table)), times.of(anyTable))
+	expired := max(times.Of(keyspace.LayerOwner(column.table)), times.Of(anyTable))
 	from := max(a.since, expired)
 	if err := a.loadRollups(column, slot, scan.Window{From: from, To: archived}); err != nil || from > archived {
 		return nothingMissed, err

@@ -61,7 +61,7 @@ func (r *sealedRange) do(encoded []byte) {
 
 func (r *sealedRange) sealAll() {
 	r.do((&command.Sealing{Kind: command.Cut, Span: r.span}).Encode(nil))
-	seal, _, err := r.WriteUnsealed(r.t.Context(), must(r.SealTerms(r.store.expired.Load().of)), 0, r.output)
+	seal, _, err := r.WriteUnsealed(r.t.Context(), must(r.SealTerms(r.store.expired.Load().Of)), 0, r.output)
 	check(r.t, err)
 	r.do(seal.Encode(nil))
 }

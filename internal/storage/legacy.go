@@ -11,9 +11,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/disk"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/wire"
@@ -32,7 +35,7 @@ func (s *Store) loadAnyTable() error {
 		return err
 	}
 	rest := wire.NewReader(own[1:])
-	s.showExpired(expiredTimes{anyTable: rest.Int()})
+	s.expired.Raise(expiry.Times{anyTable: rest.Int()})
 	return rest.Err()
 }
 
@@ -72,11 +75,11 @@ func (h *history) checkAll() error {
 		return err
 	}
 	h.warnOf(hole)
-	j := newJob(nil)
+	j := writer.NewJob(nil)
 	h.gaps = withHole(h.gaps, *hole)
 	h.complete.Store(false)
 	h.save(j)
-	return h.owner.store.writer.submit(j)()
+	return h.owner.store.writer.Submit(j)()
 }
 
 // A voter that is silent may have the only copy of a block in a doubted hole. Its range cannot wait for it, so the
@@ -88,7 +91,7 @@ const uncomparedName = "uncompared"
 // excuse is for a hole in which an audit has found nothing.
 func (h *history) excuse(hole gap) error {
 	h.owner.store.options.Logger.Warn("a replica goes on without comparing its archived readings with a silent voter's, and does so when that returns", "range", h.owner.id)
-	return h.advance(newJob(nil), hole, nil, &gap{span: hole.span, appends: hole.appends, hole: true, doubted: true, excused: true})
+	return h.advance(writer.NewJob(nil), hole, nil, &gap{span: hole.span, appends: hole.appends, hole: true, doubted: true, excused: true})
 }
 
 // forgetArchive follows the storing of blocks in a range that has answered without them.
@@ -110,11 +113,11 @@ func (s *Store) keepUncompared() error {
 		return err
 	}
 	draft := kept + ".new"
-	if err := errors.Join(files.RemoveAll(draft), disk.LinkFiles(files, s.checkpointDir(), files.PathJoin(draft, recentName))); err != nil {
+	if err := errors.Join(files.RemoveAll(draft), disk.LinkFiles(files, s.checkpoints.Dir, files.PathJoin(draft, checkpoint.FolderName))); err != nil {
 		return err
 	}
 	err := s.db.Checkpoint(files.PathJoin(draft, disk.PebbleName), pebble.WithFlushedWAL())
-	if err := errors.Join(err, s.Err(), durable.SyncDir(files, files.PathJoin(draft, recentName)), durable.SyncDir(files, draft)); err != nil {
+	if err := errors.Join(err, s.Err(), durable.SyncDir(files, files.PathJoin(draft, checkpoint.FolderName)), durable.SyncDir(files, draft)); err != nil {
 		return err
 	}
 	if err := errors.Join(files.Rename(draft, kept), durable.SyncDir(files, s.options.Dir)); err != nil {

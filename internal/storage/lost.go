@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
 )
@@ -13,13 +14,13 @@ import (
 // pulled over from a replica that has not lost it, and whoever pulls from one that has, has lost it too.
 
 // blockKeys returns the keys that the unexpired blocks and rollups of some tables can have.
-func blockKeys(tables []catalog.TableID, expired expiredTimes) (all keyspace.Runs) {
+func blockKeys(tables []catalog.TableID, expired expiry.Times) (all keyspace.Runs) {
 	for _, table := range tables {
 		if table >= keyspace.LayerBit {
 			continue
 		}
 		for _, id := range keyspace.BlockTables(table) {
-			all = append(all, partitionsFrom(id, expired.of(table))...)
+			all = append(all, partitionsFrom(id, expired.Of(table))...)
 		}
 	}
 	return all.Union(nil)
@@ -59,7 +60,7 @@ func (g gap) stillLost(next []byte, peer keyspace.Runs, tables []catalog.TableID
 		peer = peer.Intersect(g.lost)
 	} else {
 		// The range has its own copy of all that is older.
-		since := expiredTimes{}
+		since := expiry.Times{}
 		for _, table := range tables {
 			since[table] = g.since
 		}

@@ -5,11 +5,13 @@ import (
 	"errors"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 )
@@ -32,7 +34,7 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 		return err
 	}
 	defer v.Close()
-	p := purger{view: v, through: through, done: r.purged, next: map[*group.Group]purgeMark{}, job: newJob(nil)}
+	p := purger{view: v, through: through, done: r.purged, next: map[*group.Group]purgeMark{}, job: writer.NewJob(nil)}
 	if err := v.Batches(func(b scan.Batch) error { return p.purgeGroup(ctx, b.(*batch)) }); err != nil {
 		return err
 	}
@@ -40,7 +42,7 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 	if len(p.prefixes) == 0 {
 		return nil
 	}
-	err = r.store.writer.submit(p.job)()
+	err = r.store.writer.Submit(p.job)()
 	v.blocks.release()
 	for prefix := range p.prefixes {
 		if from, end := keyspace.Bounds([]byte(prefix), r.span); err == nil {
@@ -64,7 +66,7 @@ type purger struct {
 	view       *View
 	through    topology.Stamp
 	done, next map[*group.Group]purgeMark
-	job        *job
+	job        *writer.Job
 	// prefixes holds those of the partitions that have lost blocks.
 	prefixes map[string]bool
 }
@@ -120,7 +122,7 @@ func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, 
 		blocks := own
 		blocks.table, blocks.sensor = corrections.LayerColumn(own.table, own.sensor, layer)
 		for _, dead := range s.Dead(layer, p.through) {
-			dead.From = max(dead.From, store.expired.Load().of(own.table))
+			dead.From = max(dead.From, store.expired.Load().Of(own.table))
 			if err := p.purgeWindow(ctx, blocks, slot, dead); err != nil {
 				return err
 			}
@@ -158,7 +160,7 @@ func (p *purger) purgeWindow(ctx context.Context, blocks target, slot series.Slo
 }
 
 func (p *purger) remove(key []byte) {
-	if p.job.batch.Empty() {
+	if p.job.Batch.Empty() {
 		p.view.store.saveExpired(p.job)
 	}
 	if p.prefixes == nil {
@@ -167,14 +169,14 @@ func (p *purger) remove(key []byte) {
 	if prefix := key[:keyspace.BlockPrefixLength]; !p.prefixes[string(prefix)] {
 		p.prefixes[string(prefix)] = true
 	}
-	disk.Remove(p.job.batch, key)
+	disk.Remove(p.job.Batch, key)
 }
 
 func (p *purger) flushIfFull() error {
-	if p.job.batch.Len() < chunkBytes {
+	if p.job.Batch.Len() < chunks.Bytes {
 		return nil
 	}
 	full := p.job
-	full.durable, p.job = false, newJob(nil)
-	return p.view.store.writer.submit(full)()
+	full.Durable, p.job = false, writer.NewJob(nil)
+	return p.view.store.writer.Submit(full)()
 }

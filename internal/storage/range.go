@@ -19,6 +19,7 @@ import (
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -279,15 +280,15 @@ func (r *Range) shed() {
 
 // Save implements statemachine.Range.
 func (r *Range) Save(state []byte, done func(error)) {
-	j := newJob(done)
+	j := writer.NewJob(done)
 	r.sealRows(j)
 	r.capture(j, state)
-	r.store.writer.add(j)
+	r.store.writer.Add(j)
 }
 
 // Split implements statemachine.Range.
 func (r *Range) Split(parts []statemachine.Part, done func(error)) []statemachine.Range {
-	s, j := r.store, newJob(done)
+	s, j := r.store, writer.NewJob(done)
 	r.beginChange()
 	defer r.endChange()
 	missing := r.retire(j)
@@ -302,13 +303,13 @@ func (r *Range) Split(parts []statemachine.Part, done func(error)) []statemachin
 		child.capture(j, part.State)
 		ranges[i] = child
 	}
-	s.writer.add(j)
+	s.writer.Add(j)
 	return ranges
 }
 
 // Merge implements statemachine.Range.
 func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done func(error)) statemachine.Range {
-	s, j, right := r.store, newJob(done), neighbour.(*Range)
+	s, j, right := r.store, writer.NewJob(done), neighbour.(*Range)
 	missing := slices.Concat(r.retire(j), right.retire(j))
 	merged := s.newRange(part.ID, part.Span, header{
 		appends: max(r.appends, right.appends),
@@ -332,41 +333,41 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 	merged.pebbleBytes.Store(r.pebbleBytes.Load() + right.pebbleBytes.Load())
 	merged.history.begin(j, missing, r.history.Complete() && right.history.Complete())
 	merged.capture(j, part.State)
-	s.writer.add(j)
+	s.writer.Add(j)
 	return merged
 }
 
 // Drop implements statemachine.Range.
 func (r *Range) Drop(done func(error)) {
-	j := newJob(done)
+	j := writer.NewJob(done)
 	if slices.ContainsFunc(r.discard(j), func(g gap) bool { return g.doubted && !g.excused && len(g.lost) == 0 }) {
-		j.fills = append(j.fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
+		j.Fills = append(j.Fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
 	}
-	j.sweep(func() error {
+	j.Sweep(func() error {
 		return r.store.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
 	})
-	r.store.writer.add(j)
+	r.store.writer.Add(j)
 }
 
 // retire ends the range's life, and has j remove its record. It returns the history
 // that the range lacks.
-func (r *Range) retire(j *job) []gap {
+func (r *Range) retire(j *writer.Job) []gap {
 	r.store.pins.retire(r)
 	r.sealRows(j)
-	j.removed = append(j.removed, r.id)
+	j.Removed = append(j.Removed, r.id)
 	if r.damage != nil {
-		disk.Remove(j.batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
+		disk.Remove(j.Batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
 	}
 	return r.history.end(j)
 }
 
 // discard is retire, and has j delete the range's rows.
-func (r *Range) discard(j *job) []gap {
+func (r *Range) discard(j *writer.Job) []gap {
 	r.rows = rows.Changes{}
 	missing := r.retire(j)
 	r.store.pins.revoke(r.span)
 	for _, s := range r.shelves {
-		j.sweep(func() error { return r.store.deleteRows(s, r.span) })
+		j.Sweep(func() error { return r.store.deleteRows(s, r.span) })
 	}
 	return missing
 }

@@ -113,7 +113,7 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 		err = f.add(b, table, named, rowBytes)
 	}
 	named.Dictionaries, named.Whole = unused, c.AllDeleted(newest)
-	if err == nil && (named.Whole || len(unused) > 0 || c.DropExpired(b.view.store.expired.Load().of(table))) {
+	if err == nil && (named.Whole || len(unused) > 0 || c.DropExpired(b.view.store.expired.Load().Of(table))) {
 		err = f.add(b, table, named, rowBytes)
 	}
 	return err
@@ -163,7 +163,7 @@ func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Recla
 			return err
 		}
 	}
-	f.next.Table, f.next.Before, f.next.Sensors = table, b.view.store.expired.Load().of(table), append(f.next.Sensors, named)
+	f.next.Table, f.next.Before, f.next.Sensors = table, b.view.store.expired.Load().Of(table), append(f.next.Sensors, named)
 	f.found, f.items, f.rowBytes = true, f.items+1+len(named.Dictionaries), f.rowBytes+rowBytes+len(named.Device)+len(named.Sensor)
 	return nil
 }

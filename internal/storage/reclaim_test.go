@@ -15,6 +15,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
@@ -215,7 +216,7 @@ func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	outgoing, staged := r.Export(), other.store.Import(1, keyspace.Everything)
 	defer outgoing.Close()
 	for chunk, err := outgoing.Next(); !errors.Is(err, io.EOF); chunk, err = outgoing.Next() {
-		if check(t, errors.Join(err, staged.Add(chunk))); len(chunk) > 2*chunkBytes {
+		if check(t, errors.Join(err, staged.Add(chunk))); len(chunk) > 2*chunks.Bytes {
 			t.Fatalf("a chunk has %d bytes", len(chunk))
 		}
 	}
@@ -223,7 +224,7 @@ func TestASnapshotSendsALargeRowInParts(t *testing.T) {
 	row := func(r *Range) string {
 		return string(must(r.getHidden(r.groups[0].SensorPrefix(keyspace.LayerTable(readingsTable), r.groups[0].Current().Names[0], "s"))))
 	}
-	if len(row(r)) < 4*chunkBytes || row(other) != row(r) {
+	if len(row(r)) < 4*chunks.Bytes || row(other) != row(r) {
 		t.Fatalf("a row of %d bytes arrived with %d", len(row(r)), len(row(other)))
 	}
 }

@@ -12,9 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/writer"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -25,7 +27,7 @@ type savedRange struct {
 	statemachine.Part
 	file uint64
 	header
-	loadedCheckpoint
+	checkpoint.Loaded
 	// damage, if set, is why the range has no groups.
 	damage error
 }
@@ -68,7 +70,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		}
 		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r, Damage: record.damage}
 	}
-	s.writer.measure()
+	s.writer.Measure()
 	s.reportUncompared()
 	return recovered, s.checkOldHistory(recovered)
 }
@@ -82,7 +84,7 @@ func (s *Store) loadGroups(record *savedRange) error {
 	case err != nil:
 		return err
 	case record.file != 0:
-		record.loadedCheckpoint, err = s.readCheckpoint(record.file, record.keepFrom())
+		record.Loaded, err = s.checkpoints.Read(record.file, record.keepFrom())
 	}
 	if errors.Is(err, ErrDamaged) || isMalformed(err) {
 		record.damage = err
@@ -102,7 +104,7 @@ func readRecords(db *disk.DB) (saved []*savedRange, err error) {
 			return wire.ErrMalformed
 		}
 		saved = append(saved, record)
-		return errors.Join(in.Err(), loadEntries(db, id, record.sealed))
+		return errors.Join(in.Err(), writer.LoadEntries(db, id, record.sealed))
 	})
 	slices.SortFunc(saved, func(a, b *savedRange) int { return strings.Compare(string(a.Span.Start), string(b.Span.Start)) })
 	return saved, err
@@ -110,9 +112,10 @@ func readRecords(db *disk.DB) (saved []*savedRange, err error) {
 
 // revive makes a range from its record.
 func (s *Store) revive(record *savedRange) (*Range, error) {
-	r := s.newRange(record.ID, record.Span, record.header, record.groups)
+	r := s.newRange(record.ID, record.Span, record.header, record.Groups)
 	r.damage, r.retired = record.damage, record.damage != nil
-	s.writer.checkpoints[r.id], s.writer.entries[r.id] = record.checkpoint(record.file, r.image(nil)), record.sealed.Copy().Entries
+	s.checkpoints.Resume(record.Loaded, r.image(nil).recent)
+	s.writer.Resume(r.id, record.sealed.Copy().Entries)
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}
@@ -132,11 +135,11 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 // unfinished saves and snapshots, and those that a crash kept from being swept.
 func (s *Store) deleteOrphans(saved []*savedRange) error {
 	files := s.options.FS
-	names, err := files.List(s.checkpointDir())
+	names, err := files.List(s.checkpoints.Dir)
 	needed := map[string]bool{}
 	for _, r := range saved {
-		for file := range r.files {
-			needed[s.checkpointPath(file)] = true
+		for file := range r.Files {
+			needed[s.checkpoints.Path(file)] = true
 		}
 	}
 	if slices.ContainsFunc(saved, func(r *savedRange) bool { return r.damage != nil }) {
@@ -144,7 +147,7 @@ func (s *Store) deleteOrphans(saved []*savedRange) error {
 		names = nil
 	}
 	for _, name := range names {
-		if path := files.PathJoin(s.checkpointDir(), name); !needed[path] {
+		if path := files.PathJoin(s.checkpoints.Dir, name); !needed[path] {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
 )
@@ -12,7 +13,7 @@ import (
 // Rescue mends the closed store of a folder after it has failed with ErrDamaged. The files as they were end up in aside.
 // A range that lost rows is marked, and comes back from Recover as damaged. One that may have lost blocks gets a hole.
 func Rescue(ctx context.Context, options Options, aside string) error {
-	return disk.Rescue(ctx, options.disk(), aside, []string{recentName}, func(c *disk.Rescuer) error { return rescueRanges(c, options.Logger) })
+	return disk.Rescue(ctx, options.disk(), aside, []string{checkpoint.FolderName}, func(c *disk.Rescuer) error { return rescueRanges(c, options.Logger) })
 }
 
 func rescueRanges(c *disk.Rescuer, logger *slog.Logger) error {

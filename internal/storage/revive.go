@@ -8,10 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
@@ -22,7 +25,7 @@ var _ statemachine.Revivable = (*Range)(nil)
 // Revive implements statemachine.Revivable. A range that lacks blocks loses all its rollups: they
 // may cover readings that never came, and a reader takes neighbouring ones to have nothing between them.
 func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachine.Range {
-	s, j := r.store, newJob(done)
+	s, j := r.store, writer.NewJob(done)
 	r.beginChange()
 	defer r.endChange()
 	lacking := !r.history.Complete()
@@ -43,7 +46,7 @@ func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachi
 		revived := s.newRange(part.ID, part.Span, r.header, groups)
 		revived.inherit(r)
 		revived.history.begin(j, nil, false)
-		j.fills = append(j.fills, func(batch *pebble.Batch) error { return s.deleteStrayBlocks(batch, part.Span, groups, lacking) })
+		j.Fills = append(j.Fills, func(batch *pebble.Batch) error { return s.deleteStrayBlocks(batch, part.Span, groups, lacking) })
 		revived.capture(j, part.State)
 		ranges[i], from = revived, part.Span.End
 	}
@@ -51,21 +54,21 @@ func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachi
 		r.giveUp(j, keys.Span{Start: from, End: r.span.End})
 	}
 	// The search for stray blocks must see those that are queued.
-	queued := newJob(func(error) {})
-	queued.barrier = true
-	s.writer.add(queued)
-	s.writer.add(j)
+	queued := writer.NewJob(func(error) {})
+	queued.Barrier = true
+	s.writer.Add(queued)
+	s.writer.Add(j)
 	return ranges
 }
 
 // giveUp has j delete the rows and blocks of some keys of a retired range.
-func (r *Range) giveUp(j *job, span keys.Span) {
+func (r *Range) giveUp(j *writer.Job, span keys.Span) {
 	s := r.store
 	s.pins.revoke(span)
 	for _, used := range r.shelves {
-		j.sweep(func() error { return s.deleteRows(used, span) })
+		j.Sweep(func() error { return s.deleteRows(used, span) })
 	}
-	j.sweep(func() error { return s.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span) })
+	j.Sweep(func() error { return s.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, span) })
 }
 
 // eachColumn visits the published columns, each with its phase.
@@ -153,7 +156,7 @@ func (r *Range) Salvage(since int64, from []byte) (piece, next []byte, err error
 			w.Flush(column.Snapshot(), phase, eagerArchiver{archive})
 			archive.flush()
 		})
-		if err := s.writer.submit(newJob(nil))(); err != nil {
+		if err := s.writer.Submit(writer.NewJob(nil))(); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -161,7 +164,7 @@ func (r *Range) Salvage(since int64, from []byte) (piece, next []byte, err error
 	defer task.Pause()
 	var blocks []byte
 	err = r.history.eachBlock(task, gap{span: r.span, since: since, from: from}, func(key []byte, at *pebble.Iterator) (bool, error) {
-		if len(blocks) >= chunkBytes {
+		if len(blocks) >= chunks.Bytes {
 			next = bytes.Clone(key)
 			return false, nil
 		}
@@ -169,28 +172,28 @@ func (r *Range) Salvage(since int64, from []byte) (piece, next []byte, err error
 		blocks = wire.AppendBytes(wire.AppendBytes(blocks, key), value)
 		return err == nil, err
 	})
-	return finishChunk(append(s.expired.Load().append(startChunk(nil)), blocks...)), next, err
+	return chunks.Finish(append(s.expired.Load().Append(chunks.Start(nil)), blocks...)), next, err
 }
 
 // AddSalvaged implements statemachine.Revivable.
 func (r *Range) AddSalvaged(piece []byte) error {
-	in, err := openChunk(piece)
+	in, err := chunks.Open(piece)
 	if err != nil {
 		return err
 	}
-	j, expired := newJob(nil), readExpiredTimes(&in)
+	j, expired := writer.NewJob(nil), expiry.Read(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < keyspace.BlockPrefixLength+keyspace.TimeLength || key[0] != keyspace.KindBlock {
 			return wire.ErrMalformed
 		}
 		if from, end := keyspace.Bounds(key[:keyspace.BlockPrefixLength], r.span); bytes.Compare(key, from) >= 0 && bytes.Compare(key, end) < 0 {
-			disk.Set(j.batch, key, value)
+			disk.Set(j.Batch, key, value)
 		}
 	}
 	if err := in.Err(); err != nil {
 		return err
 	}
 	r.store.raiseExpired(j, expired)
-	return r.store.writer.submit(j)()
+	return r.store.writer.Submit(j)()
 }

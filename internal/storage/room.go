@@ -11,9 +11,7 @@ func (s *Store) Cramped() bool { return s.db.Cramped() }
 
 // OwedBytes is about the room that the rows which are only in memory will take, in Pebble's log and then in a table.
 func (s *Store) OwedBytes() int64 {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	return 2 * (s.unsavedBytes.Load() + int64(s.writer.backlogBytes) + s.writer.fillBytes)
+	return 2 * (s.unsavedBytes.Load() + s.writer.QueuedBytes())
 }
 
 // RowsWithin returns the front of a span whose rows of a table take about some bytes of disk, and what they

@@ -7,13 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/storage/checkpoint"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
-	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/sealed"
-	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -24,57 +25,35 @@ import (
 // image is a range's memory at one moment. It shares everything with the range, and
 // any goroutine may read it.
 type image struct {
-	id    topology.RangeID
-	span  keys.Span
-	state []byte
+	recent *checkpoint.Image
+	span   keys.Span
+	state  []byte
 	header
-	// change is the same for images of a range whose checkpoints would be.
-	change uint64
-	groups []groupImage
-}
-
-type groupImage struct {
-	group.Entry
-	layout *group.Layout
-	// columns are in the order of the layout.
-	columns []series.Snapshot
 }
 
 func (r *Range) image(state []byte) *image {
-	m := &image{id: r.id, span: r.span, state: bytes.Clone(state), header: r.header, change: r.memoryChange}
-	m.groups = make([]groupImage, len(r.groups))
-	for i, e := range r.groups {
-		l := e.Current()
-		columns := make([]series.Snapshot, 0, l.ColumnCount())
-		for _, t := range l.Tables() {
-			for _, column := range t.Columns {
-				columns = append(columns, column.Snapshot())
-			}
-		}
-		m.groups[i] = groupImage{e, l, columns}
-	}
-	return m
+	return &image{checkpoint.NewImage(r.id, r.memoryChange, r.keepFrom(), r.groups), r.span, bytes.Clone(state), r.header}
 }
 
 // sealRows has j write the rows that changed since the last save.
-func (r *Range) sealRows(j *job) {
+func (r *Range) sealRows(j *writer.Job) {
 	r.keepAhead(j)
 	r.seal(j)
 	r.publish()
 }
 
 // seal has j write the rows that are only in memory.
-func (r *Range) seal(j *job) *rows.Layer {
+func (r *Range) seal(j *writer.Job) *rows.Layer {
 	layer, horizon, freed := r.rows.Seal(), r.horizon, freedRows{}
 	maps.Copy(freed, r.freedBytes)
 	r.freedBytes = nil
-	j.after = append(j.after, func() error {
+	j.After = append(j.After, func() error {
 		r.store.offerRows(freed, r.span)
 		return nil
 	})
 	r.store.unsavedBytes.Add(-r.ahead.counted)
 	r.ahead.counted = 0
-	j.fills = append(j.fills, func(batch *pebble.Batch) error {
+	j.Fills = append(j.Fills, func(batch *pebble.Batch) error {
 		var pacer cpu.Pacer
 		return layer.Each(func(key string, chain []byte) error {
 			pacer.Add(len(chain))
@@ -85,25 +64,25 @@ func (r *Range) seal(j *job) *rows.Layer {
 			return err
 		})
 	})
-	j.fillBytes += layer.Bytes()
-	j.onWritten = append(j.onWritten, layer.Written)
+	j.FillBytes += layer.Bytes()
+	j.OnWritten = append(j.OnWritten, layer.Written)
 	return layer
 }
 
 // capture has j save the range as it is now, and then tidy up after it.
-func (r *Range) capture(j *job, state []byte) {
+func (r *Range) capture(j *writer.Job, state []byte) {
 	s, m, horizon := r.store, r.image(state), r.horizon
-	j.saved = append(j.saved, m)
+	j.Saved = append(j.Saved, writer.Saved{Image: m.recent, Record: m.record, Entries: m.sealed.Copy().Entries})
 	s.saveExpired(j)
 	if err := r.unusable(); err != nil {
-		j.fills = append(j.fills, func(*pebble.Batch) error { return err })
+		j.Fills = append(j.Fills, func(*pebble.Batch) error { return err })
 	}
 	if r.unswept {
 		r.unswept = false
-		j.sweep(func() error { return s.deleteTables(m.header, m.span) })
+		j.Sweep(func() error { return s.deleteTables(m.header, m.span) })
 	}
 	span, shelves := m.span, m.shelves
-	j.after = append(j.after, func() error { return errors.Join(s.pruneRows(shelves, span, horizon), r.measure(shelves)) })
+	j.After = append(j.After, func() error { return errors.Join(s.pruneRows(shelves, span, horizon), r.measure(shelves)) })
 }
 
 // storeChain adds a pruned chain to a batch. A chain that will need pruning or resolving
@@ -169,7 +148,7 @@ func (s *Store) pruneRows(shelves []keyspace.Shelf, span keys.Span, horizon topo
 		if err == nil && chain.Settled() {
 			disk.Remove(batch, keyspace.WithKind(keyspace.KindUnsettled, key))
 		}
-		if err == nil && batch.Len() > chunkBytes {
+		if err == nil && batch.Len() > chunks.Bytes {
 			err, batch = s.db.Commit(batch, pebble.NoSync), s.db.NewBatch()
 		}
 		return err
@@ -218,14 +197,14 @@ func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 	return err
 }
 
-// appendRecord leaves out the entries of segments.
-func (m *image) appendRecord(dst []byte, file uint64) []byte {
+// record leaves out the entries of segments.
+func (m *image) record(file uint64) []byte {
 	h := m.header
 	if h.sealed != nil {
 		h.sealed = h.sealed.Copy()
 		h.sealed.Entries = nil
 	}
-	return h.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(dst, m.span), m.state), file))
+	return h.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(nil, m.span), m.state), file))
 }
 
 func (h *header) appendHeader(dst []byte) []byte {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"shoal/internal/storage/writer"
 	"shoal/internal/values/topology"
 )
 
@@ -44,39 +45,34 @@ func (s *Store) scrub() {
 func (s *Store) scrubCheckpoints() (err error) {
 	task := s.upkeep()
 	defer task.Pause()
-	for id, c := range *s.writer.published.Load() {
-		for file, size := range c.files {
-			select {
-			case <-s.closing:
-				return err
-			default:
-			}
-			switch found := s.checkFile(file, size, task); {
-			case errors.Is(found, ErrDamaged):
-				task.Pause()
-				err = errors.Join(err, s.giveUpFile(id, file, found))
-			case found != nil:
-				err = errors.Join(err, found)
-			}
+	s.checkpoints.Scrub(func() bool {
+		yield(task)
+		select {
+		case <-s.closing:
+			return false
+		default:
+			return true
 		}
-	}
+	}, func(id topology.RangeID, file uint64, found error) {
+		if task.Pause(); errors.Is(found, ErrDamaged) {
+			found = s.giveUpFile(id, file, found)
+		}
+		err = errors.Join(err, found)
+	})
 	return err
 }
 
 // giveUpFile has a range saved whole, unless it has meanwhile done with a damaged file.
 func (s *Store) giveUpFile(id topology.RangeID, file uint64, damage error) error {
-	w, j := &s.writer, unsyncedJob()
-	j.after = append(j.after, func() error {
-		c := w.checkpoints[id]
-		if _, needed := c.files[file]; needed {
+	j := writer.UnsyncedJob()
+	j.After = append(j.After, func() error {
+		if s.checkpoints.GiveUp(id, file) {
 			s.options.Logger.Warn("a checkpoint is damaged, and will be written again from memory", "range", id, "error", damage)
-			c.change, c.groups = 0, nil
-			w.checkpoints[id] = c
 			if s.options.NeedsSave != nil {
 				s.options.NeedsSave(id)
 			}
 		}
 		return nil
 	})
-	return w.submit(j)()
+	return s.writer.Submit(j)()
 }

@@ -33,7 +33,7 @@ func (r *Range) WriteMerged(ctx context.Context, m sealed.Merge, purged topology
 func (v *View) writeMerged(ctx context.Context, m sealed.Merge, purged topology.Stamp, moved map[layerID]int64, output Output) (*command.Sealing, error) {
 	inputs := m.Inputs
 	table, omitted, all := inputs[0].Table, omissions{}, segment.Scan{Files: v.store.segments(cpu.From(ctx)), Span: v.span}
-	before := v.store.expired.Load().of(keyspace.LayerOwner(table))
+	before := v.store.expired.Load().Of(keyspace.LayerOwner(table))
 	for _, e := range inputs {
 		if all.Parts = append(all.Parts, e.Part()); e.Window.From < before {
 			omitted.note(table, before, 0)

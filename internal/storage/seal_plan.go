@@ -91,7 +91,7 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		if err != nil {
 			return nil, err
 		}
-		policy := sealed.Policy{Before: r.store.expired.Load().of(owner), Step: retention(owner).Microseconds() / 16, HasDeleted: func(e *sealed.Entry) bool {
+		policy := sealed.Policy{Before: r.store.expired.Load().Of(owner), Step: retention(owner).Microseconds() / 16, HasDeleted: func(e *sealed.Entry) bool {
 			// Steady corrections must not have a large file written again and again.
 			const bytesPerStamp, atOnceBytes = 64, 4 << 20
 			rested := e.Bytes <= atOnceBytes+int64(purged-min(purged, e.Purged))*bytesPerStamp

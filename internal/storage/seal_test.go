@@ -68,7 +68,7 @@ func (w *world) sealingStep() {
 		w.stamp += topology.Stamp(w.random.IntN(2))
 		w.proposeSealing(&command.Sealing{Kind: command.Cut, Span: span})
 	case roll < 45:
-		terms, err := r.SealTerms(peer.store.expired.Load().of)
+		terms, err := r.SealTerms(peer.store.expired.Load().Of)
 		if err != nil {
 			return
 		}
@@ -162,7 +162,7 @@ func (w *world) tend(r *Range) {
 		w.proposeSealing(&command.Sealing{Kind: command.Cut, Span: r.span})
 	}
 	w.stamp++
-	output, terms := folderOutput{w.sealing.folder, w.stamp + 40}, must(r.SealTerms(r.store.expired.Load().of))
+	output, terms := folderOutput{w.sealing.folder, w.stamp + 40}, must(r.SealTerms(r.store.expired.Load().Of))
 	seal, _, err := r.WriteUnsealed(w.t.Context(), terms, w.stamp, output)
 	check(w.t, err)
 	w.proposeSealing(seal)

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
@@ -106,7 +107,7 @@ func (r *Range) SealTerms(freed func(catalog.TableID) int64) (SealTerms, error) 
 	}
 	terms := SealTerms{contents.sealed.Cut, map[catalog.TableID]int64{}}
 	for _, table := range contents.tables {
-		terms.Before[table] = max(freed(keyspace.LayerOwner(table)), r.store.expired.Load().of(keyspace.LayerOwner(table)))
+		terms.Before[table] = max(freed(keyspace.LayerOwner(table)), r.store.expired.Load().Of(keyspace.LayerOwner(table)))
 	}
 	return terms, nil
 }
@@ -115,7 +116,7 @@ func (r *Range) SealTerms(freed func(catalog.TableID) int64) (SealTerms, error) 
 type unsealed struct {
 	terms SealTerms
 	// Readings that have expired here or were deleted at or below purged are left out, and omitted notes that.
-	expired expiredTimes
+	expired expiry.Times
 	purged  topology.Stamp
 	omitted omissions
 	// digest is of those that the cut's stamp shows, so it is the same whatever each replica has purged.
@@ -196,7 +197,7 @@ func (u *unsealed) readColumn(b *batch, table catalog.TableID, sensor string) er
 		return nil
 	}
 	snapshot, column := b.layout.Table(table).Columns[position].Snapshot(), target{b.group.Line, b.layout, table, sensor}
-	before, compared, label := u.expired.of(keyspace.LayerOwner(table)), int64(math.MinInt64), fmt.Sprint(table, sensor)
+	before, compared, label := u.expired.Of(keyspace.LayerOwner(table)), int64(math.MinInt64), fmt.Sprint(table, sensor)
 	if time, listed := u.terms.Before[table]; listed && time < before {
 		return ErrCutAgain
 	} else if listed {

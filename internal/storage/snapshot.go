@@ -9,15 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/checkpoint"
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
+
+// exportChunkBytes is the size of a snapshot's chunks. A node with one core answers no query while it makes or takes in one.
+const exportChunkBytes = 256 << 10
 
 // outgoing sends a range's header, its groups and then its rows.
 type outgoing struct {
@@ -25,7 +31,7 @@ type outgoing struct {
 	task    *cpu.Task
 	pin     *pin
 	image   *image
-	encoder imageEncoder
+	encoder checkpoint.Encoder
 	overlay rows.Overlay
 	disk    *pebble.Iterator
 	// runs are the runs of rows that remain.
@@ -43,7 +49,7 @@ type keyRun struct{ from, end []byte }
 func (r *Range) Export() statemachine.Export {
 	s := r.store
 	e := &outgoing{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), image: r.image(nil), overlay: r.rows.Layers().Overlay()}
-	e.encoder = imageEncoder{groups: e.image.groups, oldest: e.image.keepFrom()}
+	e.encoder = e.image.recent.Encoder()
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
 			from, end := keyspace.Bounds(keyspace.RowPrefix(shelf, table), r.span)
@@ -70,15 +76,15 @@ func (e *outgoing) Hurry() { e.task = nil }
 func (e *outgoing) Next() ([]byte, error) {
 	if len(e.unsent) == 0 {
 		chunk, err := e.nextChunk()
-		if len(chunk) <= 2*chunkBytes {
+		if len(chunk) <= 2*chunks.Bytes {
 			return chunk, err
 		}
 		e.unsent = chunk
 	}
 	// No record is bounded by what a message can hold.
-	part := e.unsent[:min(len(e.unsent), chunkBytes)]
+	part := e.unsent[:min(len(e.unsent), chunks.Bytes)]
 	e.unsent = e.unsent[len(part):]
-	return finishChunk(wire.AppendBytes(wire.AppendBool(append(startChunk(nil), recordPart), len(e.unsent) == 0), part)), nil
+	return chunks.Finish(wire.AppendBytes(wire.AppendBool(append(chunks.Start(nil), checkpoint.RecordPart), len(e.unsent) == 0), part)), nil
 }
 
 func (e *outgoing) nextChunk() ([]byte, error) {
@@ -87,11 +93,11 @@ func (e *outgoing) nextChunk() ([]byte, error) {
 	}
 	enter(e.task)
 	defer e.task.Pause()
-	chunk := startChunk(make([]byte, 0, exportChunkBytes+exportChunkBytes/4))
+	chunk := chunks.Start(make([]byte, 0, exportChunkBytes+exportChunkBytes/4))
 	if m := e.image; !e.started {
-		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
+		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, checkpoint.RecordHeader), m.span)), true
 	}
-	chunk, more := e.encoder.appendRecords(chunk, exportChunkBytes)
+	chunk, more := e.encoder.AppendRecords(chunk, exportChunkBytes)
 	for !more && len(e.runs) > 0 {
 		run := &e.runs[0]
 		err := e.overlay.Scan(e.disk, run.from, run.end, func(key, chain []byte) bool {
@@ -99,7 +105,7 @@ func (e *outgoing) nextChunk() ([]byte, error) {
 			if more {
 				run.from = slices.Clone(key)
 			} else {
-				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[keyspace.ShelfPrefixLength:]), chain)
+				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, checkpoint.RecordRow), key[keyspace.ShelfPrefixLength:]), chain)
 			}
 			return !more
 		})
@@ -112,9 +118,9 @@ func (e *outgoing) nextChunk() ([]byte, error) {
 		}
 	}
 	if !more {
-		chunk, e.err = append(chunk, recordEnd), io.EOF
+		chunk, e.err = append(chunk, checkpoint.RecordEnd), io.EOF
 	}
-	return finishChunk(chunk), nil
+	return chunks.Finish(chunk), nil
 }
 
 func (e *outgoing) Close() {
@@ -135,7 +141,7 @@ type snapshotImport struct {
 
 	mu      sync.Mutex
 	header  header
-	decoder imageDecoder
+	decoder checkpoint.Decoder
 	intents rowtxn.Intents
 	// parts holds the start of a chunk that comes in several.
 	parts []byte
@@ -165,40 +171,40 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 	if m.ended {
 		return nil, ErrRetired
 	}
-	j := newJob(nil)
-	j.durable = false
-	in, err := openChunk(chunk)
+	j := writer.NewJob(nil)
+	j.Durable = false
+	in, err := chunks.Open(chunk)
 	for err == nil && in.Len() > 0 {
 		switch kind := in.Byte(); kind {
-		case recordHeader:
+		case checkpoint.RecordHeader:
 			if span := keys.ReadSpan(&in); span != m.span {
 				in.Fail()
 			}
 			m.header = readHeader(&in)
-		case recordRow:
-			err = m.stageRow(j.batch, append(keyspace.ShelfPrefix(keyspace.KindRow, m.shelf), in.Bytes()...), in.Bytes())
-		case recordPart:
+		case checkpoint.RecordRow:
+			err = m.stageRow(j.Batch, append(keyspace.ShelfPrefix(keyspace.KindRow, m.shelf), in.Bytes()...), in.Bytes())
+		case checkpoint.RecordPart:
 			last := in.Bool()
 			if m.parts = append(m.parts, in.Bytes()...); last && in.Err() == nil {
-				in, err = openChunk(m.parts)
+				in, err = chunks.Open(m.parts)
 				m.parts = nil
 			}
-		case recordEnd:
+		case checkpoint.RecordEnd:
 			m.whole = true
-		case recordIncrement:
+		case checkpoint.RecordIncrement:
 			in.Fail()
 		default:
-			m.decoder.readRecord(kind, &in)
+			m.decoder.ReadRecord(kind, &in)
 		}
 	}
 	if err = errors.Join(err, in.Err()); err != nil {
 		m.whole, m.ended = false, true
 		return nil, err
 	}
-	if j.batch.Empty() {
+	if j.Batch.Empty() {
 		return func() error { return nil }, nil
 	}
-	return m.store.writer.submit(j), nil
+	return m.store.writer.Submit(j), nil
 }
 
 func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
@@ -212,12 +218,12 @@ func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) erro
 func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, done func(error)) statemachine.Range {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s, j := m.store, newJob(done)
+	s, j := m.store, writer.NewJob(done)
 	m.ended = true
 	if !m.whole {
 		_ = s.db.Fail(errors.New("an unfinished snapshot was installed"))
 	}
-	groups, since := m.decoder.finish(), int64(nothingMissed)
+	groups, since := m.decoder.Finish(), int64(nothingMissed)
 	var held group.Index
 	for _, replaced := range replaces {
 		old := replaced.(*Range)
@@ -243,16 +249,16 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	}
 	r.history.begin(j, missing, missing == nil && len(replaces) == 0 || r.sealed.Covers(m.span))
 	r.capture(j, state)
-	s.writer.add(j)
+	s.writer.Add(j)
 	return r
 }
 
 func (m *snapshotImport) Abort() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.ended, m.decoder, m.parts = true, imageDecoder{}, nil
-	j := newJob(func(error) {})
-	j.durable = false
-	j.sweep(func() error { return m.store.deleteRows(m.shelf, m.span) })
-	m.store.writer.add(j)
+	m.ended, m.decoder, m.parts = true, checkpoint.Decoder{}, nil
+	j := writer.NewJob(func(error) {})
+	j.Durable = false
+	j.Sweep(func() error { return m.store.deleteRows(m.shelf, m.span) })
+	m.store.writer.Add(j)
 }

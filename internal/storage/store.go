@@ -31,14 +31,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/disk"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/lines"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/storage/series"
+	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/topology"
@@ -48,7 +51,7 @@ import (
 var (
 	// ErrRetired means that a range was split, merged, replaced or dropped, or that the
 	// store was closed. The replica knows what holds the span now.
-	ErrRetired = errors.New("the range has been split, merged or moved")
+	ErrRetired = disk.ErrRetired
 	// ErrTooOld means that a range no longer keeps the stamps that a read needs.
 	ErrTooOld = errors.New("the snapshot is older than the replica keeps")
 	// ErrDamaged means that stored data failed its checksum, is missing, or cannot be read.
@@ -94,7 +97,8 @@ type Store struct {
 	db           *disk.DB
 	closing      chan struct{}
 	scrubbing    sync.WaitGroup
-	writer       writer
+	checkpoints  *checkpoint.Folder
+	writer       *writer.Writer
 	pins         pins
 	rowCache     rows.Budget
 	caches       series.Caches
@@ -105,7 +109,7 @@ type Store struct {
 	corrections corrections.Budget
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
-	expired atomic.Pointer[expiredTimes]
+	expired expiry.List
 	// change numbers the changes to memory, across all ranges.
 	change atomic.Uint64
 	// unsavedBytes is about what the ranges' changed rows take, which maxUnsaved bounds.
@@ -135,7 +139,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, disk.Classify(err))
 	}
-	s.writer.start(s)
+	s.writer = writer.Start(options.disk(), s.db, s.checkpoints)
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
 	}
@@ -148,7 +152,7 @@ func (o Options) disk() disk.Options {
 }
 
 func (s *Store) openDisk() (err error) {
-	if err := s.options.FS.MkdirAll(s.checkpointDir(), 0o700); err != nil {
+	if s.checkpoints, err = checkpoint.OpenFolder(s.options.FS, s.options.Dir, func() uint64 { return s.lastID.Add(1) }); err != nil {
 		return err
 	}
 	if s.db, err = disk.Open(s.options.disk()); err != nil {
@@ -168,7 +172,7 @@ func (s *Store) Close() error {
 	s.db.StopUpkeep()
 	s.scrubbing.Wait()
 	s.pins.close()
-	s.writer.stop()
+	s.writer.Stop()
 	return s.db.Close()
 }
 
@@ -189,7 +193,7 @@ func (s *Store) newShelf() keyspace.Shelf { return keyspace.Shelf(s.lastID.Add(1
 func (s *Store) nextChange() uint64 { return s.change.Add(1) }
 
 // DiskBytes returns the size of the store's files as of its last save. It never waits.
-func (s *Store) DiskBytes() int64 { return s.writer.diskBytes.Load() }
+func (s *Store) DiskBytes() int64 { return s.writer.DiskBytes() }
 
 // Err returns the failure that stopped the store, if any.
 func (s *Store) Err() error { return s.db.Err() }

@@ -64,7 +64,7 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 			"ask for later times, or give them up with shoal recover", c.view.history.owner.id, hole.span)
 	}
 	// The column may have dropped blocks that an older iterator does not see.
-	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {
+	if commits := c.view.store.writer.Commits(); c.iterator == nil || commits != c.commits {
 		c.release()
 		iterator, err := c.view.newIterator(&pebble.IterOptions{LowerBound: []byte{keyspace.KindBlock}})
 		if err != nil {

@@ -68,7 +68,7 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 // those that a retention only hides, since a longer one shows them again.
 func (b *batch) lastBefore(one []layer, device int32, time int64) (int64, error) {
 	freed := func() int64 {
-		return max(b.view.store.expired.Load().of(keyspace.LayerOwner(one[0].table)), corrections.Earliest)
+		return max(b.view.store.expired.Load().Of(keyspace.LayerOwner(one[0].table)), corrections.Earliest)
 	}
 	for {
 		from := freed()

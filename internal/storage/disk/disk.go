@@ -221,3 +221,6 @@ func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(f
 func (pebbleLogger) Fatalf(format string, args ...any) {
 	panic("FATAL: pebble: " + fmt.Sprintf(format, args...))
 }
+
+// ErrRetired means that a range has ended, or that its store was closed.
+var ErrRetired = errors.New("the range has been split, merged or moved")

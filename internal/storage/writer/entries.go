@@ -1,4 +1,4 @@
-package storage
+package writer
 
 import (
 	"encoding/binary"
@@ -36,7 +36,7 @@ func pages(entries []sealed.Entry) map[uint64][]sealed.Entry {
 	return all
 }
 
-func saveEntries(batch *pebble.Batch, id topology.RangeID, saved, entries []sealed.Entry) {
+func SaveEntries(batch *pebble.Batch, id topology.RangeID, saved, entries []sealed.Entry) {
 	key := func(page uint64) []byte {
 		return binary.BigEndian.AppendUint64(keyspace.RangeKey(keyspace.KindEntries, id), page)
 	}
@@ -52,8 +52,8 @@ func saveEntries(batch *pebble.Batch, id topology.RangeID, saved, entries []seal
 	}
 }
 
-// loadEntries completes the state of a range's record.
-func loadEntries(db *disk.DB, id topology.RangeID, state *sealed.State) error {
+// LoadEntries completes the state of a range's record.
+func LoadEntries(db *disk.DB, id topology.RangeID, state *sealed.State) error {
 	prefix := keyspace.RangeKey(keyspace.KindEntries, id)
 	return db.Each(prefix, keyspace.PrefixEnd(prefix), func(_, page []byte) error {
 		if state == nil {

@@ -1,24 +1,20 @@
-package storage
+package checkpoint
 
 import (
 	"bufio"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
-
-const recentName = "recent"
 
 // A save writes a group whole only if it must. Otherwise it refers to the chunks that older files have of the group, and adds
 // an increment for each column that has gained readings or been sealed. Under one layout, columns do nothing else.
@@ -34,13 +30,15 @@ type checkpoint struct {
 	file   uint64
 	change uint64
 	// files holds the checkpoint's own, and those that it refers to.
-	files  fileSizes
+	files  Sizes
 	groups map[groupID]savedGroup
 }
 
-type fileSizes map[uint64]int64
+// Sizes holds those of some files, by number.
+type Sizes map[uint64]int64
 
-func (f fileSizes) total() (bytes int64) {
+// Total adds them up.
+func (f Sizes) Total() (bytes int64) {
 	for _, size := range f {
 		bytes += size
 	}
@@ -81,7 +79,7 @@ func (g *savedGroup) add(place chunkPlace, bytes int) {
 func (g *groupImage) wholeBytes() int64 {
 	const columnBytes = 16
 	names := g.layout.Names
-	return g.Bytes.Load() + int64(chunkHeaderLength+2*len(g.Start)+len(names)*(2+len(names[0]))+len(g.columns)*columnBytes)
+	return g.Bytes.Load() + int64(chunks.HeaderLength+2*len(g.Start)+len(names)*(2+len(names[0]))+len(g.columns)*columnBytes)
 }
 
 type chunkPlace struct {
@@ -89,15 +87,9 @@ type chunkPlace struct {
 	offset int64
 }
 
-func (s *Store) checkpointDir() string { return s.options.FS.PathJoin(s.options.Dir, recentName) }
-
-func (s *Store) checkpointPath(file uint64) string {
-	return s.options.FS.PathJoin(s.checkpointDir(), fmt.Sprintf("%016x", file))
-}
-
 // continued returns the groups of an image that need only increments, and the files that those rest on.
-func (c *checkpoint) continued(m *image) (map[groupID]savedGroup, fileSizes) {
-	groups, files := map[groupID]savedGroup{}, fileSizes{}
+func (c *checkpoint) continued(m *Image) (map[groupID]savedGroup, Sizes) {
+	groups, files := map[groupID]savedGroup{}, Sizes{}
 	var wholeBytes, savedBytes int64
 	var pacer cpu.Pacer
 	for i := range m.groups {
@@ -116,37 +108,18 @@ func (c *checkpoint) continued(m *image) (map[groupID]savedGroup, fileSizes) {
 		}
 	}
 	// Each range has its own limit, so that those which were loaded together are not written together for ever.
-	early := wholeBytes / 32 * int64(m.id*7%16)
-	if len(files) > maxOlderFiles || savedBytes+early > maxGrowth*wholeBytes || files.total() > maxWaste*wholeBytes {
-		return nil, fileSizes{}
+	early := wholeBytes / 32 * int64(m.ID*7%16)
+	if len(files) > maxOlderFiles || savedBytes+early > maxGrowth*wholeBytes || files.Total() > maxWaste*wholeBytes {
+		return nil, Sizes{}
 	}
 	return groups, files
 }
 
-// joined returns a checkpoint with the groups and files of some ranges'.
-func (w *writer) joined(ids []topology.RangeID) checkpoint {
-	all := checkpoint{files: fileSizes{}, groups: map[groupID]savedGroup{}}
-	for _, id := range ids {
-		maps.Copy(all.files, w.checkpoints[id].files)
-		maps.Copy(all.groups, w.checkpoints[id].groups)
-	}
-	return all
-}
-
-// files returns those that any range's checkpoint needs.
-func (w *writer) files() fileSizes {
-	all := fileSizes{}
-	for _, c := range w.checkpoints {
-		maps.Copy(all, c.files)
-	}
-	return all
-}
-
-// checkpointWriter writes one file.
-type checkpointWriter struct {
-	*writer
-	task  *cpu.Task
-	image *image
+// fileWriter writes one file.
+type fileWriter struct {
+	*Folder
+	pace  func()
+	image *Image
 	// The first error of out sticks until Flush.
 	out *bufio.Writer
 	// next is the place of the next chunk.
@@ -157,19 +130,19 @@ type checkpointWriter struct {
 }
 
 // writeCheckpoint writes what an image has and the old checkpoint lacks to a new file, and syncs it.
-func (w *writer) writeCheckpoint(m *image, old checkpoint) (checkpoint, error) {
+func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace func()) (checkpoint, error) {
 	if len(m.groups) == 0 {
 		return checkpoint{change: m.change}, nil
 	}
 	continued, files := old.continued(m)
-	c := checkpoint{file: w.store.lastID.Add(1), change: m.change, files: files, groups: make(map[groupID]savedGroup, len(m.groups))}
-	file, err := w.store.options.FS.Create(w.store.checkpointPath(c.file), vfs.WriteCategoryUnspecified)
+	c := checkpoint{file: w.number(), change: m.change, files: files, groups: make(map[groupID]savedGroup, len(m.groups))}
+	file, err := w.fs.Create(w.Path(c.file), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return checkpoint{}, err
 	}
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
-	f := checkpointWriter{writer: w, task: w.store.upkeep(), image: m, out: bufio.NewWriterSize(file, 64<<10), next: chunkPlace{file: c.file}}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunks.Bytes})
+	f := fileWriter{Folder: w, pace: pace, image: m, out: bufio.NewWriterSize(file, 64<<10), next: chunkPlace{file: c.file}}
 	for i := range m.groups {
 		g := &m.groups[i]
 		if saved, found := continued[g.id()]; found {
@@ -178,37 +151,36 @@ func (w *writer) writeCheckpoint(m *image, old checkpoint) (checkpoint, error) {
 			c.groups[g.id()] = f.writeWhole(i)
 		}
 	}
-	f.task.Pause()
-	f.writeChunk(append(startChunk(w.buffer), recordEnd))
+	f.writeChunk(append(chunks.Start(w.buffer), RecordEnd))
 	c.files[c.file] = f.next.offset
 	return c, errors.Join(f.out.Flush(), file.Sync(), file.Close())
 }
 
 // writeChunk finishes and writes a chunk, and keeps its memory for the next.
-func (f *checkpointWriter) writeChunk(chunk []byte) chunkPlace {
+func (f *fileWriter) writeChunk(chunk []byte) chunkPlace {
 	place := f.next
-	_, _ = f.out.Write(finishChunk(chunk))
+	_, _ = f.out.Write(chunks.Finish(chunk))
 	f.buffer, f.next.offset = chunk, f.next.offset+int64(len(chunk))
 	return place
 }
 
-func (f *checkpointWriter) writeWhole(position int) (saved savedGroup) {
-	for encoder, more := (imageEncoder{groups: f.image.groups[position:][:1], oldest: f.image.keepFrom()}), true; more; {
-		f.pace(f.task)
-		f.buffer, more = encoder.appendRecords(startChunk(f.buffer), chunkBytes)
+func (f *fileWriter) writeWhole(position int) (saved savedGroup) {
+	for encoder, more := (Encoder{groups: f.image.groups[position:][:1], oldest: f.image.oldest}), true; more; {
+		f.pace()
+		f.buffer, more = encoder.AppendRecords(chunks.Start(f.buffer), chunks.Bytes)
 		saved.add(f.writeChunk(f.buffer), len(f.buffer))
 	}
 	saved.columns = savedColumns(f.image.groups[position].columns)
 	return saved
 }
 
-func (f *checkpointWriter) writeIncrements(g *groupImage, old savedGroup) savedGroup {
+func (f *fileWriter) writeIncrements(g *groupImage, old savedGroup) savedGroup {
 	for _, place := range old.chunks {
-		f.writeChunk(wire.AppendUint(wire.AppendUint(append(startChunk(f.buffer), recordReference), place.file), uint64(place.offset)))
+		f.writeChunk(wire.AppendUint(wire.AppendUint(append(chunks.Start(f.buffer), recordReference), place.file), uint64(place.offset)))
 	}
-	saved, chunk := savedGroup{slices.Clip(old.chunks), old.bytes, savedColumns(g.columns)}, startChunk(f.buffer)
+	saved, chunk := savedGroup{slices.Clip(old.chunks), old.bytes, savedColumns(g.columns)}, chunks.Start(f.buffer)
 	for i, column := range g.columns {
-		f.pace(f.task)
+		f.pace()
 		resealed := !slices.Equal(saved.columns[i].sealed, old.columns[i].sealed)
 		if resealed {
 			f.increment = column.AppendSealed(f.increment[:0])
@@ -216,12 +188,12 @@ func (f *checkpointWriter) writeIncrements(g *groupImage, old savedGroup) savedG
 		}
 		// An increment also says which blocks a seal has let go.
 		if resealed || !slices.Equal(saved.columns[i].newest, old.columns[i].newest) {
-			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.columns[i].newest, f.image.keepFrom())
-			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordIncrement), i), f.increment)
+			f.increment = f.incrementer.AppendIncrement(f.increment[:0], column, old.columns[i].newest, f.image.oldest)
+			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, RecordIncrement), i), f.increment)
 		}
-		if len(chunk) >= chunkBytes || i == len(g.columns)-1 && len(chunk) > chunkHeaderLength {
+		if len(chunk) >= chunks.Bytes || i == len(g.columns)-1 && len(chunk) > chunks.HeaderLength {
 			saved.add(f.writeChunk(chunk), len(chunk))
-			chunk = startChunk(chunk)
+			chunk = chunks.Start(chunk)
 		}
 	}
 	return saved

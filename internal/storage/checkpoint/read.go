@@ -1,4 +1,4 @@
-package storage
+package checkpoint
 
 import (
 	"cmp"
@@ -10,91 +10,82 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
-	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
-// checkpointReader loads one checkpoint.
-type checkpointReader struct {
-	store   *Store
-	decoder imageDecoder
+// fileReader loads one checkpoint.
+type fileReader struct {
+	folder  *Folder
+	decoder Decoder
 	open    map[uint64]vfs.File
-	files   fileSizes
+	files   Sizes
 	chunk   []byte
 	// saved is by group. mixed says that some chunk is of several, as in the first release.
 	saved []savedGroup
 	mixed bool
 }
 
-// loadedCheckpoint is a checkpoint's groups, and the files that they lie in.
-type loadedCheckpoint struct {
-	groups group.Index
-	files  fileSizes
+// Loaded is a checkpoint's groups, and the files that they lie in.
+type Loaded struct {
+	newest uint64
+	Groups group.Index
+	Files  Sizes
 	// saved is by group, and lacks their columns. It is nil if no save can refer to the chunks.
 	saved []savedGroup
 }
 
-// checkpoint returns what the next save goes on from, given an image of the groups as they were loaded.
-func (l *loadedCheckpoint) checkpoint(file uint64, m *image) checkpoint {
-	c := checkpoint{file, m.change, l.files, map[groupID]savedGroup{}}
-	for i, saved := range l.saved {
-		saved.columns = savedColumns(m.groups[i].columns)
-		c.groups[m.groups[i].id()] = saved
-	}
-	return c
-}
-
-func (s *Store) readCheckpoint(file uint64, oldest topology.Stamp) (loadedCheckpoint, error) {
-	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: fileSizes{}}
+// Read loads the checkpoint in a file, for readers at or above oldest.
+func (w *Folder) Read(file uint64, oldest topology.Stamp) (Loaded, error) {
+	r := fileReader{folder: w, open: map[uint64]vfs.File{}, files: Sizes{}}
 	r.decoder.oldest = oldest
 	err := r.readAll(file)
-	groups := r.decoder.finish()
+	groups := r.decoder.Finish()
 	if err := r.finish(file, cmp.Or(err, r.decoder.err)); err != nil {
-		return loadedCheckpoint{}, err
+		return Loaded{}, err
 	}
 	if r.mixed {
 		r.saved = nil
 	}
-	return loadedCheckpoint{groups, r.files, r.saved}, nil
+	return Loaded{file, groups, r.files, r.saved}, nil
 }
 
 // checkFile checks the checksums of a file that should have some size.
-func (s *Store) checkFile(file uint64, size int64, task *cpu.Task) (err error) {
-	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: fileSizes{}}
-	for place := (chunkPlace{file: file}); place.offset < size && err == nil; place.offset += int64(len(r.chunk)) {
-		yield(task)
+func (w *Folder) checkFile(file uint64, size int64, pace func() bool) (err error) {
+	r := fileReader{folder: w, open: map[uint64]vfs.File{}, files: Sizes{}}
+	for place := (chunkPlace{file: file}); place.offset < size && err == nil && pace(); place.offset += int64(len(r.chunk)) {
 		_, err = r.readChunk(place)
 	}
 	return r.finish(file, err)
 }
 
 // finish closes the reader's files, and returns the error to report for the reading of one.
-func (r *checkpointReader) finish(file uint64, err error) error {
+func (r *fileReader) finish(file uint64, err error) error {
 	for _, opened := range r.open {
 		err = errors.Join(err, opened.Close())
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: it, or a file that it refers to, is missing or cut short", ErrDamaged)
+		err = fmt.Errorf("%w: it, or a file that it refers to, is missing or cut short", disk.ErrDamaged)
 	}
 	if err != nil {
-		return fmt.Errorf("checkpoint %s: %w", r.store.checkpointPath(file), err)
+		return fmt.Errorf("checkpoint %s: %w", r.folder.Path(file), err)
 	}
 	return nil
 }
 
-func (r *checkpointReader) readAll(file uint64) error {
+func (r *fileReader) readAll(file uint64) error {
 	for next := (chunkPlace{file: file}); ; {
 		place, first := next, true
 		in, err := r.readChunk(place)
 		next.offset += int64(len(r.chunk))
 		for err == nil && in.Len() > 0 {
 			kind := in.Byte()
-			r.mixed = r.mixed || !first && (kind == recordEnd || kind == recordReference || kind == recordGroup)
+			r.mixed = r.mixed || !first && (kind == RecordEnd || kind == recordReference || kind == recordGroup)
 			switch kind {
-			case recordEnd:
+			case RecordEnd:
 				return nil
 			case recordReference:
 				if place = (chunkPlace{in.Uint(), int64(in.Uint())}); in.Err() != nil || place.file >= file {
@@ -105,7 +96,7 @@ func (r *checkpointReader) readAll(file uint64) error {
 			case recordGroup:
 				r.saved = append(r.saved, savedGroup{})
 			}
-			r.decoder.readRecord(kind, &in)
+			r.decoder.ReadRecord(kind, &in)
 			first = false
 		}
 		if err = errors.Join(err, in.Err()); err != nil {
@@ -118,31 +109,31 @@ func (r *checkpointReader) readAll(file uint64) error {
 }
 
 // readChunk returns the body of a chunk, which is valid until the next call.
-func (r *checkpointReader) readChunk(at chunkPlace) (wire.Reader, error) {
+func (r *fileReader) readChunk(at chunkPlace) (wire.Reader, error) {
 	file, err := r.openFile(at.file)
 	if err != nil {
 		return wire.Reader{}, err
 	}
-	var header [chunkHeaderLength]byte
+	var header [chunks.HeaderLength]byte
 	if _, err := file.ReadAt(header[:], at.offset); err != nil {
 		return wire.Reader{}, err
 	}
-	length := chunkLength(header[:])
-	if length < chunkHeaderLength || int64(length) > r.files[at.file] {
-		return wire.Reader{}, fmt.Errorf("%w: a chunk has an impossible length", ErrDamaged)
+	length := chunks.Length(header[:])
+	if length < chunks.HeaderLength || int64(length) > r.files[at.file] {
+		return wire.Reader{}, fmt.Errorf("%w: a chunk has an impossible length", disk.ErrDamaged)
 	}
 	r.chunk = slices.Grow(r.chunk[:0], length)[:length]
 	if n, err := file.ReadAt(r.chunk, at.offset); n < length {
 		return wire.Reader{}, err
 	}
-	return openChunk(r.chunk)
+	return chunks.Open(r.chunk)
 }
 
-func (r *checkpointReader) openFile(number uint64) (vfs.File, error) {
+func (r *fileReader) openFile(number uint64) (vfs.File, error) {
 	if file := r.open[number]; file != nil {
 		return file, nil
 	}
-	file, err := disk.SectorFS{FS: r.store.options.FS}.Open(r.store.checkpointPath(number))
+	file, err := disk.SectorFS{FS: r.folder.fs}.Open(r.folder.Path(number))
 	if err != nil {
 		return nil, err
 	}

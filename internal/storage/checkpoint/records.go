@@ -1,13 +1,9 @@
-package storage
+package checkpoint
 
 import (
-	"encoding/binary"
-	"fmt"
-	"hash/crc32"
 	"slices"
 
 	"shoal/internal/contract/scan"
-	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
@@ -17,30 +13,19 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// Checkpoint files, snapshots and pieces of history are all made of chunks. A chunk is a
-// checksum, a length, the format's version and then its body.
-const (
-	chunkHeaderLength = 4 + 4 + 1
-	// chunkBytes is the size after which a chunk takes no more records.
-	chunkBytes = 1 << 20
-	// exportChunkBytes is that of a snapshot. A node with one core answers no query while
-	// it makes or takes in a chunk.
-	exportChunkBytes = 256 << 10
-)
-
 // The first byte of each record in a checkpoint or a snapshot.
 const (
-	recordHeader = iota + 1
+	RecordHeader = iota + 1
 	recordGroup
 	recordColumn
-	recordRow
-	recordEnd
+	RecordRow
+	RecordEnd
 	// recordReference stands for a chunk of an older checkpoint file, and ends its own.
 	recordReference
-	// recordPart is all of its chunk, and holds some bytes of a larger one.
-	recordPart
-	// recordIncrement adds readings to a column of the last group.
-	recordIncrement
+	// RecordPart is all of its chunk, and holds some bytes of a larger one.
+	RecordPart
+	// RecordIncrement adds readings to a column of the last group.
+	RecordIncrement
 	// recordSealed holds the sealed times of the last column.
 	recordSealed
 	// recordResealed replaces those of a column of the last group.
@@ -49,32 +34,8 @@ const (
 	recordIdle
 )
 
-func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
-
-// startChunk starts a chunk in the memory of buffer.
-func startChunk(buffer []byte) []byte {
-	return append(buffer[:0], 0, 0, 0, 0, 0, 0, 0, 0, disk.FormatVersion)
-}
-
-func finishChunk(chunk []byte) []byte {
-	binary.LittleEndian.PutUint32(chunk[4:], uint32(len(chunk)))
-	binary.LittleEndian.PutUint32(chunk, checksum(chunk[4:]))
-	return chunk
-}
-
-// chunkLength returns the whole length of the chunk that has the given header.
-func chunkLength(header []byte) int { return int(binary.LittleEndian.Uint32(header[4:])) }
-
-// openChunk checks a chunk, and returns a reader of its body.
-func openChunk(chunk []byte) (wire.Reader, error) {
-	if len(chunk) < chunkHeaderLength || binary.LittleEndian.Uint32(chunk) != checksum(chunk[4:]) {
-		return wire.Reader{}, fmt.Errorf("%w: a chunk fails its checksum", ErrDamaged)
-	}
-	return wire.NewReader(chunk[chunkHeaderLength:]), disk.CheckFormat("a chunk of range data", chunk[chunkHeaderLength-1])
-}
-
-// imageEncoder writes an image's groups, each followed by its columns.
-type imageEncoder struct {
+// Encoder writes an image's groups, each followed by its columns.
+type Encoder struct {
 	groups []groupImage
 	oldest topology.Stamp
 	// The next record is that of the group, unless started is set. Then it is that of one
@@ -83,8 +44,8 @@ type imageEncoder struct {
 	started                      bool
 }
 
-// appendRecords fills a chunk, and reports whether records remain.
-func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bool) {
+// AppendRecords fills a chunk, and reports whether records remain.
+func (e *Encoder) AppendRecords(chunk []byte, limit int) (_ []byte, more bool) {
 	for e.group < len(e.groups) && len(chunk) < limit {
 		switch g := &e.groups[e.group]; {
 		case !e.started:
@@ -118,8 +79,8 @@ func appendGroup(dst []byte, g *groupImage) []byte {
 	return dst
 }
 
-// imageDecoder rebuilds groups from what imageEncoder wrote.
-type imageDecoder struct {
+// Decoder rebuilds groups from what imageEncoder wrote.
+type Decoder struct {
 	// oldest is the lowest stamp that can be read. Only increments need it.
 	oldest topology.Stamp
 	groups group.Index
@@ -136,8 +97,8 @@ type decodedColumn struct {
 	increments [][]byte
 }
 
-// readRecord reads the body of the record of a group, a column or an increment.
-func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
+// ReadRecord reads the body of the record of a group, a column or an increment.
+func (d *Decoder) ReadRecord(kind byte, in *wire.Reader) {
 	switch {
 	case kind == recordGroup:
 		d.endGroup()
@@ -157,7 +118,7 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		if position := in.Uint(); position >= uint64(len(d.columns)) || d.columns[position].column.ReadSealed(in.Bytes()) != nil {
 			in.Fail()
 		}
-	case kind == recordIncrement:
+	case kind == RecordIncrement:
 		if position := in.Uint(); position < uint64(len(d.columns)) {
 			d.columns[position].increments = append(d.columns[position].increments, slices.Clone(in.Bytes()))
 		} else {
@@ -168,7 +129,7 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 	}
 }
 
-func (d *imageDecoder) readGroup(in *wire.Reader) {
+func (d *Decoder) readGroup(in *wire.Reader) {
 	start := keys.Key(in.Text())
 	l, _ := group.LineOf(keys.Key(in.Text()))
 	g := group.New(l, keyspace.Shelf(in.Uint()))
@@ -183,7 +144,7 @@ func (d *imageDecoder) readGroup(in *wire.Reader) {
 	d.groups = append(d.groups, group.Entry{Start: start, Group: g})
 }
 
-func (d *imageDecoder) endGroup() {
+func (d *Decoder) endGroup() {
 	for _, c := range d.columns {
 		if len(c.increments) > 0 && d.err == nil {
 			c.column, d.err = d.writer.Extend(c.column, c.increments, d.oldest)
@@ -196,8 +157,8 @@ func (d *imageDecoder) endGroup() {
 	d.columns = d.columns[:0]
 }
 
-// finish returns the groups, which are whole unless err is set afterwards.
-func (d *imageDecoder) finish() group.Index {
+// Finish returns the groups, which are whole unless err is set afterwards.
+func (d *Decoder) Finish() group.Index {
 	d.endGroup()
 	for _, e := range d.groups {
 		e.Publish()
