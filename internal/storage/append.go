@@ -3,20 +3,13 @@ package storage
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"shoal/internal/contract/scan"
-	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
-	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
-	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/series"
-	"shoal/internal/storage/writer"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -30,7 +23,7 @@ type appender struct {
 	runs     command.Runs
 	finder   group.Finder
 	writer   series.Writer
-	archiver archiver
+	archiver legacy.Archiver
 	// pacer counts only new sensors, which take many times as long as readings.
 	pacer cpu.Pacer
 
@@ -183,7 +176,7 @@ func (a *appender) end() {
 	a.leaveGroup()
 	a.held, a.overtaken = nil, false
 	a.finder.Release()
-	a.archiver.flush()
+	a.archiver.Flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {
 		r.publish()
 	}
@@ -359,63 +352,9 @@ func (a *appender) leaveGroup() {
 // publishColumn returns by how many bytes a column of the current group has grown.
 func (a *appender) publishColumn(open *group.OpenColumn) int {
 	g := a.group
-	a.archiver.target, a.archiver.sealed = target{g.Line, g.Current(), open.Table, open.Sensor}, a.r.sealed
+	a.archiver.Point(a.r.sealed, g.Line, g.Current(), open.Table, open.Sensor)
 	if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
 		a.r.swollen[open.Column] = columnOwner{g, open.Table}
 	}
 	return open.Bytes() - open.BytesBefore
-}
-
-// archiver is the series.Archive of one column at a time. It gathers blocks for the
-// writer.
-type archiver struct {
-	store *Store
-	target
-	sealed *sealed.State
-
-	job        *writer.Job
-	written    *atomic.Bool
-	key, value []byte
-}
-
-// KeepsRecent implements series.Archive. Further layers hold old readings, which dashboards seldom ask for.
-func (a *archiver) KeepsRecent() bool { return !keyspace.IsLayerTable(a.table) }
-
-// Takes implements series.Archive.
-func (a *archiver) Takes(slot series.Slot) bool {
-	if a.sealed == nil {
-		return true
-	}
-	device := a.line.Device(a.layout.NameOf(slot))
-	return !a.sealed.Holds(device) && !a.sealed.Cut.Span.Contains(device)
-}
-
-// Add implements series.Archive.
-func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
-	a.value = b.Append(a.value[:0])
-	a.set(a.target, slot, b.Last)
-	return a.written
-}
-
-// AddRollup implements series.Archive.
-func (a *archiver) AddRollup(slot series.Slot, b block.Block, s scan.Summary) {
-	a.value = block.AppendRollup(a.value[:0], &s, b.Last)
-	a.set(a.rollups(), slot, b.Last)
-}
-
-func (a *archiver) set(t target, slot series.Slot, last int64) {
-	if a.job == nil {
-		written := new(atomic.Bool)
-		a.job, a.written = &writer.Job{Batch: new(pebble.Batch), OnWritten: []func(){func() { written.Store(true) }}}, written
-	}
-	a.key = keyspace.AppendTime(t.appendSeriesKey(a.key[:0], keyspace.PartitionOf(last), t.layout.NameOf(slot)), last)
-	disk.Set(a.job.Batch, a.key, a.value)
-}
-
-// flush hands the gathered blocks to the writer. It waits if the disk is far behind.
-func (a *archiver) flush() {
-	if a.job != nil {
-		a.store.writer.Add(a.job)
-	}
-	a.job, a.target, a.sealed = nil, target{}, nil
 }

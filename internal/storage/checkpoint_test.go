@@ -128,7 +128,7 @@ func TestARevivalSavesThatRollupsWereForgotten(t *testing.T) {
 	r := newWhole(t, files)
 	appendReadings(r, 1, steady(deviceA, epoch, 3000))
 	check(t, save(r))
-	r.history.complete.Store(false)
+	r.history.Begin(writer.NewJob(nil), nil, false)
 	check(t, await(func(done func(error)) { r.Revive([]statemachine.Part{{ID: r.id, Span: r.span}}, done) }))
 	column := reopen(t, files.CrashClone(vfs.CrashCloneCfg{}))[0].groups[0].Current().Tables()[0].Columns[0]
 	if rollup := column.Snapshot().Unfinished(0); rollup.Count > 0 {

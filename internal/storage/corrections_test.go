@@ -2,14 +2,11 @@ package storage
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
@@ -83,7 +80,7 @@ func (w *world) correctSome() {
 	case roll < 97:
 		w.purged = max(w.purged, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(30))))
 		for _, r := range pick(w.random, w.nodes).ranges {
-			check(w.t, r.Purge(w.t.Context(), w.purged))
+			check(w.t, purgeAsBefore(r, w.purged))
 		}
 	default:
 		w.expire()
@@ -127,7 +124,7 @@ func (w *world) deleteSomeWhole() {
 		}))
 	default:
 		w.purged = w.stamp
-		check(w.t, r.Purge(w.t.Context(), w.purged))
+		check(w.t, purgeAsBefore(r, w.purged))
 	}
 	w.stamp++
 	w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
@@ -272,42 +269,4 @@ func (w *world) resume(id sensorID) {
 		w.t.Fatalf("of the readings from %v's newest on, %v were skipped", id, skipped)
 	}
 	w.insert(id, readings[1:])
-}
-
-func TestPurgeFreesTheDiskAndRefusesOlderSnapshots(t *testing.T) {
-	const count = 100_000
-	fs := vfs.NewCrashableMem()
-	r := newWhole(t, fs)
-	live := steady(deviceA, epoch+count*5*second, 10)
-	appendReadings(r, 1, live)
-	r.Apply(2, command.EncodeBackfill(nil, command.Terms{Since: 1, Checked: 1}, steady(deviceA, epoch, count), nil))
-	appendReadings(r, 2, steady(deviceB, epoch, count))
-	check(t, save(r))
-	check(t, r.store.db.Flush())
-	before := r.store.db.Metrics().Total().TablesSize
-	for _, device := range []keys.Key{deviceA, deviceB} {
-		r.Apply(3, tombstonesOf(r, sensorID{readingsTable, device, live[0].Sensor}, 2, math.MinInt64, scan.Window{From: epoch + 1, To: live[0].Time - 1}).Encode(nil))
-	}
-	check(t, r.Purge(t.Context(), 2))
-	expectCount(t, r, 2, math.MinInt64, 2*count+10)
-	check(t, r.Purge(t.Context(), 3))
-	if after := r.store.db.Metrics().Total().TablesSize; after > before/10 {
-		t.Errorf("the disk went from %d to %d bytes", before, after)
-	}
-	r = reopen(t, fs, r)[0]
-	expectCount(t, r, 3, math.MinInt64, 12)
-	if got, err := countFrom(r, 2, math.MinInt64); !errors.Is(err, ErrTooOld) {
-		t.Errorf("a snapshot from before the deletion gave %d readings and the error %v", got, err)
-	}
-}
-
-func TestPurgeLeavesTheRecordsOfCommitsAlone(t *testing.T) {
-	r := newWhole(t, vfs.NewMem())
-	readings := steady(deviceA, epoch, 2)
-	appendReadings(r, 1, readings)
-	r.Apply(2, tombstonesOf(r, sensorID{readingsTable, deviceA, readings[0].Sensor}, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
-	abort := command.Change{Kind: command.Decide, Request: command.Request{ID: command.RequestID{200}, Anchor: deviceA, Deadline: 9}}
-	r.Apply(3, abort.Encode(nil))
-	check(t, r.Purge(t.Context(), 3))
-	expectCount(t, r, 3, math.MinInt64, 1)
 }

@@ -101,7 +101,7 @@ func TestAPurgeIsRememberedAfterAPowerCut(t *testing.T) {
 	doomed := scan.Window{From: epoch, To: epoch + count*4*second}
 	left.Apply(3, tombstonesOf(left, sensorID{readingsTable, deviceA, "s"}, 2, math.MinInt64, doomed).Encode(nil))
 	right.Apply(3, tombstonesOf(right, sensorID{readingsTable, deviceB, "s"}, 2, math.MinInt64, doomed).Encode(nil))
-	check(t, errors.Join(save(left), save(right), left.Purge(t.Context(), 3), right.Purge(t.Context(), 3)))
+	check(t, errors.Join(save(left), save(right), purgeAsBefore(left, 3), purgeAsBefore(right, 3)))
 	if got, err := countFrom(reopen(t, disk)[1], 2, math.MinInt64); !errors.Is(err, ErrTooOld) {
 		t.Fatalf("the snapshot from before the deletion shows %d of %d readings; error %v", got, count, err)
 	}

@@ -13,7 +13,9 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
@@ -57,7 +59,7 @@ func pullOnce(r, peer *Range) (err error) {
 
 func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 	r, _ := archivedRange(t)
-	db, whole := r.store.db, gap{span: keyspace.Everything, since: math.MinInt64}
+	db := r.store.db
 	expectFound := func(lost ...[]byte) {
 		t.Helper()
 		restore := db.NewBatch()
@@ -65,7 +67,7 @@ func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 			disk.Set(restore, key, must(r.store.db.Lookup(key)))
 			check(t, db.Delete(key, pebble.NoSync))
 		}
-		hole := must(r.findHole(nil, whole))
+		hole := findHole(r)
 		if hole == nil || hole.since > keyspace.BlockTime(lost[len(lost)-1]) {
 			t.Errorf("the loss of %q gave the hole %+v", lost, hole)
 		}
@@ -84,7 +86,7 @@ func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
 		}
 		seen[ofA] = true
 	}
-	if hole := must(r.findHole(nil, whole)); hole != nil {
+	if hole := findHole(r); hole != nil {
 		t.Fatalf("a whole range has the hole %+v", hole)
 	}
 }
@@ -139,14 +141,14 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 		expectCount(t, r, 2, later, 3000)
 	}
 	expectRefusal(math.MinInt64)
-	if hole := r.history.settled.Load(); hole.hides(readingsTable, deviceB, math.MinInt64) || hole.hides(readingsTable+1, deviceA, math.MinInt64) {
+	if held := r.history.Held(); held.Check(legacy.Sensor{Table: readingsTable, Device: deviceB}, math.MinInt64) != nil || held.Check(legacy.Sensor{Table: readingsTable + 1, Device: deviceA}, math.MinInt64) != nil {
 		t.Error("another device or table is refused too")
 	}
 	// The audit excuses a rollup that has lost a block to a retention, though the missing block is not due yet.
 	cutoff := keyspace.BlockTime(archiveKeys(t, r, readingsTable)[0]) + 1
 	check(t, r.store.Expire(t.Context(), readingsTable, cutoff))
 	r = reopen(t, disk, r)[0]
-	if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil || !pullGap(t, r, r) {
+	if hole := findHole(r); hole != nil || !pullGap(t, r, r) {
 		t.Fatalf("the audit still finds %v, or the hole has closed", hole)
 	}
 	expectRefusal(cutoff)
@@ -160,7 +162,7 @@ func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
 	r, _ := archivedRange(t)
 	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[1], pebble.Sync))
 	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
-	if must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})) == nil {
+	if findHole(r) == nil {
 		t.Error("a missing block that has not expired goes unseen")
 	}
 }
@@ -170,7 +172,7 @@ func TestAHoleThatNoCountCanShowIsMendedFromAPeer(t *testing.T) {
 		"expired": func(r *Range, through int64) { check(t, r.store.Expire(t.Context(), readingsTable, through+1)) },
 		"deleted": func(r *Range, through int64) {
 			r.Apply(2, deletionOf(t, r, 1, 0, (through-epoch)/second))
-			check(t, r.Purge(t.Context(), 2))
+			check(t, purgeAsBefore(r, 2))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -185,7 +187,7 @@ func TestAHoleThatNoCountCanShowIsMendedFromAPeer(t *testing.T) {
 				for _, block := range lost {
 					check(t, r.store.db.Delete(blocks[block], pebble.Sync))
 				}
-				if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil {
+				if hole := findHole(r); hole != nil {
 					t.Fatalf("the audit alone finds %v", hole)
 				}
 				check(t, r.store.db.Delete([]byte{keyspace.KindChecked}, pebble.Sync))
@@ -226,11 +228,24 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 			// The only voter has nobody to compare its keys with.
 			check(t, r.history.Settle())
 		}
-		if hole := must(r.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
+		if hole := findHole(r); hole != nil || !r.History().Complete() {
 			t.Fatalf("the audit finds %v", hole)
 		}
 		if _, err := countFrom(r, 1, math.MinInt64); err != nil {
 			t.Fatal(err)
 		}
 	}
+}
+
+type foundHole struct {
+	span  keys.Span
+	since int64
+}
+
+func findHole(r *Range) *foundHole {
+	span, since, err := r.history.Audit()
+	if must(span, err).Empty() {
+		return nil
+	}
+	return &foundHole{span, since}
 }

@@ -6,11 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 )
 
 // pullGap goes through a range's first gap, and reports whether a hole is left.
@@ -126,7 +129,10 @@ func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
 	} {
 		r := rescuedPlant(t, 40)
 		// So much is lost with a whole table of Pebble's.
-		r.history.gaps[0].lost = blockKeys(r.tables, nil)
+		rescue, all := &disk.Rescuer{To: r.store.db, Batch: r.store.db.NewBatch()}, keyspace.RunOf([]byte{keyspace.KindBlock}, []byte{keyspace.KindBlock + 1})
+		check(t, legacy.RecordLost(rescue, statemachine.Part{ID: r.id, Span: r.span}, unmigrated{r}.Contents(), all))
+		r.history = legacy.NewHistory(&r.store.old, unmigrated{r}, r.id, r.span)
+		check(t, errors.Join(r.store.db.Commit(rescue.Batch, pebble.Sync), r.history.Load()))
 		if r.history.Settle() == nil {
 			t.Fatal("the loss was given up")
 		}

@@ -56,7 +56,7 @@ func TestRandomHistoriesWithManySaves(t *testing.T) {
 			w.crash(n)
 			for _, r := range n.ranges {
 				w.verify(w.openSome(r))
-				if hole := must(r.findHole(nil, gap{span: r.span, since: math.MinInt64})); hole != nil {
+				if hole := findHole(r); hole != nil {
 					w.t.Fatalf("archived blocks of %v are missing", hole.span)
 				}
 			}

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/sealed"
@@ -33,7 +34,7 @@ type Range struct {
 	id        topology.RangeID
 	span      keys.Span
 	published atomic.Pointer[contents]
-	history   history
+	history   *legacy.History
 	// successors holds the ranges that have taken this one's groups.
 	successors atomic.Pointer[[]*Range]
 	// damage, if set, is why the range could not be loaded. It can then only be replaced or dropped.
@@ -51,8 +52,8 @@ type Range struct {
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 
-	// purged belongs to the caller of Purge, and reclaimed to that of Reclaim.
-	purged, reclaimed map[*group.Group]purgeMark
+	// reclaimed belongs to the caller of Reclaim.
+	reclaimed map[*group.Group]searchMark
 
 	// The rest belongs to the applier.
 
@@ -125,7 +126,7 @@ func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups g
 		store: s, id: id, span: span, header: h, groups: groups, floor: h.keepFrom(),
 		horizon: min(h.keepFrom(), s.pins.lowestStamp(span)), memoryChange: s.nextChange(), swollen: map[*series.Column]columnOwner{},
 	}
-	r.history.owner = r
+	r.history = legacy.NewHistory(&s.old, unmigrated{r}, id, span)
 	r.publishedAppends.Store(h.appends)
 	r.publish()
 	return r
@@ -148,6 +149,9 @@ func (r *Range) editGroups() group.Index {
 	}
 	return r.groups
 }
+
+// History implements statemachine.Range.
+func (r *Range) History() statemachine.History { return r.history }
 
 // Apply implements statemachine.Range.
 func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
@@ -299,7 +303,7 @@ func (r *Range) Split(parts []statemachine.Part, done func(error)) []statemachin
 		child := s.newRange(part.ID, part.Span, r.header, groups)
 		child.inherit(r)
 		child.pebbleBytes.Store(r.pebbleBytes.Load() * int64(len(groups)) / int64(max(1, len(r.groups))))
-		child.history.begin(j, missing, r.history.Complete())
+		child.history.Begin(j, missing, r.history.Complete())
 		child.capture(j, part.State)
 		ranges[i] = child
 	}
@@ -331,7 +335,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 	}
 	merged.publish()
 	merged.pebbleBytes.Store(r.pebbleBytes.Load() + right.pebbleBytes.Load())
-	merged.history.begin(j, missing, r.history.Complete() && right.history.Complete())
+	merged.history.Begin(j, missing, r.history.Complete() && right.history.Complete())
 	merged.capture(j, part.State)
 	s.writer.Add(j)
 	return merged
@@ -340,8 +344,8 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 // Drop implements statemachine.Range.
 func (r *Range) Drop(done func(error)) {
 	j := writer.NewJob(done)
-	if slices.ContainsFunc(r.discard(j), func(g gap) bool { return g.doubted && !g.excused && len(g.lost) == 0 }) {
-		j.Fills = append(j.Fills, func(*pebble.Batch) error { return r.store.keepUncompared() })
+	if slices.ContainsFunc(r.discard(j), legacy.Gap.IsUncompared) {
+		j.Fills = append(j.Fills, func(*pebble.Batch) error { return r.store.old.KeepUncompared() })
 	}
 	j.Sweep(func() error {
 		return r.store.db.DeleteRuns([]byte{keyspace.KindBlock}, keyspace.BlockPrefixLength, r.span)
@@ -351,18 +355,18 @@ func (r *Range) Drop(done func(error)) {
 
 // retire ends the range's life, and has j remove its record. It returns the history
 // that the range lacks.
-func (r *Range) retire(j *writer.Job) []gap {
+func (r *Range) retire(j *writer.Job) []legacy.Gap {
 	r.store.pins.retire(r)
 	r.sealRows(j)
 	j.Removed = append(j.Removed, r.id)
 	if r.damage != nil {
 		disk.Remove(j.Batch, keyspace.RangeKey(keyspace.KindDamaged, r.id))
 	}
-	return r.history.end(j)
+	return r.history.End(j)
 }
 
 // discard is retire, and has j delete the range's rows.
-func (r *Range) discard(j *writer.Job) []gap {
+func (r *Range) discard(j *writer.Job) []legacy.Gap {
 	r.rows = rows.Changes{}
 	missing := r.retire(j)
 	r.store.pins.revoke(r.span)

@@ -20,6 +20,9 @@ import (
 // of names and of corrections to rewrite, so that other writes do not wait for it.
 const reclaimItems, reclaimRowBytes = 2048, 1 << 20
 
+// Corrected reports whether anything has been deleted from the range, or backfilled into it.
+func (r *Range) Corrected() bool { return r.published.Load().corrected }
+
 // Reclaim finds what deletions at or below a stamp have left in memory and in rows: sensors with no
 // reading, dictionaries that no reading uses, and expired tombstones. It hands propose the commands that
 // free those, and is meant for the range's leader. Any one goroutine may call it, and calling it often is cheap.
@@ -32,7 +35,7 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 		return err
 	}
 	defer v.Close()
-	f, next := reclaimFinder{through: through, propose: propose}, map[*group.Group]purgeMark{}
+	f, next := reclaimFinder{through: through, propose: propose}, map[*group.Group]searchMark{}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
 		mark, correctedAt := r.reclaimed[b.group], b.group.CorrectedAt.Load()
@@ -42,7 +45,7 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 			}
 			// A command may come to nothing, so only a search that finds no work is final.
 			if mark.settled = false; !f.found {
-				mark = purgeMark{through, !f.waiting && correctedAt <= v.contents.change, correctedAt}
+				mark = searchMark{through, !f.waiting && correctedAt <= v.contents.change, correctedAt}
 			}
 		}
 		next[b.group] = mark
@@ -52,6 +55,15 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 		r.reclaimed, err = next, f.flush()
 	}
 	return err
+}
+
+// searchMark says how far a group has been searched.
+type searchMark struct {
+	// through is the highest stamp of a deletion that has been seen to.
+	through topology.Stamp
+	// settled is set if no other waited, as of the change correctedAt.
+	settled     bool
+	correctedAt uint64
 }
 
 // reclaimFinder is one run of Reclaim.

@@ -76,7 +76,7 @@ func TestASensorWithNoReadingLeftLeavesMemoryAndCanComeBack(t *testing.T) {
 	}
 	commands := reclaim(t, r, 3, 4)
 	unpurged.Apply(4, commands[0])
-	check(t, r.Purge(t.Context(), 3))
+	check(t, purgeAsBefore(r, 3))
 	if left := len(archiveKeys(t, r, readingsTable)) + len(archiveKeys(t, r, keyspace.LayerTable(readingsTable))); r.Size().Sensors != 1 || left > 0 {
 		t.Fatalf("%d sensors and %d blocks are left", r.Size().Sensors, left)
 	}
@@ -91,7 +91,7 @@ func TestASensorWithNoReadingLeftLeavesMemoryAndCanComeBack(t *testing.T) {
 		each.Apply(7, commands[0])
 		check(t, save(each))
 		expectCount(t, each, 7, math.MinInt64, 10+2*count)
-		if hole := must(each.findHole(nil, gap{span: keyspace.Everything, since: math.MinInt64})); hole != nil {
+		if hole := findHole(each); hole != nil {
 			t.Errorf("the sensor has the hole %+v", hole)
 		}
 	}

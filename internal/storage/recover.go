@@ -71,8 +71,8 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r, Damage: record.damage}
 	}
 	s.writer.Measure()
-	s.reportUncompared()
-	return recovered, s.checkOldHistory(recovered)
+	s.old.ReportUncompared()
+	return recovered, s.old.CheckOldHistory(recovered)
 }
 
 // loadGroups reads a range's checkpoint. What is wrong with one range keeps only that from being used.
@@ -116,7 +116,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 	r.damage, r.retired = record.damage, record.damage != nil
 	s.checkpoints.Resume(record.Loaded, r.image(nil).recent)
 	s.writer.Resume(r.id, record.sealed.Copy().Entries)
-	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
+	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.Load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}
 	err := s.eachUnsettled(r.shelves, r.span, func(key, encoded []byte) error {

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/storage/checkpoint"
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 )
 
 // Rescue mends the closed store of a folder after it has failed with ErrDamaged. The files as they were end up in aside.
@@ -33,19 +34,8 @@ func rescueRanges(c *disk.Rescuer, logger *slog.Logger) error {
 	}
 	lost, err := c.CopyBlocks()
 	for i := 0; i < len(saved) && err == nil; i++ {
-		err = recordLost(c, saved[i], lost)
+		err = legacy.RecordLost(c, saved[i].Part, legacy.Contents{Tables: saved[i].tables, Appends: saved[i].appends}, lost)
 	}
-	return err
-}
-
-// recordLost gives a range its share of some keys. Replaying its log makes again the blocks of tables that it has had since its save.
-func recordLost(c *disk.Rescuer, record *savedRange, lost keyspace.Runs) error {
-	if lost = lost.ForSpan(record.Span).Intersect(blockKeys(record.tables, nil)); len(lost) == 0 {
-		return nil
-	}
-	earlier, err := readGaps(c.To, keyspace.KindHole, record.ID)
-	hole := withHole(earlier, gap{span: record.Span, appends: record.appends, hole: true, lost: lost})[0]
-	disk.Set(c.Batch, keyspace.RangeKey(keyspace.KindHole, record.ID), hole.appendRecord(nil))
 	return err
 }
 

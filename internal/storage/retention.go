@@ -2,17 +2,12 @@ package storage
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"shoal/internal/storage/chunks"
-	"shoal/internal/storage/disk"
 	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/writer"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -45,7 +40,7 @@ func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64)
 	err := s.writer.Submit(j)()
 	for _, id := range keyspace.BlockTables(table) {
 		if err == nil {
-			err = s.expireBlocks(ctx, keyspace.AppendTablePrefix(nil, id), cutoff)
+			err = s.old.ExpireBlocks(ctx, keyspace.AppendTablePrefix(nil, id), cutoff)
 		}
 	}
 	return err
@@ -75,7 +70,7 @@ func (s *Store) loadExpired() error {
 		times = expiry.Read(&in)
 	}
 	s.expired.Store(&times)
-	return errors.Join(err, in.Err(), s.loadAnyTable())
+	return errors.Join(err, in.Err(), legacy.LoadAnyTable(s.db, &s.expired))
 }
 
 // checkUnexpired fails if the times that the view last asked of a table may have been deleted,
@@ -91,42 +86,4 @@ func (v *View) checkUnexpired(table catalog.TableID) error {
 // isPurged reports whether readings of a table that the view should show may have been deleted for good.
 func (v *View) isPurged(table catalog.TableID) bool {
 	return v.stamp < topology.Stamp((*v.store.expired.Load())[keyspace.LayerTable(table)])
-}
-
-// expireBlocks drops the partitions before the cutoff's, and that one's blocks that end
-// before it.
-func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) error {
-	partition := binary.BigEndian.AppendUint32(slices.Clip(table), keyspace.PartitionOf(cutoff))
-	end := keyspace.PrefixEnd(partition)
-	if cutoff == keyspace.PartitionStart(cutoff) {
-		end = partition
-	}
-	found := false
-	err := s.db.Iterate(table, end, func(iterator *pebble.Iterator) error {
-		found = iterator.First()
-		return nil
-	})
-	if !found {
-		return err
-	}
-	j, task := writer.NewJob(nil), s.options.CPU.Background(ctx)
-	err = j.Batch.DeleteRange(table, partition, nil)
-	err = errors.Join(err, s.db.Each(partition, end, func(key, _ []byte) error {
-		if keyspace.BlockTime(key) < cutoff {
-			disk.Remove(j.Batch, key)
-		}
-		if j.Batch.Len() < chunks.Bytes {
-			return task.Yield()
-		}
-		task.Pause()
-		j.Durable = false
-		wait := s.writer.Submit(j)
-		j = writer.NewJob(nil)
-		return wait()
-	}))
-	task.Pause()
-	if err = errors.Join(err, s.writer.Submit(j)()); err != nil {
-		return err
-	}
-	return s.db.Compact(ctx, table, end, false)
 }

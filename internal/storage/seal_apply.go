@@ -59,7 +59,7 @@ func (r *Range) noteOmitted(o command.Omission, stamp topology.Stamp) {
 
 func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 	r := a.r
-	defer a.archiver.flush()
+	defer a.archiver.Flush()
 	r.memoryChange = r.store.nextChange()
 	for _, e := range r.groups.Overlapping(span) {
 		l := e.Current()
@@ -68,7 +68,7 @@ func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 			for i, column := range t.Columns {
 				a.pacer.Step()
 				before := column.Bytes()
-				a.archiver.target, a.archiver.sealed = target{e.Line, l, t.ID, t.Sensors[i]}, r.sealed
+				a.archiver.Point(r.sealed, e.Line, l, t.ID, t.Sensors[i])
 				a.writer.Seal(column, among, stamp, r.horizon, &a.archiver)
 				e.Bytes.Add(int64(column.Bytes() - before))
 			}
@@ -78,14 +78,3 @@ func (a *appender) sealColumns(span keys.Span, stamp topology.Stamp) {
 
 // Sealed returns what the range knows of its segments. Any goroutine may call it.
 func (r *Range) Sealed() *sealed.State { return r.published.Load().sealed }
-
-// sealedSince returns the keys of a span that the range has sealed, or its successors have.
-func (r *Range) sealedSince(span keys.Span) keyspace.Runs {
-	all := r.Sealed().Copy().Spans.Intersect(keyspace.Runs{span})
-	if successors := r.successors.Load(); successors != nil {
-		for _, next := range *successors {
-			all = all.Union(next.sealedSince(span))
-		}
-	}
-	return all
-}

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/storage/chunks"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/writer"
@@ -223,19 +224,14 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	if !m.whole {
 		_ = s.db.Fail(errors.New("an unfinished snapshot was installed"))
 	}
-	groups, since := m.decoder.Finish(), int64(nothingMissed)
+	groups := m.decoder.Finish()
 	var held group.Index
+	var missing []legacy.Gap
 	for _, replaced := range replaces {
 		old := replaced.(*Range)
-		held = append(held, old.groups...)
-		for _, g := range old.discard(j) {
-			since = min(since, g.since)
-		}
+		held, missing = append(held, old.groups...), append(missing, old.discard(j)...)
 	}
-	since = min(since, missedSince(groups, held, m.header.sealed))
-	if m.header.sealed.Covers(m.span) {
-		since = nothingMissed
-	}
+	missing = legacy.GapsAfterSnapshot(m.span, legacy.Contents{Groups: groups, Sealed: m.header.sealed, Appends: m.header.appends}, held, missing)
 	for _, e := range groups {
 		e.Shelf = m.shelf
 	}
@@ -243,11 +239,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	r := s.newRange(m.id, m.span, m.header, groups)
 	r.intents, r.unswept = m.intents, len(r.dropped) > 0 || r.sealed != nil
 	r.publish()
-	var missing []gap
-	if since != nothingMissed {
-		missing = []gap{{span: m.span, appends: r.appends, since: since}}
-	}
-	r.history.begin(j, missing, missing == nil && len(replaces) == 0 || r.sealed.Covers(m.span))
+	r.history.Begin(j, missing, missing == nil && len(replaces) == 0 || r.sealed.Covers(m.span))
 	r.capture(j, state)
 	s.writer.Add(j)
 	return r

@@ -3,8 +3,8 @@
 //
 // A range is a sorted list of groups, each of up to 128 neighbouring devices of one
 // line. A group keeps its recent readings in memory, in one series.Column for each
-// sensor name. Older readings are blocks in Pebble, keyed by device, so that no
-// split touches them. Rows are chains of versions in Pebble, with their latest
+// sensor name. Older readings lie in segments, which the range only names, or until they are
+// migrated in package legacy. Rows are chains of versions in Pebble, with their latest
 // changes in memory. A save writes a range's memory to a checkpoint file, and then
 // commits the file's number, the changed rows and the replica's state in one batch.
 //
@@ -15,9 +15,6 @@
 //   - Readers load what was published, without locks. They take one short lock to
 //     open and close a View, whose pin keeps its stamp readable.
 //   - One writer changes the disk, in the order in which it was asked to.
-//
-// Archived blocks hold only committed readings and are the same on every replica, so
-// they may reach the disk ahead of a save, twice, or from a peer.
 package storage
 
 import (
@@ -36,6 +33,7 @@ import (
 	"shoal/internal/storage/disk"
 	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/lines"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/sealed"
@@ -100,6 +98,7 @@ type Store struct {
 	checkpoints  *checkpoint.Folder
 	writer       *writer.Writer
 	pins         pins
+	old          legacy.Store
 	rowCache     rows.Budget
 	caches       series.Caches
 	lines        lines.Cache
@@ -128,7 +127,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
 	s.flattenings.end.Store(new(flatteningLink))
-	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
+	s.appenders.New = func() any { return &appender{archiver: legacy.Archiver{Store: &s.old}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
@@ -140,6 +139,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, disk.Classify(err))
 	}
 	s.writer = writer.Start(options.disk(), s.db, s.checkpoints)
+	s.old = legacy.Store{Options: options.disk(), Db: s.db, Writer: s.writer, Expired: &s.expired, Closing: s.closing}
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
 	}
@@ -183,7 +183,6 @@ func (s *Store) Create(part statemachine.Part, done func(error)) statemachine.Ra
 		h.sealed = &sealed.State{Spans: keyspace.Runs{part.Span}}
 	}
 	r := s.newRange(part.ID, part.Span, h, nil)
-	r.history.complete.Store(true)
 	r.Save(part.State, done)
 	return r
 }

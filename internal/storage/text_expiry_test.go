@@ -152,7 +152,7 @@ func (h *textHistory) step() {
 	case roll < 88:
 		h.r.Forget(h.stamp - 1)
 		reclaim(h.T, h.r, h.stamp-1, h.stamp)
-		check(h, h.r.Purge(h.Context(), h.stamp-1))
+		check(h, purgeAsBefore(h.r, h.stamp-1))
 	case roll < 92:
 		left, right := splitAt(h.r, keys.Device("p", "l", "1"))
 		h.r = left.Merge(right, statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)

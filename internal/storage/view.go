@@ -13,6 +13,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/legacy"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/rowtxn"
 	"shoal/internal/storage/series"
@@ -51,10 +52,8 @@ type View struct {
 	sealing  bool
 	// flattenings is from before contents.
 	flattenings *flatteningLink
-	history     *history
-	// partial says that any of the range's blocks in Pebble may be missing. Otherwise hole, if set, covers those that are.
-	partial bool
-	hole    *gap
+	source      *Range
+	held        legacy.Held
 	// from is the start of the window that was read last.
 	from int64
 
@@ -102,8 +101,7 @@ func (r *Range) Open(read Read) (*View, error) {
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
 	v.sealing = read.sealing
-	v.history, v.hole = &r.history, r.history.settled.Load()
-	v.partial = v.hole == nil && !r.history.Complete() && !r.Sealed().Covers(r.span)
+	v.source, v.held = r, r.history.Held()
 	v.flattenings = s.flattenings.end.Load()
 	v.contents, v.whole, v.rangeSpan, v.prefetched = r.published.Load(), read.Span == r.span, r.span, 0
 	if err := s.Err(); err != nil {
@@ -124,7 +122,7 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
-	v.history, v.next, v.task, v.scope, v.flattenings = nil, nil, nil, nil, nil
+	v.source, v.next, v.task, v.scope, v.flattenings = nil, nil, nil, nil, nil
 	views.Put(v)
 }
 

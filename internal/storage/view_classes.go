@@ -55,7 +55,7 @@ func (c *blockCursor) Slots() int { return len(c.layout.Slots) }
 
 // HeldFrom implements series.History.
 func (c *blockCursor) HeldFrom() int64 {
-	if c.view.partial {
+	if c.view.held.Partial {
 		return math.MaxInt64
 	}
 	return math.MinInt64

@@ -38,7 +38,7 @@ func (v *View) ExportLines(c export.Cursor, dst []byte) ([]byte, error) {
 
 // checkKept fails if a table has been dropped.
 func (v *View) checkKept(table catalog.TableID) error {
-	if slices.Contains(v.history.owner.published.Load().dropped, table) {
+	if slices.Contains(v.source.published.Load().dropped, table) {
 		return ErrTooOld
 	}
 	return nil

@@ -56,7 +56,7 @@ func (c *segmentCursor) release() {
 // start points the reader at a query of a slot, and reports whether that is sealed.
 func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool, _ error) {
 	v, names := c.view, c.layout.Names
-	if v.history.owner.successors.Load() == nil && v.history.owner.Sealed() == nil {
+	if v.source.successors.Load() == nil && v.source.Sealed() == nil {
 		return false, nil
 	}
 	q.Device = c.line.Device(c.layout.NameOf(slot))
@@ -102,7 +102,7 @@ func (c *segmentCursor) nextPiece() (segment.Piece, error) {
 		c.summaries = 0
 	}
 	if err != nil && !isMalformed(err) {
-		err = sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", c.view.history.owner.id, err)
+		err = sqlstate.Errorf(sqlstate.Unavailable, "some history of range %d cannot be read: %v", c.view.source.id, err)
 	}
 	return piece, err
 }
@@ -191,7 +191,7 @@ func (s *Store) segments(task *cpu.Task) segment.Files {
 
 // sealedFrom returns the state that goes with the view's columns from a key up to end, however they have changed since it was opened.
 func (v *View) sealedFrom(key keys.Key) (_ *sealed.State, end keys.Key) {
-	r := v.history.owner
+	r := v.source
 	for successors := r.successors.Load(); successors != nil; successors = r.successors.Load() {
 		i := slices.IndexFunc(*successors, func(next *Range) bool { return next.span.Contains(key) })
 		if i < 0 {

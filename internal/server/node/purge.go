@@ -10,7 +10,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// purger frees the disk and the memory that deleted readings take, once no snapshot that is still promised
+// purger frees the rows and the memory that deleted readings take, once no snapshot that is still promised
 // shows them. It also sees to staged writes that were abandoned.
 type purger struct {
 	node *Node
@@ -48,9 +48,6 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			note(data.Reclaim(task, through, propose))
 			note(data.ExpireStages(through, propose))
 		}
-	}
-	for _, r := range corrected {
-		note(r.Data.(*storage.Range).Purge(task, through))
 	}
 	return err
 }

@@ -36,6 +36,7 @@ func pages(entries []sealed.Entry) map[uint64][]sealed.Entry {
 	return all
 }
 
+// SaveEntries has a batch change a range's pages from those of saved to those of entries.
 func SaveEntries(batch *pebble.Batch, id topology.RangeID, saved, entries []sealed.Entry) {
 	key := func(page uint64) []byte {
 		return binary.BigEndian.AppendUint64(keyspace.RangeKey(keyspace.KindEntries, id), page)

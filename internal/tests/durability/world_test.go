@@ -211,7 +211,6 @@ func (w *world) sweep(p *process) {
 			_ = p.store.Expire(p.ctx, pick(numbers, texts), freed)
 		}
 		for _, r := range p.ranges() {
-			_ = r.Data.(*storage.Range).Purge(p.ctx, w.clock()-min(w.clock(), 1000))
 			if r.Leader == p.node.id {
 				_ = r.Data.(*storage.Range).Reclaim(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
 					w.count("reclamations")

@@ -1,4 +1,4 @@
-package storage
+package legacy
 
 import (
 	"math"
@@ -7,10 +7,26 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/keys"
 )
 
 // nothingMissed is later than the end of every block.
 const nothingMissed = math.MaxInt64
+
+// GapsAfterSnapshot returns those of a span's new replica, which takes the place of some that held groups and had gaps.
+func GapsAfterSnapshot(span keys.Span, arriving Contents, held group.Index, gaps []Gap) []Gap {
+	if arriving.Sealed.Covers(span) {
+		return nil
+	}
+	since := missedSince(arriving.Groups, held, arriving.Sealed)
+	for _, g := range gaps {
+		since = min(since, g.since)
+	}
+	if since == nothingMissed {
+		return nil
+	}
+	return []Gap{{span: span, appends: arriving.Appends, since: since}}
+}
 
 // missedSince returns a time before which no block ends that the arriving groups have
 // archived and the held ones have not. It reads only memory, so a replica that was away

@@ -1,9 +1,11 @@
-package storage
+package legacy
 
 import (
 	"encoding/binary"
 	"slices"
 
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/disk"
 	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
@@ -39,20 +41,20 @@ func partitionsThrough(table catalog.TableID, time int64) keyspace.Runs {
 }
 
 // lastGap returns the range's hole, if it has one. No other gap has lost keys or is doubted.
-func (h *history) lastGap() gap {
+func (h *History) lastGap() Gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n := len(h.gaps); n > 0 {
 		return h.gaps[n-1]
 	}
-	return gap{}
+	return Gap{}
 }
 
 // Damaged implements statemachine.Mender.
-func (h *history) Damaged() bool { return h.damaged.Load() }
+func (h *History) Damaged() bool { return h.damaged.Load() }
 
 // stillLost returns what stays lost of a gap's keys up to next, after a piece from a peer that has lost some.
-func (g gap) stillLost(next []byte, peer keyspace.Runs, tables []catalog.TableID) keyspace.Runs {
+func (g Gap) stillLost(next []byte, peer keyspace.Runs, tables []catalog.TableID) keyspace.Runs {
 	if len(next) == 0 {
 		next = []byte{keyspace.KindBlock + 1}
 	}
@@ -67,4 +69,15 @@ func (g gap) stillLost(next []byte, peer keyspace.Runs, tables []catalog.TableID
 		peer = peer.Intersect(blockKeys(tables, since))
 	}
 	return peer.Intersect(keyspace.RunOf(g.from, next)).ForSpan(g.span)
+}
+
+// RecordLost gives a range its share of some keys. Replaying its log makes again the blocks of tables that it has had since its save.
+func RecordLost(c *disk.Rescuer, record statemachine.Part, contents Contents, lost keyspace.Runs) error {
+	if lost = lost.ForSpan(record.Span).Intersect(blockKeys(contents.Tables, nil)); len(lost) == 0 {
+		return nil
+	}
+	earlier, err := readGaps(c.To, keyspace.KindHole, record.ID)
+	hole := withHole(earlier, Gap{span: record.Span, appends: contents.Appends, hole: true, lost: lost})[0]
+	disk.Set(c.Batch, keyspace.RangeKey(keyspace.KindHole, record.ID), hole.appendRecord(nil))
+	return err
 }
