@@ -41,6 +41,8 @@ type Column struct {
 	// log extends the shared version's, unless it is borrowed from a Writer to hold more.
 	log      log
 	borrowed bool
+	// stretched says that the log is longer than usual.
+	stretched bool
 	// capacity and tileBytes describe the shared version, which is seldom in the cache.
 	capacity, tileBytes int
 	// newest holds the time of each slot's newest reading.
@@ -99,7 +101,7 @@ type tile struct {
 	// can still grow.
 	starts   []uint32
 	blocks   []block.Header
-	payloads []byte
+	payloads payloads
 	// archived holds, for each slot, the newest time that went to the archive.
 	archived []int64
 	// rollups holds, for each slot, the summary of the archived readings that no rollup
@@ -160,7 +162,7 @@ func (t *tile) rollupOf(slot Slot) scan.Summary {
 	return t.rollups[slot]
 }
 
-func (t *tile) block(h *block.Header) block.Block { return h.In(t.payloads) }
+func (t *tile) block(h *block.Header) block.Block { return t.payloads.block(h) }
 
 // NewColumn returns an empty column. Its phase must be the same on every replica.
 func NewColumn(phase uint8) *Column {
@@ -233,7 +235,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 	copy(v.log.points, tail.points)
 	copy(v.log.stamps, tail.stamps)
 	v.fill(&tail)
-	c.log, c.borrowed = v.log.prefix(len(tail.slots)), false
+	c.log, c.borrowed, c.stretched = v.log.prefix(len(tail.slots)), false, stretch > 1
 	c.share(v)
 }
 
@@ -241,7 +243,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 const storedHeaderBytes, storedEntryBytes, rollupBytes = 24, 13, 56
 
 func (c *Column) share(v *version) {
-	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
+	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads.own)+len(v.payloads.shared)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
 	v.sealed = c.sealed
 	c.shared.Store(v)
 }

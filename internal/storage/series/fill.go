@@ -126,7 +126,7 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	}
 	fits, err := r.storedBlocks(slot, missing, false, keep)
 	if fits && extends {
-		fits = visitBlocks(kept.blocks, kept.payloads, kept.window, false, keep)
+		fits = visitBlocks(kept.blocks, &payloads{own: kept.payloads}, kept.window, false, keep)
 	}
 	if fits {
 		r.caches.Blocks.put(set, slot, newRun(whole, &r.copied))

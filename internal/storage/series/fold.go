@@ -99,7 +99,9 @@ func (c *Column) TryAppend(slot Slot, times []int64, values []float64, stamp top
 func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {
 	const mostSpares, mostSpareEntries = 16, 1 << 16
 	v := c.shared.Load()
-	if !c.borrowed {
+	// A stretched log that takes longer than stretchStamps to fill has outlived its backlog.
+	const stretchStamps = 10_000
+	if n := len(c.log.stamps); !c.borrowed && (!c.stretched || n == 0 || c.log.stamps[n-1]-c.log.stamps[0] < stretchStamps) {
 		v.fill(&c.log)
 		return false
 	}
@@ -110,7 +112,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 		// The next piece of such a load would not fit the usual log either.
 		stretch = 0
 	}
-	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
+	if c.borrowed && len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}
 	c.install(t, log{}, stretch)
@@ -118,8 +120,8 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 }
 
 // nextStretch gives a longer log to a column whose backlog comes in small pieces, unless it is much read.
-// A fold copies the whole tile, and such a column would do little else. The longer log stays until it is full,
-// so one that is given after large pieces only wastes memory.
+// A fold copies the whole tile, and such a column would do little else. A longer log that is given
+// after large pieces only wastes memory.
 func (c *Column) nextStretch() int {
 	// A stamp lasts about a millisecond. No content depends on that.
 	const stretch, catchingUp, microsPerStamp, largePiece = 3, 3, 1000, 4
@@ -250,13 +252,18 @@ func (w *Writer) foldSlots(old *tile, used int, freshOf func(Slot) []point, phas
 	}
 	written := leaving == nil
 	w.next.reset()
+	if old.isWorthSharing() {
+		w.next.shares, w.next.payloads.shared = true, old.payloads.shared
+	}
 	for slot := range Slot(max(used, len(old.archived))) {
 		blocks, first := old.blocksOf(slot), len(w.next.blocks)
 		if written {
 			blocks = old.staying(slot)
 		}
 		if fresh := freshOf(slot); len(fresh) == 0 {
-			w.next.copyBlocks(old, blocks)
+			ended := max(len(blocks)-1, 0)
+			w.next.keepEnded(old, blocks[:ended])
+			w.next.copyBlocks(old, blocks[ended:])
 		} else {
 			least := minCount
 			if len(blocks) <= 1 && old.archivedOf(slot) == never {
@@ -331,7 +338,7 @@ func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least i
 	var open block.Block
 	held := 0
 	if n := len(blocks); n > 0 {
-		w.next.copyBlocks(old, blocks[:n-1])
+		w.next.keepEnded(old, blocks[:n-1])
 		open, held = old.block(&blocks[n-1]), int(blocks[n-1].Count)
 	}
 	total := held + len(fresh)
@@ -361,15 +368,19 @@ func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least i
 // tileBuilder assembles a tile, slot by slot, in memory that it reuses.
 type tileBuilder struct {
 	tile
+	// shares says that the shared payloads are another tile's. Otherwise they are ended.
+	shares bool
+	ended  []byte
 }
 
 func (b *tileBuilder) reset() {
-	b.starts, b.blocks, b.payloads = append(b.starts[:0], 0), b.blocks[:0], b.payloads[:0]
+	b.starts, b.blocks, b.payloads.own = append(b.starts[:0], 0), b.blocks[:0], b.payloads.own[:0]
 	b.archived, b.rollups = b.archived[:0], b.rollups[:0]
+	b.shares, b.ended, b.payloads.shared = false, b.ended[:0], nil
 }
 
 func (b *tileBuilder) add(from block.Block) {
-	b.take(*from.Header, append(b.payloads, from.Payload...))
+	b.take(*from.Header, append(b.payloads.own, from.Payload...))
 }
 
 func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
@@ -379,11 +390,11 @@ func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
 }
 
 func (b *tileBuilder) encode(encoder *block.Encoder, times []int64, values []float64) {
-	b.take(encoder.Encode(b.payloads, times, values))
+	b.take(encoder.Encode(b.payloads.own, times, values))
 }
 
 func (b *tileBuilder) extend(encoder *block.Encoder, open block.Block, times []int64, values []float64) bool {
-	h, payloads, ok := encoder.Extend(b.payloads, open, times, values)
+	h, payloads, ok := encoder.Extend(b.payloads.own, open, times, values)
 	if ok {
 		b.take(h, payloads)
 	}
@@ -392,8 +403,8 @@ func (b *tileBuilder) extend(encoder *block.Encoder, open block.Block, times []i
 
 // take adds a block whose payload was appended to the builder's.
 func (b *tileBuilder) take(h block.Header, payloads []byte) {
-	h.Offset = uint32(len(b.payloads))
-	b.blocks, b.payloads = append(b.blocks, h), payloads
+	h.Offset = uint32(len(b.payloads.own))
+	b.blocks, b.payloads.own = append(b.blocks, h), payloads
 }
 
 func (b *tileBuilder) endSlot(archived int64, rollup scan.Summary) {
@@ -405,9 +416,12 @@ func (b *tileBuilder) endSlot(archived int64, rollup scan.Summary) {
 
 func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
 	t := tile{
-		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: bytes.Clone(b.payloads),
+		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: payloads{bytes.Clone(b.payloads.own), b.payloads.shared},
 		archived: slices.Clone(b.archived), rollups: slices.Clone(b.rollups), leaving: leaving, marks: stamps,
 		oldest: math.MaxInt64, newest: never, shift: b.stepShift(),
+	}
+	if !b.shares {
+		t.payloads.shared = bytes.Clone(b.payloads.shared)
 	}
 	for i := range b.blocks {
 		t.oldest, t.newest = min(t.oldest, b.blocks[i].First), max(t.newest, b.blocks[i].Last)

@@ -91,7 +91,7 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 	}
 	for _, c := range columns {
 		s := c.Snapshot()
-		prefetchPayloads(s.blocksOf(slot), s.payloads, scan.Window{From: from, To: math.MaxInt64}, edgesAndTrailers)
+		prefetchPayloads(s.blocksOf(slot), &s.payloads, scan.Window{From: from, To: math.MaxInt64}, edgesAndTrailers)
 		for i, logged := 0, s.log.slots[:min(s.filled, mostPrefetchedBytes)]; ; i++ {
 			skipped := bytes.IndexByte(logged[i:], slot)
 			i += skipped
@@ -118,14 +118,14 @@ const (
 )
 
 // prefetchPayloads starts to load parts of one sensor's blocks.
-func prefetchPayloads(blocks []block.Header, payloads []byte, window scan.Window, parts blockParts) {
+func prefetchPayloads(blocks []block.Header, payloads *payloads, window scan.Window, parts blockParts) {
 	for k := 0; k < len(blocks) && blocks[k].First <= window.To && parts != headers; k++ {
 		switch h := &blocks[k]; {
 		case h.Last < window.From:
 		case parts == wholeBlocks || h.First < window.From || h.Last > window.To:
-			prefetch.Slice(payloads[h.Offset:][:min(h.Size, mostPrefetchedBytes)])
+			prefetch.Slice(payloads.block(h).Payload[:min(h.Size, mostPrefetchedBytes)])
 		case parts == edgesAndTrailers:
-			prefetch.Value(&payloads[h.Offset+uint32(h.Size)-1])
+			prefetch.Value(&payloads.block(h).Payload[h.Size-1])
 		}
 	}
 }
@@ -173,9 +173,9 @@ func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.W
 		}
 	}
 	for _, m := range ahead(1) {
-		prefetchPayloads(t.blocksOf(m.From), t.payloads, window, parts)
+		prefetchPayloads(t.blocksOf(m.From), &t.payloads, window, parts)
 		if run := kept(m); run != nil {
-			prefetchPayloads(run.from(window.From), run.payloads, window, parts)
+			prefetchPayloads(run.from(window.From), &payloads{own: run.payloads}, window, parts)
 		}
 	}
 }

@@ -138,7 +138,7 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit bloc
 			return false, err
 		}
 	}
-	if !visitBlocks(r.tile.blocksOf(slot), r.tile.payloads, window, backward, visit) {
+	if !visitBlocks(r.tile.blocksOf(slot), &r.tile.payloads, window, backward, visit) {
 		return false, nil
 	}
 	if hasOlder && backward {
@@ -147,7 +147,7 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit bloc
 	return true, nil
 }
 
-func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, backward bool, visit blockVisitor) bool {
+func visitBlocks(headers []block.Header, payloads *payloads, window scan.Window, backward bool, visit blockVisitor) bool {
 	for k := range headers {
 		if backward {
 			k = len(headers) - 1 - k
@@ -155,7 +155,7 @@ func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, ba
 		if h := &headers[k]; h.First > window.To && !backward {
 			break
 		} else if h.Last >= window.From && h.First <= window.To {
-			b := h.In(payloads)
+			b := payloads.block(h)
 			if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
 				return false
 			}
@@ -170,14 +170,14 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 	kept := cached.get(slot)
 	if kept.holds(window) {
 		cached.noteHit()
-		return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
+		return visitBlocks(kept.from(window.From), &payloads{own: kept.payloads}, window, backward, visit), nil
 	}
 	if r.worthCaching(slot, window, kept) {
 		if err := r.fillCache(slot, window); err != nil {
 			return false, err
 		}
 		if kept = r.column.cached.Load().get(slot); kept.holds(window) {
-			return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
+			return visitBlocks(kept.from(window.From), &payloads{own: kept.payloads}, window, backward, visit), nil
 		}
 	}
 	return r.storedBlocks(slot, window, backward, visit)
@@ -250,7 +250,7 @@ func (r *Reader) Pass(slot Slot, window scan.Window, pass scan.Pass) (err error)
 		return more && err == nil
 	}
 	visitTile := func() bool {
-		return visitBlocks(r.tile.blocksOf(slot), r.tile.payloads, r.visible(slot, window), pass.Backward, visit)
+		return visitBlocks(r.tile.blocksOf(slot), &r.tile.payloads, r.visible(slot, window), pass.Backward, visit)
 	}
 	visitLog := func() bool {
 		times, values := r.logged(slot, window)
