@@ -112,7 +112,7 @@ func (a *appender) adoptSensors(stamp topology.Stamp, c *command.Adoption, senso
 		g := r.groups[position].Group
 		for sensor, slots := range own {
 			column, _ := g.FindColumn(c.Table, []byte(sensor))
-			a.archiver.target, a.archiver.sealed = target{g.Line, g.Current(), c.Table, sensor}, r.sealed
+			a.archiver.Point(r.sealed, g.Line, g.Current(), c.Table, sensor)
 			a.writer.Adopt(column, slots, stamp, r.horizon, &a.archiver)
 		}
 		r.replaceGroup(position, g.Part(g.Current().Names, group.Expiry{}, &a.writer))

@@ -21,7 +21,7 @@ import (
 
 func exportPages(view *View, from int64, pageBytes int) (pages []*export.Page, _ error) {
 	for cursor := (export.Cursor{Table: readingsTable, Stamp: view.stamp, From: from, Span: view.span}); !cursor.Done(); {
-		rest, err := view.history.owner.Open(Read{Span: cursor.Span, Stamp: view.stamp})
+		rest, err := view.source.Open(Read{Span: cursor.Span, Stamp: view.stamp})
 		if err != nil {
 			return nil, err
 		}

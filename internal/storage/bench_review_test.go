@@ -45,7 +45,7 @@ func (p *plant) seal(b *testing.B) {
 	for range 2 {
 		apply(&command.Sealing{Kind: command.Cut, Span: p.span})
 	}
-	seal, _, err := p.WriteUnsealed(b.Context(), must(p.SealTerms(p.store.expired.Load().of)), 0, folderOutput{p.folder, p.stamp + 1})
+	seal, _, err := p.WriteUnsealed(b.Context(), must(p.SealTerms(p.store.expired.Load().Of)), 0, folderOutput{p.folder, p.stamp + 1})
 	check(b, err)
 	apply(seal)
 }

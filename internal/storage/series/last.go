@@ -34,7 +34,7 @@ func (r *Reader) lasts(wanted []Slot, window scan.Window) (*[slots]point, error)
 			case pass == 0:
 				prefetch.Value(&blocks[len(blocks)-1])
 			case blocks[len(blocks)-1].Last > window.To:
-				prefetchPayloads(blocks, t.payloads, scan.Window{From: window.To, To: window.To}, wholeBlocks)
+				prefetchPayloads(blocks, &t.payloads, scan.Window{From: window.To, To: window.To}, wholeBlocks)
 			default:
 				prefetch.Value(t.block(&blocks[len(blocks)-1]).LastValueByte())
 			}
