@@ -87,11 +87,25 @@ func (c *Cluster) home(r *Range) (_ Cell, leaving bool) {
 	if size := c.cellSizes[main]; c.cells == nil || c.outage || size > 0 && size < backend.WantedVoters {
 		return main, false
 	}
-	into := c.cells[slices.MaxFunc(r.Replicas, func(a, b topology.Replica) int { return cmp.Compare(a.ID, b.ID) }).Node]
-	if c.cellSizes[into] > 0 && (c.cellSizes[main] == 0 || !c.worthMoving(0, c.cellWeights[into], c.cellWeights[main])) {
+	newest := slices.MaxFunc(r.Replicas, func(a, b topology.Replica) int { return cmp.Compare(a.ID, b.ID) }).Node
+	into := c.cells[newest]
+	if c.cellSizes[into] > 0 && !c.standsIn(r, newest, main) && (c.cellSizes[main] == 0 || !c.worthMoving(0, c.cellWeights[into], c.cellWeights[main])) {
 		return into, true
 	}
 	return main, false
+}
+
+// standsIn reports whether a voter outside a cell of the pool is there only because a zone was lost.
+func (c *Cluster) standsIn(r *Range, id topology.NodeID, main Cell) bool {
+	return c.cells[id] != main && c.cellSizes[main] > 0 && c.crowdsZone(r, id)
+}
+
+// roomyFor returns a test for the nodes that can take a range's voter, and whose cell can take those that would follow it.
+func (c *Cluster) roomyFor(r *Range) func(*backend.NodeStatus) bool {
+	atHome := c.atHome(r)
+	return func(node *backend.NodeStatus) bool {
+		return c.isRoomy(node) && (atHome(node) || c.cellRoom[c.cells[node.ID]] >= backend.WantedVoters)
+	}
 }
 
 // atHome returns a test for the nodes of a range's home.
@@ -105,7 +119,7 @@ func (c *Cluster) atHome(r *Range) func(*backend.NodeStatus) bool {
 func (c *Cluster) worthLeaving(r *Range, to *backend.NodeStatus) bool {
 	from, _ := c.home(r)
 	into := c.cells[to.ID]
-	if c.cellSizes[into] < backend.WantedVoters || c.outage {
+	if c.cellRoom[into] < backend.WantedVoters || c.outage {
 		return false
 	}
 	// Cells differ in size, above all the last.
@@ -145,9 +159,7 @@ func (p *Planner) moveHome(now time.Duration, r *Range, c *Cluster) (Step, bool)
 		if leaving {
 			// Every piece of a range that stopped halfway would have to be moved later.
 			claim.Purpose, claim.MostWork = ForPeers, 0
-			suits = func(node *backend.NodeStatus) bool {
-				return atHome(node) && !c.isStrained(node) && node.Fill < roomyFill
-			}
+			suits = func(node *backend.NodeStatus) bool { return atHome(node) && c.canBear(node) }
 		}
 		if to := c.placeVoter(r, id, p.random, byWeight, suits); to != nil {
 			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: fmt.Sprintf("peers: node %d is not in the range's cell", id)}, true

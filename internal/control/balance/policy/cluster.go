@@ -31,9 +31,10 @@ type Cluster struct {
 	pool, core []*backend.NodeStatus
 	machines   int
 	zones      int
-	// cells is nil in a cluster that is all one cell. cellWeights are means over the pool, and cellSizes count its nodes.
-	cells                  map[topology.NodeID]Cell
-	cellWeights, cellSizes map[Cell]int64
+	// cells is nil in a cluster that is all one cell. cellWeights are means over the pool, cellSizes count its nodes,
+	// and cellRoom the roomy ones.
+	cells                            map[topology.NodeID]Cell
+	cellWeights, cellSizes, cellRoom map[Cell]int64
 	// unfit holds the nodes that a pool leaves out whatever its size.
 	unfit map[topology.NodeID]bool
 	// outage means that the pool has lost so many nodes, as with a zone, that its cells say nothing of where data belongs.
@@ -68,7 +69,7 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 		}
 	}
 	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
-	c.cells, c.cellWeights, c.cellSizes = AssignCells(nodes), map[Cell]int64{}, map[Cell]int64{}
+	c.cells, c.cellWeights, c.cellSizes, c.cellRoom = AssignCells(nodes), map[Cell]int64{}, map[Cell]int64{}, map[Cell]int64{}
 	c.busy = quietBusy(c.live)
 	unfit := unfitNodes(nodes, c.cells)
 	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.cells, unfit)
@@ -88,6 +89,9 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	count := min(max(holders, forData), float64(len(c.pool)))
 	for _, node := range c.pool {
 		c.cellSizes[c.cells[node.ID]]++
+		if c.isRoomy(node) {
+			c.cellRoom[c.cells[node.ID]]++
+		}
 	}
 	for _, node := range c.pool {
 		in := c.cells[node.ID]

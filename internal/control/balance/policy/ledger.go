@@ -21,6 +21,9 @@ const (
 	// Moves for load and for packing can undo each other, and those for size. So a node has a budget for them:
 	// it takes moveBurst replicas at once, and then one in every moveEvery.
 	moveBurst, moveEvery = 3, time.Minute
+	// A zone that returns has all its voters to take back, and no range is short of one meanwhile.
+	// So a node takes one in every refillEvery, for each of its cores.
+	refillEvery = 6 * time.Second
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
@@ -40,6 +43,7 @@ const (
 	// ForPeers ends a range's way to a cell, and ForPacking is for a range that could also stay where it is.
 	ForPeers
 	ForPacking
+	ForZones
 )
 
 // Claim is the load that a step would take from one node to another.
@@ -89,7 +93,7 @@ func (s Step) Parties() []Party {
 	for _, id := range s.Companions {
 		parties = append(parties, Party{id, Companion})
 	}
-	if purpose := s.Claim.Purpose; purpose != ForRepair && purpose != ForPeers && purpose != ForPacking {
+	if purpose := s.Claim.Purpose; purpose != ForRepair && purpose != ForPeers && purpose != ForPacking && purpose != ForZones {
 		parties = append(parties, Party{s.From, Source})
 	}
 	return parties
@@ -101,6 +105,8 @@ type Ledger struct {
 	// spentUntil is when the node's budget for moves will be whole again.
 	spentUntil    time.Duration
 	relievedUntil time.Duration
+	// nextRefill is when it may take another voter for the zones' sake.
+	nextRefill time.Duration
 }
 
 type ledgerEntry struct {
@@ -129,7 +135,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 			leaderMoves++
 		} else if e.side == Target && !e.released {
 			arrivals, bytes, sensors = arrivals+1, bytes+e.Bytes, sensors+e.Sensors
-			if e.Purpose == ForRepair {
+			if e.Purpose == ForRepair || e.Purpose == ForZones {
 				repairs++
 			}
 		}
@@ -151,6 +157,8 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		helps = true
 	case claim.Purpose == ForRepair:
 		helps = repairs < maxRepairs
+	case claim.Purpose == ForZones:
+		helps = repairs < maxRepairs && l.nextRefill <= now
 	case claim.Purpose == ForRelief:
 		self := &backend.NodeStatus{NodeLoad: own}
 		helps = reliefs == 0 && (arriving && c.isRoomy(self) || !arriving && c.isStrained(self))
@@ -169,6 +177,9 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	}
 	if side == Target && claim.budgeted() {
 		l.spentUntil = max(l.spentUntil, now) + moveEvery
+	}
+	if claim.Purpose == ForZones {
+		l.nextRefill = now + refillEvery/time.Duration(max(own.Cores, 1))
 	}
 	if l.entries == nil {
 		l.entries = map[topology.RangeID]ledgerEntry{}

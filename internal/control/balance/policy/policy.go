@@ -229,12 +229,12 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	case !c.Balancing || !r.Settled || p.Held(now):
 	case len(r.Followers) > len(r.Replicas) && r.WriteLoad < c.fairShare():
 		// A move would stall the whole tree that its voters feed. Their other ranges leave instead.
-		rules = append(rules, p.leadFromQuietest)
+		rules = append(rules, p.leadFromPromptest, p.leadFromQuietest)
 	case c.overfull(r):
 		// The members of such a range may well lag until it has left them.
 		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
 	case r.CaughtUp:
-		rules = append(rules, p.moveHome, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
+		rules = append(rules, p.moveHome, p.leadFromPromptest, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
 	}
 	return firstStep(now, r, c, rules...)
 }

@@ -152,6 +152,11 @@ func (c *Cluster) isRoomy(node *backend.NodeStatus) bool {
 	return node.Fill < roomyFill && node.MachineBusy < max(roomyBusy, c.busy+roomyLead)
 }
 
+// canBear reports whether a node can take a voter that belongs in its cell. To put that elsewhere would move the whole range.
+func (c *Cluster) canBear(node *backend.NodeStatus) bool {
+	return !c.isStrained(node) && node.Fill < roomyFill
+}
+
 // moveForRelief takes a voter off a node that is short of memory or disk, or whose machine
 // is busy, whatever the cause. Only lack of space is worth copying much history.
 func (p *Planner) moveForRelief(_ time.Duration, r *Range, c *Cluster) (Step, bool) {

@@ -81,12 +81,13 @@ func (c *Cluster) leastNeeded(r *Range) topology.NodeID {
 	})
 }
 
-// placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any
+// placeForRepair picks a node in the range's home if it can, then a roomy one, and then any
 // that can hold the range. Shunned nodes come last.
 func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *backend.NodeStatus {
 	atHome := c.atHome(r)
 	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
-	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, c.isRoomy, anywhere} {
+	bearsAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.canBear(node) }
+	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, bearsAtHome, c.isRoomy, anywhere} {
 		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
 			return to
 		}
@@ -101,22 +102,26 @@ func leavingReason(node *backend.NodeStatus) string {
 	return fmt.Sprintf("repair: node %d is %s", node.ID, node.State)
 }
 
+// crowdsZone reports whether a voter's zone has more than its share of the range's voters.
+func (c *Cluster) crowdsZone(r *Range, id topology.NodeID) bool {
+	return c.inZone(c.node(id).Zone, voters(r.Range)) > (len(r.Replicas)+c.zones-1)/max(c.zones, 1)
+}
+
 // moveForZones spreads voters over zones that had no live node when they were placed.
 func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current := voters(r.Range)
-	mostInZone := (len(current) + c.zones - 1) / max(c.zones, 1)
 	atHome := c.atHome(r)
 	strays := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return atHome(c.node(id)) })
 	for _, id := range slices.Concat(strays, without(voters(r.Range), strays)) {
-		zone := c.node(id).Zone
-		together := c.inZone(zone, current)
-		if together <= mostInZone {
+		if !c.crowdsZone(r, id) {
 			continue
 		}
+		zone := c.node(id).Zone
+		together := c.inZone(zone, current)
 		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
+				Claim:  &Claim{Range: r.ID, Purpose: ForZones, Weight: r.weight()},
 				Reason: fmt.Sprintf("zones: %d voters are in zone %q", together, zone),
 			}, true
 		}

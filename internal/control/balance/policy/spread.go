@@ -18,16 +18,8 @@ const (
 	crowdedAfter      = 4 * time.Second
 	youngCrowdedAfter = time.Second
 	youngFor          = 10 * time.Second
-	// A node keeps its leadership of a range for leadAtLeast, and unless it leads
-	// leaderTolerance more, and half as many again, as another voter. Leadership also
-	// leaves slow nodes, and this must not send it straight back.
-	leadAtLeast     = 20 * time.Second
-	leaderTolerance = 3
 	// A node is overfull at overfullFactor times the mean weight and one more range.
 	overfullFactor = 1.5
-	// A range that is widely followed leaves a leader whose machine is over hurriedBusy, for one that is
-	// quieter by quieterBy.
-	hurriedBusy, quieterBy = 0.55, 0.15
 )
 
 // crowdedVoters returns the range's voters that are over their tolerance, where this
@@ -64,7 +56,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	// make for the same one.
 	to := c.placeVoter(r, from.ID, p.random, func(node *backend.NodeStatus) float64 {
 		return max(node.WorkMillisPerSecond, c.work-r.share())
-	}, c.isRoomy)
+	}, c.roomyFor(r))
 	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
 		return Step{}, false
 	}
@@ -127,44 +119,4 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 // them leaves them closer, with no reason to move it back.
 func (c *Cluster) worthMoving(weight, from, to int64) bool {
 	return float64(from-to) > max(1.5*float64(weight), 0.15*c.weight)
-}
-
-// leadFromQuietest moves the leadership of a range that many follow off a busy machine. Every copy
-// is late whenever the leader is, and the lead hides the handover.
-func (p *Planner) leadFromQuietest(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	from := c.node(r.Leader)
-	to := from
-	for _, id := range voters(r.Range) {
-		if node := c.node(id); node.State == backend.NodeLive && node.MachineBusy < to.MachineBusy && node.Machine != from.Machine {
-			to = node
-		}
-	}
-	if !r.CaughtUp || now-p.leadingSince < handOverWait || from.MachineBusy < max(hurriedBusy, to.MachineBusy+quieterBy) {
-		return Step{}, false
-	}
-	return Step{
-		Kind: TransferLeader, From: from.ID, To: to.ID,
-		Reason: fmt.Sprintf("load: node %d's machine is %.0f%% busy, and node %d's %.0f%%", from.ID, 100*from.MachineBusy, to.ID, 100*to.MachineBusy),
-	}, true
-}
-
-// moveLeader evens out leadership, among ranges that nobody is waiting on.
-func (p *Planner) moveLeader(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	var followers []*backend.NodeStatus
-	for _, id := range voters(r.Range) {
-		if node := c.node(id); id != r.Leader && node.State == backend.NodeLive {
-			followers = append(followers, node)
-		}
-	}
-	from, to := c.node(r.Leader), cheapest(followers, p.random, byLeaders)
-	// Splits and moves leave leaders wherever they fall, so that is put right sooner.
-	due := now-p.leadingSince >= leadAtLeast || p.reshapedAt != 0 && now-p.reshapedAt >= handOverWait
-	if to == nil || !due || from.Leaders-to.Leaders <= max(leaderTolerance, to.Leaders/2) ||
-		r.ID == topology.MetaRange || r.share() > c.fairShare()/2 {
-		return Step{}, false
-	}
-	return Step{
-		Kind: TransferLeader, From: from.ID, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForLeaders},
-		Reason: fmt.Sprintf("leaders: node %d leads %d ranges and node %d leads %d", from.ID, from.Leaders, to.ID, to.Leaders),
-	}, true
 }

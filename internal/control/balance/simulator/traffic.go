@@ -65,6 +65,10 @@ type Traffic struct {
 	Overhead float64
 	// Neighbours is what else runs on some nodes' machines.
 	Neighbours map[topology.NodeID]float64
+	// Packets is what each replica costs its node beyond the work that is measured.
+	Packets float64
+	// Stolen is the share of their time that some machines' hosts withhold.
+	Stolen map[topology.NodeID]float64
 }
 
 // Flow is the requests over one span.
@@ -98,7 +102,9 @@ func (s *Simulator) measure(traffic Traffic) {
 	}
 	for i := range s.nodes {
 		node := &s.nodes[i]
-		busy := min(1, (node.CPUMillisPerSecond+traffic.Neighbours[node.ID])/1000)
+		node.CPUMillisPerSecond += traffic.Packets * float64(node.Replicas)
+		node.MachineStolen = traffic.Stolen[node.ID]
+		busy := min(1, (node.CPUMillisPerSecond+traffic.Neighbours[node.ID])/1000/(1-node.MachineStolen))
 		s.meanBusy[i] += (busy - s.meanBusy[i]) * Tick.Seconds() / busyMemory.Seconds()
 		node.MachineBusy = min(busy, s.meanBusy[i])
 	}

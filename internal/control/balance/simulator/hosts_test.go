@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/values/topology"
+)
+
+const hostedNodes = 90
+
+// onCrowdedHosts is traffic on small virtual machines, of which a quarter get under 70% of the time that they want.
+func onCrowdedHosts(seed uint64) Traffic {
+	traffic, random := background(), rand.New(rand.NewPCG(seed, 1))
+	traffic.Overhead, traffic.Packets, traffic.Stolen = 280, 25, map[topology.NodeID]float64{}
+	for id := range topology.NodeID(hostedNodes) {
+		traffic.Stolen[id+1] = 0.7 * math.Pow(random.Float64(), 3)
+	}
+	return traffic
+}
+
+func TestMachinesOfUnevenSpeedComeToRestUnderQuickLeaders(t *testing.T) {
+	for seed := range uint64(3) {
+		s, traffic := New(Config{Seed: seed, Nodes: hostedNodes, Zones: 3, Keepers: 5, Fleet: fleet, Trace: tracer(t)}), onCrowdedHosts(seed)
+		s.CutLines()
+		s.Run(policy.CoolAfter, traffic)
+		clear(s.Steps)
+		s.Run(150*time.Second, traffic)
+		t.Logf("seed %d: steps after the first load: %v", seed, s.Steps)
+		clear(s.Steps)
+		s.Run(time.Minute, traffic)
+		slowlyLed := 0
+		for _, r := range s.ranges {
+			quickest := 1.0
+			for _, member := range r.Replicas {
+				quickest = min(quickest, traffic.Stolen[member.Node])
+			}
+			if traffic.Stolen[r.Leader] > quickest+0.25 {
+				slowlyLed++
+			}
+		}
+		if slowlyLed > 0 || len(s.Steps) > 0 {
+			t.Errorf("seed %d: %d ranges have a needlessly slow leader, and the fourth minute took %v", seed, slowlyLed, s.Steps)
+		}
+	}
+}
+
+func TestAZoneThatReturnsToBusyMachinesIsRefilledGently(t *testing.T) {
+	s, traffic := New(Config{Seed: 1, Nodes: hostedNodes, Zones: 3, Keepers: 5, Fleet: fleet, Trace: tracer(t)}), onCrowdedHosts(1)
+	s.CutLines()
+	s.Run(3*time.Minute, traffic)
+	lost := 0
+	for id := topology.NodeID(3); id <= hostedNodes; id += 3 {
+		lost += s.Nodes()[id-1].Replicas
+		s.Kill(id)
+	}
+	s.Run(time.Minute, traffic)
+	for id := topology.NodeID(3); id <= hostedNodes; id += 3 {
+		s.Revive(id)
+	}
+	moves, busiest := 0, 0
+	for range 24 {
+		clear(s.Steps)
+		s.Run(5*time.Second, traffic)
+		moves, busiest = moves+s.Steps[policy.Move], max(busiest, s.Steps[policy.Move])
+	}
+	t.Logf("%d replicas were lost; the return took %d moves, and at most %d in 5 s", lost, moves, busiest)
+	if moves > lost*3/2 || busiest > lost/4 {
+		t.Error("the return moved too much, or too quickly")
+	}
+	for _, r := range s.Ranges() {
+		zones := map[string]bool{}
+		for _, member := range r.Replicas {
+			zones[s.Nodes()[member.Node-1].Zone] = true
+		}
+		if len(zones) < 3 {
+			t.Fatalf("two minutes later, range %d is on %v", r.ID, r.Replicas)
+		}
+	}
+}
