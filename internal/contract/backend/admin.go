@@ -99,6 +99,8 @@ type NodeLoad struct {
 	// MachineStolen is the share of the time that a virtual machine wants for which its host keeps it waiting.
 	// Every wake-up is then late, however little the machine has to do.
 	MachineStolen float64
+	// Slow says that this has lately been far more than on most machines of the zone.
+	Slow bool
 	// Weight measures the data of the node's voters, in the balancer's unit.
 	Weight      int64
 	MemoryBytes int64

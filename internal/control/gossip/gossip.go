@@ -108,6 +108,13 @@ func (g *Gossip) Live() []topology.NodeID {
 	return g.table.active(view)
 }
 
+// Slow returns the nodes that say so of themselves, in order of id. The list must not be changed.
+func (g *Gossip) Slow() []topology.NodeID {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.table.slow
+}
+
 // ListPause returns how long a job that calls Members again and again should pause, which is usual
 // in a small cluster. A large one has news only once in a round.
 func ListPause(nodes int, usual time.Duration) time.Duration {

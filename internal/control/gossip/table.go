@@ -81,6 +81,8 @@ type table struct {
 	// neighbours were chosen in chosenIn, likewise.
 	upIDs          []topology.NodeID
 	upIn, chosenIn *meta.View
+	// slow lists the nodes whose loads say so, in order. It is replaced, never changed.
+	slow []topology.NodeID
 	// live counts the nodes that were up at the last round.
 	live int
 	// strangers have spoken to this node since the last round.
@@ -134,6 +136,18 @@ func (t *table) setDown(now time.Duration, id topology.NodeID, down bool) {
 	}
 }
 
+func (t *table) setLoad(id topology.NodeID, load backend.NodeLoad, at time.Duration) {
+	e := t.entry(id)
+	if load.Slow != e.load.Slow {
+		if i, listed := slices.BinarySearch(t.slow, id); listed {
+			t.slow = slices.Concat(t.slow[:i], t.slow[i+1:])
+		} else {
+			t.slow = slices.Insert(slices.Clone(t.slow), i, id)
+		}
+	}
+	e.load, e.beatAt = load, at
+}
+
 // announce has the next rounds mention whether a node is down.
 func (t *table) announce(id topology.NodeID) {
 	if t.entry(id).news == 0 {
@@ -174,8 +188,7 @@ func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad)
 		t.entry(t.self).beat++
 	}
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
-	own := t.entry(t.self)
-	own.load, own.beatAt = load, now
+	t.setLoad(t.self, load, now)
 	t.watch(now)
 	t.chooseNeighbours(now, view)
 
@@ -354,7 +367,7 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 	}
 	e.accused = e.accused && heard.down
 	if heard.load.Cores > 0 && (heard.beat > e.beat || e.load.Cores == 0) {
-		e.load, e.beatAt = heard.load, heard.beatAt
+		t.setLoad(id, heard.load, heard.beatAt)
 		t.queueIfChanged(id)
 	}
 	e.beat = heard.beat
@@ -364,7 +377,7 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 func (t *table) queueIfChanged(id topology.NodeID) {
 	e, queue := t.entry(id), &t.changed
 	latest := gistOf(&e.load)
-	if latest.isSpare() && e.told.isSpare() {
+	if latest.isSpare() && e.told.isSpare() && latest.slow == e.told.slow {
 		queue = &t.changedSpare
 	}
 	if e.queuedIn != queue && e.told.differs(latest) {

@@ -65,7 +65,7 @@ type Tuning struct {
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
 	return Tuning{
-		FanOut: 4, ProfitableReads: 200, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 5 * time.Second,
+		FanOut: 4, ProfitableReads: 200, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 10 * time.Second,
 		MaxBytes: 256 << 20,
 	}
 }

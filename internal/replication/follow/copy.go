@@ -38,8 +38,10 @@ type follower struct {
 	// early holds the subscriptions to the pieces of a split that is still queued.
 	early []*message
 
-	waiters         []waiter
-	savedAt, readAt time.Duration
+	waiters []waiter
+	savedAt time.Duration
+	// readAt is when the copy last had a reader, and readBelowAt when it last heard of a follower's.
+	readAt, readBelowAt time.Duration
 }
 
 type queuedEntry struct {

@@ -269,6 +269,9 @@ func (h *Host) subscribe(f *feed, m *message) {
 	case m.index != 0 && f.holds(entryID{m.index, m.term}):
 		h.send(m.from, message{kind: kindResume, rangeID: f.id, index: m.index, hops: f.depth()})
 		h.sendEntriesAfter(f, h.addChild(f, m.from), m.index)
+	case m.urgent && m.index != 0 && m.demand.Reads == 0:
+		// After a partition, all of a node's standing copies would load at once. It loads idle ones again in turn.
+		h.send(m.from, message{kind: kindDecline, rangeID: f.id})
 	case m.demand.Stamp != 0 && !m.flag:
 		// A follower that is only late is not worth a snapshot.
 	case f.snapshot != nil && f.holds(f.snapshot.entry()):

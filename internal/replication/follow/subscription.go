@@ -156,6 +156,9 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	c := f.follower
 	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term, number: uint64(f.head.Closed)}
 	m.urgent = c.stands || c.wish.forStanding
+	if h.now-max(c.readAt, c.readBelowAt) < idleAfter {
+		m.demand.Reads = 1
+	}
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
@@ -323,7 +326,9 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 		return
 	}
 	unasked := demand.Stamp > max(c.demand.Stamp, f.head.Closed)
-	c.demand = c.demand.Add(demand)
+	if c.demand = c.demand.Add(demand); unasked || demand.Reads > 0 {
+		c.readBelowAt = h.now
+	}
 	if unasked && (!f.head.Ahead || h.now >= c.fedUntil || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
 		h.report(f, false)
 	}

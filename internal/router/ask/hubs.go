@@ -31,18 +31,21 @@ const (
 func (a *Asker) UseHubs(hubs []topology.NodeID) {
 	hubs = slices.Clone(hubs)
 	a.hubs.Store(&hubs)
-	now, up := a.now(), 0
+	up := 0
 	for _, hub := range hubs {
-		suspected := a.peers.isSuspect(hub)
-		if suspected || !a.peers.heardAfter(hub, max(now-keepWarm, 0)) {
-			a.probe(hub, 0, now)
-		}
-		if !suspected {
+		if a.KeepLink(hub); !a.peers.isSuspect(hub) {
 			up++
 		}
 		if up == usualHubs {
 			break
 		}
+	}
+}
+
+// KeepLink keeps the link to a node open, if it is called every second or two.
+func (a *Asker) KeepLink(node topology.NodeID) {
+	if now := a.now(); node != 0 && (a.peers.isSuspect(node) || !a.peers.heardAfter(node, max(now-keepWarm, 0))) {
+		a.probe(node, 0, now)
 	}
 }
 

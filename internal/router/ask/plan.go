@@ -257,7 +257,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 			limit = backlog / sharingDiscount
 		}
 	}
-	if local == nil {
+	if best == 0 {
 		if holder := j.standingHolder(key, entry, now); holder != 0 {
 			return holder, false
 		}

@@ -15,8 +15,8 @@ type rangeTable [1024]rangeNote
 type rangeNote struct {
 	// servedAt is when some node last answered for the range.
 	servedAt atomic.Int64
-	// No standing copy is asked before lackingUntil.
-	lackingUntil atomic.Int64
+	// Each of Standing.Holders is not asked before its lackingUntil.
+	lackingUntil [2]atomic.Int64
 	heat         heat
 	// provenAt is when the range last showed a majority to a write or a Watch, and outageAt when it was last found without.
 	provenAt, outageAt atomic.Int64

@@ -19,8 +19,8 @@ const (
 
 // Standing says where the standing copies of the node's zone are. Any goroutine may call it.
 type Standing interface {
-	// Holder returns the other node whose copy of a range this one should read, or 0.
-	Holder(*topology.Range) topology.NodeID
+	// Holders returns the other nodes whose copies of a range this one should read, best first. Either may be 0.
+	Holders(*topology.Range) [2]topology.NodeID
 	// Keeps reports whether this node should have one itself.
 	Keeps(*topology.Range) bool
 	// HotGap is the time between this node's reads of a range below which all nodes' together would crowd its voters.
@@ -72,21 +72,29 @@ func (j *readJob) standingHolder(key keys.Key, entry directory.Entry, now time.D
 		return 0
 	}
 	note := a.ranges.of(entry.Range)
-	if !note.heat.isHot(now, standing.HotGap()) || now < time.Duration(note.lackingUntil.Load()) {
+	if !note.heat.isHot(now, standing.HotGap()) {
 		return 0
 	}
-	holder := standing.Holder(entry.Range)
-	if holder == 0 || !j.mayAsk(holder, key, now) || a.peers.full(holder, now, false) {
-		return 0
+	holders := standing.Holders(entry.Range)
+	for i, holder := range holders {
+		if holder != 0 && now >= time.Duration(note.lackingUntil[i].Load()) && j.mayAsk(holder, key, now) &&
+			!a.peers.full(holder, now, false) && (i > 0 || holders[1] == 0 || !a.peers.isAvoided(holder, now)) {
+			return holder
+		}
 	}
-	return holder
+	return 0
 }
 
 // noteLacking takes a node's word that it cannot serve key.
 func (j *readJob) noteLacking(node topology.NodeID, key keys.Key) {
 	a, now := j.asker, j.asker.now()
-	if entry, found := a.config.Directory.Lookup(key); found && a.currentStanding() != nil && !votes(node, entry.Range) {
-		a.ranges.of(entry.Range).lackingUntil.Store(int64(now + lackingFor))
+	standing := a.currentStanding()
+	if entry, found := a.config.Directory.Lookup(key); found && standing != nil {
+		for i, holder := range standing.Holders(entry.Range) {
+			if holder == node {
+				a.ranges.of(entry.Range).lackingUntil[i].Store(int64(now + lackingFor))
+			}
+		}
 	}
 	a.peers.avoid(node, now)
 }

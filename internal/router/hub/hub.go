@@ -10,7 +10,6 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -29,9 +28,9 @@ const rankOrder, pairOrder, leaveOrder, zoneOrder = 100, 101, 102, 103
 
 // rank orders nodes by how fit they are to be hubs. Each machine comes once before any comes
 // twice. Data fills the machines that joined first, so the later half come before those, the earliest last, and the
-// machines of the clock's keepers come last. A node that comes or goes hardly changes the order.
+// machines of spared nodes after all. A node that comes or goes hardly changes the order.
 // The first fittest nodes are all equally fit.
-func rank(live []topology.Node, keepers clock.Set) (nodes []topology.Node, fittest int) {
+func rank(live []topology.Node, spared func(topology.NodeID) bool) (nodes []topology.Node, fittest int) {
 	type ranked struct {
 		topology.Node
 		tier int
@@ -43,7 +42,7 @@ func rank(live []topology.Node, keepers clock.Set) (nodes []topology.Node, fitte
 		if _, known := joined[node.Machine]; !known {
 			joined[node.Machine] = len(joined)
 		}
-		if keepers.Contains(node.ID) {
+		if spared(node.ID) {
 			taken[node.Machine] = len(live)
 		}
 	}

@@ -141,7 +141,7 @@ func TestAZonesSizesFollowItsLoad(t *testing.T) {
 		return decider.Plan(now, c.load(1, 2_400_000, routingCores).Cluster, reading(now)).Sizes
 	}
 	idle, busy, lull, after := wanted(0, 0), wanted(wantedFor, 36), wanted(wantedFor+time.Second, 0), wanted(2*copiesShrinkAfter, 0)
-	if idle != (backend.HubSizes{Hubs: 25}) || busy.Hubs != 34 || busy.Shares != 5 || lull != busy || after != idle {
+	if idle != (backend.HubSizes{Hubs: 18}) || busy.Hubs != 34 || busy.Shares != 5 || lull != busy || after != idle {
 		t.Errorf("the sizes were %v, then %v under load, %v in a lull, and %v long after", idle, busy, lull, after)
 	}
 	if swamped := wanted(3*copiesShrinkAfter, 500); swamped.Hubs > 90 {
@@ -275,6 +275,23 @@ func TestHubsLeaveTheEarliestMachinesToTheData(t *testing.T) {
 	for id, plan := range newCrowd(180).load(1, 0, 18).plans() {
 		if (plan.IsHub || plan.IsRelay) && id <= 60 {
 			t.Errorf("node %d has a role", id)
+		}
+	}
+}
+
+func TestAMachineThatIsSlowerThanMostHasNoRole(t *testing.T) {
+	for _, usual := range []float64{0.05, 0.45} {
+		c := newCrowd(180)
+		hub := c.deciders()[0]
+		for id := range c.loads {
+			c.loads[id] = backend.NodeLoad{Cores: 1, MachineBusy: 0.3, MachineStolen: usual}
+		}
+		c.loads[hub] = backend.NodeLoad{Cores: 1, MachineBusy: 0.3, MachineStolen: 0.5}
+		if c.plan(hub).Slow {
+			c.Slow = append(c.Slow, hub)
+		}
+		if plan := c.plan(hub); (plan.IsHub || plan.IsRelay) != (usual > 0.4) {
+			t.Errorf("where %.2f is usually stolen, a node with 0.5 has the plan %+v", usual, plan)
 		}
 	}
 }

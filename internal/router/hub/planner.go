@@ -30,7 +30,9 @@ const (
 // Cluster is what a node knows of the others.
 type Cluster struct {
 	// Live are the nodes that are up and staying, in order of id.
-	Live    []topology.NodeID
+	Live []topology.NodeID
+	// Slow are those whose loads say so, in order too.
+	Slow    []topology.NodeID
 	Keepers clock.Set
 	Node    func(topology.NodeID) topology.Node
 	Load    func(topology.NodeID) backend.NodeLoad
@@ -62,7 +64,8 @@ type Plan struct {
 	Large bool
 	// IsHub says that other nodes are meant to use this one, and IsRelay that hubs read the clock through it.
 	IsHub, IsRelay bool
-	// RoutingMillisPerSecond and Sizes are for the node's backend.NodeLoad.
+	// These are for the node's backend.NodeLoad.
+	Slow                   bool
 	RoutingMillisPerSecond float64
 	Sizes                  backend.HubSizes
 }
@@ -87,17 +90,17 @@ type Planner struct {
 
 	sizes sizes
 	// unwantedAt is when the zone last had no use or no cores for standing copies.
-	unwantedAt time.Duration
+	unwantedAt, slowUntil time.Duration
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are
-	// made from live and keepers, and place and hubs from them and placedCount.
-	live          []topology.NodeID
-	keepers       clock.Set
-	ranked, users []topology.Node
-	fittest       int
-	placedCount   int
-	place         Plan
-	hubs          []topology.Node
+	// made from live, slow and keepers, and place and hubs from them and placedCount.
+	live, slow        []topology.NodeID
+	keepers           clock.Set
+	ranked, users     []topology.Node
+	fittest, machines int
+	placedCount       int
+	place             Plan
+	hubs              []topology.Node
 }
 
 // Plan returns the node's place now.
@@ -106,7 +109,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	if len(known.Live) <= DirectLimit {
 		return Plan{}
 	}
-	if known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) {
+	if known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) || !slices.Equal(known.Slow, p.slow) {
 		p.survey(known)
 	}
 	// The zone's first in rank decides its numbers, so that no hub has only a few nodes.
@@ -122,7 +125,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		p.place, p.placedCount = p.locate(sizes.Hubs), sizes.Hubs
 	}
 	plan := p.place
-	plan.RoutingMillisPerSecond = p.routing
+	plan.RoutingMillisPerSecond, plan.Slow = p.routing, p.isSlow(now, known)
 	if decides {
 		plan.Sizes = sizes
 	}
@@ -133,6 +136,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		}
 		plan.Standing = newStanding(p.Self, like, p.hubs, sizes.Shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing })
 		if plan.Standing != nil {
+			plan.Standing.findFarHolders(p.Self, known)
 			plan.Standing.HotGap = time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(own.Cores, 1))
 		}
 		return plan.Alone()
@@ -193,7 +197,16 @@ func (p *Planner) survey(known Cluster) {
 	}
 	members, guests := zoneOf(known.Node(p.Self), nodes)
 	p.live, p.keepers, p.users, p.placedCount = known.Live, known.Keepers, slices.Concat(members, guests), 0
-	p.ranked, p.fittest = rank(members, known.Keepers)
+	p.slow = known.Slow
+	p.ranked, p.fittest = rank(members, func(id topology.NodeID) bool {
+		_, slow := slices.BinarySearch(known.Slow, id)
+		return slow || known.Keepers.Contains(id)
+	})
+	machines := map[string]bool{}
+	for _, node := range p.users {
+		machines[node.Machine] = true
+	}
+	p.machines = len(machines)
 	slices.SortFunc(p.users, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
 }
 

@@ -56,7 +56,7 @@ func (s *sizes) adopt(now time.Duration, decided backend.HubSizes) {
 func (p *Planner) leastHubs(nodeCores, machineCores float64) int {
 	const mostHubThreads = 16
 	share := float64(len(p.users)) / float64(len(p.live))
-	return max(int(math.Ceil(3*math.Sqrt(float64(len(p.live)))*share/min(machineCores, mostHubThreads))), min(int(machineCores/nodeCores), len(p.users)/8), usualHubs+1)
+	return max(int(math.Ceil(3*math.Sqrt(float64(p.machines)/share)*share/min(machineCores, mostHubThreads))), min(int(machineCores/nodeCores), len(p.users)/8), usualHubs+1)
 }
 
 // decide sizes the zone from its nodes' loads. room is Traffic.Room. Other hubs are taken to be like this one.
@@ -102,12 +102,12 @@ func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, r
 	p.sizes.shares.follow(now, shares, copiesShrinkAfter)
 }
 
-// spareCores counts the cores of the zone's machines that hold no data, and one for a machine that has not reported.
+// spareCores counts the cores of the zone's machines that hold no data and are not slow, and one for a machine that has not reported.
 func (p *Planner) spareCores(known Cluster) (total int) {
 	cores, holds := map[string]int{}, map[string]bool{}
 	for _, node := range p.ranked {
 		machine, load := node.Machine, known.Load(node.ID)
-		cores[machine], holds[machine] = max(cores[machine], load.MachineCores, 1), holds[machine] || load.Replicas > 0
+		cores[machine], holds[machine] = max(cores[machine], load.MachineCores, 1), holds[machine] || load.Replicas > 0 || load.Slow
 	}
 	for machine, count := range cores {
 		if !holds[machine] {

@@ -19,6 +19,8 @@ const easyReads = 400
 type Standing struct {
 	// holders lists each share's hubs in the order of their tree.
 	holders [][]topology.NodeID
+	// far has a hub of another zone for each share, or 0.
+	far []topology.NodeID
 	// place is where the node stands among the zone's hubs, from 0 to under 1.
 	place float64
 	// Own is the node's share, if it has one, and position its place among that share's hubs.
@@ -55,7 +57,7 @@ func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, h
 	if shares == 0 {
 		return nil
 	}
-	s := &Standing{holders: dealShares(hubs, shares, held)}
+	s := &Standing{holders: dealShares(hubs, shares, held), far: make([]topology.NodeID, shares)}
 	s.place = float64(max(slices.IndexFunc(hubs, is(like)), 0)) / float64(len(hubs))
 	for nth, holders := range s.holders {
 		if i := slices.Index(holders, self); i >= 0 {
@@ -68,12 +70,31 @@ func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, h
 // Keeps reports whether this node keeps the ranges of a cell.
 func (s *Standing) Keeps(cell int) bool { return s.Own.Of > 0 && cell%s.Own.Of == s.Own.Nth }
 
-// Holder returns the hub whose copies of a cell's ranges this node should read while it has none, or 0.
-func (s *Standing) Holder(cell int) topology.NodeID {
-	if holders := s.holders[cell%len(s.holders)]; s.Keeps(cell) && s.position == 0 && len(holders) > 1 {
-		return holders[1]
+// findFarHolders spreads a zone's hubs over those of the others. They need them after the zone was cut off, until they have loaded their copies again.
+func (s *Standing) findFarHolders(self topology.NodeID, known Cluster) {
+	zone, own := known.Node(self).Zone, self.Hash(pairOrder)
+	for _, id := range known.Live {
+		share := known.Load(id).Standing
+		if share.Of != len(s.far) || share.Nth >= share.Of || known.Node(id).Zone == zone {
+			continue
+		}
+		if best := &s.far[share.Nth]; *best == 0 || affinity(own, id.Hash(rankOrder)) > affinity(own, best.Hash(rankOrder)) {
+			*best = id
+		}
 	}
-	return s.Feeder(cell)
+}
+
+// Shares returns how many there are. The first cells have one each.
+func (s *Standing) Shares() int { return len(s.holders) }
+
+// Holders returns the hubs whose copies of a cell's ranges this node should read while it has none: one of
+// its own zone, and one of another. Either may be 0.
+func (s *Standing) Holders(cell int) [2]topology.NodeID {
+	near, far := s.Feeder(cell), s.far[cell%len(s.far)]
+	if holders := s.holders[cell%len(s.holders)]; s.Keeps(cell) && s.position == 0 && len(holders) > 1 {
+		near = holders[1]
+	}
+	return [2]topology.NodeID{near, far}
 }
 
 // Feeder returns the hub through which this node should follow a cell's ranges, or 0 if it should ask a voter.

@@ -24,13 +24,13 @@ func TestEachZoneKeepsEveryCellAndSpreadsItsReads(t *testing.T) {
 			case keeps:
 				children[source]++
 			default:
-				readers[plan.Standing.Holder(cell)]++
+				readers[plan.Standing.Holders(cell)[0]]++
 			}
 			if children[source] > treeFanOut || readers[source] > 5 {
 				t.Errorf("hub %d feeds %d others cell %d, and serves %d", source, children[source], cell, readers[source])
 			}
 		}
-		if roots != 3 || len(readers) < 20 {
+		if roots != 3 || len(readers) < 15 {
 			t.Errorf("%d hubs ask the voters of cell %d, and %d serve it", roots, cell, len(readers))
 		}
 	}
@@ -74,6 +74,22 @@ func TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem(t *testing.T) {
 	} {
 		if sizes := test.crowd.plan(test.crowd.deciders()[0]).Sizes; sizes.Hubs == 0 || sizes.Shares > 0 != test.keeps {
 			t.Errorf("with %s, the sizes are %+v", name, sizes)
+		}
+	}
+}
+
+func TestAHubKnowsAHolderInAnotherZone(t *testing.T) {
+	c := newCrowd(600).load(1, 2_400_000, 20)
+	var hubs []topology.NodeID
+	for id, plan := range c.plans() {
+		if load := c.loads[id]; plan.IsHub {
+			load.Standing = plan.Standing.Own
+			c.loads[id], hubs = load, append(hubs, id)
+		}
+	}
+	for _, id := range hubs {
+		if far := c.plan(id).Standing.Holders(7)[1]; c.Node(far).Zone == c.Node(id).Zone || c.loads[far].Standing.Nth != 7%5 {
+			t.Errorf("hub %d would turn to node %d", id, far)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (h *hubChooser) choose() {
 	n := h.node
 	live, view, stats := n.gossip.Live(), n.meta.View(), n.router.Stats()
 	plan := h.planner.Plan(time.Since(h.started), hub.Cluster{
-		Live: live, Keepers: view.Keepers, Load: n.gossip.Load,
+		Live: live, Slow: n.gossip.Slow(), Keepers: view.Keepers, Load: n.gossip.Load,
 		Node: func(id topology.NodeID) topology.Node {
 			node, _ := view.Node(id)
 			return node.Node
@@ -72,6 +72,7 @@ func (h *hubChooser) coresInUse() float64 {
 func (h *hubChooser) addTo(load backend.NodeLoad) backend.NodeLoad {
 	plan := h.plan.Load()
 	load.RoutingMillisPerSecond, load.HubSizes, load.Hub = plan.RoutingMillisPerSecond, plan.Sizes, plan.IsHub || plan.IsRelay
+	load.Slow = plan.Slow
 	if plan.Standing != nil {
 		load.Standing = plan.Standing.Own
 	}

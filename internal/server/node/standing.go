@@ -29,18 +29,20 @@ const (
 
 // standingPlace turns a plan's shares into ranges. It implements follow.Place and ask.Standing, and never changes.
 type standingPlace struct {
-	node   *Node
-	shares *hub.Standing
-	view   *meta.View
-	cells  map[topology.NodeID]policy.Cell
-	live   []topology.NodeID
+	node       *Node
+	shares     *hub.Standing
+	view       *meta.View
+	cells      map[topology.NodeID]policy.Cell
+	live, slow []topology.NodeID
 }
 
 func (p *standingPlace) cell(r *topology.Range) int { return int(policy.MainCell(r, p.cells)) }
 
 func (p *standingPlace) Keeps(r *topology.Range) bool { return p.shares.Keeps(p.cell(r)) }
 
-func (p *standingPlace) Holder(r *topology.Range) topology.NodeID { return p.shares.Holder(p.cell(r)) }
+func (p *standingPlace) Holders(r *topology.Range) [2]topology.NodeID {
+	return p.shares.Holders(p.cell(r))
+}
 
 func (p *standingPlace) HotGap() time.Duration { return p.shares.HotGap }
 
@@ -62,7 +64,7 @@ func (p *standingPlace) HasRoom() bool {
 	return max(p.node.config.memory.Usage().Data, copied) <= p.node.config.memory.Share(standingPercent, math.MaxInt64)
 }
 
-// Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and one of its own zone if it can.
+// Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and if it can one that is not slow, of its own zone.
 func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
 	if feeder := p.shares.Feeder(p.cell(r)); feeder != 0 {
 		return []topology.NodeID{feeder}
@@ -71,9 +73,12 @@ func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
 	var best []topology.NodeID
 	most := uint64(0)
 	for _, member := range r.Replicas {
-		score := member.Node.Hash(uint32(self.ID)) >> 1
-		if voter, _ := p.view.Node(member.Node); voter.Zone == self.Zone {
+		score := member.Node.Hash(uint32(self.ID)) >> 2
+		if _, slow := slices.BinarySearch(p.slow, member.Node); !slow {
 			score |= 1 << 63
+		}
+		if voter, _ := p.view.Node(member.Node); voter.Zone == self.Zone {
+			score |= 1 << 62
 		}
 		if _, live := slices.BinarySearch(p.live, member.Node); live && member.Role.Votes() && score >= most {
 			best, most = []topology.NodeID{member.Node}, score
@@ -110,7 +115,7 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 		}
 		return
 	}
-	place := &standingPlace{node: n, shares: shares, view: view, live: live}
+	place := &standingPlace{node: n, shares: shares, view: view, live: live, slow: n.gossip.Slow()}
 	if old != nil && old.view == view {
 		place.cells = old.cells
 	} else {
@@ -118,6 +123,11 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	}
 	for _, local := range n.followers.Copies() {
 		n.directory.Learn(local.Range, 0)
+	}
+	for cell := range shares.Shares() {
+		for _, holder := range shares.Holders(cell) {
+			n.router.KeepLink(holder)
+		}
 	}
 	n.standing.Store(place)
 	n.router.UseStanding(place)

@@ -49,11 +49,11 @@ func (p *place) HotGap() time.Duration                     { return 100 * time.M
 func (p *place) HasRoom() bool                             { return true }
 func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
 
-func (p *place) Holder(r *topology.Range) topology.NodeID {
-	if len(p.feeders) == 0 || p.Keeps(r) {
-		return 0
+func (p *place) Holders(r *topology.Range) (holders [2]topology.NodeID) {
+	if !p.Keeps(r) {
+		copy(holders[:], p.feeders)
 	}
-	return p.feeders[0]
+	return holders
 }
 
 func (p *place) Ranges() (ranges []*topology.Range) {
