@@ -113,8 +113,8 @@ type NodeLoad struct {
 	Room                 Room
 }
 
-// HubSizes is how many hubs a zone has, and into how many shares they divide the ranges. With no shares, they keep no standing copies.
-type HubSizes struct{ Hubs, Shares int }
+// HubSizes is how many relays and hubs a zone uses, and into how many shares those divide the ranges. With no shares, they keep no standing copies.
+type HubSizes struct{ Relays, Hubs, Shares int }
 
 // Share is one of some equal parts, counted from 0. The zero Share is none.
 type Share struct{ Nth, Of int }

@@ -14,9 +14,9 @@ type gist struct {
 
 // exact is the part of which any change is news.
 type exact struct {
-	replicas                        int32
-	hubs, shares, nthShare, of      int16
-	hub, slow, memoryFull, diskFull bool
+	replicas                           int32
+	relays, hubs, shares, nthShare, of int16
+	hub, slow, memoryFull, diskFull    bool
 }
 
 // Smaller changes than these, or than a quarter, are not news.
@@ -28,7 +28,7 @@ const leastShare = 0.1
 func gistOf(load *backend.NodeLoad) gist {
 	return gist{
 		exact{
-			int32(load.Replicas), int16(load.HubSizes.Hubs), int16(load.HubSizes.Shares),
+			int32(load.Replicas), int16(load.HubSizes.Relays), int16(load.HubSizes.Hubs), int16(load.HubSizes.Shares),
 			int16(load.Standing.Nth), int16(load.Standing.Of), load.Hub, load.Slow, load.MemoryFull, load.DiskFull,
 		},
 		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
@@ -55,7 +55,7 @@ func appendLoad(dst []byte, load backend.NodeLoad) []byte {
 	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendBool(dst, load.Room.Measured), load.Room.Bytes), load.Room.Sensors)
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub), load.Slow)
-	for _, count := range [...]int{load.HubSizes.Hubs, load.HubSizes.Shares, load.Standing.Nth, load.Standing.Of} {
+	for _, count := range [...]int{load.HubSizes.Relays, load.HubSizes.Hubs, load.HubSizes.Shares, load.Standing.Nth, load.Standing.Of} {
 		dst = wire.AppendUint(dst, count)
 	}
 	return dst
@@ -70,7 +70,7 @@ func readLoad(in *wire.Reader) backend.NodeLoad {
 		MachineBusy: in.Float(), MachineStolen: in.Float(), Fill: in.Float(), FarthestPeerMillis: in.Float(),
 		MemoryFull: in.Bool(), DiskFull: in.Bool(), Room: backend.Room{Measured: in.Bool(), Bytes: in.Int(), Sensors: in.Int()},
 		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), Slow: in.Bool(),
-		HubSizes: backend.HubSizes{Hubs: int(in.Uint()), Shares: int(in.Uint())},
+		HubSizes: backend.HubSizes{Relays: int(in.Uint()), Hubs: int(in.Uint()), Shares: int(in.Uint())},
 		Standing: backend.Share{Nth: int(in.Uint()), Of: int(in.Uint())},
 	}
 }

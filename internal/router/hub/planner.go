@@ -15,9 +15,9 @@ const (
 	// Besides its scan, a request takes a hub from leastCost, where the hub is busy and its packets cheap,
 	// to mostCost. A hub that uses more is busy for other reasons, and more hubs would not help.
 	leastCost, mostCost = 200 * time.Microsecond, 1200 * time.Microsecond
-	// A zone has a relay of the clock for every relayEvery hubs, and at least two. If that is more than its
-	// part of maxRoots, they ask two more, which ask the keepers.
-	relayEvery, maxRoots = 12, 10
+	// A zone has a relay of the clock for every easyAskers hubs and busy nodes, up to its part of maxRoots, and then for every
+	// mostAskers. Any more than that part ask two further relays, which ask the keepers.
+	easyAskers, mostAskers, maxRoots = 6, 12, 12
 	// usualHubs is how many hubs, or relays, a node uses while they are up.
 	usualHubs = 2
 	// No node leaves a hub whose machine is under easyBusy. All would at allLeaveAt above that.
@@ -93,14 +93,14 @@ type Planner struct {
 	unwantedAt, slowUntil time.Duration
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are
-	// made from live, slow and keepers, and place and hubs from them and placedCount.
+	// made from live, slow and keepers, and place, hubs and relays from them and placed.
 	live, slow        []topology.NodeID
 	keepers           clock.Set
 	ranked, users     []topology.Node
 	fittest, machines int
-	placedCount       int
+	placed            backend.HubSizes
 	place             Plan
-	hubs              []topology.Node
+	hubs, relays      []topology.Node
 }
 
 // Plan returns the node's place now.
@@ -121,8 +121,10 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	}
 	own := known.Load(p.Self)
 	sizes := backend.HubSizes{Hubs: cmp.Or(p.sizes.hubs.value, p.leastHubs(float64(max(own.Cores, 1)), float64(max(own.MachineCores, 2)))), Shares: p.sizes.shares.value}
-	if sizes.Hubs != p.placedCount {
-		p.place, p.placedCount = p.locate(sizes.Hubs), sizes.Hubs
+	sizes.Relays = max(p.sizes.relays.value, p.relaysFor(sizes.Hubs, true))
+	if sizes != p.placed {
+		p.placed = sizes
+		p.place = p.locate()
 	}
 	plan := p.place
 	plan.RoutingMillisPerSecond, plan.Slow = p.routing, p.isSlow(now, known)
@@ -133,6 +135,9 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		like := p.Self
 		if !plan.IsHub {
 			like = plan.Hubs[0]
+		}
+		if !plan.IsHub && !plan.IsRelay {
+			plan.Relays = p.ownRelays()
 		}
 		plan.Standing = newStanding(p.Self, like, p.hubs, sizes.Shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing })
 		if plan.Standing != nil {
@@ -196,7 +201,7 @@ func (p *Planner) survey(known Cluster) {
 		nodes[i] = known.Node(id)
 	}
 	members, guests := zoneOf(known.Node(p.Self), nodes)
-	p.live, p.keepers, p.users, p.placedCount = known.Live, known.Keepers, slices.Concat(members, guests), 0
+	p.live, p.keepers, p.users, p.placed = known.Live, known.Keepers, slices.Concat(members, guests), backend.HubSizes{}
 	p.slow = known.Slow
 	p.ranked, p.fittest = rank(members, func(id topology.NodeID) bool {
 		_, slow := slices.BinarySearch(known.Slow, id)
@@ -216,9 +221,9 @@ func is(id topology.NodeID) func(topology.Node) bool {
 
 // locate makes the first nodes in rank hubs, and the last of the fittest relays. So a node that comes
 // or goes changes few others' roles.
-func (p *Planner) locate(count int) Plan {
-	relayCount, rootCount := (min(count, len(p.ranked))+relayEvery-1)/relayEvery, 0
-	if relayCount > max(maxRoots*len(p.users)/len(p.live), usualHubs) {
+func (p *Planner) locate() Plan {
+	count, relayCount, rootCount := p.placed.Hubs, min(p.placed.Relays, len(p.ranked)/4), 0
+	if relayCount > p.mostRoots() {
 		rootCount = usualHubs
 	}
 	taken := max(relayCount, usualHubs) + rootCount
@@ -226,17 +231,9 @@ func (p *Planner) locate(count int) Plan {
 	relays, rest := slices.Clone(p.ranked[end-taken:end]), slices.Concat(p.ranked[:end-taken], p.ranked[end:])
 	slices.Reverse(relays)
 	roots, relays := relays[taken-rootCount:], relays[:taken-rootCount]
-	p.hubs = rest[:min(count, len(rest))]
-
-	// Of two relays for few nodes, the second is only a spare: each that is in use asks the keepers hundreds of times a second.
-	choose := func(among, askers []topology.Node) []topology.NodeID {
-		if len(askers) <= relayEvery {
-			return []topology.NodeID{among[0].ID, among[1].ID}
-		}
-		return assign(p.Self, among, askers)[:usualHubs]
-	}
+	p.hubs, p.relays = rest[:min(count, len(rest))], relays
 	if slices.ContainsFunc(p.hubs, is(p.Self)) {
-		return Plan{Large: true, IsHub: true, Relays: choose(relays, p.hubs)}
+		return Plan{Large: true, IsHub: true, Relays: p.ownRelays()}
 	}
 	others := slices.DeleteFunc(slices.Clone(p.users), func(node topology.Node) bool { return slices.ContainsFunc(p.hubs, is(node.ID)) })
 	plan := Plan{Large: true, Hubs: assign(p.Self, p.hubs, others)}
@@ -246,9 +243,19 @@ func (p *Planner) locate(count int) Plan {
 	case !slices.ContainsFunc(relays, is(p.Self)):
 		plan.Relays = plan.Hubs
 	case rootCount > 0:
-		plan.IsRelay, plan.Relays = true, choose(roots, relays)
+		plan.IsRelay, plan.Relays = true, inTurn(roots, slices.IndexFunc(relays, is(p.Self)))
 	default:
 		plan.IsRelay = true
 	}
 	return plan
+}
+
+// ownRelays returns those of a hub or a busy node. Of two for few nodes, the second is only a spare: each that
+// is in use asks the keepers hundreds of times a second.
+func (p *Planner) ownRelays() []topology.NodeID {
+	return inTurn(p.relays, max(slices.IndexFunc(p.ranked, is(p.Self)), 0)%p.placed.Relays)
+}
+
+func inTurn(among []topology.Node, turn int) []topology.NodeID {
+	return []topology.NodeID{among[turn%len(among)].ID, among[(turn+1)%len(among)].ID}
 }

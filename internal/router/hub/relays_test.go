@@ -15,8 +15,8 @@ func relaysOf(c *crowd) map[topology.NodeID]Plan {
 		planner := Planner{Self: decider}
 		planner.Plan(0, c.Cluster, Traffic{})
 		for i, node := range planner.ranked {
-			if planner.Self = node.ID; i < planner.placedCount+maxRoots || i >= planner.fittest-maxRoots && i < planner.fittest {
-				if plan := planner.locate(planner.placedCount); plan.IsHub || plan.IsRelay {
+			if planner.Self = node.ID; i < planner.placed.Hubs+maxRoots || i >= planner.fittest-maxRoots && i < planner.fittest {
+				if plan := planner.locate(); plan.IsHub || plan.IsRelay {
 					plans[node.ID] = plan
 				}
 			}

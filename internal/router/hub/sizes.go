@@ -22,7 +22,7 @@ const (
 	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.
 	reservePerShare, mostReserve = 0.1, 0.6
 	// Hubs of one core take at most mostHubCores of the spare ones.
-	mostHubCores = 0.9
+	mostHubCores = 0.8
 	// The numbers grow at once, and shrink only after these times, since a new hub must first make its links and copies.
 	hubsShrinkAfter, copiesShrinkAfter = time.Minute, 10 * time.Minute
 )
@@ -44,10 +44,10 @@ func (l *level) follow(now time.Duration, needed int, hold time.Duration) {
 }
 
 // sizes holds a zone's backend.HubSizes.
-type sizes struct{ hubs, shares level }
+type sizes struct{ relays, hubs, shares level }
 
 func (s *sizes) adopt(now time.Duration, decided backend.HubSizes) {
-	*s = sizes{level{decided.Hubs, now}, level{decided.Shares, now}}
+	*s = sizes{level{decided.Relays, now}, level{decided.Hubs, now}, level{decided.Shares, now}}
 }
 
 // leastHubs is the number with which a zone of machines with so many cores meets a sudden load. Nodes
@@ -62,10 +62,14 @@ func (p *Planner) leastHubs(nodeCores, machineCores float64) int {
 // decide sizes the zone from its nodes' loads. room is Traffic.Room. Other hubs are taken to be like this one.
 func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 	var routing, cores, machineCores, heard float64
+	routers := 0
 	for _, node := range p.users {
 		if load := known.Load(node.ID); load.Cores > 0 {
 			routing, cores, heard = routing+load.RoutingMillisPerSecond/1000, cores+float64(load.Cores), heard+1
 			machineCores += float64(max(load.Cores, load.MachineCores))
+			if load.RoutingMillisPerSecond >= (busyRate/2*leastCost).Seconds()*1000 {
+				routers++
+			}
 		}
 	}
 	if heard == 0 {
@@ -79,7 +83,21 @@ func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 		hubs = min(int(reserve*routing/usualShare/cores), int(mostHubCores*float64(p.spareCores(known))))
 	}
 	p.sizes.hubs.follow(now, max(hubs, p.leastHubs(cores, machineCores)), hubsShrinkAfter)
+	p.sizes.relays.follow(now, p.relaysFor(max(p.sizes.hubs.value, routers), machineCores > 2*cores), hubsShrinkAfter)
 	p.decideShares(now, known, min(float64(room), standingSensorsPerCore*cores), routing, machineCores)
+}
+
+// relaysFor returns how many relays so many nodes need. On a machine that they share, more would only add rounds.
+func (p *Planner) relaysFor(askers int, shared bool) int {
+	least := (askers + mostAskers - 1) / mostAskers
+	if shared {
+		return least
+	}
+	return max(least, min((askers+easyAskers-1)/easyAskers, p.mostRoots()))
+}
+
+func (p *Planner) mostRoots() int {
+	return max((maxRoots*len(p.users)+len(p.live)/4)/len(p.live), usualHubs)
 }
 
 // decideShares gives the zone standing copies if it needs them and can afford them. A share has up to so many sensors.

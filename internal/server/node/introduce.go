@@ -20,6 +20,8 @@ const (
 	// node has many asking, it goes on to introductionPausePerNode for each node.
 	minIntroductionPause, maxIntroductionPause = 100 * time.Millisecond, 2 * time.Second
 	introductionPausePerNode                   = 50 * time.Millisecond
+	// After a power cut, all nodes would greet the same few at once. So each waits up to firstPausePerNode for every node.
+	firstPausePerNode = 10 * time.Millisecond
 	// twinTimeout bounds the look at this node's former address.
 	twinTimeout = time.Second
 )
@@ -34,7 +36,8 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 	defer context.AfterFunc(n.transport.Superseded(), cancel)()
 
 	var outcomes []error
-	if !isNew {
+	pause := max(minIntroductionPause, time.Duration(len(n.meta.View().Nodes))*firstPausePerNode)
+	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) {
 		outcomes = n.greetSeeds(ctx)
 	}
 	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(err error) bool { return !errors.Is(err, transport.ErrWrongCluster) }) {
@@ -43,7 +46,7 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 	// A seed that was missed may know addresses that this node has yet to find that it needs.
 	missed := errors.Join(outcomes...) != nil
 	var failedDials uint64
-	for pause := minIntroductionPause; wait.Sleep(ctx, pause/2+rand.N(pause/2)); {
+	for wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 		view := n.meta.View()
 		recorded, _ := view.Node(n.ID())
 		if failed := n.transport.FailedDials(); failed > failedDials || recorded.PeerAddress != n.peerPort.advertised || missed && pause < maxIntroductionPause {
