@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -27,11 +28,11 @@ const (
 type arrivalWatch struct {
 	job     jobSlot
 	learner topology.ReplicaID
-	// received is the learner's node's count, and held the learner's last entry, as of progressAt.
-	received, held uint64
-	progressAt     time.Duration
-	givenUp        int
-	givenUpAt      time.Duration
+	// received is the learner's node's count, and behind the entries that the learner lacked, as of progressAt.
+	received, behind uint64
+	progressAt       time.Duration
+	givenUp          int
+	givenUpAt        time.Duration
 }
 
 // progressCall asks a node how much it has received of any range, since it loads them in turn.
@@ -74,15 +75,24 @@ func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r 
 		return
 	}
 	learner := status.Members[i]
-	// One that has it all waits for the voters, or is working through the log.
-	if held := status.LastIndex - learner.Behind; learner.ID != w.learner || learner.Complete && (learner.Ready || held != w.held) {
-		w.learner, w.held, w.progressAt = learner.ID, held, now
+	// One that has it all waits for the voters, or is gaining on the log.
+	if learner.ID != w.learner || learner.Complete && (learner.Ready || learner.Behind < w.behind) {
+		w.learner, w.behind, w.progressAt = learner.ID, learner.Behind, now
+	}
+	if !learner.Complete {
+		w.behind = math.MaxUint64
 	}
 	patience := stallAfter << min(w.givenUp, maxDoublings)
 	switch {
 	case !w.job.free(now):
 	case !learner.Complete && b.viewLocked().Overflows(learner.Node, status.Range.ID):
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error { return b.giveUp(ctx, r, status.Range, learner.Node, "its disk is full") })
+	case learner.Complete:
+		if now-w.progressAt > patience {
+			b.runLocked(ctx, r, &w.job, retryAfter, func() error {
+				return b.giveUp(ctx, r, status.Range, learner.Node, fmt.Sprintf("it has not gained on the range's writes for %v", patience))
+			})
+		}
 	case now-w.progressAt > patience:
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error {
 			return b.giveUp(ctx, r, status.Range, learner.Node, fmt.Sprintf("it has received nothing for %v; check that other nodes can reach its peer address", patience))

@@ -13,7 +13,7 @@ import (
 const (
 	// roundInterval is how often a leader looks for members that have fallen behind.
 	roundInterval = 100 * time.Millisecond
-	// A member keeps pace once it has been less than a lap behind at the end of steadyLaps in a row.
+	// A member keeps pace once it has lost little ground in each of steadyLaps in a row.
 	lapInterval, steadyLaps = 2 * time.Second, 3
 	// transferTimeout bounds the pause in writes while leadership is handed over.
 	transferTimeout = 200 * time.Millisecond
@@ -60,7 +60,7 @@ type follower struct {
 	marked topology.Stamp
 	// ready says that the member is taking entries as they come.
 	ready bool
-	// laps counts those in a row that it ended with all history, and less than a lap behind.
+	// laps counts those in a row that it ended with all history, and having lost little ground.
 	laps int
 	// It applied gained entries in the last lap, up to appliedAtLap.
 	gained, appliedAtLap uint64
@@ -197,7 +197,9 @@ func (r *replica) endLap() {
 	for _, m := range r.state.members {
 		f := l.follower(m.ID)
 		f.gained, f.appliedAtLap = f.applied-min(f.appliedAtLap, f.applied), f.applied
-		if r.responsive(&m) && f.applied >= max(l.appliedAtLap, 1) && !f.partial && !f.absent {
+		// However slow it is, a member is worth more than a voter that is gone.
+		steady := f.applied >= l.appliedAtLap || f.gained > (r.state.index-l.appliedAtLap)*7/8 || m.replaces != 0 && r.host.longDown(m.replaces)
+		if r.responsive(&m) && f.applied > 0 && steady && !f.partial && !f.absent {
 			f.laps++
 		} else {
 			f.laps = 0

@@ -133,14 +133,21 @@ func TestALeaderMovesToAVerySlowDiskWhileItsFollowersAreApart(t *testing.T) {
 	t.Error("the known issue is fixed, so make this a plain test")
 }
 
-// This is a known issue, so the test is expected to fail. A voter that far behind would hold up its range at the next fault.
-func TestALearnerThatStaysFarBehindReplacesADeadVoter(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, TransferLeader{1})
-	c.node(4).networkDelay = 2500 * time.Millisecond
-	c.crash(3)
-	if !c.moveEnds(Move{From: 3, To: 4}) {
-		t.Skip("expected to fail: the learner is never promoted")
+func TestALearnerThatStaysFarBehindBecomesAVoter(t *testing.T) {
+	for name, hinder := range map[string]func(c *cluster){
+		"a long link, and a dead voter": func(c *cluster) { c.node(4).networkDelay = 2500 * time.Millisecond; c.crash(3) },
+		"a long link, and a live voter": func(c *cluster) { c.node(4).networkDelay = 2500 * time.Millisecond },
+		"slow jobs, and a dead voter":   func(c *cluster) { c.node(4).computeDelay = 5 * time.Second; c.crash(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 4, 3)
+			c.mustChange(devices, TransferLeader{1})
+			// A node that does not answer within startTimeout is given no learner.
+			c.node(4).networkDelay = 300 * time.Millisecond
+			c.after(3800*time.Millisecond, func() { hinder(c) })
+			if began := c.now; !c.moveEnds(Move{From: 3, To: 4}) || c.now-began < 8*time.Second {
+				t.Errorf("the move has not ended, or the learner never lagged, after %v\n%s", c.now-began, c)
+			}
+		})
 	}
-	t.Error("the known issue is fixed, so make this a plain test")
 }

@@ -81,6 +81,8 @@ type Write struct {
 	handedBack time.Duration
 	// reason is the last one that a leader gave for a refusal.
 	reason *sqlstate.Error
+	// detour, unless it is 0, is a member that follows a leader which this node cannot reach.
+	detour topology.NodeID
 }
 
 // ErrSeveralRanges ends a whole write whose keys no one range holds.
@@ -192,7 +194,7 @@ func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *r
 		now := j.asker.now()
 		request.Hold = j.releaseOf(now) - now
 	}
-	if j.hubs != nil {
+	if j.hubs != nil || node == j.detour {
 		request.Relay, request.Age, request.Long = true, j.deadline.AgeForRelay(), j.deadline.Long()
 		request.Large, request.Bulk = j.Large, j.Bulk
 	}
@@ -259,10 +261,23 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.handedBack = answered.heard
 	}
 	j.noteTrouble(span, min(j.releaseOf(answered.sent), answered.heard))
-	if j.reachesPast(reply.Hints, span) {
+	if j.reachesPast(reply.Hints, span) || j.takesDetour(answered, reply.Hints) {
 		j.unpass(answered.node, span)
 	}
 	return nil
+}
+
+// takesDetour reports whether a member that refused is to be asked again, to pass the command on.
+func (j *Write) takesDetour(refused *call, hints []protocol.Hint) bool {
+	if refused.node == j.detour {
+		j.detour = 0
+	} else if j.hubs == nil && !j.forOther && refused.node != j.asker.config.Node && slices.ContainsFunc(hints, func(h protocol.Hint) bool {
+		_, member := h.Described.ReplicaOn(refused.node)
+		return member && h.Leader != 0 && j.asker.peers.silentFor(h.Leader, refused.heard, relayLimit)
+	}) {
+		j.detour = refused.node
+	}
+	return refused.node == j.detour
 }
 
 // isFinal reports whether a refusal will outlast the request, wherever it is tried.

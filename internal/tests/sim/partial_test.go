@@ -23,11 +23,9 @@ func TestWritesOutlastACutBetweenTheLeaderAndOneNode(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	// This is a known issue, so the test is expected to fail. The leader reaches all its voters, and none passes a write on.
 	t.Run("a node with no replica", func(t *testing.T) {
 		if err := writeAfterCut(t, 4); err != nil {
-			t.Skipf("expected to fail: %v", err)
+			t.Error(err)
 		}
-		t.Error("the known issue is fixed, so make this a plain test")
 	})
 }
