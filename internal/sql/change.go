@@ -350,6 +350,11 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 	}
 	x.session.recent = sharedSnapshot{}
 	known := commit.StoredRows{}
+	// A row must not become visible before the counter that numbered it.
+	if request := backend.TimesheetOf(x.ctx); request != nil && x.snapshot.Stamp != 0 && len(x.changedCounters) == 0 {
+		request.Snapshot.Store(new(x.snapshot))
+		defer request.Snapshot.Store(nil)
+	}
 	err = x.session.engine.committer.SaveRows(x.ctx, func(newest commit.StoredRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {

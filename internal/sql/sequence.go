@@ -94,7 +94,10 @@ func (x *execution) beginCounterChange(id uint64) error {
 	if x.changedCounters == nil {
 		x.changedCounters = map[uint64]bool{}
 	}
-	x.changedCounters[id] = true
+	x.changedCounters[id], x.session.recent = true, sharedSnapshot{}
+	if request := backend.TimesheetOf(x.ctx); request != nil {
+		request.Snapshot.Store(nil)
+	}
 	return nil
 }
 

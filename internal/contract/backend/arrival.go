@@ -34,6 +34,8 @@ type Timesheet struct {
 	// Tickets maps the lowest table of a commit that a conflict has ended to its Ticket, for the commit that follows it.
 	// Those of other tables, such as a sequence's counter, may come in between.
 	Tickets sync.Map
+	// Snapshot spares the next Save a read of the clock. It must have been taken for this request, which has written nothing since.
+	Snapshot atomic.Pointer[Snapshot]
 	// lastRival is the request's age when it last met one, and contestEnds that at which it gives up, or 0 between contests.
 	lastRival, contestEnds atomic.Int64
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
@@ -23,6 +24,8 @@ const (
 	// A commit that others abort starts again for up to blockedLimit, since one older commit can abort it any
 	// number of times. However long they take, a large one gets minAttempts.
 	minAttempts = 8
+	// snapshotServesFor keeps a commit that starts from its statement's snapshot nearly all of its lifetime.
+	snapshotServesFor = 100 * time.Millisecond
 	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
 	maxCommitBytes = 256 << 20
 	// A commit that replaces rows of slowExcessBytes takes long to apply, however short its commands are.
@@ -88,7 +91,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	request := backend.TimesheetOf(ctx)
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.patient)
 	c.floor, c.step, c.holder = after.Stamp, after.Step, after.Holder
-	if err := c.checkTables(ctx); err != nil {
+	if err := c.begin(ctx, request); err != nil {
 		return 0, err
 	}
 	// A large commit's deadline is its own, but its rank is its request's.
@@ -102,12 +105,26 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	return stamp, err
 }
 
+// begin is checkTables, but takes the request's own snapshot if that will do. request may be nil.
+func (c *commit) begin(ctx context.Context, request *backend.Timesheet) error {
+	if request != nil {
+		if taken := request.Snapshot.Swap(nil); taken != nil && request.Age() < snapshotServesFor && c.admit(taken) == nil {
+			return nil
+		}
+	}
+	return c.checkTables(ctx)
+}
+
 // checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped or locked by then.
 func (c *commit) checkTables(ctx context.Context) error {
 	snapshot, err := c.coordinator.asker.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
+	return c.admit(&snapshot)
+}
+
+func (c *commit) admit(snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
 	return backend.AdmitWrite(snapshot.Catalog, c.holder, c.tables...)
 }

@@ -203,6 +203,14 @@ func (g *gateway) sendStale() {
 // are as last seen. It returns Commit's error.
 func (c *simulation) transact(s *server, devices ...int) error {
 	return c.transactBy(s, devices, func(ctx context.Context, r *router.Router, mutations []backend.Mutation) error {
+		if c.chance(0.5) {
+			return r.Commit(ctx, mutations)
+		}
+		snapshot, err := r.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		backend.TimesheetOf(ctx).Snapshot.Store(&snapshot)
 		return r.Commit(ctx, mutations)
 	})
 }
