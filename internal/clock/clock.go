@@ -26,6 +26,9 @@ import (
 // Tick is about how long the clock takes to advance by one.
 const Tick = time.Millisecond
 
+// RoundTicks is how far it advances between the rounds of a busy node, on a quick network.
+const RoundTicks = topology.Stamp(pace / Tick)
+
 // never is a deadline that does not come.
 const never = time.Duration(1<<63 - 1)
 
@@ -95,7 +98,8 @@ type Clock struct {
 	sealing  survey
 	onSealed func(Handoff, error)
 	wakeAt   time.Duration
-	outgoing []byte
+	// outbox is nil until a message is sent under this hold of mu.
+	outbox *outbox
 }
 
 // New returns a Clock. As a keeper it answers nothing until Vouch is called.
@@ -124,15 +128,18 @@ func (c *Clock) lock() {
 	}
 }
 
-// unlock first does whatever has become due, and then runs finished callbacks.
+// unlock first does whatever has become due, and then sends messages and runs finished callbacks.
 func (c *Clock) unlock() {
 	deadline := min(c.tendSurveys(), c.tendReader(), c.tendKeeper())
-	if deadline < c.wakeAt {
+	// A wake-up that has become needless is put off only when it is near, so that a round sets the timer once.
+	if deadline < c.wakeAt || deadline > c.wakeAt && c.wakeAt-c.now < 2*promptGrace {
 		c.wakeAt = deadline
 		c.env.WakeAfter(deadline - c.now)
 	}
-	finished := c.waiters.takeFinished()
+	finished, outbox := c.waiters.takeFinished(), c.outbox
+	c.outbox = nil
 	c.mu.Unlock()
+	outbox.send(c.env)
 	finished.run()
 }
 
@@ -189,8 +196,7 @@ func (c *Clock) send(to topology.NodeID, m message) {
 		c.handle(to, m)
 		return
 	}
-	c.outgoing = m.append(c.outgoing[:0])
-	c.env.Send(to, c.outgoing)
+	c.outbox = c.outbox.with(to, &m)
 }
 
 // Adopt tells the Clock of a set that the meta range has committed.
@@ -262,11 +268,25 @@ func (c *Clock) Expedite(stamp topology.Stamp) {
 	}
 }
 
-// Pace returns the usual time between the rounds of a busy node.
+// Pace returns the time until a busy node's next round. Where rounds are quick, that is when the
+// clock comes to a multiple of RoundTicks, which is when writes are due.
 func (c *Clock) Pace() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.reader.pace()
+	r := &c.reader
+	if usual := r.pace(); usual != pace || len(r.relays) > 0 {
+		return usual
+	}
+	_, in := r.next(c.env.Now(), RoundTicks, pace/2)
+	return in
+}
+
+// Next guesses the first multiple of period that is at least after away, and
+// how long the clock will take to get there. That is less than after and a period, whatever the clock does.
+func (c *Clock) Next(period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reader.next(c.env.Now(), period, after)
 }
 
 // AwaitFunc is the commit wait: done runs once some read has returned at least

@@ -21,6 +21,13 @@ func (e *estimator) dueAt(stamp topology.Stamp) time.Duration {
 	return e.anchorAt + time.Duration(min(max(stamp, e.anchor)-e.anchor, forgottenLeap))*Tick
 }
 
+// next is Clock.Next.
+func (e *estimator) next(now time.Duration, period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration) {
+	stamp = e.projected(now + after)
+	stamp += period - stamp%period
+	return stamp, e.dueAt(stamp) - now
+}
+
 // guess is at most limit above a stamp that was read, and 0 if nothing is known.
 func (e *estimator) guess(now time.Duration, read, limit topology.Stamp) topology.Stamp {
 	if e.anchor == 0 || read == 0 {
@@ -31,7 +38,9 @@ func (e *estimator) guess(now time.Duration, read, limit topology.Stamp) topolog
 
 // follow takes the counter of an answer. The anchor stays at the earliest moment that fits, which is nearest the tick.
 func (e *estimator) follow(m *message, now time.Duration) {
-	if e.anchor == 0 || m.counter > e.projected(now) || m.sentAt >= e.anchorAt && m.counter+1 < e.projected(m.sentAt) {
-		e.anchor, e.anchorAt = m.counter, now
+	ticked := now - m.sinceTick
+	earlier := m.counter >= e.anchor && ticked < e.dueAt(m.counter)
+	if e.anchor == 0 || earlier || m.sentAt >= e.anchorAt && m.counter+1 < e.projected(m.sentAt) {
+		e.anchor, e.anchorAt = m.counter, ticked
 	}
 }

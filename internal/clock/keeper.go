@@ -149,7 +149,8 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 	if c.pushOwn(ask.value) {
 		c.send(from, message{
 			kind: keeperAnswer, question: ask.question, value: c.keeper.answered.value, known: c.reader.known(),
-			counter: min(c.keeper.counter(c.now), c.keeper.durable.ceiling.stamp), wall: c.env.Wall(), otherWall: c.wall.median(c.now),
+			counter: min(c.keeper.counter(c.now), c.keeper.durable.ceiling.stamp), sinceTick: (c.now - c.keeper.baseAt) % Tick,
+			wall: c.env.Wall(), otherWall: c.wall.median(c.now),
 		})
 	} else if k := &c.keeper; c.now < k.handoverUntil && k.vouched && !k.stopped && !k.wanted.forgetful && !k.rejoining {
 		c.send(from, message{kind: keeperBusy, question: ask.question})

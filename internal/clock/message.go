@@ -77,6 +77,8 @@ type message struct {
 	value
 	// counter is how far the sender of an answer has counted, or thinks that the keepers have.
 	counter topology.Stamp
+	// sinceTick is how long ago it came to that.
+	sinceTick time.Duration
 	// known is what the sender knows each keeper to have answered. In a keeperAnswer, its own is the answer.
 	known [MaxKeepers]tenure
 	// A keeper sends its machine's wall time, and then cluster time as it knows it. A
@@ -90,6 +92,7 @@ func (m *message) append(dst []byte) []byte {
 	dst = m.set.append(append(dst, byte(m.kind)))
 	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version), m.counter)
+	dst = wire.AppendInt(dst, m.sinceTick.Microseconds())
 	for _, t := range m.known {
 		dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, t.stamp), t.version), t.since)
 	}
@@ -100,11 +103,12 @@ func (m *message) append(dst []byte) []byte {
 func decodeMessage(encoded []byte) (message, error) {
 	in := wire.NewReader(encoded)
 	m := message{
-		kind:     messageKind(in.Byte()),
-		set:      readSet(&in),
-		question: question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
-		value:    value{topology.Stamp(in.Uint()), in.Uint()},
-		counter:  topology.Stamp(in.Uint()),
+		kind:      messageKind(in.Byte()),
+		set:       readSet(&in),
+		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
+		value:     value{topology.Stamp(in.Uint()), in.Uint()},
+		counter:   topology.Stamp(in.Uint()),
+		sinceTick: time.Duration(in.Int()) * time.Microsecond,
 	}
 	for i := range m.known {
 		m.known[i] = tenure{value{topology.Stamp(in.Uint()), in.Uint()}, topology.Stamp(in.Uint())}

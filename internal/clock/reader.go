@@ -18,7 +18,7 @@ const (
 	maxPace               = 8 * time.Millisecond
 	// promptGrace is how much longer other reads wait after a prompt round, since the next
 	// prompt one is then about due, and they can share it.
-	promptGrace = 1500 * time.Microsecond
+	promptGrace = 500 * time.Microsecond
 	// hurryFor is how long a call of Hurry lasts.
 	hurryFor = 20 * time.Millisecond
 	// hedgeAfter is how long a round may take before the next one asks every keeper.
@@ -199,6 +199,8 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 		return r.pacedAt()
 	case r.served < r.needed && c.waiters.none():
 		return r.sentAt + maxHedgeAfter
+	case r.served < r.needed && !r.lastWasWide && r.lastWasPrompt:
+		return r.sentAt + c.hedgeDelay() + promptGrace
 	case r.served < r.needed && !r.lastWasWide:
 		return r.sentAt + c.hedgeDelay()
 	case r.served < r.needed && len(r.relays) > 0:

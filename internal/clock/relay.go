@@ -62,9 +62,13 @@ func (c *Clock) relay(from topology.NodeID, ask message) {
 		if err != nil {
 			return
 		}
+		now := c.env.Now()
 		answer := message{
-			kind: relayAnswer, set: set, question: ask.question, counter: max(estimator.guess(c.env.Now(), reading.Stamp, grain), reading.Stamp),
+			kind: relayAnswer, set: set, question: ask.question, counter: max(estimator.guess(now, reading.Stamp, grain), reading.Stamp),
 			value: value{reading.Stamp, reading.Version}, wall: reading.Wall, otherWall: reading.SafeWall,
+		}
+		if answer.counter == estimator.projected(now) {
+			answer.sinceTick = now - estimator.dueAt(answer.counter)
 		}
 		c.env.Send(from, answer.append(make([]byte, 0, 96)))
 	})

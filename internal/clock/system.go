@@ -54,10 +54,10 @@ func Open(config SystemConfig) (*System, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	env.timer = time.AfterFunc(never, func() { env.call((*Clock).Wake) })
-	defer close(env.opened)
+	env.alarm = cpu.NewAlarm(func() { env.call((*Clock).Wake) })
 	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64(), Cores: cpu.Cores()}, env)
-	if err != nil {
+	if close(env.opened); err != nil {
+		env.alarm.Close()
 		return nil, err
 	}
 	config.Transport.Handle(transport.ClockKinds, func(m transport.Message) { env.clock.Receive(m.From, m.Payload) })
@@ -69,8 +69,8 @@ func (s *System) Close() {
 	s.Stop()
 	s.mu.Lock()
 	s.env.closed = true
-	s.env.timer.Stop()
 	s.mu.Unlock()
+	s.env.alarm.Close()
 	s.env.saves.Wait()
 }
 
@@ -78,7 +78,7 @@ type systemEnv struct {
 	config  SystemConfig
 	file    durable.File
 	started time.Time
-	timer   *time.Timer
+	alarm   *cpu.Alarm
 	saves   sync.WaitGroup
 	// closed is guarded by Clock.mu.
 	closed bool
@@ -89,18 +89,16 @@ type systemEnv struct {
 
 func (e *systemEnv) call(method func(*Clock)) {
 	<-e.opened
-	method(e.clock)
+	if e.clock != nil {
+		method(e.clock)
+	}
 }
 
 func (e *systemEnv) Now() time.Duration { return time.Since(e.started) }
 
 func (e *systemEnv) Wall() int64 { return e.config.Wall().UnixMicro() }
 
-func (e *systemEnv) WakeAfter(delay time.Duration) {
-	if !e.closed {
-		e.timer.Reset(delay)
-	}
-}
+func (e *systemEnv) WakeAfter(delay time.Duration) { e.alarm.Set(delay) }
 
 func (e *systemEnv) Send(to topology.NodeID, message []byte) {
 	// A round that goes unanswered is sent again, whatever the cause.

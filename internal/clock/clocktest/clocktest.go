@@ -25,6 +25,14 @@ func (c *Clock) Reached() topology.Stamp {
 // Estimate is exact.
 func (c *Clock) Estimate() topology.Stamp { return c.Reached() }
 
+// Next is exact.
+func (c *Clock) Next(period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration) {
+	now := c.Now() + time.Duration(c.pushed.Load())*clock.Tick
+	stamp = topology.Stamp((now + after) / clock.Tick)
+	stamp += period - stamp%period
+	return stamp, time.Duration(stamp)*clock.Tick - now
+}
+
 // ReadFunc never fails.
 func (c *Clock) ReadFunc(done func(clock.Reading, error)) {
 	done(clock.Reading{Stamp: c.Reached()}, nil)

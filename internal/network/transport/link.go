@@ -27,8 +27,9 @@ type link struct {
 	// socket is that of the connection, for those who only look at it.
 	socket atomic.Pointer[socket]
 
-	mu    sync.Mutex
-	queue queue
+	mu     sync.Mutex
+	queue  queue
+	riders riders
 	// held is the memory of queue, except for frames that are never refused.
 	held   memory.Reservation
 	closed bool
@@ -111,8 +112,11 @@ func (l *link) damage(faults Faults, f frame) bool {
 
 func (l *link) push(f frame) {
 	l.mu.Lock()
-	l.queue.write(appendHeader(make([]byte, 0, headerBytes), f))
-	l.queue.write(f.payload)
+	l.queueWithRidersLocked(f)
+	l.unlockAndWrite(len(f.payload) > chunkBytes)
+}
+
+func (l *link) unlockAndWrite(large bool) {
 	wasIdle := !l.writing
 	l.writing = true
 	l.mu.Unlock()
@@ -121,7 +125,7 @@ func (l *link) push(f frame) {
 	}
 	// The caller writes one small batch. Anything more is left to a goroutine, so
 	// that no caller waits for the peer or works for other callers for long.
-	if len(f.payload) > chunkBytes || l.writeBatch() {
+	if large || l.writeBatch() {
 		go l.writeAll()
 	}
 }
@@ -134,6 +138,7 @@ func (l *link) writeBatch() bool {
 	l.held.Shrink(int64(l.queue.bytes))
 	l.mu.Unlock()
 	if batch != nil {
+		l.peer.transport.writes.Add(1)
 		_, err := l.connection.secure.Write(batch.data)
 		batch.release()
 		if err != nil {

@@ -122,6 +122,8 @@ type Transport struct {
 	onDisconnect []func(topology.NodeID)
 	peers        sync.Map // topology.NodeID to *peer
 	sent         [Bulk / kindsEach]atomic.Uint64
+	writes       atomic.Uint64
+	departures   departures
 	listening    chan struct{}
 	lifetime     context.Context
 	stop         context.CancelFunc
@@ -199,6 +201,7 @@ func (t *Transport) Close() {
 	t.stop()
 	t.mu.Unlock()
 	t.workers.Wait()
+	t.departures.close()
 }
 
 // Connections returns how many links are open or being made.
@@ -210,6 +213,9 @@ func (t *Transport) Connections() int {
 
 // Sent counts the messages, requests and replies that the subsystem of a kind has sent to others.
 func (t *Transport) Sent(kind Kind) uint64 { return t.sent[kind/kindsEach].Load() }
+
+// Writes counts the batches in which messages were handed to the kernel.
+func (t *Transport) Writes() uint64 { return t.writes.Load() }
 
 func (t *Transport) count(kind Kind) { t.sent[kind&^Bulk/kindsEach].Add(1) }
 

@@ -124,7 +124,7 @@ func (f *feed) closedMessage() message {
 }
 
 // raiseClosed passes on that the head closes more than it did.
-func (h *Host) raiseClosed(f *feed, closed topology.Stamp) {
+func (h *Host) raiseClosed(f *feed, closed topology.Stamp, spare time.Duration) {
 	before := f.head.Closed
 	f.head.Closed = closed
 	for _, c := range f.children {
@@ -132,16 +132,18 @@ func (h *Host) raiseClosed(f *feed, closed topology.Stamp) {
 			h.queue(c.node, f.closedMessage())
 		}
 	}
-	h.flushFor(f, before)
+	h.flushFor(f, before, spare)
 }
 
 // flushFor hurries what a feed has queued since it had closed before, if a reader may gain from that.
 // Anything else leaves with the next frame or tick.
-func (h *Host) flushFor(f *feed, before topology.Stamp) {
+func (h *Host) flushFor(f *feed, before topology.Stamp, spare time.Duration) {
 	switch {
 	case len(f.children) == 0 || f.head.Closed <= before || !f.head.Ahead && f.awaited <= before:
 	case f.awaited <= before && f.stands() && f.depth() == 1 && len(h.feeds) > fewFeeds:
 		h.flushTogether()
+	case f.awaited <= before:
+		h.flushWithin(spare)
 	default:
 		h.flushSoon()
 	}
@@ -158,7 +160,7 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	for _, c := range f.children {
 		h.passOn(f, c, encoded, e.Range != before.Range)
 	}
-	if h.flushFor(f, before.Closed); e.Range != before.Range || e.Ahead != before.Ahead {
+	if h.flushFor(f, before.Closed, 0); e.Range != before.Range || e.Ahead != before.Ahead {
 		h.flushSoon()
 	}
 	for len(f.recent) > 0 && (f.recentBytes > maxKeptBytes || h.now-f.recent[0].at > h.config.Tuning.KeepEntries && !f.exporting) {

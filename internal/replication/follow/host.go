@@ -39,7 +39,9 @@ type Host struct {
 	standing
 	// leaving holds the dropped copies whose data a job still uses.
 	leaving []*follower
+	// The frames of outbox may wait for within.
 	outbox  []frame
+	within  time.Duration
 	scratch []byte
 	// jobs counts the background work that has not reported back.
 	jobs                                     int
@@ -179,9 +181,12 @@ func (h *Host) send(to topology.NodeID, m message) {
 	h.flushSoon()
 }
 
-func (h *Host) flushSoon() {
-	if !h.flushPosted && len(h.outbox) > 0 {
-		h.flushPosted = true
+func (h *Host) flushSoon() { h.flushWithin(0) }
+
+// flushWithin lets the frames wait so long for packets that leave anyway.
+func (h *Host) flushWithin(delay time.Duration) {
+	if h.within = min(h.within, delay); !h.flushPosted && len(h.outbox) > 0 {
+		h.flushPosted, h.within = true, delay
 		h.post(h.flush)
 	}
 }
@@ -213,12 +218,16 @@ func (h *Host) queue(to topology.NodeID, m message) {
 func (h *Host) flush() {
 	const maxSpareBytes = 64 << 10
 	for i, queued := range h.outbox {
-		h.config.Network.Send(queued.to, queued.data)
+		if h.within > 0 {
+			h.config.Network.SendWithin(queued.to, queued.data, h.within)
+		} else {
+			h.config.Network.Send(queued.to, queued.data)
+		}
 		if cap(queued.data) > maxSpareBytes {
 			h.outbox[i].data = nil
 		}
 	}
-	h.outbox, h.flushPosted = h.outbox[:0], false
+	h.outbox, h.within, h.flushPosted = h.outbox[:0], 0, false
 }
 
 func (h *Host) sendBulk(to topology.NodeID, m message) {

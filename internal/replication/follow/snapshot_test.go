@@ -11,6 +11,8 @@ type bulkCounter struct{ sent int }
 
 func (*bulkCounter) Send(topology.NodeID, []byte) {}
 
+func (*bulkCounter) SendWithin(topology.NodeID, []byte, time.Duration) {}
+
 func (c *bulkCounter) SendBulk(topology.NodeID, []byte) { c.sent++ }
 
 func TestChunksThatAreOnlySlowAreSeldomSentAgain(t *testing.T) {

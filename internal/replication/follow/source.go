@@ -38,7 +38,7 @@ func (h *Host) Committed(e replica.Entry) {
 func (h *Host) catchUp(f *feed, e replica.Entry) {
 	if f.started() && e.Index == f.head.Index {
 		if f.head.Ahead, f.head.Leader = e.Ahead, e.Leader; e.Closed > f.head.Closed {
-			h.raiseClosed(f, e.Closed)
+			h.raiseClosed(f, e.Closed, e.Spare)
 			h.admitWaiting(f)
 		}
 		return

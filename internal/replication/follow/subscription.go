@@ -294,7 +294,7 @@ func (h *Host) handleClosed(f *feed, m *message) {
 		h.reportGap(f)
 	case m.index == f.head.Index && m.term == f.head.Term && closed > f.head.Closed:
 		f.head.Ahead, f.head.Leader = m.flag, m.node
-		h.raiseClosed(f, closed)
+		h.raiseClosed(f, closed, 0)
 		f.follower.queued = append(f.follower.queued, queuedEntry{Entry: f.head})
 		h.noteProgress(f)
 	}

@@ -4,35 +4,121 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/values/topology"
 )
 
-// All nodes tick together. So a voter's one sync serves the appends of all its leaders, and each of them gets one answer.
+// At each beat, a node's ranges that close ahead propose the writes that have gathered, and close up to the
+// stamp of the next beat's. Beats follow the cluster clock, so that a voter's one sync serves the appends of all its leaders.
 
-// gatherFor is the longest that entries of a tick wait for those of the other nodes.
-const gatherFor = 2 * time.Millisecond
+const (
+	// The time between beats is minPeriod doubled some times, or a multiple of tickInterval up to maxPeriod.
+	minPeriod, maxPeriod = tickInterval / 4, 3 * tickInterval
+	// It is quickPeriod at least, unless Settings.Lead asks for less. That is for a node with few peers, which are near.
+	quickPeriod, quickPeers, quickRoundTrip = tickInterval / 2, 8, 3 * time.Millisecond
+	// A period allows that much for each range that closes ahead.
+	periodPerRange = tickInterval / 128
+	// maxGather is the longest that the entries of a beat wait for those of the other nodes.
+	maxGather = 2 * time.Millisecond
+)
 
-// isGathering reports whether records that have waited since the given time should go on waiting for some node's tick.
-func (h *Host) isGathering(since time.Duration) bool {
-	if h.now >= since+gatherFor {
-		return false
-	}
-	for _, p := range h.liveness.peers {
-		if (p.beatAt + tickInterval - since).Abs() < gatherFor {
-			return true
-		}
-	}
-	return h.ledBefore.ahead > 0 && h.tickAt < since+gatherFor
+// beat is a Host's one periodic timer. It runs ticks and beats, at the same wake-ups.
+type beat struct {
+	host   *Host
+	period time.Duration
+	// wakeAt is the next wake-up, and wokeAt was the last. Timers set for another time do nothing.
+	wakeAt, wokeAt time.Duration
+	// stalled sums how much later than usual the wake-ups were since the last tick.
+	stalled time.Duration
+	// The next tick is due about tickAt, and the next beat at nextAt, when the clock should come to nextStamp.
+	tickAt, nextAt time.Duration
+	nextStamp      topology.Stamp
+	// due is set from a beat until its flush.
+	due bool
 }
 
-// beatError returns a part of how late this tick is on the cluster clock.
-func (h *Host) beatError(late time.Duration) time.Duration {
-	now := h.clock.Estimate()
-	if now == 0 || late > tickInterval/4 {
-		return 0
+func (b *beat) step() time.Duration { return min(b.period, tickInterval) }
+
+func (b *beat) wakeIn(delay time.Duration) {
+	h := b.host
+	at := h.now + delay
+	b.wakeAt = at
+	h.scheduler.After(delay, h.step(func() {
+		if b.wakeAt == at {
+			b.wake()
+		}
+	}))
+}
+
+func (b *beat) wake() {
+	h := b.host
+	// A timer is always a little late. More than that is a stall.
+	b.stalled += max(h.now-b.wakeAt-tickInterval/4, 0)
+	b.wokeAt = b.wakeAt
+	soon := h.now + b.step()/2
+	if soon >= b.tickAt {
+		if h.tick(b.stalled); h.stopped {
+			return
+		}
+		b.tickAt, b.stalled = h.now+tickInterval, 0
 	}
-	phase := time.Duration(now%clock.Ticks(tickInterval))*clock.Tick + clock.Tick/2 - late
-	if phase > tickInterval/2 {
-		phase -= tickInterval
+	if soon >= b.nextAt {
+		b.strike()
 	}
-	return phase / 8
+	b.schedule()
+}
+
+func (b *beat) schedule() {
+	switch h := b.host; {
+	case h.now < h.busyUntil:
+		_, in := h.clock.Next(clock.Ticks(b.step()), b.step()/4)
+		b.wakeIn(in)
+	case len(h.ordered)+len(h.liveness.peers) == 0:
+		// A spare node has nothing to time, and wakes with its other periodic jobs.
+		b.wakeIn((h.now + reviewInterval).Truncate(reviewInterval) - h.now)
+	default:
+		b.wakeIn(idleTickInterval)
+	}
+}
+
+func (b *beat) strike() {
+	h := b.host
+	b.period = b.choosePeriod()
+	stamp, in := h.clock.Next(clock.Ticks(b.period), b.step()/4)
+	b.nextStamp, b.nextAt = stamp, h.now+in
+	for _, r := range h.ordered {
+		if r.leading != nil && r.usable() {
+			r.beatLeader()
+		}
+	}
+	b.due = true
+	h.flushSoon()
+}
+
+// choosePeriod spends syncs and frames on writers' time only where they are cheap, and where the margin does not make writes slow anyway.
+func (b *beat) choosePeriod() time.Duration {
+	h := b.host
+	led, limit := &h.led, h.settings.Lead
+	if led.ahead == 0 {
+		return tickInterval
+	}
+	margin := led.margins / time.Duration(led.ahead)
+	wanted := max(quickPeriod, time.Duration(led.ahead)*periodPerRange, min(margin*2/3, 2*tickInterval))
+	if h.config.Cores == 1 || h.liveness.watched > quickPeers || h.liveness.usualRoundTrip() > quickRoundTrip {
+		wanted = max(wanted, tickInterval)
+	}
+	period := minPeriod
+	for longer := 2 * period; period < wanted && longer <= min(maxPeriod, limit*2/3); longer += min(longer, tickInterval) {
+		period = longer
+	}
+	return period
+}
+
+// gatherUntil returns when the appends of the nearest beat should have come from all nodes.
+func (b *beat) gatherUntil() time.Duration {
+	h := b.host
+	gather := min(h.liveness.usualRoundTrip()*3/4, maxGather)
+	if b.wakeAt-h.now < gather {
+		return b.wakeAt + gather
+	}
+	return b.wokeAt + gather
 }

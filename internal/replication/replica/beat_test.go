@@ -7,15 +7,15 @@ import (
 	"shoal/internal/values/topology"
 )
 
-func TestNodesComeToTickTogetherAndShareTheirSyncs(t *testing.T) {
-	const nodes, ticks = 5, 100
+func TestNodesComeToBeatTogetherAndShareTheirSyncs(t *testing.T) {
+	const nodes, beats = 5, 100
 	c := newCluster(t, 1, nodes, nodes)
 	for key := nodes; key > 0; key-- {
 		id, leader := c.split(devices, testKey(key)), topology.NodeID(key)
 		c.settle()
 		c.mustChange(id, TransferLeader{leader})
 		c.keepReading(leader, testKey(key), 8*time.Second)
-		for at := time.Duration(0); at < 8*time.Second; at += tickInterval / 3 {
+		for at := time.Duration(0); at < 8*time.Second; at += quickPeriod / 3 {
 			c.after(at, func() { c.propose(leader, id, testKey(key)) })
 		}
 	}
@@ -24,9 +24,9 @@ func TestNodesComeToTickTogetherAndShareTheirSyncs(t *testing.T) {
 	}
 	c.run(3 * time.Second)
 	frames, synced := c.frames, c.node(1).host.disk.synced
-	c.run(ticks * tickInterval)
+	c.run(beats * quickPeriod)
 	frames, syncs := (c.frames-frames)/nodes/(nodes-1), int(c.node(1).host.disk.synced-synced)
-	if t.Logf("%d ticks took %d syncs, and %d frames from each node to each", ticks, syncs, frames); syncs > 5*ticks/4 || frames > 4*ticks {
+	if t.Logf("%d beats took %d syncs, and %d frames from each node to each", beats, syncs, frames); syncs > 5*beats/4 || frames > 4*beats {
 		t.Fail()
 	}
 }
@@ -44,5 +44,38 @@ func TestAWriteToAnUnreadRangeTakesAnAppendAndAnAnswer(t *testing.T) {
 	frames, syncs := c.frames-frames, int(c.node(2).host.disk.synced-synced)
 	if t.Logf("%d writes took %d frames, and %d syncs on a follower", writes, frames, syncs); frames > 7*writes || syncs > writes+10 {
 		t.Fail()
+	}
+}
+
+func TestMarksWaitForOtherPacketsAndNoReaderNotices(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.startLead(2, testKey(1))
+	longest, frames, riders := c.keepReading(2, testKey(1), 2*time.Second), c.frames, c.riders
+	c.run(2 * time.Second)
+	if frames, riders = c.frames-frames, c.riders-riders; *longest > 0 || 2*riders < frames {
+		t.Errorf("a reader waited %v, and %d of %d frames could wait", *longest, riders, frames)
+	}
+}
+
+func TestBeatsAreQuickOnlyWhereTheyAreCheap(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare func(*testNode)
+		period  time.Duration
+	}{
+		"near peers":  {func(*testNode) {}, quickPeriod},
+		"one core":    {func(n *testNode) { n.host.config.Cores = 1 }, tickInterval},
+		"far peers":   {func(n *testNode) { n.networkDelay = quickRoundTrip }, tickInterval},
+		"slow disks":  {func(n *testNode) { n.diskDelay = 2 * tickInterval }, 2 * tickInterval},
+		"a low limit": {func(n *testNode) { n.host.Configure(Settings{Lead: 10 * time.Millisecond, KeepStamps: time.Minute}) }, minPeriod},
+	} {
+		c := newCluster(t, 1, 3, 3)
+		for _, n := range c.nodes {
+			test.prepare(n)
+		}
+		c.keepReading(2, testKey(1), 3*time.Second)
+		c.writeSteadily(testKey(1), 3*time.Second)
+		if c.run(3 * time.Second); c.node(1).host.beat.period != test.period {
+			t.Errorf("with %s, beats are %v apart", name, c.node(1).host.beat.period)
+		}
 	}
 }

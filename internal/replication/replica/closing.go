@@ -47,6 +47,8 @@ type closer struct {
 	// marked is the highest stamp of the marks that count and whose entries are applied. unapplied holds the others that count.
 	marked    topology.Stamp
 	unapplied []mark
+	// answered is the last mark that the leader has been told of.
+	answered mark
 }
 
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
@@ -103,7 +105,7 @@ func (c *closer) addDemand(demand Demand) {
 	switch {
 	case r.leading != nil && c.demand.Stamp > r.leading.closing:
 		r.markDirty()
-	case r.leading == nil && unasked && (!c.closesAhead() || c.replica.host.settings.Lead < tickInterval):
+	case r.leading == nil && unasked && (!c.closesAhead() || c.replica.host.settings.Lead < leastLead):
 		c.reportDemand()
 	}
 }

@@ -126,7 +126,7 @@ func TestClosingAheadTakesAnAppendAnAnswerAndACommitATick(t *testing.T) {
 }
 
 func TestANodeThatLeadsManyReadRangesClosesEachLessOften(t *testing.T) {
-	const ranges = 3 * closesPerTick
+	const closesPerTick, ranges = 128, 3 * 128
 	c := newCluster(t, 1, 3, 3)
 	key := func(i int) keys.Key { return keys.Device("p", "l", fmt.Sprintf("d%03d", i)) }
 	var split Split
@@ -171,7 +171,7 @@ func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
 	c.keepReading(2, testKey(1), 40*time.Second)
 	c.run(5 * time.Second)
 	short := c.leadOf()
-	if short <= tickInterval || short > tickInterval+5*time.Millisecond {
+	if short <= quickPeriod || short > quickPeriod+5*time.Millisecond {
 		t.Fatalf("on a quick network the lead is %v", short)
 	}
 	for _, delay := range []time.Duration{3 * time.Millisecond, 8 * time.Millisecond, 0} {
@@ -186,9 +186,9 @@ func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
 			t.Errorf("with a delay of %v the lead is %v, and %d reads waited in a second", delay, lead, waits)
 		}
 	}
-	c.node(1).host.Configure(Settings{Lead: tickInterval, KeepStamps: time.Minute})
+	c.node(1).host.Configure(Settings{Lead: minPeriod, KeepStamps: time.Minute})
 	c.run(time.Second)
-	if c.leadOf() != tickInterval {
+	if c.leadOf() != minPeriod {
 		t.Errorf("the lead is %v, past its limit", c.leadOf())
 	}
 }

@@ -40,8 +40,9 @@ type cluster struct {
 	// link, unless it is nil, carries the bulk frames.
 	link *thinLink
 	// chaos is the share of frames that are lost, repeated and late, each.
-	chaos            float64
-	messages, frames int
+	chaos float64
+	// Of the frames, riders could wait for another packet.
+	messages, frames, riders int
 
 	nextRange topology.RangeID
 	nextValue int
@@ -96,9 +97,10 @@ func (q *eventQueue) Pop() any {
 
 // process is one run of a node: its Scheduler and its Network.
 type process struct {
-	c     *cluster
-	node  *testNode
-	steps []func()
+	c      *cluster
+	node   *testNode
+	steps  []func()
+	riders map[topology.NodeID][][]byte
 }
 
 func (p *process) Now() time.Duration { return p.c.now }
@@ -140,7 +142,29 @@ func (p *process) runAfter(delay time.Duration, work func()) {
 
 func (p *process) SendBulk(to topology.NodeID, frame []byte) { p.send(to, frame, p.c.link) }
 
-func (p *process) Send(to topology.NodeID, frame []byte) { p.send(to, frame, nil) }
+func (p *process) Send(to topology.NodeID, frame []byte) {
+	p.sendRiders(to)
+	p.send(to, frame, nil)
+}
+
+// SendWithin takes all the time that it may, unless the Host sends the peer another frame.
+func (p *process) SendWithin(to topology.NodeID, frame []byte, delay time.Duration) {
+	frame = slices.Clone(frame)
+	p.riders[to] = append(p.riders[to], frame)
+	p.c.riders++
+	p.c.after(delay, func() {
+		if p.node.process == p {
+			p.sendRiders(to)
+		}
+	})
+}
+
+func (p *process) sendRiders(to topology.NodeID) {
+	for _, frame := range p.riders[to] {
+		p.send(to, frame, nil)
+	}
+	delete(p.riders, to)
+}
 
 func (p *process) send(to topology.NodeID, frame []byte, link *thinLink) {
 	c, from := p.c, p.node.id
@@ -250,7 +274,7 @@ func (c *cluster) await(what string, limit time.Duration, condition func() bool)
 
 func (c *cluster) start(id topology.NodeID) {
 	n := c.node(id)
-	n.process = &process{c: c, node: n}
+	n.process = &process{c: c, node: n, riders: map[topology.NodeID][][]byte{}}
 	n.store = &testStore{scheduler: n.process, disk: n.saved, pieces: 2}
 	inode := n.inode
 	host, err := Open(Config{

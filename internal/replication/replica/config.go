@@ -107,8 +107,9 @@ type Scheduler interface {
 
 // Clock is the node's clock.Clock.
 type Clock interface {
-	// Estimate may be wrong, which costs time only.
+	// Estimate and Next may be wrong, which costs time only.
 	Estimate() topology.Stamp
+	Next(period topology.Stamp, after time.Duration) (stamp topology.Stamp, in time.Duration)
 	Reached() topology.Stamp
 	ReadFunc(done func(clock.Reading, error))
 	Raise(stamp topology.Stamp, version uint64)
@@ -118,6 +119,8 @@ type Clock interface {
 // reorder them. Its methods must not block, nor keep the frame.
 type Network interface {
 	Send(to topology.NodeID, frame []byte)
+	// SendWithin may keep a frame for so long, for it to share a packet with other messages.
+	SendWithin(to topology.NodeID, frame []byte, delay time.Duration)
 	// SendBulk is for large frames, which must not delay the others.
 	SendBulk(to topology.NodeID, frame []byte)
 }

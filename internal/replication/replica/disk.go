@@ -66,9 +66,9 @@ type batch struct {
 	records []byte
 	// then runs once the records are durable.
 	then []func()
-	// All records up to patient are entries of a tick, of which the first came at since.
+	// All records up to patient are entries of a beat, which wait for others until then.
 	patient int
-	since   time.Duration
+	until   time.Duration
 }
 
 func (d *disk) backlogged() bool {
@@ -107,8 +107,8 @@ func (d *disk) record(l *rangeLog, index uint64) {
 	d.host.flushSoon()
 }
 
-// recordOfTick is record for entries that a leader made at its tick.
-func (d *disk) recordOfTick(l *rangeLog, index uint64) {
+// recordOfBeat is record for entries that a leader made at its beat.
+func (d *disk) recordOfBeat(l *rangeLog, index uint64) {
 	h, b, before := d.host, &d.gathering, len(d.gathering.records)
 	if d.record(l, index); b.patient < before {
 		return
@@ -116,8 +116,8 @@ func (d *disk) recordOfTick(l *rangeLog, index uint64) {
 	if b.patient = len(b.records); before > 0 {
 		return
 	}
-	if b.since = h.now; h.isGathering(b.since) {
-		h.scheduler.After(gatherFor, h.step(d.startWrite))
+	if b.until = h.beat.gatherUntil(); b.until > h.now {
+		h.scheduler.After(b.until-h.now, h.step(d.startWrite))
 	}
 }
 
@@ -185,7 +185,7 @@ func (d *disk) review() {
 // startWrite hands the gathered records to the disk, unless it is busy.
 func (d *disk) startWrite() {
 	h := d.host
-	if b := &d.gathering; len(b.records) == 0 || d.writing || b.patient == len(b.records) && h.isGathering(b.since) {
+	if b := &d.gathering; len(b.records) == 0 || d.writing || b.patient == len(b.records) && h.now < b.until {
 		return
 	}
 	if d.summary.position < d.next &&

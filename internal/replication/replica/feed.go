@@ -23,6 +23,8 @@ type Entry struct {
 	Uncertain      Uncertain
 	// OnlyCloses says that this is no new entry, but the last one again, with a higher Closed and no Writes.
 	OnlyCloses bool
+	// Spare is how long that news may be kept back before readers would notice.
+	Spare time.Duration
 	// Leader is 0 if none is known, and Ahead says that the range closes ahead of the clock.
 	// They are hints.
 	Leader topology.NodeID
@@ -101,10 +103,10 @@ func (r *replica) feedWrites(e *writesEntry) {
 }
 
 // feedClosed passes on what a mark has closed.
-func (r *replica) feedClosed() {
+func (r *replica) feedClosed(before topology.Stamp) {
 	if r.feeds() {
 		entry := r.lastEntry()
-		entry.OnlyCloses = true
+		entry.OnlyCloses, entry.Spare = true, r.readers.spareTime(before)
 		r.host.config.OnEntry(entry)
 	}
 }

@@ -1,9 +1,16 @@
 package replica
 
-import "shoal/internal/values/topology"
+import (
+	"time"
+
+	"shoal/internal/values/topology"
+)
 
 // fullFrameBytes is the size at which a frame leaves before the step ends.
 const fullFrameBytes = 1 << 20
+
+// timedInterval is how often a peer is sent a frame that measures the round trip. Those that may wait do not.
+const timedInterval = 4 * tickInterval
 
 // framer packs all of a node's messages for a peer into one frame, whose header carries
 // what liveness and diskIdentity need.
@@ -28,19 +35,28 @@ func (f *framer) queue(node topology.NodeID, m message, prompt bool) {
 	p := h.liveness.peer(node)
 	p.outbox, p.prompt = m.append(p.outbox), p.prompt || prompt
 	if len(p.outbox) >= fullFrameBytes {
-		f.sendFrame(p)
+		f.sendFrame(p, 0)
 	}
 	h.flushSoon()
+}
+
+// sendWithin limits how long the messages that are queued for a peer may wait.
+func (f *framer) sendWithin(node topology.NodeID, delay time.Duration) {
+	p := f.host.liveness.peer(node)
+	p.prompt, p.within = p.prompt || delay <= 0, lowest(p.within, delay)
 }
 
 // sendDue sends the frames that may not wait any longer. After a tick that is all of them.
 func (f *framer) sendDue() {
 	for _, p := range f.host.liveness.peers {
-		if p.prompt || p.owed || f.due && len(p.outbox) > 0 {
-			f.sendFrame(p)
+		switch mayWait := !p.prompt && (f.due || !p.owed) && f.host.now < p.timedAt+timedInterval; {
+		case p.within != 0 && mayWait:
+			f.sendFrame(p, p.within)
+		case p.within != 0 || p.prompt || p.owed || f.due && len(p.outbox) > 0:
+			f.sendFrame(p, 0)
 		}
 	}
-	f.due = false
+	f.due, f.host.beat.due = false, false
 }
 
 func (f *framer) sendBulk(node topology.NodeID, m message) {
@@ -52,15 +68,22 @@ func (f *framer) sendBulk(node topology.NodeID, m message) {
 	}
 }
 
-func (f *framer) sendFrame(p *peer) {
+func (f *framer) sendFrame(p *peer, within time.Duration) {
 	h := f.host
 	if h.identity.unsynced == 0 {
 		head := f.headerFor(p)
-		f.scratch = append(head.append(f.scratch[:0]), p.outbox...)
-		h.config.Network.Send(p.node, f.scratch)
+		if within > 0 {
+			head.sentAt, head.echo = 0, 0
+		}
+		if f.scratch = append(head.append(f.scratch[:0]), p.outbox...); within > 0 {
+			h.config.Network.SendWithin(p.node, f.scratch, within)
+		} else {
+			h.config.Network.Send(p.node, f.scratch)
+			p.timedAt = h.now
+		}
 		p.owed, p.sentAt = false, h.now
 	}
-	p.outbox, p.prompt = p.outbox[:0], false
+	p.outbox, p.prompt, p.within = p.outbox[:0], false, 0
 }
 
 func (f *framer) headerFor(p *peer) header {
@@ -71,16 +94,13 @@ func (f *framer) headerFor(p *peer) header {
 		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
 			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
 			flagIf(h.now < p.keenUntil, flagKeen),
-		unreached: h.liveness.unreached, stalled: h.disk.stalled(), onBeat: f.onBeat(),
+		unreached: h.liveness.unreached, stalled: h.disk.stalled(), onBeat: h.beat.due,
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset
 	}
 	return head
 }
-
-// onBeat reports whether this is the tick of a node that keeps writes for its ticks.
-func (f *framer) onBeat() bool { return f.due && f.host.led.ahead > 0 }
 
 func flagIf(condition bool, flag frameFlags) frameFlags {
 	if condition {

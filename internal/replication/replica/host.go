@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// tickInterval paces the marks of ranges that close ahead, and heartbeats.
-	tickInterval = 15 * time.Millisecond
+	// tickInterval paces heartbeats and timeouts.
+	tickInterval = 16 * time.Millisecond
 	// A Host that has had nothing to do for quickTicksFor ticks every idleTickInterval.
 	idleTickInterval = 250 * time.Millisecond
 	quickTicksFor    = time.Second
@@ -74,9 +74,9 @@ type Host struct {
 	// loggedBytes is the sum over all replicas' pending entries.
 	loggedBytes int
 
-	// tickAt is when the next tick is due. Timers set for another time do nothing.
-	tickAt, reviewAt, busyUntil time.Duration
-	// wakeAt is the same for wakeLeadersAt.
+	beat                beat
+	reviewAt, busyUntil time.Duration
+	// wakeAt is the time for wakeLeadersAt. Timers set for another do nothing.
 	wakeAt time.Duration
 
 	// led is of this tick so far, and ledBefore of the last.
@@ -109,6 +109,7 @@ func Open(config Config) (*Host, error) {
 	h.identity.host, h.locals.host, h.frames.host, h.held.host = h, h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
 	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
+	h.beat = beat{host: h, period: tickInterval}
 	h.locals.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
 
@@ -145,11 +146,16 @@ func (h *Host) step(f func()) func() {
 func (h *Host) post(f func()) { h.scheduler.Post(h.step(f)) }
 
 // postAlways is post for a function that owes its caller an answer.
-func (h *Host) postAlways(f func()) {
-	h.scheduler.Post(func() {
+func (h *Host) postAlways(f func()) { h.scheduler.Post(h.stepAlways(f)) }
+
+// runAlways is postAlways for a caller that may run steps.
+func (h *Host) runAlways(f func()) { h.scheduler.Run(h.stepAlways(f)) }
+
+func (h *Host) stepAlways(f func()) func() {
+	return func() {
 		h.now = h.scheduler.Now()
 		f()
-	})
+	}
 }
 
 // background runs work apart from the steps, and then runs then as a step, even
@@ -158,7 +164,7 @@ func (h *Host) background(work, then func()) {
 	h.jobs++
 	h.scheduler.Go(func() {
 		work()
-		h.postAlways(func() {
+		h.runAlways(func() {
 			h.jobs--
 			then()
 			h.shutdown.check()
@@ -377,31 +383,14 @@ func (h *Host) flush() {
 // tickQuickly keeps the ticks quick for a while.
 func (h *Host) tickQuickly() {
 	h.busyUntil = h.now + quickTicksFor
-	if h.tickAt > h.now+tickInterval*9/8 {
-		h.scheduleTick(h.now + tickInterval)
+	if h.beat.wakeAt > h.now+2*tickInterval {
+		h.beat.tickAt = h.now
+		h.beat.schedule()
 	}
 }
 
-func (h *Host) scheduleTick(at time.Duration) {
-	h.tickAt = at
-	h.scheduler.After(at-h.now, h.step(func() {
-		if h.tickAt == at {
-			h.tick()
-		}
-	}))
-}
-
-func (h *Host) tick() {
-	late := max(h.now-h.tickAt, 0)
-	next := h.now + idleTickInterval
-	switch {
-	case h.now < h.busyUntil:
-		next = h.now + tickInterval - min(late, tickInterval/2) - h.beatError(late)
-	case len(h.ordered)+len(h.liveness.peers) == 0:
-		// A spare node has nothing to time, and wakes with its other periodic jobs.
-		next = (h.now + reviewInterval).Truncate(reviewInterval)
-	}
-	h.scheduleTick(next)
+// tick takes the time for which the node was stalled since the last.
+func (h *Host) tick(stalled time.Duration) {
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)
@@ -415,11 +404,10 @@ func (h *Host) tick() {
 		h.trimmer.review()
 	}
 	h.liveness.tickLag(h.disk.syncingFor(h.now))
-	// A timer is always a little late. More than that is a stall.
-	h.liveness.tick(max(late-tickInterval/4, 0), !h.identity.verified)
+	h.liveness.tick(stalled, !h.identity.verified)
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
 	h.checkpoints.tick()
-	h.led, h.ledBefore = ledRanges{tick: h.led.tick + 1}, h.led
+	h.led, h.ledBefore = ledRanges{}, h.led
 	for _, r := range h.ordered {
 		r.tick()
 	}

@@ -28,7 +28,7 @@ func (r *replica) startJob(work, finish func()) {
 	h.jobs++
 	h.scheduler.Compute(func() {
 		job.run()
-		h.postAlways(func() {
+		h.runAlways(func() {
 			h.jobs--
 			if r.job == job {
 				r.finishJob()

@@ -104,6 +104,11 @@ func (l *liveness) tickLag(syncing time.Duration) {
 	*m = lagMeter{current: min(latest, m.previous), previous: latest, network: m.roundTrip, ends: *l.now + lagWindow}
 }
 
+// usualRoundTrip is seldom exceeded by an average one of the watched peers.
+func (l *liveness) usualRoundTrip() time.Duration {
+	return l.roundTrip / time.Duration(max(l.watched, 1))
+}
+
 // slow reports whether this node is much slower than some live peer.
 func (l *liveness) slow() bool {
 	if l.lag.current <= slowLag {

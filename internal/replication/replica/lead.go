@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -21,16 +22,13 @@ const (
 	// aheadLinger is how long a range goes on closing ahead once its reads no longer call for it.
 	aheadLinger = 500 * time.Millisecond
 
-	// A node's ranges close for up to maxPeriod ticks at once, and so send that many fewer frames, if more
-	// than closesPerTick close ahead, and for each marginPerTick of their mean margin, which makes writes slow anyway.
-	closesPerTick = 128
-	marginPerTick = 2 * tickInterval
-	maxPeriod     = 3
+	// leastLead is the limit below which marks cannot last from beat to beat.
+	leastLead = 2 * minPeriod
 	// A range that has a margin under slowMargin and waitedForWrites urgent writes a second closes every quickInterval. A client
-	// that writes one statement at a time otherwise gets only one through in each tick.
+	// that writes one statement at a time otherwise gets only one through in each beat.
 	slowMargin      = 20 * time.Millisecond
 	waitedForWrites = 20
-	quickInterval   = tickInterval / 6
+	quickInterval   = 2500 * time.Microsecond
 
 	// The margin is reviewed after marginInterval and marginReads. It grows if more than one read in
 	// growAbove has waited, and shrinks if fewer than one in shrinkBelow have.
@@ -47,9 +45,7 @@ type leadControl struct {
 	// These count events that fade over about a second, as of updatedAt.
 	reads, urgentWrites, otherWrites float64
 	updatedAt                        time.Duration
-	// skips is how many ticks pass before the one that closes next.
-	skips  int
-	margin time.Duration
+	margin                           time.Duration
 	// commitTime runs from proposing an entry to releasing it.
 	commitTime usualTime
 	// roundTrip is the time in which a majority nearly always answers.
@@ -61,7 +57,6 @@ type leadControl struct {
 
 // ledRanges sums up, over one tick, the ranges that a node leads.
 type ledRanges struct {
-	tick uint64
 	// reads counts what calls for a lead, and ahead the ranges that have one, whose margins are summed.
 	reads   float64
 	ahead   int
@@ -77,12 +72,37 @@ func (c *closer) lead() time.Duration {
 		// Writes do not wait for the next mark, so they need no part of this.
 		return min(quickInterval+max(c.control.margin, c.control.roundTrip/2), c.replica.host.settings.Lead)
 	}
-	return min(time.Duration(1+c.control.skips)*tickInterval+c.control.currentMargin(), c.replica.host.settings.Lead)
+	return min(c.replica.host.beat.period+c.control.currentMargin(), c.replica.host.settings.Lead)
+}
+
+// closeAheadTo returns the stamp that is to be closed, when the clock is about now. That is the last one before those of the next beat's writes.
+func (c *closer) closeAheadTo(now topology.Stamp) topology.Stamp {
+	h := c.replica.host
+	if c.control.isWaitedFor() {
+		return now + clock.Ticks(c.lead())
+	}
+	next := min(max(h.beat.nextStamp, now), now+2*clock.Ticks(h.beat.period))
+	return min(floorFor(next, c.control.currentMargin()), now+clock.Ticks(h.settings.Lead))
+}
+
+// floorFor returns the floor of a write that is proposed at now. The stamp above it is due at a round of the clock.
+func floorFor(now topology.Stamp, margin time.Duration) topology.Stamp {
+	return (now+clock.Ticks(margin)+clock.RoundTicks-1)/clock.RoundTicks*clock.RoundTicks - 1
+}
+
+// spareTime returns how long word that more than a stamp is closed may be kept back at one hop, before readers would notice.
+func (c *closer) spareTime(closed topology.Stamp) time.Duration {
+	h := c.replica.host
+	now := h.clock.Estimate()
+	if !c.closesAhead() || now == 0 || closed <= max(now, c.demand.Stamp) {
+		return 0
+	}
+	return max(min(time.Duration(closed-now)*clock.Tick-h.liveness.usualRoundTrip()/2, tickInterval)/2, 0)
 }
 
 // currentMargin leaves time for nearly every write to commit, and then for a mark to get round.
 func (c *leadControl) currentMargin() time.Duration {
-	return max(c.margin, minMargin, c.commitTime.high()+c.markAllowance())
+	return max(c.margin, minMargin, c.commitTime.mean+4*c.commitTime.deviation+c.markAllowance())
 }
 
 // writeMargin is how far ahead of the clock a write is stamped. Where clients wait for each, it barely covers a usual
@@ -98,7 +118,8 @@ func (c *leadControl) isWaitedFor() bool {
 	return c.urgentWrites >= waitedForWrites && c.currentMargin() < slowMargin
 }
 
-func (c *leadControl) markAllowance() time.Duration { return c.roundTrip + clock.Tick }
+// markAllowance is half of what a mark takes to get round. A reader takes the other half to learn of its stamp.
+func (c *leadControl) markAllowance() time.Duration { return c.roundTrip / 2 }
 
 // usualTime is a moving mean and deviation, as TCP keeps of round trips.
 type usualTime struct{ mean, deviation time.Duration }
@@ -131,31 +152,15 @@ func (c *closer) reviewLead() {
 		c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 	}
 	if !c.closesAhead() {
-		control.window, control.windowFrom, control.margin, control.skips = Demand{}, h.now, 0, 0
+		control.window, control.windowFrom, control.margin = Demand{}, h.now, 0
 		return
 	}
 	h.led.ahead, h.led.margins = h.led.ahead+1, h.led.margins+control.currentMargin()
-	control.skips--
-	if control.skips < 0 {
-		c.replica.leading.closeDue, control.skips = true, c.ticksToSkip()
-	}
 	control.window = control.window.Add(demand)
 	if h.now-control.windowFrom >= marginInterval && control.window.Reads+control.window.Waits >= marginReads {
-		control.margin = min(control.nextMargin(), h.settings.Lead-tickInterval)
+		control.margin = min(control.nextMargin(), h.settings.Lead-h.beat.step())
 		control.window, control.windowFrom = Demand{}, h.now
 	}
-}
-
-// ticksToSkip makes the ranges of a node close at the same ticks, so that they share frames and syncs.
-func (c *closer) ticksToSkip() int {
-	led, limit := &c.replica.host.ledBefore, c.replica.host.settings.Lead
-	period := (led.ahead + closesPerTick - 1) / closesPerTick
-	period = max(period, 1+int(led.margins/time.Duration(max(led.ahead, 1))/marginPerTick))
-	period = min(period, maxPeriod, int(limit*2/3/tickInterval))
-	if period <= 1 || c.control.isWaitedFor() {
-		return 0
-	}
-	return period - 1 - int(led.tick%uint64(period))
 }
 
 func (c *leadControl) nextMargin() time.Duration {

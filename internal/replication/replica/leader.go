@@ -213,14 +213,22 @@ func (r *replica) heartbeat() {
 	r.markDirty()
 }
 
+func (r *replica) beatLeader() {
+	if r.leading.closeDue = r.readers.closesAhead(); r.writes.queued.bytes > 0 {
+		r.writes.proposeSoon()
+	} else if !r.dirty {
+		r.closeStamps()
+	}
+}
+
 func (r *replica) tickLeader() {
 	h := r.host
 	l := r.leading
 	ahead, writing := r.readers.closesAhead(), r.writes.queued.bytes > 0 || len(r.writes.pending) > 0
 	if waited := r.readers.demand.Stamp > max(l.closing, r.state.closed); ahead || writing || waited {
 		r.activate()
-		// Writes get the same stamp if they wait for the tick that closes next.
-		if !ahead || l.closeDue || waited || r.writes.queued.bytes >= promptBytes {
+		// Writes get the same stamp if they wait for the beat.
+		if !ahead || waited || r.writes.queued.bytes >= promptBytes {
 			r.writes.proposeSoon()
 		}
 	}

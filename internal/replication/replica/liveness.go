@@ -45,7 +45,9 @@ type liveness struct {
 	peers       []*peer
 	lag         lagMeter
 	falseAlarms uint64
-	// anyMissing is as of the last tick.
+	// These are as of the last tick: how many peers are watched, and the sum of their round trips.
+	watched    int
+	roundTrip  time.Duration
 	anyMissing bool
 	// unreached lists, as of the last tick, the peers that share a range and are out of touch.
 	unreached []topology.NodeID
@@ -58,9 +60,10 @@ type peer struct {
 	// before the next tick.
 	outbox       []byte
 	owed, prompt bool
-	sentAt       time.Duration
-	// beatAt is when the frame of its last tick came.
-	beatAt time.Duration
+	// within, unless it is 0, is how long the frame may wait for a packet that leaves anyway.
+	within time.Duration
+	// The last frame was sent at sentAt, and the last that could not wait at timedAt.
+	sentAt, timedAt time.Duration
 
 	// seen is the furthest that this node has seen the peer sync.
 	seen       syncPoint
@@ -171,11 +174,11 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	if p.silent {
 		p.silent, p.owed = false, true
 	}
-	p.heard, p.echoOffset = *l.now, head.sentAt-*l.now
-	p.lag, p.draining, p.unreached = head.lag, head.flags&flagDraining != 0, head.unreached
-	if p.stalled = head.stalled; head.onBeat {
-		p.beatAt = *l.now
+	if p.heard = *l.now; head.sentAt != 0 {
+		p.echoOffset = head.sentAt - *l.now
 	}
+	p.lag, p.draining, p.unreached = head.lag, head.flags&flagDraining != 0, head.unreached
+	p.stalled = head.stalled
 	if head.echo != 0 && echoIsOurs {
 		l.lag.noteRoundTrip(*l.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}
@@ -238,7 +241,7 @@ func (l *liveness) clearSuspicion(p *peer) {
 // tick judges the peers' silence, and decides who is owed a frame. A node
 // that was itself stalled does not count that time against anyone.
 func (l *liveness) tick(stalled time.Duration, starting bool) {
-	l.anyMissing, l.unreached = false, l.unreached[:0]
+	l.watched, l.roundTrip, l.anyMissing, l.unreached = 0, 0, false, l.unreached[:0]
 	for _, p := range l.peers {
 		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
 		p.watchFrom, p.suspectedAt = min(p.watchFrom+stalled, *l.now), min(p.suspectedAt+stalled, *l.now)
@@ -247,6 +250,10 @@ func (l *liveness) tick(stalled time.Duration, starting bool) {
 			l.unreached = append(l.unreached, p.node)
 		}
 		watching := *l.now < p.watchUntil
+		if watching {
+			l.watched++
+			l.roundTrip += p.usualTrip.high()
+		}
 		overdue := func(since time.Duration) bool {
 			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)
 		}

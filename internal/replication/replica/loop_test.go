@@ -48,6 +48,8 @@ func (n liveNetwork) Send(to topology.NodeID, frame []byte) {
 	}
 }
 
+func (n liveNetwork) SendWithin(to topology.NodeID, frame []byte, _ time.Duration) { n.Send(to, frame) }
+
 func (n liveNetwork) SendBulk(to topology.NodeID, frame []byte) { n.Send(to, frame) }
 
 // onLoop runs the test store's disk work as steps, since that store has no locks.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/clock"
 	"shoal/internal/values/topology"
 )
 
@@ -38,7 +37,7 @@ func (m mark) newer(other mark) mark {
 type marking struct {
 	// closing is the highest stamp that it has marked, and closeTo the one that readers call for.
 	closing, closeTo topology.Stamp
-	// closeDue says that a tick has asked to close ahead.
+	// closeDue says that a beat has asked to close ahead.
 	closeDue bool
 	// closeAt, unless it is 0, is when the range closes ahead again before the next tick.
 	closeAt time.Duration
@@ -72,7 +71,7 @@ func (r *replica) closeStamps() {
 	now, ahead := h.clock.Estimate(), r.readers.closesAhead()
 	switch unmet := demand > max(closed, l.closeTo); {
 	case ahead && (l.closeDue || unmet):
-		l.closeTo = max(l.closeTo, max(now, demand)+clock.Ticks(r.readers.lead()))
+		l.closeTo = max(l.closeTo, r.readers.closeAheadTo(max(now, demand)))
 		if r.readers.control.isWaitedFor() {
 			l.closeAt = h.now + quickInterval
 			h.wakeLeadersAt(l.closeAt)
@@ -96,12 +95,12 @@ func (r *replica) closeStamps() {
 
 func (r *replica) makeMark(closed topology.Stamp) {
 	l := r.leading
-	made := mark{l.term, r.log.commit, closed}
+	made, spare := mark{l.term, r.log.commit, closed}, r.readers.spareTime(l.counted.closed)
 	r.host.held.hold(r.id, made, true)
 	if l.closing = closed; r.isVouchedFor(closed) {
 		l.counted, l.uncounted = made, l.uncounted[:0]
 		for i := range r.state.members {
-			r.sendMark(&r.state.members[i], kindMarkCounts, made)
+			r.sendMark(&r.state.members[i], kindMarkCounts, made, spare)
 		}
 		r.readers.count(made)
 		return
@@ -135,14 +134,14 @@ func (r *replica) pairsWithLeader(to *member) bool {
 
 func (r *replica) offerMark(to *member, offered mark) {
 	if to.Role.Votes() {
-		r.sendMark(to, kindMark, offered)
+		r.sendMark(to, kindMark, offered, 0)
 	}
 }
 
 // closesAheadNote is the payload of a mark whose range closes ahead.
 var closesAheadNote = []byte{1}
 
-func (r *replica) sendMark(to *member, kind messageKind, sent mark) {
+func (r *replica) sendMark(to *member, kind messageKind, sent mark, within time.Duration) {
 	if to.ID == r.self {
 		return
 	}
@@ -150,14 +149,15 @@ func (r *replica) sendMark(to *member, kind messageKind, sent mark) {
 	if r.readers.closesAhead() {
 		m.payload = closesAheadNote
 	}
-	r.tell(to.Node, m)
+	r.tellWhen(to.Node, m, false)
+	r.host.frames.sendWithin(to.Node, within)
 }
 
 // repeatMarks sends a member the newest marks again. The members have not changed since any that the log does not cover.
 func (r *replica) repeatMarks(to *member) {
 	l := r.leading
 	if l.counted.closed > r.state.closed {
-		r.sendMark(to, kindMarkCounts, l.counted)
+		r.sendMark(to, kindMarkCounts, l.counted, 0)
 	}
 	if last := len(l.uncounted) - 1; last >= 0 && l.uncounted[last].closed > r.state.closed {
 		r.offerMark(to, l.uncounted[last])
@@ -192,7 +192,7 @@ func (r *replica) countMarks() {
 	l.uncounted = slices.Delete(l.uncounted, 0, held)
 	for i := range r.state.members {
 		if m := &r.state.members[i]; !r.pairsWithLeader(m) || l.follower(m.ID).partial {
-			r.sendMark(m, kindMarkCounts, l.counted)
+			r.sendMark(m, kindMarkCounts, l.counted, 0)
 		}
 	}
 	r.readers.count(l.counted)
@@ -214,9 +214,12 @@ func (r *replica) handleMark(m *message) {
 	if m.kind == kindMarkCounts || m.flag && r.counts() {
 		r.readers.count(taken)
 	}
-	if r.counts() {
-		answer := message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index}
-		r.tellWhen(m.node, answer, m.kind == kindMark || answer.flag)
+	answer := message{kind: kindMarkHeld, term: m.term, number: m.number, index: r.state.index, flag: r.released < m.index}
+	// The leader needs only so many answers as keep its marks vouched for.
+	needed, last := m.kind == kindMark || answer.flag, &r.readers.answered
+	if r.counts() && (needed || taken.term != last.term || taken.closed >= last.closed+markSlack/4) {
+		*last = taken
+		r.tellWhen(m.node, answer, needed)
 	}
 }
 
@@ -263,7 +266,7 @@ func (c *closer) publishClosed() {
 	})
 	closed := r.closed()
 	if closed > before {
-		r.feedClosed()
+		r.feedClosed(before)
 	}
 	if r.local == nil {
 		return

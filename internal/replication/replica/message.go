@@ -22,14 +22,14 @@ type header struct {
 	// checked is the run in which the receiver last saw the sender sync, once the sender has checked its disk against that.
 	checked runID
 	// sentAt is on the sender's timer. echo is the newest sentAt that it has from the
-	// receiver, plus the time since that came, or 0.
+	// receiver, plus the time since that came, or 0. Both are 0 in a frame that may have waited.
 	sentAt, echo time.Duration
 	lag          time.Duration
 	// allowed is how long the sender lets the receiver be silent.
 	allowed time.Duration
 	// stalled says that the sender's disk is.
 	stalled bool
-	// onBeat says that the frame has what the sender kept for its tick.
+	// onBeat says that the frame has what the sender kept for its beat.
 	onBeat bool
 	// unreached are the nodes that share a range with the sender, and that it has lost touch with.
 	unreached []topology.NodeID

@@ -185,6 +185,17 @@ type hostClock struct {
 	reading bool
 	// nextAt is the earliest that a read can find a new value.
 	nextAt time.Duration
+	// estimate is that of the step at estimatedAt.
+	estimate    topology.Stamp
+	estimatedAt time.Duration
+}
+
+// Estimate asks the clock once in a step.
+func (c *hostClock) Estimate() topology.Stamp {
+	if c.estimatedAt != c.host.now {
+		c.estimate, c.estimatedAt = c.Clock.Estimate(), c.host.now
+	}
+	return c.estimate
 }
 
 // read starts a read unless one is under way. The leaders that wait for the clock go on once it has succeeded.

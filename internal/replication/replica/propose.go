@@ -22,7 +22,7 @@ const (
 	// for proposalOverheadBytes more than its command.
 	maxProposedBytes      = 64 << 20
 	proposalOverheadBytes = 1 << 10
-	// Writes do not wait for the tick once promptBytes have gathered.
+	// Writes do not wait for the beat once promptBytes have gathered.
 	promptBytes = 32 << 10
 	// maxEntryBytes bounds an entry of more than one write.
 	maxEntryBytes = 256 << 10
@@ -45,7 +45,7 @@ type Proposal struct {
 	// Span, unless it is empty, must lie within the range when the proposal arrives.
 	Span keys.Span
 	// Urgent says that the writer does nothing else until it is answered. Other writes to a range
-	// that closes ahead leave at the next tick, which gives them the same stamp.
+	// that closes ahead leave at the next beat, which gives them the same stamp.
 	Urgent bool
 	// Interim says that the writer will not wait for this write to be visible, so a lead costs it nothing.
 	Interim bool
@@ -153,7 +153,7 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	} else {
 		r.readers.control.otherWrites++
 	}
-	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < tickInterval || r.writes.queued.bytes >= promptBytes {
+	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < leastLead || r.writes.queued.bytes >= promptBytes {
 		r.writes.proposeSoon()
 	}
 }
@@ -217,7 +217,7 @@ func (w *proposer) proposeDue() {
 		r.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
-	l.floor, r.onBeat = floor, r.host.frames.onBeat()
+	l.floor, r.onBeat = floor, r.host.beat.due
 	l.unreleased = append(l.unreleased, inFlight{first: l.proposed, last: l.proposed, floor: c.writes[0].floor, pinned: pinned, proposedAt: r.host.now})
 }
 

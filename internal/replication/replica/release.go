@@ -64,10 +64,14 @@ func (r *replica) leastFloor() topology.Stamp {
 	if !r.readers.closesAhead() {
 		return floor
 	}
-	now, margin := r.host.clock.Estimate(), clock.Ticks(min(r.readers.control.writeMargin(), r.host.settings.Lead))
+	now, margin := r.host.clock.Estimate(), min(r.readers.control.writeMargin(), r.host.settings.Lead)
+	wanted := now + clock.Ticks(margin)
+	if !r.readers.control.isWaitedFor() && margin > 0 {
+		wanted--
+	}
 	// A floor that is only just above the last mark would call for one more.
-	if floor+1 < now+margin {
-		return now + margin
+	if floor+1 < wanted {
+		return wanted
 	}
 	return floor
 }
@@ -85,7 +89,7 @@ func (r *replica) closableUpTo(stamp, now topology.Stamp) topology.Stamp {
 		passAt = first.proposedAt + lateAfter + control.roundTrip
 	case demand > reached:
 	case r.readers.closesAhead():
-		passAt += time.Duration(int64(reached-now))*clock.Tick - control.markAllowance()
+		passAt += time.Duration(int64(reached-now))*clock.Tick + clock.Tick/2 - control.markAllowance()
 		if control.isWaitedFor() {
 			passAt = max(passAt, first.proposedAt+control.currentMargin())
 		}

@@ -49,7 +49,7 @@ type replica struct {
 	raft  *raft.RawNode
 	local *Local
 	dirty bool
-	// onBeat says that the entries which Raft has yet to hand over were made at a tick.
+	// onBeat says that the entries which Raft has yet to hand over were made at a beat.
 	onBeat bool
 
 	// released is log.commit, or will be once Raft has handed over the entries.
@@ -345,7 +345,7 @@ func (r *replica) store(ready *raft.Ready) {
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync && r.onBeat {
-		r.host.disk.recordOfTick(l, after)
+		r.host.disk.recordOfBeat(l, after)
 	} else if ready.MustSync {
 		r.host.disk.record(l, after)
 	}

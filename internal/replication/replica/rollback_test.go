@@ -417,10 +417,13 @@ func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.
 				c.crash(3)
 			}
 			c.lose = func(_, to topology.NodeID, m message) bool { return to == 3 && m.kind == kindRaft }
+			// Any frame would make node 3 a witness of the rollback.
+			c.cut[[2]topology.NodeID{2, 3}] = true
 			old := c.image(2)
 			lost := c.mustWrite(devices, testKey(1))
 			c.crashAll()
 			c.lose = nil
+			clear(c.cut)
 			c.restore(2, old, false)
 			c.start(3)
 			c.run(rejoinWait)

@@ -52,7 +52,7 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 	h.liveness.review(h.ordered)
 	h.disk.recordSummary()
 	h.identity.muteUntilSynced()
-	h.scheduleTick(h.now + tickInterval)
+	h.beat.wakeIn(tickInterval)
 	h.tickQuickly()
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
@@ -30,6 +31,10 @@ func (l lanes) SendBulk(to topology.NodeID, message []byte) error {
 type replicaNetwork struct{ lanes lanes }
 
 func (n replicaNetwork) Send(to topology.NodeID, frame []byte) { _ = n.lanes.Send(to, frame) }
+
+func (n replicaNetwork) SendWithin(to topology.NodeID, frame []byte, delay time.Duration) {
+	_ = n.lanes.transport.SendWithin(to, n.lanes.kind, frame, delay)
+}
 
 func (n replicaNetwork) SendBulk(to topology.NodeID, frame []byte) { _ = n.lanes.SendBulk(to, frame) }
 

@@ -61,6 +61,7 @@ func (n *Node) addMetrics() {
 	} {
 		counter("shoal_sent_"+subsystem+"_messages_total", "Messages sent to other nodes.", func() uint64 { return n.transport.Sent(kind) })
 	}
+	counter("shoal_sent_batches_total", "Writes to sockets that carried those messages.", n.transport.Writes)
 	counter("shoal_clock_rounds_total", "Rounds in which this node read the clock.", func() uint64 { return n.clock.Stats().Rounds })
 	counter("shoal_clock_pushes_total", "Rounds that had to be followed by a push.", func() uint64 { return n.clock.Stats().Pushes })
 	counter("shoal_clock_reads_total", "Reads of the clock that those rounds served.", func() uint64 { return n.clock.Stats().Reads })

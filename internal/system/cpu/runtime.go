@@ -2,7 +2,6 @@ package cpu
 
 import (
 	"context"
-	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -90,11 +89,8 @@ func (p *process) take() (syscall.RawConn, error) {
 		p.timers = p.timers[:last]
 		return timer, nil
 	}
-	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(fd), "timer").SyscallConn()
+	_, timer, err := newTimerFile()
+	return timer, err
 }
 
 func (*process) NewSignal() Signal { return &channelSignal{notified: make(chan struct{}, 1)} }

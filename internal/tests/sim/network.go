@@ -72,6 +72,12 @@ type replicaPort struct{ port }
 func (p replicaPort) Send(to topology.NodeID, frame []byte)     { _ = p.send(to, frame) }
 func (p replicaPort) SendBulk(to topology.NodeID, frame []byte) { _ = p.send(to, frame) }
 
+// SendWithin may be overtaken by later frames, which a real link would not let them do.
+func (p replicaPort) SendWithin(to topology.NodeID, frame []byte, delay time.Duration) {
+	p.extraDelay += p.from.cluster.between(0, delay)
+	p.Send(to, frame)
+}
+
 // routerPort is a protocol.Network.
 type routerPort struct{ port }
 
