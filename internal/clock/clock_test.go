@@ -422,3 +422,21 @@ func TestFewReadsNeedAPushOnASlowNetwork(t *testing.T) {
 		t.Errorf("%d of %d rounds needed a push", stats.Pushes, stats.Rounds)
 	}
 }
+
+func TestKeepersThatAreQuickOnlyNowAndThenSeldomCostAHedge(t *testing.T) {
+	w := newWorld(t, 17, 6, 1, 2, 3, 4, 5)
+	w.mustRead(6)
+	slow := 0
+	for range 4000 {
+		for _, n := range w.nodes[:2] {
+			n.sendDelay = time.Duration(w.random.IntN(8)/7) * 30 * time.Millisecond
+		}
+		w.run(pace)
+		if _, took, _ := w.read(6); took > hedgeAfter {
+			slow++
+		}
+	}
+	if t.Logf("%d reads were slow", slow); slow > 100 {
+		t.Fail()
+	}
+}

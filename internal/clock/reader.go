@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,10 @@ const (
 	maxHedgeAfter = 250 * time.Millisecond
 	// maxRetryPause bounds the pause between rounds while there is no majority.
 	maxRetryPause = 50 * time.Millisecond
-	// wideInterval is how often a round asks every keeper anyway, to find the
-	// quickest and to sample their wall clocks.
+	// wideInterval is how often a round asks every keeper anyway, to sample their wall clocks.
 	wideInterval = 100 * time.Millisecond
+	// chosenFor is how long the quickest keepers stay so unless one is late. One quick answer does not show a keeper to be steady.
+	chosenFor = 2 * time.Second
 	// busyInterval and quietInterval are the longest that a node goes without a
 	// round, while its estimate is in use and while it is not.
 	busyInterval  = 200 * time.Millisecond
@@ -70,8 +72,10 @@ type reader struct {
 	lastWasWide bool
 
 	answers [MaxKeepers]answer
-	// quickest are the keepers that made the last majority. Most rounds ask only them.
+	// quickest are the keepers that most rounds ask. They were the first majority at chosenAt. From round choosing, unless it is 0, all are asked again.
 	quickest [MaxKeepers]bool
+	choosing uint64
+	chosenAt time.Duration
 	// Round pushing can be served once a majority holds target.
 	pushing, pushes uint64
 	target          value
@@ -245,11 +249,11 @@ func (c *Clock) sendRound() {
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {
 		return
 	}
-	if count(r.quickest) < c.set.majority() || c.now-r.wideAt >= wideInterval {
-		r.lastWasWide = true
+	if r.lastWasWide || count(r.quickest) != c.set.majority() || c.now-r.chosenAt >= chosenFor {
+		r.choosing = cmp.Or(r.choosing, r.sent)
 	}
-	if r.lastWasWide {
-		r.wideAt = c.now
+	if r.choosing != 0 || c.now-r.wideAt >= wideInterval {
+		r.wideAt, r.lastWasWide = c.now, true
 	}
 	// This node's own keeper goes first, so that the others are pushed to its value.
 	ask.kind = askKeeper
@@ -311,8 +315,11 @@ func (c *Clock) settle() {
 	if round <= r.served {
 		return
 	}
-	for i, a := range answers {
-		r.quickest[i] = a.round >= round
+	if round >= r.choosing && r.choosing != 0 {
+		for i, a := range answers {
+			r.quickest[i] = a.round >= round
+		}
+		r.choosing, r.chosenAt = 0, c.now
 	}
 	target := coverOfEarlierReads(answers, round, majority)
 	// Only a read needs the highest answer. Any other round can take what a majority holds.

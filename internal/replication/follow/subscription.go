@@ -22,8 +22,8 @@ const (
 	lateAfter    = 25 * time.Millisecond
 	maxDoublings = 7
 	calmFor      = 5 * time.Second
-	// A search while entries still come counts for slowFeederDoublings more.
-	slowFeederDoublings = 4
+	// A search while entries still come counts for slowFeederDoublings more. While none come, only silentFeederDoublings count.
+	slowFeederDoublings, silentFeederDoublings = 4, 1
 	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
@@ -364,12 +364,12 @@ func (h *Host) checkLate(f *feed) {
 	if h.now-c.switchedAt > calmFor {
 		c.switches = 0
 	}
-	switch {
+	switch patience := time.Duration(c.depth) * lateAfter; {
 	case c.searchSince != 0:
 		if h.now >= c.searchAt {
 			h.search(f)
 		}
-	case h.now-c.lateSince >= time.Duration(c.depth)*lateAfter<<c.switches:
+	case h.now-c.lateSince >= patience<<c.switches || h.now-max(c.lateSince, c.entryAt) >= patience<<silentFeederDoublings:
 		if c.entryAt > c.lateSince {
 			// Its feeder is only slow, and so are most others if that is the network's doing.
 			c.switches += slowFeederDoublings

@@ -49,11 +49,14 @@ func (b *beat) wakeIn(delay time.Duration) {
 	}))
 }
 
+// stalledNow is stalled, with the wake-up that is overdue. A timer is always a little late.
+func (b *beat) stalledNow() time.Duration {
+	return b.stalled + max(b.host.now-b.wakeAt-tickInterval/4, 0)
+}
+
 func (b *beat) wake() {
 	h := b.host
-	// A timer is always a little late. More than that is a stall.
-	b.stalled += max(h.now-b.wakeAt-tickInterval/4, 0)
-	b.wokeAt = b.wakeAt
+	b.stalled, b.wokeAt = b.stalledNow(), b.wakeAt
 	soon := h.now + b.step()/2
 	if soon >= b.tickAt {
 		if h.tick(b.stalled); h.stopped {

@@ -149,10 +149,10 @@ func (e *elector) admitPreVote(m *message) bool {
 	}
 	// A leader that this replica's members lack cannot be asked whether it still leads.
 	if r.leader != m.node && r.state.members.on(r.leader) != nil {
-		// The candidate may have readers waiting, and be a tick ahead in timing out.
+		// The candidate may have readers waiting, and be a tick ahead in timing out. Its time limit is enough for both.
 		p := h.liveness.peer(r.leader)
 		h.liveness.watchKeenly(r.leader, h.now)
-		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.liveness.silenceLimit(p)-tickInterval
+		doubted := h.liveness.silence(p)-h.beat.stalledNow() > minSilenceTimeout-tickInterval
 		if !p.suspect && !doubted && !e.leaderIsFar() {
 			r.activate()
 			e.checkLeader()
@@ -189,7 +189,7 @@ func (e *elector) tick() {
 			r.watchFor(r.leader)
 		}
 		if h.liveness.live(r.leader) {
-			if active && h.now >= e.campaignAt && e.leaderIsFar() {
+			if active && h.now >= e.campaignAt && (e.leaderIsFar() || r.readers.keen() && h.liveness.isLessSteady(h.liveness.peer(r.leader))) {
 				e.campaign()
 			} else if h.now >= e.auditAt {
 				e.auditAt = h.now + auditInterval

@@ -103,7 +103,7 @@ func Open(config Config) (*Host, error) {
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
-	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
+	h.liveness = liveness{node: h.node, now: &h.now, stalledNow: h.beat.stalledNow, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
 	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
 	h.clock = hostClock{Clock: config.Clock, host: h}
 	h.identity.host, h.locals.host, h.frames.host, h.held.host = h, h, h, h

@@ -38,6 +38,8 @@ type liveness struct {
 	node topology.NodeID
 	// now is the time of the current step.
 	now *time.Duration
+	// stalledNow returns for how long this node has not run since the last tick.
+	stalledNow func() time.Duration
 	// onSuspected and onReturned report each change of its mind.
 	onSuspected, onReturned func(topology.NodeID)
 
@@ -169,6 +171,26 @@ func (l *liveness) silenceLimit(p *peer) time.Duration {
 	return limit
 }
 
+// silence is how long a watched peer has shown nothing, beyond its distance.
+func (l *liveness) silence(p *peer) time.Duration {
+	if *l.now >= p.watchUntil {
+		return 0
+	}
+	return *l.now - max(p.reached, p.watchFrom) - p.distance
+}
+
+// isLessSteady reports whether a peer that readers depend on has been silent for much longer than this node ever
+// is. False alarms stretch its time limit, so it would otherwise lead on through all its stalls.
+func (l *liveness) isLessSteady(p *peer) bool {
+	var own time.Duration
+	for _, other := range l.peers {
+		if *l.now < other.neededUntil+falseAlarmWithin && other.allowed != 0 {
+			own = lowest(own, other.allowed)
+		}
+	}
+	return own != 0 && *l.now < p.keenUntil && l.silence(p) > own*5/4
+}
+
 // hear takes in the header of a frame. echoIsOurs says that its echo is of a time in this run.
 func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	if p.silent {
@@ -212,7 +234,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 // learnFromSilence stretches the time limit of a peer that has nearly run out of it. A load that makes
 // frames late builds up, so this spares most false alarms, each of which moves all the peer's leadership.
 func (l *liveness) learnFromSilence(p *peer) {
-	silence := *l.now - max(p.reached, p.watchFrom) - p.distance
+	silence := l.silence(p) - l.stalledNow()
 	if !p.suspect && *l.now < p.keenUntil && silence <= p.timeout {
 		p.timeout = min(max(p.timeout, silence*3/2), maxSilenceTimeout)
 	}
