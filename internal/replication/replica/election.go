@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"shoal/internal/values/topology"
 )
 
@@ -26,6 +28,8 @@ type elector struct {
 	campaigns                int
 	// votedAt is when the replica's term or vote last changed.
 	votedAt time.Duration
+	// countedBy is when a vote that was slow to sync will have been counted. No new election is supported before.
+	countedBy time.Duration
 }
 
 // setLeader follows the Raft group's view of who leads.
@@ -35,6 +39,12 @@ func (r *replica) setLeader(leader topology.NodeID) {
 		refusal := &Refusal{Reason: NotLeader, Range: r.state.desc, Leader: leader}
 		if leader == 0 {
 			refusal.Leader = r.leading.successor
+		}
+		if r.leading.term == r.log.term {
+			// It has stepped down, and no election tells the others.
+			for _, m := range r.state.members {
+				r.tell(m.Node, message{kind: kindNotLeader})
+			}
 		}
 		r.leading, r.leader = nil, h.node
 		r.writes.failQueued(refusal)
@@ -138,6 +148,9 @@ func (e *elector) campaign() {
 // that it has just heard from grants none, so one node's trouble deposes nobody.
 func (e *elector) admitPreVote(m *message) bool {
 	r, h := e.replica, e.replica.host
+	if h.now < e.countedBy && e.favoured() != 0 {
+		return false
+	}
 	// A pre-vote is for the term after the candidate's own.
 	if m.raft.GetTerm() > r.log.term+1 {
 		// This replica's leader, even if that is itself, has been superseded.
@@ -174,6 +187,15 @@ func (e *elector) admitPreVote(m *message) bool {
 	return true
 }
 
+// favoured returns the other live node that has this replica's vote in an open election, or 0.
+func (e *elector) favoured() topology.NodeID {
+	r, h := e.replica, e.replica.host
+	if node := r.nodeOf(topology.ReplicaID(r.log.vote)); r.leader == 0 && node != 0 && node != h.node && h.liveness.live(node) {
+		return node
+	}
+	return 0
+}
+
 // checkLeader asks the supposed leader to show that it still is one.
 func (e *elector) checkLeader() {
 	if e.replica.host.now >= e.probedAt+probeInterval {
@@ -203,8 +225,19 @@ func (e *elector) tick() {
 	if h.disk.synced < r.log.termAtPosition {
 		// The other voters' disks may be as slow, and a new term would start their syncs all over.
 		e.campaignAt = max(e.campaignAt, h.now+3*min(h.now-e.votedAt, h.disk.syncingFor(h.now)))
+		if favoured := e.favoured(); favoured != 0 {
+			e.countedBy = h.now + min(h.now-e.votedAt, electionTime)
+			r.tell(favoured, message{kind: kindSyncingVote, term: r.log.term})
+		}
 	} else if h.now >= e.campaignAt {
 		e.campaign()
+	}
+}
+
+// awaitVote keeps a candidate from starting over while a vote for it is being synced.
+func (e *elector) awaitVote(m *message) {
+	if r := e.replica; m.term == r.log.term && r.raft.BasicStatus().RaftState == raft.StateCandidate {
+		e.campaignAt = max(e.campaignAt, r.host.now+electionTime)
 	}
 }
 

@@ -344,6 +344,8 @@ func (r *replica) handle(m *message) {
 		if r.leader == m.node {
 			r.election.dropLeader()
 		}
+	case kindSyncingVote:
+		r.election.awaitVote(m)
 	case kindMergeReport:
 		r.handleMergeReport(m)
 	case kindLogEnd:

@@ -130,6 +130,8 @@ const (
 	kindAskMemory
 	// kindMemory answers with the mark in payload, number as forgotten, flag as own and index as commit.
 	kindMemory
+	// kindSyncingVote says that a vote for the receiver in term is waiting for the sender's disk.
+	kindSyncingVote
 )
 
 // message goes from one replica of a range to another.

@@ -24,6 +24,8 @@ const (
 	proposalOverheadBytes = 1 << 10
 	// Writes do not wait for the beat once promptBytes have gathered.
 	promptBytes = 32 << 10
+	// Beyond smallEntriesInFlight, a range's writes gather until one of those has been applied.
+	smallEntriesInFlight = 2
 	// maxEntryBytes bounds an entry of more than one write.
 	maxEntryBytes = 256 << 10
 	// maxLoggedBytes bounds the writes that a node has proposed and not applied, beyond one
@@ -153,9 +155,14 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	} else {
 		r.readers.control.otherWrites++
 	}
-	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < leastLead || r.writes.queued.bytes >= promptBytes {
+	if request.Urgent || r.writes.queued.bytes >= promptBytes || !r.keepsForBeat() && len(r.writes.pending) < smallEntriesInFlight {
 		r.writes.proposeSoon()
 	}
+}
+
+// keepsForBeat reports whether a write gets the same stamp if it waits for the beat.
+func (r *replica) keepsForBeat() bool {
+	return r.readers.closesAhead() && r.host.settings.Lead >= leastLead
 }
 
 // ledReplica returns a range's usable replica, if any, and a refusal unless that
@@ -333,7 +340,7 @@ func (w *proposer) popPending() pendingEntry {
 	first := w.pending[0]
 	w.pending = slices.Delete(w.pending, 0, 1)
 	w.replica.host.loggedBytes -= first.bytes
-	if (w.queued.bytes >= promptBytes || len(w.queued.large) > 0) && w.replica.leading != nil {
+	if (w.queued.bytes >= promptBytes || len(w.queued.large) > 0 || w.queued.bytes > 0 && !w.replica.keepsForBeat()) && w.replica.leading != nil {
 		w.proposeSoon()
 	}
 	return first

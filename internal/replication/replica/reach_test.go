@@ -84,8 +84,8 @@ func (c *cluster) moveEnds(move Move) bool {
 }
 
 func TestALeaderMovesToASlowDiskWhileItsFollowersAreApart(t *testing.T) {
-	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond} {
-		for seed := range uint64(3) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("%v, seed %d", delay, seed), func(t *testing.T) {
 				c := newCluster(t, seed, 4, 3)
 				c.mustChange(devices, TransferLeader{1})
@@ -117,20 +117,6 @@ func TestALearnerOnASlowLinkReplacesADeadVoter(t *testing.T) {
 			c.check()
 		})
 	}
-}
-
-// This is a known issue, so the test is expected to fail. Each of the two voters that are apart needs the slow one to be elected.
-func TestALeaderMovesToAVerySlowDiskWhileItsFollowersAreApart(t *testing.T) {
-	for seed := range uint64(5) {
-		c := newCluster(t, seed, 4, 3)
-		c.mustChange(devices, TransferLeader{1})
-		c.cut[[2]topology.NodeID{2, 3}], c.cut[[2]topology.NodeID{3, 2}] = true, true
-		c.node(4).diskDelay = time.Second
-		if !c.moveEnds(Move{From: 1, To: 4}) {
-			t.Skip("expected to fail: the new voters keep no leader")
-		}
-	}
-	t.Error("the known issue is fixed, so make this a plain test")
 }
 
 func TestALearnerThatStaysFarBehindBecomesAVoter(t *testing.T) {

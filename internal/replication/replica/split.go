@@ -25,7 +25,7 @@ type Cut struct {
 	ID  topology.RangeID
 }
 
-func (c Split) plan(_ *Host, r *replica) (plan, *Refusal) {
+func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
 	desc := r.state.desc
 	if c.Generation != 0 && c.Generation != desc.Generation {
 		return plan{}, r.refuse(Stale)
@@ -42,6 +42,10 @@ func (c Split) plan(_ *Host, r *replica) (plan, *Refusal) {
 			return plan{}, r.refusef(Invalid, "range id %d is in use", cut.ID)
 		}
 		previous = cut.Key
+	}
+	if h.disk.stalled() {
+		// The pieces' readers would wait for its votes.
+		return plan{}, r.refusef(Busy, "its leader's disk has stalled")
 	}
 	split := &command{kind: commandSplit, generation: desc.Generation, cuts: c.Cuts, manual: c.Manual}
 	return plan{command: split}, r.refuseWhileChanging()
