@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
@@ -48,13 +51,16 @@ func (s *Service) archiveRanges(ctx context.Context) {
 }
 
 // archiveRange gives a range a turn, and returns the failure of an upload.
-func (s *Service) archiveRange(ctx context.Context, r led) (failure error) {
-	const mostFailures = 3
+func (s *Service) archiveRange(ctx context.Context, r led) error {
+	const mostFailures, atOnce = 3, 8
 	stamp, err := s.replicas.Stamp(ctx)
-	entries, failures := LiveEntries(r.data), 0
+	entries := LiveEntries(r.data)
+	var uploading errgroup.Group
+	var failures atomic.Int32
+	uploading.SetLimit(atOnce)
 	// Files that cannot be read must not keep the same others waiting.
 	rand.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-	for began := time.Now(); len(entries) > 0 && err == nil && failures < mostFailures && time.Since(began) < s.config.Tuning.CensusEvery; entries = entries[1:] {
+	for began := time.Now(); len(entries) > 0 && err == nil && failures.Load() < mostFailures && time.Since(began) < s.config.Tuning.CensusEvery; entries = entries[1:] {
 		e, c := entries[0], s.config.Meta.Catalog()
 		table, bin := c.TableByID(keyspace.LayerOwner(e.Table)), segment.ArchiveBin(len(c.Archives)-1)
 		switch {
@@ -67,17 +73,23 @@ func (s *Service) archiveRange(ctx context.Context, r led) (failure error) {
 		// A new file may yet be merged.
 		case !e.Bin.IsArchive() && (!s.isOld(table, e) || stamp <= e.Deadline):
 		case !s.isOriginal(ctx, c):
-			return nil
+			err = errNoEffect
 		default:
-			if err := s.upload(ctx, e, bin); err != nil {
-				failure, failures = err, failures+1
-				continue
-			}
-			err = s.proposeNow(ctx, r, command.NewArchive(r.Span, e, bin))
+			uploading.Go(func() error {
+				if err := s.upload(ctx, e, bin); err != nil {
+					failures.Add(1)
+					return err
+				}
+				if err := s.proposeNow(ctx, r, command.NewArchive(r.Span, e, bin)); err != nil {
+					failures.Add(mostFailures)
+					s.note(ctx, "archiving", r.ID, err)
+				}
+				return nil
+			})
 		}
 	}
 	s.note(ctx, "archiving", r.ID, err)
-	return failure
+	return uploading.Wait()
 }
 
 func (s *Service) isOld(table *catalog.Table, e sealed.Entry) bool {

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/singleflight"
 
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/objects"
@@ -45,18 +44,19 @@ type Archive struct {
 	// stores has an objects.Store for each bin that has been used.
 	stores sync.Map
 	cache  *cache
-	// downloads has one element for each block that is being fetched.
+	// downloads has one element for each request that is under way.
 	downloads chan struct{}
-	fetching  singleflight.Group
+	mu        sync.Mutex
+	requests  map[requestKey]*request
 	// failure is that of the last read.
 	failure atomic.Pointer[readFailure]
 }
 
 // Open touches no bucket, and writes nothing.
 func Open(config Config) *Archive {
-	const mostDownloads = 64
+	const mostDownloads = objects.MostConnections
 	life, stop := context.WithCancel(context.Background())
-	return &Archive{config: config, life: life, stop: stop, cache: openCache(config), downloads: make(chan struct{}, mostDownloads)}
+	return &Archive{config: config, life: life, stop: stop, cache: openCache(config), downloads: make(chan struct{}, mostDownloads), requests: map[requestKey]*request{}}
 }
 
 // Close fails the reads that wait for a bucket.

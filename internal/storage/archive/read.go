@@ -4,22 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"shoal/internal/storage/segment"
 )
 
 const (
-	// A request for blockBytes takes little longer than the smallest. A line's summaries by day, and its index, fit in one or two.
-	blockBytes = 64 * segment.FrameBytes
-	// A read that follows a cached block fetches aheadBlocks more.
-	aheadBlocks = 4
+	// One device's readings lie a block or more apart, so larger ones would only fetch its neighbours'.
+	blockBytes = 16 * segment.FrameBytes
+	// A read that follows two cached blocks fetches aheadBlocks more. One of a file's last block fetches tailBlocks, which have a line's summaries by day.
+	aheadBlocks, tailBlocks = 8, 4
 	// Only copies of whole files read bulkBytes at once, and they pass the cache by.
-	bulkBytes = 4 * blockBytes
+	bulkBytes = segment.TransferBytes
 	// A read waits for patience, or briefly while the bucket is failing. Its blocks are fetched for up to fetchLimit, for the next one.
 	patience, briefly, fetchLimit = 4 * time.Second, 250 * time.Millisecond, 30 * time.Second
 	// A request has firstTry, and then each time twice as long, as another one is usually quicker than a slow one.
@@ -42,34 +39,34 @@ func (a *Archive) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 		return a.download(ref, frames, offset)
 	}
 	type missed struct {
-		into    []byte
-		skip    int64
-		arrival <-chan singleflight.Result
+		into   []byte
+		offset int64
 	}
 	var misses []missed
 	for len(frames) > 0 {
-		b, skip := block{ref.ID, offset / blockBytes}, offset%blockBytes
-		into := frames[:min(int64(len(frames)), blockBytes-skip)]
-		if !a.cache.read(b, into, skip) || ref.CheckFrames(into, offset) != nil {
-			misses = append(misses, missed{into, skip, a.fetch(ref, b)})
-			a.fetchAhead(ref, b)
+		into := frames[:min(int64(len(frames)), blockBytes-offset%blockBytes)]
+		if b := (block{ref.ID, offset / blockBytes}); !a.cache.read(b, into, offset%blockBytes) || ref.CheckFrames(into, offset) != nil {
+			misses = append(misses, missed{into, offset})
 		}
 		frames, offset = frames[len(into):], offset+int64(len(into))
 	}
 	if misses == nil {
 		return nil
 	}
+	first, end := a.widen(ref, misses[0].offset/blockBytes, misses[len(misses)-1].offset/blockBytes+1)
+	requests := a.fetch(ref, first, end)
 	limit := time.After(patience)
 	if a.failure.Load() != nil {
 		limit = time.After(briefly)
 	}
 	for _, miss := range misses {
+		r := requests[miss.offset/blockBytes-first]
 		select {
-		case got := <-miss.arrival:
-			if got.Err != nil {
-				return got.Err
+		case <-r.done:
+			if r.err != nil {
+				return r.err
 			}
-			copy(miss.into, got.Val.([]byte)[miss.skip:])
+			copy(miss.into, r.frames[miss.offset-r.first*blockBytes:])
 		case <-limit:
 			a.failure.CompareAndSwap(nil, &readFailure{ref, errSlow})
 			return cmp.Or(a.Failure(), errSlow)
@@ -78,37 +75,70 @@ func (a *Archive) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 	return nil
 }
 
-func (a *Archive) fetchAhead(ref segment.Ref, b block) {
-	if before := (block{b.id, b.number - 1}); !a.cache.has(before) {
-		// A reader starts at a file's end, and the last block may be short.
-		if b.number > 0 && (b.number+1)*blockBytes >= ref.Bytes {
-			a.fetch(ref, before)
+// widen adds to some blocks those that will likely be read next.
+func (a *Archive) widen(ref segment.Ref, first, end int64) (int64, int64) {
+	has := func(number int64) bool { return a.cache.has(block{ref.ID, number}) }
+	if end*blockBytes >= ref.Bytes {
+		for end-first < tailBlocks && first > 0 && !has(first-1) {
+			first--
 		}
-		return
-	}
-	for range aheadBlocks {
-		if b.number++; b.number*blockBytes < ref.Bytes && !a.cache.has(b) {
-			a.fetch(ref, b)
+	} else if has(first-1) && has(first-2) {
+		for limit := end + aheadBlocks; end < limit && end*blockBytes < ref.Bytes && !has(end); {
+			end++
 		}
 	}
+	return first, end
 }
 
-// fetch brings a block into the cache, once for all who ask meanwhile.
-func (a *Archive) fetch(ref segment.Ref, b block) <-chan singleflight.Result {
-	return a.fetching.DoChan(fmt.Sprint(ref.Bin, b), func() (any, error) {
-		select {
-		case a.downloads <- struct{}{}:
-			defer func() { <-a.downloads }()
-		case <-time.After(patience):
-			return nil, errSlow
+// request is the fetching of some blocks in a row. Its result is set before done is closed.
+type request struct {
+	first, end int64
+	done       chan struct{}
+	frames     []byte
+	err        error
+}
+
+type requestKey struct {
+	segment.Bin
+	block
+}
+
+// fetch brings some blocks into the cache, each once for all who ask meanwhile. It returns the request of each.
+func (a *Archive) fetch(ref segment.Ref, first, end int64) (requests []*request) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	key := func(number int64) requestKey { return requestKey{ref.Bin, block{ref.ID, number}} }
+	for number := first; number < end; number++ {
+		if a.requests[key(number)] == nil {
+			r := &request{first: number, end: number, done: make(chan struct{})}
+			for ; r.end < end && a.requests[key(r.end)] == nil; r.end++ {
+				a.requests[key(r.end)] = r
+			}
+			go a.serve(ref, r)
 		}
-		frames := make([]byte, min(blockBytes, ref.Bytes-b.number*blockBytes))
-		err := a.download(ref, frames, b.number*blockBytes)
-		if err == nil {
-			a.cache.add(b, frames)
+		requests = append(requests, a.requests[key(number)])
+	}
+	return requests
+}
+
+func (a *Archive) serve(ref segment.Ref, r *request) {
+	select {
+	case a.downloads <- struct{}{}:
+		r.frames = make([]byte, min(r.end*blockBytes, ref.Bytes)-r.first*blockBytes)
+		r.err = a.download(ref, r.frames, r.first*blockBytes)
+		defer func() { <-a.downloads }()
+	case <-time.After(patience):
+		r.err = errSlow
+	}
+	defer close(r.done)
+	for number := r.first; number < r.end; number++ {
+		if rest := r.frames[min((number-r.first)*blockBytes, int64(len(r.frames))):]; r.err == nil {
+			a.cache.add(block{ref.ID, number}, rest[:min(blockBytes, len(rest))])
 		}
-		return frames, err
-	})
+		a.mu.Lock()
+		delete(a.requests, requestKey{ref.Bin, block{ref.ID, number}})
+		a.mu.Unlock()
+	}
 }
 
 func (a *Archive) download(ref segment.Ref, frames []byte, offset int64) (err error) {
@@ -154,6 +184,6 @@ func (a *Archive) Failure() error {
 // Probe finds out whether a Failure has passed.
 func (a *Archive) Probe() {
 	if failure := a.failure.Load(); failure != nil {
-		a.fetch(failure.ref, block{id: failure.ref.ID})
+		a.fetch(failure.ref, 0, 1)
 	}
 }

@@ -19,10 +19,10 @@ type Cache struct {
 	byUse list.List
 }
 
-// cacheKey has the offset of a table, or indexOffset. Those of pieces lie below that.
+// cacheKey has the offset of a table, or indexOffset. Only that of a piece has a size.
 type cacheKey struct {
-	id     ID
-	offset int64
+	id           ID
+	offset, size int64
 }
 
 const indexOffset = -1
@@ -97,12 +97,30 @@ type Remote interface {
 	Holds(ID) bool
 }
 
+func (f Files) holds(id ID) bool {
+	remote, isRemote := f.Source.(Remote)
+	return !isRemote || remote.Holds(id)
+}
+
 // ReadFrames implements Source.
 func (f Files) ReadFrames(ref Ref, frames []byte, offset int64) error {
-	if remote, ok := f.Source.(Remote); ok && !remote.Holds(ref.ID) {
-		defer f.pause(ref.Bin.IsArchive())()
+	// The chunks and tables of a small file are small, so many sensors share a piece. A bucket has a cache of its own.
+	const smallFileBytes, pieceBytes = 2 << 20, 16 * FrameBytes
+	switch {
+	case f.holds(ref.ID):
+		return f.Source.ReadFrames(ref, frames, offset)
+	case ref.Bytes <= smallFileBytes && len(frames) <= pieceBytes && !ref.Bin.IsArchive():
+		return Buffered{distant(f), f.Cache, pieceBytes}.ReadFrames(ref, frames, offset)
 	}
-	return f.Source.ReadFrames(ref, frames, offset)
+	return distant(f).ReadFrames(ref, frames, offset)
+}
+
+// distant is a Source that asks other machines.
+type distant Files
+
+func (d distant) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	defer Files(d).pause(ref.Bin.IsArchive())()
+	return d.Source.ReadFrames(ref, frames, offset)
 }
 
 // pause counts a wait for a bucket as the request's own work. It is no sign of a cluster in trouble, for which the request would be ended.
@@ -127,11 +145,11 @@ func (f Files) pause(forBucket bool) (resume func()) {
 }
 
 func (f Files) index(ref Ref) (*index, error) {
-	return cached(f.Cache, cacheKey{ref.ID, indexOffset}, func() (*index, error) { return readIndex(f, ref) })
+	return cached(f.Cache, cacheKey{ref.ID, indexOffset, 0}, func() (*index, error) { return readIndex(f, ref) })
 }
 
 func (f Files) table(ref Ref, at extent) (*table, error) {
-	return cached(f.Cache, cacheKey{ref.ID, at.offset}, func() (*table, error) {
+	return cached(f.Cache, cacheKey{ref.ID, at.offset, 0}, func() (*table, error) {
 		encoded, _, err := read(f, ref, at, nil)
 		if err != nil {
 			return nil, err
@@ -162,7 +180,7 @@ func (b Buffered) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	}
 	for len(frames) > 0 {
 		start := offset - offset%b.Bytes
-		held, err := cached(b.Cache, cacheKey{ref.ID, indexOffset - 1 - start}, func() (piece, error) {
+		held, err := cached(b.Cache, cacheKey{ref.ID, start, b.Bytes}, func() (piece, error) {
 			p := make(piece, min(b.Bytes, ref.Bytes-start))
 			return p, b.Source.ReadFrames(ref, p, start)
 		})

@@ -124,13 +124,18 @@ type extent struct{ offset, size int64 }
 
 func (e extent) end() int64 { return e.offset + e.size }
 
+// framesOf returns the offsets in the file between which an extent's frames lie.
+func (r Ref) framesOf(e extent) (from, to int64) {
+	return min(max(e.offset, 0)/payloadBytes*FrameBytes, r.Bytes), min((max(e.end(), 0)+payloadBytes-1)/payloadBytes*FrameBytes, r.Bytes)
+}
+
 // read returns an extent's bytes, and the memory that they lie in, which is buffer's if that is large enough.
 func read(source Source, ref Ref, e extent, buffer []byte) (data, memory []byte, _ error) {
 	if e.offset < 0 || e.size < 0 || e.size > ref.payloadBytes()-e.offset {
 		return nil, buffer, errMalformed(ref)
 	}
-	first := e.offset / payloadBytes
-	size := min((e.end()+payloadBytes-1)/payloadBytes*FrameBytes, ref.Bytes) - first*FrameBytes
+	from, to := ref.framesOf(e)
+	first, size := from/FrameBytes, to-from
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
 	if err := source.ReadFrames(ref, buffer, first*FrameBytes); err != nil {
 		return nil, buffer, err

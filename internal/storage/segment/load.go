@@ -2,8 +2,10 @@ package segment
 
 import (
 	"slices"
+	"sort"
 	"sync"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/values/keys"
 )
@@ -34,14 +36,14 @@ func (p *openPart) has(q *Query) bool {
 	return p.run != nil && p.run.first <= q.Device && overlap(p.run.window, q.Window)
 }
 
-// isLoaded reports whether a query can start on the part without reading.
-func (p *openPart) isLoaded(q *Query) bool {
+// isLoaded reports whether rows would read nothing.
+func (p *openPart) isLoaded(q *Query, coarse bool) bool {
 	switch {
 	case !p.isAt(q.Device):
 		return false
 	case !p.has(q):
 		return true
-	case q.suitsDays(p.run):
+	case coarse && q.suitsDays(p.run):
 		return p.days != nil
 	}
 	return p.chunks != nil
@@ -92,22 +94,54 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 	return t.rows[t.starts[p.position]:t.starts[p.position+1]], level, nil
 }
 
-// loadAhead loads the last few parts of some items side by side. It takes more each time, as a query that has gone
+// rowsWithin returns those of one device's that overlap both of two windows.
+func rowsWithin(rows []row, a, b scan.Window) []row {
+	rows = rows[sort.Search(len(rows), func(k int) bool { return rows[k].LastTime >= max(a.From, b.From) }):]
+	for i := range rows {
+		if rows[i].FirstTime > min(a.To, b.To) {
+			return rows[:i]
+		}
+	}
+	return rows
+}
+
+// loadAhead loads the last few parts of some items side by side, as rows does. It takes more each time, as a query that has gone
 // far will likely go on. A part that fails does so again once it is needed.
-func (r *Reader) loadAhead(pending []item) {
-	const mostAhead, growth = 32, 4
+func (r *Reader) loadAhead(pending []item, coarse bool) {
+	mostAhead, growth := 32, 4
+	inBucket := slices.ContainsFunc(pending, func(x item) bool { return r.parts[x.part].Bin.IsArchive() })
+	if inBucket {
+		mostAhead, growth = 128, 16
+	}
 	var loading sync.WaitGroup
 	count, files := r.ahead, Files{Source: r.files.Source, Cache: r.files.Cache}
-	r.ahead = min(growth*count, mostAhead)
-	if count == 1 {
+	if r.query.Summaries {
+		// It has no limit that could end it early.
+		count = mostAhead
+	}
+	if r.ahead = min(growth*count, mostAhead); count == 1 || len(pending) == 1 {
 		return
 	}
-	defer r.files.pause(slices.ContainsFunc(r.parts, func(p openPart) bool { return p.Bin.IsArchive() }))()
-	for i, started := len(pending)-1, 0; i >= 0 && started < count; i-- {
-		if p := &r.parts[pending[i].part]; pending[i].level == partLevel && !p.isLoaded(&r.query) {
-			loading.Go(func() { _, _, _ = p.rows(files, r.sensor, &r.query, true) })
-			started++
+	defer r.files.pause(inBucket)()
+	var started []int32
+	for i := len(pending) - 1; i >= 0 && len(started) < count; i-- {
+		x := pending[i]
+		if p := &r.parts[x.part]; x.level != chunkLevel && !slices.Contains(started, x.part) && !p.isLoaded(&r.query, coarse) && (coarse || r.mayNeedChunks(x)) {
+			loading.Go(func() { _, _, _ = p.rows(files, r.sensor, &r.query, coarse) })
+			started = append(started, x.part)
 		}
 	}
 	loading.Wait()
+}
+
+// mayNeedChunks is false for a part whose days are not loaded yet.
+func (r *Reader) mayNeedChunks(x item) bool {
+	p := &r.parts[x.part]
+	if !p.isLoaded(&r.query, true) {
+		return false
+	}
+	days, _, _ := p.rows(r.files, r.sensor, &r.query, true) // It reads nothing.
+	return slices.ContainsFunc(rowsWithin(days, x.Window, r.query.Window), func(day row) bool {
+		return !r.query.Summaries || !r.summarizes(&item{scan.Window{From: day.FirstTime, To: day.LastTime}, &day, x.part, dayLevel})
+	})
 }

@@ -45,6 +45,23 @@ func (s *pages) turn(sensor string) {
 	}
 }
 
+// toRead returns what must be read for a chunk of a part's current run, which may be nothing, and whether that is a page.
+func (s *pages) toRead(p *openPart, r *row) (_ extent, isPage bool) {
+	held, wanted := s.held[pageKey{p, s.sensor, r.page}], extent{p.run.start + r.offset, int64(r.size)}
+	if held.offset <= wanted.offset && wanted.end() <= held.offset+int64(len(held.data)) {
+		return extent{}, false
+	}
+	shares := floorDiv(s.reach.To, hour) - floorDiv(s.reach.From, hour) + 1
+	if s.lastNeeded > 0 {
+		shares = min(shares, 2*s.lastNeeded)
+	}
+	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.chunks.pages[r.page+1]-r.offset)
+	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
+		return wanted, false
+	}
+	return extent{wanted.offset, size}, true
+}
+
 // chunk returns the bytes of one of a part's current run. They are valid until the next call.
 func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err error) {
 	key, wanted := pageKey{p, s.sensor, r.page}, extent{p.run.start + r.offset, int64(r.size)}
@@ -56,12 +73,8 @@ func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err erro
 		}
 		return held.data[wanted.offset-held.offset:][:wanted.size], nil
 	}
-	shares := floorDiv(s.reach.To, hour) - floorDiv(s.reach.From, hour) + 1
-	if s.lastNeeded > 0 {
-		shares = min(shares, 2*s.lastNeeded)
-	}
-	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.chunks.pages[r.page+1]-r.offset)
-	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
+	at, isPage := s.toRead(p, r)
+	if !isPage {
 		data, s.single, err = read(source, p.Ref, wanted, s.single)
 		return data, err
 	}
@@ -70,7 +83,7 @@ func (s *pages) chunk(source Source, p *openPart, r *row) (data []byte, err erro
 	if n := len(s.spare); n > 0 {
 		memory, s.spare = s.spare[n-1], s.spare[:n-1]
 	}
-	if data, memory, err = read(source, p.Ref, extent{wanted.offset, size}, memory); err != nil {
+	if data, memory, err = read(source, p.Ref, at, memory); err != nil {
 		return nil, err
 	}
 	s.held[key], s.bytes = page{wanted.offset, data, memory}, s.bytes+int64(len(memory))

@@ -58,6 +58,7 @@ type Reader struct {
 	sensor string
 	parts  []openPart
 	pages  pages
+	remote lookahead
 
 	query Query
 	// pending is what remains to be read, with the next last.
@@ -112,6 +113,7 @@ func (r *Reader) Release() {
 	clear(r.cluster[:cap(r.cluster)])
 	r.parts, r.pending, r.query, r.files = r.parts[:0], r.pending[:0], Query{}, Files{}
 	r.pages.release()
+	r.remote = lookahead{}
 }
 
 func overlap(a, b scan.Window) bool { return a.From <= b.To && b.From <= a.To }
@@ -167,7 +169,7 @@ func (r *Reader) Next() (Piece, error) {
 			r.pending = r.pending[:first]
 			return Piece{Summary: &x.row.Summary}, nil
 		case q.Settles != nil && len(next) == 1 && r.summarizes(x) && q.Settles(&x.row.Summary):
-			r.pending = r.pending[:first]
+			r.pending, r.remote.streak = r.pending[:first], 0
 		case top == chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
@@ -206,15 +208,15 @@ func (r *Reader) expand(first int, top level) error {
 			continue
 		}
 		p := &r.parts[x.part]
-		if top == partLevel && !p.isLoaded(&r.query) {
-			r.loadAhead(r.pending[:i+1])
+		if coarse := top == partLevel; !p.isLoaded(&r.query, coarse) && (coarse || !r.files.holds(p.ID)) {
+			r.loadAhead(r.pending[:i+1], coarse)
 		}
 		rows, level, err := p.rows(r.files, r.sensor, &r.query, top == partLevel)
 		if err != nil {
 			return err
 		}
-		within := scan.Window{From: max(x.From, r.query.Window.From), To: min(x.To, r.query.Window.To)}
-		for k := sort.Search(len(rows), func(k int) bool { return rows[k].LastTime >= within.From }); k < len(rows) && rows[k].FirstTime <= within.To; k++ {
+		rows = rowsWithin(rows, x.Window, r.query.Window)
+		for k := range rows {
 			r.cluster = append(r.cluster, item{scan.Window{From: rows[k].FirstTime, To: rows[k].LastTime}, &rows[k], x.part, level})
 		}
 	}
@@ -259,7 +261,8 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 	for i := range chunks {
 		x, start := &chunks[i], len(all.times)
 		p := &r.parts[x.part]
-		chunk, err := r.pages.chunk(&r.files, p, x.row)
+		r.remote.r, r.remote.current, r.remote.streak = r, chunks[i+1:], r.remote.streak+1
+		chunk, err := r.pages.chunk(&r.remote, p, x.row)
 		if err != nil {
 			return Piece{}, err
 		}

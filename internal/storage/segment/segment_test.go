@@ -254,6 +254,9 @@ func TestAnswersDoNotDependOnHowReadingsAreDealtToSegments(t *testing.T) {
 			return Scan{Files: files, Parts: parts, Span: keys.Span{Start: keys.Min, End: keys.Max}, Window: everyTime, Deleted: deletedOf}.Each(w.Add)
 		})
 		var several, one Reader
+		if seed%3 == 0 {
+			files.Source = &elsewhere{memory: source}
+		}
 		ids := sortedIDs(all)
 		for i, id := range append(ids, ids[0], ids[len(ids)/2]) {
 			if i == 0 {

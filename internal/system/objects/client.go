@@ -16,6 +16,9 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
+// MostConnections is how many a Store keeps open to a bucket.
+const MostConnections = 256
+
 // newClient returns one that tries each request once, and fails it if no byte moves for stall.
 func newClient(env Env, stall func() time.Duration) (*minio.Core, error) {
 	endpoint, err := url.Parse(cmp.Or(env.get("AWS_ENDPOINT_URL_S3"), env.get("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
@@ -30,6 +33,7 @@ func newClient(env Env, stall func() time.Duration) (*minio.Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = MostConnections, MostConnections
 	if bundle := env.get("AWS_CA_BUNDLE"); bundle != "" {
 		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 		if text, err := os.ReadFile(bundle); !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing/iotest"
+	"time"
 )
 
 // Fault is what happens to one request.
@@ -52,6 +53,8 @@ func Always(fault Fault) func(*http.Request) Fault { return func(*http.Request) 
 type Proxy struct {
 	// Requests counts all, and BytesPut the bodies that they came with.
 	Requests, BytesPut atomic.Int64
+	// Delay is the nanoseconds that each request waits, as for a distant server.
+	Delay atomic.Int64
 
 	endpoint  string
 	transport http.Transport
@@ -62,7 +65,7 @@ type Proxy struct {
 }
 
 func newProxy(endpoint string) *Proxy {
-	return &Proxy{endpoint: endpoint, transport: http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 64}, stopped: make(chan struct{}), choose: Always(None)}
+	return &Proxy{endpoint: endpoint, transport: http.Transport{DisableCompression: true, MaxIdleConnsPerHost: 1024}, stopped: make(chan struct{}), choose: Always(None)}
 }
 
 // SetFaults has choose called for each request from now on, one at a time.
@@ -78,6 +81,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	p.mu.Lock()
 	fault := p.choose(request)
 	p.mu.Unlock()
+	time.Sleep(time.Duration(p.Delay.Load()))
 	if fault == Fail {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return

@@ -1,0 +1,160 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"shoal/internal/contract/scan"
+)
+
+// lookahead is a reader's Source of chunks. When it lacks some frames of a file on another machine, it fetches with them, side by
+// side, those that the reader will likely ask for next.
+type lookahead struct {
+	r *Reader
+	// current has the reader's chunks that come before those that are pending.
+	current []item
+	// streak counts the chunks that the query has decoded since a summary last settled one.
+	streak int64
+	// held is in the order of compareSpans.
+	held []frameSpan
+}
+
+// frameSpan is some whole frames of a file. Their data is nil until it has been read.
+type frameSpan struct {
+	Ref
+	from, to int64
+	data     []byte
+}
+
+func compareSpans(a, b frameSpan) int {
+	return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.from, b.from))
+}
+
+// One fetch has up to mostAheadChunks and mostAheadBytes. Chunks within joinedGap of each other share a read, up to mostJoinedBytes.
+const mostAheadChunks, mostAheadBytes, joinedGap, mostJoinedBytes = 256, 8 << 20, 4 * FrameBytes, TransferBytes / 2
+
+// find returns nil unless all of a span is held.
+func (l *lookahead) find(s frameSpan) []byte {
+	i, found := slices.BinarySearchFunc(l.held, s, compareSpans)
+	if !found {
+		i--
+	}
+	if i < 0 || l.held[i].ID != s.ID || l.held[i].to < s.to || l.held[i].data == nil {
+		return nil
+	}
+	return l.held[i].data[s.from-l.held[i].from : s.to-l.held[i].from]
+}
+
+// ReadFrames implements Source.
+func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	if l.r.files.holds(ref.ID) {
+		return l.r.files.Source.ReadFrames(ref, frames, offset)
+	}
+	wanted := frameSpan{Ref: ref, from: offset, to: offset + int64(len(frames))}
+	if l.find(wanted) == nil {
+		spans := l.plan(wanted)
+		if len(spans) == 1 {
+			return l.r.files.ReadFrames(ref, frames, offset)
+		}
+		if err := l.fetch(joinSpans(spans), wanted); err != nil {
+			return err
+		}
+	}
+	copy(frames, l.find(wanted))
+	return nil
+}
+
+// plan takes more the further a query has gone, or the one before it went.
+func (l *lookahead) plan(wanted frameSpan) []frameSpan {
+	const growth = 32
+	pages := &l.r.pages
+	most := max(pages.lastNeeded, growth*(pages.needed-1))
+	if l.r.query.Settles != nil {
+		most = l.streak
+	}
+	spans, bytes := []frameSpan{wanted}, int64(0)
+	add := func(x item) bool {
+		p := &l.r.parts[x.part]
+		if at, _ := pages.toRead(p, x.row); at.size > 0 && !l.r.files.holds(p.ID) {
+			from, to := p.framesOf(at)
+			spans, bytes = append(spans, frameSpan{Ref: p.Ref, from: from, to: to}), bytes+to-from
+		}
+		most--
+		return most > 1 && len(spans) < mostAheadChunks && bytes < mostAheadBytes
+	}
+	more := most > 1
+	for i := 0; i < len(l.current) && more; i++ {
+		more = add(l.current[i])
+	}
+	for i := len(l.r.pending) - 1; i >= 0 && more; i-- {
+		more = l.eachChunk(l.r.pending[i], add)
+	}
+	return spans
+}
+
+// eachChunk visits those of an item that no summary can stand for. It reports false once visit has, or at a table that is not loaded.
+func (l *lookahead) eachChunk(x item, visit func(item) bool) bool {
+	r := l.r
+	p := &r.parts[x.part]
+	switch {
+	case r.query.Summaries && r.summarizes(&x):
+		return true
+	case x.level == chunkLevel:
+		return visit(x)
+	case !p.isLoaded(&r.query, x.level == partLevel):
+		return false
+	}
+	rows, level, _ := p.rows(r.files, r.sensor, &r.query, x.level == partLevel) // It reads nothing.
+	rows = rowsWithin(rows, x.Window, r.query.Window)
+	for i := range rows {
+		if r.query.Backward {
+			i = len(rows) - 1 - i
+		}
+		if !l.eachChunk(item{scan.Window{From: rows[i].FirstTime, To: rows[i].LastTime}, &rows[i], x.part, level}, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+func joinSpans(spans []frameSpan) []frameSpan {
+	slices.SortFunc(spans, compareSpans)
+	joined := spans[:1]
+	for _, s := range spans[1:] {
+		last := &joined[len(joined)-1]
+		if s.ID == last.ID && (s.from == last.from || s.to <= last.to || s.from <= last.to+joinedGap && s.to-last.from <= mostJoinedBytes) {
+			last.to = max(last.to, s.to)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+// fetch fails only if the wanted span does. Another fails again once it is needed.
+func (l *lookahead) fetch(spans []frameSpan, wanted frameSpan) (failure error) {
+	files := l.r.files
+	defer files.pause(slices.ContainsFunc(spans, func(s frameSpan) bool { return s.Bin.IsArchive() }))()
+	files.Task = nil
+	var fetching sync.WaitGroup
+	failures := make([]error, len(spans))
+	for i, s := range spans {
+		if spans[i].data = l.find(s); spans[i].data == nil {
+			fetching.Go(func() {
+				data := make([]byte, s.to-s.from)
+				if failures[i] = files.ReadFrames(s.Ref, data, s.from); failures[i] == nil {
+					spans[i].data = data
+				}
+			})
+		}
+	}
+	fetching.Wait()
+	l.held = spans
+	for i, s := range spans {
+		if compareSpans(s, wanted) <= 0 {
+			failure = failures[i]
+		}
+	}
+	return failure
+}

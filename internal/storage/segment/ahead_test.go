@@ -1,0 +1,64 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/values/keys"
+)
+
+// elsewhere is a Remote that holds nothing, and takes delay for each read.
+type elsewhere struct {
+	*memory
+	delay time.Duration
+}
+
+func (*elsewhere) Holds(ID) bool { return false }
+
+func (e *elsewhere) ReadFrames(ref Ref, frames []byte, offset int64) error {
+	time.Sleep(e.delay)
+	return e.memory.ReadFrames(ref, frames, offset)
+}
+
+func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
+	const days, devices, period = 40, 20, 20_000_000
+	source, files := newFiles()
+	var parts []Part
+	for start := int64(0); start < days*day; start += day {
+		var all readings
+		for at := start; at < start+day; at += period {
+			all.times, all.values = append(all.times, at), append(all.values, float64(mix(uint64(at))))
+		}
+		info := source.write(t, func(w *Writer) (err error) {
+			for i := range devices {
+				err = errors.Join(err, w.Add("s", keys.Device("p", "l", fmt.Sprintf("%02d", i)), all.times, all.values))
+			}
+			return err
+		})
+		info.Bin = ArchiveBin(0)
+		parts = append(parts, info.Part())
+	}
+	files.Source, files.Cache = &elsewhere{source, time.Second}, new(Cache)
+	for name, q := range map[string]Query{"forward": {}, "backward": {Backward: true}, "by weeks that start within an hour": {Summaries: true, Origin: hour / 2, Width: 7 * day}} {
+		synctest.Test(t, func(t *testing.T) {
+			var reader Reader
+			reader.Reset(files, "s", parts, false)
+			began, count := time.Now(), int64(0)
+			q.Device, q.Window = keys.Device("p", "l", "07"), everyTime
+			for reader.Seek(q); count < days*day/period; {
+				piece, err := reader.Next()
+				if check(t, err); piece.Done() {
+					t.Fatalf("%s gave %d readings", name, count)
+				} else if count += int64(len(piece.Times)); piece.Summary != nil {
+					count += piece.Summary.Count
+				}
+			}
+			if waits := time.Since(began) / time.Second; waits > 16 {
+				t.Errorf("%s waited %d times", name, waits)
+			}
+		})
+	}
+}
