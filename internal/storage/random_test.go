@@ -146,10 +146,12 @@ type world struct {
 	// rejectedBefore is the cutoff of rejected readings.
 	rejectedBefore int64
 	sealing        sealingWorld
+	digests        map[scan.Digest]segment.Digest
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, cutoff: math.MinInt64, lastID: 1}
+	w.digests = map[scan.Digest]segment.Digest{}
 	w.known = map[command.RequestID]command.Decision{}
 	for line, count := range []int{1, 3, 5 + int(seed%2)*300} {
 		for device := range count {

@@ -43,7 +43,7 @@ func (w *world) verify(view *View) {
 	err := w.verifyRows(view)
 	count, countErr := countSince(view, w.cutoff)
 	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
-		err = w.verifyLine(b, &view.pin)
+		err = cmp.Or(w.verifyLine(b, &view.pin), w.verifyDigests(b.(*batch)))
 		for sensor := range b.Sensors(readingsTable) {
 			err = cmp.Or(err, w.verifySensor(b, sensor, &view.pin))
 		}

@@ -103,6 +103,7 @@ type Store struct {
 	caches       series.Caches
 	lines        lines.Cache
 	segmentCache segment.Cache
+	memo         segment.Cache
 	flattenings  flattenings
 	// corrections counts what readers have decoded of them.
 	corrections corrections.Budget
@@ -132,6 +133,7 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.segmentCache, seriesCacheBytes(options.Memory)/2)
+	options.Memory.AddCache(&s.memo, seriesCacheBytes(options.Memory)/2)
 	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
 	s.corrections.MostEach = correctionsBytes / correctionsShare
 	options.Memory.AddCache(&s.corrections, correctionsBytes)

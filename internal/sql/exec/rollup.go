@@ -31,6 +31,8 @@ type rollupScan struct {
 	liveRows []*types.Vector
 	window   outputs
 	outer    *binding
+	// remembered, if set, takes the live plan's rows too.
+	remembered *rememberedParts
 
 	frozenReader
 }
@@ -67,7 +69,14 @@ func (s *rollupScan) run(next sink) (err error) {
 			return err
 		}
 	}
-	r, window := s.x.replica, s.liveWindow()
+	if window := s.liveWindow(); window.From <= window.To {
+		return s.readLive(window)
+	}
+	return nil
+}
+
+func (s *rollupScan) runLive(window scan.Window) error {
+	r := s.x.replica
 	if window.From > window.To {
 		return nil
 	}
@@ -133,14 +142,23 @@ func (s *rollupScan) devicesWithParts(candidates []int32) (_ []int32, err error)
 
 // push takes the live plan's rows.
 func (s *rollupScan) push(r rows) error {
+	if s.remembered != nil {
+		if s.remembered.add(s.liveRows, r); s.remembered.bytes > mostPeriodBytes {
+			s.remembered = nil
+		}
+	}
+	return s.pushParts(s.liveRows, r)
+}
+
+func (s *rollupScan) pushParts(columns []*types.Vector, r rows) error {
 	for i := range r.n {
-		s.owners = append(s.owners, int32(s.liveRows[0].Ints[r.at(i)]))
+		s.owners = append(s.owners, int32(columns[0].Ints[r.at(i)]))
 	}
 	if s.sensor != nil {
-		column.Append(s.sensor, s.liveRows[1], r.picked)
+		column.Append(s.sensor, columns[1], r.picked)
 	}
-	column.Append(s.bucket, s.liveRows[2], r.picked)
-	for i, state := range s.liveRows[3:] {
+	column.Append(s.bucket, columns[2], r.picked)
+	for i, state := range columns[3:] {
 		column.Append(s.states.vectors[i], state, r.picked)
 	}
 	return s.flush()

@@ -35,19 +35,36 @@ type cacheEntry struct {
 
 // cached returns what the cache has under a key, or else what load makes. Readers that miss at once all load.
 func cached[T interface{ bytes() int64 }](c *Cache, key cacheKey, load func() (T, error)) (T, error) {
-	const entryBytes = 200
-	c.mu.Lock()
-	if element := c.entries[key]; element != nil {
-		defer c.mu.Unlock()
-		c.byUse.MoveToFront(element)
-		return element.Value.(cacheEntry).value.(T), nil
+	if value := c.get(key); value != nil {
+		return value.(T), nil
 	}
-	c.mu.Unlock()
 	value, err := load()
-	if err != nil {
-		return value, err
+	if err == nil {
+		c.put(key, value, value.bytes())
 	}
-	entry := cacheEntry{key, value, entryBytes + value.bytes()}
+	return value, err
+}
+
+// Recall returns what Remember was given, or nil.
+func (c *Cache) Recall(id ID) any { return c.get(cacheKey{id: id}) }
+
+// Remember is for a Cache that no Files use.
+func (c *Cache) Remember(id ID, value any, bytes int64) { c.put(cacheKey{id: id}, value, bytes) }
+
+func (c *Cache) get(key cacheKey) any {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	element := c.entries[key]
+	if element == nil {
+		return nil
+	}
+	c.byUse.MoveToFront(element)
+	return element.Value.(cacheEntry).value
+}
+
+func (c *Cache) put(key cacheKey, value any, bytes int64) {
+	const entryBytes = 200
+	entry := cacheEntry{key, value, entryBytes + bytes}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.entries == nil {
@@ -57,7 +74,6 @@ func cached[T interface{ bytes() int64 }](c *Cache, key cacheKey, load func() (T
 		c.entries[key], c.held = c.byUse.PushFront(entry), c.held+entry.bytes
 		c.trim()
 	}
-	return value, nil
 }
 
 func (c *Cache) trim() {
