@@ -14,8 +14,8 @@ type lookahead struct {
 	r *Reader
 	// current has the reader's chunks that come before those that are pending.
 	current []item
-	// streak counts the chunks that the query has decoded since a summary last settled one.
-	streak int64
+	// The last summaries that Settles has turned down all reach from low to high, so its limit likely lies there.
+	low, high float64
 	// held is in the order of compareSpans.
 	held []frameSpan
 }
@@ -65,14 +65,22 @@ func (l *lookahead) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	return nil
 }
 
+// settles is that of the query.
+func (l *lookahead) settles(q *Query, s *scan.Summary) bool {
+	if q.Settles(s) {
+		return true
+	}
+	if l.low, l.high = max(l.low, s.Min), min(l.high, s.Max); !(l.low < l.high) {
+		l.low, l.high = s.Min, s.Max
+	}
+	return false
+}
+
 // plan takes more the further a query has gone, or the one before it went.
 func (l *lookahead) plan(wanted frameSpan) []frameSpan {
 	const growth = 32
 	pages := &l.r.pages
 	most := max(pages.lastNeeded, growth*(pages.needed-1))
-	if l.r.query.Settles != nil {
-		most = l.streak
-	}
 	spans, bytes := []frameSpan{wanted}, int64(0)
 	add := func(x item) bool {
 		p := &l.r.parts[x.part]
@@ -98,7 +106,7 @@ func (l *lookahead) eachChunk(x item, visit func(item) bool) bool {
 	r := l.r
 	p := &r.parts[x.part]
 	switch {
-	case r.query.Summaries && r.summarizes(&x):
+	case r.summarizes(&x) && (r.query.Summaries || r.query.Settles != nil && (x.row.Max < l.low || x.row.Min > l.high)):
 		return true
 	case x.level == chunkLevel:
 		return visit(x)

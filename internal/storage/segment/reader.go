@@ -168,8 +168,8 @@ func (r *Reader) Next() (Piece, error) {
 		case q.Summaries && len(next) == 1 && r.summarizes(x):
 			r.pending = r.pending[:first]
 			return Piece{Summary: &x.row.Summary}, nil
-		case q.Settles != nil && len(next) == 1 && r.summarizes(x) && q.Settles(&x.row.Summary):
-			r.pending, r.remote.streak = r.pending[:first], 0
+		case q.Settles != nil && len(next) == 1 && r.summarizes(x) && r.remote.settles(q, &x.row.Summary):
+			r.pending = r.pending[:first]
 		case top == chunkLevel:
 			r.pending = r.pending[:first]
 			if piece, err := r.decode(next); err != nil || !piece.Done() {
@@ -261,7 +261,7 @@ func (r *Reader) decode(chunks []item) (Piece, error) {
 	for i := range chunks {
 		x, start := &chunks[i], len(all.times)
 		p := &r.parts[x.part]
-		r.remote.r, r.remote.current, r.remote.streak = r, chunks[i+1:], r.remote.streak+1
+		r.remote.r, r.remote.current = r, chunks[i+1:]
 		chunk, err := r.pages.chunk(&r.remote, p, x.row)
 		if err != nil {
 			return Piece{}, err
