@@ -31,8 +31,7 @@ type rollupScan struct {
 	liveRows []*types.Vector
 	window   outputs
 	outer    *binding
-	// remembered, if set, takes the live plan's rows too.
-	remembered *rememberedParts
+	recorder recorder
 
 	frozenReader
 }
@@ -142,11 +141,7 @@ func (s *rollupScan) devicesWithParts(candidates []int32) (_ []int32, err error)
 
 // push takes the live plan's rows.
 func (s *rollupScan) push(r rows) error {
-	if s.remembered != nil {
-		if s.remembered.add(s.liveRows, r); s.remembered.bytes > mostPeriodBytes {
-			s.remembered = nil
-		}
-	}
+	s.recorder.add(s.liveRows, r)
 	return s.pushParts(s.liveRows, r)
 }
 
