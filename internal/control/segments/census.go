@@ -2,7 +2,6 @@ package segments
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"shoal/internal/storage/keyspace"
@@ -10,27 +9,6 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
-
-// Report is a node's answer to a census at a stamp.
-type Report struct {
-	Node   topology.NodeID
-	Copies []Copy
-	// Named holds the files that the ranges of Spans name. Each of those ranges had by then applied a command above
-	// the census's stamp, so it can never first name a file whose deadline is at or below that.
-	Spans keyspace.Runs
-	Named []segment.File
-	// Retired holds those that they name only for snapshots that are in use.
-	Retired []segment.File
-	// Room is how many more bytes the node can take. It is negative if it should hold less.
-	Room int64
-}
-
-// Copy is one that a node holds.
-type Copy struct {
-	segment.Copy
-	// Span covers the file's devices.
-	Span keys.Span
-}
 
 // Transfer is a file to fetch, and the nodes that have it.
 type Transfer struct {
@@ -57,59 +35,41 @@ type Findings struct {
 	Lost []segment.File
 	Usage
 	Backups
-	// Named has the files that any range names, and Archived those that reads need of a bucket. Whole says that every range has answered.
-	Named    map[segment.ID]bool
-	Archived map[segment.Ref]bool
-	Whole    bool
+	// Whole says that every range has answered.
+	Whole bool
 
-	room map[topology.NodeID]int64
-}
-
-type holding struct {
-	file        segment.File
-	span        keys.Span
-	named, live bool
-	all, sound  []topology.NodeID
+	*tally
 }
 
 // Judge works out what a census at a stamp calls for. A node that is missing among the reports is taken to hold nothing.
 func Judge(stamp topology.Stamp, bins Bins, reports []Report, backups Backups) Findings {
-	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}, room: map[topology.NodeID]int64{}}
-	f.Named, f.Archived = map[segment.ID]bool{}, map[segment.Ref]bool{}
+	t := newTally(0)
+	for i := range reports {
+		t.add(&reports[i])
+	}
+	return t.judge(stamp, bins, backups)
+}
+
+// judge uses up the tally's room.
+func (t *tally) judge(stamp topology.Stamp, bins Bins, backups Backups) Findings {
+	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: t.capacity, Settled: true}, tally: t}
 	f.Backups = Backups{backups.Ended, backups.Began, map[segment.ID]topology.Stamp{}}
-	files := map[segment.ID]*holding{}
-	holdingOf := func(file segment.File) *holding {
-		if files[file.ID] == nil {
-			files[file.ID] = &holding{file: file, span: keyspace.Everything}
-		}
-		return files[file.ID]
+	for node := range t.room {
+		f.Orders[node] = new(Orders)
 	}
-	var answered keyspace.Runs
-	for _, report := range reports {
-		f.Orders[report.Node], answered = new(Orders), append(answered, report.Spans...)
-		f.room[report.Node], f.Capacity[report.Node] = report.Room, report.Room
-		for i, file := range slices.Concat(report.Named, report.Retired) {
-			if f.Named[file.ID] = true; !file.Bin.IsArchive() {
-				h := holdingOf(file)
-				h.named, h.live = true, h.live || i < len(report.Named)
-			} else if i < len(report.Named) {
-				f.Archived[file.Ref] = true
-			}
+	var files []*holding
+	for i := range t.files {
+		if file := &t.files[i]; t.isAtRest(file, bins.of(file.Bin)) {
+			f.Bytes += file.Bytes
+			f.addToBin(file.Bin, file.Bytes)
+		} else if file.onDisk || file.lastCopy != 0 {
+			files = append(files, t.holdingOf(file))
 		}
 	}
-	for _, report := range reports {
-		for _, c := range report.Copies {
-			h := holdingOf(c.File)
-			f.Capacity[report.Node] += c.Bytes
-			if h.all, h.span = append(h.all, report.Node), h.span.Intersect(c.Span); !c.Damaged && c.Bytes == h.file.Bytes {
-				h.sound = append(h.sound, report.Node)
-			}
-		}
-	}
-	answered = answered.Union(nil)
+	answered := t.answered.Union(nil)
 	f.Whole = slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(keyspace.Everything) })
 	// The files with the fewest copies come first, and then the newest.
-	for _, h := range slices.SortedFunc(maps.Values(files), func(a, b *holding) int {
+	for _, h := range slices.SortedFunc(slices.Values(files), func(a, b *holding) int {
 		return cmp.Or(len(a.sound)-len(b.sound), cmp.Compare(b.file.Deadline, a.file.Deadline), slices.Compare(a.file.ID[:], b.file.ID[:]))
 	}) {
 		if f.Bytes += h.file.Bytes; !h.live && (h.named || h.file.Deadline > stamp) {
@@ -140,13 +100,16 @@ func Judge(stamp topology.Stamp, bins Bins, reports []Report, backups Backups) F
 	return f
 }
 
+func (u *Usage) addToBin(bin segment.Bin, bytes int64) {
+	u.BinBytes = append(u.BinBytes, make([]int64, max(0, int(bin)+1-len(u.BinBytes)))...)
+	u.BinBytes[bin] += bytes
+}
+
 // keep has a file's copies be those of its bin. Only one that may be live counts as short of copies.
 func (f *Findings) keep(h *holding, wanted []topology.NodeID, live bool) {
-	f.BinBytes = append(f.BinBytes, make([]int64, max(0, int(h.file.Bin)+1-len(f.BinBytes)))...)
-	if len(h.all) == 0 {
+	if f.addToBin(h.file.Bin, int64(min(len(h.all), 1))*h.file.Bytes); len(h.all) == 0 {
 		return
 	}
-	f.BinBytes[h.file.Bin] += h.file.Bytes
 	lacking := slices.DeleteFunc(slices.Clone(wanted), func(node topology.NodeID) bool { return slices.Contains(h.sound, node) })
 	// One that will soon be deleted is copied only so that a node outside its bin can give it up.
 	if !live && !slices.ContainsFunc(h.all, func(node topology.NodeID) bool { return !slices.Contains(wanted, node) }) {

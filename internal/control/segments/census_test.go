@@ -12,7 +12,6 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
 
 func someMembers(count int) []Member {
@@ -267,26 +266,35 @@ func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing
 	}
 }
 
-// BenchmarkCensus is the meta leader's work for 13 months of 320 lines on 12 nodes.
+// BenchmarkCensus is the meta leader's work for 13 months of some fleets, each of 320 lines on 12 nodes.
 func BenchmarkCensus(b *testing.B) {
-	bins, reports := Bins{}.Tend(someMembers(12), 0), make([]Report, 12)
-	for i := range 320 * 420 {
-		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20, Bin: segment.Bin(i % len(bins))}, Deadline: topology.Stamp(i)}
-		reports[i%12].Named = append(reports[i%12].Named, file)
+	for _, fleets := range []int{1, 10} {
+		b.Run(fmt.Sprint(fleets), func(b *testing.B) { benchmarkCensus(b, 320*fleets, 12*fleets) })
+	}
+}
+
+func benchmarkCensus(b *testing.B, lines, nodes int) {
+	bins, reports := Bins{}.Tend(someMembers(nodes), 0), make([]Report, nodes)
+	for i := range lines * 420 {
+		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20, Bin: segment.Bin(rand.N(len(bins)))}, Deadline: topology.Stamp(i) << 14}
+		reports[i%nodes].Named = append(reports[i%nodes].Named, file)
 		for _, node := range bins[file.Bin] {
-			reports[node-1].Copies = append(reports[node-1].Copies, Copy{segment.Copy{File: file}, spanOf(i%320, i%320)})
+			reports[node-1].Copies = append(reports[node-1].Copies, Copy{segment.Copy{File: file}, spanOf(i%lines, i%lines)})
 		}
 	}
 	var encoded [][]byte
 	for i, report := range reports {
 		report.Node = topology.NodeID(i + 1)
-		encoded = append(encoded, wire.Encode(report))
+		encoded = append(encoded, report.encode())
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		for i := range reports {
-			reports[i], _ = wire.Decode[Report](encoded[i])
+		var report Report
+		count := newTally(lines * 420)
+		for i := range encoded {
+			_ = report.decode(encoded[i])
+			count.add(&report)
 		}
-		Judge(1<<40, bins, reports, Backups{})
+		count.judge(1<<40, bins, Backups{})
 	}
 }

@@ -34,6 +34,7 @@ type moment struct {
 func (s *Service) sweepArchive(ctx context.Context) {
 	var w *sweeper
 	var last time.Time
+	var objects time.Duration
 	for known := new(catalog.Catalog); wait.Tick(ctx, s.config.Tuning.Step); {
 		c, due := s.config.Meta.Catalog(), s.config.Tuning.CensusEvery
 		if len(c.Archives) == 0 || !s.leadsMeta() {
@@ -46,13 +47,15 @@ func (s *Service) sweepArchive(ctx context.Context) {
 		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
 			due /= 10
 		}
+		// Each thousand objects take a request to list, which costs money.
+		due = max(due, s.config.Tuning.CensusEvery*objects/50_000)
 		changed := len(c.Archives) != len(known.Archives) || c.ArchivesClaimed != known.ArchivesClaimed
 		if (changed || time.Since(last) >= due) && s.isOriginal(ctx, c) && w.takeSign(ctx) == nil {
 			found := w.sweep(ctx, c.Archives)
 			if before := s.swept.Swap(&found); found.failure != nil && ctx.Err() == nil && (before == nil || before.failure == nil) {
 				s.config.Log.Warn("the bucket of old history cannot be used", "error", found.failure)
 			}
-			last, known = time.Now(), c
+			last, known, objects = time.Now(), c, time.Duration(found.objects)
 		}
 	}
 }
@@ -63,6 +66,7 @@ type swept struct {
 	missing []segment.ID
 	// unclaimed has, by archive, the size of those that stay only for the sake of another copy of the cluster.
 	unclaimed map[int]int64
+	objects   int
 	failure   error
 }
 
@@ -77,9 +81,16 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 	if before == nil || after == nil || len(c.Archives) != len(archives) {
 		return swept{}
 	}
-	for ref := range after.Archived {
-		if listing, listed := listings[ref.Bin]; listed && before.Archived[ref] && listing.Sizes[ref.ID] != ref.Bytes {
-			found.missing = append(found.missing, ref.ID)
+	// One that only the later census knows may have been put after the listing.
+	absent := map[segment.Ref]bool{}
+	for _, ref := range before.archived {
+		if listing, listed := listings[ref.Bin]; listed && listing.Sizes[ref.ID] != ref.Bytes {
+			absent[ref] = true
+		}
+	}
+	for _, ref := range after.archived {
+		if absent[ref] {
+			found.missing, absent[ref] = append(found.missing, ref.ID), false
 		}
 	}
 	earlier, freeing := w.unnamed, w.isFreeing()
@@ -90,8 +101,9 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 		if use == catalog.LeftArchive {
 			continue
 		}
+		found.objects += len(listing.Sizes)
 		for id, bytes := range listing.Sizes {
-			if !after.Whole || after.Named[id] {
+			if !after.Whole || after.isNamed(id) {
 				continue
 			} else if foreign || use == catalog.SharedArchive {
 				found.unclaimed[bin.Archive()] += bytes
@@ -111,8 +123,8 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 // list signs the archives that the cluster uses, by the last census, and lists them. Those that it has left may be gone, or read-only.
 func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Findings) (map[segment.Bin]archive.Listing, error) {
 	listings, used := map[segment.Bin]archive.Listing{}, map[segment.Bin]bool{segment.ArchiveBin(len(archives) - 1): true}
-	last = cmp.Or(last, new(Findings))
-	for ref := range last.Archived {
+	last = cmp.Or(last, &Findings{tally: new(tally)})
+	for _, ref := range last.archived {
 		used[ref.Bin] = true
 	}
 	for i, a := range archives {

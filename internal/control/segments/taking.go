@@ -18,9 +18,9 @@ import (
 )
 
 // report answers a census.
-func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, error) {
+func (s *Service) report(ctx context.Context, stamp topology.Stamp) ([]byte, error) {
 	if !s.fence.report(stamp) {
-		return Report{}, errOutdated
+		return nil, errOutdated
 	}
 	report, ranges := Report{Node: s.config.Node, Copies: s.copies(callTimeout / 20), Room: s.config.Room()}, s.ledRanges(ctx)
 	s.reportedBytes.Store(s.Bytes())
@@ -51,7 +51,7 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) (Report, err
 		})
 	}
 	fencing.Wait()
-	return report, nil
+	return report.encode(), nil
 }
 
 // takeCensuses is for the meta range's leader. It takes them sooner while anything is changing.
@@ -137,20 +137,12 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	if err != nil {
 		return err
 	}
-	var reports []Report
-	var mu sync.Mutex
-	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
-		if report, err := transport.CallValue[Report](ctx, s.config.Transport, node, kindReport|transport.Bulk, stamp); err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			reports = append(reports, report)
-		}
-	})
+	reports := s.gatherReports(ctx, members, stamp)
 	backups, err := s.findBackups(ctx)
 	if err != nil {
 		return err
 	}
-	findings := Judge(stamp, bins, reports, backups)
+	findings := reports.judge(stamp, bins, backups)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}
@@ -163,6 +155,25 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	s.findings.Store(&findings)
 	s.countedAt = began
 	return nil
+}
+
+func (s *Service) gatherReports(ctx context.Context, members []Member, stamp topology.Stamp) *tally {
+	var mu sync.Mutex
+	var report Report
+	expected := 0
+	if last := s.findings.Load(); last != nil {
+		expected = len(last.files)
+	}
+	all := newTally(expected)
+	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
+		encoded, err := transport.CallValue[[]byte](ctx, s.config.Transport, node, kindReport|transport.Bulk, stamp)
+		mu.Lock()
+		defer mu.Unlock()
+		if err == nil && report.decode(encoded) == nil {
+			all.add(&report)
+		}
+	})
+	return all
 }
 
 func eachUp(ctx context.Context, members []Member, call func(context.Context, topology.NodeID)) {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -30,10 +31,11 @@ const nameFormat, draftSuffix = "%08x-%016x-%s", ".draft"
 func (f File) name() string { return fmt.Sprintf(nameFormat, uint32(f.Bin), uint64(f.Deadline), f.ID) }
 
 func parseName(name string) (f File, ok bool) {
-	var id string
-	_, _ = fmt.Sscanf(name, nameFormat, &f.Bin, &f.Deadline, &id) // The comparison below tells.
-	decoded, _ := hex.DecodeString(id)
-	copy(f.ID[:], decoded)
+	fields, err := hex.DecodeString(strings.ReplaceAll(name, "-", ""))
+	if err != nil || len(fields) != 4+8+len(f.ID) {
+		return f, false
+	}
+	f.Bin, f.Deadline, f.ID = Bin(binary.BigEndian.Uint32(fields)), topology.Stamp(binary.BigEndian.Uint64(fields[4:])), ID(fields[12:])
 	return f, f.name() == name
 }
 

@@ -1,0 +1,143 @@
+package segments
+
+import (
+	"iter"
+	"slices"
+
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// tally adds up the reports of a census. A cluster has millions of files, so it keeps no pointer for any.
+type tally struct {
+	files     []talliedFile
+	positions map[segment.ID]int32
+	// copies starts with one that is none.
+	copies []talliedCopy
+	// spans has each of those in spanNumbers, and starts with that of all keys.
+	spans       []keys.Span
+	spanNumbers map[keys.Span]int32
+	// archived has the files that reads need of a bucket, some more than once.
+	archived []segment.Ref
+	answered keyspace.Runs
+	// room and capacity have an entry for each report.
+	room, capacity map[topology.NodeID]int64
+}
+
+type talliedFile struct {
+	segment.File
+	lastCopy int32
+	// named says that a range has it in any bin, and onDisk that one has it on nodes. live says that reads need it of those.
+	named, onDisk, live bool
+}
+
+type talliedCopy struct {
+	// bytes is negative if it is damaged.
+	bytes      int64
+	node       topology.NodeID
+	span, next int32
+}
+
+// newTally expects about so many files.
+func newTally(files int) *tally {
+	files += files / 16
+	return &tally{
+		files: make([]talliedFile, 0, files), positions: make(map[segment.ID]int32, files), copies: make([]talliedCopy, 1, 1+wantedCopies*files),
+		spans: []keys.Span{keyspace.Everything}, spanNumbers: map[keys.Span]int32{}, room: map[topology.NodeID]int64{}, capacity: map[topology.NodeID]int64{},
+	}
+}
+
+// find returns what is valid until its next call.
+func (t *tally) find(id segment.ID) *talliedFile {
+	position, known := t.positions[id]
+	if !known {
+		position = int32(len(t.files))
+		t.positions[id], t.files = position, append(t.files, talliedFile{})
+	}
+	return &t.files[position]
+}
+
+// add keeps none of the report's lists.
+func (t *tally) add(report *Report) {
+	t.answered, t.room[report.Node] = append(t.answered, report.Spans...), report.Room
+	for retired, files := range [...][]segment.File{report.Named, report.Retired} {
+		for _, file := range files {
+			f := t.find(file.ID)
+			if f.named = true; !file.Bin.IsArchive() {
+				f.File, f.onDisk, f.live = file, true, f.live || retired == 0
+			} else if retired == 0 {
+				t.archived = append(t.archived, file.Ref)
+			}
+		}
+	}
+	capacity := report.Room
+	for _, c := range report.Copies {
+		f := t.find(c.ID)
+		if capacity += c.Bytes; !f.onDisk && f.lastCopy == 0 {
+			f.File = c.File
+		}
+		held := talliedCopy{bytes: c.Bytes, node: report.Node, next: f.lastCopy}
+		if c.Damaged {
+			held.bytes = -1
+		}
+		if !f.onDisk {
+			held.span = t.spanNumber(c.Span)
+		}
+		f.lastCopy, t.copies = int32(len(t.copies)), append(t.copies, held)
+	}
+	t.capacity[report.Node] = capacity
+}
+
+func (t *tally) spanNumber(span keys.Span) int32 {
+	number, known := t.spanNumbers[span]
+	if !known {
+		number = int32(len(t.spans))
+		t.spanNumbers[span], t.spans = number, append(t.spans, span)
+	}
+	return number
+}
+
+// isNamed reports whether any range names a file, in any bin.
+func (t *tally) isNamed(id segment.ID) bool {
+	position, known := t.positions[id]
+	return known && t.files[position].named
+}
+
+func (t *tally) copiesOf(f *talliedFile) iter.Seq[talliedCopy] {
+	return func(yield func(talliedCopy) bool) {
+		for i := f.lastCopy; i != 0 && yield(t.copies[i]); {
+			i = t.copies[i].next
+		}
+	}
+}
+
+// isAtRest reports whether a file is live, and sound on some nodes and no others.
+func (t *tally) isAtRest(f *talliedFile, wanted []topology.NodeID) bool {
+	count := 0
+	for c := range t.copiesOf(f) {
+		if count++; c.bytes != f.Bytes || !slices.Contains(wanted, c.node) {
+			return false
+		}
+	}
+	return f.live && count > 0 && count == len(wanted)
+}
+
+// holding is a file that is not at rest.
+type holding struct {
+	file        segment.File
+	span        keys.Span
+	named, live bool
+	all, sound  []topology.NodeID
+}
+
+func (t *tally) holdingOf(f *talliedFile) *holding {
+	h := &holding{file: f.File, span: keyspace.Everything, named: f.onDisk, live: f.live}
+	for c := range t.copiesOf(f) {
+		if h.all, h.span = append(h.all, c.node), h.span.Intersect(t.spans[c.span]); c.bytes == f.Bytes {
+			h.sound = append(h.sound, c.node)
+		}
+	}
+	return h
+}
