@@ -41,6 +41,9 @@ restart_node() {
 	until curl -sf -o /dev/null "$url"; do kill -0 $! && sleep 0.1; done
 }
 
+# load_history FLAGS... gives the empty table of readings sealed history.
+load_history() { go -C "$(dirname "$0")" run ./history "$@" $(jq -r '.nodes[].sql_url' "$cluster_dir/cluster.json"); }
+
 # start_bench FLAGS... starts a benchmark, whose JSON report will be $dir/report.
 start_bench() {
 	"$shoal" bench "${target[@]}" --json "$@" >"$dir/report" 2>"$dir/progress" &

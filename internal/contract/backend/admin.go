@@ -12,7 +12,7 @@ import (
 type Admin interface {
 	Ranges(ctx context.Context) ([]RangeStatus, error)
 	Nodes(ctx context.Context) ([]NodeStatus, error)
-	Segments(ctx context.Context) ([]SegmentStatus, error)
+	Segments(ctx context.Context, onlyWeak bool) ([]SegmentStatus, error)
 	// UnclaimedBytes returns how much stays in each of the catalog's Archives only because another copy of the cluster may need it.
 	UnclaimedBytes(ctx context.Context) map[int]int64
 	Events(ctx context.Context, log Log) ([]Event, error)

@@ -113,6 +113,17 @@ func (t *tally) copiesOf(f *talliedFile) iter.Seq[talliedCopy] {
 	}
 }
 
+func (t *tally) holdersOf(ref segment.Ref) (sound, damaged []topology.NodeID) {
+	for c := range t.copiesOf(t.find(ref.ID)) {
+		if c.bytes == ref.Bytes {
+			sound = append(sound, c.node)
+		} else {
+			damaged = append(damaged, c.node)
+		}
+	}
+	return sound, damaged
+}
+
 // isAtRest reports whether a file is live, and sound on some nodes and no others.
 func (t *tally) isAtRest(f *talliedFile, wanted []topology.NodeID) bool {
 	count := 0

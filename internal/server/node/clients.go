@@ -27,8 +27,8 @@ func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
 	return nodes, err
 }
 
-func (a ownAdmin) Segments(ctx context.Context) ([]backend.SegmentStatus, error) {
-	return a.node.segments.List(ctx)
+func (a ownAdmin) Segments(ctx context.Context, onlyWeak bool) ([]backend.SegmentStatus, error) {
+	return a.node.segments.List(ctx, onlyWeak)
 }
 
 func (a ownAdmin) UnclaimedBytes(ctx context.Context) map[int]int64 {

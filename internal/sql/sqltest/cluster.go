@@ -302,7 +302,7 @@ func (*Cluster) Drain(context.Context, topology.NodeID) error { return errOneNod
 func errOneNode() error { return sqlstate.NotSupported("moving data in a cluster for tests") }
 
 // Segments implements backend.Admin. Nothing is sealed.
-func (*Cluster) Segments(context.Context) ([]backend.SegmentStatus, error) { return nil, nil }
+func (*Cluster) Segments(context.Context, bool) ([]backend.SegmentStatus, error) { return nil, nil }
 
 // UnclaimedBytes implements backend.Admin.
 func (*Cluster) UnclaimedBytes(context.Context) map[int]int64 { return nil }

@@ -12,8 +12,8 @@ type segmentRow struct {
 	table string
 }
 
-func listSegments(s Session) (rows []segmentRow, _ error) {
-	all, err := s.Admin().Segments(s.Context())
+func listSegments(s Session, onlyWeak bool) (rows []segmentRow, _ error) {
+	all, err := s.Admin().Segments(s.Context(), onlyWeak)
 	for _, segment := range all {
 		if table := s.Catalog().TableByID(segment.Table); table != nil {
 			rows = append(rows, segmentRow{segment, table.Name})
@@ -22,9 +22,9 @@ func listSegments(s Session) (rows []segmentRow, _ error) {
 	return rows, err
 }
 
-func segments() *View {
+func segments(onlyWeak bool) *View {
 	type row = segmentRow
-	return newView(catalog.ReadRole, listSegments,
+	return newView(catalog.ReadRole, func(s Session) ([]row, error) { return listSegments(s, onlyWeak) },
 		text("segment_id", func(r row) string { return r.ID }),
 		text("table_name", func(r row) string { return r.table }),
 		text("start_key", func(r row) string { return r.Span.Start.String() }),

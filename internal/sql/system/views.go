@@ -81,7 +81,7 @@ func Columns() map[string][]catalog.Column {
 var views = sync.OnceValue(func() map[string]*View {
 	all := map[string]*View{
 		StatementsView: statementTotals(), "slow_statements": slowStatements(),
-		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(), "archives": archives(),
+		ActivityView: sessions(), "sequences": sequences(), "cluster": cluster(), "segments": segments(false), "weak_segments": segments(true), "archives": archives(),
 		"ranges": ranges(), "nodes": nodes(), "events": events(), "refused_lines": refusedLines(), "audit_log": auditLog(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users": users(), "tokens": tokens(), "tag_maps": tagMaps(), "rollups": rollups(),
 	}

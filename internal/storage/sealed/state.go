@@ -118,7 +118,10 @@ func (s *State) Join(right *State) *State {
 
 func inOrder(entries []Entry) []Entry {
 	slices.SortFunc(entries, func(a, b Entry) int {
-		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Window.From, b.Window.From), slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Span.Start, b.Span.Start))
+		if order := cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Window.From, b.Window.From)); order != 0 {
+			return order
+		}
+		return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.Span.Start, b.Span.Start))
 	})
 	return entries
 }

@@ -26,7 +26,7 @@ const (
 	weakQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", voters, problem
 		FROM shoal.ranges WHERE problem IS NOT NULL ORDER BY range_id`
 	segmentsQuery = `SELECT table_name AS "table", problem, count(*) AS segments, sum(bytes)::bigint / 1048576 AS "size MiB", min(first_ts) AS "from", max(last_ts) AS "to"
-		FROM shoal.segments WHERE problem IS NOT NULL GROUP BY 1, 2 ORDER BY 1, 2`
+		FROM shoal.weak_segments GROUP BY 1, 2 ORDER BY 1, 2`
 	clockQuery = `WITH keepers AS (SELECT node_id, machine, state,
 			state = 'live' OR state = 'draining' AND problem IS DISTINCT FROM 'does not answer' AS up FROM shoal.nodes WHERE keeper)
 		SELECT node_id AS node, machine, state,
