@@ -46,6 +46,16 @@ func TestAnEngineerFindsAndPlotsASensorWithNoSQL(t *testing.T) {
 	must("INSERT INTO readings VALUES ('north', 'l1', $1, 'flow', now(), 4711)", odd)
 	step("it is live", points(31), shows("sensors", "4711"))
 	step("a silent sensor", clicks("sensors", "retired"), points(7), shows("plots", "Nothing newer than 2020-01-01 00:07:00"))
+	step("a chosen time", do(`document.getElementById("until").value = "2020-01-01T00:04"; document.getElementById("until").dispatchEvent(new Event("change"))`),
+		points(4), shows("plots", "It has no readings in this time"))
+	step("dragging", do(`{
+		const over = document.querySelector("#plots .u-over"), { right, top, width } = over.getBoundingClientRect();
+		for (const [type, minutes] of [["mouseenter", 7], ["mousedown", 7], ["mousemove", 3], ["mouseup", 3]]) {
+			over.dispatchEvent(new MouseEvent(type, { clientX: right - width * minutes / 60, clientY: top + 9, movementX: 1, bubbles: true }));
+		}
+	}`), holds(`$("#window").value === "5 minutes"`), points(1))
+	step("later", chromedp.Click("#later"), holds(`$("#until").value > "2020-01-01T00:03"`), chromedp.Click("#later"), points(5))
+	step("the present", chromedp.Click("#live"), shows("plots", "Nothing newer than"))
 	step("the address holds it all", chromedp.Reload(), holds(`document.querySelectorAll("#plots canvas").length === 2`))
 	step("texts", clicks("plant-names", "south"), clicks("line-names", "l9"), clicks("device-names", "mixer"), clicks("sensors", "recipe"), shows("plots", "rye"))
 

@@ -7,7 +7,7 @@ import { MAX_TABLE_ROWS, byID, element, formatDate, lineChart, link, showTable }
 const EVERY_MS = 1000, LISTED_TEXTS = 20;
 const HOUR = 3600, DAY = 24 * HOUR;
 // Each window has its length and that of its buckets, in seconds.
-const WINDOWS = { "5 minutes": [300, 1], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY] };
+const WINDOWS = { "10 seconds": [10, 0.02], "minute": [60, 0.1], "5 minutes": [300, 1], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY], "10 years": [3653 * DAY, 7 * DAY] };
 const USUAL_WINDOW = "hour";
 
 function formatAge(seconds) {
@@ -17,10 +17,14 @@ function formatAge(seconds) {
 
 const toPoint = (text) => (Number.isFinite(Number(text)) ? Number(text) : null);
 
+// An address has the end of its window as a date and time in UTC, and none while it follows the present.
+const toUntil = (seconds) => new Date(Math.ceil(seconds) * 1000).toISOString().slice(0, 19);
+const fromUntil = (text) => toPoint(Date.parse(`${text}Z`) / 1000);
+
 // Plot draws a sensor's numbers, or lists its texts. If the sensor has been silent for the whole window, it shows the last one that had readings.
 class Plot {
-  constructor(sensor) {
-    this.sensor = sensor;
+  constructor(sensor, onSelect) {
+    Object.assign(this, { sensor, onSelect });
     this.box = element("div", "", "plot");
     this.note = element("small", "");
     this.box.appendChild(element("h2", sensor)).append(this.note);
@@ -28,23 +32,23 @@ class Plot {
     this.texts = this.box.appendChild(element("div", "", "table"));
   }
 
-  async refresh(source, [length, step]) {
-    const from = (kind) => `${source.from(kind)} AND sensor = ${literal(this.sensor)}`;
+  async refresh(source, [length, step], until) {
+    const from = (kind) => `${source.from(kind)} AND sensor = ${literal(this.sensor)}${until === null ? "" : ` AND ts <= to_timestamp(${until})`}`;
     const [[now, newest]] = await rowsOf(`SELECT extract(epoch FROM now()), extract(epoch FROM max(ts)) ${from("number")}`);
-    const silent = newest !== null && newest < now - length;
-    const end = Number(silent ? newest : Math.max(now, newest));
+    const silent = until === null && newest !== null && newest < now - length;
+    const end = this.end = until ?? Number(silent ? newest : Math.max(now, newest));
     const [rows, texts] = await Promise.all([
-      newest === null ? [] : rowsOf(`SELECT extract(epoch FROM time_bucket('${step} s', ts)), avg(value), min(value), max(value)
+      newest === null ? [] : rowsOf(`SELECT extract(epoch FROM time_bucket('${step} s', ts, timestamptz 'epoch')), avg(value), min(value), max(value)
         ${from("number")} AND ts >= to_timestamp(${Math.floor((end - length) / step) * step}) GROUP BY 1 ORDER BY 1`),
       source.kinds.includes("text") ? rowsOf(`SELECT ts, left(value, 1000) ${from("text")} ORDER BY ts DESC LIMIT ${LISTED_TEXTS}`) : [],
     ]);
     Object.assign(this.note, { className: "", textContent: silent ? `Nothing newer than ${formatDate(end)} UTC` : "" });
-    showTable(this.texts, ["Time", "Text"], texts, rows.length ? "" : "This device has no such sensor.");
+    showTable(this.texts, ["Time", "Text"], texts, rows.length ? "" : until === null ? "This device has no such sensor." : "It has no readings in this time.");
     this.body.hidden = !rows.length;
     this.box.dataset.points = rows.length;
     if (!rows.length) return;
     const describe = (n) => (n === null || n === undefined ? "" : String(Number(n.toPrecision(7))));
-    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe, band: true });
+    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe, band: true, onSelect: this.onSelect });
     this.chart.setData(rows[0].map((_, i) => rows.map((row) => toPoint(row[i]))));
     this.chart.setScale("x", { min: end - length, max: end });
   }
@@ -61,8 +65,26 @@ export class DeviceView {
 
   constructor() {
     byID("window").append(...Object.keys(WINDOWS).map((name) => new Option(name)));
-    byID("window").addEventListener("change", ({ target }) => { location.hash = addressOf({ ...this.place, span: target.value }); });
+    byID("window").addEventListener("change", ({ target }) => this.go({ span: target.value }));
+    byID("until").addEventListener("change", ({ target }) => this.go({ until: target.value || null }));
+    byID("live").addEventListener("click", () => this.go({ until: null }));
+    for (const [id, share] of [["earlier", -0.5], ["later", 0.5]]) {
+      byID(id).addEventListener("click", () => {
+        const end = fromUntil(this.place.until) ?? [...this.plots.values()][0]?.end ?? Date.now() / 1000;
+        this.go({ until: toUntil(end + share * WINDOWS[byID("window").value][0]) });
+      });
+    }
     onTyping(byID("sensor-filter"), () => this.refresh());
+  }
+
+  go(changes) {
+    location.hash = addressOf({ ...this.place, ...changes });
+  }
+
+  // zoom shows the shortest window that holds a stretch of time, around its middle.
+  zoom(from, to) {
+    const [span, [length]] = Object.entries(WINDOWS).find(([, [each]]) => each >= Math.floor(to - from));
+    this.go({ span, until: toUntil((from + to + length) / 2) });
   }
 
   // show takes no source if no device is chosen.
@@ -71,8 +93,10 @@ export class DeviceView {
     byID("device").hidden = !source;
     byID("device-name").textContent = place.path.join(" / ");
     byID("window").value = Object.hasOwn(WINDOWS, place.span) ? place.span : USUAL_WINDOW;
+    if (byID("until").value !== (place.until ?? "")) byID("until").value = place.until ?? "";
+    byID("later").disabled = byID("live").disabled = fromUntil(place.until) === null;
     // Nothing of another device or window stays, even from an answer that is still on its way.
-    const view = JSON.stringify([source?.from("number"), byID("window").value]);
+    const view = JSON.stringify([source?.from("number"), byID("window").value, place.until]);
     for (const [sensor, plot] of this.plots) {
       if (view !== this.view || !place.plotted.includes(sensor)) this.plots.delete(sensor) && plot.remove();
     }
@@ -94,9 +118,9 @@ export class DeviceView {
         byID("device-about").textContent = row.map((value, i) => i >= 3 && value !== null && `${names[i]}: ${value}`).filter(Boolean).join(", ");
       }, () => {}), // A cluster need not have that table.
       ...place.plotted.map((sensor) => {
-        if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor)).get(sensor).box);
+        if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor, (from, to) => this.zoom(from, to))).get(sensor).box);
         const plot = this.plots.get(sensor);
-        return plot.refresh(source, WINDOWS[byID("window").value]).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
+        return plot.refresh(source, WINDOWS[byID("window").value], fromUntil(place.until)).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
       }),
     ]);
   }

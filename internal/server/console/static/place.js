@@ -7,10 +7,10 @@ export const isDataPage = () => location.hash.startsWith("#data");
 export function currentPlace() {
   const query = new URLSearchParams(location.hash.slice("#data?".length));
   const depth = [...LEVELS, ""].findIndex((level) => !level || !query.has(level));
-  return { table: query.get("table"), path: LEVELS.slice(0, depth).map((level) => query.get(level)), plotted: query.getAll("plot"), span: query.get("window") };
+  return { table: query.get("table"), path: LEVELS.slice(0, depth).map((level) => query.get(level)), plotted: query.getAll("plot"), span: query.get("window"), until: query.get("until") };
 }
 
-export function addressOf({ table, path, plotted = [], span }) {
-  const pairs = [["table", table], ...path.map((name, i) => [LEVELS[i], name]), ...plotted.map((sensor) => ["plot", sensor]), ["window", span]];
+export function addressOf({ table, path, plotted = [], span, until }) {
+  const pairs = [["table", table], ...path.map((name, i) => [LEVELS[i], name]), ...plotted.map((sensor) => ["plot", sensor]), ["window", span], ["until", until]];
   return `#data?${new URLSearchParams(pairs.filter(([, value]) => typeof value === "string"))}`;
 }

@@ -72,8 +72,8 @@ function timeLabels(_chart, ticks, _axis, _space, step) {
 }
 
 // lineChart draws series against time. With twoScales, the second has its own axis. With band, the second and third bound an area. describe
-// gives the text of a series' value at a position.
-export function lineChart(parent, labels, { twoScales = false, fromZero = true, band = false, describe = formatRate } = {}) {
+// gives the text of a series' value at a position. onSelect takes the times between which the user has dragged.
+export function lineChart(parent, labels, { twoScales = false, fromZero = true, band = false, describe = formatRate, onSelect } = {}) {
   const width = (_chart, ticks) => Math.max(60, 20 + 8 * Math.max(0, ...(ticks ?? []).map(({ length }) => length)));
   const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
   const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1] } : {};
@@ -87,6 +87,10 @@ export function lineChart(parent, labels, { twoScales = false, fromZero = true, 
       ...labels.map((label, i) => ({ label, stroke: COLOURS[band ? 0 : i], ...(band && i > 0 && { width: 0, points: { show: false } }), scale: scaleOf(i), value: (_chart, n, _series, at) => describe(n, i, at) })),
     ],
     bands: band ? [{ series: [3, 2], fill: `${COLOURS[0]}33` }] : [],
+    ...(onSelect && {
+      cursor: { drag: { setScale: false, dist: 5 } },
+      hooks: { setSelect: [(self) => self.select.width > 0 && onSelect(self.posToVal(self.select.left, "x"), self.posToVal(self.select.left + self.select.width, "x"))] },
+    }),
     // One point gets a minute around it.
     scales: { x: { range: (self, min, max) => (self.data[0].length === 1 && !band ? [self.data[0][0] - 30, self.data[0][0] + 30] : [min, max]) }, y: scale, right: scale },
     axes: [{ values: timeLabels, space: 80 }, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
