@@ -19,6 +19,9 @@ func TestSummariesOverTime(t *testing.T) {
 		counter_agg(ts, value) AS c, state_agg(ts, state) AS s FROM v GROUP BY 1`)
 	const byHour = " FROM hours WINDOW w AS (ORDER BY hour) ORDER BY hour"
 	for query, want := range map[string]string{
+		"SELECT idelta_left(rollup(c)), idelta_right(rollup(c)), irate_left(rollup(c)) * 600, round(irate_right(rollup(c)) * 1800) FROM hours":                                                                                   "20|20|20|30",
+		"SELECT idelta_right(c), irate_left(c) * 600" + byHour:                                                                                                                                                                   "5|20\n0|NULL",
+		"SELECT (rollup(c)::text, rollup(s)::text) = (SELECT counter_agg(ts, value)::text, state_agg(ts, state)::text FROM v) FROM hours":                                                                                        "t",
 		"SELECT integral(time_weight('LOCF', ts, value), 'minutes'), average(time_weight('linear', ts, value)) * 60 FROM v":                                                                                                      "1100|1025",
 		"SELECT average(held), first_val(held), last_val(c), last_time(held) - first_time(c)" + byHour:                                                                                                                           "25|10|5|00:40:00\nNULL|25|25|00:00:00",
 		"SELECT interpolated_integral(held, hour, '1 hour', lag(held) OVER w, lead(held) OVER w, 'min')" + byHour:                                                                                                                "1050\n1300",
@@ -40,21 +43,23 @@ func TestSummariesOverTime(t *testing.T) {
 		expect(t, s, query, want)
 	}
 	for query, code := range map[string]sqlstate.Code{
-		"SELECT time_weight('cubic', ts, value) FROM v":                         "22023",
-		"SELECT counter_agg(date_trunc('hour', ts), value) FROM v":              "21000",
-		"SELECT counter_agg('infinity', 1)":                                     "22008",
-		"SELECT lttb(ts, value, 2) FROM v":                                      "22023",
-		"SELECT integral(held, 'month') FROM hours":                             "22023",
-		"SELECT duration_in(s, 1) FROM hours":                                   "22023",
-		"SELECT interpolated_delta(c, hour, '1 minute') FROM hours":             "22023",
-		"SELECT interpolated_average(held, hour, '1 hour', held) FROM hours":    "22023",
-		"SELECT delta('\\x0102')":                                               "22P03",
-		"SELECT * FROM into_values('\\x000000')":                                "22P03",
-		"SELECT delta(held) FROM hours":                                         "42883",
-		"SELECT unnest(lttb(ts, value, 3)) FROM v":                              "0A000",
-		"SELECT * FROM hours, generate_series(1, length(into_values(s)::text))": "0A000",
-		"SELECT '{1}'::record":                                                  "0A000",
-		"CREATE TABLE kept (s stateagg)":                                        "0A000",
+		"SELECT rollup(c) FROM hours, generate_series(1, 2)":                          "21000",
+		"SELECT rollup(CASE WHEN last_val(c) = 5 THEN held ELSE line END) FROM hours": "22023",
+		"SELECT time_weight('cubic', ts, value) FROM v":                               "22023",
+		"SELECT counter_agg(date_trunc('hour', ts), value) FROM v":                    "21000",
+		"SELECT counter_agg('infinity', 1)":                                           "22008",
+		"SELECT lttb(ts, value, 2) FROM v":                                            "22023",
+		"SELECT integral(held, 'month') FROM hours":                                   "22023",
+		"SELECT duration_in(s, 1) FROM hours":                                         "22023",
+		"SELECT interpolated_delta(c, hour, '1 minute') FROM hours":                   "22023",
+		"SELECT interpolated_average(held, hour, '1 hour', held) FROM hours":          "22023",
+		"SELECT delta('\\x0102')":                                                     "22P03",
+		"SELECT * FROM into_values('\\x000000')":                                      "22P03",
+		"SELECT delta(held) FROM hours":                                               "42883",
+		"SELECT unnest(lttb(ts, value, 3)) FROM v":                                    "0A000",
+		"SELECT * FROM hours, generate_series(1, length(into_values(s)::text))":       "0A000",
+		"SELECT '{1}'::record":                                                        "0A000",
+		"CREATE TABLE kept (s stateagg)":                                              "0A000",
 	} {
 		if _, err := s.Run(query); !sqlstate.Is(err, code) {
 			t.Errorf("%s gave %v, want %s", query, err, code)
@@ -80,6 +85,8 @@ func TestSummariesOverTimeAgreeWithWindows(t *testing.T) {
 		"average(time_weight('LOCF', ts, value)) FROM readings":                  "sum(value * seconds) / sum(seconds)",
 		"integral(time_weight('Linear', ts, value)) FROM readings":               trapezoids,
 		"sum(interpolated_integral(a, hour, '1 hour', a0, a1)) FROM " + hours:    trapezoids,
+		"integral(rollup(a)) FROM " + hours:                                      trapezoids,
+		"delta(rollup(c)) FROM " + hours:                                         increase,
 		"delta(counter_agg(ts, value)) FROM readings":                            increase,
 		"sum(interpolated_delta(c, hour, '1 hour', c0, c1)) FROM " + hours:       increase,
 		"date_part('epoch', duration_in(state_agg(ts, value), 3)) FROM readings": "coalesce(sum(seconds) FILTER (WHERE value = 3), 0)",

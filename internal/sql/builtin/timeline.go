@@ -102,9 +102,20 @@ func counterFunctions() []*definition {
 		return optional(types.NewFloat(c.Increase()/seconds(c)), c.Span() != 0)
 	})
 	decode := timeline.DecodeCounter
+	ofStep := func(step func(timeline.Counter) timeline.Counter) func(string) (timeline.Counter, error) {
+		return func(encoded string) (timeline.Counter, error) {
+			whole, err := decode(encoded)
+			return step(whole), err
+		}
+	}
+	first, last := ofStep(timeline.Counter.FirstStep), ofStep(timeline.Counter.LastStep)
 	return append(endAccessors(types.CounterSummary, decode),
 		accessor("delta(summary countersummary) float8", decode, delta),
 		accessor("rate(summary countersummary) float8", decode, rate),
+		accessor("idelta_left(summary countersummary) float8", first, delta),
+		accessor("idelta_right(summary countersummary) float8", last, delta),
+		accessor("irate_left(summary countersummary) float8", first, rate),
+		accessor("irate_right(summary countersummary) float8", last, rate),
 		accessor("time_delta(summary countersummary) float8", decode, plain(func(c timeline.Counter) types.Value { return types.NewFloat(seconds(c)) })),
 		accessor("num_elements(summary countersummary) int8", decode, plain(func(c timeline.Counter) types.Value { return types.NewInt(c.Points) })),
 		accessor("num_changes(summary countersummary) int8", decode, plain(func(c timeline.Counter) types.Value { return types.NewInt(c.Changes) })),

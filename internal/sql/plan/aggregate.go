@@ -48,6 +48,8 @@ const (
 	CounterAgg
 	StateAgg
 	LTTB
+	// JoinSummaries makes one of several that TimeWeight, CounterAgg or StateAgg has made.
+	JoinSummaries
 
 	// SumCounts adds bigints into a bigint, and is 0 for no rows. Like Spread, it
 	// is only for the optimizer.
@@ -66,7 +68,7 @@ var aggregateNames = [...]string{
 	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
 	CovarPop: "covar_pop", CovarSamp: "covar_samp", Corr: "corr", RegrSlope: "regr_slope", RegrIntercept: "regr_intercept", RegrR2: "regr_r2",
 	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
-	TimeWeight: "time_weight", CounterAgg: "counter_agg", StateAgg: "state_agg", LTTB: "lttb",
+	TimeWeight: "time_weight", CounterAgg: "counter_agg", StateAgg: "state_agg", LTTB: "lttb", JoinSummaries: "rollup",
 	SumCounts: "sum_counts", Spread: "spread", PairMoments: "pair_moments",
 }
 
@@ -109,7 +111,7 @@ func (f AggregateFunc) OrderedSet() bool { return f >= PercentileCont && f <= Mo
 func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 || f == PairMoments }
 
 // OverTime reports whether f summarises one signal in the order of time.
-func (f AggregateFunc) OverTime() bool { return f >= TimeWeight && f <= LTTB }
+func (f AggregateFunc) OverTime() bool { return f >= TimeWeight && f <= JoinSummaries }
 
 // Signature is the types to which a call's arguments must be cast, and its result's.
 type Signature struct {
@@ -192,10 +194,11 @@ func (f AggregateFunc) resolveOverTime(args []types.Type) (Signature, bool) {
 	}
 	const time, float = types.Timestamptz, types.Float8
 	_, chosen, err := builtin.Choose(f.String(), map[AggregateFunc][]builtin.Signature{
-		TimeWeight: {takes(types.TimeWeightSummary, types.Text, time, float)},
-		CounterAgg: {takes(types.CounterSummary, time, float)},
-		StateAgg:   {takes(types.StateAgg, time, types.Text), takes(types.StateAgg, time, types.Int8), takes(types.StateAgg, time, float)},
-		LTTB:       {takes(types.TimeVector, time, float, types.Int8)},
+		TimeWeight:    {takes(types.TimeWeightSummary, types.Text, time, float)},
+		CounterAgg:    {takes(types.CounterSummary, time, float)},
+		StateAgg:      {takes(types.StateAgg, time, types.Text), takes(types.StateAgg, time, types.Int8), takes(types.StateAgg, time, float)},
+		LTTB:          {takes(types.TimeVector, time, float, types.Int8)},
+		JoinSummaries: {takes(types.TimeWeightSummary, types.TimeWeightSummary), takes(types.CounterSummary, types.CounterSummary), takes(types.StateAgg, types.StateAgg)},
 	}[f], args)
 	return Signature(chosen), err == nil
 }

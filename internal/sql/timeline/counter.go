@@ -8,21 +8,43 @@ type Counter struct {
 	// Lost is the sum of the values from which it was reset.
 	Lost                    float64
 	Points, Changes, Resets int64
+	// Second and NextToLast are the ends' neighbours, if it has two points or more.
+	Second, NextToLast Point
 }
 
 // NewCounter needs at least one point, and no two at one time.
 func NewCounter(points []Point) Counter {
-	c := Counter{Ends: Ends{points[0], points[len(points)-1]}, Points: int64(len(points))}
-	for i := 1; i < len(points); i++ {
-		before, after := points[i-1].Value, points[i].Value
-		if after != before {
-			c.Changes++
-		}
-		if after < before {
-			c.Lost, c.Resets = c.Lost+before, c.Resets+1
-		}
+	c := Counter{Ends: Ends{points[0], points[0]}, Points: 1}
+	for _, p := range points[1:] {
+		c.add(p)
 	}
 	return c
+}
+
+func (c *Counter) add(p Point) {
+	if p.Value != c.Last.Value {
+		c.Changes++
+	}
+	if p.Value < c.Last.Value {
+		c.Lost, c.Resets = c.Lost+c.Last.Value, c.Resets+1
+	}
+	if c.Points++; c.Points == 2 {
+		c.Second = p
+	}
+	c.NextToLast, c.Last = c.Last, p
+}
+
+// FirstStep returns the counter of only the first two points, or of the only one.
+func (c Counter) FirstStep() Counter { return c.step(c.First, c.Second) }
+
+// LastStep is FirstStep for the last two.
+func (c Counter) LastStep() Counter { return c.step(c.NextToLast, c.Last) }
+
+func (c Counter) step(from, to Point) Counter {
+	if c.Points < 2 {
+		return c
+	}
+	return NewCounter([]Point{from, to})
 }
 
 // Increase returns how far the counter has counted.
@@ -55,12 +77,13 @@ func (c Counter) Widen(b Bucket, previous, next *Ends) (Counter, error) {
 // Encode returns what DecodeCounter reads.
 func (c Counter) Encode() string {
 	dst := wire.AppendFloat(appendPoints(nil, c.First, c.Last), c.Lost)
-	return string(wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, c.Points), c.Changes), c.Resets))
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, c.Points), c.Changes), c.Resets)
+	return string(appendPoints(dst, c.Second, c.NextToLast))
 }
 
 // DecodeCounter reads a Counter.
 func DecodeCounter(encoded string) (Counter, error) {
 	return decode(encoded, func(in *wire.Reader) Counter {
-		return Counter{Ends{readPoint(in), readPoint(in)}, in.Float(), in.Int(), in.Int(), in.Int()}
+		return Counter{Ends{readPoint(in), readPoint(in)}, in.Float(), in.Int(), in.Int(), in.Int(), readPoint(in), readPoint(in)}
 	})
 }

@@ -31,7 +31,8 @@ func (s *States) Add(time int64, state string) {
 	}
 }
 
-func (s States) ends() Ends {
+// Edges returns the first and the last time.
+func (s States) Edges() Ends {
 	return Ends{Point{Time: s.Periods[0].Start}, Point{Time: s.Periods[len(s.Periods)-1].End}}
 }
 
@@ -60,7 +61,7 @@ func (s States) Widen(b Bucket, previous *States) (States, error) {
 	wide, periods := States{Numbers: s.Numbers}, s.Periods
 	var before *Ends
 	if previous != nil {
-		before = new(previous.ends())
+		before = new(previous.Edges())
 		if b.Start < periods[0].Start {
 			periods = slices.Insert(slices.Clip(periods), 0, Period{previous.Periods[len(previous.Periods)-1].State, b})
 		}
@@ -69,7 +70,7 @@ func (s States) Widen(b Bucket, previous *States) (States, error) {
 		wide.Add(p.Start, p.State)
 	}
 	wide.Periods[len(wide.Periods)-1].End = b.End
-	return wide, b.check(s.ends(), before, nil)
+	return wide, b.check(s.Edges(), before, nil)
 }
 
 // Encode returns what DecodeStates reads.
@@ -78,7 +79,7 @@ func (s States) Encode() string {
 	for _, p := range s.Periods {
 		dst = wire.AppendBytes(wire.AppendInt(dst, p.Start), p.State)
 	}
-	return string(wire.AppendInt(dst, s.ends().Last.Time))
+	return string(wire.AppendInt(dst, s.Edges().Last.Time))
 }
 
 // DecodeStates reads States.

@@ -64,6 +64,8 @@ func New(spec Spec) State {
 		s.accumulator = &counter{}
 	case spec.Func == plan.ArrayAgg:
 		s.accumulator = &collector{spec: spec}
+	case spec.Func == plan.JoinSummaries:
+		s.accumulator, s.untested = &summaries{spec: spec}, 1
 	case spec.Func.OverTime():
 		signals := newSignals(spec)
 		s.accumulator, s.tested, s.untested = signals, signals.time, signals.time+2
