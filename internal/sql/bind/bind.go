@@ -136,6 +136,8 @@ type binder struct {
 	views []string
 	// uses collects the relations that source itself names, for View.Uses.
 	uses map[string]int
+	// onUse, if set, is told of each table or view that FROM names.
+	onUse func(*pg.RangeVar, []column)
 	// quoted collects the strings of a definition by their offsets. It is nil for any other statement.
 	quoted map[int32]quotedLiteral
 

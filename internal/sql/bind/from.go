@@ -137,6 +137,9 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 	if !b.stored {
 		b.uses[name] = len(r.columns)
 	}
+	if b.onUse != nil {
+		b.onUse(node, r.columns)
+	}
 	return r
 }
 
@@ -295,6 +298,10 @@ func (b *binder) joinExpr(node *pg.JoinExpr, s *scope) source {
 		join.On = b.argument("JOIN/ON", node.Quals, on.in(conditionClause("JOIN conditions")), types.Bool)
 	}
 	if node.Alias != nil {
+		// Names that go by position rely on their columns.
+		for _, c := range joined.columns[:min(len(joined.columns), len(node.Alias.Colnames))] {
+			b.use(nowhere, c.expr)
+		}
 		return b.newSource(relation{join, joined.columns}, "", node.Alias, s.level)
 	}
 	return joined
@@ -323,7 +330,7 @@ func (b *binder) joinUsing(kind pg.JoinType, names []string, left, right []colum
 			if !found {
 				b.fail(nowhere, pgerrcode.UndefinedColumn, "column %q specified in USING clause does not exist in %s table", name, side)
 			}
-			return c.expr
+			return b.use(nowhere, c.expr)
 		}
 		pair := []plan.Expr{find("left", left), find("right", right)}
 		unified := b.unify("JOIN/USING", pair, nil)

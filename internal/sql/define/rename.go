@@ -2,9 +2,7 @@ package define
 
 import (
 	"cmp"
-	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -32,7 +30,7 @@ func (e *editor) rename(node *pg.RenameStmt) error {
 	case table != nil && table.Source != 0:
 		return errFrozenTable(table)
 	case table == nil && kind == pg.ObjectType_OBJECT_COLUMN:
-		return sqlstate.NotSupported("renaming a column of a view")
+		return e.renameViewColumn(e.catalog.Views[name], node.Subname, node.Newname)
 	case table == nil:
 		return e.renameView(e.catalog.Views[name], node.Newname)
 	case kind == pg.ObjectType_OBJECT_VIEW:
@@ -45,35 +43,36 @@ func (e *editor) rename(node *pg.RenameStmt) error {
 	return e.renameTable(table, node.Newname)
 }
 
-// checkUnseen refuses a change to a relation if a view sees more than its first few columns. Views are kept as text, which would then mean something else.
-// That of a roll-up follows a renaming.
-func (e *editor) checkUnseen(action, relation string, spared int) error {
-	for _, name := range slices.Sorted(maps.Keys(e.catalog.Views)) {
-		if width, uses := e.catalog.Views[name].Uses[relation]; uses && width > spared && (e.nounOf(name) != rollupNoun || !strings.HasPrefix(action, "renaming")) {
-			err := sqlstate.NotSupported("%s %s, which the view %s uses,", action, relation, name)
-			if e.nounOf(name) != rollupNoun {
-				err.Hint = "Drop the view and make it again, in the same transaction."
-			}
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *editor) checkRenamable(old, name string) error {
+func (e *editor) renameView(view *catalog.View, name string) error {
 	if e.exists(name) {
 		return errExists(name)
 	}
-	return e.checkUnseen("renaming", old, -1)
+	return e.followedBy(view.Name, name, asWritten, func() { e.moveView(view, name) })
 }
 
-func (e *editor) renameView(view *catalog.View, name string) error {
-	if err := e.checkRenamable(view.Name, name); err != nil {
-		return err
-	}
+func (e *editor) moveView(view *catalog.View, name string) {
 	delete(e.catalog.Views, view.Name)
 	view.Name, e.catalog.Views[name] = name, view
-	return nil
+}
+
+func (e *editor) moveTable(table *catalog.Table, name string) {
+	delete(e.catalog.Tables, table.Name)
+	table.Name, e.catalog.Tables[name] = name, table
+}
+
+func (e *editor) renameViewColumn(view *catalog.View, old, name string) error {
+	columns := &catalog.Table{Name: view.Name, Columns: view.Columns}
+	at := position(columns, old)
+	switch {
+	case at < 0:
+		return errNoColumn(columns, old)
+	case position(columns, name) >= 0:
+		return errColumnExists(columns, name)
+	}
+	return e.followedBy(view.Name, view.Name, keepingName(view.Columns, at), func() {
+		view.Columns = slices.Clone(view.Columns)
+		view.Columns[at].Name, view.Comments = name, view.Comments.With(name, view.Comments[old]).With(old, "")
+	})
 }
 
 // renameTable renames the table's companions too, whose names end with its own.
@@ -85,11 +84,12 @@ func (e *editor) renameTable(table *catalog.Table, name string) error {
 		if len(next) > catalog.MaxNameBytes {
 			return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of its companion %s would have over %d bytes", next, catalog.MaxNameBytes)
 		}
-		if err := cmp.Or(e.checkRenamable(member.Name, next), e.aliasInRollups(member, next)); err != nil {
+		if e.exists(next) {
+			return errExists(next)
+		}
+		if err := e.followedBy(member.Name, next, asWritten, func() { e.moveTable(member, next) }); err != nil {
 			return err
 		}
-		delete(e.catalog.Tables, member.Name)
-		member.Name, e.catalog.Tables[next] = next, member
 	}
 	return e.checkRollups()
 }
@@ -98,11 +98,8 @@ func errNoColumn(table *catalog.Table, name string) *sqlstate.Error {
 	return sqlstate.Errorf(pgerrcode.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
 }
 
-// editColumn returns a column that no view sees, and that the table shares with no other version of the catalog.
-func (e *editor) editColumn(action string, table *catalog.Table, at int) (*catalog.Column, error) {
-	table.Columns = slices.Clone(table.Columns)
-	before := slices.DeleteFunc(slices.Clone(table.Columns[:at]), func(c catalog.Column) bool { return c.Hidden })
-	return &table.Columns[at], e.checkUnseen(action+" a column of", table.Name, len(before))
+func errColumnExists(table *catalog.Table, name string) *sqlstate.Error {
+	return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", name, table.Name)
 }
 
 func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
@@ -112,13 +109,15 @@ func (e *editor) renameColumn(table *catalog.Table, old, name string) error {
 	}
 	for _, member := range e.catalog.Family(table) {
 		if position(member, name) >= 0 {
-			return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", name, member.Name)
+			return errColumnExists(member, name)
 		}
-		column, err := e.editColumn("renaming", member, at)
-		if err := cmp.Or(err, e.aliasInRollups(member, member.Name)); err != nil {
+		err := e.followedBy(member.Name, member.Name, keepingName(member.Columns, at), func() {
+			member.Columns = slices.Clone(member.Columns)
+			member.Columns[at].Name, member.Comments = name, member.Comments.With(name, member.Comments[old]).With(old, "")
+		})
+		if err != nil {
 			return err
 		}
-		column.Name, member.Comments = name, member.Comments.With(name, member.Comments[old]).With(old, "")
 	}
 	renamed := &draft{Table: table}
 	for _, part := range table.PrimaryKey {
@@ -141,8 +140,20 @@ func (e *editor) dropColumn(table *catalog.Table, command *pg.AlterTableCmd) err
 	case slices.Contains(table.PrimaryKey, at):
 		return sqlstate.NotSupported("dropping a column of a primary key")
 	}
-	column, err := e.editColumn("dropping", table, at)
-	*column = catalog.Column{Name: "(dropped)", Type: column.Type, Missing: column.Missing, Hidden: true}
-	table.Comments = table.Comments.With(command.Name, "")
-	return err
+	if command.Behavior == pg.DropBehavior_DROP_CASCADE {
+		if err := e.dropReaders(table, at); err != nil {
+			return err
+		}
+	}
+	err := e.followedBy(table.Name, table.Name, e.withoutColumn(table, at), func() {
+		for _, view := range e.viewsOf(table.Name) {
+			if view.Uses[table.Name] > visibleAt(table.Columns, at) {
+				view.Uses[table.Name]--
+			}
+		}
+		table.Columns = slices.Clone(table.Columns)
+		table.Columns[at] = catalog.Column{Name: "(dropped)", Type: table.Columns[at].Type, Missing: table.Columns[at].Missing, Hidden: true}
+		table.Comments = table.Comments.With(command.Name, "")
+	})
+	return cmp.Or(err, e.checkRollups())
 }

@@ -3,7 +3,6 @@ package define
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -144,54 +143,21 @@ func (e *editor) skipRollupOption(option *pg.DefElem) error {
 func (e *editor) renameRollup(frozen *catalog.Table, node *pg.RenameStmt) error {
 	view := e.catalog.Views[frozen.RollupName()]
 	if node.RenameType == pg.ObjectType_OBJECT_COLUMN {
-		return e.renameRollupColumn(view, node.Subname, node.Newname)
+		return e.renameViewColumn(view, node.Subname, node.Newname)
 	}
-	if err := cmp.Or(e.checkRenamable(view.Name, node.Newname), e.checkFrozenName(node.Newname), e.checkUnseen("renaming", frozen.Name, -1)); err != nil {
+	if e.exists(node.Newname) {
+		return errExists(node.Newname)
+	}
+	if err := e.checkFrozenName(node.Newname); err != nil {
 		return err
 	}
-	delete(e.catalog.Tables, frozen.Name)
-	frozen.Name = catalog.FrozenPrefix + node.Newname
-	e.catalog.Tables[frozen.Name] = frozen
-	return e.renameView(view, node.Newname)
-}
-
-func (e *editor) renameRollupColumn(view *catalog.View, old, name string) error {
-	columns := &catalog.Table{Name: view.Name, Columns: view.Columns}
-	at := position(columns, old)
-	switch {
-	case at < 0:
-		return errNoColumn(columns, old)
-	case position(columns, name) >= 0:
-		return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", name, view.Name)
+	if users := e.viewsOf(frozen.Name); len(users) > 0 {
+		return sqlstate.NotSupported("renaming %s, which the view %s uses,", frozen.Name, users[0].Name)
 	}
-	column, err := e.editColumn("renaming", columns, at)
-	column.Name, view.Columns, view.Comments = name, columns.Columns, view.Comments.With(name, view.Comments[old]).With(old, "")
-	return err
-}
-
-// aliasInRollups comes before a table gets a name, or one of its columns does. Roll-ups cannot be made
-// again as views can, so theirs go on knowing the table and its columns by the old names.
-func (e *editor) aliasInRollups(table *catalog.Table, name string) (err error) {
-	for _, frozen := range e.catalog.FrozenTables(0) {
-		view := e.catalog.Views[frozen.RollupName()]
-		width, uses := view.Uses[table.Name]
-		if !uses {
-			continue
-		}
-		var columns []string
-		for _, c := range table.Columns {
-			if !c.Hidden && name == table.Name && len(columns) < width {
-				columns = append(columns, pgcatalog.QuoteIdentifier(c.Name))
-			}
-		}
-		if view.Query, err = parse.Aliased(view.Query, table.Name, pgcatalog.QuoteIdentifier(name), columns); err != nil {
-			return err
-		}
-		view.Uses = maps.Clone(view.Uses)
-		delete(view.Uses, table.Name)
-		view.Uses[name] = width
-	}
-	return nil
+	return e.followedBy(view.Name, node.Newname, asWritten, func() {
+		e.moveTable(frozen, catalog.FrozenPrefix+node.Newname)
+		e.moveView(view, node.Newname)
+	})
 }
 
 // checkRollups fails if a change of names has spoiled a roll-up's query.

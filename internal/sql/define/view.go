@@ -72,6 +72,8 @@ func (e *editor) drop(node *pg.DropStmt) error {
 	return e.dropWithDependents(dropped, node.Behavior == pg.DropBehavior_DROP_CASCADE)
 }
 
+const cascadeHint = "Use DROP ... CASCADE to drop the dependent objects too."
+
 func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
 	for i := 0; i < len(dropped); i++ {
 		name := dropped[i]
@@ -98,7 +100,7 @@ func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
 			}
 			if !cascade {
 				err := sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because %s %s depends on it", name, e.nounOf(view), view)
-				err.Hint = "Use DROP ... CASCADE to drop the dependent objects too."
+				err.Hint = cascadeHint
 				return err
 			}
 			dropped, e.notices = append(dropped, view), append(e.notices, "drop cascades to "+e.nounOf(view)+" "+view)

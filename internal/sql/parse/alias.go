@@ -7,55 +7,55 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// Aliased returns a query in whose own FROM a table has another name, and the old one as its alias. The
-// alias also names those of some leading columns that it did not. name and columns are written as they are.
-func Aliased(query, table, name string, columns []string) (string, error) {
-	tree, err := One(query)
-	if err != nil {
-		return "", err
-	}
+// Use is a place at which a query's FROM names a relation, and how that is to be written instead.
+type Use struct {
+	*pg.RangeVar
+	// Name replaces the relation's own, and Columns those that its alias lists. They are written as they are.
+	Name    string
+	Columns []string
+}
+
+// Aliased returns a query with some uses rewritten. One that has no alias gets the relation's old name as that.
+func Aliased(query string, uses []Use) (string, error) {
 	tokens, err := (&Statement{Text: query}).scanTokens()
 	if err != nil {
 		return "", err
 	}
-	tokens = slices.DeleteFunc(tokens, isComment)
+	tokens = append(slices.DeleteFunc(tokens, isComment), &pg.ScanToken{Start: -1})
 	// Edits go from the last to the first, so offsets stay right.
-	var visit func(item *pg.Node)
-	visit = func(item *pg.Node) {
-		if join := item.GetJoinExpr(); join != nil {
-			visit(join.Rarg)
-			visit(join.Larg)
-		}
-		if use := item.GetRangeVar(); use != nil && use.Relname == table {
-			query = aliasOne(query, tokens[slices.IndexFunc(tokens, func(t *pg.ScanToken) bool { return t.Start == use.Location }):], use.Alias, name, columns)
-		}
-	}
-	for _, item := range slices.Backward(tree.GetSelectStmt().GetFromClause()) {
-		visit(item)
+	slices.SortFunc(uses, func(a, b Use) int { return int(b.Location - a.Location) })
+	for _, use := range uses {
+		query = use.rewrite(query, tokens[slices.IndexFunc(tokens, func(t *pg.ScanToken) bool { return t.Start == use.Location })-1:])
 	}
 	return query, nil
 }
 
-// aliasOne takes the tokens from a table's name on.
-func aliasOne(query string, tokens []*pg.ScanToken, alias *pg.Alias, name string, columns []string) string {
-	for tokens[1].Token == '.' {
+// rewrite takes the tokens from the one before the relation's name on.
+func (u Use) rewrite(query string, tokens []*pg.ScanToken) string {
+	before := tokens[0]
+	for tokens = tokens[1:]; tokens[1].Token == '.'; {
 		tokens = tokens[2:]
 	}
-	written, last := tokens[0], 0
+	written, name, last := tokens[0], u.Name, 0
 	switch {
-	case alias == nil:
+	case u.Alias == nil:
 		name += " AS " + query[written.Start:written.End]
 	case tokens[1].Token == pg.Token_AS:
 		last = 2
 	default:
 		last = 1
 	}
-	named, list := len(alias.GetColnames()), ""
-	if named == 0 && len(columns) > 0 {
-		list = " (" + strings.Join(columns, ", ") + ")"
-	} else if named < len(columns) {
-		list = ", " + strings.Join(columns[named:], ", ")
+	end, list := tokens[last].End, ""
+	if named := len(u.Alias.GetColnames()); named > 0 {
+		last += 1 + 2*named
 	}
-	end := tokens[last+2*named].End
-	return query[:written.Start] + name + query[written.End:end] + list + query[end:]
+	if len(u.Columns) > 0 {
+		list = " (" + strings.Join(u.Columns, ", ") + ")"
+	}
+	head := query[:written.Start]
+	if before.Token == pg.Token_TABLE {
+		// That short form takes no alias.
+		head = query[:before.Start] + "SELECT * FROM" + query[before.End:written.Start]
+	}
+	return head + name + query[written.End:end] + list + query[tokens[last].End:]
 }

@@ -169,8 +169,8 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 	for name, view := range merged.Views {
 		_, own := slices.BinarySearch(changed, name)
 		home := before
-		// A roll-up may follow a renaming of columns unchanged.
-		if own || merged.FrozenTable(name) != nil && reflect.DeepEqual(view, d.Edited.Views[name]) {
+		// A view may follow a renaming of columns unchanged.
+		if own || reflect.DeepEqual(view, d.Edited.Views[name]) {
 			home = d.Edited
 		}
 		for used, width := range view.Uses {
