@@ -293,6 +293,7 @@ func (h *Host) addChild(f *feed, node topology.NodeID) *child {
 // inheritChildren gives a piece of a split the same tree as the range had. A follower that is still
 // loading ignores the piece's entries, and asks for them again once it has applied the split.
 func (h *Host) inheritChildren(piece, whole *feed) {
+	piece.suitors = whole.suitors
 	for _, c := range whole.children {
 		h.addChild(piece, c.node)
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// waitTimeout bounds AwaitClosed.
 	waitTimeout = time.Second
-	// askAgainAfter is how long a node whose reads have not doubled leaves a range's voters alone.
+	// askAgainAfter is how long a node whose reads have not risen by half leaves a range's voters alone.
 	askAgainAfter = time.Second
 	// A range with less than leastShare of a node's remote reads is followed only for profit. When the whole
 	// cluster is short of CPU, every range is late and seems hot, and copies of all would only add to that.
@@ -228,7 +228,7 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	if now < i.retryAt && reads < i.retryReads {
 		return wish{}, false
 	}
-	i.since, i.retryAt, i.retryReads = cmp.Or(i.since, now), now+askAgainAfter, 2*reads
+	i.since, i.retryAt, i.retryReads = cmp.Or(i.since, now), now+askAgainAfter, 1.5*reads
 	if reads < tuning.ProfitableReads {
 		i.retryReads = min(i.retryReads, tuning.ProfitableReads)
 	}

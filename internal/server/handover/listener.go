@@ -27,6 +27,8 @@ type Config struct {
 	Name string
 	// Taker returns the Name of the port that should have a new connection, or "" for this one.
 	Taker func() string
+	// HasRoom reports whether the port can take another's connection.
+	HasRoom func() bool
 	// Passes, if set, says from a connection's first bytes whether it may be passed.
 	Passes func(start []byte) bool
 }
@@ -127,6 +129,9 @@ func (l *Listener) acceptOthers() {
 		}
 		go func() {
 			defer giver.Close()
+			if !l.config.HasRoom() {
+				return
+			}
 			if conn, err := take(giver); err == nil {
 				l.deliver(conn, nil)
 			}

@@ -6,13 +6,14 @@ import (
 	"testing"
 )
 
+// listen returns a port that passes its connections on and has no room, or with no taker the opposite.
 func listen(t *testing.T, taker string, passes func([]byte) bool) *Listener {
 	t.Helper()
 	own, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := Listen(own, Config{Name: own.Addr().String(), Taker: func() string { return taker }, Passes: passes})
+	l, err := Listen(own, Config{Name: own.Addr().String(), Taker: func() string { return taker }, Passes: passes, HasRoom: func() bool { return taker == "" }})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,6 +47,10 @@ func TestAConnectionStaysIfItsTakerIsDown(t *testing.T) {
 	giver := listen(t, taker.config.Name, nil)
 	taker.Close()
 	expectKept(t, giver, "hello")
+}
+
+func TestAConnectionStaysIfItsTakerIsFull(t *testing.T) {
+	expectKept(t, listen(t, listen(t, "nobody", nil).config.Name, nil), "hello")
 }
 
 func TestAConnectionStaysIfItsTakerIsPaused(t *testing.T) {

@@ -21,6 +21,7 @@ func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
 		if nodes[i].ID == a.node.ID() {
 			lacks := a.node.ownShortage()
 			nodes[i].MemoryFull, nodes[i].DiskFull = lacks.Memory, lacks.Disk
+			nodes[i].Hub = a.node.gossip.Load(a.node.ID()).Hub
 			nodes[i].FarthestPeerMillis = a.node.transport.Farthest().Seconds() * 1000
 		}
 	}

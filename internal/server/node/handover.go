@@ -29,7 +29,7 @@ func (n *Node) passToHub(hubs *hubChooser, kind string, p *port, passes func([]b
 	if p.secured(n.config.TLS, n.keys.ServerTLS()) != nil {
 		kind += "+tls"
 	}
-	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, Taker: func() string {
+	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, HasRoom: p.lobby.HasSeats, Taker: func() string {
 		for _, id := range hubs.plan.Load().Hubs {
 			if hub, known := n.meta.View().Node(id); known && n.router.Reaches(id) {
 				return kind + "/" + hub.PeerAddress

@@ -34,6 +34,16 @@ func (s *seats) release() {
 	}
 }
 
+// HasSeats reports whether over a quarter of the port's seats are free.
+func (l *Lobby) HasSeats() bool {
+	for s := l.seats; s != nil; s = s.shared {
+		if 4*s.taken.Load() >= 3*s.limit {
+			return false
+		}
+	}
+	return true
+}
+
 // Ports is the lobbies of a node.
 type Ports struct{ Peer, SQL, HTTP *Lobby }
 
