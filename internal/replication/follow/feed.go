@@ -323,10 +323,10 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 	size := max(float64(bytes)/lineBytes, 1)
 	load := h.config.ReadLoad(f.id)
 	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
-	if f.stands() && !queued {
-		// Its readers are being served. So their copies come one by one, and after the hot line has been cut out.
+	if f.stands() {
+		// A hot spot's first second is its hardest. So its readers' copies come after that, and one by one unless they queue.
 		loading := slices.ContainsFunc(f.children, func(c *child) bool { return c.snapshot != nil })
-		return m.flag && !loading && f.head.Ahead && (profitable || load >= hotLoad/2)
+		return m.flag && f.head.Ahead && (queued || !loading) && (profitable || load >= hotLoad/2)
 	}
 	hot := load >= hotLoad || load >= hotLoad/4 && queued
 	crowded := f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd

@@ -17,6 +17,8 @@ const (
 	easyShare, tightShare, wantedFor = 0.35, 0.6, 8 * time.Second
 	// standingSensorsPerCore take up to a tenth of that core to keep up to date, at a reading every five seconds.
 	standingSensorsPerCore = 750_000
+	// Shares are dealt anew, and all their copies loaded again, only once they are overfullShare times too large.
+	overfullShare = 1.25
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
 	leastCopies = 3
 	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.
@@ -107,6 +109,9 @@ func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, r
 		sensors += known.Load(id).Sensors / backend.WantedVoters
 	}
 	shares := max(int(math.Ceil(float64(sensors)/max(shareSensors, 1))), 1)
+	if kept := p.sizes.shares.value; float64(sensors) < overfullShare*shareSensors*float64(kept) {
+		shares = min(shares, kept)
+	}
 	reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users))
 	needed := p.StandingCopies && reading > crowdedShare*backend.WantedVoters*machineCores && p.sizes.hubs.value >= leastCopies*shares
 	switch used, kept := routing/float64(p.spareCores(known)), p.sizes.shares.value > 0; {

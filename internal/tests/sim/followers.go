@@ -10,7 +10,10 @@ import (
 )
 
 func (s *server) openFollowers() {
-	receive := func(to *server, from topology.NodeID, frame []byte) { to.followers.Receive(from, frame) }
+	receive := func(to *server, from topology.NodeID, frame []byte) {
+		to.followerFrames++
+		to.followers.Receive(from, frame)
+	}
 	s.followers = follow.New(follow.Config{
 		Node: s.node.id, Replicas: s.host, Store: copyStore{&store{server: s, scratch: newDisk()}},
 		ReadLoad: func(topology.RangeID) float64 { return 0 },

@@ -43,20 +43,21 @@ func stageCrowd(t *testing.T, script func(*crowd)) {
 	})
 }
 
+func (c *crowd) votersReads() (sum int) {
+	for _, s := range c.servers() {
+		if s.node.id <= 3 {
+			sum += s.views
+		}
+	}
+	return sum
+}
+
 // expectLocalAnswers fails the run unless the voters serve next to no reads for a while.
 func (c *crowd) expectLocalAnswers(when string) {
-	views := func() (sum int) {
-		for _, s := range c.servers() {
-			if s.node.id <= 3 {
-				sum += s.views
-			}
-		}
-		return sum
-	}
-	before := views()
+	before := c.votersReads()
 	c.clients.sleep(500 * time.Millisecond)
-	if views()-before > 10 {
-		c.failf("%s, the voters served %d reads", when, views()-before)
+	if c.votersReads()-before > 10 {
+		c.failf("%s, the voters served %d reads", when, c.votersReads()-before)
 	}
 }
 

@@ -51,12 +51,12 @@ func (c *crowd) jump() {
 
 func TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters(t *testing.T) {
 	stageStanding(t, func(c *crowd) {
-		before := c.snapshots()
+		before, asked := c.snapshots(), c.votersReads()
 		c.jump()
-		longest := c.slowest(func() {
-			c.clients.sleep(50 * time.Millisecond)
-			c.expectLocalAnswers("after each node's first few reads")
-		})
+		longest := c.slowest(func() { c.clients.sleep(500 * time.Millisecond) })
+		if asked = c.votersReads() - asked; asked > 3*len(c.reads) {
+			t.Errorf("the voters served %d reads", asked)
+		}
 		if loaded := c.snapshots() - before; loaded > 0 || longest > 25*time.Millisecond {
 			t.Errorf("%d snapshots were loaded, and a read took %v", loaded, longest)
 		}
@@ -110,4 +110,32 @@ func TestReadersOfStandingCopiesBarelyNoticeAnyLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIdleCopiesCostFewMessagesHoweverTheirRangeIsRead(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		load := c.startLoad(2*time.Millisecond, c.querying(1, 1, 1))
+		c.clients.sleep(time.Second)
+		before := c.node(4).server.followerFrames
+		c.clients.sleep(time.Second)
+		if sent := c.node(4).server.followerFrames - before; sent > 20 {
+			t.Errorf("the top of the tree was sent %d messages in a second", sent)
+		}
+		c.stop(load, 1)
+	})
+}
+
+func TestCopiesThatWereCutOffForLongAreLoadedAgain(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		heal := c.cut(func(from, to topology.NodeID) bool { return (from == 4 || from == 6) != (to == 4 || to == 6) })
+		c.clients.sleep(15 * time.Second)
+		heal()
+		c.clients.sleep(10 * time.Second)
+		c.jump()
+		c.clients.sleep(50 * time.Millisecond)
+		before := c.snapshots()
+		if c.expectLocalAnswers("after the cut"); c.snapshots() > before {
+			t.Error("a copy was loaded only once it was read")
+		}
+	})
 }

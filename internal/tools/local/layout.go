@@ -24,9 +24,9 @@ import (
 // A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
 const maxSpareThreads, enoughThreads = 2, 5
 
-// A machine is crowded from crowdNodes nodes, if they also outnumber its cores. Its clients are then served by about
+// A machine is crowded from crowdNodes nodes, if that is also crowdPerCore for each core. Its clients are then served by about
 // crowdHubs of them, which share its cores as a cluster of that size would.
-const crowdNodes, crowdHubs = 48, 6
+const crowdNodes, crowdPerCore, crowdHubs = 128, 4, 6
 
 const (
 	layoutName   = "layout"
@@ -157,7 +157,7 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
 	}
 	working := l.Nodes
-	if l.Nodes >= max(crowdNodes, runtime.NumCPU()) && l.config.CoresPerNode == 0 && os.Getenv("SHOAL_PASS_CLIENTS") == "" {
+	if l.Nodes >= max(crowdNodes, crowdPerCore*runtime.NumCPU()) && l.config.CoresPerNode == 0 && os.Getenv("SHOAL_PASS_CLIENTS") == "" {
 		node.Argv, working = append(node.Argv, "--pass-clients"), crowdHubs
 	}
 	if cores := l.config.CoresPerNode; cores > 0 {
