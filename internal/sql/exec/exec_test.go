@@ -139,7 +139,7 @@ func TestWideOrLongReadsAreHeavy(t *testing.T) {
 }
 
 func TestLargeResultsStreamInPages(t *testing.T) {
-	const devices, samples = 300, 400
+	const devices, samples = 300, 900
 	c := sqltest.New(t)
 	loadPlant(t, c, c, devices, samples)
 	c.Cut(keys.Device("p01", "l0", "d0150"))

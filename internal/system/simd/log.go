@@ -11,8 +11,8 @@ const (
 	ln2Low       = math.Ln2 - ln2High
 )
 
-// logSeries holds the coefficients from the highest power down.
-var logSeries = [10]float64{2. / 21, 2. / 19, 2. / 17, 2. / 15, 2. / 13, 2. / 11, 2. / 9, 2. / 7, 2. / 5, 2. / 3}
+// logSeries holds the coefficients from the lowest power up.
+var logSeries = [10]float64{2. / 3, 2. / 5, 2. / 7, 2. / 9, 2. / 11, 2. / 13, 2. / 15, 2. / 17, 2. / 19, 2. / 21}
 
 // Log sets dst[i] to the natural logarithm of xs[i], which must be finite, positive and not subnormal.
 func Log(dst, xs []float64) {
@@ -24,11 +24,14 @@ func Log(dst, xs []float64) {
 		bits := int64(math.Float64bits(xs[i]))
 		exponent := (bits - rootHalfBits) >> 52
 		k, f := float64(exponent), math.Float64frombits(uint64(bits-exponent<<52))-1
-		s, series := f/(2+f), 0.0
-		// The conversions keep a compiler from fusing a product with its sum.
-		for _, coefficient := range &logSeries {
-			series = float64((series + coefficient) * float64(s*s))
-		}
+		s := f / (2 + f)
+		// Estrin's scheme has shorter chains than Horner's. The conversions keep a compiler from fusing a product with its sum.
+		z := s * s
+		z2 := z * z
+		z4 := z2 * z2
+		pair := func(i int) float64 { return logSeries[i] + float64(logSeries[i+1]*z) }
+		upper := pair(4) + float64(pair(6)*z2) + float64(pair(8)*z4)
+		series := float64((pair(0) + float64(pair(2)*z2) + float64(upper*z4)) * z)
 		halfSquare := float64(0.5 * f * f)
 		dst[i] = float64(k*ln2High) + (f - (halfSquare - (float64(s*(halfSquare+series)) + float64(k*ln2Low))))
 	}

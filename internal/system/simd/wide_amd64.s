@@ -459,10 +459,11 @@ loop:
 	VZEROUPPER
 	RET
 
-#define TERM(i) \
-	VBROADCASTSD (8*i)(BX), Y5 \
-	VADDPD       Y5, Y4, Y4 \
-	VMULPD       Y3, Y4, Y4
+#define PAIR(i, into) \
+	VBROADCASTSD (8*i+8)(BX), into \
+	VBROADCASTSD (8*i)(BX), Y15 \
+	VMULPD       Y3, into, into \
+	VADDPD       Y15, into, into
 
 // There is no signed shift of 64 bits, so the exponent is found with a bias of 1023, which the bits of 1 have.
 TEXT ·logWide(SB), NOSPLIT, $0-48
@@ -478,7 +479,6 @@ TEXT ·logWide(SB), NOSPLIT, $0-48
 	BROADCAST($0x4330000000000000, X12, Y12)
 	BROADCAST($(0x4330000000000000+1023), X13, Y13)
 	BROADCAST($0x3fe0000000000000, X14, Y14)
-	VADDPD       Y10, Y10, Y15
 
 loop:
 	VMOVDQU (SI), Y1
@@ -490,20 +490,26 @@ loop:
 	VPOR    Y12, Y0, Y0
 	VSUBPD  Y13, Y0, Y0 // k
 	VSUBPD  Y10, Y1, Y1 // f
-	VADDPD  Y15, Y1, Y2
+	VADDPD  Y10, Y10, Y2
+	VADDPD  Y2, Y1, Y2
 	VDIVPD  Y2, Y1, Y2  // s
 	VMULPD  Y2, Y2, Y3
-	VXORPD  Y4, Y4, Y4
-	TERM(0)
-	TERM(1)
-	TERM(2)
-	TERM(3)
-	TERM(4)
-	TERM(5)
-	TERM(6)
-	TERM(7)
-	TERM(8)
-	TERM(9)
+	VMULPD  Y3, Y3, Y6
+	PAIR(4, Y4)
+	PAIR(6, Y5)
+	VMULPD  Y6, Y5, Y5
+	VADDPD  Y5, Y4, Y4
+	VMULPD  Y6, Y6, Y7
+	PAIR(8, Y5)
+	VMULPD  Y7, Y5, Y5
+	VADDPD  Y5, Y4, Y4
+	VMULPD  Y7, Y4, Y4
+	PAIR(0, Y7)
+	PAIR(2, Y5)
+	VMULPD  Y6, Y5, Y5
+	VADDPD  Y5, Y7, Y7
+	VADDPD  Y7, Y4, Y4
+	VMULPD  Y3, Y4, Y4  // the series
 	VMULPD  Y14, Y1, Y3
 	VMULPD  Y1, Y3, Y3  // half the square
 	VADDPD  Y4, Y3, Y4

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync"
 
+	"shoal/internal/storage/block"
 	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
@@ -27,15 +29,7 @@ func Encode(dst []byte, v *types.Vector) []byte {
 	case types.LayoutInts:
 		dst = encodeInts(dst, v.Ints)
 	case types.LayoutFloats:
-		start := len(dst)
-		if start+8*len(v.Floats) > cap(dst) {
-			// Appending would grow a long page by only a quarter.
-			dst = slices.Grow(dst, max(8*len(v.Floats), start))
-		}
-		dst = dst[:start+8*len(v.Floats)]
-		for i, value := range v.Floats {
-			binary.LittleEndian.PutUint64(dst[start+8*i:], math.Float64bits(value))
-		}
+		dst = encodeFloats(dst, v.Floats)
 	case types.LayoutStrings:
 		dst = encodeStrings(dst, v.Strings)
 	default:
@@ -44,6 +38,43 @@ func Encode(dst []byte, v *types.Vector) []byte {
 		}
 	}
 	return dst
+}
+
+// manyFloats are worth packing. A flag then says whether they are.
+const manyFloats = 128
+
+var packers = sync.Pool{New: func() any { return new(block.Encoder) }}
+
+func encodeFloats(dst []byte, values []float64) []byte {
+	if len(dst)+8*len(values) >= cap(dst) {
+		// Appending would grow a long page by only a quarter.
+		dst = slices.Grow(dst, max(8*len(values)+1, len(dst)))
+	}
+	if len(values) >= manyFloats {
+		packer := packers.Get().(*block.Encoder)
+		defer packers.Put(packer)
+		if packed, ok := packer.AppendDecimals(wire.AppendBool(dst, true), values); ok {
+			return packed
+		}
+		dst = wire.AppendBool(dst, false)
+	}
+	start := len(dst)
+	dst = dst[:start+8*len(values)]
+	for i, value := range values {
+		binary.LittleEndian.PutUint64(dst[start+8*i:], math.Float64bits(value))
+	}
+	return dst
+}
+
+func decodeFloats(r *wire.Reader, values []float64) {
+	if len(values) >= manyFloats && r.Bool() {
+		block.ReadDecimals(r, values)
+		return
+	}
+	data := r.Take(8 * len(values))
+	for i := range len(data) / 8 {
+		values[i] = math.Float64frombits(binary.LittleEndian.Uint64(data[8*i:]))
+	}
 }
 
 // encodeInts writes each one's difference from the last. A 0 is followed by how many more of those there are.
@@ -112,8 +143,8 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 			v.Nulls = append(v.Nulls, null != 0)
 		}
 	}
-	// A batch of strings or integers can take far less than a byte for each.
-	if n > r.Len() && (v.Kind != types.KindText && v.Kind.Layout() != types.LayoutInts || n > mostRepeatedRows) {
+	// A batch of strings or numbers can take far less than a byte for each.
+	if n > r.Len() && (v.Kind.Layout() == types.LayoutValues || n > mostRepeatedRows) {
 		r.Fail()
 		return
 	}
@@ -122,11 +153,8 @@ func Decode(r *wire.Reader, v *types.Vector, n int) {
 		v.Ints = Resized(v.Ints, n)
 		decodeInts(r, v.Ints)
 	case types.LayoutFloats:
-		data := r.Take(8 * n)
-		v.Floats = Resized(v.Floats, len(data)/8)
-		for i := range v.Floats {
-			v.Floats[i] = math.Float64frombits(binary.LittleEndian.Uint64(data[8*i:]))
-		}
+		v.Floats = Resized(v.Floats, n)
+		decodeFloats(r, v.Floats)
 	case types.LayoutStrings:
 		v.Strings = Resized(v.Strings, n)
 		decodeStrings(r, v.Strings)

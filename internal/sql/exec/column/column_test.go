@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/system/simd"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
@@ -154,6 +155,34 @@ func TestLongListsSortAsTheirRowsCompare(t *testing.T) {
 		slices.SortStableFunc(want, func(i, j int32) int { return order.Compare(columns, int(i), columns, int(j)) })
 		if got, _ := order.Sorted(columns, Sequence(nil, n), n, func() error { return nil }); !slices.Equal(got, want) {
 			t.Fatalf("%v is sorted as %v, want %v", columns[0], got, want)
+		}
+	}
+}
+
+func TestManyRowsOfOneFloatAreNumberedAndSentExactly(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(1, 2)), NewTable(types.KindFloat)
+	for _, distinct := range []int{3, 5000, 40, 1 << 30, 1} {
+		table.Reset()
+		want := map[uint64]int32{}
+		for range 30 {
+			v, back := types.Vector{Kind: types.KindFloat, Floats: make([]float64, 100+random.IntN(900))}, types.Vector{Kind: types.KindFloat}
+			for i := range v.Floats {
+				v.Floats[i] = float64(random.IntN(distinct)-distinct/2) / 100
+			}
+			v.Floats[random.IntN(100)] = []float64{0, 1, math.Copysign(0, -1), math.NaN(), math.Pi}[random.IntN(5)]
+			for i, got := range table.Add([]*types.Vector{&v}, v.Len()) {
+				word := floatWord(v.Floats[i])
+				if _, known := want[word]; !known {
+					want[word] = int32(len(want))
+				}
+				if got != want[word] {
+					t.Fatalf("%v has the number %d; want %d", v.Floats[i], got, want[word])
+				}
+			}
+			in := wire.NewReader(Encode(nil, &v))
+			if Decode(&in, &back, v.Len()); in.Err() != nil || in.Len() > 0 || !slices.Equal(simd.Words(back.Floats), simd.Words(v.Floats)) {
+				t.Fatalf("%v came back as %v", v.Floats, back.Floats)
+			}
 		}
 	}
 }

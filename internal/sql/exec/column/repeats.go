@@ -10,6 +10,9 @@ import (
 // leastRun is the mean length from which runs are quicker than single rows.
 const leastRun = 8
 
+// scatteredRows are enough to look for repeats that are not neighbours.
+const scatteredRows = 128
+
 // Repeats finds rows whose keys are those of earlier rows, which is far quicker than hashing them. A sensor's readings
 // share their names and mostly their bucket, and a histogram has few bins. It may miss some. Its zero value is ready.
 type Repeats struct {
@@ -35,14 +38,13 @@ func (r *Repeats) FindRuns(keys []*types.Vector, n int) bool {
 	return n >= leastRun && r.findRuns(keys, -1, n) < 0
 }
 
-// Find reports whether enough of n rows repeat.
+// Find reports whether enough of n rows repeat. It leaves the scattered repeats of a lone number to the table's lookaside.
 func (r *Repeats) Find(keys []*types.Vector, n int) bool {
-	const manyRows = 128
 	if n < leastRun {
 		return false
 	}
 	busiest := r.findRuns(keys, -1, n)
-	if busiest < 0 || n < manyRows {
+	if busiest < 0 || n < scatteredRows || len(keys) == 1 && plainWords(keys[0]) != nil {
 		return busiest < 0
 	}
 	if r.rest > 0 {
@@ -123,7 +125,6 @@ func (r *Repeats) wordsOf(key *types.Vector) []int64 {
 
 // findScattered finds the repeats of one column, within each run of the others.
 func (r *Repeats) findScattered(words []int64, n int) {
-	const golden = 0x9e3779b97f4a7c15
 	if r.recent == nil {
 		r.recent = new([1 << recentBits]recentHead)
 	}
@@ -133,7 +134,7 @@ func (r *Repeats) findScattered(words []int64, n int) {
 		words, of, first := words[:end], r.Of[:end], r.seen+1
 		for ; row < len(words); row++ {
 			word := uint64(words[row])
-			slot := &recent[(word^word>>32)*golden>>(64-recentBits)]
+			slot := &recent[placeOf(words[row], 64-recentBits)]
 			if slot.word != word || slot.head < first {
 				r.seen++
 				*slot, r.Heads = recentHead{word, r.seen}, append(r.Heads, int32(row))

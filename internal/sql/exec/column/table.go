@@ -38,6 +38,7 @@ type Table struct {
 	// the rows whose keys were new.
 	batch                  []uint64
 	numbers, added, unsure []int32
+	aside                  lookaside
 }
 
 // NewTable returns an empty table for keys of the given kinds.
@@ -65,7 +66,7 @@ func (t *Table) Reset() {
 
 // Footprint estimates the bytes that t holds.
 func (t *Table) Footprint() int {
-	bytes := 8*len(t.hashes) + 4*len(t.slots)
+	bytes := 8*len(t.hashes) + 4*len(t.slots) + 4*len(t.aside.numbers)
 	for i := range t.Keys {
 		bytes += Footprint(&t.Keys[i])
 	}
@@ -80,6 +81,15 @@ func (t *Table) Add(keys []*types.Vector, n int) []int32 { return t.look(keys, n
 func (t *Table) Find(keys []*types.Vector, n int) []int32 { return t.look(keys, n, false) }
 
 func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
+	if len(keys) == 1 && n >= scatteredRows {
+		if numbers := t.lookAside(keys[0], n, add); numbers != nil {
+			return numbers
+		}
+	}
+	return t.lookAll(keys, n, add)
+}
+
+func (t *Table) lookAll(keys []*types.Vector, n int, add bool) []int32 {
 	t.batch, t.numbers = Resized(t.batch, n), Resized(t.numbers, n)
 	known := t.Len()
 	// A branch that guesses wrong costs more than a row, so a small table that gets many rows is kept sparse.
