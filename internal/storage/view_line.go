@@ -11,6 +11,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/lines"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -77,8 +78,10 @@ func (l *wholeLine) RowVersions(table catalog.TableID, out []uint64) {
 	if l.view.checkTable(table) != nil {
 		return
 	}
-	for _, g := range l.Groups {
-		g.Rows.PrefetchVersions()
+	for links := range rows.VersionLinks {
+		for _, g := range l.Groups {
+			g.Rows.PrefetchVersions(links)
+		}
 	}
 	for i, g := range l.Groups {
 		if t := g.Rows.Get(table, l.view.stamp, int(l.Sizes[i])); t != nil {

@@ -171,6 +171,16 @@ func (b *bounds) flagRanks(values []float64) {
 	}
 }
 
+// count returns how many values pass, if their ranks alone decide that.
+func (b *bounds) count(values []float64) (_ int64, decided bool) {
+	if len(b.values) == 0 || len(b.excluded)+len(b.unsure) > 0 {
+		return 0, false
+	}
+	b.flags = column.Resized(b.flags, len(values))
+	b.flagRanks(values)
+	return simd.Count(b.flags), true
+}
+
 // keep returns those that pass of readings within the window. They are valid until the next call. times may be empty, unless
 // the bounds have curves.
 func (b *bounds) keep(times []int64, values []float64) ([]int64, []float64, error) {

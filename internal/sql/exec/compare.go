@@ -115,6 +115,15 @@ func (c *comparison) compareAll(out []int64, left, right *types.Vector, mask int
 	case layout == types.LayoutInts:
 		simd.CompareInts(out, left.Ints, right.Ints, simd.Outcomes(c.accepts))
 	case layout == types.LayoutFloats && simd.CompareFloats(out, left.Floats, right.Floats, simd.Outcomes(c.accepts)):
+	case left.Kind == types.KindInterval:
+		for i := range out {
+			a, b := left.Values[i].Interval(), right.Values[i&mask].Interval()
+			order := cmp.Compare(a.Micros, b.Micros)
+			if a.Days != b.Days || a.Months != b.Months {
+				order = column.Compare(left, i, right, i&mask)
+			}
+			out[i] = truth(c.accepts.Holds(order))
+		}
 	default:
 		for i := range out {
 			out[i] = truth(c.accepts.Holds(column.Compare(left, i, right, i&mask)))

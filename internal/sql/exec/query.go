@@ -128,6 +128,9 @@ func nesting(root plan.Node) (deepest int) {
 }
 
 func (q *Query) program(ctx context.Context, env *Env) (*program, error) {
+	if len(env.Changes) == 0 {
+		return q.clean, nil
+	}
 	var changed []catalog.TableID
 	for _, table := range q.tables {
 		if changes := env.Changes[table]; len(changes.Added)+len(changes.Removed) > 0 {

@@ -121,7 +121,13 @@ func newRefiner(s *seriesScan) *refiner {
 		if r.pass.Untimed {
 			times = nil
 		}
-		for _, filter := range r.set.filters {
+		for i, filter := range r.set.filters {
+			if i == len(r.set.filters)-1 && r.buckets.Width == 0 && r.set.need == scan.NeedCount {
+				if count, decided := filter.count(values); decided {
+					r.summary[0].Count += count
+					return true
+				}
+			}
 			times, values, r.err = filter.keep(times, values)
 			if r.err != nil {
 				return false

@@ -80,7 +80,9 @@ func (b Block) summarizeScaled(s *scan.Summary, i, j int, need scan.Need) {
 	var squares float64
 	line := -firstResidual
 	const steepest = 1 << 16
-	if w := uint(width) & 63; w <= loadBits/4 && max(step, -step) < steepest {
+	if m, done := (simd.Packed{Bytes: packed, Width: uint(width), Base: b.base - first, Step: step}).Moments(i, count); done {
+		sum, squares, least, most, i = m.Sum, float64(m.Squares), int64(m.Least), int64(m.Most), j
+	} else if w := uint(width) & 63; w <= loadBits/4 && max(step, -step) < steepest {
 		// One load holds four residuals, and the squares of a whole block fit in an integer.
 		var whole int64
 		for mask := uint64(1)<<w - 1; i+4 <= j; i, line = i+4, line+4*step {

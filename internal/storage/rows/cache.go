@@ -88,10 +88,22 @@ func (c *Cache) Prefetch(columns bool) {
 	}
 }
 
-// PrefetchVersions starts to load what Get looks at.
-func (c *Cache) PrefetchVersions() {
-	for _, t := range c.all() {
-		prefetch.Value(&t.until)
+// VersionLinks is the length of the chain of pointers that Get follows.
+const VersionLinks = 4
+
+// PrefetchVersions starts to load the link after so many. Doing that for many caches in turn overlaps their misses.
+func (c *Cache) PrefetchVersions(links int) {
+	switch links {
+	case 0:
+		prefetch.Value(&c.tables)
+	case 1:
+		prefetch.Value(c.tables.Load())
+	case 2:
+		prefetch.Slice(c.all())
+	default:
+		for _, t := range c.all() {
+			prefetch.Value(&t.until)
+		}
 	}
 }
 

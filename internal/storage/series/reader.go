@@ -66,6 +66,7 @@ type Reader struct {
 	misses  uint
 	copied  run
 	buckets bucketer
+	offered scan.Summary
 	rollups []scan.Summary
 	placed  []int32
 	rows    []tierRow
@@ -216,20 +217,21 @@ func (r *Reader) decodeValues(b block.Block, i, j int) ([]int64, []float64) {
 
 // logged returns a slot's readings in the log and the window, in the reader's memory.
 func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
-	r.times, r.values = r.times[:0], r.values[:0]
+	times, values, owners := r.times[:0], r.values[:0], r.log.slots
 	for i := 0; window.To >= r.logFrom; {
-		skipped := bytes.IndexByte(r.log.slots[i:], slot)
+		skipped := bytes.IndexByte(owners[i:], slot)
 		if skipped < 0 {
 			break
 		}
 		// A fast sensor's readings come many at a time.
-		for i += skipped; i < len(r.log.slots) && r.log.slots[i] == slot; i++ {
+		for i += skipped; i < len(owners) && owners[i] == slot; i++ {
 			if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
-				r.times, r.values = append(r.times, p.time), append(r.values, p.value)
+				times, values = append(times, p.time), append(values, p.value)
 			}
 		}
 	}
-	return r.times, r.values
+	r.times, r.values = times, values
+	return times, values
 }
 
 // Readings is scan.Batch.Readings for one slot.
@@ -239,7 +241,18 @@ func (r *Reader) Readings(slot Slot, window scan.Window, backward bool, visit fu
 
 // Pass is scan.PassBatch.Pass for one slot.
 func (r *Reader) Pass(slot Slot, window scan.Window, pass scan.Pass) (err error) {
+	need := ^scan.Need(0)
+	if pass.Untimed {
+		need &^= needEnds
+	}
 	visit := func(b block.Block, i, j int) bool {
+		const fewReadings = 16
+		if pass.Settles != nil && j-i > fewReadings {
+			r.offered = scan.Summary{}
+			if b.AddTo(&r.offered, i, j, need); pass.Settles(&r.offered) {
+				return true
+			}
+		}
 		if pass.Untimed {
 			return pass.Visit(r.decodeValues(b, i, j))
 		}

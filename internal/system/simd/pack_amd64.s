@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // An integer within 2^51 of zero that is added to these bits, those of 1.5 * 2^52, is also added to their value.
@@ -235,5 +236,91 @@ loop:
 
 done:
 	MOVQ AX, ret+48(FP)
+	VZEROUPPER
+	RET
+
+#define FOLD(op, x, y) \
+	VEXTRACTI128 $1, y, X0 \
+	op           X0, x, x \
+	VPSHUFD      $0x4e, x, X0 \
+	op           X0, x, x
+
+#define FOLD_WORDS(op, x, y) \
+	FOLD(op, x, y) \
+	VPSHUFD $0xb1, x, X0 \
+	op      X0, x, x
+
+// func momentsWide(m *Moments, packed *byte, n int, bit, width uint32, base, step int32)
+TEXT ·momentsWide(SB), NOSPLIT, $0-40
+	MOVQ      $0x0706050403020100, AX
+	VMOVQ     AX, X0
+	VPMOVZXBD X0, Y1
+
+	// Eight numbers take width bytes, so in each step the same shuffle, Y8, and shifts, Y9, put them in their lanes.
+	MOVL         width+28(FP), DX
+	VMOVD        DX, X2
+	VPBROADCASTD X2, Y2
+	VPMULLD      Y1, Y2, Y9
+	VBROADCASTSS bit+24(FP), Y3
+	VPADDD       Y3, Y9, Y9
+	VPSRLD       $3, Y9, Y8
+	VPSLLD       $3, Y8, Y3
+	VPSUBD       Y3, Y9, Y9
+	SPREAD($0x0101010101010101, X3, Y3)
+	VPMULLD      Y3, Y8, Y8
+	VPBROADCASTD X0, Y3
+	VPADDD       Y3, Y8, Y8
+	VPCMPEQD     Y3, Y3, Y3
+	VPSLLVD      Y2, Y3, Y12
+	VPXOR        Y3, Y12, Y12
+	VBROADCASTSS step+36(FP), Y11
+	VPMULLD      Y1, Y11, Y10
+	VBROADCASTSS base+32(FP), Y2
+	VPADDD       Y2, Y10, Y10
+	VPSLLD       $3, Y11, Y11
+
+	// A lane of Y13 is negative while it has a number. Y14 is -8.
+	MOVQ         n+16(FP), CX
+	VMOVD        CX, X2
+	VPBROADCASTD X2, Y2
+	VPSUBD       Y2, Y1, Y13
+	VPSLLD       $3, Y3, Y14
+	MOVQ         packed+8(FP), SI
+	VPXOR        Y4, Y4, Y4
+	VPXOR        Y5, Y5, Y5
+	VPXOR        Y6, Y6, Y6
+	VPXOR        Y7, Y7, Y7
+
+loop:
+	VBROADCASTI128 (SI), Y0
+	VPSHUFB        Y8, Y0, Y0
+	VPSRLVD        Y9, Y0, Y0
+	VPAND          Y12, Y0, Y0
+	VPADDD         Y10, Y0, Y0
+	VPSRAD         $31, Y13, Y1
+	VPAND          Y1, Y0, Y0
+	VPADDD         Y0, Y4, Y4
+	VPMINSD        Y0, Y6, Y6
+	VPMAXSD        Y0, Y7, Y7
+	VPSRLQ         $32, Y0, Y1
+	VPMULDQ        Y0, Y0, Y0
+	VPMULDQ        Y1, Y1, Y1
+	VPADDQ         Y1, Y0, Y0
+	VPADDQ         Y0, Y5, Y5
+	VPADDD         Y11, Y10, Y10
+	VPSUBD         Y14, Y13, Y13
+	ADDQ           DX, SI
+	SUBQ           $8, CX
+	JGT            loop
+	FOLD_WORDS(VPADDD, X4, Y4)
+	FOLD(VPADDQ, X5, Y5)
+	FOLD_WORDS(VPMINSD, X6, Y6)
+	FOLD_WORDS(VPMAXSD, X7, Y7)
+	MOVQ           m+0(FP), DI
+	VPMOVSXDQ      X4, X4
+	VMOVQ          X4, Moments_Sum(DI)
+	VMOVQ          X5, Moments_Squares(DI)
+	VMOVD          X6, Moments_Least(DI)
+	VMOVD          X7, Moments_Most(DI)
 	VZEROUPPER
 	RET

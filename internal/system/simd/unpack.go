@@ -52,3 +52,21 @@ func (p Packed) unpack(dst []int64, first, mode int, argument uint64) int {
 	unpackWide(&dst[0], done, &p.Bytes[bit/8], bit%8, p.Width, p.Base+int64(first)*p.Step, p.Step, mode, argument)
 	return done
 }
+
+// Moments describes some numbers, and 0.
+type Moments struct {
+	Sum, Squares int64
+	Least, Most  int32
+}
+
+// Moments takes count numbers from a position on, if they are small enough for the assembly.
+func (p Packed) Moments(first, count int) (m Moments, done bool) {
+	const widest, loadBytes, longest, largest = 15, 16, 1 << 10, 1 << 19
+	bit, base := uint(first)*p.Width, p.Base+int64(first)*p.Step
+	if wide(count) == 0 || count > longest || p.Width > widest || uint64(base+largest) >= 2*largest || uint64(p.Step+largest/longest) >= 2*largest/longest ||
+		int(bit/8)+(count-1)/unpackStep*int(p.Width)+loadBytes > cap(p.Bytes) {
+		return m, false
+	}
+	momentsWide(&m, &p.Bytes[bit/8], count, uint32(bit%8), uint32(p.Width), int32(base), int32(p.Step))
+	return m, true
+}

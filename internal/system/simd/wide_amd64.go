@@ -76,3 +76,8 @@ func scaleWide(integers *int64, values *float64, n int, factor float64) int
 
 //go:noescape
 func ticksWide(ticks, times *int64, n int, origin int64, unit, reciprocal float64) int
+
+// momentsWide takes any count.
+//
+//go:noescape
+func momentsWide(m *Moments, packed *byte, n int, bit, width uint32, base, step int32)

@@ -91,3 +91,7 @@ func scaleWide(integers *int64, values *float64, n int, factor float64) int {
 func ticksWide(ticks, times *int64, n int, origin int64, unit, reciprocal float64) int {
 	panic(unreachable)
 }
+
+func momentsWide(m *Moments, packed *byte, n int, bit, width uint32, base, step int32) {
+	panic(unreachable)
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/big"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,6 +98,20 @@ func (d Decimal) Float() float64 {
 	// Dividing one exact float by another rounds correctly.
 	if d.form == formSmall && magnitudeOf(d.small) < 1<<53 && d.Scale() < len(powersOfTen) {
 		return float64(d.small) / float64(powersOfTen[d.scale])
+	}
+	// A quotient of 63 bits, whose last says whether anything remains, rounds correctly too.
+	const mostFives = 27
+	if w, fits := d.wideAt(d.Scale()); fits && d.Scale() <= mostFives {
+		half := d.Scale() / 2
+		fives := uint64(powersOfTen[half]>>half) * uint64(powersOfTen[d.Scale()-half]>>(d.Scale()-half))
+		length := bits.Len64(w.low)
+		if w.high != 0 {
+			length = 64 + bits.Len64(w.high)
+		}
+		if shift := bits.Len64(fives) + 62 - length; shift >= 0 && shift < 64 {
+			quotient, rest := bits.Div64(w.high<<shift|w.low>>(64-shift), w.low<<shift, fives)
+			return math.Ldexp(float64(int64(quotient|min(rest, 1))*int64(d.Sign())), -shift-d.Scale())
+		}
 	}
 	f, _ := strconv.ParseFloat(d.String(), 64)
 	return f

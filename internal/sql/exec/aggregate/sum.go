@@ -246,6 +246,22 @@ func (s *intervalSum) Add(groups []int32, args []*types.Vector) (err error) {
 	return nil
 }
 
+// addRun takes gaps between readings: they have no days or months, and cannot overflow.
+func (s *intervalSum) addRun(group int32, args []*types.Vector, from, to int) bool {
+	const longestBits, largestSum = 38, 1 << 62
+	var sum, unusual int64
+	for _, value := range args[0].Values[from:to] {
+		d := value.Interval()
+		sum, unusual = sum+d.Micros, unusual|d.Micros>>longestBits|int64(d.Days|d.Months)
+	}
+	total := &s.states[group]
+	if unusual != 0 || len(args) > 1 || to-from >= largestSum>>longestBits || total.sum.Micros >= largestSum {
+		return false
+	}
+	total.count, total.sum.Micros = total.count+int64(to-from), total.sum.Micros+sum
+	return true
+}
+
 func (s *intervalSum) Result(out *types.Vector) error {
 	return results(out, s.states, func(total *intervalTotal) (types.Value, error) {
 		if total.count == 0 {
