@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/tally"
 	"shoal/internal/values/topology"
 )
@@ -217,21 +218,34 @@ func (r *Reader) decodeValues(b block.Block, i, j int) ([]int64, []float64) {
 
 // logged returns a slot's readings in the log and the window, in the reader's memory.
 func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
-	times, values, owners := r.times[:0], r.values[:0], r.log.slots
-	for i := 0; window.To >= r.logFrom; {
+	if window.To < r.logFrom || window.From > r.logTo {
+		return nil, nil
+	}
+	// The positions are listed first, so that the cache misses of their readings overlap.
+	positions, owners := r.placed[:0], r.log.slots
+	for i := 0; ; {
 		skipped := bytes.IndexByte(owners[i:], slot)
 		if skipped < 0 {
 			break
 		}
 		// A fast sensor's readings come many at a time.
 		for i += skipped; i < len(owners) && owners[i] == slot; i++ {
-			if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
-				times, values = append(times, p.time), append(values, p.value)
-			}
+			positions = append(positions, int32(i))
 		}
 	}
-	r.times, r.values = times, values
-	return times, values
+	r.placed = positions
+	_, times, values := r.scratch(len(positions))
+	for k, i := range positions {
+		times[k], values[k] = r.log.points[i].time, r.log.points[i].value
+	}
+	first, end := 0, len(times)
+	for first < end && times[first] < window.From {
+		first++
+	}
+	for first < end && times[end-1] > window.To {
+		end--
+	}
+	return times[first:end], values[first:end]
 }
 
 // Readings is scan.Batch.Readings for one slot.
@@ -272,6 +286,8 @@ func (r *Reader) Pass(slot Slot, window scan.Window, pass scan.Pass) (err error)
 	if pass.Backward {
 		_ = visitLog() && visitTile() && visitOlder()
 	} else {
+		prefetch.Slice(r.tile.blocksOf(slot))
+		prefetchPayloads(r.tile.blocksOf(slot), r.tile.payloads, window, wholeBlocks)
 		_ = visitOlder() && visitTile() && visitLog()
 	}
 	return err
