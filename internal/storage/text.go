@@ -11,6 +11,7 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/system/simd"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/wire"
 )
@@ -144,8 +145,9 @@ func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []f
 	if id := (group.Sensor{Column: t.Columns[sensor], Slot: b.slot(device)}); last.sensor != id {
 		*last = textReader{sensor: id, dictionary: kept.Dictionary(id, all)}
 	}
-	for _, value := range codes {
-		code, d := int64(value), last.dictionary
+	dst = slices.Grow(dst, len(codes))
+	for len(codes) > 0 {
+		code, d := int64(codes[0]), last.dictionary
 		if d == nil || !d.Holds(code) {
 			err = last.turnTo(code, func() (*group.Dictionary, error) {
 				return v.loadDictionary(table, b.group.SensorPrefix(table, b.Devices()[device], t.Sensors[sensor]), code)
@@ -156,7 +158,13 @@ func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []f
 			d = last.dictionary
 			kept.KeepDictionary(last.sensor, d, all)
 		}
-		dst = append(dst, d.Texts[code-d.First])
+		// A state is mostly the same as the last.
+		run := dst[len(dst):][:simd.RunLength(codes)]
+		run[0] = d.Texts[code-d.First]
+		for filled := 1; filled < len(run); {
+			filled += copy(run[filled:], run[:filled])
+		}
+		dst, codes = dst[:len(dst)+len(run)], codes[len(run):]
 	}
 	return dst, nil
 }

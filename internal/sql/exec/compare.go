@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
@@ -109,8 +110,17 @@ func (c *comparison) compareAll(out []int64, left, right *types.Vector, mask int
 	switch layout := left.Kind.Layout(); {
 	case layout == types.LayoutStrings && c.accepts == c.accepts.Mirror():
 		wanted, others := c.accepts == builtin.Equal, right.Strings
-		for i, value := range left.Strings[:len(out)] {
-			out[i] = truth((value == others[i&mask]) == wanted)
+		// States and names come in runs that share their bytes.
+		const shortRun = 8
+		for i, values := 0, left.Strings[:len(out)]; i < len(out); i++ {
+			out[i] = truth((values[i] == others[i&mask]) == wanted)
+			if i%shortRun == 0 && i+shortRun < len(out) && unsafe.StringData(values[i]) == unsafe.StringData(values[i+shortRun]) {
+				end := i + simd.RunLength(values[i:])
+				if mask != 0 {
+					end = i + simd.RunLength(others[i:end])
+				}
+				i = len(column.Extended(out[:i+1], end, out[i])) - 1
+			}
 		}
 	case layout == types.LayoutInts:
 		simd.CompareInts(out, left.Ints, right.Ints, simd.Outcomes(c.accepts))

@@ -18,9 +18,14 @@ import (
 // sharedSide lets all the queries of one plan share the right side of a join by device. Storage
 // keeps it beside a batch's rows, so a change costs one query the work for one batch.
 type sharedSide struct {
-	node  *plan.Join
 	table catalog.TableID
-	// params lists the parameters that the side uses. key holds their values in epoch.
+	planKey
+}
+
+// planKey stands for a part of a plan, and the values of its parameters.
+type planKey struct {
+	node any
+	// params lists the parameters that the part uses. key holds their values in epoch.
 	params  []int
 	key     scan.DerivedKey
 	epoch   uint64
@@ -101,11 +106,44 @@ func (s *builtSide) Prefetch() {
 
 var sideSeed = maphash.MakeSeed()
 
+// admit notes one node of an expression, and reports whether its result depends only on its operands and the key.
+func (k *planKey) admit(e plan.Expr) bool {
+	switch e := e.(type) {
+	case plan.Param:
+		k.params = append(k.params, e.Index)
+	case *plan.Call:
+		return e.Func.Volatility == builtin.Immutable
+	case *plan.Quantified:
+		return e.Func == nil || e.Func.Volatility == builtin.Immutable
+	case *plan.Subquery:
+		return false
+	}
+	return true
+}
+
+// settle sets k.key, and reports whether the run may share what it makes.
+func (k *planKey) settle(x *execution) bool {
+	if x.failures != nil || x.replica.from.key != "" {
+		return false
+	}
+	if k.epoch != x.epoch {
+		k.epoch, k.encoded = x.epoch, k.encoded[:0]
+		for _, index := range k.params {
+			k.encoded = types.AppendValue(k.encoded, x.params[index])
+		}
+		if k.key.Plan == nil || k.key.Args != string(k.encoded) {
+			k.key = scan.DerivedKey{Plan: k.node, Args: string(k.encoded)}
+			k.key.Hash = uint32(maphash.Comparable(sideSeed, k.key))
+		}
+	}
+	return true
+}
+
 // newSharedSide returns nil unless the right side depends only on one table's rows and on parameters.
 func newSharedSide(n *plan.Join) *sharedSide {
-	s, scans := &sharedSide{node: n}, 0
+	s, scans := &sharedSide{planKey: planKey{node: n}}, 0
 	traits := plan.NodeTraits(n.Right)
-	pure := len(traits.Free) == 0 && !traits.Volatile && !traits.HasSubquery
+	pure := len(traits.Free) == 0 && !traits.Volatile
 	plan.Visitor{
 		Node: func(n plan.Node) {
 			switch n := n.(type) {
@@ -116,16 +154,7 @@ func newSharedSide(n *plan.Join) *sharedSide {
 				pure = false
 			}
 		},
-		Expr: func(e plan.Expr) {
-			switch e := e.(type) {
-			case plan.Param:
-				s.params = append(s.params, e.Index)
-			case *plan.Call:
-				pure = pure && e.Func.Volatility == builtin.Immutable
-			case *plan.Quantified:
-				pure = pure && (e.Func == nil || e.Func.Volatility == builtin.Immutable)
-			}
-		},
+		Expr: func(e plan.Expr) { pure = pure && s.admit(e) },
 	}.WalkNode(n.Right)
 	if !pure || scans != 1 {
 		return nil
@@ -136,18 +165,8 @@ func newSharedSide(n *plan.Join) *sharedSide {
 // source returns the current batch, with s.key set, or nil if the side cannot be shared in this run.
 func (s *sharedSide) source(x *execution) scan.DerivingBatch {
 	r := x.replica
-	if s == nil || len(r.names) < 2 || x.failures != nil || r.from.key != "" || r.cutoffs.of(s.table) != catalog.NoCutoff {
+	if s == nil || len(r.names) < 2 || r.cutoffs.of(s.table) != catalog.NoCutoff || !s.settle(x) {
 		return nil
-	}
-	if s.epoch != x.epoch {
-		s.epoch, s.encoded = x.epoch, s.encoded[:0]
-		for _, index := range s.params {
-			s.encoded = types.AppendValue(s.encoded, x.params[index])
-		}
-		if s.key.Plan == nil || s.key.Args != string(s.encoded) {
-			s.key = scan.DerivedKey{Plan: s.node, Args: string(s.encoded)}
-			s.key.Hash = uint32(maphash.Comparable(sideSeed, s.key))
-		}
 	}
 	batch, _ := r.batch.(scan.DerivingBatch)
 	return batch

@@ -14,6 +14,8 @@ type deviceFilter struct {
 	candidates keyColumns
 	// onLine has the conditions that hold for all of a batch's devices or for none.
 	onLine, where predicate
+	// shared stands for where. It is nil unless that depends only on the names and on parameters, and does not just pick a few.
+	shared *planKey
 	// bounds or listed, if there are any, say all that where does. Names are in order, so they can be searched for.
 	bounds []bound
 	listed operands
@@ -36,6 +38,11 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 		}
 	}
 	f.onLine, f.where = b.predicate(onLine, &f.candidates), b.predicate(onDevice, &f.candidates)
+	key, pure := &planKey{node: f}, true
+	plan.Visitor{Expr: func(e plan.Expr) {
+		c, isColumn := e.(plan.Column)
+		pure = pure && key.admit(e) && (!isColumn || plan.Has(set.Key[:], c.ID))
+	}}.WalkExpr(onDevice)
 	name, conditions := plan.Expr(set.Key[plan.DevicePart]), plan.Conjuncts(onDevice)
 	varies := func(e plan.Expr) bool {
 		traits := plan.ExprTraits(e)
@@ -52,6 +59,9 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 	const longestList = 256
 	if in, ok := onDevice.(*plan.In); ok && in.Arg == name && len(in.List) <= longestList && !slices.ContainsFunc(in.List, varies) {
 		f.listed = b.operands(in.List, sources{})
+	}
+	if pure && len(f.bounds)+len(f.listed.list) == 0 {
+		f.shared = key
 	}
 	if set.Only != nil {
 		f.only = b.scalar(set.Only)
@@ -81,12 +91,19 @@ func (f *deviceFilter) devices(present func([]int32) ([]int32, error)) ([]int32,
 	return f.choose(devices)
 }
 
+// allowsLine tests the conditions that are the same for all of some devices.
+func (f *deviceFilter) allowsLine(devices []int32) (bool, error) {
+	if len(f.onLine.conditions) == 0 || len(devices) == 0 {
+		return true, nil
+	}
+	f.candidates.fill(devices[:1])
+	kept, err := f.onLine.filter(rows{n: 1})
+	return kept.n > 0, err
+}
+
 func (f *deviceFilter) choose(devices []int32) ([]int32, error) {
-	if len(f.onLine.conditions) > 0 && len(devices) > 0 {
-		f.candidates.fill(devices[:1])
-		if kept, err := f.onLine.filter(rows{n: 1}); kept.n == 0 {
-			return nil, err
-		}
+	if allowed, err := f.allowsLine(devices); !allowed {
+		return nil, err
 	}
 	if len(f.where.conditions) == 0 || len(devices) == 0 {
 		return devices, nil

@@ -32,7 +32,7 @@ func (c *lineClasses) Prefetch() {
 
 // lineReader is a fusion's state for whole lines.
 type lineReader struct {
-	// key stands for the joins, whose own keys had these arguments.
+	// key stands for the joins and the conditions on devices, whose own keys had these arguments.
 	key  scan.DerivedKey
 	args []string
 	// resting counts the lines that will not be tried, since one did not fit.
@@ -49,7 +49,7 @@ func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 	first, ok := batch.(scan.LineBatch)
 	// A line of fewer is not worth keeping.
 	const leastDevices = 8
-	if f == nil || !ok || len(r.names) < leastDevices || len(f.scan.filter.where.conditions) > 0 {
+	if f == nil || !ok || len(r.names) < leastDevices || f.scan.filter.shared == nil {
 		return false, nil
 	}
 	line := first.WholeLine()
@@ -74,16 +74,16 @@ func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 	return done, err
 }
 
-// findKey reports whether the joins' right sides depend only on their rows and on the key.
+// findKey reports whether the classes depend only on the joins' rows, the devices' names and the key.
 func (f *fusion) findKey() bool {
-	same := len(f.args) == len(f.joins)
-	f.args = column.Extended(f.args, len(f.joins), "")
+	same, filter := len(f.args) > 0, f.scan.filter.shared
+	if !filter.settle(f.x) || slices.ContainsFunc(f.joins, func(j *join) bool { return j.devices.shared.source(f.x) == nil }) {
+		return false
+	}
+	f.args = column.Extended(f.args, 1+len(f.joins), "")
+	same, f.args[0] = same && f.args[0] == filter.key.Args, filter.key.Args
 	for i, j := range f.joins {
-		if j.devices.shared.source(f.x) == nil {
-			f.args = f.args[:0]
-			return false
-		}
-		same, f.args[i] = same && f.args[i] == j.devices.shared.key.Args, j.devices.shared.key.Args
+		same, f.args[1+i] = same && f.args[1+i] == j.devices.shared.key.Args, j.devices.shared.key.Args
 	}
 	if !same {
 		f.key = scan.DerivedKey{Plan: f.scan.node, Args: strings.Join(f.args, "")}
@@ -93,8 +93,7 @@ func (f *fusion) findKey() bool {
 
 func (f *fusion) fill(line scan.Line) (done bool, _ error) {
 	s := f.scan
-	devices, err := s.filter.choose(f.x.replica.all)
-	if err != nil || len(devices) == 0 {
+	if allowed, err := s.filter.allowsLine(f.x.replica.all); !allowed {
 		return err == nil, nil
 	}
 	names, ok := line.Sensors(s.table)
@@ -217,8 +216,12 @@ func (f *fusion) reclassify(line scan.Line, earlier *lineClasses) *lineClasses {
 		if f.x.pace(len(r.all)) != nil || slices.ContainsFunc(f.joins, func(j *join) bool { return j.buildOnDevices() != nil }) {
 			return nil
 		}
+		devices, err := f.scan.filter.choose(r.all)
+		if err != nil {
+			return nil
+		}
 		own := &f.own
-		f.classify(own, r.all)
+		f.classify(own, devices)
 		f.numbers = f.numbers[:0]
 		for _, key := range own.keys {
 			number := slices.Index(classes.keys, key)

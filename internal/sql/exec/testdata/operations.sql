@@ -220,3 +220,41 @@ WHERE plant = 'p01' AND line = 'l3' AND sensor = 'current' AND ts > now() - inte
 
 -- shift/yesterday
 SELECT time_bucket('10m', ts + interval '1 day') AS time, avg(value) FROM readings WHERE plant = 'p01' AND line = 'l3' AND sensor = 'current' AND ts > now() - interval '1 day' GROUP BY 1 ORDER BY 1
+
+-- state/now
+SELECT value, count(*) FROM (SELECT DISTINCT ON (device) value FROM text_readings WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' ORDER BY device, ts DESC) n GROUP BY 1
+
+-- state/shares
+SELECT value, count(*) FROM text_readings WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' AND ts > now() - interval '10 minutes' GROUP BY 1
+
+-- state/availability
+SELECT model, count(*) FILTER (WHERE value = 'RUN'), count(*) FROM text_readings JOIN equipment USING (plant, line, device)
+WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' AND ts > now() - interval '10 minutes' GROUP BY 1
+
+-- state/chart
+SELECT time_bucket('1m', ts) AS time, value AS metric, count(*) FROM text_readings WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' AND ts > now() - interval '10 minutes' GROUP BY 1, 2 ORDER BY 1
+
+-- state/faults
+SELECT device, min(ts), max(ts) FROM text_readings WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' AND value = 'FAULT' AND ts > now() - interval '10 minutes' GROUP BY 1 ORDER BY 3 DESC LIMIT 20
+
+-- state/changes
+SELECT device, ts, value FROM (SELECT device, ts, value, lag(value) OVER (PARTITION BY device ORDER BY ts) AS before FROM text_readings
+WHERE plant = 'p01' AND line = 'l3' AND sensor = 'state' AND ts > now() - interval '10 minutes') s WHERE value <> before ORDER BY ts DESC LIMIT 50
+
+-- state/while_running
+SELECT avg(r.value) FROM readings r JOIN text_readings s USING (plant, line, device, ts)
+WHERE plant = 'p01' AND line = 'l3' AND r.sensor = 'current' AND s.sensor = 'state' AND s.value = 'RUN' AND ts > now() - interval '10 minutes'
+
+-- state/board
+SELECT e.device, s.value, r.value FROM equipment e
+LEFT JOIN LATERAL (SELECT value FROM text_readings s WHERE (s.plant, s.line, s.device) = (e.plant, e.line, e.device) AND sensor = 'state' ORDER BY ts DESC LIMIT 1) s ON true
+LEFT JOIN LATERAL (SELECT value FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND sensor = 'current' ORDER BY ts DESC LIMIT 1) r ON true
+WHERE e.plant = 'p01' AND e.line = 'l3' AND s.value = 'FAULT' ORDER BY 1 LIMIT 30
+
+-- variable/any_device
+SELECT time_bucket('30s', ts) AS time, avg(value) FROM readings WHERE plant = 'p01' AND line = 'l3' AND device LIKE '%' AND device NOT IN ('d0001', 'd0140') AND line <> 'l9'
+AND sensor = 'current' AND ts BETWEEN now() - interval '10 minutes' AND now() GROUP BY 1 ORDER BY 1
+
+-- variable/other_devices
+SELECT time_bucket('30s', ts) AS time, avg(value) FROM readings WHERE plant = 'p01' AND line = 'l3' AND device LIKE '%d02%' AND device NOT IN ('d0201', 'd0140') AND line <> 'l9'
+AND sensor = 'current' AND ts BETWEEN now() - interval '10 minutes' AND now() GROUP BY 1 ORDER BY 1
