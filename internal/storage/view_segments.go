@@ -18,9 +18,8 @@ type segmentCursor struct {
 	*blockCursor
 	// other is of the table that was read before. Roll-ups and further layers go to and fro between two.
 	tableReader
-	other   tableReader
-	entries []sealed.Entry
-	parts   []segment.Part
+	other tableReader
+	parts []segment.Part
 	// summaries counts the last pieces that were such.
 	summaries int
 
@@ -38,6 +37,8 @@ type tableReader struct {
 	column target
 	sealed *sealed.State
 	wide   bool
+	// The reader has the parts that overlap covered.
+	covered scan.Window
 }
 
 func (t *tableReader) release() {
@@ -71,17 +72,21 @@ func (c *segmentCursor) start(slot series.Slot, q segment.Query) (isSealed bool,
 	if c.column.table != c.table && c.sealed != nil {
 		c.tableReader, c.other = c.other, c.tableReader
 	}
-	switch wide, sameParts := v.reader.Wide(), state == c.sealed && c.column.layout == c.layout && c.column.table == c.table; {
+	sameGroup := state == c.sealed && c.column.layout == c.layout && c.column.table == c.table
+	switch wide, sameParts := v.reader.Wide(), sameGroup && c.covered.From <= q.Window.From && q.Window.To <= c.covered.To; {
 	case sameParts && c.column == c.target && wide == c.wide:
 	case sameParts && !wide && !c.wide:
 		c.column = c.target
 		c.reader.Turn(c.sensor)
 	default:
 		span := keys.Span{Start: c.line.Device(names[0]), End: c.line.Device(names[len(names)-1]).Next()}
-		c.entries, c.parts = state.Live(c.table, span, c.entries[:0]), slices.Delete(c.parts, 0, len(c.parts))
-		for i := range c.entries {
-			c.parts = append(c.parts, c.entries[i].Part())
+		// Rounding to about three days lets the windows of the next queries fit too.
+		const grain = 1<<38 - 1
+		covered := scan.Window{From: q.Window.From &^ grain, To: q.Window.To | grain}
+		if sameGroup {
+			covered = scan.Window{From: min(covered.From, c.covered.From), To: max(covered.To, c.covered.To)}
 		}
+		c.parts, c.covered = state.Parts(c.table, span, covered, slices.Delete(c.parts, 0, len(c.parts))), covered
 		c.sealed, c.column, c.wide = state, c.target, wide
 		c.reader.Reset(v.store.segments(v.task), c.sensor, c.parts, wide)
 	}

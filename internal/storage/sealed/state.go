@@ -163,13 +163,27 @@ func (s *State) Live(table catalog.TableID, span keys.Span, dst []Entry) []Entry
 	if s == nil {
 		return dst
 	}
-	first, _ := slices.BinarySearchFunc(s.Entries, table, func(e Entry, table catalog.TableID) int { return cmp.Compare(e.Table, table) })
-	for i := first; i < len(s.Entries) && s.Entries[i].Table == table; i++ {
+	for i := s.firstOf(table); i < len(s.Entries) && s.Entries[i].Table == table; i++ {
 		if e := &s.Entries[i]; e.Retired == 0 && e.Span.Overlaps(span) {
 			dst = append(dst, *e)
 		}
 	}
 	return dst
+}
+
+// Parts is Live for a reader of a window.
+func (s *State) Parts(table catalog.TableID, span keys.Span, window scan.Window, dst []segment.Part) []segment.Part {
+	for i := s.firstOf(table); i < len(s.Entries) && s.Entries[i].Table == table; i++ {
+		if e := &s.Entries[i]; e.Window.To >= window.From && e.Window.From <= window.To && e.Retired == 0 && e.Span.Overlaps(span) {
+			dst = append(dst, e.Part())
+		}
+	}
+	return dst
+}
+
+func (s *State) firstOf(table catalog.TableID) int {
+	first, _ := slices.BinarySearchFunc(s.Entries, table, func(e Entry, table catalog.TableID) int { return cmp.Compare(e.Table, table) })
+	return first
 }
 
 // Append encodes the state.

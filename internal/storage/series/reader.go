@@ -287,7 +287,7 @@ func (r *Reader) Pass(slot Slot, window scan.Window, pass scan.Pass) (err error)
 		_ = visitLog() && visitTile() && visitOlder()
 	} else {
 		prefetch.Slice(r.tile.blocksOf(slot))
-		prefetchPayloads(r.tile.blocksOf(slot), r.tile.payloads, window, wholeBlocks)
+		prefetchPayloads(r.tile.blocksOf(slot), &r.tile.payloads, window, wholeBlocks)
 		_ = visitOlder() && visitTile() && visitLog()
 	}
 	return err
