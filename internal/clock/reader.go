@@ -36,6 +36,8 @@ const (
 	// round, while its estimate is in use and while it is not.
 	busyInterval  = 200 * time.Millisecond
 	quietInterval = 4 * time.Second
+	// A node pushes only multiples of coarseStep if rounds take coarseFrom at each level.
+	coarseStep, coarseFrom = grain / 2, pace
 	// maxGuess bounds how far an estimate runs ahead of what has been read.
 	maxGuess = time.Second
 )
@@ -61,6 +63,8 @@ type reader struct {
 	waitingSince time.Duration
 	// typical is a moving mean of the time that an answer takes, hedges apart.
 	typical time.Duration
+	// distance follows the shortest of those times, which is the part that no queue causes.
+	distance time.Duration
 	// prompt says that round needed was asked for by a caller that paces itself, and
 	// lastWasPrompt says so of round sent.
 	prompt, lastWasPrompt bool
@@ -111,18 +115,20 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 
 // pace is slowest where a round costs most. That of a relay which asks the keepers never
 // rests, and takes six messages or more. That of a node below takes two, and its usual
-// time already includes the relay's pause. A quick node spends CPU to shorten both waits, and so does
+// time already includes the relay's pause. A quick node spends CPU to shorten both waits, unless queues make them long. So does
 // any other while its rounds are short, which shows that packets are cheap and the keepers have time.
 func (r *reader) pace() time.Duration {
 	stretched, least := 3*r.typical/2, pace
 	belowRelay, isRelay := len(r.relays) > 0, r.sentAt < r.relayingUntil
 	switch {
 	case belowRelay && r.quick:
-		stretched, least = r.typical/2, quickPace
+		stretched, least = r.typical/2-r.distance/3, quickPace
 	case belowRelay:
 		stretched = max(r.typical/2, 2*(r.typical-2*pace))
 	case isRelay && r.quick:
-		least = quickPace
+		stretched, least = stretched-r.distance, quickPace
+	case r.quick:
+		stretched -= r.distance
 	case isRelay:
 		stretched, least = max(r.typical, 6*(r.typical-quickPace)), quickPace
 	}
@@ -188,7 +194,7 @@ func (c *Clock) tendReader() time.Duration {
 
 func (c *Clock) nextRoundAt() time.Duration {
 	next, r := c.nextUsualRoundAt(), &c.reader
-	if due := r.dueAt(r.expedited); r.expedited > r.highest.stamp && due > r.sentAt {
+	if due := r.pushedAt(r.expedited); r.expedited > r.highest.stamp && due > r.sentAt {
 		return min(next, due)
 	}
 	return next
@@ -217,7 +223,7 @@ func (c *Clock) nextUsualRoundAt() time.Duration {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
-		next = min(max(r.dueAt(c.waiters.stamps[0].stamp), r.pacedAt()), r.sentAt+busyInterval)
+		next = min(max(r.pushedAt(c.waiters.stamps[0].stamp), r.pacedAt()), r.sentAt+busyInterval)
 	}
 	return next
 }
@@ -245,7 +251,7 @@ func (c *Clock) sendRound() {
 	r.lastWasPush = r.pushNow
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
 	ask := message{question: question{c.seed, r.sent, c.now}}
-	r.highest.raise(value{stamp: c.waiters.highestUpTo(r.guess(c.now, r.reached.stamp, Ticks(maxGuess)))})
+	r.highest.raise(value{stamp: c.dueStamp()})
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {
 		return
 	}
@@ -267,6 +273,30 @@ func (c *Clock) sendRound() {
 			c.send(node, ask)
 		}
 	}
+}
+
+// dueStamp returns what a round pushes the keepers to, for the writes that wait.
+func (c *Clock) dueStamp() topology.Stamp {
+	r := &c.reader
+	now := r.guess(c.now, r.reached.stamp, Ticks(maxGuess))
+	if r.isCoarse() {
+		return now - now%coarseStep
+	}
+	return c.waiters.highestUpTo(now)
+}
+
+// isCoarse reports whether rounds are so slow that nearly each would meet another node's push of some stamp, and need a
+// second. All nodes then push the same few stamps, whether or not they have a write.
+func (r *reader) isCoarse() bool {
+	return r.typical > coarseFrom*time.Duration(1+min(len(r.relays), 1)) && r.sentAt >= r.hurryUntil
+}
+
+// pushedAt returns from when a round will push a stamp that is awaited.
+func (r *reader) pushedAt(stamp topology.Stamp) time.Duration {
+	if r.isCoarse() {
+		stamp += -stamp % coarseStep
+	}
+	return r.dueAt(stamp)
 }
 
 func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
@@ -300,6 +330,7 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 // answer little weight, so that a pause does not leave the reader slow to hedge.
 func (r *reader) time(took time.Duration) {
 	r.typical += (min(took, 4*r.typical+hedgeAfter) - r.typical) / 8
+	r.distance = min(r.distance+(r.typical-r.distance)/32, took, r.typical)
 }
 
 // settle serves the rounds that the keepers' answers allow.

@@ -1,0 +1,39 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// mean is that of the durations that were added.
+type mean struct{ sum, count time.Duration }
+
+func (m *mean) add(d time.Duration) { m.sum, m.count = m.sum+d, m.count+1 }
+
+func (m *mean) value() time.Duration { return m.sum / m.count }
+
+// Five keepers, ten relays and twenty more nodes with four cores, about 3 ms apart, that all read and write.
+func TestBusyNodesOfASlowNetworkReadInLittleMoreThanTwoRoundTrips(t *testing.T) {
+	w := newWorld(t, 18, 35, 1, 2, 3, 4, 5)
+	w.maxDelay = 1500 * time.Microsecond
+	for i, n := range w.nodes {
+		if n.sendDelay, n.clock.reader.quick = time.Millisecond, true; i >= 15 {
+			n.clock.UseRelays([]topology.NodeID{6 + n.id%10, 6 + (n.id+1)%10})
+		}
+	}
+	w.readSteadily(500 * time.Millisecond)
+	var reads, commitWaits mean
+	sent := w.sent
+	for end := w.now + time.Second; w.now < end; w.run(w.upTo(100 * time.Microsecond)) {
+		c, began := w.nodes[5+w.random.IntN(30)].clock, w.now
+		c.ReadFunc(func(Reading, error) { reads.add(w.now - began) })
+		c.AwaitFunc(c.Estimate()+5, func(error) { commitWaits.add(w.now - began - 5*Tick) })
+	}
+	relay := w.node(6).clock.Stats()
+	t.Logf("reads took %v, commit waits %v, %d of a relay's %d rounds needed a push, and %d messages were sent", reads.value(), commitWaits.value(), relay.Pushes, relay.Rounds, w.sent-sent)
+	if reads.value() > 9*time.Millisecond || commitWaits.value() > 9*time.Millisecond || 7*relay.Pushes > relay.Rounds {
+		t.Fail()
+	}
+}
