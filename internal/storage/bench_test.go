@@ -43,6 +43,8 @@ type plant struct {
 	devices []keys.Key
 	random  *rand.Rand
 	stamp   topology.Stamp
+	// round gives a value the digits that its sensor sends.
+	round func(float64) float64
 	// now is the time up to which the sensors have reported.
 	now int64
 	// applying is the time spent in Apply.
@@ -52,6 +54,7 @@ type plant struct {
 
 func newPlant(b *testing.B, devices int) *plant {
 	p := &plant{dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
+	p.round = func(value float64) float64 { return math.Round(value*1000) / 1000 }
 	p.folder = must(segment.OpenFolder(vfs.Default, filepath.Join(p.dir, "segments")))
 	p.Range = must(Open(Options{FS: vfs.Default, Dir: p.dir, Logger: slog.New(slog.DiscardHandler), Segments: p.folder})).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	b.Cleanup(func() { check(b, p.store.Close()) })
@@ -88,7 +91,7 @@ func (p *plant) appendDue(readings []backend.Reading, device int, until int64) [
 			value := 50 + 2*math.Sin(float64(due/second+phase)/1000) + p.random.Float64() - 0.5
 			readings = append(readings, backend.Reading{
 				Table: readingsTable, Device: p.devices[device], Sensor: sensor,
-				Time: due + p.random.Int64N(41)*1000, Value: math.Round(value*1000) / 1000,
+				Time: due + p.random.Int64N(41)*1000, Value: p.round(value),
 			})
 		}
 	}

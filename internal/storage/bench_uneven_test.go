@@ -123,9 +123,12 @@ func BenchmarkForgetSensors(b *testing.B) {
 // whose devices lie all over a plant.
 func BenchmarkGateways(b *testing.B) {
 	const plantDevices = 8 * lineDevices
-	for _, name := range []string{"tidy", "scattered"} {
+	for _, name := range []string{"tidy", "scattered", "float32"} {
 		b.Run(name, func(b *testing.B) {
 			p := newPlant(b, *benchLines*lineDevices)
+			if name == "float32" {
+				p.round = func(value float64) float64 { return float64(float32(value)) }
+			}
 			p.run(5*time.Minute, time.Minute)
 			for devices := range slices.Chunk(p.devices, plantDevices) {
 				if name == "scattered" {

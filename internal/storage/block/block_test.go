@@ -19,7 +19,7 @@ func stored(t testing.TB, times []int64, values []float64) (b Block, bytes int) 
 	h, payload := new(Encoder).Encode(nil, times, values)
 	// Where it can, the block is made in two steps instead.
 	if held := len(times) * 9 / 10; held > 0 {
-		first, firstPayload := new(Encoder).Encode(nil, times[:held], values[:held])
+		first, firstPayload := new(Encoder).EncodeOpen(nil, times[:held], values[:held])
 		if extended, extendedPayload, ok := new(Encoder).Extend(nil, Block{&first, firstPayload}, times[held:], values[held:]); ok {
 			h, payload = extended, extendedPayload
 		}
@@ -197,4 +197,34 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestABlockOfLongFloatsGrowsWithoutLosingDigits(t *testing.T) {
+	random, extensions := rand.New(rand.NewPCG(3, 3)), 0
+	var e Encoder
+	for range 300 {
+		times, values, level := make([]int64, 200), make([]float64, 200), math.Pow10(random.IntN(13))
+		for i := range times {
+			times[i], values[i] = int64(i), level+random.NormFloat64()
+		}
+		h, payload := e.EncodeOpen(nil, times[:10], values[:10])
+		for held := 10; held < len(times); held += 10 {
+			next, nextPayload, ok := e.Extend(nil, Block{&h, payload}, times[held:held+10], values[held:held+10])
+			if h, payload = e.EncodeOpen(nil, times[:held+10], values[:held+10]); !ok {
+				continue
+			}
+			var got, want scan.Summary
+			Block{&next, nextPayload}.AddTo(&got, 0, held+10, needAll)
+			Block{&h, payload}.AddTo(&want, 0, held+10, needAll)
+			if math.Abs(got.Spread-want.Spread) < 1e-9*want.Spread {
+				got.Spread = want.Spread
+			}
+			if h, payload, extensions = next, nextPayload, extensions+1; got != want {
+				t.Fatalf("around %v: got %+v, want %+v", level, got, want)
+			}
+		}
+	}
+	if extensions < 1500 {
+		t.Errorf("only %d blocks were extended", extensions)
+	}
 }

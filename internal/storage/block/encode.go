@@ -12,6 +12,7 @@ import (
 
 // Encoder makes blocks. The zero Encoder is ready.
 type Encoder struct {
+	open     bool
 	integers []int64
 	packed   []byte
 }
@@ -29,6 +30,14 @@ func (e *Encoder) Encode(dst []byte, times []int64, values []float64) (Header, [
 		dst = e.encodeUnscaled(dst, &h, values)
 	}
 	h.Size = uint16(len(dst) - start)
+	return h, dst
+}
+
+// EncodeOpen is Encode for a block that Extend may add to. It leaves room below the values as well as above.
+func (e *Encoder) EncodeOpen(dst []byte, times []int64, values []float64) (Header, []byte) {
+	e.open = true
+	h, dst := e.Encode(dst, times, values)
+	e.open = false
 	return h, dst
 }
 
@@ -157,8 +166,11 @@ func (e *Encoder) encodeUnscaled(dst []byte, h *Header, values []float64) []byte
 	var all scan.Summary
 	AddValues(&all, values, scan.NeedSum|scan.NeedSpread|scan.NeedExtremes)
 	low, high := simd.Bounds(e.integers, 0)
-	h.base, h.valueWidth, h.total = low, widthFor(uint64(high-low)), int64(math.Float64bits(all.Sum))
-	dst = pack(dst, e.integers, low, 0, h.valueWidth)
+	if h.base, h.valueWidth = frame(low, high); !e.open {
+		h.base = low
+	}
+	h.total = int64(math.Float64bits(all.Sum))
+	dst = pack(dst, e.integers, h.base, 0, h.valueWidth)
 	return appendTrailer(dst, h, all.Spread, integer(all.Min), integer(all.Max))
 }
 

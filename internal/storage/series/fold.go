@@ -360,6 +360,10 @@ func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least i
 		for count < min(len(times), block.MaxCount) && uint64(times[count-1]-times[0]) < minSpan {
 			count++
 		}
+		if count == len(times) {
+			w.next.take(w.encoder.EncodeOpen(w.next.payloads.own, times, values))
+			return
+		}
 		w.next.encode(&w.encoder, times[:count], values[:count])
 		times, values = times[count:], values[count:]
 	}
