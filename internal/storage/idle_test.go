@@ -24,12 +24,14 @@ import (
 type sealedRange struct {
 	*Range
 	t      testing.TB
+	dir    string
 	output folderOutput
 	stamp  topology.Stamp
 }
 
 func newSealedRange(t testing.TB) *sealedRange {
-	r := &sealedRange{t: t, output: folderOutput{must(segment.OpenFolder(vfs.Default, t.TempDir())), noStamp}}
+	r := &sealedRange{t: t, dir: t.TempDir()}
+	r.output = folderOutput{must(segment.OpenFolder(vfs.Default, r.dir)), noStamp}
 	store := must(Open(Options{FS: vfs.NewCrashableMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: r.output.Folder}))
 	t.Cleanup(func() { check(t, store.Close()) })
 	r.Range = store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)

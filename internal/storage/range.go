@@ -52,6 +52,8 @@ type Range struct {
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 
+	// merged is the last that called for no merge.
+	merged atomic.Pointer[mergeBasis]
 	// reclaimed belongs to the caller of Reclaim.
 	reclaimed map[*group.Group]searchMark
 

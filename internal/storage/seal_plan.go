@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/expiry"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
@@ -79,6 +80,10 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		return nil, err
 	}
 	defer v.Close()
+	basis := mergeBasis{v.contents.sealed, r.store.expired.Load()}
+	if last := r.merged.Load(); last != nil && *last == basis && !v.contents.corrected {
+		return nil, nil
+	}
 	for _, table := range v.contents.tables {
 		live, owner := v.contents.sealed.Live(table, r.span, nil), keyspace.LayerOwner(table)
 		if len(live) == 0 {
@@ -101,7 +106,16 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 			steps = append(steps, next)
 		}
 	}
+	if len(steps) == 0 {
+		r.merged.Store(&basis)
+	}
 	return steps, nil
+}
+
+// mergeBasis is what merges depend on, but for corrections. A change of retention counts from the next census, which renews the state.
+type mergeBasis struct {
+	sealed  *sealed.State
+	expired *expiry.Times
 }
 
 type deletion struct {
