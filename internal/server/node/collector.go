@@ -17,7 +17,7 @@ const (
 	// A small heap may grow by up to maxSlackBytes between collections. A large one is
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
 	maxSlackBytes = 256 << 20
-	minPercent    = 25
+	minPercent    = 15
 	// A node collects up to quietFactor times less often, as long as that takes no more than quietSlackBytes or
 	// quietPercent of its heap. A collection costs as much as hundreds of queries, and on one core it delays them.
 	quietFactor, quietSlackBytes, quietPercent = 8, 16 << 20, 75

@@ -29,7 +29,7 @@ const (
 	slots = scan.MaxBatchDevices
 	// A log has room for logPerSensor readings of each sensor, or one in tileShare of the tile's. A longer
 	// one makes folds rarer and reads slower.
-	logPerSensor, tileShare = 7, 32
+	logPerSensor, tileShare = 7, 96
 	// never is below the time of every reading.
 	never = math.MinInt64
 )
