@@ -80,8 +80,11 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		return nil, err
 	}
 	defer v.Close()
-	basis := mergeBasis{v.contents.sealed, r.store.expired.Load()}
-	if last := r.merged.Load(); last != nil && *last == basis && !v.contents.corrected {
+	basis, waiting := mergeBasis{sealed: v.contents.sealed, expired: r.store.expired.Load()}, false
+	for _, e := range v.contents.groups {
+		basis.correctedAt = max(basis.correctedAt, e.CorrectedAt.Load())
+	}
+	if last := r.merged.Load(); last != nil && *last == basis {
 		return nil, nil
 	}
 	for _, table := range v.contents.tables {
@@ -91,7 +94,7 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		}
 		var deletions []deletion
 		err := eachCorrectedLayer(v, table, func(id layerID, row *corrections.Row, layer int) {
-			deletions = appendDeletions(deletions, id.device, row, layer, purged)
+			deletions, waiting = appendDeletions(deletions, id.device, row, layer, purged), waiting || row.Deleted > purged
 		})
 		if err != nil {
 			return nil, err
@@ -100,22 +103,25 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 			// Steady corrections must not have a large file written again and again.
 			const bytesPerStamp, atOnceBytes = 64, 4 << 20
 			rested := e.Bytes <= atOnceBytes+int64(purged-min(purged, e.Purged))*bytesPerStamp
-			return rested && mayHold(e, deletions)
+			holds := mayHold(e, deletions)
+			waiting = waiting || holds
+			return rested && holds
 		}}
 		if next := policy.Next(live); len(next.Inputs) > 0 {
 			steps = append(steps, next)
 		}
 	}
-	if len(steps) == 0 {
+	if len(steps) == 0 && !waiting && basis.correctedAt <= v.contents.change {
 		r.merged.Store(&basis)
 	}
 	return steps, nil
 }
 
-// mergeBasis is what merges depend on, but for corrections. A change of retention counts from the next census, which renews the state.
+// mergeBasis is what merges depend on. A change of retention counts from the next census, which renews the state.
 type mergeBasis struct {
-	sealed  *sealed.State
-	expired *expiry.Times
+	sealed      *sealed.State
+	expired     *expiry.Times
+	correctedAt uint64
 }
 
 type deletion struct {

@@ -50,11 +50,32 @@ func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next seal
 	for _, e := range next.Inputs {
 		output.bytes += e.Bytes
 	}
+	task.Watcher = &restingStep{task, task.Worked() + briefStep}
 	replace, err := r.data.WriteMerged(task, next, s.unusedThrough(), output)
 	if task.Pause(); err != nil {
 		return err
 	}
 	return s.proposeNow(ctx, r, replace)
+}
+
+// Every range's day ends at once, and merging those takes a node minutes. So after briefStep of work, a step takes only a part
+// in mergeShare of the node's cores, or a quarter of one. Its disk, and the balancer, then hardly notice.
+const briefStep, mergeShare = time.Second, 8
+
+// restingStep is the cpu.Watcher of such a step. It has rested for its work up to paid.
+type restingStep struct {
+	task *cpu.Task
+	paid time.Duration
+}
+
+func (s *restingStep) TurnEnded(time.Duration) error {
+	const stint, leastCores = 10 * time.Millisecond, 2
+	if worked := s.task.Worked() - s.paid; worked >= stint && cpu.Cores() < mergeShare {
+		s.task.Pause()
+		wait.Sleep(s.task, worked*mergeShare/time.Duration(max(cpu.Cores(), leastCores))-worked)
+		s.paid += worked
+	}
+	return nil
 }
 
 // flatten moves what it can from further layers to layer 0, and reports whether that was anything.
