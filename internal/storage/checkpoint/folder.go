@@ -54,8 +54,8 @@ func (w *Folder) Files() Sizes {
 }
 
 // Save writes and syncs the checkpoints of some ranges. A nil image ends its range. It returns the files that are
-// obsolete once the ranges' records name the new ones.
-func (w *Folder) Save(images map[topology.RangeID]*Image, pace func()) (obsolete []uint64, err error) {
+// obsolete once the ranges' records name the new ones. It calls pace as it works, and pause before a sync.
+func (w *Folder) Save(images map[topology.RangeID]*Image, pace, pause func()) (obsolete []uint64, err error) {
 	old, created := checkpoint{files: Sizes{}, groups: map[groupID]savedGroup{}}, false
 	for id := range images {
 		maps.Copy(old.files, w.checkpoints[id].files)
@@ -65,7 +65,7 @@ func (w *Folder) Save(images map[topology.RangeID]*Image, pace func()) (obsolete
 		if m := images[id]; m == nil {
 			delete(w.checkpoints, id)
 		} else if m.change != w.checkpoints[id].change {
-			if w.checkpoints[id], err = w.writeCheckpoint(m, old, pace); err != nil {
+			if w.checkpoints[id], err = w.writeCheckpoint(m, old, pace, pause); err != nil {
 				return nil, err
 			}
 			created = created || w.Newest(id) != 0

@@ -130,7 +130,7 @@ type fileWriter struct {
 }
 
 // writeCheckpoint writes what an image has and the old checkpoint lacks to a new file, and syncs it.
-func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace func()) (checkpoint, error) {
+func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace, pause func()) (checkpoint, error) {
 	if len(m.groups) == 0 {
 		return checkpoint{change: m.change}, nil
 	}
@@ -153,6 +153,7 @@ func (w *Folder) writeCheckpoint(m *Image, old checkpoint, pace func()) (checkpo
 	}
 	f.writeChunk(append(chunks.Start(w.buffer), RecordEnd))
 	c.files[c.file] = f.next.offset
+	pause()
 	return c, errors.Join(f.out.Flush(), file.Sync(), file.Close())
 }
 

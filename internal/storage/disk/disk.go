@@ -194,7 +194,7 @@ func (d *DB) pebbleOptions() *pebble.Options {
 			BlockSize:      8 << 10,
 			IndexBlockSize: 64 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
-			// Nearly all the bytes are blocks of readings, which are compressed already.
+			// Rows are few, and blocks of readings are compressed already.
 			Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}

@@ -37,7 +37,7 @@ func (f pacedFS) pace(file vfs.File, category vfs.DiskWriteCategory, err error) 
 	case category == reserve.Compaction && err != nil:
 		return nil, f.db.room.putOff(err)
 	case category == reserve.Compaction:
-		return pacedFile{&tricklingFile{File: file}, f.db.options.CPU.Background(context.Background()), &f.db.room}, nil
+		return &tricklingFile{File: pacedFile{file, f.db.options.CPU.Background(context.Background()), &f.db.room}}, nil
 	case err != nil:
 		return nil, err
 	}

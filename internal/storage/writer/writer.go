@@ -274,7 +274,7 @@ func (w *Writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]Sa
 	for id, saved := range final {
 		images[id] = saved.Image
 	}
-	obsolete, err = w.checkpoints.Save(images, func() { w.pace(task) })
+	obsolete, err = w.checkpoints.Save(images, func() { w.pace(task) }, task.Pause)
 	task.Pause()
 	for _, id := range slices.Sorted(maps.Keys(final)) {
 		saved, key := final[id], keyspace.RangeKey(keyspace.KindRange, id)
