@@ -20,6 +20,7 @@ import (
 	"shoal/internal/storage/writer"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // savedFiles is all of a store's, and the newest of one range.
@@ -186,5 +187,20 @@ func TestASaveWritesOnlyTheEntriesThatChanged(t *testing.T) {
 		if check(t, errors.Join(db.Commit(batch, pebble.Sync), writer.LoadEntries(db, 7, state))); !slices.Equal(state.Entries, next) {
 			t.Errorf("%d entries came back, of %d", len(state.Entries), len(next))
 		}
+	}
+}
+
+func TestEntriesInARangesRecordMoveToPages(t *testing.T) {
+	r := newSealedRange(t)
+	r.do(command.EncodeReadings(nil, steady(deviceA, epoch, 3000)))
+	r.sealAll()
+	check(t, save(r.Range))
+	batch := r.store.db.NewBatch()
+	writer.SaveEntries(batch, r.id, r.sealed.Entries, nil)
+	record := r.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(nil, r.span), ""), savedOf(r.Range).file))
+	check(t, errors.Join(batch.Set(keyspace.RangeKey(keyspace.KindRange, r.id), record, nil), r.store.db.Commit(batch, pebble.Sync)))
+	for range 2 {
+		check(t, save(r.restart()[0]))
+		expectCount(t, r.Range, r.stamp, 0, 3000)
 	}
 }

@@ -27,6 +27,8 @@ type savedRange struct {
 	statemachine.Part
 	file uint64
 	header
+	// unpaged counts the first entries, which the record itself had.
+	unpaged int
 	checkpoint.Loaded
 	// damage, if set, is why the range has no groups.
 	damage error
@@ -103,7 +105,7 @@ func readRecords(db *disk.DB) (saved []*savedRange, err error) {
 		if len(record.shelves) == 0 {
 			return wire.ErrMalformed
 		}
-		saved = append(saved, record)
+		saved, record.unpaged = append(saved, record), len(record.sealed.Copy().Entries)
 		return errors.Join(in.Err(), writer.LoadEntries(db, id, record.sealed))
 	})
 	slices.SortFunc(saved, func(a, b *savedRange) int { return strings.Compare(string(a.Span.Start), string(b.Span.Start)) })
@@ -115,7 +117,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 	r := s.newRange(record.ID, record.Span, record.header, record.Groups)
 	r.damage, r.retired = record.damage, record.damage != nil
 	s.checkpoints.Resume(record.Loaded, r.image(nil).recent)
-	s.writer.Resume(r.id, record.sealed.Copy().Entries)
+	s.writer.Resume(r.id, record.sealed.Copy().Entries[record.unpaged:])
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.Load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}
