@@ -25,9 +25,10 @@ const (
 	leastAllocatedBytes = 4 << 20
 	// A heap under leastHeapBytes is left as it is.
 	leastHeapBytes = 64 << 20
-	// A larger one has 1/stockRatio of its size in stock, up to maxStockBytes, which is made up every stockInterval.
-	stockRatio, maxStockBytes = 16, 32 << 20
-	stockInterval             = 250 * time.Millisecond
+	// A larger one has 1/stockRatio of its size in stock, up to maxStockBytes, which is made up every stockInterval,
+	// and up to hasteRatio times as often while it is being used.
+	stockRatio, maxStockBytes = 8, 32 << 20
+	stockInterval, hasteRatio = 500 * time.Millisecond, 16
 )
 
 // KeepHugePages moves the process's memory and code into huge pages until ctx ends. A query touches many
@@ -73,15 +74,17 @@ func KeepHugePages(ctx context.Context, short func() bool) {
 }
 
 func keepStock(ctx context.Context) {
-	for interval := stockInterval; wait.Tick(ctx, interval); {
-		mapped := takeSample().mapped
-		if interval = stockInterval; mapped < leastHeapBytes {
-			interval = passInterval
-			continue
+	for takeSample().mapped < leastHeapBytes {
+		if !wait.Tick(ctx, time.Second) {
+			return
 		}
+	}
+	for interval := time.Duration(0); wait.Sleep(ctx, interval); {
+		interval = min(max(2*interval, stockInterval/hasteRatio), stockInterval)
+		wanted := min(takeSample().mapped/stockRatio, maxStockBytes)
 		// It leaves a lone core half of its time.
-		for began := time.Now(); addToStock(min(mapped/stockRatio, maxStockBytes)) && wait.Sleep(ctx, time.Since(began)); {
-			began = time.Now()
+		for began := time.Now(); addToStock(wanted) && wait.Sleep(ctx, time.Since(began)); {
+			began, interval = time.Now(), stockInterval/hasteRatio
 		}
 	}
 }

@@ -27,13 +27,7 @@ void *__wrap_mmap(void *at, size_t bytes, int access, int flags, int file, off_t
 	}
 	next += moved;
 	pthread_mutex_unlock(&lock);
-	if (moved < bytes) {
-		if (__real_mmap((char *)at + moved, bytes - moved, access, flags, file, offset) == MAP_FAILED) {
-			return MAP_FAILED;
-		}
-		madvise((char *)at + moved, bytes - moved, MADV_HUGEPAGE);
-	}
-	return at;
+	return moved < bytes && __real_mmap((char *)at + moved, bytes - moved, access, flags, file, offset) == MAP_FAILED ? MAP_FAILED : at;
 }
 
 // Adds a page unless the stock has so many bytes, and reports whether it did. One thread at a time may call it.
@@ -65,8 +59,7 @@ import "sync"
 var stocking sync.Mutex
 
 // addToStock keeps one more huge page ready for the heap to grow into, unless so many bytes are, and reports whether it did.
-// A virtual machine's host can take 30 ms to supply one, for which no allocation should wait. Once it has
-// been called, a heap that outgrows the stock takes huge pages from the kernel.
+// A virtual machine's host can take 30 ms to supply one, for which no allocation should wait. A heap that outruns the stock gets small pages.
 func addToStock(bytes int64) bool {
 	stocking.Lock()
 	defer stocking.Unlock()
