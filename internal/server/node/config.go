@@ -119,7 +119,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.MemoryBytes != 0 {
 		c.memoryLimit = func() int64 { return c.MemoryBytes }
 	}
-	c.scheduler, c.memory = cpu.New(cpu.Cores(), cpu.RealRuntime()), memory.New(c.memoryLimit())
+	c.scheduler, c.memory = cpu.New(cpu.Cores(), cpu.RealRuntime()).Lend(), memory.New(c.memoryLimit())
 	if c.Tuning == (replica.Tuning{}) {
 		c.Tuning = replica.DefaultTuning()
 		c.Tuning.RetainBytes = c.memory.Share(retainPercent, c.Tuning.RetainBytes)

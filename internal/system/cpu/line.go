@@ -13,6 +13,8 @@ const (
 	jobsPerRunner = 16
 	// Every patience, a line that is not empty replaces the runners whose jobs have taken half of that.
 	patience = 2 * time.Millisecond
+	// From a backlog of borrowFrom, runners also take spare threads.
+	borrowFrom = 4 * time.Millisecond
 	// maxSpareRunners bounds those that are kept for their stacks.
 	maxSpareRunners = 256
 )
@@ -21,8 +23,9 @@ const (
 // much on a core that has just run another, so a node that began all that wait would be slowest when it is busiest.
 // Users take turns. No answer depends on the order. Any goroutine may call a Line.
 type Line struct {
-	cores   int
-	runtime Runtime
+	// cores is how many runners it usually has at most, and most how many while a long queue waits.
+	cores, most int
+	runtime     Runtime
 	// backlog is the number of jobs that wait times interval.
 	backlog atomic.Int64
 
@@ -123,7 +126,14 @@ func (l *Line) demand() int {
 	defer l.mu.Unlock()
 	longest := l.longest
 	l.longest = l.waiting
-	return min(longest/jobsPerRunner, l.cores)
+	return min(longest/jobsPerRunner, l.most)
+}
+
+func (l *Line) limit() int {
+	if l.Backlog() >= borrowFrom {
+		return l.most
+	}
+	return l.cores
 }
 
 // Dismiss ends the runners that are idle.
@@ -162,7 +172,7 @@ func (l *Line) watchLocked() {
 
 // staffLocked sees that there are enough runners for the jobs that wait.
 func (l *Line) staffLocked() {
-	l.startLocked(min((l.waiting+jobsPerRunner-1)/jobsPerRunner, l.cores) - len(l.runners))
+	l.startLocked(min((l.waiting+jobsPerRunner-1)/jobsPerRunner, l.limit()) - len(l.runners))
 }
 
 // unblock replaces the runners whose jobs block without stepping aside. If all do, the next may too, so more follow each time.
@@ -217,7 +227,7 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 	defer l.mu.Unlock()
 	l.breatheLocked(r)
 	l.leaveLocked(r)
-	if l.waiting == 0 || !r.fresh && len(l.runners) >= l.cores {
+	if l.waiting == 0 || !r.fresh && len(l.runners) >= l.limit() {
 		if parks = len(l.spare) < maxSpareRunners; parks {
 			l.spare = append(l.spare, r)
 		}

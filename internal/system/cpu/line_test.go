@@ -67,6 +67,21 @@ func TestJobsRunInTurnOnAtMostAllCores(t *testing.T) {
 	}
 }
 
+func TestOnlyALongQueueTakesSpareThreads(t *testing.T) {
+	borrow := func(line *Line, _ *Job) {
+		line.mu.Lock()
+		line.most = 2 * lineCores
+		line.mu.Unlock()
+		time.Sleep(brief)
+	}
+	if last := slices.Max(runAll(t, jobsOf("a", 100), false, borrow)); last != (100/lineCores-1)*brief {
+		t.Errorf("the last of a short queue began at %v", last)
+	}
+	if last := slices.Max(runAll(t, jobsOf("a", 8000), false, borrow)); last < 1000*brief || last > 1200*brief {
+		t.Errorf("the last of a long queue began at %v", last)
+	}
+}
+
 func TestNoJobWaitsLongForOnesThatBlock(t *testing.T) {
 	block := func(*Line, *Job) { time.Sleep(time.Hour) }
 	if last := slices.Max(runAll(t, jobsOf("a", 5), false, block)); last != patience {

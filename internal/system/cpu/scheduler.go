@@ -130,9 +130,15 @@ type Scheduler struct {
 func New(cores int, runtime Runtime) *Scheduler {
 	gauge, _ := runtime.(gauge)
 	return &Scheduler{
-		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, runtime: runtime},
+		cores: cores, gauge: gauge, longCores: max(cores-1, 1), runtime: runtime, line: Line{cores: cores, most: cores, runtime: runtime},
 		scannedAt: -activeFor, sharedAt: -activeFor,
 	}
+}
+
+// Lend lets cheap statements that queue run on all the process's threads but one. It must be the first call.
+func (s *Scheduler) Lend() *Scheduler {
+	s.line.most = max(s.cores, mostThreads()-1)
+	return s
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
@@ -252,7 +258,7 @@ func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 	case wanted.claims:
 		return s.claimed < s.longCores && len(s.running)-s.long < s.cores
 	case wanted.tier == cheap:
-		return s.short < s.cores
+		return s.short < s.line.most
 	case wanted.tier == moderate:
 		// Cheap tasks may always fill their own places, so these get their share by weight beside those.
 		taken := len(s.running) - s.long

@@ -20,6 +20,12 @@ var threads struct {
 	collecting bool
 }
 
+func mostThreads() int {
+	threads.Lock()
+	defer threads.Unlock()
+	return Cores() + threads.spare
+}
+
 func setThreadsLocked(limit int) {
 	wanted := Cores() + threads.spare
 	if limit > 0 {
@@ -30,8 +36,8 @@ func setThreadsLocked(limit int) {
 	}
 }
 
-// AddThreads gives the process more threads than Cores. Tasks still take only Cores of them, so a
-// collection or a sync then holds up no task.
+// AddThreads gives the process more threads than Cores. Long tasks still take only Cores of them, so a
+// collection or a sync then holds up none.
 func AddThreads(spare int) {
 	threads.Lock()
 	defer threads.Unlock()

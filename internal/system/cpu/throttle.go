@@ -64,9 +64,7 @@ func (t *throttle) note(p probe) {
 // KeepThreadsFew runs the process on as few threads as keep queues short, and rations costly queries, for as long as
 // busy reports true. It asks once a second.
 func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
-	threads.Lock()
-	most := Cores() + threads.spare
-	threads.Unlock()
+	most := mostThreads()
 	t := throttle{threads: most, most: most, wantedAt: s.now()}
 	s.endRation()
 	defer s.endRation()
