@@ -8,7 +8,7 @@ def list(items): [items | short | tostring] | join(" ");
 | "\(.workload) x\(.scale), \(.nodes) nodes, \(.duration_s) s: \(.queries_per_s | round) queries/s, \(.readings_per_s | round) readings/s, \(.queries.failed) failed, \(.wrong_answers) wrong",
   "p50 p99 p99.9 max: \(list(.queries | .p50_ms, .p99_ms, .p999_ms, .max_ms)); worst 10 s \(.worst_10s.p99_ms | short), 1 s \(.worst_1s.p99_ms | short) at \(.worst_1s.second); write p99 \(.writes.p99_ms | short)",
   "p99/most nodes: \([.kinds[] | "\(.name) \(.p99_ms | short)/\(.most_nodes_asked)"] | join(", "))",
-  "store \(.store.cores | short) cores, \(.store.memory_bytes / 1073741824 | short) GiB, \(.store.bytes_per_reading | short) B/reading, busiest \(.store.busiest_over_mean | short); generator \(.generator.cores | short) cores, delay p99 \(.generator.delay.p99_ms | short); preload \(.preload_s | short) s",
+  "store \(.store.cores | short) cores, \(.store.memory_bytes / 1073741824 | short) GiB, \(.store.bytes_per_reading | short) B/reading, busiest \(.store.busiest_over_mean | short); generator \(.generator.cores | short) cores, delay p99 \(.generator.delay.p99_ms | short), or \(.generator.send_delay.p99_ms | short) with the wait for a connection; preload \(.preload_s | short) s",
   "events: \([.events[]? | select(.second >= 0)] | group_by(.kind) | map("\(length) \(.[0].kind)") | join(", ")); the last at \([.events[]?.second] | max | short)",
   (.errors // {} | to_entries[] | "errors: \(.value.count) \(.key): \(.value.example[:100])"),
   (.steps // [] | .[] | "step \(.want_queries_per_s): got \(.queries_per_s | round), p99 \(.queries.p99_ms | short), worst 10 s \(.worst_10s_p99_ms | short), write \(.write_p99_ms | short), \(.store_cores | short) cores, busiest \(.busiest_over_mean | short)"),
