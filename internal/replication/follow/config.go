@@ -42,6 +42,8 @@ type Store interface {
 	Reset()
 	// Size estimates a replica's or a copy's snapshot, and what it has on disk beside that.
 	Size(data statemachine.Range) (snapshotBytes, diskBytes int64)
+	// Sensors counts those of a replica or a copy.
+	Sensors(data statemachine.Range) int64
 }
 
 // Tuning holds the sizes that tests shrink in order to reach rare states.

@@ -26,9 +26,9 @@ const (
 	// crowd is how many nodes that follow a range, or ask to, show that it is hot. Its voters' own reads
 	// may not: they are few once copies serve, and while nodes hold theirs back.
 	crowd = 6
-	// lineBytes is about a line's snapshot. A larger range is copied only for more reads, and from twice
+	// These are about a line's. A larger range is copied only for more reads, and from twice
 	// that size only if they last: its hot line is usually cut out first.
-	lineBytes = 6 << 20
+	lineBytes, lineSensors = 6 << 20, 10_000
 )
 
 // feed is one range's entries as they pass through this node, from its replica or from its feeder.
@@ -320,7 +320,7 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 		return m.urgent || f.follower != nil
 	}
 	bytes, _ := h.config.Store.Size(data)
-	size := max(float64(bytes)/lineBytes, 1)
+	size := max(float64(bytes)/lineBytes, float64(h.config.Store.Sensors(data))/lineSensors, 1)
 	load := h.config.ReadLoad(f.id)
 	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
 	if f.stands() {
@@ -376,7 +376,7 @@ func (h *Host) redirect(f *feed, m *message) bool {
 
 // fanOut allows more followers in a tree of standing copies, which do not all load at once.
 func (h *Host) fanOut(f *feed, subscription *message) int {
-	if f.stands() || subscription.urgent {
+	if f.stands() && subscription.hops == 0 || subscription.urgent {
 		return 3 * h.config.Tuning.FanOut
 	}
 	return h.config.Tuning.FanOut

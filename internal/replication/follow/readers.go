@@ -228,6 +228,10 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	if now < i.retryAt && reads < i.retryReads {
 		return wish{}, false
 	}
+	if now < i.retryAt && now-i.since > 3*askAgainAfter {
+		// A warm range has become hot, and is about to be split.
+		i.since = 0
+	}
 	i.since, i.retryAt, i.retryReads = cmp.Or(i.since, now), now+askAgainAfter, 1.5*reads
 	if reads < tuning.ProfitableReads {
 		i.retryReads = min(i.retryReads, tuning.ProfitableReads)

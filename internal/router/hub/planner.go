@@ -89,6 +89,8 @@ type Planner struct {
 	swapped bool
 
 	sizes sizes
+	// far is that of the last Standing.
+	far []topology.NodeID
 	// unwantedAt is when the zone last had no use or no cores for standing copies.
 	unwantedAt, slowUntil time.Duration
 
@@ -141,7 +143,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		}
 		plan.Standing = newStanding(p.Self, like, p.hubs, sizes.Shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing })
 		if plan.Standing != nil {
-			plan.Standing.findFarHolders(p.Self, known)
+			p.far = plan.Standing.findFarHolders(p.Self, known, p.far)
 			plan.Standing.HotGap = time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(own.Cores, 1))
 		}
 		return plan.Alone()

@@ -71,7 +71,7 @@ func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, h
 func (s *Standing) Keeps(cell int) bool { return s.Own.Of > 0 && cell%s.Own.Of == s.Own.Nth }
 
 // findFarHolders spreads a zone's hubs over those of the others. They need them after the zone was cut off, until they have loaded their copies again.
-func (s *Standing) findFarHolders(self topology.NodeID, known Cluster) {
+func (s *Standing) findFarHolders(self topology.NodeID, known Cluster, former []topology.NodeID) []topology.NodeID {
 	zone, own := known.Node(self).Zone, self.Hash(pairOrder)
 	for _, id := range known.Live {
 		share := known.Load(id).Standing
@@ -82,6 +82,11 @@ func (s *Standing) findFarHolders(self topology.NodeID, known Cluster) {
 			*best = id
 		}
 	}
+	// Clients come back to a zone sooner than gossip does.
+	if len(former) == len(s.far) && slices.Max(s.far) == 0 {
+		s.far = former
+	}
+	return s.far
 }
 
 // Shares returns how many there are. The first cells have one each.

@@ -100,3 +100,5 @@ func (c *copyStore) Err() error {
 func (*copyStore) Size(data statemachine.Range) (snapshotBytes, diskBytes int64) {
 	return data.(*storage.Range).SizeByPlace()
 }
+
+func (*copyStore) Sensors(data statemachine.Range) int64 { return data.(*storage.Range).Size().Sensors }

@@ -20,6 +20,8 @@ type hubChooser struct {
 	node    *Node
 	planner hub.Planner
 	started time.Time
+	// The node keeps no standing copies before restUntil.
+	restUntil time.Time
 	// plan is the newest. Any goroutine may read it.
 	plan atomic.Pointer[hub.Plan]
 }

@@ -20,6 +20,9 @@ const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
 	// standingPercent. Both are well short of where it counts as crowded.
 	plannedPercent, standingPercent = 25, 32
+	// A node that is cut off drops them, as they could only keep readers waiting once it is back.
+	// It loads them again after restAfterReturn, when its zone's voters have caught up.
+	restAfterReturn = 10 * time.Second
 	// None is loaded on a machine that is over loadingBusy.
 	loadingBusy = 0.65
 	// A node with standing copies lists all ranges every listInterval, and waits longer for each range and node, so that
@@ -34,11 +37,15 @@ type standingPlace struct {
 	view       *meta.View
 	cells      map[topology.NodeID]policy.Cell
 	live, slow []topology.NodeID
+	// resting means that the node keeps no copies for now, and reads other zones'.
+	resting bool
 }
 
 func (p *standingPlace) cell(r *topology.Range) int { return int(policy.MainCell(r, p.cells)) }
 
-func (p *standingPlace) Keeps(r *topology.Range) bool { return p.shares.Keeps(p.cell(r)) }
+func (p *standingPlace) Keeps(r *topology.Range) bool {
+	return !p.resting && p.shares.Keeps(p.cell(r))
+}
 
 func (p *standingPlace) Holders(r *topology.Range) [2]topology.NodeID {
 	return p.shares.Holders(p.cell(r))
@@ -115,7 +122,10 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 		}
 		return
 	}
-	place := &standingPlace{node: n, shares: shares, view: view, live: live, slow: n.gossip.Slow()}
+	if isCutOff(view, live) {
+		h.restUntil = time.Now().Add(restAfterReturn)
+	}
+	place := &standingPlace{resting: time.Now().Before(h.restUntil), node: n, shares: shares, view: view, live: live, slow: n.gossip.Slow()}
 	if old != nil && old.view == view {
 		place.cells = old.cells
 	} else {
@@ -132,6 +142,17 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	n.standing.Store(place)
 	n.router.UseStanding(place)
 	n.followers.UsePlace(place)
+}
+
+// isCutOff reports whether gossip has lost most of the nodes, and most of the clock's keepers.
+func isCutOff(view *meta.View, live []topology.NodeID) bool {
+	keepers, heard := view.Keepers.Nodes(), 0
+	for _, id := range keepers {
+		if _, isLive := slices.BinarySearch(live, id); isLive {
+			heard++
+		}
+	}
+	return 2*len(live) <= len(view.Nodes) && 2*heard <= len(keepers)
 }
 
 // cellsOrNodes counts each node as a cell in a cluster that has none.

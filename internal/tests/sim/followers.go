@@ -38,6 +38,7 @@ func (c copyStore) Import(described *topology.Range) (statemachine.Import, error
 
 func (copyStore) Err() error                             { return nil }
 func (copyStore) Reset()                                 {}
+func (copyStore) Sensors(statemachine.Range) int64       { return 1 }
 func (copyStore) Size(statemachine.Range) (int64, int64) { return 1, 0 }
 
 func drawFollowing(w *world) follow.Tuning {
