@@ -271,6 +271,9 @@ func (g *gather) aim(read *backend.Read) error {
 	for _, since := range g.values {
 		if err == nil && !since.IsNull() && since.Int() > read.Snapshot.Now-math.MaxInt64/1000 && since.Int() < read.Snapshot.Now {
 			read.Window = max(read.Window, time.Duration(read.Snapshot.Now-since.Int())*time.Microsecond)
+		} else if len(g.rollups) > 0 && since == types.NewTimestamp(types.MinusInfinity) {
+			// A roll-up is made for long history.
+			read.Window = max(read.Window, 365*24*time.Hour)
 		}
 	}
 	if fixed == plan.KeyParts {
