@@ -19,8 +19,8 @@ var periodLengths = [...]int64{16 * 24 * hourMicros, 24 * hourMicros, 3 * hourMi
 
 const (
 	hourMicros = int64(time.Hour / time.Microsecond)
-	// A run of the live plan is remembered only if its parts take under mostRememberedBytes.
-	mostRememberedBytes = 16 << 20
+	// A batch's parts are remembered only if they take under mostRememberedBytes. More would push each other out before they were used.
+	mostRememberedBytes = 32 << 20
 )
 
 // period is immutable once it is remembered.
@@ -61,14 +61,10 @@ func (p *period) add(columns []*types.Vector, picked []int32) {
 // recorder deals the rows of one run of the live plan to its periods, which meet at the edges of buckets.
 type recorder struct {
 	periods []*period
-	bytes   int
 	picked  []int32
 }
 
 func (c *recorder) add(columns []*types.Vector, r rows) {
-	if c.bytes += r.n * partBytes(len(columns)); c.bytes > mostRememberedBytes {
-		c.periods = nil
-	}
 	for i, buckets := 0, columns[2].Ints; i < r.n && c.periods != nil; {
 		k := sort.Search(len(c.periods)-1, func(k int) bool { return c.periods[k].To >= buckets[r.at(i)] })
 		p := c.periods[k]
@@ -134,7 +130,15 @@ func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods 
 	}
 	const longestPast = longestPastDays * 24 * hourMicros
 	extent := sealed.Extent()
-	for at := max(window.From, extent.From, max(extent.To, earliest+longestPast)-longestPast); at <= min(window.To, extent.To); {
+	at, last := max(window.From, extent.From, max(extent.To, earliest+longestPast)-longestPast), min(window.To, extent.To)
+	if at > last {
+		return nil, nil
+	}
+	edge := s.grid.End(s.x.functions, at)
+	if buckets := (last-at)/min(s.grid.End(s.x.functions, edge)-edge, periodLengths[0]) + 1; float64(buckets)*float64(len(sensors)*len(s.devices)*partBytes(len(s.liveRows))) > mostRememberedBytes {
+		return nil, nil
+	}
+	for at <= last {
 		var next period
 		found := false
 		for i := 0; i < len(periodLengths) && !found; i++ {
