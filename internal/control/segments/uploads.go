@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -25,8 +26,12 @@ import (
 func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
 	if u.Offset == 0 {
 		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes}}
-		if u.File.Bin, u.Holders = s.bins().Place(s.knownMembers(), s.metaVoters(), false, rand.Uint64()); u.Holders == nil {
+		members := s.knownMembers()
+		if u.File.Bin, u.Holders = s.bins().Place(members, s.metaVoters(), false, rand.Uint64()); u.Holders == nil {
 			return u, sqlstate.Errorf(sqlstate.Unavailable, "%v", errNoHolders)
+		}
+		if full := slices.IndexFunc(members, func(m Member) bool { return m.Up && m.Full }); full >= 0 && len(u.Holders) < wantedCopies {
+			return u, errNoRoom(members[full].ID)
 		}
 	}
 	if u.Offset+int64(len(frames)) == u.File.Bytes {
@@ -47,13 +52,17 @@ func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (ex
 			if err != nil {
 				return sqlstate.Errorf(sqlstate.Unavailable, "node %d cannot take a segment: %v", node, err)
 			} else if len(hasRoom) == 0 {
-				return sqlstate.Errorf(pgerrcode.DiskFull, "the disk of node %d has no room for further history", node)
+				return errNoRoom(node)
 			}
 			return nil
 		})
 	}
 	u.Offset += int64(len(frames))
 	return u, sending.Wait()
+}
+
+func errNoRoom(node topology.NodeID) error {
+	return sqlstate.Errorf(pgerrcode.DiskFull, "the disk of node %d has no room for further history", node)
 }
 
 // arriving is a holder's part of an upload. Whoever takes it out of Service.arriving owns it.
@@ -63,7 +72,7 @@ type arriving struct {
 	expiry *time.Timer
 }
 
-// serveWrite answers nothing if the node has no room.
+// serveWrite answers nothing if the node has no room. It leaves some for the rest of the restore.
 func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byte) (hasRoom []byte, err error) {
 	in := wire.NewReader(request)
 	u := export.ReadUpload(&in)
@@ -71,7 +80,7 @@ func (s *Service) serveWrite(_ context.Context, _ topology.NodeID, request []byt
 	if held, found := s.arriving.LoadAndDelete(u.File.ID); found {
 		a = held.(*arriving)
 		a.expiry.Stop()
-	} else if u.Offset == 0 && s.config.Room() < 2*u.File.Bytes {
+	} else if u.Offset == 0 && s.config.Room() < 2*u.File.Bytes+s.Bytes()/16 {
 		return nil, nil
 	} else if a.Draft, err = s.config.Folder.NewDraft(); err != nil {
 		return nil, err

@@ -39,13 +39,15 @@ func (j *readJob) historyHolder(key keys.Key, entry directory.Entry, hasCopy boo
 	if !j.readsWideHistory() || entry.Range == nil || hasCopy && j.oneOfMany() || a.ranges.of(entry.Range).historyReads.add(now) {
 		return 0
 	}
+	// Months of history take another replica far longer to warm than a short queue takes.
+	patience := max(forwardAbove, min(j.query.Window/(24*time.Hour), 100)*time.Millisecond)
 	switch leader := entry.Leader(); {
 	case leader == 0 || !j.mayAsk(leader, key, now):
 	case leader == a.config.Node:
-		if a.admission.Backlog() < forwardAbove {
+		if a.admission.Backlog() < patience {
 			return leader
 		}
-	case !a.peers.full(leader, now, false) && a.peers.cost(leader, now, a.work.of(j.query.Fragment).get())+a.farCost(leader, now) < forwardAbove:
+	case !a.peers.full(leader, now, false) && a.peers.cost(leader, now, a.work.of(j.query.Fragment).get())+a.farCost(leader, now) < patience:
 		return leader
 	}
 	return 0

@@ -27,6 +27,8 @@ type replica struct {
 	names   []string
 	devices []int32
 	all     []int32
+	// periodsOf is the scan of a roll-up whose periods are those of the batch.
+	periodsOf *rollupScan
 	// plant and line are those of the last batch.
 	plant, line string
 	// readings counts the rows that scans of readings have returned.
@@ -42,7 +44,7 @@ type replica struct {
 var allDevices = column.Sequence(nil, scan.MaxBatchDevices)
 
 func (r *replica) enter(batch scan.Batch) {
-	r.batch, r.names = batch, batch.Devices()
+	r.batch, r.names, r.periodsOf = batch, batch.Devices(), nil
 	r.plant, r.line = batch.Line()
 	r.all = allDevices[:len(r.names):len(r.names)]
 	r.devices, r.inDevice = r.all, true

@@ -31,9 +31,9 @@ type rollupScan struct {
 	liveRows []*types.Vector
 	window   outputs
 	outer    *binding
-	recorder recorder
 
 	frozenReader
+	rollupMemo
 }
 
 func (b builder) rollupScan(n *plan.RollupScan) operator {
@@ -78,6 +78,11 @@ func (s *rollupScan) runLive(window scan.Window) error {
 	r := s.x.replica
 	if window.From > window.To {
 		return nil
+	}
+	if len(s.owners) > 0 {
+		if err := s.flush(); err != nil {
+			return err
+		}
 	}
 	column.Fill(s.window.vectors[0], types.NewTimestamp(window.From), 1)
 	column.Fill(s.window.vectors[1], types.NewTimestamp(window.To), 1)
@@ -141,19 +146,15 @@ func (s *rollupScan) devicesWithParts(candidates []int32) (_ []int32, err error)
 
 // push takes the live plan's rows.
 func (s *rollupScan) push(r rows) error {
-	s.recorder.add(s.liveRows, r)
-	return s.pushParts(s.liveRows, r)
-}
-
-func (s *rollupScan) pushParts(columns []*types.Vector, r rows) error {
+	s.note(r)
 	for i := range r.n {
-		s.owners = append(s.owners, int32(columns[0].Ints[r.at(i)]))
+		s.owners = append(s.owners, int32(s.liveRows[0].Ints[r.at(i)]))
 	}
 	if s.sensor != nil {
-		column.Append(s.sensor, columns[1], r.picked)
+		column.Append(s.sensor, s.liveRows[1], r.picked)
 	}
-	column.Append(s.bucket, columns[2], r.picked)
-	for i, state := range columns[3:] {
+	column.Append(s.bucket, s.liveRows[2], r.picked)
+	for i, state := range s.liveRows[3:] {
 		column.Append(s.states.vectors[i], state, r.picked)
 	}
 	return s.flush()

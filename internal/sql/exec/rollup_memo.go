@@ -1,11 +1,11 @@
 package exec
 
 import (
-	"cmp"
+	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
-	"unique"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
@@ -23,84 +23,58 @@ const (
 	mostRememberedBytes = 32 << 20
 )
 
-// period is immutable once it is remembered.
+// period is one of the current batch.
 type period struct {
 	scan.Window
 	key scan.Digest
-	// parts has the columns of the live plan.
-	parts []*types.Vector
+	// bytes is about what parts will take. That is nil until it has been recalled or made.
+	bytes int64
+	parts periodParts
 }
 
-// partBytes is about what one takes that has some columns.
-func partBytes(columns int) int { return 12 * (columns + 1) }
+// periodParts has those of each of a batch's devices, once a query has made them. A part is the position of its
+// sensor among those that are read, its bucket, a bit for each state that is NULL, and the states.
+type periodParts []atomic.Pointer[[]int64]
 
-func (p *period) count() int {
-	if p.parts == nil {
-		return 0
-	}
-	return p.parts[0].Len()
+const partHeadWords, mostRememberedStates = 3, 63
+
+func (p periodParts) has(devices []int32) bool {
+	return p != nil && !slices.ContainsFunc(devices, func(device int32) bool { return p[device].Load() == nil })
 }
 
-func (p *period) add(columns []*types.Vector, picked []int32) {
-	first := p.count()
-	for i, v := range columns {
-		if i == len(p.parts) {
-			p.parts = append(p.parts, &types.Vector{Kind: v.Kind})
-		}
-		column.Append(p.parts[i], v, picked)
-	}
-	// A name must not keep alive the larger text that it may be a part of.
-	for names, last, i := p.parts[1].Strings, "", first; i < len(names); i++ {
-		if names[i] != last {
-			last = unique.Make(names[i]).Value()
-		}
-		names[i] = last
-	}
-}
-
-// recorder deals the rows of one run of the live plan to its periods, which meet at the edges of buckets.
-type recorder struct {
-	periods []*period
-	picked  []int32
-}
-
-func (c *recorder) add(columns []*types.Vector, r rows) {
-	for i, buckets := 0, columns[2].Ints; i < r.n && c.periods != nil; {
-		k := sort.Search(len(c.periods)-1, func(k int) bool { return c.periods[k].To >= buckets[r.at(i)] })
-		p := c.periods[k]
-		for c.picked, i = append(c.picked[:0], r.at(i)), i+1; i < r.n && p.From <= buckets[r.at(i)] && buckets[r.at(i)] <= p.To; i++ {
-			c.picked = append(c.picked, r.at(i))
-		}
-		p.add(columns, c.picked)
-	}
+// rollupMemo is a rollupScan's share in that.
+type rollupMemo struct {
+	// periods are those of a window and some sensors, if the replica's periodsOf is this scan.
+	periods []period
+	within  scan.Window
+	chosen  []int32
+	// recording has the periods of the live plan's current run, which meet at the edges of buckets, and recorded their parts by device.
+	recording []period
+	recorded  [][]int64
 }
 
 // readLive returns the parts of the readings in a window.
 func (s *rollupScan) readLive(window scan.Window) error {
 	memo, canRemember := s.x.replica.batch.(scan.Memo)
 	// The live plan knows when a condition on the names may fail.
-	if !canRemember || s.chooseSensors(slices.Clone(s.x.replica.batch.Sensors(s.node.Source))) != nil {
+	if !canRemember || len(s.node.States) > mostRememberedStates || s.chooseSensors(slices.Clone(s.x.replica.batch.Sensors(s.node.Source))) != nil {
 		return s.runLive(window)
 	}
-	periods, err := s.sealedPeriods(memo, window)
-	// A long run reads distant files well, and a short one is not lost when a costly query is canceled.
-	const growth, fewReadings = 8, 4 << 20
-	for most := growth; len(periods) > 0 && err == nil; {
-		n, before := 1, s.x.replica.readings
-		if err = s.runLive(scan.Window{From: window.From, To: periods[0].From - 1}); err != nil {
-			break
-		}
-		if known, found := memo.Recall(periods[0].key).(*period); found {
-			err = s.replay(known)
-		} else {
-			for n < len(periods) && periods[n].To-periods[0].From < int64(most)*periodLengths[1] && s.followsAtEdge(periods[n-1], periods[n]) && memo.Recall(periods[n].key) == nil {
+	err := s.findPeriods(memo, window)
+	for periods := s.periods; len(periods) > 0 && err == nil; {
+		n := 1
+		if err = s.runLive(scan.Window{From: window.From, To: periods[0].From - 1}); err == nil && periods[0].parts.has(s.devices) {
+			err = s.replay(periods[0].parts)
+		} else if err == nil {
+			for n < len(periods) && s.followsAtEdge(&periods[n-1], &periods[n]) && !periods[n].parts.has(s.devices) {
 				n++
 			}
-			if err = s.record(memo, periods[:n]); s.x.replica.readings-before < fewReadings {
-				most = min(growth*most, longestPastDays)
-			}
+			err = s.record(memo, periods[:n])
 		}
 		window.From, periods = periods[n-1].To+1, periods[n:]
+	}
+	if err == nil {
+		err = s.flush()
 	}
 	if err != nil {
 		return err
@@ -108,34 +82,44 @@ func (s *rollupScan) readLive(window scan.Window) error {
 	return s.runLive(window)
 }
 
+// findPeriods does its work once for all the steps of a batch.
+func (s *rollupScan) findPeriods(memo scan.Memo, window scan.Window) (err error) {
+	r, sensors := s.x.replica, make([]int32, s.sensors.n)
+	for i := range sensors {
+		sensors[i] = s.sensors.at(i)
+	}
+	if r.periodsOf != s || window != s.within || !slices.Equal(sensors, s.chosen) {
+		r.periodsOf, s.within, s.chosen = s, window, sensors
+		s.periods, err = s.sealedPeriods(memo, window)
+	}
+	return err
+}
+
 // longestPastDays keeps a stray reading from making periods of the centuries after it.
 const longestPastDays = 3660
 
 // sealedPeriods returns the longest that there are, in order.
-func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods []*period, _ error) {
-	sensors, label := make([]int32, s.sensors.n), wire.AppendUint(wire.AppendUint(nil, s.node.View), len(s.node.States))
-	for i := range sensors {
-		sensors[i] = s.sensors.at(i)
-	}
+func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods []period, _ error) {
+	label, devices := wire.AppendUint(nil, s.node.View), s.x.replica.all
 	for _, state := range s.node.States {
 		label = wire.AppendBytes(label, state.Name)
 	}
-	// The parts have these numbers.
-	for _, device := range s.devices {
-		label = wire.AppendUint(label, int(device))
-	}
-	sealed, err := memo.Sealed(s.node.Source, sensors, s.devices, window)
+	sealed, err := memo.Sealed(s.node.Source, s.chosen, devices, window)
 	if err != nil {
 		return nil, err
 	}
-	const longestPast = longestPastDays * 24 * hourMicros
+	const longestPast, wordBytes, deviceWords = longestPastDays * 24 * hourMicros, 8, 5
 	extent := sealed.Extent()
 	at, last := max(window.From, extent.From, max(extent.To, earliest+longestPast)-longestPast), min(window.To, extent.To)
 	if at > last {
 		return nil, nil
 	}
 	edge := s.grid.End(s.x.functions, at)
-	if buckets := (last-at)/min(s.grid.End(s.x.functions, edge)-edge, periodLengths[0]) + 1; float64(buckets)*float64(len(sensors)*len(s.devices)*partBytes(len(s.liveRows))) > mostRememberedBytes {
+	width := s.grid.End(s.x.functions, edge) - edge
+	bytesOf := func(length int64) float64 {
+		return float64(wordBytes*len(devices)) * (deviceWords + float64(length/width+1)*float64(len(s.chosen)*(partHeadWords+len(s.node.States))))
+	}
+	if bytesOf(last-at) > mostRememberedBytes {
 		return nil, nil
 	}
 	for at <= last {
@@ -147,7 +131,9 @@ func (s *rollupScan) sealedPeriods(memo scan.Memo, window scan.Window) (periods 
 			}
 		}
 		if at = next.To + 1; found {
-			periods, window.From = append(periods, &next), at
+			next.bytes = int64(bytesOf(min(next.To, extent.To) - max(next.From, extent.From)))
+			next.parts, _ = memo.Recall(next.key).(periodParts)
+			periods, window.From = append(periods, next), at
 		}
 	}
 	return periods, nil
@@ -171,26 +157,80 @@ func (s *rollupScan) followsAtEdge(last, next *period) bool {
 	return next.From == last.To+1 && s.grid.End(s.x.functions, last.To) == next.From
 }
 
-func (s *rollupScan) record(memo scan.Memo, periods []*period) error {
-	s.recorder = recorder{periods: periods, picked: s.recorder.picked}
-	defer func() { s.recorder.periods = nil }()
+func (s *rollupScan) record(memo scan.Memo, periods []period) error {
+	count := len(s.x.replica.all)
+	s.recording, s.recorded = periods, make([][]int64, len(periods)*len(s.devices))
+	defer func() { s.recording, s.recorded = nil, nil }()
 	if err := s.runLive(scan.Window{From: periods[0].From, To: periods[len(periods)-1].To}); err != nil {
 		return err
 	}
-	for _, p := range s.recorder.periods {
-		const vectorBytes = 160
-		memo.Remember(p.key, p, int64(p.count()*partBytes(len(p.parts))+len(p.parts)*vectorBytes))
+	for k := range periods {
+		p := &periods[k]
+		if p.parts == nil {
+			p.parts = make(periodParts, count)
+			memo.Remember(p.key, p.parts, p.bytes)
+		}
+		for i, device := range s.devices {
+			p.parts[device].Store(new(slices.Clone(s.recorded[k*len(s.devices)+i])))
+		}
 	}
 	return nil
 }
 
-func (s *rollupScan) replay(p *period) (err error) {
-	c := &s.recorder
-	for i, count := 0, p.count(); i < count && err == nil; {
-		for c.picked = c.picked[:0]; i < count && len(c.picked) < batchRows; i++ {
-			c.picked = append(c.picked, int32(i))
+// note takes some of the live plan's rows.
+func (s *rollupScan) note(r rows) {
+	names, sensor, k := s.names.vectors[0].Strings, 0, 0
+	for i := 0; i < r.n && s.recording != nil; i++ {
+		at := r.at(i)
+		name, bucket := s.liveRows[1].Strings[at], s.liveRows[2].Ints[at]
+		if name != names[s.chosen[sensor]] {
+			sensor = sort.Search(len(s.chosen), func(i int) bool { return names[s.chosen[i]] >= name })
 		}
-		err = s.pushParts(p.parts, pick(c.picked))
+		if bucket < s.recording[k].From || bucket > s.recording[k].To {
+			k = sort.Search(len(s.recording)-1, func(k int) bool { return s.recording[k].To >= bucket })
+		}
+		device, _ := slices.BinarySearch(s.devices, int32(s.liveRows[0].Ints[at]))
+		words := append(s.recorded[k*len(s.devices)+device], int64(sensor), bucket, 0)
+		nulls := len(words) - 1
+		for state, v := range s.liveRows[3:] {
+			switch {
+			case len(v.Nulls) > 0 && v.Nulls[at]:
+				words = append(words, 0)
+				words[nulls] |= 1 << state
+			case v.Kind.Layout() == types.LayoutFloats:
+				words = append(words, int64(math.Float64bits(v.Floats[at])))
+			default:
+				words = append(words, v.Ints[at])
+			}
+		}
+		s.recorded[k*len(s.devices)+device] = words
 	}
-	return cmp.Or(err, s.x.pace(0))
+}
+
+// replay may leave rows for the next flush.
+func (s *rollupScan) replay(parts periodParts) error {
+	states := s.states.vectors[:len(s.node.States)]
+	for _, device := range s.devices {
+		for words := range slices.Chunk(*parts[device].Load(), partHeadWords+len(states)) {
+			s.owners, s.bucket.Ints = append(s.owners, device), append(s.bucket.Ints, words[1])
+			s.labelRows(s.chosen[words[0]])
+			for state, v := range states {
+				word, isNull := words[partHeadWords+state], words[2]>>state&1 != 0
+				if isNull || len(v.Nulls) > 0 {
+					v.Nulls = append(column.Extended(v.Nulls, v.Len(), false), isNull)
+				}
+				if v.Kind.Layout() == types.LayoutFloats {
+					v.Floats = append(v.Floats, math.Float64frombits(uint64(word)))
+				} else {
+					v.Ints = append(v.Ints, word)
+				}
+			}
+			if len(s.owners) == batchRows {
+				if err := s.flush(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }

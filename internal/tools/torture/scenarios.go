@@ -321,7 +321,12 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 		return err
 	}
 	defer restored.close()
-	if err := l.command(ctx, "restore", "--cluster", restoredDir, backup); err != nil {
+	restoring, ended := context.WithCancel(ctx)
+	killed := make(chan error, 1)
+	go func() { killed <- restored.killOnceSegmentsArrive(ctx, restoring.Done()) }()
+	err = l.command(ctx, "restore", "--cluster", restoredDir, backup)
+	ended()
+	if err := errors.Join(err, <-killed); err != nil {
 		return err
 	}
 	err = restored.anyNode().withSession(ctx, func(s session) (err error) {
@@ -333,6 +338,21 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 	})
 	l.note(operation)
 	return errors.Join(err, restored.verdict())
+}
+
+// killOnceSegmentsArrive returns once the node is back.
+func (a *arena) killOnceSegmentsArrive(ctx context.Context, ended <-chan struct{}) error {
+	victim := a.anyNode()
+	for files := []os.DirEntry(nil); len(files) == 0; files, _ = os.ReadDir(filepath.Join(victim.dir(), "segments")) {
+		select {
+		case <-ended:
+			return nil
+		case <-time.After(time.Millisecond):
+		}
+	}
+	kill(victim)
+	victim.start()
+	return victim.awaitReady(ctx, time.Minute)
 }
 
 // backUp starts again if it is told that a story's table was dropped under it. After three such tries it holds the stories back.
