@@ -34,7 +34,7 @@ func auditOfQuery(bound *bind.Statement) audit.Action {
 		return audit.Correction
 	case strings.HasSuffix(name, "_token"), strings.HasSuffix(name, "_accounts"), name == "limit_to_plants", name == "map_tags":
 		return audit.User
-	case name == "export", name == "read_segment", name == "keep_segments", name == "write_segment", name == "adopt":
+	case name == "export", name == "outline", name == "read_segment", name == "keep_segments", name == "write_segment", name == "adopt":
 	case strings.HasSuffix(name, "_policy"):
 		return audit.Definition
 	case name != "":

@@ -31,7 +31,7 @@ func exportPages(view *View, from int64, pageBytes int) (pages []*export.Page, _
 		}
 		in := wire.NewReader(encoded)
 		cursor = export.ReadCursor(&in)
-		pages = append(pages, must(export.ReadPage(in.Take(in.Len()))))
+		pages = append(pages, outlined(view, in.Take(in.Len())))
 	}
 	return pages, nil
 }

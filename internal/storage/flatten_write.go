@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/export"
@@ -167,7 +168,7 @@ func (f *flattener) addSensor(b *batch, sensor int, device int32) error {
 		if named.Through[l.number] = through; through >= f.page.From {
 			part, err = b.summarizeLayers(layers[i:i+1], device, scan.Window{From: f.page.From, To: through}, need)
 		}
-		if mergeSummaries(&all, &part, scan.NeedLast); l.number > 0 {
+		if block.MergeInterleaved(&all, &part, scan.NeedLast); l.number > 0 {
 			moved.Outline.Count += part.Count
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/catalog"
@@ -63,7 +64,7 @@ func (b *batch) summarizeCorrected(column *corrections.Column, table catalog.Tab
 	for i := 0; i < len(read.layers) && len(together) > 0 && err == nil; i++ {
 		err = b.summarizePlain(read.layers[i].table, read.layers[i].sensor, together, window, need, parts)
 		for k, position := range read.together {
-			mergeSummaries(&out[position], &parts[k], need)
+			block.MergeInterleaved(&out[position], &parts[k], need)
 		}
 	}
 	for _, position := range read.singly {
@@ -86,7 +87,7 @@ func (b *batch) classifyCorrected(column *corrections.Column, table catalog.Tabl
 		each := make([]scan.Summary, len(classes.Devices))
 		err := b.summarizeCorrected(column, table, sensor, classes.Devices, window, need, each)
 		for i := range each {
-			mergeSummaries(&out[classes.Of[i]], &each[i], need)
+			block.MergeInterleaved(&out[classes.Of[i]], &each[i], need)
 			classes.Present[classes.Of[i]] += min(each[i].Count, 1)
 		}
 		return err
@@ -97,7 +98,7 @@ func (b *batch) classifyCorrected(column *corrections.Column, table catalog.Tabl
 	for i := 0; i < len(read.layers) && len(together.Devices) > 0 && err == nil; i++ {
 		err = b.classifyPlain(read.layers[i].table, read.layers[i].sensor, together, window, buckets, need, b.view.cells)
 		for k := range out {
-			mergeSummaries(&out[k], &b.view.cells[k], need)
+			block.MergeInterleaved(&out[k], &b.view.cells[k], need)
 		}
 	}
 	for _, position := range read.singly {
@@ -116,10 +117,10 @@ func (b *batch) classifyDevice(column *corrections.Column, table catalog.TableID
 	}
 	if buckets.Width == 0 {
 		whole, err := b.summarizeLayers(layers, device, window, need)
-		mergeSummaries(&cells[0], &whole, need)
+		block.MergeInterleaved(&cells[0], &whole, need)
 		return err
 	}
 	return b.bucketLayers(layers, device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
-		mergeSummaries(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(stride)], s, need)
+		block.MergeInterleaved(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(stride)], s, need)
 	})
 }

@@ -55,7 +55,7 @@ type exporter struct {
 
 var errPageFull = errors.New("the page is full")
 
-// Export appends the cursor that follows a page, and that page. The view must start where the cursor does.
+// Export appends the cursor that follows a page, and that page, which has no outlines yet. The view must start where the cursor does.
 func (v *View) Export(c export.Cursor, dst []byte) ([]byte, error) {
 	return v.export(c, exportPageBytes, dst)
 }
@@ -91,7 +91,7 @@ func (v *View) partsOf(table catalog.TableID, span keys.Span) (parts []segment.P
 
 func (x *exporter) addBatch(b *batch) error {
 	c, names := &x.next, b.Sensors(x.next.Table)
-	devices, outlines := make([]int32, len(b.Devices())), make([][]scan.Summary, len(names))
+	devices, newest := make([]int32, len(b.Devices())), make([][]scan.Summary, len(names))
 	for i := range devices {
 		devices[i] = int32(i)
 	}
@@ -103,14 +103,13 @@ func (x *exporter) addBatch(b *batch) error {
 			if c.Sensor, c.Continues = names[sensor], c.Continues && c.Sensor == names[sensor]; len(x.sensors) >= x.limit {
 				return errPageFull
 			}
-			if outlines[sensor] == nil {
-				outlines[sensor] = make([]scan.Summary, len(devices))
-				const need = scan.NeedCount | scan.NeedEnds | scan.NeedExtremes
-				if err := b.Summarize(c.Table, sensor, devices, x.window(), need, outlines[sensor]); err != nil {
+			if newest[sensor] == nil {
+				newest[sensor] = make([]scan.Summary, len(devices))
+				if err := b.Summarize(c.Table, sensor, devices, x.window(), scan.NeedLast, newest[sensor]); err != nil {
 					return err
 				}
 			}
-			if err := cmp.Or(x.addSensor(b, sensor, device, outlines[sensor][device]), b.view.task.Yield()); err != nil {
+			if err := cmp.Or(x.addSensor(b, sensor, device, newest[sensor][device].Count > 0), b.view.task.Yield()); err != nil {
 				return err
 			}
 		}
@@ -122,14 +121,14 @@ func (x *exporter) window() scan.Window {
 	return scan.Window{From: max(x.next.From, corrections.Earliest), To: math.MaxInt64 - 1}
 }
 
-func (x *exporter) addSensor(b *batch, sensor int, device int32, outline scan.Summary) (err error) {
-	if outline.Count == 0 {
+func (x *exporter) addSensor(b *batch, sensor int, device int32, hasReadings bool) (err error) {
+	if !hasReadings {
 		return nil
 	}
 	c := &x.next
 	s := export.Sensor{Device: c.Span.Start, Name: c.Sensor}
 	if !c.Continues {
-		s.Outline, c.Code = outline, math.MaxInt64
+		c.Code = math.MaxInt64
 		err = x.addLayers(b, sensor, device, &s)
 	}
 	if err == nil && c.Text {

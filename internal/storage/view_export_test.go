@@ -17,7 +17,7 @@ func (w *world) verifyExport(view *View) error {
 	in := wire.NewReader(encoded)
 	next := export.ReadCursor(&in)
 	times, values := map[sensorID][]int64{}, map[sensorID][]float64{}
-	check(w.t, must(export.ReadPage(in.Take(in.Len()))).Each(view.store.segments(nil), func(s *export.Sensor, ownTimes []int64, ownValues []float64) error {
+	check(w.t, outlined(view, in.Take(in.Len())).Each(view.store.segments(nil), func(s *export.Sensor, ownTimes []int64, ownValues []float64) error {
 		id := sensorID{readingsTable, s.Device, s.Name}
 		times[id], values[id] = append(times[id], ownTimes...), append(values[id], ownValues...)
 		return nil
@@ -36,4 +36,9 @@ func (w *world) verifyExport(view *View) error {
 		return w.verifyAdoption(view)
 	}
 	return nil
+}
+
+func outlined(view *View, encoded []byte) *export.Page {
+	page := must(export.ReadPage(encoded))
+	return must(page, page.Outline(view.store.segments(nil), func() error { return nil }))
 }

@@ -47,24 +47,6 @@ func (b *batch) eachLive(l layer, device int32, rest scan.Window, stretch func(s
 	return err
 }
 
-// mergeSummaries adds other to s. Their readings may be interleaved.
-func mergeSummaries(s, other *scan.Summary, need scan.Need) {
-	if other.Count == 0 {
-		return
-	}
-	before := *s
-	block.Merge(s, other, need)
-	if before.Count == 0 {
-		return
-	}
-	if other.FirstTime < before.FirstTime {
-		s.FirstTime, s.First = other.FirstTime, other.First
-	}
-	if other.LastTime < before.LastTime {
-		s.LastTime, s.Last = before.LastTime, before.Last
-	}
-}
-
 // summarizeLayers is Summarize for one corrected sensor.
 func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window, need scan.Need) (total scan.Summary, _ error) {
 	if need == scan.NeedLast {
@@ -73,12 +55,12 @@ func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window
 	var part [1]scan.Summary
 	for _, l := range layers {
 		err := b.eachLive(l, device, window, func(live scan.Window) error {
-			defer mergeSummaries(&total, &part[0], need)
+			defer block.MergeInterleaved(&total, &part[0], need)
 			return b.summarizePlain(l.table, l.sensor, []int32{device}, live, need, part[:])
 		}, func(times []int64, values []float64) {
 			part[0] = scan.Summary{}
 			block.AddReadings(&part[0], times, values, need)
-			mergeSummaries(&total, &part[0], need)
+			block.MergeInterleaved(&total, &part[0], need)
 		})
 		if err != nil {
 			return total, err
@@ -99,7 +81,7 @@ func (b *batch) lastOfLayers(layers []layer, device int32, window scan.Window) (
 			if err := b.summarizePlain(l.table, l.sensor, []int32{device}, live, need, part[:]); err != nil {
 				return total, err
 			}
-			mergeSummaries(&total, &part[0], need)
+			block.MergeInterleaved(&total, &part[0], need)
 			if part[0].Count > 0 {
 				break
 			}
@@ -125,7 +107,7 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 				count := sort.Search(len(times), func(i int) bool { return uint64(times[i]-part.start) >= uint64(width) })
 				block.AddReadings(&part.Summary, times[:count], values[:count], need)
 				if n := len(parts); n > 0 && parts[n-1].start == part.start {
-					mergeSummaries(&parts[n-1].Summary, &part.Summary, need)
+					block.MergeInterleaved(&parts[n-1].Summary, &part.Summary, need)
 				} else {
 					parts = append(parts, part)
 				}
@@ -140,7 +122,7 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 	for len(parts) > 0 {
 		whole := &parts[0]
 		for parts = parts[1:]; len(parts) > 0 && parts[0].start == whole.start; parts = parts[1:] {
-			mergeSummaries(&whole.Summary, &parts[0].Summary, need)
+			block.MergeInterleaved(&whole.Summary, &parts[0].Summary, need)
 		}
 		visit(whole.start, &whole.Summary)
 	}

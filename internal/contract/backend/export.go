@@ -12,6 +12,8 @@ type Exporter interface {
 	ExportLines(ctx context.Context, snapshot Snapshot, table *catalog.Table) ([]byte, error)
 	// Export returns the cursor that follows a page, and then that page.
 	Export(ctx context.Context, cursor []byte) ([]byte, error)
+	// Outline returns a page with its outlines. It needs no snapshot.
+	Outline(ctx context.Context, page []byte) ([]byte, error)
 	// ReadSegment returns a segment's next frames from an offset on.
 	ReadSegment(ctx context.Context, ref []byte, offset int64) ([]byte, error)
 	// WriteSegment adds the next frames to an upload, and returns that.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -53,8 +54,24 @@ func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
 	return x.router.Export(ctx, cursor)
 }
 
+func (x exporter) Outline(ctx context.Context, encoded []byte) ([]byte, error) {
+	page, err := export.ReadPage(encoded)
+	if err != nil {
+		return nil, errForeignExport("page")
+	}
+	// Its own cache leaves that of the queries alone.
+	const cacheBytes = 32 << 20
+	cpu.StepAside(ctx)
+	files := segment.Files{Source: x.segments, Cache: new(segment.Cache), Task: cpu.From(ctx)}
+	files.Cache.SetLimit(cacheBytes)
+	if err := page.Outline(files, func() error { return cpu.Yield(ctx) }); err != nil {
+		return nil, cmp.Or[error](context.Cause(ctx), sqlstate.Errorf(sqlstate.Unavailable, "%v", err))
+	}
+	return page.Append(nil), nil
+}
+
 func (x exporter) ReadSegment(ctx context.Context, encoded []byte, offset int64) ([]byte, error) {
-	const mostBytes = 256 * segment.FrameBytes
+	const mostBytes = 4 * segment.TransferBytes
 	in := wire.NewReader(encoded)
 	ref := segment.ReadRef(&in)
 	if in.Err() != nil || in.Len() > 0 || offset < 0 || offset >= ref.Bytes || offset%segment.FrameBytes != 0 {

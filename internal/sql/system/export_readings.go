@@ -17,6 +17,7 @@ var backupFunctions = map[string]struct {
 }{
 	"export_lines":  {exportLines, types.Bytea, []types.Type{types.Text}},
 	"export":        {exportPage, types.Bytea, []types.Type{types.Bytea}},
+	"outline":       {outlinePage, types.Bytea, []types.Type{types.Bytea}},
 	"read_segment":  {readSegment, types.Bytea, []types.Type{types.Bytea, types.Int8}},
 	"keep_segments": {keepSegments, types.Bool, []types.Type{types.Text, types.Bool}},
 	"begin_restore": {beginRestore, types.Int8, []types.Type{types.Text}},
@@ -47,6 +48,10 @@ func exportLines(s Session, args []types.Value) (types.Value, error) {
 
 func exportPage(s Session, args []types.Value) (types.Value, error) {
 	return withExporter(s, func(x backend.Exporter) ([]byte, error) { return x.Export(s.Context(), []byte(args[0].Text())) })
+}
+
+func outlinePage(s Session, args []types.Value) (types.Value, error) {
+	return withExporter(s, func(x backend.Exporter) ([]byte, error) { return x.Outline(s.Context(), []byte(args[0].Text())) })
 }
 
 func readSegment(s Session, args []types.Value) (types.Value, error) {

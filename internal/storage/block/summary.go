@@ -268,3 +268,21 @@ func ReadRollup(in *wire.Reader, keptAt int64) scan.Summary {
 	}
 	return s
 }
+
+// MergeInterleaved adds other to s. Their readings may be interleaved.
+func MergeInterleaved(s, other *scan.Summary, need scan.Need) {
+	if other.Count == 0 {
+		return
+	}
+	before := *s
+	Merge(s, other, need)
+	if before.Count == 0 {
+		return
+	}
+	if other.FirstTime < before.FirstTime {
+		s.FirstTime, s.First = other.FirstTime, other.First
+	}
+	if other.LastTime < before.LastTime {
+		s.LastTime, s.Last = before.LastTime, before.Last
+	}
+}

@@ -91,6 +91,15 @@ func (p *Page) AppendHead(dst []byte) []byte {
 	return dst
 }
 
+// Append encodes the page.
+func (p *Page) Append(dst []byte) []byte {
+	dst = p.AppendHead(dst)
+	for i := range p.Sensors {
+		dst = p.Sensors[i].Append(dst)
+	}
+	return dst
+}
+
 // AppendOutline encodes what tells whether the sensor has changed.
 func (s *Sensor) AppendOutline(dst []byte) []byte {
 	o := &s.Outline

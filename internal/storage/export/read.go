@@ -62,8 +62,9 @@ func (p *Page) stretches() []scan.Window {
 
 type pageReader struct {
 	*Page
-	files  segment.Files
-	layers []*layerReader
+	files     segment.Files
+	layers    []*layerReader
+	summaries bool
 }
 
 type layerReader struct {
@@ -132,7 +133,7 @@ func (r *pageReader) seek(s *Sensor, layer int, window scan.Window) *segment.Rea
 		reader.Reset(r.files, name, parts, layer < wideLayers)
 	}
 	window.To = min(window.To, l.Through)
-	reader.Seek(segment.Query{Device: s.Device, Window: window, Deleted: func(int) []scan.Window { return l.Deleted }})
+	reader.Seek(segment.Query{Device: s.Device, Window: window, Summaries: r.summaries, Deleted: func(int) []scan.Window { return l.Deleted }})
 	return &reader.Reader
 }
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"io"
 	"maps"
+	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,10 +24,10 @@ type line struct {
 	Part
 	// source names the cluster and the table.
 	source string
-	start  export.Cursor
-	// draft has the part until it is stored.
-	draft drafts
-	// refs holds the part's segments, as the cluster names them.
+	cursor export.Cursor
+	// pages are those of its export.
+	pages []*io.SectionReader
+	// refs holds the part's segments that the destination lacks, as the cluster names them.
 	refs map[string]segment.Ref
 }
 
@@ -41,36 +44,30 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string) (lines [
 		cursors[cursor.Span.Start] = cursor
 	}
 	for _, start := range slices.Sorted(maps.Keys(cursors)) {
-		lines = append(lines, &line{Part: Part{Table: table, Series: true, Text: cursors[start].Text}, source: source, start: cursors[start]})
+		lines = append(lines, &line{Part: Part{Table: table, Series: true, Text: cursors[start].Text}, source: source, cursor: cursors[start]})
 	}
 	return lines, in.Err()
 }
 
-// exportLines drafts the lines' parts through all nodes, while holder keeps their snapshot.
-func (o Options) exportLines(ctx context.Context, links streams, holder *pgx.Conn, dest *destination, lines []*line) error {
-	// Each draft is an open file.
-	const mostDrafts, idleTime = 500, 20 * time.Second
+// spool is a temporary file of pages. Any goroutine may add to it.
+type spool struct {
+	*os.File
+	size atomic.Int64
+}
+
+func (s *spool) add(page []byte) (*io.SectionReader, error) {
+	offset := s.size.Add(int64(len(page))) - int64(len(page))
+	_, err := s.WriteAt(page, offset)
+	return io.NewSectionReader(s, offset, int64(len(page))), err
+}
+
+// exportLines reads the lines' pages through all nodes, while holder keeps their snapshot.
+func (o Options) exportLines(ctx context.Context, links streams, holder *pgx.Conn, pages *spool, lines []*line) error {
+	const idleTime = 20 * time.Second
 	done := make(chan error, 1)
 	go func() {
 		done <- Options{Streams: o.Streams}.each(ctx, len(lines), func(ctx context.Context, i int) error {
-			l := lines[i]
-			err := links.run(ctx, func(connection *pgx.Conn) error {
-				return l.draft.write(l.Part, func(w *partWriter) error { return l.export(ctx, connection, dest, w) })
-			})
-			if err != nil {
-				return err
-			}
-			// The same readings may have been sealed or merged since.
-			l.Part = l.draft[0].Part
-			if earlier, found := dest.earlier[l.Outline]; found {
-				earlier.Table = l.Table
-				l.Part, l.refs = earlier, nil
-				l.draft.discard()
-			}
-			if i >= mostDrafts {
-				return l.storePart(ctx, dest)
-			}
-			return nil
+			return links.run(ctx, func(connection *pgx.Conn) error { return lines[i].export(ctx, connection, pages) })
 		})
 	}()
 	for {
@@ -83,48 +80,87 @@ func (o Options) exportLines(ctx context.Context, links streams, holder *pgx.Con
 	}
 }
 
-// export writes each page as a record.
-func (l *line) export(ctx context.Context, connection *pgx.Conn, dest *destination, w *partWriter) error {
-	outline := sha256.New()
-	outline.Write(wire.AppendBytes(nil, l.source))
-	l.refs = map[string]segment.Ref{}
-	for cursor := l.start; !cursor.Done(); {
+// export goes on where it has failed.
+func (l *line) export(ctx context.Context, connection *pgx.Conn, pages *spool) error {
+	for !l.cursor.Done() {
 		var encoded []byte
-		if err := connection.QueryRow(ctx, "SELECT shoal.export($1)", cursor.Append(nil)).Scan(&encoded); err != nil {
+		if err := connection.QueryRow(ctx, "SELECT shoal.export($1)", l.cursor.Append(nil)).Scan(&encoded); err != nil {
 			return err
 		}
 		in := wire.NewReader(encoded)
-		cursor = export.ReadCursor(&in)
-		record, readings := in.Take(in.Len()), 0
-		page, err := export.ReadPage(record)
+		next := export.ReadCursor(&in)
+		page, err := pages.add(in.Take(in.Len()))
+		if err != nil {
+			return err
+		}
+		l.cursor, l.pages = next, append(l.pages, page)
+	}
+	return nil
+}
+
+// storePart makes the part of the line's pages.
+func (l *line) storePart(ctx context.Context, links streams, dest *destination) error {
+	var draft drafts
+	defer draft.discard()
+	if err := draft.write(l.Part, func(w *partWriter) error { return l.writePages(ctx, links, dest, w) }); err != nil {
+		return err
+	}
+	// The same readings may have been sealed or merged since.
+	l.Part = draft[0].Part
+	if earlier, found := dest.earlier[l.Outline]; found {
+		earlier.Table = l.Table
+		l.Part, l.refs = earlier, nil
+		return nil
+	}
+	_, err := draft.store(ctx, dest)
+	return err
+}
+
+func (l *line) writePages(ctx context.Context, links streams, dest *destination, w *partWriter) error {
+	outline := sha256.New()
+	outline.Write(wire.AppendBytes(nil, l.source))
+	l.refs, w.Segments = map[string]segment.Ref{}, map[string]int64{}
+	for _, exported := range l.pages {
+		page, err := outlinePage(ctx, links, exported)
 		if err != nil {
 			return err
 		} else if len(page.Sensors) == 0 {
 			continue
 		}
+		readings := 0
 		for _, s := range page.Sensors {
 			if readings += int(s.Outline.Count); s.Layers != nil {
 				outline.Write(s.AppendOutline(nil))
 			}
 		}
 		dest.renameSegments(page)
-		copy(record, page.AppendHead(nil))
 		for _, part := range slices.Concat(page.Segments, page.Layered) {
-			l.refs[part.ID.String()] = part.Ref
+			id := part.ID.String()
+			if w.Segments[id] = part.Bytes; !dest.has(segmentObject(id), part.Bytes) {
+				l.refs[id] = part.Ref
+			}
 		}
-		if err := w.add(record, readings); err != nil {
+		if err := w.add(page.Append(nil), readings); err != nil {
 			return err
 		}
 	}
-	w.Outline, w.Segments = hex.EncodeToString(outline.Sum(nil)), map[string]int64{}
-	for id, ref := range l.refs {
-		w.Segments[id] = ref.Bytes
-	}
+	w.Outline = hex.EncodeToString(outline.Sum(nil))
 	return nil
 }
 
-func (l *line) storePart(ctx context.Context, dest *destination) error {
-	defer l.draft.discard()
-	_, err := l.draft.store(ctx, dest)
-	return err
+// outlinePage asks a node, unless the page has no segments to read.
+func outlinePage(ctx context.Context, links streams, exported io.Reader) (*export.Page, error) {
+	encoded, err := io.ReadAll(exported)
+	if err != nil {
+		return nil, err
+	}
+	if page, err := export.ReadPage(encoded); err == nil && len(page.Segments)+len(page.Layered) == 0 {
+		return page, page.Outline(segment.Files{}, ctx.Err)
+	}
+	var outlined []byte
+	err = links.run(ctx, func(c *pgx.Conn) error { return c.QueryRow(ctx, "SELECT shoal.outline($1)", encoded).Scan(&outlined) })
+	if err != nil {
+		return nil, err
+	}
+	return export.ReadPage(outlined)
 }

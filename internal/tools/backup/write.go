@@ -83,14 +83,14 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	var manifest Manifest
 	var lines []*line
 	var rows drafts
-	discard := func() {
-		for rows.discard(); len(lines) > 0; lines = lines[1:] {
-			lines[0].draft.discard()
-		}
+	defer rows.discard()
+	file, err := createTemporary()
+	if err != nil {
+		return nil, err
 	}
-	defer discard()
+	defer file.Close() // Its bytes are no longer needed.
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		discard()
+		rows.discard()
 		if manifest = (Manifest{Cluster: dest.cluster}); !o.NoUsers {
 			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}
@@ -98,7 +98,7 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
 		}
 		if err == nil {
-			err = o.exportLines(ctx, links, connection, dest, lines)
+			err = o.exportLines(ctx, links, connection, &spool{File: file}, lines)
 		}
 		return err
 	})
@@ -122,17 +122,19 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 
 // storeLines stores their parts and their segments.
 func (o Options) storeLines(ctx context.Context, links streams, dest *destination, lines []*line) error {
+	err := o.each(ctx, len(lines), func(ctx context.Context, i int) error { return lines[i].storePart(ctx, links, dest) })
+	if err != nil {
+		return err
+	}
 	needed := map[string]segment.Ref{}
 	for _, l := range lines {
 		maps.Copy(needed, l.refs)
 	}
 	refs := slices.Collect(maps.Values(needed))
-	return o.each(ctx, len(lines)+len(refs), func(ctx context.Context, i int) error {
-		if i < len(lines) {
-			return lines[i].storePart(ctx, dest)
-		}
-		return copySegment(ctx, links, dest, refs[i-len(lines)])
-	})
+	if progress := o.Progress; progress != nil {
+		o.Progress = func(done, of int) { progress(len(lines)+done, len(lines)+of) }
+	}
+	return o.each(ctx, len(refs), func(ctx context.Context, i int) error { return copySegment(ctx, links, dest, refs[i]) })
 }
 
 // each runs count jobs, Streams at a time, until one fails.
