@@ -27,7 +27,7 @@ func (d DeadTimes) Joined() DeadTimes {
 	slices.SortFunc(d, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
 	merged := d[:0]
 	for _, w := range d {
-		if last := len(merged) - 1; last >= 0 && w.From <= merged[last].To+1 {
+		if last := len(merged) - 1; last >= 0 && w.From <= min(merged[last].To, math.MaxInt64-1)+1 {
 			merged[last].To = max(merged[last].To, w.To)
 		} else {
 			merged = append(merged, w)
