@@ -18,6 +18,9 @@ import (
 // The forms are all forgotten once there are mostForms, or they have mostFormReadings.
 const mostForms, mostFormReadings = 2048, 8192
 
+// A form is worth keeping only if leastToLearn bytes follow its line.
+const leastToLearn = 1 << 10
+
 // form aliases the body.
 type form struct {
 	// head is the text before the device's name, and end that between the last number and the end of the fields.
@@ -140,7 +143,7 @@ func (f *forms) find(hash uint32) (*form, uint32) {
 func (d *Decoder) learnForm(readings []backend.Reading, nameBytes int) {
 	f, s := d.forms, &d.entry
 	i := slices.IndexFunc(d.tags, func(t tag) bool { return string(t.key) == f.deviceKey })
-	if i < 0 || d.numbersMatter || s.breaks > 0 || s.at == len(s.text) || len(readings) > mostFormReadings {
+	if i < 0 || d.numbersMatter || s.breaks > 0 || len(s.text)-s.at < leastToLearn || len(readings) > mostFormReadings {
 		return
 	}
 	tagStart, nameStart, at := s.ends[i], s.ends[i]+len(f.deviceKey)+1, s.ends[i+1]-1

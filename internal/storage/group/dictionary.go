@@ -29,7 +29,7 @@ func DictionaryKey(prefix []byte, code int64) []byte {
 
 // Encode returns the dictionary's row.
 func (d *Dictionary) Encode() []byte {
-	row := wire.AppendInt(nil, d.LastUse)
+	row := wire.AppendInt(make([]byte, 0, binary.MaxVarintLen64+d.Bytes()+3*len(d.Texts)), d.LastUse)
 	for _, text := range d.Texts {
 		row = wire.AppendBytes(row, text)
 	}
