@@ -6,6 +6,7 @@ package lineproto
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -277,6 +278,8 @@ func (d *Decoder) decodeTable() error {
 	}
 	table := d.rules.Tables.Tables[string(name)]
 	switch {
+	case table == nil && (name[0] == '{' || name[0] == '['):
+		return errors.New("this looks like JSON; post line protocol, or publish it to a broker for shoal mqtt")
 	case table == nil:
 		return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)
 	case table.Source != 0:
