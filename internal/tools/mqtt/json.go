@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,9 +23,11 @@ import (
 const maxDepth = 16
 
 var (
-	timeKeys = []string{"ts", "timestamp", "time"}
+	timeKeys = []string{"ts", "timestamp", "timestamp_ms", "time"}
 	// Objects under wrapperKeys add nothing to the names of their sensors.
 	wrapperKeys = []string{"values", "fields", "metrics", "readings", "data", "payload"}
+	// bareWords is a state such as ON, which devices publish with no quotes.
+	bareWords = regexp.MustCompile(`^\pL[\pL\pN_ -]*$`)
 	// shortKeys count beside a value only, as gateways such as Kepware's write them.
 	shortKeys = map[string]string{"v": "value", "id": "sensor", "name": "sensor", "tag": "sensor", "t": "ts", "q": "quality"}
 )
@@ -80,11 +83,15 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 	if len(bytes.TrimSpace(m.payload)) == 0 {
 		return // That clears a retained message.
 	}
-	if !json.Valid(m.payload) {
+	s := scope{topicNames: *f.topics.names(m.topic)}
+	switch {
+	case json.Valid(m.payload):
+		f.walk(m, out, gjson.ParseBytes(m.payload), s)
+	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(m.payload):
+		f.walk(m, out, gjson.Parse(`"`+string(m.payload)+`"`), s)
+	default:
 		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(m.payload, new(json.RawMessage))))
-		return
 	}
-	f.walk(m, out, gjson.ParseBytes(m.payload), scope{topicNames: *f.topics.names(m.topic)})
 }
 
 func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
@@ -96,9 +103,10 @@ func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
 		err = f.walkObject(m, out, value, s)
 	case value.IsArray():
 		err = f.walkArray(m, out, value, s)
-	case s.names[sensorName] == "" && value.Type != gjson.Null:
+	case s.names[sensorName] == "" && s.spare == "" && value.Type != gjson.Null:
 		err = errors.New("the message is a bare value, so --topic needs a {sensor}")
 	default:
+		s.names[sensorName] = cmp.Or(s.names[sensorName], s.spare)
 		err = f.appendLine(m, out, &s, []member{{"value", "value", value}})
 	}
 	if err != nil {
@@ -195,6 +203,9 @@ func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s s
 		case each.value.Type != gjson.Null:
 			fields = append(fields, each)
 		}
+	}
+	if hasValue {
+		s.names[sensorName] = cmp.Or(s.names[sensorName], s.spare)
 	}
 	for _, each := range fields {
 		if inner := s; each.value.Type == gjson.JSON {

@@ -324,3 +324,15 @@ func FuzzFormats(f *testing.F) {
 		}
 	})
 }
+
+func TestATopicsSpareLevelsNameAValueThatHasNoOtherName(t *testing.T) {
+	r := newRig(t, "json", "f/{plant}/{line}/{device}/#")
+	client := r.mustStart()
+	for topic, payload := range map[string]string{
+		"a": `{"value": 1, "timestamp_ms": 1710324000000}`, "b": "2", "relay/0": "ON", "data": `{"c": 3}`, "named": `{"sensor": "e", "value": 4}`, "broken": "a: 1}",
+	} {
+		client.Send("f/p/l/d/"+topic, payload)
+	}
+	r.await(everything, "p/l/d a 0 1", "p/l/d b now 2", "p/l/d c now 3", "p/l/d e now 4", "p/l/d relay/0 now 'ON'")
+	r.awaitRefused("not JSON")
+}

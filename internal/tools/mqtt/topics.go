@@ -18,7 +18,9 @@ const knownTopics = 200_000
 
 // topics finds the names that a message's topic gives.
 type topics struct {
+	// written holds the levels of each filter, with its placeholders.
 	filters []string
+	written [][]string
 	// patterns holds that of each filter, or nil if it has no placeholders.
 	patterns []*naming.Pattern
 	defaults [4]string
@@ -55,6 +57,7 @@ func parseTopics(config *Config) (*topics, error) {
 			return nil, err
 		}
 		t.filters, t.patterns = append(t.filters, filter), append(t.patterns, pattern)
+		t.written = append(t.written, strings.Split(topic, "/"))
 	}
 	return t, nil
 }
@@ -65,6 +68,8 @@ type topicNames struct {
 	// isGiven marks those that it gives. byWildcards says that it does so with no placeholders.
 	isGiven     [4]bool
 	byWildcards bool
+	// spare joins the levels under wildcards that give no name. They name a value that has no other.
+	spare string
 }
 
 func (t *topics) names(topic string) *topicNames {
@@ -85,6 +90,9 @@ func (t *topics) names(topic string) *topicNames {
 				names, fits = t.patterns[i].Split(topic+"/\x00", names)
 				names[sensorName] = strings.TrimSuffix(names[sensorName], "\x00")
 			}
+			if fits {
+				found.spare = spareLevels(t.written[i], levels)
+			}
 		} else {
 			// Wildcards stand for the names that no flag gives, if there are just as many. One more + is the sensor.
 			lacking := slices.DeleteFunc([]int{plantName, lineName, deviceName}, func(part int) bool { return t.defaults[part] != "" })
@@ -93,6 +101,9 @@ func (t *topics) names(topic string) *topicNames {
 			}
 			for i := 0; i < len(open) && len(open) == len(lacking); i++ {
 				names[lacking[i]], found.byWildcards = open[i], true
+			}
+			if len(lacking) == 0 {
+				found.spare = strings.Join(open, "/")
 			}
 		}
 		if fits {
@@ -104,6 +115,16 @@ func (t *topics) names(topic string) *topicNames {
 	}
 	t.known[topic] = found
 	return found
+}
+
+func spareLevels(written, topic []string) string {
+	var spare []string
+	for i, level := range topic {
+		if own := written[min(i, len(written)-1)]; own == "+" || own == "#" {
+			spare = append(spare, level)
+		}
+	}
+	return strings.Join(spare, "/")
 }
 
 // wildLevels returns the levels of a topic that stand under a filter's wildcards, if it fits the filter.
