@@ -45,6 +45,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
 - [Standing copies, zones and a placement that rests](standing-copies.md)
+- [Runs on many machines](many-machines.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)

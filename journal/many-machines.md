@@ -1,0 +1,71 @@
+# Runs on many machines
+
+## The questions
+
+One machine cannot say what happens when packets have a real cost. [Two questions](standing-copies.md) were left for separate ones:
+
+1. Do jumps and a zone's loss stay under 100 ms in every second? 90 one-core machines can tell.
+2. Does the design hold at 1,000 machines, and at ten times the load? Twelve four-core machines first say how many that takes.
+
+`scripts/machine` made every run. Each is one run on a new cluster in three zones, with four-core clients and no TLS. Times are in ms.
+
+## The machines
+
+They were virtual, and shared their hosts with other tenants. Packets went through tunnels that took the machine's own cores, about 115 µs each, in or out. That was half of all that a one-core machine did.
+A round trip took 2 to 3 ms. The hosts also kept machines waiting: in the first set of 90, a fifth lost 20 to 60% of each second for minutes, while half lost 1%. Later sets were calmer, so runs compare well only within a set.
+
+## One-core machines
+
+Two nodes each, `--faults`, and a sudden jump every 20 s. A zone was cut off at second 67, for 35 or 40 s.
+
+| Set | Code | Load | p50 | p99: a typical second | A jump | The cut; the return | Failed | Moves |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A | `1c3e3e9b` | | | | | | Never began: two clients gave up before the cluster was founded | |
+| A | `aa28e93` | 0.3, 20,000/s | 815 | Overloaded | | | 15% | 507 |
+| A | `1c3e3e9b` | The same | 32 | 150 | 2,400 to 4,200 | 1,100 to 4,300 throughout | 0.1% | 610 |
+| A | The same, with standing copies | The same | 80 | Overloaded | | | 10% | 548 |
+| A | The same | 0.15, 8,000/s | 30 | 170 | Not above that | Over 1,000 for 4 s; up to 1,278 | In the power cut that followed | 196 |
+| C | `91f65453` | 0.15, 8,000/s | 15 | 45 | 46 to 130 | 118; 114 | 9 | 150 |
+| C | The same | 0.3, 20,000/s | 18 | 45 | 270 to 1,100, and once 2,900 | 291; 614 | 15 | 314 |
+
+The audit found every acknowledged write in each, also after all 90 had lost power. `aa28e93`'s run reported three wrong answers: counts too high by one, in windows that began at `now()` less ten minutes.
+A client's clock was 75 ms ahead a minute later, and the check allows 100. That fits [what was seen before](jumps.md#wrong-answers-that-were-not), and is not proved. The generator now takes the store's time.
+
+### Wrong guesses
+
+**That the seconds-long delays were the store's queues.** I asked for earlier refusals. But the store's own log of slow statements showed 100 to 300 ms. The rest was the wait for one of the generator's connections, of which it opens enough for 25 ms a query.
+Once the mean passes that, its queue grows without end. So set A exaggerates, and favours whichever design had the lowest median. Later runs had `--connections` for 100 ms or more, and the summary now shows that wait.
+
+**That the new code was far worse than the old.** I had compared it with figures from other machines. On the same ones, the old was worse still.
+
+**That links should be paced when machines are busy.** It would halve the router's packets on 90 machines, for 10 ms more at each hop. But a link of 1,000 machines, or of 60 four-core ones, carries a message only every 50 to 150 ms, so nothing would be gathered. It was not built.
+
+### What the runs showed
+
+| Seen in set A | Change |
+| --- | --- |
+| Machines that their host kept waiting were hubs, relays and leaders like any other | A node gossips that share of its time, and those roles avoid it |
+| 300 moves in 70 s with no fault. A busy machine gave a voter away, the other two followed, and its cell was then refilled for size | Relief goes only to a cell that is quieter as a whole, and a relieved node is not refilled |
+| A zone's return took twice the moves of its loss, within 20 s. A voter that stood in for the zone drew the others into its cell | It does not, and each core takes back ten voters a minute |
+| Standing copies cost 17,000 messages a second for 8,000 queries | They idle until they are read |
+
+The simulator did not know uneven machines. With them it showed the same, on 90 nodes with 96 ranges and three seeds:
+
+| | Before | Whole cells must have room, and the new rules for leaders and zones | With the limits on relief too |
+| --- | --- | --- | --- |
+| Moves after the first load | 638, 138, 24 | 102, 50, 8 | 12, 21, 14 |
+| Ranges with a needlessly slow leader | 21, 7, 9 | 0 | 0 |
+| A zone's return: moves, and the most in 5 s | 335, 190 | 127, 19 | 122, 17 |
+
+## Four-core machines
+
+One node each, with two minutes preloaded, at about `c5fd6ea7`. The generator had its default connections, so steps with seconds of delay show its queue.
+
+| Machines | Scale | Queries a second: p99 in the worst 10 s | A jump's second | The nodes' cores |
+| --- | --- | --- | --- | --- |
+| 12 | 1 | 20,000: 32. 40,000: 41 | 50, 74 | 8.7 to 10.5 |
+| 12 | 2 | 40,000: 72. 50,000: 120. 60,000: 469. 75,000: 229. 90,000: failures | 137, 200 at the lower rates | 13.6 to 16.8 |
+| 60 | 10 | 100,000: 244. 150,000: 3,883. 200,000: 2,114. 250,000: failures | 395, 414 | 61 to 74 |
+
+At 60 the machines were half busy, and the median was 22 to 25, of which the clock took 15. Its rounds were paced at 8 ms at a node and again at its relay, and nearly every round of a relay needed a second.
+In a jump all nodes copied the range before it was split, five lines in place of one.
