@@ -26,6 +26,9 @@ import (
 // Beside its readings, a column takes about idleColumnBytes, and a sensor idleSensorBytes.
 const idleColumnBytes, idleSensorBytes = 1700, 140
 
+// An Evict takes about evictedAtOnce sensors to the disk, so that other writes do not wait for it.
+const evictedAtOnce = 2048
+
 // NextEvictions returns the commands that would free memory of sensors with no reading from a time on. They go to the disk if
 // that frees at least some bytes. Any goroutine may call it.
 func (r *Range) NextEvictions(since, leastBytes int64) (all []command.Eviction) {
@@ -33,7 +36,7 @@ func (r *Range) NextEvictions(since, leastBytes int64) (all []command.Eviction) 
 	var untrimmed []command.Eviction
 	contents := r.published.Load()
 	for _, span := range r.SmallSpans() {
-		before, worthTrimming := idleBytes, false
+		leaving, worthTrimming := 0, false
 		for _, e := range contents.groups.Overlapping(span) {
 			spare := 0
 			for _, t := range e.Layout.Load().Tables() {
@@ -41,7 +44,7 @@ func (r *Range) NextEvictions(since, leastBytes int64) (all []command.Eviction) 
 					s := column.Snapshot()
 					idle, bytes := s.Idleness(since)
 					if spare += bytes; idle > 0 && s.Extent().To < since && idle == s.SealedSlots() && !keyspace.IsLayerTable(t.ID) {
-						idleBytes += idleColumnBytes + idle*idleSensorBytes
+						idleBytes, leaving = idleBytes+idleColumnBytes+idle*idleSensorBytes, leaving+idle
 					}
 				}
 			}
@@ -50,7 +53,7 @@ func (r *Range) NextEvictions(since, leastBytes int64) (all []command.Eviction) 
 		if worthTrimming {
 			untrimmed = append(untrimmed, command.Eviction{Span: span, Since: since})
 		}
-		if worthTrimming || idleBytes > before {
+		for more := worthTrimming; more || leaving > 0; more, leaving = false, leaving-evictedAtOnce {
 			all = append(all, command.Eviction{Span: span, Since: since, ToDisk: true})
 		}
 	}
@@ -72,12 +75,14 @@ func (a *appender) applyEviction(encoded []byte) (command.Result, error) {
 	if err != nil {
 		return command.Result{}, err
 	}
-	r := a.r
+	r, left := a.r, evictedAtOnce
 	for i := max(0, group.Locate(r.groups, c.Span.Start)); i < len(r.groups) && r.groups[i].Start < c.Span.End; i++ {
 		if c.ToDisk {
-			a.evictIdle(i, c.Since)
+			left -= a.evictIdle(i, c.Since, left)
 		}
-		a.trimIdle(i, c.Since)
+		if left > 0 {
+			a.trimIdle(i, c.Since)
+		}
 	}
 	r.publish()
 	return status(command.Done), nil
@@ -99,22 +104,24 @@ func (a *appender) trimIdle(position int, since int64) {
 	}
 }
 
-func (a *appender) evictIdle(position int, since int64) {
+// evictIdle returns how many sensors have left. It starts no column after the most.
+func (a *appender) evictIdle(position int, since int64, most int) (count int) {
 	r, g := a.r, a.r.groups[position].Group
 	l, idle, through := g.Current(), map[*series.Column]bool{}, int64(math.MinInt64)
 	for _, t := range l.Tables() {
-		for i := 0; i < len(t.Columns) && !keyspace.IsLayerTable(t.ID); i++ {
+		for i := 0; i < len(t.Columns) && count < most && !keyspace.IsLayerTable(t.ID); i++ {
 			for _, last := range t.Columns[i].Lasts(since, r.horizon) {
 				a.pacer.Step()
 				r.noteTable(keyspace.IdleTable(t.ID))
 				r.setHidden(g, idleKey(g, t.ID, l.NameOf(last.Slot), t.Sensors[i]), wire.AppendFloat(wire.AppendInt(nil, last.Time), last.Value))
-				idle[t.Columns[i]], through = true, max(through, last.Time)
+				idle[t.Columns[i]], through, count = true, max(through, last.Time), count+1
 			}
 		}
 	}
 	if len(idle) > 0 {
-		r.replaceGroup(position, g.Without(idle, through, &a.writer))
+		r.replaceGroup(position, g.Without(idle, through))
 	}
+	return count
 }
 
 func idleKey(g *group.Group, table catalog.TableID, device, sensor string) []byte {

@@ -7,13 +7,13 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// Without returns a group to replace g, which lacks some columns with no reading after a time.
-func (g *Group) Without(idle map[*series.Column]bool, through int64, w *series.Writer) *Group {
+// Without returns a group to replace g, which lacks some columns with no reading after a time, and shares the others.
+func (g *Group) Without(idle map[*series.Column]bool, through int64) *Group {
 	l, rest := g.Current(), New(g.Line, g.Shelf)
 	if l.IdleThrough != nil {
 		through = max(through, *l.IdleThrough)
 	}
-	rest.Draft.Names, rest.Draft.Slots, rest.Draft.IdleThrough = l.Names, l.Slots, &through
+	rest.Draft.Names, rest.Draft.Slots, rest.Draft.IdleThrough = slices.Clone(l.Names), l.Slots, &through
 	for _, t := range l.Tables() {
 		for i, column := range t.Columns {
 			if !idle[column] {
@@ -21,7 +21,8 @@ func (g *Group) Without(idle map[*series.Column]bool, through int64, w *series.W
 			}
 		}
 	}
-	return rest.Part(l.Names, Expiry{}, w)
+	rest.Publish()
+	return rest
 }
 
 // With returns a layout that also has some columns of a table, for one reader.
