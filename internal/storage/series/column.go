@@ -41,8 +41,8 @@ type Column struct {
 	// log extends the shared version's, unless it is borrowed from a Writer to hold more.
 	log      log
 	borrowed bool
-	// stretched says that the log is longer than usual.
-	stretched bool
+	// stretchedAt is the stamp from which the log has been longer than usual, or 0.
+	stretchedAt topology.Stamp
 	// capacity and tileBytes describe the shared version, which is seldom in the cache.
 	capacity, tileBytes int
 	// newest holds the time of each slot's newest reading.
@@ -235,7 +235,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 	copy(v.log.points, tail.points)
 	copy(v.log.stamps, tail.stamps)
 	v.fill(&tail)
-	c.log, c.borrowed, c.stretched = v.log.prefix(len(tail.slots)), false, stretch > 1
+	c.log, c.borrowed, c.stretchedAt = v.log.prefix(len(tail.slots)), false, 0
 	c.share(v)
 }
 

@@ -101,7 +101,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	v := c.shared.Load()
 	// A stretched log that takes longer than stretchStamps to fill has outlived its backlog.
 	const stretchStamps = 10_000
-	if n := len(c.log.stamps); !c.borrowed && (!c.stretched || n == 0 || c.log.stamps[n-1]-c.log.stamps[0] < stretchStamps) {
+	if n := len(c.log.stamps); !c.borrowed && (c.stretchedAt == 0 || n == 0 || c.log.stamps[n-1]-c.stretchedAt < stretchStamps) {
 		v.fill(&c.log)
 		return false
 	}
@@ -115,7 +115,10 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	if c.borrowed && len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}
-	c.install(t, log{}, stretch)
+	last := c.log.stamps[len(c.log.stamps)-1]
+	if c.install(t, log{}, stretch); stretch > 1 {
+		c.stretchedAt = last
+	}
 	return swollen
 }
 
