@@ -94,6 +94,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Values, and functions written once](values.md)
 - [Variances as accurate as PostgreSQL's](variance.md)
 - [Changing rows without locks](sql-writes.md)
+- [Views that follow a renaming](views-follow.md)
 - [Transactions that meet](contention.md)
 - [What a commit checks](commit-races.md)
 - [DROP and TRUNCATE: a lock and a barrier](locks-and-barriers.md)
@@ -116,6 +117,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Writes that keep everything: times, statuses, odd bytes and refused lines](writes-that-keep-everything.md)
 - [A window for overlapping writes](reorder-window.md)
 - [Where a flood's time goes, and why moving rejected readings is slow](ingest-profile.md)
+- [The cost of a write](write-cost.md)
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [An import is one table, and its headings say what it holds](import-one-table.md)

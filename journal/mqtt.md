@@ -35,12 +35,24 @@ A reading is named by its sensor and time, so a message that comes again is harm
 With 1 or 10 readings in a message the rate is about 48,000 messages a second. With 1, Mosquitto's one thread was at 100%, and the subscriber's two goroutines took about 40% of a core between them.
 So 200,000 readings a second take five or more in a message, or a faster broker. Sparkplug's figures include the second for which births wait.
 
+`-bench Subscriber/unbounded` replaces Mosquitto with a socket that replays the messages, and ignores the window. With one reading in each, the subscriber and three nodes then took 372,000 (JSON), 412,000 and 224,000 (Sparkplug) a second,
+in one run on busy cores. Through Mosquitto it was still 46,000.
+
 ## Found by the tests
 
 Mosquitto sends a message once for each filter that it fits. The host subscribed to its `STATE` topic beside `spBv1.0/#`, and so answered a stale will twice.
 
 An independent reading found three more. JSON's `device` and `line` keys overrode the topic, so fifty devices that each said `"device": "ESP32"` became one: the topic now wins.
 A numeric `quality` beside other fields, such as a link's, was taken for a status. And the status that ends `STALE` had the metric's own time, which for an unchanged value is before the death.
+
+Eclipse Tahu's own client, with an edge node that kept dying, found four more.
+
+| Fault | Now |
+| --- | --- |
+| Only the connection that saw a death ended its `STALE`, so a restart left it for ever | A connection's first birth of a device always gives a status. That costs a text sensor for each metric, as the first death did anyway |
+| `STALE` had the time at which the will arrived, so the statuses of values stored before that were late | It has that of the node's last message, by the node's own clock. A quiet node is thus stale from earlier than it died |
+| A birth's status had the time of its value, and so conflicted with the same value in the history | Those statuses are a microsecond later |
+| A second outage's history passed older live values that were held | Values are held by metric, and history takes the older ones along |
 
 ## MQTT 3.1.1
 
@@ -51,4 +63,4 @@ JSON with ten readings in a message, on 8 cores: 415,000, 417,000 and 424,000 re
 I had expected 20,000 from that default. But the benchmark's disks are memory and nobody reads its ranges, so a save takes under a millisecond. With a lead of 20 ms, the window would be the limit.
 
 `TestMessagesWaitForASubscriberABrokerAndAClusterThatWereAway` once lacked the 18 messages of the post during which its only node crashed. `nodetest.Crash` copies the disk and then stops the node,
-and a lone node needs no peer to acknowledge in between. The test now lets those messages be saved before the crash. The acceptance test kills a node under posts.
+and a lone node needs no peer to acknowledge in between. The test now crashes three nodes, which are cut off from each other first. The acceptance test kills a node under posts.
