@@ -291,22 +291,37 @@ func (c *Clock) Next(period topology.Stamp, after time.Duration) (stamp topology
 
 // AwaitFunc is the commit wait: done runs once some read has returned at least
 // stamp, or with the error of ReadFunc once no read has finished for 1.5 s.
-func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) {
+func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) { c.await(stamp, false, done) }
+
+func (c *Clock) await(stamp topology.Stamp, patient bool, done func(error)) {
 	if c.Reached() >= stamp {
 		done(nil)
 		return
 	}
 	c.lock()
 	defer c.unlock()
-	c.waiters.await(stamp, c.now, done)
+	if c.waiters.await(stamp, c.now, done); !patient {
+		c.reader.eagerFor = max(c.reader.eagerFor, stamp)
+	}
 }
 
 // Read is ReadFunc for callers that block.
-func (c *Clock) Read(ctx context.Context) (Reading, error) { return wait.For(ctx, c.ReadFunc) }
+func (c *Clock) Read(ctx context.Context) (Reading, error) {
+	if wait.IsPatient(ctx) {
+		return wait.For(ctx, c.readPatiently)
+	}
+	return wait.For(ctx, c.ReadFunc)
+}
+
+func (c *Clock) readPatiently(done func(Reading, error)) {
+	c.lock()
+	defer c.unlock()
+	c.addRead(done)
+}
 
 // Await is AwaitFunc for callers that block.
 func (c *Clock) Await(ctx context.Context, stamp topology.Stamp) error {
-	return wait.ForError(ctx, func(done func(error)) { c.AwaitFunc(stamp, done) })
+	return wait.ForError(ctx, func(done func(error)) { c.await(stamp, wait.IsPatient(ctx), done) })
 }
 
 // Announce returns once every later read carries at least the given version.

@@ -37,3 +37,20 @@ func TestBusyNodesOfASlowNetworkReadInLittleMoreThanTwoRoundTrips(t *testing.T) 
 		t.Fail()
 	}
 }
+
+func TestPatientReadsBelowARelayShareFewRounds(t *testing.T) {
+	w := newWorld(t, 19, 5, 1, 2, 3)
+	c := w.node(5).clock
+	c.UseRelays([]topology.NodeID{4})
+	w.readSteadily(200 * time.Millisecond)
+	rounds, slowest := c.Stats().Rounds, time.Duration(0)
+	for range 800 {
+		began := w.now
+		c.readPatiently(func(Reading, error) { slowest = max(slowest, w.now-began) })
+		w.run(Tick)
+	}
+	rounds = c.Stats().Rounds - rounds
+	if _, eager, _ := w.read(5); rounds > 110 || slowest > 12*Tick || eager > 2*pace {
+		t.Errorf("800 reads took %d rounds and up to %v, and one that is not patient %v", rounds, slowest, eager)
+	}
+}

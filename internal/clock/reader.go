@@ -70,6 +70,11 @@ type reader struct {
 	prompt, lastWasPrompt bool
 	// Until hurryUntil, a round goes out as soon as the last has been answered.
 	hurryUntil time.Duration
+	// Callers that are not patient wait for no round after eagerRound, and no stamp above eagerFor.
+	eagerRound uint64
+	eagerFor   topology.Stamp
+	// patientAt is when the next round for the others may be sent.
+	patientAt time.Duration
 	// expedited is the last stamp for which a round may disregard the pace.
 	expedited topology.Stamp
 	// lastWasWide says whether round sent went to every source.
@@ -124,7 +129,7 @@ func (r *reader) pace() time.Duration {
 	case belowRelay && r.quick:
 		stretched, least = r.typical/2-r.distance/3, quickPace
 	case belowRelay:
-		stretched = max(r.typical/2, 2*(r.typical-2*pace))
+		return min(max(r.typical/2, 3*(r.typical-2*pace), pace), 3*maxPace/2)
 	case isRelay && r.quick:
 		stretched, least = stretched-r.distance, quickPace
 	case r.quick:
@@ -156,6 +161,9 @@ func (r *reader) pacedAt() time.Duration {
 		return r.sentAt
 	case r.lastWasPrompt && !r.prompt:
 		return r.sentAt + r.pace() + promptGrace
+	case len(r.relays) > 0 && r.eagerRound <= r.served && r.eagerFor <= r.reached.stamp:
+		// All of a relay's patient askers come at the same moments.
+		return r.patientAt
 	}
 	return r.sentAt + r.pace()
 }
@@ -170,6 +178,11 @@ func (r *reader) need(now time.Duration) uint64 {
 }
 
 func (c *Clock) read(done func(Reading, error)) {
+	c.addRead(done)
+	c.reader.eagerRound = c.reader.needed
+}
+
+func (c *Clock) addRead(done func(Reading, error)) {
 	c.waiters.reads = append(c.waiters.reads, readWaiter{c.reader.need(c.now), c.now, done})
 }
 
@@ -250,6 +263,8 @@ func (c *Clock) sendRound() {
 	r.prompt, r.lastWasPrompt = false, r.prompt || r.pushNow && r.lastWasPrompt
 	r.lastWasPush = r.pushNow
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
+	_, pause := r.next(c.now, coarseStep, r.pace())
+	r.patientAt = c.now + pause
 	ask := message{question: question{c.seed, r.sent, c.now}}
 	r.highest.raise(value{stamp: c.dueStamp()})
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {

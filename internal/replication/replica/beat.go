@@ -32,6 +32,9 @@ type beat struct {
 	// The next tick is due about tickAt, and the next beat at nextAt, when the clock should come to nextStamp.
 	tickAt, nextAt time.Duration
 	nextStamp      topology.Stamp
+	// patient counts the writes that could have waited for the next beat. usuallyPatient is a moving mean of that.
+	patient        int
+	usuallyPatient float64
 	// due is set from a beat until its flush.
 	due bool
 }
@@ -86,6 +89,7 @@ func (b *beat) schedule() {
 func (b *beat) strike() {
 	h := b.host
 	b.period = b.choosePeriod()
+	b.patient, b.usuallyPatient = 0, b.usuallyPatient+(float64(b.patient)-b.usuallyPatient)/16
 	stamp, in := h.clock.Next(clock.Ticks(b.period), b.step()/4)
 	b.nextStamp, b.nextAt = stamp, h.now+in
 	for _, r := range h.ordered {
@@ -95,6 +99,12 @@ func (b *beat) strike() {
 	}
 	b.due = true
 	h.flushSoon()
+}
+
+// isShared counts a patient write, and reports whether its beat is likely to have others. Each sync serves about three leaders.
+func (b *beat) isShared() bool {
+	b.patient++
+	return 3*b.usuallyPatient >= 1
 }
 
 // choosePeriod spends syncs and frames on writers' time only where they are cheap, and where the margin does not make writes slow anyway.

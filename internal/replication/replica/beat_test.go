@@ -79,3 +79,27 @@ func TestBeatsAreQuickOnlyWhereTheyAreCheap(t *testing.T) {
 		}
 	}
 }
+
+func TestPatientWritesShareSyncsOnlyIfThereAreMany(t *testing.T) {
+	for _, gap := range []time.Duration{tickInterval / 8, 8 * tickInterval} {
+		c := newCluster(t, 1, 3, 3)
+		var slowest time.Duration
+		write := func() {
+			for end := c.now + 50*tickInterval; c.now < end; c.run(gap) {
+				began := c.now
+				c.node(1).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: mustMarshal(record{}), Patient: true},
+					func(topology.Stamp, []byte, error) { slowest = max(slowest, c.now-began) })
+			}
+		}
+		write()
+		synced := c.node(2).host.disk.synced
+		write()
+		limit := 5 * time.Millisecond
+		if gap < tickInterval {
+			limit += tickInterval
+		}
+		if syncs := c.node(2).host.disk.synced - synced; syncs > 55 || slowest > limit {
+			t.Errorf("with a write every %v, 50 beats took %d syncs, and a write %v", gap, syncs, slowest)
+		}
+	}
+}

@@ -28,7 +28,7 @@ const (
 	// that writes one statement at a time otherwise gets only one through in each beat.
 	slowMargin      = 20 * time.Millisecond
 	waitedForWrites = 20
-	quickInterval   = 2500 * time.Microsecond
+	quickInterval   = 2 * time.Millisecond
 
 	// The margin is reviewed after marginInterval and marginReads. It grows if more than one read in
 	// growAbove has waited, and shrinks if fewer than one in shrinkBelow have.

@@ -49,6 +49,8 @@ type Proposal struct {
 	// Urgent says that the writer does nothing else until it is answered. Other writes to a range
 	// that closes ahead leave at the next beat, which gives them the same stamp.
 	Urgent bool
+	// Patient lets a write wait for the beat in any range, while the node has enough such writes to share it.
+	Patient bool
 	// Interim says that the writer will not wait for this write to be visible, so a lead costs it nothing.
 	Interim bool
 	// Yields lets marks pass the write if it is late. After restarts it may then be stamped below reads that missed it.
@@ -83,10 +85,11 @@ type pendingEntry struct {
 type proposer struct {
 	replica *replica
 	// queued waits to be proposed, and pending to be applied, in order.
-	queued   writeQueue
-	urgent   bool
-	pending  []pendingEntry
-	sequence uint64
+	queued writeQueue
+	// urgent has queued proposed now, and eager as soon as few entries are in flight.
+	urgent, eager bool
+	pending       []pendingEntry
+	sequence      uint64
 }
 
 func (w write) cost() int64 { return int64(len(w.command)) + proposalOverheadBytes }
@@ -155,7 +158,9 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	} else {
 		r.readers.control.otherWrites++
 	}
-	if request.Urgent || r.writes.queued.bytes >= promptBytes || !r.keepsForBeat() && len(r.writes.pending) < smallEntriesInFlight {
+	patient := request.Patient && h.beat.isShared()
+	r.writes.eager = r.writes.eager || !patient && !r.keepsForBeat()
+	if request.Urgent || r.writes.queued.bytes >= promptBytes || r.writes.eager && len(r.writes.pending) < smallEntriesInFlight {
 		r.writes.proposeSoon()
 	}
 }
@@ -207,7 +212,7 @@ func (w *proposer) proposeDue() {
 	}
 	entry := w.takeWrites()
 	proposals, l := entry.proposals, r.leading
-	w.urgent = len(proposals) > 0 && w.queued.bytes > 0
+	w.urgent, w.eager = len(proposals) > 0 && w.queued.bytes > 0, w.eager && w.queued.bytes > 0
 	if len(proposals) == 0 {
 		return
 	}
@@ -340,7 +345,7 @@ func (w *proposer) popPending() pendingEntry {
 	first := w.pending[0]
 	w.pending = slices.Delete(w.pending, 0, 1)
 	w.replica.host.loggedBytes -= first.bytes
-	if (w.queued.bytes >= promptBytes || len(w.queued.large) > 0 || w.queued.bytes > 0 && !w.replica.keepsForBeat()) && w.replica.leading != nil {
+	if (w.queued.bytes >= promptBytes || len(w.queued.large) > 0 || w.eager) && w.replica.leading != nil {
 		w.proposeSoon()
 	}
 	return first

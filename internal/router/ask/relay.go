@@ -21,7 +21,7 @@ func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, 
 	defer a.admission.EndWrite()
 	j := Write{
 		Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent, Interim: request.Interim,
-		Large: request.Large, Bulk: request.Bulk, KeepsPlace: request.KeepsPlace, Hold: request.Hold, Whole: true, forOther: true,
+		Large: request.Large, Bulk: request.Bulk, KeepsPlace: request.KeepsPlace, Hold: request.Hold, Whole: true, forOther: true, patient: request.Patient,
 	}
 	err := j.Do(ctx, a, request.Span)
 	reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Doubtful: j.Doubtful}

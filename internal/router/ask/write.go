@@ -15,6 +15,7 @@ import (
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/wait"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -50,7 +51,7 @@ type Write struct {
 	fetch
 	Commands Commands
 	Floor    topology.Stamp
-	// Urgent commands do not wait for their range's next tick. Nobody waits for Interim ones to be visible.
+	// Urgent commands do not wait for their range's next beat. Nobody waits for Interim ones to be visible.
 	Urgent, Interim bool
 	// Large writes wait for a leader that is only slow, and bulk ones also wait
 	// out an overload.
@@ -72,6 +73,8 @@ type Write struct {
 	// forOther means that the write is another node's, and lastResult is the reply for that.
 	forOther   bool
 	lastResult []byte
+	// patient is as in protocol.WriteRequest. Only a large cluster has too few writes on each node to share anything otherwise.
+	patient bool
 	// heldUntil is when Hold ends.
 	heldUntil time.Duration
 	// timedOut is when a leader last took a command and could not say what became of it.
@@ -91,7 +94,7 @@ var ErrSeveralRanges = errors.New("the rows lie in several ranges")
 // Do runs the job over the keys of span.
 func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	j.reset(a, []keys.Span{span}, false)
-	j.fetch.forOther = j.forOther
+	j.fetch.forOther, j.patient = j.forOther, j.patient || a.large.Load() && wait.IsPatient(ctx)
 	if !j.forOther && a.Forwards() {
 		j.hubs = a.currentHubs()
 	}
@@ -189,7 +192,7 @@ func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Durat
 func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *rangeNote) keys.Span {
 	buffer := j.asker.sender.TakeBuffer()
 	defer j.asker.sender.ReturnBuffer(buffer)
-	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim, KeepsPlace: j.KeepsPlace}
+	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Patient: j.patient, Interim: j.Interim, KeepsPlace: j.KeepsPlace}
 	if j.Hold > 0 {
 		now := j.asker.now()
 		request.Hold = j.releaseOf(now) - now

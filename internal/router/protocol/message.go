@@ -265,8 +265,10 @@ type WriteRequest struct {
 	// Piece holds every key that the command touches.
 	Piece
 	Floor topology.Stamp
-	// Urgent asks for an entry at once, instead of at the range's next tick.
+	// Urgent asks for an entry at once, instead of at the range's next beat.
 	Urgent bool
+	// Patient lets the command wait for the beat even if the range is not read.
+	Patient bool
 	// Interim marks one of many steps, whose writer does not wait for it to be visible.
 	Interim bool
 	// KeepsPlace asks for a place in the queues of the command's rows.
@@ -286,7 +288,7 @@ func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk), m.KeepsPlace)
-	dst = wire.AppendInt(dst, int64(m.Hold))
+	dst = wire.AppendBool(wire.AppendInt(dst, int64(m.Hold)), m.Patient)
 	return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Interim), m.Count)
 }
 
@@ -296,7 +298,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
 	m.Large, m.Bulk, m.KeepsPlace = in.Bool(), in.Bool(), in.Bool()
-	m.Hold = time.Duration(in.Int())
+	m.Hold, m.Patient = time.Duration(in.Int()), in.Bool()
 	m.Floor, m.Urgent, m.Interim, m.Count = topology.Stamp(in.Uint()), in.Bool(), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }

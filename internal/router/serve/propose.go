@@ -105,7 +105,7 @@ func (srv *Server) proposeTo(local *replica.Local, request *protocol.WriteReques
 	}
 	proposal := replica.Proposal{
 		Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim,
-		Yields: command.Yields(allowed.command), ReliesOn: command.ReliesOn,
+		Patient: request.Patient, Yields: command.Yields(allowed.command), ReliesOn: command.ReliesOn,
 	}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}

@@ -27,6 +27,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -130,11 +131,19 @@ func NewServer(config Config) *Server {
 	return server
 }
 
+// patientAfter is the pause between requests which shows that a client has its own rhythm.
+const patientAfter = 20 * time.Millisecond
+
 // require runs serve only for a caller who has the role.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := connOf(r)
 		arrived := time.Now().Add(-conn.queued)
+		defer func() { conn.answeredAt = time.Now() }()
+		request := r
+		if !conn.answeredAt.IsZero() && arrived.Sub(conn.answeredAt) > patientAfter {
+			r = r.WithContext(wait.Patiently(r.Context()))
+		}
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
@@ -142,7 +151,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		}
 		taken := time.Now()
 		arrival := ingest.Arrival{Snapshot: judge, Taken: taken, Waited: taken.Sub(arrived)}
-		if last := &conn.admitted; last.request == r && last.by == judge.Catalog && taken.Sub(last.at) < admittedFor {
+		if last := &conn.admitted; last.request == request && last.by == judge.Catalog && taken.Sub(last.at) < admittedFor {
 			serve(w, r, caller{last.identity, arrival, current})
 			return
 		}
@@ -169,7 +178,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		default:
 			a.audit(r, audit.Login, identity.Name)
 			identity.Client = r.RemoteAddr
-			conn.admitted, arrival.Taken, arrival.Waited = admission{r, judge.Catalog, taken, identity}, time.Now(), time.Since(arrived)
+			conn.admitted, arrival.Taken, arrival.Waited = admission{request, judge.Catalog, taken, identity}, time.Now(), time.Since(arrived)
 			serve(w, r, caller{identity, arrival, current})
 		}
 	})

@@ -51,6 +51,8 @@ type clientConn struct {
 	cores *cpu.Scheduler
 	// queued is how long the present request waited before its headers were decoded.
 	queued time.Duration
+	// answeredAt is when the last request ended, if there has been one.
+	answeredAt time.Time
 	// serving is set from the end of a request's headers to the end of its reply. Otherwise lines counts what is read.
 	serving atomic.Bool
 	lines   atomic.Int64
