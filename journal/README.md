@@ -47,6 +47,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Standing copies, zones and a placement that rests](standing-copies.md)
 - [Runs on many machines](many-machines.md)
 - [Packing data on a pool of nodes](placement.md)
+- [Hubs and copies on small machines](small-machines.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)
 - [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 

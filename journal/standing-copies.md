@@ -2,6 +2,8 @@
 
 ## The problem
 
+This entry ends before any run on real machines. [Small machines](small-machines.md) and [crowded ones](crowded-machines.md) go on from there.
+
 At the full `veltra` load, 200 nodes on 32 cores had a p99 of 147 ms in the worst 10 s, on 22 cores, and made 16 to 77 moves in 45 s. On one-core machines a [jump](jumps.md) cost 78 to 426 ms,
 and a [zone's loss](zone-loss.md) 369. Times below are in ms. Unless it says otherwise, each figure is one run, and no run had a wrong answer.
 

@@ -44,8 +44,8 @@ type feed struct {
 	recentBytes int
 
 	children []*child
-	// suitors counts subscriptions, and the reminders of those that other voters feed.
-	suitors rate
+	// suitors holds when the last few nodes subscribed, or said that another voter feeds them.
+	suitors [crowd]suitor
 	// nextChild is the one that the next subscriber is sent on to.
 	nextChild int
 	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
@@ -241,7 +241,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 	}
 	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
-		f.suitors.add(h.now, 1)
+		f.noteSuitor(suitor{m.from, h.now + 2*askAgainAfter})
 	}
 	switch {
 	case f == nil && m.kind == kindSubscribe:
@@ -329,8 +329,28 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 		return m.flag && f.head.Ahead && (queued || !loading) && (profitable || load >= hotLoad/2)
 	}
 	hot := load >= hotLoad || load >= hotLoad/4 && queued
-	crowded := f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
-	return (size <= 2 || m.flag) && (crowded || f.head.Ahead && (hot || profitable))
+	return (size <= 2 || m.flag) && (f.isCrowded(h.now) || f.head.Ahead && (hot || profitable))
+}
+
+type suitor struct {
+	node  topology.NodeID
+	until time.Duration
+}
+
+func (f *feed) noteSuitor(newest suitor) {
+	i := max(slices.IndexFunc(f.suitors[:], func(s suitor) bool { return s.node == newest.node }), 0)
+	copy(f.suitors[i:], f.suitors[i+1:])
+	f.suitors[crowd-1] = newest
+}
+
+func (f *feed) isCrowded(now time.Duration) bool {
+	count := len(f.children)
+	for _, s := range f.suitors {
+		if s.until > now && f.child(s.node) == nil {
+			count++
+		}
+	}
+	return count >= crowd
 }
 
 // spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.

@@ -69,9 +69,10 @@ func Run(ctx context.Context, config Config) error {
 // there are more nodes than replicas.
 func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
 	cores = min(cores, 12)
-	settings = bench.DefaultSettings()
+	nodes, settings = min(max(2*cores, 4), 8), bench.DefaultSettings()
 	settings.Scale, settings.WarmUp = float64(max(cores, 3))/80, time.Second
-	settings.QueryRates = []float64{500 * float64(cores)}
+	// With more, each node would at once take a read replica of the hot range, and no piece would need to move.
+	settings.QueryRates = []float64{180 * float64(nodes)}
 	// People try things on a demo, such as killing a node.
 	settings.Faults, settings.ClockSlack = true, 100*time.Millisecond
 	settings.Workload, err = workload.Load("veltra", "fleet.devices_per_line = 400",
@@ -83,9 +84,11 @@ func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
 	for i := range settings.Workload.Queries {
 		if query := &settings.Workload.Queries[i]; query.Scope == workload.ScopeLine || query.Scope == workload.ScopePlant {
 			query.Share /= 40
+		} else if query.Scope == workload.ScopeNeighbours {
+			query.Share *= 6
 		}
 	}
-	return min(max(cores/2, 4), 6), settings, nil
+	return nodes, settings, nil
 }
 
 func printDirections(w io.Writer, manifest *local.Manifest) {

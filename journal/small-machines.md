@@ -1,0 +1,74 @@
+# Hubs and copies on small machines
+
+## The problem
+
+[Standing copies](standing-copies.md) lost on one large machine, and were off by default. The first runs on 90 one-core machines, two nodes each, showed that neither design worked there.
+Each is one run with a jump every 20 s, and times are in ms. The load generator's pool of connections overflowed in all three, which inflates every p99 over about 100.
+
+| Load | Standing copies | Machines busy | p50: usually; in a jump's second | Seen |
+| --- | --- | --- | --- | --- |
+| `--scale 0.3`, 20,000 queries/s | No | 57% | 24; 500 to 850 | Copies took 0.4 to 1.1 s. 1,900 were loaded, nearly all of warm lines, and dropped 10 s later |
+| The same | Yes | 58% | 40; 170 to 270 | 10% of queries failed. Replication sent 31,000 messages a second in place of 21,000 |
+| `--scale 0.15`, 8,000 | Yes | 35% | 24; 24 to 37 | A fifth of the machines lost 20 to 60% of their time to their hosts, and were hubs like any other |
+
+The hosts throttle a machine at about 70%, so the first two were overloads. The third shows that standing copies do hide a jump. The question became how to make them nearly free.
+
+## What standing copies cost
+
+I had guessed at applying. On 20 local nodes, a hub's profile after the copies had loaded showed 1% of a core for that. So the 5.7 cores that were measured before were probably loading, in runs of only 38 s.
+On the small machines applying was 10% of a hub's profile. The rest was that every cold read used the copies: each range's marks went down each tree, and each hub indexed every line.
+
+| Option | Verdict |
+| --- | --- |
+| Keep only a snapshot's bytes, and the entries since | Reasoned. Nothing is applied, but each range must be exported again and again |
+| Give the copies to machines that do nothing else | Reasoned. There are none at 90 machines |
+| **Let a copy idle until its range is hot** | Built |
+
+An idle copy gets its entries in answer to its reports, four frames a second for all of a node's copies, and applies them 256 KiB at a time. A hub reads the voters until four reads of a range come close together.
+So the voters get three reads from each hub at a jump, and the links to the holders must now be kept open by probes. Idling and applying in bulk were not measured apart.
+
+A zone now decides by itself. It keeps them if all reads would take over 60% of three machines, if it has three hubs for each share, and if requests take under 35% of its spare cores.
+That leaves them off on one large machine, on the overloaded 90, and at ten times `veltra` on 60 machines, where a zone would have memory for two copies.
+
+## Other changes
+
+| Seen | Change |
+| --- | --- |
+| 30 of 61 hubs shared a machine with data | Hubs fill the machines from the last to join, as data does from the first |
+| The pool grew from 31 holders to 52, since hubs made their machines busy | It goes by the replicas' own work |
+| Five moves a second: a busy machine shed a range, two voters followed, and size sent one back | Relief needs a cell that is 35 points quieter, and its source is not refilled for ten minutes |
+| A copy that was read 14 times a second cost 100 frames | Below a third of a node's remote reads, a range needs 48 a second |
+| Slow machines had every role | They say so in gossip, and come last. A quiet node also asks its second hub while that is much quicker |
+| One relay sent 2,500 messages a second | Up to four in a zone, which busy nodes ask directly |
+
+I first raised the fewest reads for any copy from 12 to 40. Two simulated crowds then followed too late or never, so the rule now goes by the range's share.
+
+## A zone's return
+
+`scripts/bench-machines --scale 0.1` on 16 cores, with standing copies. The worst second's p99:
+
+| Nodes; queries/s; history | Code | Cut off | Return |
+| --- | --- | --- | --- |
+| 60; 6,000; 2 minutes | Idle copies | 34 | 133 |
+| | Stale ones load again in turn, and a hub without one reads another zone's | 61 | 47 |
+| 54; 10,000; 10 minutes, and a jump as it returns | The same | 109 | 1,196 |
+| | A zone that is cut off drops its copies, and waits 10 s to load them | 45 | 106 |
+
+In the third, hubs loaded from feeders that were stale themselves, and reads waited for copies that could never catch up. The fourth also had a gentler refill of the zone's voters.
+It had one more slow second, 221, when merges made all hubs load several ranges again just as the hot spot jumped. A merge still drops the copies of both ranges.
+
+## A jump on four-core machines
+
+At ten times `veltra` on 60 of them, a jump's second had a p99 of 400. The logs showed all nodes loading the whole range, of five lines and 10 MB, in 130 to 330 ms, while its split waited behind the exports.
+The few that came after the split loaded 2 MB in 30 to 100 ms. A voter judged a range's size by its bytes, and two minutes of history made five lines look like one. It now counts sensors too.
+The slow jumps of 24 local nodes had the same cause.
+
+## The demo
+
+Queries had become so cheap that read replicas took every hot spot of the demo before any line was cut, and 50 s showed one move. Hot devices that write 480 times faster brought cuts back, but overran the load generator.
+The demo now has eight nodes, each with too few reads to want a copy at once. In 48 s it cut all three hot lines and moved pieces of each, mostly for size and once for load.
+
+## Tests that changed
+
+`TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` allowed the voters ten reads in all, and now three from each node, as an independent check advised.
+`TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem` succeeds it. Two tests of hubs expect fewer, as their least number now goes by machines.
