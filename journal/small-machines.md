@@ -27,8 +27,11 @@ On the small machines applying was 10% of a hub's profile. The rest was that eve
 An idle copy gets its entries in answer to its reports, four frames a second for all of a node's copies, and applies them 256 KiB at a time. A hub reads the voters until four reads of a range come close together.
 So the voters get three reads from each hub at a jump, and the links to the holders must now be kept open by probes. Idling and applying in bulk were not measured apart.
 
-A zone now decides by itself. It keeps them if all reads would take over 60% of three machines, if it has three hubs for each share, and if requests take under 35% of its spare cores.
-That leaves them off on one large machine, on the overloaded 90, and at ten times `veltra` on 60 machines, where a zone would have memory for two copies.
+A zone now decides by itself. It keeps them if all reads would take over 60% of three machines, and it has three hubs for each share.
+That leaves them off on one large machine, and at ten times `veltra` on 60 machines, where a zone would have memory for two copies.
+
+I also had a zone drop them once requests took 60% of its spare cores. That happened on the 90 machines at 20,000 queries a second, after a zone was lost. A typical second's p99 went from about 70 to 55,
+but the p50 in a jump's second from 33 to 42, to 182 to 449. The rule went again. A hub only stops loading while its machine is busy.
 
 ## Other changes
 
@@ -40,6 +43,9 @@ That leaves them off on one large machine, on the overloaded 90, and at ten time
 | A copy that was read 14 times a second cost 100 frames | Below a third of a node's remote reads, a range needs 48 a second |
 | Slow machines had every role | They say so in gossip, and come last. A quiet node also asks its second hub while that is much quicker |
 | One relay sent 2,500 messages a second | Up to four in a zone, which busy nodes ask directly |
+
+With idle copies and these changes, the same 90 machines were 44% busy at 20,000 queries a second, with a p50 of 14 and a typical p99 of 40. Jumps still had 270 to 470: the holders queued for a moment, so all other hubs
+copied the hot line from them at once. They now wait a second. At 8,000 a second, six jumps had 37 to 130.
 
 I first raised the fewest reads for any copy from 12 to 40. Two simulated crowds then followed too late or never, so the rule now goes by the range's share.
 
@@ -71,4 +77,4 @@ The demo now has eight nodes, each with too few reads to want a copy at once. In
 ## Tests that changed
 
 `TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` allowed the voters ten reads in all, and now three from each node, as an independent check advised.
-`TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem` succeeds it. Two tests of hubs expect fewer, as their least number now goes by machines.
+`TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom` succeeds it. Two tests of hubs expect fewer, as their least number now goes by machines.

@@ -91,7 +91,7 @@ type Planner struct {
 	sizes sizes
 	// far is that of the last Standing.
 	far []topology.NodeID
-	// unwantedAt is when the zone last had no use or no cores for standing copies.
+	// unwantedAt is when the zone last had no use for standing copies.
 	unwantedAt, slowUntil time.Duration
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are

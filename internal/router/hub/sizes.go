@@ -13,8 +13,8 @@ const (
 	usualShare, multicoreShare = 0.35, 0.5
 	// There are standing copies if all reads, turned to one range, would take over crowdedShare of its voters' machines.
 	crowdedShare = 0.6
-	// They begin once requests have taken under easyShare of the zone's spare cores for wantedFor, and end at tightShare.
-	easyShare, tightShare, wantedFor = 0.35, 0.6, 8 * time.Second
+	// They begin once that has been so for wantedFor.
+	wantedFor = 8 * time.Second
 	// standingSensorsPerCore take up to a tenth of that core to keep up to date, at a reading every five seconds.
 	standingSensorsPerCore = 750_000
 	// Shares are dealt anew, and all their copies loaded again, only once they are overfullShare times too large.
@@ -102,7 +102,7 @@ func (p *Planner) mostRoots() int {
 	return max((maxRoots*len(p.users)+len(p.live)/4)/len(p.live), usualHubs)
 }
 
-// decideShares gives the zone standing copies if it needs them and can afford them. A share has up to so many sensors.
+// decideShares gives the zone standing copies if it needs them and has room for them. A share has up to so many sensors.
 func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, routing, machineCores float64) {
 	var sensors int64
 	for _, id := range p.live {
@@ -114,12 +114,12 @@ func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, r
 	}
 	reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users))
 	needed := p.StandingCopies && reading > crowdedShare*backend.WantedVoters*machineCores && p.sizes.hubs.value >= leastCopies*shares
-	switch used, kept := routing/float64(p.spareCores(known)), p.sizes.shares.value > 0; {
+	switch {
 	case p.LeastShares > 0:
 		shares = max(shares, p.LeastShares)
-	case used > tightShare || !kept && (!needed || used > easyShare):
-		p.sizes.shares, p.unwantedAt, shares = level{}, now, 0
-	case !needed || !kept && now-p.unwantedAt < wantedFor:
+	case !needed:
+		p.unwantedAt, shares = now, 0
+	case p.sizes.shares.value == 0 && now-p.unwantedAt < wantedFor:
 		shares = 0
 	}
 	p.sizes.shares.follow(now, shares, copiesShrinkAfter)

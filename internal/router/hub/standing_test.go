@@ -61,7 +61,7 @@ func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
 	}
 }
 
-func TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem(t *testing.T) {
+func TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom(t *testing.T) {
 	for name, test := range map[string]struct {
 		crowd *crowd
 		keeps bool
@@ -69,7 +69,7 @@ func TestAZoneKeepsStandingCopiesIfItNeedsAndCanAffordThem(t *testing.T) {
 		"many small machines": {newCrowd(600).load(1, 2_400_000, 20), true},
 		"few reads":           {newCrowd(600).load(1, 2_400_000, 1), false},
 		"large machines":      {newCrowd(600).load(16, 400_000, 20), false},
-		"no cores to spare":   {newCrowd(120).load(1, 400_000, 25), false},
+		"no cores to spare":   {newCrowd(120).load(1, 400_000, 25), true},
 		"too little memory":   {newCrowd(600).load(1, 24_000_000, 20), false},
 	} {
 		if sizes := test.crowd.plan(test.crowd.deciders()[0]).Sizes; sizes.Hubs == 0 || sizes.Shares > 0 != test.keeps {
