@@ -27,8 +27,8 @@ On the small machines applying was 10% of a hub's profile. The rest was that eve
 An idle copy gets its entries in answer to its reports, four frames a second for all of a node's copies, and applies them 256 KiB at a time. A hub reads the voters until four reads of a range come close together.
 So the voters get three reads from each hub at a jump, and the links to the holders must now be kept open by probes. Idling and applying in bulk were not measured apart.
 
-A zone now decides by itself. It keeps them if all reads would take over 60% of three machines, and it has three hubs for each share.
-That leaves them off on one large machine, and at ten times `veltra` on 60 machines, where a zone would have memory for two copies.
+A zone now decides by itself. It keeps them if all reads would take over 60% of three machines, and it has two hubs for each share.
+That leaves them off on one large machine, and at ten times `veltra` on 60 machines, where a zone would have memory for little more than one copy.
 
 I also had a zone drop them once requests took 60% of its spare cores. That happened on the 90 machines at 20,000 queries a second, after a zone was lost. A typical second's p99 went from about 70 to 55,
 but the p50 in a jump's second from 33 to 42, to 182 to 449. The rule went again. A hub only stops loading while its machine is busy.

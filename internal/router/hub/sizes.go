@@ -20,7 +20,7 @@ const (
 	// Shares are dealt anew, and all their copies loaded again, only once they are overfullShare times too large.
 	overfullShare = 1.25
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
-	leastCopies = 3
+	leastCopies = 2
 	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.
 	reservePerShare, mostReserve = 0.1, 0.6
 	// Hubs of one core take at most mostHubCores of the spare ones.
