@@ -32,6 +32,7 @@ Each column is one profile of three nodes on six cores, and they cover different
 | Posts enter in groups of 16, not 4. Each group sets a timer of the kernel's | 1.3% of the profile to 0.3% |
 | A request's names are sorted, and its readings placed by counting | `BenchmarkSort`: 183 ns to 40 for ten rounds of 50 fields, and 308 to 68 for one device's 2,000 tags. Scattered devices with one reading each lose: 88 to 100. With Go's maps those took 192 |
 | Open blocks of long floats are extended, as those of decimals were | `BenchmarkGateways/float32`: 337 ns to 246. A block whose values differ only in their last digits is still encoded anew, to keep its spread exact |
+| A column's text sensors share equal dictionaries of one text, and a known text is appended in the plain loop. Each had taken four cache misses, and each quality tag is such a text | `BenchmarkGateways/statuses`: 553 ns to 167 |
 | A short way to read ISO timestamps | They were 4.5% of a flood by `COPY` and `INSERT`. Not measured again |
 
 `&p.field` makes Go read the start of `*p`, to test for nil. So a prefetch of a field first waited for a miss of its own.
@@ -47,7 +48,7 @@ Each column is one profile of three nodes on six cores, and they cover different
 
 ## Shapes that nobody tuned to
 
-One client posted to three nodes on busy cores, before the last three changes. These are µs of CPU a reading, in one run. Plain posts of 1,000 took 3.6, most of it for waking the nodes.
+One client posted to three nodes on busy cores, before the changes to sorting, floats and dictionaries. These are µs of CPU a reading, in one run. Plain posts of 1,000 took 3.6, most of it for waking the nodes.
 
 | Shape | µs | Most of it is |
 | --- | --- | --- |

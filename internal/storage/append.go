@@ -133,7 +133,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 				return err
 			}
 		}
-		if a.open[runs.Sensor].HoldsText {
+		if a.open[runs.Sensor].Texts != nil {
 			fresh := group.Sensor{Column: column, Slot: slot}.CountBehind(runs.Times[resumed:])
 			if err := a.encodeTexts(group.Sensor{Column: column, Slot: slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
 				return err
@@ -144,7 +144,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 	return runs.Err()
 }
 
-// appendPlain adds the batch's runs after the current one for as long as they are only newer numbers for open columns,
+// appendPlain adds the batch's runs after the current one for as long as they are only newer numbers or known texts for open columns,
 // as nearly all are. It moves the batch past them, and returns how many readings they had.
 func (a *appender) appendPlain(stamp topology.Stamp) (count int) {
 	runs, found := &a.runs, a.finder.Runs
@@ -156,7 +156,10 @@ func (a *appender) appendPlain(stamp topology.Stamp) (count int) {
 		// A column belongs to one group, in which a device keeps its slot.
 		open := &a.open[run.Sensor]
 		times, values := runs.Readings(run)
-		if open.Column != a.finder.Columns[found[i].Column].Column || open.HoldsText || !open.TryAppend(found[i].Slot, times, values, stamp) {
+		if open.Column != a.finder.Columns[found[i].Column].Column {
+			break
+		}
+		if slot := found[i].Slot; open.Texts == nil && !open.TryAppend(slot, times, values, stamp) || open.Texts != nil && !a.appendKnownText(open, slot, times, values, stamp) {
 			break
 		}
 		runs.Current, count = i, count+len(times)
@@ -199,7 +202,10 @@ func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 		default:
 			*open = a.findOrAddColumn(a.runs.Sensors[number])
 		}
-		open.BytesBefore, open.HoldsText = open.Bytes(), a.envelope.HoldsText(open.Table)
+		if open.BytesBefore = open.Bytes(); a.envelope.HoldsText(open.Table) {
+			open.Texts = a.group.DictionariesOf(open.Column)
+			open.Texts.Prefetch()
+		}
 		a.used = append(a.used, number)
 	}
 	return a.open[number].Column, a.group.Current().Slots[a.device]

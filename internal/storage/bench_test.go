@@ -45,6 +45,8 @@ type plant struct {
 	stamp   topology.Stamp
 	// round gives a value the digits that its sensor sends.
 	round func(float64) float64
+	// text, if set, takes the place of every value.
+	text *backend.Detail
 	// now is the time up to which the sensors have reported.
 	now int64
 	// applying is the time spent in Apply.
@@ -75,7 +77,7 @@ func (p *plant) run(while, step time.Duration) {
 			for device := first; device < min(first+gatewayDevices, len(p.devices)); device++ {
 				readings = p.appendDue(readings, device, p.now+step.Microseconds())
 			}
-			encoded = command.EncodeReadings(encoded[:0], readings)
+			encoded = command.EncodeWrite(encoded[:0], command.Terms{}, readings)
 			start := time.Now()
 			p.Apply(p.stamp, encoded)
 			p.applying, p.readings = p.applying+time.Since(start), p.readings+len(readings)
@@ -91,7 +93,7 @@ func (p *plant) appendDue(readings []backend.Reading, device int, until int64) [
 			value := 50 + 2*math.Sin(float64(due/second+phase)/1000) + p.random.Float64() - 0.5
 			readings = append(readings, backend.Reading{
 				Table: readingsTable, Device: p.devices[device], Sensor: sensor,
-				Time: due + p.random.Int64N(41)*1000, Value: p.round(value),
+				Time: due + p.random.Int64N(41)*1000, Value: p.round(value), Detail: p.text,
 			})
 		}
 	}

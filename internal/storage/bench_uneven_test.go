@@ -123,11 +123,14 @@ func BenchmarkForgetSensors(b *testing.B) {
 // whose devices lie all over a plant.
 func BenchmarkGateways(b *testing.B) {
 	const plantDevices = 8 * lineDevices
-	for _, name := range []string{"tidy", "scattered", "float32"} {
+	for _, name := range []string{"tidy", "scattered", "float32", "statuses"} {
 		b.Run(name, func(b *testing.B) {
 			p := newPlant(b, *benchLines*lineDevices)
 			if name == "float32" {
 				p.round = func(value float64) float64 { return float64(float32(value)) }
+			}
+			if name == "statuses" {
+				p.text = &backend.Detail{Text: "Good", IsText: true}
 			}
 			p.run(5*time.Minute, time.Minute)
 			for devices := range slices.Chunk(p.devices, plantDevices) {

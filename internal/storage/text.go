@@ -11,8 +11,10 @@ import (
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
 	"shoal/internal/system/simd"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -20,9 +22,6 @@ import (
 // A sensor's codes count up from 0, and its dictionaries say what they stand for. Only the newest
 // dictionary takes more texts, and only its codes are given out again. So a repeat costs no bits,
 // a few states cost a few, and a dictionary expires with the readings that use it.
-
-// A group keeps a sensor's newest dictionary at hand only up to this size, which is about that of a sensor.
-const keptDictionaryBytes = 1 << 10
 
 // encodeTexts turns some values of the current run, which are positions in the command's
 // texts, into the sensor's codes.
@@ -35,30 +34,31 @@ func (a *appender) encodeTexts(sensor group.Sensor, times []int64, values []floa
 			return wire.ErrMalformed
 		}
 	}
-	d, err := a.newestDictionary(sensor)
-	if err != nil {
-		return err
+	kept := a.group.DictionariesOf(sensor.Column)
+	d, changed := kept.At(sensor.Slot), false
+	if d == nil {
+		var err error
+		if d, err = a.loadDictionary(sensor); err != nil {
+			return err
+		}
 	}
-	changed := false
 	for i := range values {
 		text, _ := a.envelope.Text(values[i])
-		position := slices.IndexFunc(d.Texts, func(known string) bool { return known == string(text) })
-		if position < 0 {
-			if d.Full() {
-				d.LastUse = max(sensor.Column.Newest(sensor.Slot), slices.Max(times[:i+1]))
-				a.saveDictionary(d)
-				*d = group.Dictionary{First: d.First + int64(len(d.Texts)), LastUse: math.MaxInt64}
-			}
-			position, d.Texts, changed = len(d.Texts), append(d.Texts, string(text)), true
+		var known bool
+		if values[i], known = d.Code(text); known {
+			continue
 		}
-		values[i] = float64(d.First + int64(position))
+		if d = kept.Own(d); d.Full() {
+			d.LastUse = max(sensor.Column.Newest(sensor.Slot), slices.Max(times[:i+1]))
+			a.saveDictionary(d)
+			*d = group.Dictionary{First: d.First + int64(len(d.Texts)), LastUse: math.MaxInt64}
+		}
+		values[i], d.Texts, changed = float64(d.First+int64(len(d.Texts))), append(d.Texts, string(text)), true
 	}
 	if changed {
 		a.saveDictionary(d)
 	}
-	if changed && d.Bytes() > keptDictionaryBytes {
-		delete(a.group.Dictionaries, sensor)
-	}
+	kept.Keep(sensor.Slot, d)
 	return a.r.store.Err()
 }
 
@@ -73,16 +73,18 @@ func (a *appender) saveDictionary(d *group.Dictionary) {
 	a.r.setHidden(a.group, group.DictionaryKey(a.runPrefix(a.runTable()), d.First), d.Encode())
 }
 
-// newestDictionary returns that of the current run's sensor, which the group keeps at hand if it is small.
-func (a *appender) newestDictionary(sensor group.Sensor) (d *group.Dictionary, err error) {
-	g := a.group
-	d = g.Dictionaries[sensor]
-	if d != nil {
-		return d, nil
+// appendKnownText is series.Column.TryAppend for a single text that the sensor's dictionary at hand already has.
+func (a *appender) appendKnownText(open *group.OpenColumn, slot series.Slot, times []int64, values []float64, stamp topology.Stamp) bool {
+	if len(values) != 1 {
+		return false
 	}
-	if g.Dictionaries == nil {
-		g.Dictionaries = map[group.Sensor]*group.Dictionary{}
-	}
+	text, valid := a.envelope.Text(values[0])
+	code, known := open.Texts.At(slot).Code(text)
+	return valid && known && open.TryAppend(slot, times, []float64{code}, stamp)
+}
+
+// loadDictionary returns the newest of the current run's sensor.
+func (a *appender) loadDictionary(sensor group.Sensor) (d *group.Dictionary, err error) {
 	d = &group.Dictionary{LastUse: math.MaxInt64}
 	if sensor.Column.Has(sensor.Slot, math.MinInt64) {
 		prefix := a.runPrefix(a.runTable())
@@ -91,9 +93,6 @@ func (a *appender) newestDictionary(sensor group.Sensor) (d *group.Dictionary, e
 			return false
 		})
 		err = errors.Join(err, scanErr)
-	}
-	if err == nil && d.Bytes() <= keptDictionaryBytes {
-		g.Dictionaries[sensor] = d
 	}
 	return d, err
 }

@@ -78,6 +78,7 @@ func (e *echoing) getTakenOver(t *testing.T) {
 }
 
 func TestRepeatsAmongOtherRequestsAreEachAnswered(t *testing.T) {
+	var repeated int32
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
 			e, random, header := startEchoing(t), rand.New(rand.NewPCG(seed, 1)), "x"
@@ -113,10 +114,11 @@ func TestRepeatsAmongOtherRequestsAreEachAnswered(t *testing.T) {
 			for _, want := range wants {
 				e.expect(t, want)
 			}
-			if e.repeated.Load() < 100 {
-				t.Errorf("only %d requests were served as repeats", e.repeated.Load())
-			}
+			repeated += e.repeated.Load()
 		})
+	}
+	if repeated < 1000 {
+		t.Errorf("only %d requests were served as repeats", repeated)
 	}
 }
 

@@ -79,13 +79,18 @@ type textList struct {
 
 // add gives each reading that is text its position in the list as its Value.
 func (l *textList) add(readings []backend.Reading) {
+	var last *backend.Reading
 	for i := range readings {
 		r := &readings[i]
 		text, isText := r.Text()
 		if !isText {
 			continue
 		}
-		if l.positions == nil {
+		if last != nil && last.Detail == r.Detail && last.Table == r.Table {
+			r.Value = last.Value
+			continue
+		}
+		if last = r; l.positions == nil {
 			l.positions = map[string]int{}
 		}
 		if !slices.Contains(l.tables, r.Table) {

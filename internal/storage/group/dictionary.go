@@ -2,7 +2,10 @@ package group
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"shoal/internal/storage/prefetch"
+	"shoal/internal/storage/series"
 	"shoal/internal/values/wire"
 )
 
@@ -62,4 +65,72 @@ func (d *Dictionary) Full() bool {
 // Holds reports whether a code is one of the dictionary's.
 func (d *Dictionary) Holds(code int64) bool {
 	return code >= d.First && code < d.First+int64(len(d.Texts))
+}
+
+// Code returns that of a text, if the dictionary has it. d may be nil.
+func (d *Dictionary) Code(text []byte) (code float64, known bool) {
+	for i := 0; d != nil && i < len(d.Texts); i++ {
+		if d.Texts[i] == string(text) {
+			return float64(d.First + int64(i)), true
+		}
+	}
+	return 0, false
+}
+
+// keptDictionaryBytes is the size up to which a dictionary is kept at hand, which is about that of a sensor.
+const keptDictionaryBytes = 1 << 10
+
+// Dictionaries keeps the newest dictionaries of a column's sensors at hand. Most have only ever had one
+// status, so equal ones of a single text are shared.
+type Dictionaries struct {
+	bySlot []*Dictionary
+	shared *Dictionary
+}
+
+// DictionariesOf returns those of one of the group's columns.
+func (g *Group) DictionariesOf(column *series.Column) *Dictionaries {
+	kept := g.dictionaries[column]
+	if kept == nil {
+		if kept = new(Dictionaries); g.dictionaries == nil {
+			g.dictionaries = map[*series.Column]*Dictionaries{}
+		}
+		g.dictionaries[column] = kept
+	}
+	return kept
+}
+
+// Prefetch starts to load what At uses.
+func (k *Dictionaries) Prefetch() { prefetch.Slice(k.bySlot) }
+
+// At returns a slot's dictionary, which must not be changed, or nil.
+func (k *Dictionaries) At(slot series.Slot) *Dictionary {
+	if int(slot) >= len(k.bySlot) {
+		return nil
+	}
+	return k.bySlot[slot]
+}
+
+// Own returns a dictionary that equals d, and may be changed.
+func (k *Dictionaries) Own(d *Dictionary) *Dictionary {
+	if d != k.shared {
+		return d
+	}
+	return &Dictionary{First: d.First, Texts: slices.Clone(d.Texts), LastUse: d.LastUse}
+}
+
+// Keep notes a slot's newest dictionary, or forgets it if that is large.
+func (k *Dictionaries) Keep(slot series.Slot, d *Dictionary) {
+	switch {
+	case d.Bytes() > keptDictionaryBytes:
+		d = nil
+	case len(d.Texts) != 1:
+	case k.shared == nil:
+		k.shared = d
+	case d.Texts[0] == k.shared.Texts[0] && d.First == k.shared.First && d.LastUse == k.shared.LastUse:
+		d = k.shared
+	}
+	for int(slot) >= len(k.bySlot) {
+		k.bySlot = append(k.bySlot, nil)
+	}
+	k.bySlot[slot] = d
 }

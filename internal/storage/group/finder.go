@@ -227,5 +227,6 @@ type OpenColumn struct {
 	Sensor string
 	// BytesBefore is the column's size when it was opened.
 	BytesBefore int
-	HoldsText   bool
+	// Texts is nil for a column of numbers.
+	Texts *Dictionaries
 }

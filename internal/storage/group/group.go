@@ -46,8 +46,8 @@ type Group struct {
 	addedAt map[sensorKey]int
 	// Occupied says that every device is known to hold something.
 	Occupied bool
-	// Dictionaries holds the newest of each text sensor that has been written.
-	Dictionaries map[Sensor]*Dictionary
+	// dictionaries holds those of each column of texts that has been written.
+	dictionaries map[*series.Column]*Dictionaries
 }
 
 // Extend must come before a layer's readings up to a time are published.
@@ -124,7 +124,7 @@ func (g *Group) AddDevice(position int, name string) {
 
 // DropTable forgets a table's columns, and publishes that.
 func (g *Group) DropTable(table catalog.TableID) {
-	g.Occupied, g.Dictionaries = false, nil
+	g.Occupied, g.dictionaries = false, nil
 	t := g.Current().Table(table)
 	if t == nil {
 		return
