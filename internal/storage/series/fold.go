@@ -115,9 +115,9 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	if c.borrowed && len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}
-	last := c.log.stamps[len(c.log.stamps)-1]
+	stamps := c.log.stamps
 	if c.install(t, log{}, stretch); stretch > 1 {
-		c.stretchedAt = last
+		c.stretchedAt = stamps[len(stamps)-1]
 	}
 	return swollen
 }
