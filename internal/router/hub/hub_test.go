@@ -23,7 +23,7 @@ func newCrowd(size int) *crowd {
 	for id := range topology.NodeID(size) {
 		c.Live, c.loads[id+1] = append(c.Live, id+1), backend.NodeLoad{Cores: 2}
 	}
-	c.Keepers = clock.FirstSet(1, 3, 5, 7, 9)
+	c.Size, c.Keepers = size, clock.FirstSet(1, 3, 5, 7, 9)
 	c.Load = func(id topology.NodeID) backend.NodeLoad { return c.loads[id] }
 	c.Node = func(id topology.NodeID) topology.Node {
 		machine := (id - 1) / 2
@@ -163,7 +163,7 @@ func TestTheLossOfAZoneChangesNothingInTheOthers(t *testing.T) {
 	before := c.plans()
 	c.lose(func(id topology.NodeID) bool { return c.Node(id).Zone == "z1" })
 	for _, id := range c.Live {
-		if was, is := before[id], c.plan(id); was.Sizes.Hubs == 0 && !reflect.DeepEqual(was, is) {
+		if was, is := before[id], c.plan(id); was.Sizes.Hubs == 0 && !reflect.DeepEqual(was, is) || was.Sizes.Hubs != is.Sizes.Hubs || was.Sizes.Relays != is.Sizes.Relays {
 			t.Fatalf("node %d went from %+v to %+v", id, was, is)
 		}
 	}

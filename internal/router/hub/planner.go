@@ -32,7 +32,9 @@ type Cluster struct {
 	// Live are the nodes that are up and staying, in order of id.
 	Live []topology.NodeID
 	// Slow are those whose loads say so, in order too.
-	Slow    []topology.NodeID
+	Slow []topology.NodeID
+	// Size also counts the nodes that are down, so that a zone's numbers stay when another is lost.
+	Size    int
 	Keepers clock.Set
 	Node    func(topology.NodeID) topology.Node
 	Load    func(topology.NodeID) backend.NodeLoad
@@ -96,13 +98,13 @@ type Planner struct {
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are
 	// made from live, slow and keepers, and place, hubs and relays from them and placed.
-	live, slow        []topology.NodeID
-	keepers           clock.Set
-	ranked, users     []topology.Node
-	fittest, machines int
-	placed            backend.HubSizes
-	place             Plan
-	hubs, relays      []topology.Node
+	live, slow, spared      []topology.NodeID
+	keepers                 clock.Set
+	ranked, users           []topology.Node
+	fittest, machines, size int
+	placed                  backend.HubSizes
+	place                   Plan
+	hubs, relays            []topology.Node
 }
 
 // Plan returns the node's place now.
@@ -111,7 +113,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	if len(known.Live) <= DirectLimit {
 		return Plan{}
 	}
-	if known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) || !slices.Equal(known.Slow, p.slow) {
+	if p.size = known.Size; known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) || !slices.Equal(known.Slow, p.slow) {
 		p.survey(known)
 	}
 	// The zone's first in rank decides its numbers, so that no hub has only a few nodes.
@@ -203,12 +205,25 @@ func (p *Planner) survey(known Cluster) {
 		nodes[i] = known.Node(id)
 	}
 	members, guests := zoneOf(known.Node(p.Self), nodes)
-	p.live, p.keepers, p.users, p.placed = known.Live, known.Keepers, slices.Concat(members, guests), backend.HubSizes{}
-	p.slow = known.Slow
-	p.ranked, p.fittest = rank(members, func(id topology.NodeID) bool {
+	isSpared := func(id topology.NodeID) bool {
 		_, slow := slices.BinarySearch(known.Slow, id)
 		return slow || known.Keepers.Contains(id)
-	})
+	}
+	var spared []topology.NodeID
+	for i := range members {
+		if isSpared(members[i].ID) {
+			spared = append(spared, members[i].ID)
+		}
+	}
+	users := slices.Concat(members, guests)
+	slices.SortFunc(users, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
+	p.live, p.slow, p.keepers = known.Live, known.Slow, known.Keepers
+	// The rest takes milliseconds, and news of other zones comes each second while one is being lost.
+	if len(members) == len(p.ranked) && slices.Equal(spared, p.spared) && slices.Equal(users, p.users) {
+		return
+	}
+	p.users, p.spared, p.placed = users, spared, backend.HubSizes{}
+	p.ranked, p.fittest = rank(members, isSpared)
 	machines := map[string]bool{}
 	for _, node := range p.users {
 		machines[node.Machine] = true

@@ -57,7 +57,7 @@ func (s *sizes) adopt(now time.Duration, decided backend.HubSizes) {
 // But together they must be able to use it, since clients that were passed to a hub stay there.
 func (p *Planner) leastHubs(nodeCores, machineCores float64) int {
 	const mostHubThreads = 16
-	share := float64(len(p.users)) / float64(len(p.live))
+	share := float64(len(p.users)) / float64(p.size)
 	return max(int(math.Ceil(3*math.Sqrt(float64(p.machines)/share)*share/min(machineCores, mostHubThreads))), min(int(machineCores/nodeCores), len(p.users)/8), usualHubs+1)
 }
 
@@ -99,7 +99,7 @@ func (p *Planner) relaysFor(askers int, shared bool) int {
 }
 
 func (p *Planner) mostRoots() int {
-	return max((maxRoots*len(p.users)+len(p.live)/4)/len(p.live), usualHubs)
+	return max((maxRoots*len(p.users)+p.size/4)/p.size, usualHubs)
 }
 
 // decideShares gives the zone standing copies if it needs them and has room for them. A share has up to so many sensors.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/control/meta"
 	"shoal/internal/router/hub"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -22,6 +23,9 @@ type hubChooser struct {
 	started time.Time
 	// The node keeps no standing copies before restUntil.
 	restUntil time.Time
+	// size counts the nodes of a View that are staying.
+	counted *meta.View
+	size    int
 	// plan is the newest. Any goroutine may read it.
 	plan atomic.Pointer[hub.Plan]
 }
@@ -43,8 +47,16 @@ func (h *hubChooser) run(ctx context.Context) {
 func (h *hubChooser) choose() {
 	n := h.node
 	live, view, stats := n.gossip.Live(), n.meta.View(), n.router.Stats()
+	if view != h.counted {
+		h.counted, h.size = view, 0
+		for i := range view.Nodes {
+			if view.Nodes[i].State == meta.Active {
+				h.size++
+			}
+		}
+	}
 	plan := h.planner.Plan(time.Since(h.started), hub.Cluster{
-		Live: live, Slow: n.gossip.Slow(), Keepers: view.Keepers, Load: n.gossip.Load,
+		Live: live, Size: h.size, Slow: n.gossip.Slow(), Keepers: view.Keepers, Load: n.gossip.Load,
 		Node: func(id topology.NodeID) topology.Node {
 			node, _ := view.Node(id)
 			return node.Node
