@@ -7,6 +7,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 )
@@ -52,6 +53,19 @@ func (b *batch) slotsOf(devices []int32) []series.Slot {
 
 // Slots implements series.History.
 func (c *blockCursor) Slots() int { return len(c.layout.Slots) }
+
+// Await implements series.History.
+func (c *blockCursor) Await(done <-chan struct{}, patience time.Duration) {
+	if task := c.view.task; task != nil {
+		cpu.StepAside(task)
+		task.Pause()
+	}
+	select {
+	case <-done:
+	case <-time.After(patience):
+	}
+	_ = c.view.task.Yield() // The task's next Yield has the error too.
+}
 
 // HeldFrom implements series.History.
 func (c *blockCursor) HeldFrom() int64 {

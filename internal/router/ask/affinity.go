@@ -17,26 +17,36 @@ const (
 	recentWindow = 15 * time.Minute
 	// A node sends a range's leader one such read in historyGap, after a burst of historyBurst.
 	historyGap, historyBurst = 8 * time.Millisecond, 32
+	// Past that, it takes handOver to move them all away.
+	handOver = 5 * time.Second
 )
 
 func (j *readJob) readsWideHistory() bool {
 	return j.query.Window > recentWindow && j.query.Extent != keys.Point(j.query.Extent.Start)
 }
 
-// leakyBucket holds the time at which it will be empty.
-type leakyBucket struct{ emptyAt atomic.Int64 }
+// historyHeat is a leaky bucket of a range's reads. It will be empty at emptyAt, and has overflowed since hotSince.
+type historyHeat struct{ emptyAt, hotSince atomic.Int64 }
 
-// add counts a read, and reports whether they come too fast. Those that do count too, so a hot range stays hot.
-func (b *leakyBucket) add(now time.Duration) (overflows bool) {
-	held := min(max(time.Duration(b.emptyAt.Load())-now, 0)+historyGap, 2*historyBurst*historyGap)
-	b.emptyAt.Store(int64(now + held))
-	return held > historyBurst*historyGap
+// add counts a read, and returns the share of them that are to go the usual way. That grows slowly, so that
+// the other copies are warm before they get many.
+func (h *historyHeat) add(now time.Duration) float64 {
+	held := min(max(time.Duration(h.emptyAt.Load())-now, 0)+historyGap, 2*historyBurst*historyGap)
+	if h.emptyAt.Store(int64(now + held)); held <= historyBurst*historyGap {
+		h.hotSince.Store(int64(now))
+	}
+	elapsed := min(float64(int64(now)-h.hotSince.Load())/float64(handOver), 1)
+	return elapsed * elapsed * elapsed
 }
 
 // historyHolder returns the node at which the read should meet others, or 0 if it is to go the usual way.
 func (j *readJob) historyHolder(key keys.Key, entry directory.Entry, hasCopy bool, now time.Duration) topology.NodeID {
 	a := j.asker
-	if !j.readsWideHistory() || entry.Range == nil || hasCopy && j.oneOfMany() || a.ranges.of(entry.Range).historyReads.add(now) {
+	if !j.readsWideHistory() || entry.Range == nil || hasCopy && j.oneOfMany() {
+		return 0
+	}
+	const draws = 1 << 16
+	if float64(a.config.Scheduler.Random()%draws) < draws*a.ranges.of(entry.Range).historyReads.add(now) {
 		return 0
 	}
 	// Months of history take another replica far longer to warm than a short queue takes.

@@ -24,7 +24,7 @@ type rangeNote struct {
 	onDemand     atomic.Bool
 	pacer        pacer
 	absentees    absentees
-	historyReads leakyBucket
+	historyReads historyHeat
 }
 
 // of takes nil for keys whose range is left to a hub.

@@ -20,7 +20,7 @@ const (
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
 	runBytes, headerBytes = 80, 56
 	// runSetBytes is what the allocator gives a runSet.
-	runSetBytes = 1792
+	runSetBytes = 1152
 	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most single devices
 	// are not asked for again. It does so sooner while there is room, and so does a read of many.
 	missesPerCopy, fewMissesPerCopy = 16, 3
@@ -65,9 +65,9 @@ type runSet struct {
 	runs [slots]atomic.Pointer[run]
 	// hits counts the reads that it has served. It is halved at each turn in the queue.
 	hits atomic.Int32
-	// filling marks the slots that some reader is fetching.
-	filling [slots]atomic.Bool
-	column  weak.Pointer[Column]
+	// filled is set while a reader fetches many slots, and is closed when it has.
+	filled atomic.Pointer[chan struct{}]
+	column weak.Pointer[Column]
 	// BlockCache.mu guards these. bytes is 0 once the set is evicted.
 	count, bytes int
 }

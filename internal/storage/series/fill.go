@@ -2,6 +2,7 @@ package series
 
 import (
 	"math"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -58,19 +59,30 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	return possible && (kept != nil || r.wide && cheap || r.misses%period == 0)
 }
 
-// fillCache fetches a slot's run, and in a read of many slots also those to come. Readers that miss
-// the same column at once each fetch ahead the slots that no other is fetching. None waits for another, which
-// may have lost its turn.
+// fillCache fetches a slot's run, and in a read of many slots also those to come. Such a reader waits for another at the same
+// column, as both would fetch the same pages. It does not wait long, since the other may have lost its core.
 func (r *Reader) fillCache(slot Slot, window scan.Window) error {
+	const patience = 50 * time.Millisecond
+	if set := r.caches.Blocks.runsOf(r.column); r.wide {
+		own := make(chan struct{})
+		if set.filled.CompareAndSwap(nil, &own) {
+			defer func() {
+				set.filled.Store(nil)
+				close(own)
+			}()
+		} else if other := set.filled.Load(); other != nil {
+			if r.history.Await(*other, patience); set.get(slot).holds(window) {
+				return nil
+			}
+		}
+	}
 	whole, _ := r.runFrom(slot, window.From)
 	reach := r.caches.Blocks.noteReach(uint64(whole.To - whole.From))
 	err := r.fillRun(slot, window, reach)
 	for i := 0; r.wide && i < len(r.coming) && err == nil; i++ {
 		next := r.coming[i].From
-		older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To})
-		if filling := &r.caches.Blocks.runsOf(r.column).filling[next%slots]; found && !filling.Swap(true) {
+		if older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To}); found {
 			err = r.fillRun(next, older, reach)
-			filling.Store(false)
 		}
 	}
 	r.coming = nil

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -28,6 +29,8 @@ type History interface {
 	Pieces(slot Slot, window scan.Window, buckets scan.Buckets, summary func(*scan.Summary), readings func([]int64, []float64)) (sealed bool, _ error)
 	// Pass visits a sealed slot's readings in the window, and reports whether the visitor wants more. For any other slot it does nothing.
 	Pass(slot Slot, window scan.Window, pass scan.Pass) (sealed, more bool, _ error)
+	// Await gives up the core until a channel is closed, or for so long.
+	Await(done <-chan struct{}, patience time.Duration)
 	// Slots returns how many slots it can seek. The column may have gained more since.
 	Slots() int
 	// HeldFrom returns the time before which Seek fails.
