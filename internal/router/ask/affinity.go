@@ -19,6 +19,8 @@ const (
 	historyGap, historyBurst = 8 * time.Millisecond, 32
 	// Past that, it takes handOver to move them all away.
 	handOver = 5 * time.Second
+	// A read at a cold copy takes about coldDelay longer.
+	coldDelay = 50 * time.Millisecond
 )
 
 func (j *readJob) readsWideHistory() bool {
@@ -49,15 +51,17 @@ func (j *readJob) historyHolder(key keys.Key, entry directory.Entry, hasCopy boo
 	if float64(a.config.Scheduler.Random()%draws) < draws*a.ranges.of(entry.Range).historyReads.add(now) {
 		return 0
 	}
-	// Months of history take another replica far longer to warm than a short queue takes.
-	patience := max(forwardAbove, min(j.query.Window/(24*time.Hour), 100)*time.Millisecond)
+	// Months of history take another replica longer still to warm.
+	patience := max(coldDelay, min(j.query.Window/(24*time.Hour), 100)*time.Millisecond)
+	// When all nodes are behind, reading at cold copies would only make that worse.
+	backlog := a.admission.Backlog()
 	switch leader := entry.Leader(); {
 	case leader == 0 || !j.mayAsk(leader, key, now):
 	case leader == a.config.Node:
-		if a.admission.Backlog() < patience {
+		if backlog < patience {
 			return leader
 		}
-	case !a.peers.full(leader, now, false) && a.peers.cost(leader, now, a.work.of(j.query.Fragment).get())+a.farCost(leader, now) < patience:
+	case a.farCost(leader, now) < forwardAbove && a.peers.cost(leader, now, a.work.of(j.query.Fragment).get()) < patience+sharingDiscount*backlog:
 		return leader
 	}
 	return 0
