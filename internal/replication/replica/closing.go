@@ -41,7 +41,9 @@ type closer struct {
 	// waited for. While that is not closed, unmetSince is when closed last rose or the wait began.
 	demand                 Demand
 	reportedAt, unmetSince time.Duration
-	control                leadControl
+	// unmetWaits counts the reads that have waited since none had to.
+	unmetWaits uint64
+	control    leadControl
 	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
 	aheadUntil, stalledUntil time.Duration
 	// marked is the highest stamp of the marks that count and whose entries are applied. unapplied holds the others that count.
@@ -96,9 +98,12 @@ func (c *closer) addDemand(demand Demand) {
 	r := c.replica
 	unasked := demand.Stamp > max(c.demand.Stamp, r.closed())
 	if !c.unmet() {
-		c.unmetSince = c.replica.host.now
+		c.unmetSince, c.unmetWaits = c.replica.host.now, 0
 	}
-	c.demand = c.demand.Add(demand)
+	c.demand, c.unmetWaits = c.demand.Add(demand), c.unmetWaits+demand.Waits
+	if c.unmet() && c.unmetWaits >= hastyWaits {
+		r.election.hasten()
+	}
 	if c.unmet() || demand.Reads > 0 {
 		r.activate()
 	}

@@ -14,6 +14,9 @@ const (
 	// electionTime is how long an election, or word from a leader, is given to arrive.
 	electionTime     = 120 * time.Millisecond
 	maxCampaignDelay = 1500 * time.Millisecond
+	// A voter campaigns after hastySilence, with no suspicion, if hastyWaits readers have had to wait meanwhile.
+	// A range has one such election in hastyInterval at most.
+	hastySilence, hastyWaits, hastyInterval = 2 * tickInterval, 8, 2 * time.Second
 	// probeInterval paces the questions to a leader that may not be one.
 	probeInterval = 100 * time.Millisecond
 )
@@ -26,6 +29,8 @@ type elector struct {
 	// campaignedAt is the last attempt to be elected, and campaignAt the next.
 	campaignedAt, campaignAt time.Duration
 	campaigns                int
+	// ledAt is when the last new leader became known.
+	ledAt time.Duration
 	// votedAt is when the replica's term or vote last changed.
 	votedAt time.Duration
 	// countedBy is when a vote that was slow to sync will have been counted. No new election is supported before.
@@ -59,7 +64,7 @@ func (r *replica) setLeader(leader topology.NodeID) {
 	case leader == 0 && hadLiveLeader:
 		r.election.awaitLeader()
 	case leader != 0:
-		r.election.auditAt = h.now + auditInterval
+		r.election.auditAt, r.election.ledAt = h.now+auditInterval, h.now
 		if r.readers.unmet() {
 			r.readers.reportDemand()
 		}
@@ -119,6 +124,19 @@ func (e *elector) dropLeader() {
 	}
 }
 
+// hasten campaigns for a hot range whose leader has fallen silent, if that is unusual and an election would be quick. A false
+// alarm then moves only this range's leadership.
+func (e *elector) hasten() {
+	r, h := e.replica, e.replica.host
+	if r.leader == 0 || r.leading != nil || h.now < max(e.campaignAt, e.ledAt+hastyInterval) || !r.counts() || !r.role().Votes() {
+		return
+	}
+	p, quickDisk := h.liveness.peer(r.leader), max(h.disk.writeTime.high(), h.disk.syncingFor(h.now)) < tickInterval/2
+	if quickDisk && p.timeout < minSilenceTimeout*9/8 && h.liveness.silence(p)-h.beat.stalledNow() > hastySilence {
+		e.campaign()
+	}
+}
+
 // yield lets an election that is under way finish.
 func (e *elector) yield() {
 	h := e.replica.host
@@ -165,7 +183,7 @@ func (e *elector) admitPreVote(m *message) bool {
 		// The candidate may have readers waiting, and be a tick ahead in timing out. Its time limit is enough for both.
 		p := h.liveness.peer(r.leader)
 		h.liveness.watchKeenly(r.leader, h.now)
-		doubted := h.liveness.silence(p)-h.beat.stalledNow() > minSilenceTimeout-tickInterval
+		doubted := h.liveness.silence(p)-h.beat.stalledNow() > min(h.liveness.silenceLimit(p)*2/5, minSilenceTimeout-tickInterval)
 		if !p.suspect && !doubted && !e.leaderIsFar() {
 			r.activate()
 			e.checkLeader()
@@ -266,6 +284,9 @@ func (h *Host) peerSuspected(node topology.NodeID) {
 		case !r.usable():
 		case r.leader == node:
 			r.election.dropLeader()
+		case m != nil && r.raft.BasicStatus().RaftState == raft.StatePreCandidate:
+			// It may have been too early for the other voters.
+			r.election.campaignAt = min(r.election.campaignAt, h.now+r.election.turn())
 		case r.leading != nil && m != nil:
 			r.raft.ReportUnreachable(uint64(m.ID))
 		}

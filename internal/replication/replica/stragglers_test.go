@@ -41,3 +41,28 @@ func TestAVoterThatHasStraggledDelaysNoFailover(t *testing.T) {
 		}
 	}
 }
+
+func TestAHotRangeReplacesASilentLeaderInHalfTheTime(t *testing.T) {
+	var worst time.Duration
+	for seed := range uint64(10) {
+		c := newCluster(t, seed, 3, 3)
+		c.run(hastyInterval)
+		c.startLead(2, testKey(1))
+		c.writeSteadily(testKey(1), 500*time.Millisecond)
+		var waits []*time.Duration
+		for i := range uint64(6) {
+			waits = append(waits, c.keepReading(topology.NodeID(2+i*seed%2), testKey(1), 500*time.Millisecond))
+			c.run(time.Millisecond / 2)
+		}
+		c.run(200*time.Millisecond + c.upTo(tickInterval))
+		c.node(1).pausedUntil = c.now + time.Second
+		c.run(2 * time.Second)
+		for _, longest := range waits {
+			worst = max(worst, *longest)
+		}
+		c.check()
+	}
+	if t.Logf("a reader waited %v", worst); worst > 40*time.Millisecond {
+		t.Fail()
+	}
+}
