@@ -68,6 +68,8 @@ type Config struct {
 	Scheduler sched.Scheduler
 	// Nodes, if set, returns the size of the cluster.
 	Nodes func() int
+	// Near, if set, reports whether a node is in this one's zone.
+	Near func(topology.NodeID) bool
 	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
 	OwnReplicas func() bool
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
@@ -102,7 +104,7 @@ func New(config Config) *Router {
 	r.Asker = ask.New(ask.Config{
 		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,
 		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
-		Nodes: config.Nodes, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
+		Nodes: config.Nodes, Near: config.Near, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},

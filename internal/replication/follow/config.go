@@ -20,6 +20,8 @@ type Config struct {
 	ReadLoad func(topology.RangeID) float64
 	// Backlog returns how long a read would now wait for its turn on this node.
 	Backlog func() time.Duration
+	// Distance ranks a node as the feeder of another. It is 0 for a prompt one of the same zone.
+	Distance func(follower, feeder topology.NodeID) int
 	// Crowded reports whether the node is short of memory.
 	Crowded func() bool
 

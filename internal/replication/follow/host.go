@@ -60,6 +60,9 @@ func New(config Config) *Host {
 	if config.Tuning == (Tuning{}) {
 		config.Tuning = DefaultTuning()
 	}
+	if config.Distance == nil {
+		config.Distance = func(_, _ topology.NodeID) int { return 0 }
+	}
 	h := &Host{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
 	h.copies.Store(new(copyTable))
 	h.tried = map[topology.RangeID]time.Duration{}

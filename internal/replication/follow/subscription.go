@@ -132,7 +132,8 @@ func (h *Host) search(f *feed) {
 		return
 	}
 	if c.searchSince == 0 {
-		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
+		near := h.nearest(h.config.Node, slices.DeleteFunc(slices.Clone(voters), func(node topology.NodeID) bool { return node == c.former && len(voters) > 1 }))
+		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, slices.Index(voters, near[h.random.IntN(len(near))])
 	}
 	feeders := slices.DeleteFunc(slices.Clone(h.feeders(described)), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
 	pause := minSearchPause

@@ -37,6 +37,8 @@ type Config struct {
 	ServeInline func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error
 	// Nodes, if set, returns the size of the cluster.
 	Nodes func() int
+	// Near, if set, reports whether a node is in this one's zone.
+	Near func(topology.NodeID) bool
 	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
 	OwnReplicas func() bool
 	// FanOut is the most nodes that a read asks directly.

@@ -23,6 +23,8 @@ const (
 	// leaderDiscount divides the cost of the leader of a range that closes on demand. Any other
 	// replica would have to ask it.
 	leaderDiscount = 8
+	// A replica in another zone costs otherZoneFactor times as much, so that the loss of that zone meets few reads.
+	otherZoneFactor = 2
 	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
 	forwardAbove = 20 * time.Millisecond
 	// maxRelayDepth bounds the height of the tree of relays, a hub included.
@@ -317,6 +319,8 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		}
 		if j.query.Heavy {
 			cost += a.farCost(member.Node, now)
+		} else if a.config.Near != nil && !a.config.Near(member.Node) {
+			cost *= otherZoneFactor
 		}
 		if cost < limit {
 			best, limit = member.Node, cost

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -34,7 +35,7 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	tuning.MaxBytes = n.config.memory.Share(copiesPercent, tuning.MaxBytes)
 	tuning.StandingRest = max(1/(loadingShare*float64(cpu.Cores()))-1, 0)
 	n.followers = follow.New(follow.Config{
-		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad,
+		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad, Distance: n.distance,
 		Backlog:   func() time.Duration { return n.router.Backlog() },
 		Crowded:   func() bool { return n.config.memory.Pressure() >= memory.Crowded },
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, followKind}}, Seed: rand.Uint64(), Logger: n.log, Tuning: tuning,
@@ -47,6 +48,24 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	n.transport.Handle(followKind, func(m transport.Message) { n.followers.Receive(m.From, m.Payload) })
 	n.transport.OnDisconnect(n.followers.Disconnected)
 	return nil
+}
+
+// distance ranks a node as a source of data for another. A slow machine is worse than another zone.
+func (n *Node) distance(asker, source topology.NodeID) int {
+	switch _, slow := slices.BinarySearch(n.gossip.Slow(), source); {
+	case slow:
+		return 2
+	case !n.sameZone(asker, source):
+		return 1
+	}
+	return 0
+}
+
+func (n *Node) sameZone(a, b topology.NodeID) bool {
+	view := n.meta.View()
+	first, _ := view.Node(a)
+	second, _ := view.Node(b)
+	return first.Zone == second.Zone
 }
 
 // loadingShare is the part of a node's cores that may go to loading standing copies.

@@ -32,11 +32,11 @@ const (
 
 // standingPlace turns a plan's shares into ranges. It implements follow.Place and ask.Standing, and never changes.
 type standingPlace struct {
-	node       *Node
-	shares     *hub.Standing
-	view       *meta.View
-	cells      map[topology.NodeID]policy.Cell
-	live, slow []topology.NodeID
+	node   *Node
+	shares *hub.Standing
+	view   *meta.View
+	cells  map[topology.NodeID]policy.Cell
+	live   []topology.NodeID
 	// resting means that the node keeps no copies for now, and reads other zones'.
 	resting bool
 }
@@ -76,17 +76,11 @@ func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
 	if feeder := p.shares.Feeder(p.cell(r)); feeder != 0 {
 		return []topology.NodeID{feeder}
 	}
-	self, _ := p.view.Node(p.node.ID())
+	self := p.node.ID()
 	var best []topology.NodeID
 	most := uint64(0)
 	for _, member := range r.Replicas {
-		score := member.Node.Hash(uint32(self.ID)) >> 2
-		if _, slow := slices.BinarySearch(p.slow, member.Node); !slow {
-			score |= 1 << 63
-		}
-		if voter, _ := p.view.Node(member.Node); voter.Zone == self.Zone {
-			score |= 1 << 62
-		}
+		score := member.Node.Hash(uint32(self))>>2 | uint64(3-p.node.distance(self, member.Node))<<62
 		if _, live := slices.BinarySearch(p.live, member.Node); live && member.Role.Votes() && score >= most {
 			best, most = []topology.NodeID{member.Node}, score
 		}
@@ -125,7 +119,7 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	if isCutOff(view, live) {
 		h.restUntil = time.Now().Add(restAfterReturn)
 	}
-	place := &standingPlace{resting: time.Now().Before(h.restUntil), node: n, shares: shares, view: view, live: live, slow: n.gossip.Slow()}
+	place := &standingPlace{resting: time.Now().Before(h.restUntil), node: n, shares: shares, view: view, live: live}
 	if old != nil && old.view == view {
 		place.cells = old.cells
 	} else {

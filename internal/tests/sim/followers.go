@@ -12,6 +12,9 @@ import (
 func (s *server) openFollowers() {
 	receive := func(to *server, from topology.NodeID, frame []byte) {
 		to.followerFrames++
+		if from%3 != to.node.id%3 {
+			to.farFrames++
+		}
 		to.followers.Receive(from, frame)
 	}
 	s.followers = follow.New(follow.Config{
@@ -23,6 +26,7 @@ func (s *server) openFollowers() {
 			}
 			return s.router.Backlog()
 		},
+		Distance:  s.cluster.setup.distance,
 		Crowded:   func() bool { return false },
 		Scheduler: steps{s}, Network: replicaPort{port{from: s, receive: receive}},
 		Seed: s.random.Uint64(), Logger: s.logger(), Tuning: s.cluster.setup.following,

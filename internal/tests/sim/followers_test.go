@@ -287,3 +287,24 @@ func TestFollowersInALargeClusterDoNotAllTurnToTheVotersOfALateRange(t *testing.
 		c.node(1).networkDelay, c.node(2).networkDelay, c.node(3).networkDelay = 0, 0, 0
 	})
 }
+
+func TestATreeHasFewLinksBetweenZones(t *testing.T) {
+	const nodes = 48
+	stage(t, nodes, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		for id := topology.NodeID(4); id <= nodes; id++ {
+			defer s.stop(s.startLoad(20*time.Millisecond, s.querying(id, 1, 1)), 1)
+		}
+		s.clients.sleep(3 * time.Second)
+		all, far, copies := 0, 0, 0
+		for _, server := range s.servers() {
+			all, far, copies = all+server.followerFrames, far+server.farFrames, copies+len(server.followers.Copies())
+		}
+		if copies != nodes-voterCount || 4*far > all {
+			t.Errorf("there are %d copies, and %d of %d frames left their zones", copies, far, all)
+		}
+	}, func(s *setup) {
+		s.following = follow.DefaultTuning()
+		s.distance = func(a, b topology.NodeID) int { return int(min((a+2*b)%3, 1)) }
+	})
+}

@@ -110,7 +110,7 @@ type server struct {
 	// views counts the views that the router has opened.
 	views int
 	// routerMessages counts those that the router has sent.
-	routerMessages, followerFrames int
+	routerMessages, followerFrames, farFrames int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
 	// vanished says that the server lost its power before its last messages had left the machine.

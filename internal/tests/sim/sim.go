@@ -74,6 +74,8 @@ func Run(seed uint64, trace io.Writer) (Report, error) {
 // setup is what varies from seed to seed. Leaving out whole kinds of event in some
 // runs lets the others go deeper.
 type setup struct {
+	// distance is for follow.Config. Nodes whose ids differ by a multiple of three count as one zone.
+	distance               func(a, b topology.NodeID) int
 	nodes, keepers, fanOut int
 	settings               replica.Settings
 	tuning                 replica.Tuning

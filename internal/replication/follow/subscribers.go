@@ -1,0 +1,235 @@
+package follow
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+const (
+	// A full node takes up to farChildren more subscribers, if none of its children is near them.
+	farChildren = 2
+	// maxHops bounds the nodes that one subscription is passed through.
+	maxHops = 8
+	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
+	hotLoad = 100
+	// crowd is how many nodes that follow a range, or ask to, show that it is hot. Its voters' own reads
+	// may not: they are few once copies serve, and while nodes hold theirs back.
+	crowd = 6
+	// These are about a line's. A larger range is copied only for more reads, and from twice
+	// that size only if they last: its hot line is usually cut out first.
+	lineBytes, lineSensors = 6 << 20, 10_000
+)
+
+// handleSubscriber takes a subscription, or word that one may come.
+func (h *Host) handleSubscriber(f *feed, m *message) {
+	if f == nil && h.config.Replicas.LookupID(m.rangeID) != nil {
+		f = h.addReplicaFeed(m.rangeID)
+	}
+	if in := wire.NewReader(m.payload); f == nil && in.Len() > 0 {
+		wanted := topology.ReadRange(&in)
+		if in.Err() != nil {
+			return
+		}
+		if c := h.splitting(wanted); c != nil {
+			c.early = append(c.early, m)
+			return
+		}
+		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, forStanding: m.urgent})
+		f = h.feed(m.rangeID)
+	}
+	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
+		f.usedAt = h.now
+		f.noteSuitor(suitor{m.from, h.now + 2*askAgainAfter})
+	}
+	switch {
+	case f == nil && m.kind == kindSubscribe:
+		h.send(m.from, message{kind: kindGone, rangeID: m.rangeID})
+	case f != nil && m.kind == kindSubscribe:
+		h.subscribe(f, m)
+	}
+}
+
+func (h *Host) subscribe(f *feed, m *message) {
+	if c := f.child(m.from); c != nil && (c.snapshot != nil && c.pulled >= 0 || m.demand.Stamp != 0) {
+		// The subscription was under way twice, and the follower is being fed already.
+		return
+	}
+	f.removeChild(m.from)
+	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
+	switch {
+	case !f.started(), m.index != 0 && m.demand.Stamp == 0 && !f.improvesOn(m):
+		f.waiting = append(f.waiting, m)
+	case f.follower == nil && !votes(f.head.Range, h.config.Node):
+		h.send(m.from, message{kind: kindGone, rangeID: f.id})
+	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
+		h.send(m.from, message{kind: kindDecline, rangeID: f.id, flag: h.now < f.tooLargeUntil})
+	case m.index != 0 && !f.improvesOn(m):
+		h.addDemand(f, replica.Demand{Stamp: m.demand.Stamp})
+	case h.redirect(f, m):
+	case m.index != 0 && f.holds(entryID{m.index, m.term}):
+		h.send(m.from, message{kind: kindResume, rangeID: f.id, index: m.index, hops: f.depth()})
+		h.sendEntriesAfter(f, h.addChild(f, m.from), m.index)
+	case m.urgent && m.index != 0 && m.demand.Reads == 0:
+		// After a partition, all of a node's standing copies would load at once. It loads idle ones again in turn.
+		h.send(m.from, message{kind: kindDecline, rangeID: f.id})
+	case m.demand.Stamp != 0 && !m.flag:
+		// A follower that is only late is not worth a snapshot.
+	case f.snapshot != nil && f.holds(f.snapshot.entry()):
+		h.offerSnapshot(f, h.addChild(f, m.from))
+	default:
+		f.waiting = append(f.waiting, m)
+		h.export(f)
+	}
+}
+
+func (h *Host) addChild(f *feed, node topology.NodeID) *child {
+	c := &child{node: node, heardAt: h.now, readUntil: h.now + idleAfter}
+	f.children = append(f.children, c)
+	return c
+}
+
+// inheritChildren gives a piece of a split the same tree as the range had. A follower that is still
+// loading ignores the piece's entries, and asks for them again once it has applied the split.
+func (h *Host) inheritChildren(piece, whole *feed) {
+	piece.suitors = whole.suitors
+	for _, c := range whole.children {
+		h.addChild(piece, c.node)
+	}
+}
+
+// admitWaiting looks at the waiting subscriptions again.
+func (h *Host) admitWaiting(f *feed) {
+	waiting := f.waiting
+	f.waiting = nil
+	for _, m := range waiting {
+		h.subscribe(f, m)
+	}
+}
+
+// worthCopying reports whether a new follower would save more than it costs. It would always be
+// behind if the range did not close ahead, which only a crowd makes up for.
+func (h *Host) worthCopying(f *feed, m *message) bool {
+	if m.number != spanDigest(f.head.Range.Span) {
+		return false
+	}
+	data := h.data(f)
+	if m.urgent || data == nil || f.follower != nil && !f.stands() {
+		// A voter has agreed to the tree that this follower is in.
+		return m.urgent || f.follower != nil
+	}
+	bytes, _ := h.config.Store.Size(data)
+	size := max(float64(bytes)/lineBytes, float64(h.config.Store.Sensors(data))/lineSensors, 1)
+	load := h.config.ReadLoad(f.id)
+	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
+	if f.stands() {
+		// A hot spot's first second is its hardest. So its readers' copies come after that, and one by one unless they queue.
+		loading := slices.ContainsFunc(f.children, func(c *child) bool { return c.snapshot != nil })
+		return m.flag && f.head.Ahead && (queued || !loading) && (profitable || load >= hotLoad/2)
+	}
+	hot := load >= hotLoad || load >= hotLoad/4 && queued
+	return (size <= 2 || m.flag) && (f.isCrowded(h.now) || f.head.Ahead && (hot || profitable))
+}
+
+type suitor struct {
+	node  topology.NodeID
+	until time.Duration
+}
+
+func (f *feed) noteSuitor(newest suitor) {
+	i := max(slices.IndexFunc(f.suitors[:], func(s suitor) bool { return s.node == newest.node }), 0)
+	copy(f.suitors[i:], f.suitors[i+1:])
+	f.suitors[crowd-1] = newest
+}
+
+func (f *feed) isCrowded(now time.Duration) bool {
+	count := len(f.children)
+	for _, s := range f.suitors {
+		if s.until > now && f.child(s.node) == nil {
+			count++
+		}
+	}
+	return count >= crowd
+}
+
+// spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.
+func spanDigest(span keys.Span) uint64 { return uint64(crc32.ChecksumIEEE(keys.AppendSpan(nil, span))) }
+
+// improvesOn reports whether a follower would gain by taking its entries from this feed. A replica
+// is never below it in the tree, so one that is level will do if the follower has no feeder.
+func (f *feed) improvesOn(m *message) bool {
+	switch {
+	case replica.MayBeRecoveredBetween(m.term, f.head.Term):
+		return true
+	case replica.MayBeRecoveredBetween(f.head.Term, m.term):
+		return false
+	case f.follower == nil && m.demand.Stamp == 0:
+		return f.head.Index >= m.index
+	}
+	return f.isAheadOf(m) && f.head.Closed >= m.demand.Stamp
+}
+
+// redirect sends a subscriber on if this node has followers enough, and reports whether it did.
+// A leader leaves snapshots to the other voters, since every copy is late if it is. A voter that lacks
+// a follower's last entry may be new, and another may have it.
+func (h *Host) redirect(f *feed, m *message) bool {
+	var others []topology.NodeID
+	needsSnapshot := m.index == 0 || !f.holds(entryID{m.index, m.term})
+	if f.follower == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node && !m.urgent) {
+		others = votersExcept(f.head.Range, h.config.Node)
+	}
+	// A follower that has no feeder is level with all others while the range is quiet.
+	if len(others) == 0 && len(f.children) >= h.fanOut(f, m) && m.hops < maxHops && f.isAheadOf(m) {
+		for _, c := range f.children {
+			// So each zone's copies hang together, and the loss of another breaks few of their links.
+			if h.config.Distance(m.from, c.node) == 0 || len(f.children) >= h.fanOut(f, m)+farChildren {
+				others = append(others, c.node)
+			}
+		}
+	}
+	others = slices.DeleteFunc(others, func(node topology.NodeID) bool { return node == m.node })
+	if len(others) == 0 {
+		return false
+	}
+	others = h.nearest(m.from, others)
+	f.nextChild++
+	h.send(m.from, message{kind: kindRedirect, rangeID: f.id, node: others[f.nextChild%len(others)], hops: m.hops})
+	return true
+}
+
+// nearest leaves of some nodes those that are best placed to feed a follower.
+func (h *Host) nearest(follower topology.NodeID, nodes []topology.NodeID) []topology.NodeID {
+	least := math.MaxInt
+	for _, node := range nodes {
+		least = min(least, h.config.Distance(follower, node))
+	}
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return h.config.Distance(follower, node) > least })
+}
+
+// fanOut allows more followers in a tree of standing copies, which do not all load at once.
+func (h *Host) fanOut(f *feed, subscription *message) int {
+	if f.stands() && subscription.hops == 0 || subscription.urgent {
+		return 3 * h.config.Tuning.FanOut
+	}
+	return h.config.Tuning.FanOut
+}
+
+func votes(described *topology.Range, node topology.NodeID) bool {
+	member, listed := described.ReplicaOn(node)
+	return listed && member.Role.Votes()
+}
+
+func votersExcept(described *topology.Range, except topology.NodeID) (nodes []topology.NodeID) {
+	for _, member := range described.Replicas {
+		if member.Role.Votes() && member.Node != except {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
