@@ -31,8 +31,16 @@ func compareSpans(a, b frameSpan) int {
 	return cmp.Or(slices.Compare(a.ID[:], b.ID[:]), cmp.Compare(a.from, b.from))
 }
 
-// One fetch has up to mostAheadChunks and mostAheadBytes. Chunks within joinedGap of each other share a read, up to mostJoinedBytes.
-const mostAheadChunks, mostAheadBytes, joinedGap, mostJoinedBytes = 256, 8 << 20, 4 * FrameBytes, TransferBytes / 2
+// One fetch has up to mostAheadChunks and mostAheadBytes. Chunks near each other share a read, up to mostJoinedBytes.
+const mostAheadChunks, mostAheadBytes, mostJoinedBytes = 512, 8 << 20, TransferBytes - FrameBytes
+
+// joinedGap is about how many bytes cost as much as a further read.
+func joinedGap(bin Bin) int64 {
+	if bin.IsArchive() {
+		return 24 * FrameBytes
+	}
+	return 4 * FrameBytes
+}
 
 // find returns nil unless all of a span is held.
 func (l *lookahead) find(s frameSpan) []byte {
@@ -131,7 +139,7 @@ func joinSpans(spans []frameSpan) []frameSpan {
 	joined := spans[:1]
 	for _, s := range spans[1:] {
 		last := &joined[len(joined)-1]
-		if s.ID == last.ID && (s.from == last.from || s.to <= last.to || s.from <= last.to+joinedGap && s.to-last.from <= mostJoinedBytes) {
+		if s.ID == last.ID && (s.from == last.from || s.to <= last.to || s.from <= last.to+joinedGap(s.Bin) && s.to-last.from <= mostJoinedBytes) {
 			last.to = max(last.to, s.to)
 		} else {
 			joined = append(joined, s)
