@@ -50,7 +50,8 @@ Corrections broke "readings only append", so any of them failed a backup. [Segme
 | The lease keeps retired entries | `DROP TABLE` retires nothing. So the lease is in the census, which reads it after its reports |
 
 A merge gives old readings new ids, so skipping by id alone could store everything again. Each line therefore has a hash of its sensors' counts, ends and last deletions, and reuses the last backup's part if that is the same.
-The counts also let a restore check each sensor. They cost a pass over all daily summaries, which is the part of a backup that grows with history.
+The counts also let a restore check each sensor. They cost a pass over all daily summaries, which is the part of a backup that grows with history: 950 million for 13 months of `veltra`, and 30 GB of reads if those are in a bucket.
+That pass at first ran within the snapshot, whose stamps every replica must keep meanwhile. It now follows it, from the pages alone.
 
 `scripts/bench-cold`, one run, 84 million readings on three nodes and eight cores: a backup took 0.7 s for 142 MiB, a second one 0.3 s for 117 KiB, and a restore 13 s.
 At that rate 13 months of Veltra's would restore in about a month on those cores.

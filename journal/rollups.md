@@ -59,9 +59,33 @@ Freezing both took 45 s for 58 million states. A state takes 2.1 bytes in `hourl
 
 The test of hints lost its row for `add_retention_policy`, which now exists.
 
+## Remembering parts
+
+A roll-up made no query faster while its table kept everything. A year by Berlin's days reads 24 summaries for each part, and an expression reads every reading.
+
+| Option | Verdict |
+| --- | --- |
+| Freeze early | Corrections of those times must be refused, which cannot be the default |
+| Store parts early, and check them against the counts and sums of summaries | Two values that change places pass that check |
+| Put the parts into segments as those are merged | Storage would have to run SQL, and a new roll-up would write all history again |
+| **Each replica keeps in memory the parts that it has made, under a digest of the segments and tombstones that they came from** | Chosen. A change gives another digest, so nothing is invalidated, and no write pays |
+
+Periods are 16 days, a day or 3 hours, moved to the edge of a bucket. One with an unsealed reading is never kept. In ms, for 512 devices of one line with a reading every 20 s for 13 months, on five nodes. Before is the third of three runs on 8 cores of their own, and now is on a busy host:
+
+| Query of the line | Before | Now, first | Now, again |
+| --- | --- | --- | --- |
+| Mean and maximum by UTC days | 84 | 119 | 32 |
+| The same by Berlin's days | 761 | 889 | 18 to 27 |
+| Readings above a limit, by Berlin's days | 1,888 | 2,503 | 16 to 24 |
+| The mean of squares by day, for 90 days | About 4,000 | 4,588 | 7 to 8 |
+| One device's five minutes, by day | 78 | 252 | 16 |
+| Means by hour, of 4.9 million parts | 1,201 | 893 | 729 to 845, as that is too much to keep |
+
+I got two things wrong. Parts were at first kept for each step of devices, but steps vary in size, so few were found again. And `DeadTimes.Joined` overflowed on a window with no end, so a period with unsealed readings could be kept. The random histories showed that, by comparing equal digests with the model.
+
 ## What is left
 
-- An aggregate that summaries cannot answer, such as one with a threshold, reads the hours that their extremes leave open until they are frozen. So a roll-up makes no query faster while its table keeps everything.
+- Remembered parts end with the process, and each replica and each choice of states has its own. So the first query still takes as long as a plain one, and for `avg(value * value)` longer, as the plain one uses summaries.
 - Each state of a sensor is a series in memory, also in read replicas. A range whose memory is full takes no new ones, and the alert then fires.
 - Between the hidden cutoff and the frozen time, readings can be deleted neither from the table nor from the frozen parts.
 - A write that was overtaken, and answered with `40003`, can show in the roll-up until that step ends.

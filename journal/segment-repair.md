@@ -34,8 +34,30 @@ Nothing reads `segments/aside` yet.
 
 ## The census at 13 months
 
-`BenchmarkCensus` has 134,000 files on 12 nodes: 0.67 s and 172 MB of garbage at the meta leader. So censuses take at most a tenth of the time, a node that is polled for readiness uses the last one,
-and a node that has just started reads indexes for only half a second of each. Ten such fleets would need a digest for each bin.
+A fleet's 320 lines have a file a day and some 20 more: 134,000 after 13 months. A range has at most eight such lines, so its snapshot names 3,400 files, whatever the cluster's size.
+
+| `BenchmarkCensus`, at the meta leader, on a busy host | One fleet | Ten |
+| --- | --- | --- |
+| Reports in gob, a record with pointers for each file, and all of them sorted | 0.54 s, 172 MB | 10.3 s, 1,741 MB |
+| Flat lists, filled as reports come. Only files that are not at rest are sorted | 0.14 s, 38 MB | 2.2 s, 293 MB |
+
+That is under 1% of a core at one census in five minutes. A digest for each bin would not have helped, as every bin has new files. One for each day of deadlines would, but not after a failure, when censuses are most frequent.
+
+Three real nodes each held all 134,400 files, which were tiny and in memory. They were ready 4.4 s after a start. A backup's manifest had 6 MB, and `shoal backup list` took 0.25 s for each. `shoal status` took 1.4 s, and 0.45 once it asked only for the weak segments.
+Ten fleets were not run on real nodes. Their manifest would have 60 MB.
+
+## Backups, drains and readiness
+
+The independent check's run with seals every 2 s had failed in four ways.
+
+| Symptom | Cause | Now |
+| --- | --- | --- |
+| A drain waited for any backup's lease | A spared file was neither moved nor deleted | It moves like a named one |
+| 66,000 files on a node | Each new lease also spared all that was unnamed before it, and killed backups' leases overlapped | A lease spares only what was still named when it began |
+| An emptied node was not ready | It waited for retired files too | Only live files count as short of copies |
+| Backups failed | They gave up when their one node refused a connection. And exports read many small remote files, with a request for each table and chunk | They wait for it. Pieces of small files are kept, and chunks are read ahead |
+
+With only the first three and the wait mended, three of four backups still ran out of time, and two reads took over 45 s. With the reads mended too, the same seed passed, and restored three backups. A fourth failed, as its one node was down when it began.
 
 ## How fast a repair is
 
