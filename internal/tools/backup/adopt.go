@@ -43,7 +43,8 @@ func (o Options) adoptSeries(ctx context.Context, target client.Target, store ob
 	}
 	for table := range parts {
 		var id int64
-		if err := a.streams.run(ctx, func(c *pgx.Conn) error { return c.QueryRow(ctx, "SELECT shoal.begin_restore($1)", table).Scan(&id) }); err != nil {
+		// A paused node could close the table to writes long after the restore had succeeded without it.
+		if err := target.RetryUnlessSilent(ctx, 0, func(c *pgx.Conn) error { return c.QueryRow(ctx, "SELECT shoal.begin_restore($1)", table).Scan(&id) }); err != nil {
 			return err
 		}
 		ids[table] = id

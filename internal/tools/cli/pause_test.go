@@ -16,6 +16,8 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/tools/cli/clitest"
 )
 
@@ -152,6 +154,8 @@ func TestCommandsOutliveAPausedNode(t *testing.T) {
 	}
 	mustRun(t, "backup", whole, "--url", source.SQLURL(0))
 
+	// This starts the command that names a segment. A statement's text would pause it as it is prepared.
+	adoption := string((&command.Adoption{Entries: make([]sealed.Entry, 1)}).Encode(nil)[:5])
 	// The cases spend their time waiting, so all run at once, however few the cores.
 	var cases sync.WaitGroup
 	defer cases.Wait()
@@ -168,7 +172,10 @@ func TestCommandsOutliveAPausedNode(t *testing.T) {
 		{"import of rows", `COPY "public"."keyless"`, true, []string{"import", "--table", "keyless", rows}, true, "SELECT count(*)::text FROM keyless", "2"},
 		{"backup of rows", `FROM "public"."keyed"`, false, []string{"backup", t.TempDir()}, false, everything, wantEverything},
 		{"backup of readings", "SELECT shoal.export(", true, []string{"backup", t.TempDir()}, false, everything, wantEverything},
-		{"restore of readings", `"readings" FROM STDIN`, true, []string{"restore", whole}, false, everything, wantEverything},
+		{"restore of a segment", "SELECT shoal.write_segment(", true, []string{"restore", whole}, false, everything, wantEverything},
+		{"restore of readings, not answered", adoption, true, []string{"restore", whole}, false, everything, wantEverything},
+		{"restore of readings, sent late", adoption, false, []string{"restore", whole}, false, everything, wantEverything},
+		{"restore that begins late", "SELECT shoal.begin_restore(", false, []string{"restore", whole}, true, readings, "0 0"},
 		{"restore with a key", `"keyed" FROM STDIN`, true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore with no key", `"keyless" FROM STDIN`, true, []string{"restore", whole}, true, "SELECT count(*)::text FROM keyless", "100"},
 		{"restore of sequences", "SELECT setval", false, []string{"restore", whole}, true, everything, wantEverything},
