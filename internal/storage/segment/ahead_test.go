@@ -42,7 +42,7 @@ func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
 		parts = append(parts, info.Part())
 	}
 	files.Source, files.Cache = &elsewhere{source, time.Second}, new(Cache)
-	for name, q := range map[string]Query{"forward": {}, "backward": {Backward: true}, "by weeks that start within an hour": {Summaries: true, Origin: hour / 2, Width: 7 * day}} {
+	for name, q := range map[string]Query{"forward": {}, "in pieces": {}, "backward": {Backward: true}, "by weeks that start within an hour": {Summaries: true, Origin: hour / 2, Width: 7 * day}} {
 		synctest.Test(t, func(t *testing.T) {
 			var reader Reader
 			reader.Reset(files, "s", parts, false)
@@ -54,6 +54,9 @@ func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
 					t.Fatalf("%s gave %d readings", name, count)
 				} else if count += int64(len(piece.Times)); piece.Summary != nil {
 					count += piece.Summary.Count
+				} else if name == "in pieces" {
+					q.Window.From = piece.Times[len(piece.Times)-1] + 1
+					reader.Seek(q)
 				}
 			}
 			if waits := time.Since(began) / time.Second; waits > 16 {

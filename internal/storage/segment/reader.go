@@ -126,8 +126,11 @@ func (r *Reader) Seek(q Query) {
 		r.rising++
 		r.pages.wide = r.pages.wide || r.rising >= wideFrom
 	}
-	r.pages.needed, r.pages.lastNeeded = 0, r.pages.needed
-	r.query, r.pending, r.cluster, r.ahead = q, r.pending[:0], r.cluster[:0], 1
+	// A caller may read a long window in pieces, each with a seek of its own.
+	if last := r.query.Window; q.Device != r.query.Device || q.Window.From < last.From || q.Window.To > last.To || q.Window == last {
+		r.pages.needed, r.pages.lastNeeded, r.ahead = 0, r.pages.needed, 1
+	}
+	r.query, r.pending, r.cluster = q, r.pending[:0], r.cluster[:0]
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {
 			r.cluster = append(r.cluster, item{Window: p.Window, part: int32(i), level: partLevel})
