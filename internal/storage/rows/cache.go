@@ -125,6 +125,25 @@ func (c *Cache) Base(id catalog.TableID, devices int, valid []Validity) (*Table,
 	return nil, valid
 }
 
+// Holding counts those of a group's devices whose rows at a stamp are kept. It is no use of the table.
+func (c *Cache) Holding(id catalog.TableID, stamp topology.Stamp, devices int) (count int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.all() {
+		if t.id != id || len(t.valid) != devices {
+			continue
+		} else if uint64(stamp) < t.until.Load() {
+			return devices
+		}
+		for _, valid := range t.valid {
+			if valid.Holds(stamp) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // NoteMiss counts a read of a few devices that went to the disk. It reports whether there have
 // been enough to make reading the whole group worthwhile.
 func (c *Cache) NoteMiss() bool {
@@ -227,6 +246,13 @@ type Budget struct {
 	queue []*charge
 
 	constants constants
+}
+
+// IsHalfFull compares what is held with the limit.
+func (b *Budget) IsHalfFull() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return 2*b.usedBytes >= b.limitBytes
 }
 
 // charge is a cache's place in a Budget. It must not keep the cache alive: that lies within
