@@ -70,6 +70,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Recent readings: one compressed tile for 128 devices](storage-memory.md)
 - [History: the same blocks on every replica](storage-history.md)
 - [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
+- [The steady state: full memory, seals and months of segments](steady-state.md)
 - [Sealed segments: history in immutable files](segments.md)
 - [Repairing, evening out and giving up segments](segment-repair.md)
 - [Old history in a bucket](bucket.md)

@@ -205,7 +205,31 @@ There, making blocks of segments was 6% of the CPU, building the index by time 1
 | Load a column from its checkpoint when it is read | Not built. The hot path has no way to fail or wait |
 | **Keep only its last reading** | Built, with the trim that [flattening](late-readings.md) needs anyway. 1,039 bytes of heap become 141, and 2,351 become 1,878 if no neighbour shares its name |
 
-So memory still grows with every sensor name within the retention.
+That still grew with every name, and a range that was no longer written never sealed again, so it trimmed nothing. What had stopped the first option was solved thus:
+
+| Trouble | Answer |
+| --- | --- |
+| Readers would have to merge rows into live columns | Only whole columns leave, and a write brings the whole column back. Devices' names stay |
+| A batch lists its sensors before it knows the window | A fragment's scope now tells its earliest time, and a group knows the newest that it has on disk. With no scope, all are loaded |
+| Listing cannot fail | The batch keeps the error until its visit ends |
+| A view may hold a group from before a sensor came back | The row stays, and memory wins |
+| Replicas' groups differ | No answer depends on what has left. The random histories evict on one replica alone |
+| Ordinary fleets would pay for one dead sensor | Nothing goes to disk until a range's idle ones take 1 MiB |
+
+One node had 200,000 names that no two devices share, and 100,000 devices of five sensors. Its heap went from 409 MB to 41. A query of their last ten minutes went from 123 ms to 1, and one of all their readings from 184 ms to 1,900 for the
+names, and from 47 to 510 for the devices. A live column's idle neighbours still take 141 bytes each.
+
+## What was left of the old history
+
+| Mechanism | Verdict |
+| --- | --- |
+| Read replicas' pulls, and the purge of deleted blocks | Deleted. Voters answer those reads, and the migration leaves deleted readings out |
+| Voters' pulls, in favour of snapshots that carry blocks | Rejected. A month of a line would outlast the log, so a voter that fell behind would stay out until the migration ended, which waits for it |
+| Voters' pulls, in favour of nothing | Rejected. Two snapshots in turn would leave blocks on one node |
+| Doubts, in favour of the migration's digests | Rejected. A replica with a hidden hole would answer wrongly until then, and a difference would still need a pull |
+
+So those stay, in `storage/legacy`, which a sealed range never enters, and which can go whole with the support for 0.3.0's folders.
+`TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing`, `TestAWarmCopyPullsHistoryOnlyOnceThatPays` and the two tests of `Purge` went with their mechanisms. The audit's tests purge as 0.3.0 did, with a helper of their own.
 
 ## Tests
 
@@ -213,7 +237,8 @@ So memory still grows with every sensor name within the retention.
 | --- | --- |
 | Every random history of `internal/storage` | Cuts, seals, merges, exports and deletions of files at random moments, on two replicas that crash, split and take snapshots. Seven rules were broken in turn, and each made it fail |
 | The power-cut harness | The same under real Raft, with one safe copy of each file, and with every voter's digest compared |
-| A seeded simulation of overlapping censuses | Four rules were broken in turn, and each made it fail. The cluster's simulation has no files, and knows no seal |
+| A seeded simulation of overlapping censuses | Four rules were broken in turn, and each made it fail. |
+| The cluster's simulation, in `TestSeals` | The real rules of the commands and of the census, with a model of the files, under all its faults |
 | `acceptance` | Folders of three releases, killed five times as they migrate |
 | `shoal torture` | Its nodes run with `--seal-soon` |
 
@@ -224,7 +249,5 @@ Two torture scenarios once ended a plain query with `72000`, on a host with a lo
 - Text dictionaries stay rows, so a sensor whose texts never repeat still makes its voters grow with history.
 - The hour for which unnamed files are kept doubled the disk of the small migration above. It is bounded by an hour's merges, and a full disk ends it.
 - A census moves every id through the meta leader: about 5 million at ten fleets. A digest for each bin would spare that.
-- The list of entries is written with every save, and each seek passes over a table's entries. Both are small at 420 a line.
 - A new node that waits hours for a repair is also kept from clients, since one address answers both questions.
 - A migration takes at least a group of 128 devices at a time, and starts again if readings of its table are purged meanwhile.
-- The pulls, holes and doubts stay, for history that is not yet migrated. A new cluster also starts that way, for about a second.
