@@ -228,7 +228,7 @@ names, and from 47 to 510 for the devices. A live column's idle neighbours still
 | Voters' pulls, in favour of nothing | Rejected. Two snapshots in turn would leave blocks on one node |
 | Doubts, in favour of the migration's digests | Rejected. A replica with a hidden hole would answer wrongly until then, and a difference would still need a pull |
 
-So those stay, in `storage/legacy`, which a sealed range never enters, and which can go whole with the support for 0.3.0's folders.
+So those stay, in `storage/legacy`, which does nothing for a sealed range, and which can go whole with the support for 0.3.0's folders.
 `TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing`, `TestAWarmCopyPullsHistoryOnlyOnceThatPays` and the two tests of `Purge` went with their mechanisms. The audit's tests purge as 0.3.0 did, with a helper of their own.
 
 ## Tests

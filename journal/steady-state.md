@@ -27,7 +27,7 @@ I also suspected Pebble's compactions, which come every two minutes. On a disk t
 ## The disk
 
 A seal, a split and a start each made a range write all its memory again. Now an increment carries the sealed times, ranges share files, and a start notes where each group's chunks lie.
-At a twentieth of the load, checkpoints over the same 16 minutes went from 1.25 to 0.52 MB/s.
+At a twentieth of the load, checkpoints over the same 16 minutes went from 1.16 to 0.53 MB/s.
 
 | MB/s for `veltra`, three copies | | How known |
 | --- | --- | --- |
