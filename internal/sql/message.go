@@ -59,6 +59,9 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 	m, sheet := &s.message, backend.TimesheetOf(x.ctx)
 	before := time.Duration(sheet.Waited.Load())
 	if m.began.IsZero() {
+		if arrived := s.input.arrived; !arrived.IsZero() {
+			x.inherited = max(x.inherited, x.started.Sub(arrived))
+		}
 		m.began, m.age, m.waited = x.started.Add(-x.inherited), x.inherited, before
 	}
 	age, owed := m.owed(x.started)

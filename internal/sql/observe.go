@@ -44,18 +44,19 @@ func (s *Session) MarkConsole() { s.console = true }
 
 func (x *execution) observe(p *Prepared, err error) {
 	s, observe := x.session, x.config().Observe
+	in, resumed := s.input, s.resumed
+	s.input, s.resumed = input{}, time.Time{}
 	if s.lastFailed = err != nil; observe == nil {
 		return
 	}
 	o := monitor.Statement{Source: monitor.Source{User: s.user, Owner: s.owner}, Duration: time.Since(x.started), Record: s.trace.Take(), Rows: x.rows, Writes: x.writes}
 	o.Elapsed, o.Console = o.Duration, s.console
-	if in := s.input; !in.read.IsZero() {
+	if !in.read.IsZero() {
 		o.Elapsed += max(x.started.Sub(in.arrived), 0)
 		o.Times[waits.Socket] += in.read.Sub(in.arrived)
 		o.Times[waits.Clock] += in.answered.Sub(in.read)
-		o.Times[waits.Queue] += max(cmp.Or(s.resumed, x.started).Sub(in.answered), 0)
+		o.Times[waits.Queue] += max(cmp.Or(resumed, x.started).Sub(in.answered), 0)
 	}
-	s.input, s.resumed = input{}, time.Time{}
 	if p.statement != nil {
 		o.Shape = p.statement.shape
 	} else {

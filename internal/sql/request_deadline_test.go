@@ -390,3 +390,16 @@ func TestACommitThatAnOutageCutsShortDoesNotWaitToGiveUpItsLocks(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatementsDeadlineRunsWhileItWaitsInLine(t *testing.T) {
+	c := sqltest.New(t)
+	node := heldUp{c, new([]time.Duration)}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	s, now := c.Session(t), time.Now()
+	s.NoteInput(now.Add(-time.Minute), now, now)
+	s.Must("TABLE equipment")
+	s.Must("TABLE equipment")
+	if !slices.Equal(*node.ages, []time.Duration{time.Minute, 0}) {
+		t.Errorf("the requests had the ages %v", *node.ages)
+	}
+}
