@@ -82,9 +82,12 @@ func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
 	}
 }
 
-// longDemand counts the dear and background tasks that have a turn, and the steps that cannot yield.
+// longDemand counts the dear and background tasks that have a turn, and the steps that cannot yield. Once tasks queue, all count.
 func (s *Scheduler) longDemand() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.waiting > s.cores {
+		return len(s.running) + s.claimed
+	}
 	return s.long + s.claimed
 }

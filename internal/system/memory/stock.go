@@ -7,7 +7,7 @@ package memory
 #include <stdint.h>
 #include <sys/mman.h>
 
-enum { page = 2 << 20, shelf = 1 << 30, anonymous = MAP_PRIVATE | MAP_ANONYMOUS };
+enum { page = 2 << 20, shelf = 256 << 20, anonymous = MAP_PRIVATE | MAP_ANONYMOUS };
 
 // The stock is [next, filled), in a mapping that goes on to end. It is unused while end is 0.
 static char *next, *filled, *_Atomic end;
