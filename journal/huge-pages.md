@@ -48,3 +48,16 @@ At that pace, nodes had 6 to 10 MiB of 1,100 in huge pages after 25 s, so no sho
 Sixteen collapses without that took 2 to 36 ms, and mostly over 6. Both steps are now one call of C: a touch in Go would hold a processor, and one by a system call the very lock in question.
 A node now rests for two to seven times as long, and has its heap in huge pages after about 15 s. On such a host that takes up to a third of a core meanwhile, so a node that is short of CPU goes eight times more slowly.
 Asking for huge pages as Go maps its heap was not built, since a query would then wait those 5 to 30 ms.
+
+## A stock for the heap to grow into
+
+Collapsing was still 0.57 of `veltra`'s 9.9 cores, 25 s after the load began. It touches all memory twice, and the second time at a moment when queries run.
+
+| Option | Verdict |
+| --- | --- |
+| Allocate a huge untouched object, advise it, and free it | Reasoned. Its tables take 1 MiB for each GiB, and a collection that saw it alive would make the node refuse sensors |
+| Advise each new piece of heap as Go maps it, by wrapping `mmap` at link time | Whichever goroutine touches a page first waits for the host, Raft's too |
+| **Also keep up to 32 MiB touched, and move that into place with `mremap`** | Chosen. A move copies nothing, and the host is paid once, by a background thread |
+
+With the stock, collapsing and stocking together were 0.00 to 0.06 cores in four profiles, from 13 s after a load began. In the first 5 s of a start with no warm-up they were 0.26.
+A heap that outruns the stock at first got the second option. It now gets small pages, which are collapsed later: a flood of costly queries outruns any stock, and its faults should fall on it.

@@ -38,3 +38,42 @@ A change of `GOMAXPROCS` waits for any collection to end. The node starts its ow
 
 On one thread, the runtime's monitor thread is 10% of the CPU. Any real system call, such as the log's, makes it poll every 20 µs again. Timer slack for that thread needs a privilege, and was [tried before](wake-ups.md).
 Messages between nodes are 14%, and sleeping and waking 7%. These are paid for each round, and only fewer rounds lower them.
+
+## What a second thread costs
+
+Three nodes on six cores, with variants switched every 2 s in one run. Each figure is the median of five or six turns.
+
+| Threads a node | A quarter of `veltra`: cores | Half: cores | Switches a second | p99 by turn, ms |
+| --- | --- | --- | --- | --- |
+| Following the queue | 2.09 | | | |
+| Four | | 2.90 | 21,400 | 8 to 21 |
+| Two | 1.77 | 2.60 | 15,300 | 7 to 22 |
+| Two, pinned to two cores | 1.73 | | | |
+| Two, and no goroutine wakes the other | | 2.45 | 9,100 | 24 to 41 |
+| One | 1.22 | 2.32 | 7,200 | 16 to 37 |
+| One, pinned | 1.36 | | | |
+
+For the fifth row the runtime's count of spinning threads was raised by one, from assembly. That is the best that event loops of our own could do, and it gains 6% for three times the p99. So they were not built.
+I had expected a fifth, and much from pinning. A batch's first query took 127 µs, its second 82 and its tenth 66, so cold code is also less than I had thought: the rest is each query's own data.
+
+## One thread
+
+On one thread, a trace showed what kept messages waiting for 6 to 14 ms: a sync that held the thread until the runtime's monitor noticed, and a collection every 4 s that lasted 130 ms. One-core machines always run so.
+
+| Six nodes at a fifth of the load, switched as above. Each row adds to the last | Cores | Switches a second |
+| --- | --- | --- |
+| At least two threads | 2.69 | 33,700 |
+| Every sync hands its thread over at once | 2.85 | 40,200 |
+| The monitor has a millisecond of timer slack | 2.75 | 35,300 |
+| One thread up to 0.45 cores, and two more for a collection | 2.50 | 31,800 |
+| A jam adds one thread, which is given up after 100 ms | 2.37 | 25,200 |
+
+The typical p99 was 4.3 to 5.6 ms in all. At half the load on three nodes, the first step again cost 5%, the second won that back, and the last changed nothing.
+So only a lone thread hands over. A jam doubles the threads, and they stay for 200 ms. The slack needs no privilege after all, since a thread inherits it.
+
+| Also tried or considered | Verdict |
+| --- | --- |
+| Collect every 16 s in place of 4, within three quarters of the heap and 256 MiB | Kept. With all the above, five one-core nodes at a quarter of the load went from a p99 of 13.4 ms to 10.5, and from 2.26 cores to 2.14, but from 2.5 GiB to 3.2. One run each |
+| One thread up to 0.75 cores | 2.86 cores against 2.90, on a slow host |
+| Read clients every 4 ms | 2.86 against 2.90, and p50 rose by 1 ms. Posts keep the clock's rounds going anyway |
+| A thread outside Go for the log's five calls, which would never wake the monitor | Not built. It might save 5% at light load, and would go around the file system that the fault tests use |

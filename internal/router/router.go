@@ -158,6 +158,9 @@ func (r *Router) Disconnected(node topology.NodeID) {
 // Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
+// Shed refuses a statement that has waited in line for too long.
+func (r *Router) Shed() error { return r.admission.ShedFromLine() }
+
 // Stats counts what a Router has done since it started.
 type Stats struct {
 	ask.Stats

@@ -196,6 +196,9 @@ func (x *execution) noteSaved() {
 func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
 	defer contain(&err)
 	defer x.planning.Release()
+	if err := x.shed(p); err != nil {
+		return "", err
+	}
 	if x.awaitFetch == nil && x.guess(p) {
 		tag, err = x.runGuessed(p, args)
 		if !errors.Is(err, backend.ErrWrongGuess) {

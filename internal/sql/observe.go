@@ -17,12 +17,29 @@ import (
 // for it. The next statement counts its time from then.
 func (s *Session) NoteInput(arrived, read, answered time.Time) {
 	if s.running == nil {
-		s.input, s.resumed = input{arrived, read, answered}, time.Time{}
+		s.input, s.resumed = input{arrived: arrived, read: read, answered: answered}, time.Time{}
 		s.trace.Take()
 	}
 }
 
-type input struct{ arrived, read, answered time.Time }
+// MarkExcess follows NoteInput. The next statement is then refused if it is a plain query, and its transaction has nothing to lose.
+func (s *Session) MarkExcess() { s.input.excess = true }
+
+type input struct {
+	arrived, read, answered time.Time
+	excess                  bool
+}
+
+// shed returns the refusal of a statement that is in excess, if it is one.
+func (x *execution) shed(p *Prepared) error {
+	if t := &x.session.transaction; !x.session.input.excess || t.failed || t.HasWork() || t.Pending != nil || t.snapshot.Catalog != nil || x.config().Shed == nil {
+		return nil
+	}
+	if x.catalog = x.config().Schema.Catalog(); x.replan(p) != nil || !p.statement.onlyReads {
+		return nil
+	}
+	return x.config().Shed()
+}
 
 // BeginClientWait comes before a wait for the client, and EndClientWait after it.
 func (s *Session) BeginClientWait() {

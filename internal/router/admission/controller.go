@@ -18,6 +18,8 @@ type Controller struct {
 	node      topology.NodeID
 	cores     int
 	scheduler sched.Scheduler
+	// line may be nil.
+	line *cpu.Line
 
 	gate, moderate                      gate
 	liveDoor, backlogDoor, backfillDoor door
@@ -38,13 +40,15 @@ func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller
 	return c
 }
 
-// CountLine has the statements that wait in line count as cheap reads that wait. It must be the first call.
-func (c *Controller) CountLine(line *cpu.Line) { c.gate.line = line }
+// CountLine has the statements that wait in line count toward the backlog. It must be the first call.
+func (c *Controller) CountLine(line *cpu.Line) { c.line = line }
 
 func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
 // Backlog estimates how long a read that is not dear may now wait for its turn on this node.
-func (c *Controller) Backlog() time.Duration { return max(c.gate.backlog(), c.moderate.backlog()) }
+func (c *Controller) Backlog() time.Duration {
+	return max(c.gate.backlog()+c.line.Backlog(), c.moderate.backlog())
+}
 
 // RefusedAfter reports whether the node has refused such a read since the given time.
 func (c *Controller) RefusedAfter(moment time.Duration) bool {

@@ -34,7 +34,7 @@ func (c *Controller) AdmitCostly(scheduler *cpu.Scheduler, w Work) error {
 	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
 	full := float64(crowd.All) >= maxServing*crowd.Cores
 	if w.Cost >= cpu.DearWork {
-		full = crowd.All >= maxDear || crowd.Own >= maxDearOfUser || c.gate.pressed() || c.moderate.pressed()
+		full = crowd.All >= maxDear || crowd.Own >= maxDearOfUser || c.line.Pressed() || c.gate.pressed() || c.moderate.pressed()
 	}
 	if !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.DearWork) {
 		return nil

@@ -45,8 +45,6 @@ const (
 type gate struct {
 	// slots reads run at once. The limit lies between least and most.
 	slots, least, most int
-	// line, unless it is nil, has statements that are on their way here.
-	line *cpu.Line
 
 	mutex  sync.Mutex
 	held   int
@@ -72,7 +70,7 @@ func newGate(cores int) gate {
 func (g *gate) enter(now time.Duration, user string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.held >= g.most || g.congestedLocked(now) && g.heldForLocked(user) >= modestShare {
+	if g.held >= g.most || g.congestedLocked(now) && g.byUser[user] >= modestShare {
 		g.refused.Store(int64(now))
 		return false
 	}
@@ -87,20 +85,9 @@ func (g *gate) join(user string) {
 	g.addLocked(user, 1)
 }
 
-func (g *gate) heldForLocked(user string) int {
-	own, _ := g.line.Waiting(user)
-	return g.byUser[user] + own
-}
-
-// manyLocked reports whether enough reads wait for any to be refused.
-func (g *gate) manyLocked() bool {
-	_, all := g.line.Waiting("")
-	return g.held+all >= g.least
-}
-
 func (g *gate) congestedLocked(now time.Duration) bool {
 	backlog := g.backlog()
-	if backlog < MaxBacklog || !g.manyLocked() {
+	if backlog < MaxBacklog || g.held < g.least {
 		g.fullSince = 0
 		return false
 	}
@@ -140,7 +127,7 @@ func (g *gate) addLocked(user string, count int) {
 }
 
 // backlog estimates how long a read that enters now will wait.
-func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) + g.line.Backlog() }
+func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
 
 // overhead returns the time between departures that the cores spend on other things than
 // the gate's reads, or 0 if those do not queue.
@@ -161,7 +148,7 @@ func (g *gate) refusedAfter(moment time.Duration) bool {
 func (g *gate) pressed() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	return g.backlog() >= MaxBacklog/2 && g.manyLocked()
+	return g.backlog() >= MaxBacklog/2 && g.held >= g.least
 }
 
 func addTo(counts map[string]int, user string, count int) {
@@ -209,6 +196,12 @@ func (c *Controller) admitTo(count *atomic.Int64) error {
 func (c *Controller) Shed() *sqlstate.Error {
 	c.shedCount.Add(1)
 	return Overloaded(c.node)
+}
+
+// ShedFromLine is Shed for a statement that has not begun.
+func (c *Controller) ShedFromLine() error {
+	c.gate.refused.Store(int64(c.now()))
+	return c.Shed()
 }
 
 // Overloaded returns the error that says that a node is.

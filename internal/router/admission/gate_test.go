@@ -2,10 +2,7 @@ package admission
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"shoal/internal/system/cpu"
 )
 
 func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
@@ -67,23 +64,4 @@ func TestOneUsersBacklogDoesNotShutOthersOut(t *testing.T) {
 	if g.held >= maxServing || !g.enter(time.Second, "panel") {
 		t.Errorf("with %d reads of one user, another was refused", g.held)
 	}
-}
-
-func TestStatementsInLineCountAsTheirUsersBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newGate(1)
-		g.line = cpu.New(1, cpu.RealRuntime()).Line()
-		defer g.line.Dismiss()
-		jobs := make([]*cpu.Job, 4000)
-		for i := range jobs {
-			jobs[i] = &cpu.Job{User: "reports", Run: func() { time.Sleep(500 * time.Microsecond) }}
-		}
-		g.line.Add(jobs, false)
-		if time.Sleep(500 * time.Millisecond); g.enter(time.Second, "reports") || !g.enter(time.Second, "panel") {
-			t.Errorf("a line of %v must refuse its user, and no other", g.backlog())
-		}
-		if time.Sleep(2 * time.Second); !g.enter(3*time.Second, "reports") {
-			t.Error("an empty line still refuses")
-		}
-	})
 }

@@ -283,7 +283,7 @@ func (n *Node) startEngine() {
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Exporter: exporter{n}, Spools: n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
-		Observe:  n.monitor.Observe, Monitor: n.monitor,
+		Observe:  n.monitor.Observe, Monitor: n.monitor, Shed: n.router.Shed,
 	})
 }
 

@@ -287,6 +287,10 @@ func (c *connection) Read(into []byte) (int, error) {
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil && n > 0 {
 		c.session.Received(prefetched)
 		c.session.NoteInput(c.raw.InputTimes())
+		if job := &c.raw.Job; job.Excess {
+			job.Excess = false
+			c.session.MarkExcess()
+		}
 	}
 	return n, err
 }

@@ -15,6 +15,10 @@ const (
 	patience = 2 * time.Millisecond
 	// From a backlog of borrowFrom, runners also take spare threads.
 	borrowFrom = 4 * time.Millisecond
+	// A job is in excess once it has waited for longestWait, if those behind it are over crowdedPerCore for each core, and
+	// would take half as long. At most excessInARow are, so that clients who ask again at once cannot take the cores.
+	longestWait                  = 200 * time.Millisecond
+	crowdedPerCore, excessInARow = 96, 3
 	// maxSpareRunners bounds those that are kept for their stacks.
 	maxSpareRunners = 256
 )
@@ -33,6 +37,8 @@ type Line struct {
 	// users has those whose jobs wait, and users[turn] goes next.
 	users         []userJobs
 	turn, waiting int
+	// excess counts the jobs in a row that were.
+	excess int
 	// longest is the most that have waited since the last call of demand.
 	longest int
 	// interval is a moving average of the time from one job's start to that of the next that was waiting.
@@ -55,6 +61,9 @@ type userJobs struct {
 type Job struct {
 	User string
 	Run  func()
+	// Excess tells Run to refuse what it can, as the line is too long.
+	Excess bool
+	added  time.Duration
 	// runner is the one that others wait for while it runs the job.
 	runner atomic.Pointer[runner]
 }
@@ -75,10 +84,12 @@ func (s *Scheduler) Line() *Line { return &s.line }
 func (l *Line) Add(jobs []*Job, hurried bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now := l.runtime.Now()
 	if l.waiting == 0 {
-		l.movedAt = l.runtime.Now()
+		l.movedAt = now
 	}
 	for _, job := range jobs {
+		job.added = now
 		own := l.jobsOfLocked(job.User)
 		if own == nil {
 			// This reuses the memory of a user who has left.
@@ -107,17 +118,18 @@ func (l *Line) Backlog() time.Duration {
 	return time.Duration(l.backlog.Load())
 }
 
-// Waiting counts a user's jobs that wait, and everyone's. l may be nil.
-func (l *Line) Waiting(user string) (own, all int) {
+// Pressed reports whether the line is halfway to having an excess. l may be nil.
+func (l *Line) Pressed() bool {
 	if l == nil {
-		return 0, 0
+		return false
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if u := l.jobsOfLocked(user); u != nil {
-		own = len(u.jobs) - u.next
-	}
-	return own, l.waiting
+	return l.pressedLocked()
+}
+
+func (l *Line) pressedLocked() bool {
+	return l.waiting >= crowdedPerCore*l.cores && l.Backlog() >= longestWait/2
 }
 
 // demand returns how many threads the line has lately kept busy. Another must read the next batch meanwhile.
@@ -244,7 +256,12 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 		l.timed = false
 		l.overdue.Stop()
 	}
-	return l.nextLocked(), false
+	job := l.nextLocked()
+	job.Excess = now-job.added >= longestWait && l.pressedLocked() && l.excess < excessInARow
+	if l.excess++; !job.Excess {
+		l.excess = 0
+	}
+	return job, false
 }
 
 // breatheLocked lets all else on a runner's thread go first, now and then, while runners fill the cores. It gives up the lock meanwhile.
