@@ -16,9 +16,11 @@ const (
 	// From a backlog of borrowFrom, runners also take spare threads.
 	borrowFrom = 4 * time.Millisecond
 	// A job is in excess once it has waited for longestWait, if those behind it are over crowdedPerCore for each core, and
-	// would take half as long. At most excessInARow are, so that clients who ask again at once cannot take the cores.
-	longestWait                  = 200 * time.Millisecond
-	crowdedPerCore, excessInARow = 96, 3
+	// would take half as long. A refusal costs a third of an answer, so no two in a row are.
+	longestWait    = 200 * time.Millisecond
+	crowdedPerCore = 96
+	// No runner is replaced while queuedPerCore jobs for each core wait for a turn. The next would only join them.
+	queuedPerCore = 8
 	// maxSpareRunners bounds those that are kept for their stacks.
 	maxSpareRunners = 256
 )
@@ -32,17 +34,21 @@ type Line struct {
 	runtime     Runtime
 	// backlog is the number of jobs that wait times interval.
 	backlog atomic.Int64
+	// queued counts the jobs that have not stepped aside, and wait for a cheap turn.
+	queued atomic.Int32
 
 	mu sync.Mutex
 	// users has those whose jobs wait, and users[turn] goes next.
 	users         []userJobs
 	turn, waiting int
-	// excess counts the jobs in a row that were.
-	excess int
+	// excess says whether the last job was.
+	excess bool
 	// longest is the most that have waited since the last call of demand.
 	longest int
 	// interval is a moving average of the time from one job's start to that of the next that was waiting.
 	interval, movedAt time.Duration
+	// pausedAt is when a runner last paused, or the line was empty. A new runner counts from then.
+	pausedAt time.Duration
 	// runners will soon take another job. spare ones are parked, the most recent last.
 	runners, spare []*runner
 	// overdue calls unblock. timed says that it is set.
@@ -72,7 +78,7 @@ type Job struct {
 type runner struct {
 	line  *Line
 	woken chan struct{}
-	// Unless it is fresh, it took its job at since, and has not paused after began.
+	// Unless it is fresh, it took its job at since. It has not paused after began.
 	fresh        bool
 	since, began time.Duration
 }
@@ -86,7 +92,7 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 	defer l.mu.Unlock()
 	now := l.runtime.Now()
 	if l.waiting == 0 {
-		l.movedAt = now
+		l.movedAt, l.pausedAt = now, now
 	}
 	for _, job := range jobs {
 		job.added = now
@@ -192,8 +198,11 @@ func (l *Line) unblock() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, before := l.runtime.Now(), len(l.runners)
-	l.runners = slices.DeleteFunc(l.runners, func(r *runner) bool { return !r.fresh && now-r.since >= patience/2 })
-	if len(l.runners) == 0 {
+	if int(l.queued.Load()) < queuedPerCore*l.cores {
+		l.runners = slices.DeleteFunc(l.runners, func(r *runner) bool { return !r.fresh && now-r.since >= patience/2 })
+	}
+	// The collector holds up any that allocates.
+	if len(l.runners) == 0 && !l.runtime.Collecting() {
 		l.startLocked(min(4*before, l.waiting))
 	}
 	l.staffLocked()
@@ -213,7 +222,7 @@ func (l *Line) startLocked(count int) {
 			r = &runner{line: l, woken: make(chan struct{}, 1)}
 			go r.run()
 		}
-		r.fresh, l.runners = true, append(l.runners, r)
+		r.fresh, r.since, r.began, l.runners = true, l.movedAt, l.pausedAt, append(l.runners, r)
 	}
 }
 
@@ -248,32 +257,28 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 	now := l.runtime.Now()
 	// A stall adds little.
 	l.interval, l.movedAt = l.interval+(min(now-l.movedAt, patience)-l.interval)/256, now
-	if r.fresh {
-		r.began = now
-	}
 	r.fresh, r.since, l.runners = false, now, append(l.runners, r)
 	if l.countLocked(-1); l.waiting == 0 && l.timed {
 		l.timed = false
 		l.overdue.Stop()
 	}
 	job := l.nextLocked()
-	job.Excess = now-job.added >= longestWait && l.pressedLocked() && l.excess < excessInARow
-	if l.excess++; !job.Excess {
-		l.excess = 0
-	}
+	job.Excess = now-job.added >= longestWait && l.pressedLocked() && !l.excess
+	l.excess = job.Excess
 	return job, false
 }
 
 // breatheLocked lets all else on a runner's thread go first, now and then, while runners fill the cores. It gives up the lock meanwhile.
 func (l *Line) breatheLocked(r *runner) {
-	if r.fresh || r.since-r.began < pollInterval || l.waiting == 0 || len(l.runners) < l.cores || !slices.Contains(l.runners, r) {
+	if r.since-r.began < pollInterval || l.waiting == 0 || len(l.runners) < l.cores || !slices.Contains(l.runners, r) {
 		return
 	}
 	r.fresh = true
 	l.mu.Unlock()
 	l.runtime.Yield()
 	l.mu.Lock()
-	r.fresh, r.began = false, l.runtime.Now()
+	l.pausedAt = l.runtime.Now()
+	r.began = l.pausedAt
 }
 
 func (l *Line) nextLocked() *Job {
@@ -321,6 +326,11 @@ type jobKey struct{}
 // WithJob returns a context for the work of a job.
 func WithJob(ctx context.Context, job *Job) context.Context {
 	return context.WithValue(ctx, jobKey{}, job)
+}
+
+func holdsRunner(ctx context.Context) bool {
+	job, ok := ctx.Value(jobKey{}).(*Job)
+	return ok && job.runner.Load() != nil
 }
 
 // StepAside comes before a wait, or more than a turn of work. Leaving it out costs those behind a few milliseconds.

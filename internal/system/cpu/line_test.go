@@ -3,6 +3,7 @@ package cpu
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -146,7 +147,32 @@ func TestOnlyWhatALongLineCannotServeInTimeIsExcess(t *testing.T) {
 	}
 	// Each batch is run twice.
 	runAll(t, slices.Concat(jobsOf("flood", 10*inTime), jobsOf("modest", 100)), false, work)
-	if flood := excess["flood"] / 2; flood < 5*inTime || flood > 7*inTime || excess["modest"] > 0 {
+	if flood := excess["flood"] / 2; flood < 4*inTime || flood > 5*inTime || excess["modest"] > 0 {
 		t.Errorf("%v were in excess", excess)
 	}
+}
+
+func TestAStallDoesNotTurnTheLineIntoGoroutines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1, newRuntime())
+		defer s.Line().Dismiss()
+		stalled := s.Start(t.Context(), "a")
+		_ = stalled.Enter()
+		var begun atomic.Int32
+		jobs := make([]*Job, 1000)
+		for i := range jobs {
+			jobs[i] = &Job{Run: func() {
+				begun.Add(1)
+				finish(s.Start(WithJob(t.Context(), jobs[i]), "a"), brief)
+			}}
+		}
+		s.Line().Add(jobs, false)
+		if time.Sleep(maxHold / 2); begun.Load() > 4*queuedPerCore {
+			t.Errorf("%d jobs have begun", begun.Load())
+		}
+		stalled.Pause()
+		if time.Sleep(time.Second); int(begun.Load()) != len(jobs) {
+			t.Errorf("only %d jobs have run", begun.Load())
+		}
+	})
 }

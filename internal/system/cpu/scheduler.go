@@ -195,6 +195,10 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 
 // awaitLocked gives up the lock while it waits.
 func (s *Scheduler) awaitLocked(t *Task) bool {
+	if holdsRunner(t) {
+		s.line.queued.Add(1)
+		defer s.line.queued.Add(-1)
+	}
 	for t.queued {
 		limit := maxHold
 		if s.markingSince != 0 {
