@@ -41,6 +41,17 @@ func (b *batch) classifyPlain(table catalog.TableID, sensor int, classes scan.Cl
 	return reader.SummarizeClasses(b.slotsOf(classes.Devices), classes, window, buckets, need, out)
 }
 
+var _ scan.SparseBatch = (*batch)(nil)
+
+func (b *batch) AppendHolders(dst []int32, table catalog.TableID, sensor int, devices []int32, window scan.Window) []int32 {
+	b.view.from = window.From
+	// The reads meet any error again.
+	if column, err := b.correctedColumn(table, sensor, window); column != nil || err != nil || b.view.checkUnexpired(table) != nil {
+		return append(dst, devices...)
+	}
+	return b.layout.Table(table).Columns[sensor].Snapshot().AppendHolders(dst, devices, b.layout.Slots[b.first:b.end])
+}
+
 // slotsOf returns a list that is valid until the view's next read.
 func (b *batch) slotsOf(devices []int32) []series.Slot {
 	wanted, all := b.view.wanted[:0], b.layout.Slots[b.first:b.end]

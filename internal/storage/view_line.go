@@ -32,10 +32,15 @@ var _ scan.LineBatch = (*batch)(nil)
 
 func (b *batch) WholeLine() scan.Line {
 	v := b.view
-	if !b.startsLine || b.first > 0 {
+	if !b.startsLine || b.first > 0 || b.end < len(b.layout.Slots) {
 		return nil
 	}
+	// A line of fewer is quicker to read as a batch.
+	const leastDevices = 48
 	groups := b.rest[:lineLength(b.rest)]
+	if len(groups) == 1 && b.end < leastDevices {
+		return nil
+	}
 	for _, e := range groups {
 		prefetch.Value(&e.Layout)
 	}
@@ -56,6 +61,9 @@ func (b *batch) WholeLine() scan.Line {
 func lineLength(groups group.Index) int {
 	line := groups[0].Line
 	inLine := func(i int) bool { return groups[i].Line == line || groups[i].Line.Prefix == line.Prefix }
+	if len(groups) == 1 || !inLine(1) {
+		return 1
+	}
 	if inLine(len(groups) - 1) {
 		return len(groups)
 	}

@@ -17,3 +17,9 @@ type PassBatch interface {
 	Batch
 	Pass(table catalog.TableID, sensor int, device int32, window Window, pass Pass) error
 }
+
+// SparseBatch is a Batch that can tell quickly which devices lack a sensor name. A Batch need not be one.
+type SparseBatch interface {
+	// AppendHolders appends those of some devices that may have readings of a sensor in a window.
+	AppendHolders(dst []int32, table catalog.TableID, sensor int, devices []int32, window Window) []int32
+}

@@ -38,11 +38,32 @@ func characterSize(s string) int {
 	return size
 }
 
+// isLiteral reports whether a short pattern matches only itself.
+func isLiteral(pattern string) bool {
+	const longest = 64
+	for i, c := range []byte(pattern) {
+		if c == '%' || c == '_' || c == '\\' || i == longest {
+			return false
+		}
+	}
+	return true
+}
+
 // like matches a pattern whose escape is a backslash. After a mismatch it lets the
 // latest % take one more character, which is all the backtracking that is needed.
 func like(env *Env, s, pattern string) (bool, error) {
 	if err := checkSearch(s, pattern); err != nil {
 		return false, err
+	}
+	rest, openStart := strings.CutPrefix(pattern, "%")
+	if plain, openEnd := strings.CutSuffix(rest, "%"); (openStart || openEnd) && isLiteral(plain) {
+		switch {
+		case !openStart:
+			return strings.HasPrefix(s, plain), nil
+		case !openEnd:
+			return strings.HasSuffix(s, plain), nil
+		}
+		return strings.Contains(s, plain), env.spend(len(s))
 	}
 	var retryText, retryPattern string
 	for s != "" {

@@ -44,10 +44,6 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 		pure = pure && key.admit(e) && (!isColumn || plan.Has(set.Key[:], c.ID))
 	}}.WalkExpr(onDevice)
 	name, conditions := plan.Expr(set.Key[plan.DevicePart]), plan.Conjuncts(onDevice)
-	varies := func(e plan.Expr) bool {
-		traits := plan.ExprTraits(e)
-		return !traits.Constant() || traits.HasSubquery
-	}
 	for _, condition := range conditions {
 		if test, ok := condition.(*plan.Compare); ok && test.Op != plan.NotEqual && test.Op < plan.Distinct && test.Left == name && !varies(test.Right) {
 			f.bounds = append(f.bounds, bound{accepts: comparisonOf(test.Op), value: b.scalar(test.Right)})
@@ -67,6 +63,11 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 		f.only = b.scalar(set.Only)
 	}
 	return f
+}
+
+func varies(e plan.Expr) bool {
+	traits := plan.ExprTraits(e)
+	return !traits.Constant() || traits.HasSubquery
 }
 
 // devices returns those that the conditions allow. A batch also has the devices of other tables, and

@@ -29,6 +29,8 @@ type fusion struct {
 	classes []lineClass
 	slots   []int32
 	sensors []string
+	// greatest is that of sensors.
+	greatest string
 	// sides follows joins.
 	sides []lineSide
 	// sets follows the scan's. Each has a row of width cells for each class, which are the buckets from grid.Start on.
@@ -79,7 +81,7 @@ func (f *fusion) reset() {
 	clear(f.slots)
 	clear(f.classes)
 	clear(f.sensors)
-	f.bytes = 0
+	f.bytes, f.greatest = 0, ""
 	f.sensors, f.classes, f.devices, f.width, f.draining = f.sensors[:0], f.classes[:0], f.devices[:0], 0, false
 	for i := range f.sides {
 		side := &f.sides[i]
@@ -133,12 +135,15 @@ func (f *fusion) take(sensor int32, buckets scan.Buckets) (taken bool, _ error) 
 	classes, name, cells := f.scan.classes, f.scan.names.vectors[0].Strings[sensor], f.scan.sets[0].cells
 	count, known := len(cells)/classes.Count, len(f.classes)
 	first, fits := f.fit(buckets, count)
-	position := slices.Index(f.sensors, name)
+	position := -1
+	if name <= f.greatest {
+		position = slices.Index(f.sensors, name)
+	}
 	if !fits || (known+classes.Count)*f.width*len(f.sets) > mostFusedCells || position < 0 && len(f.sensors) == mostFusedSensors {
 		return false, nil
 	}
 	if position < 0 {
-		position, f.sensors = len(f.sensors), append(f.sensors, name)
+		position, f.sensors, f.greatest = len(f.sensors), append(f.sensors, name), max(f.greatest, name)
 	}
 	for own, key := range classes.keys {
 		if count == 1 && cells[own].Count == 0 {

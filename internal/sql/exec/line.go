@@ -47,9 +47,7 @@ type lineReader struct {
 func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 	f, r := e.fusion, e.x.replica
 	first, ok := batch.(scan.LineBatch)
-	// A line of fewer is not worth keeping.
-	const leastDevices = 8
-	if f == nil || !ok || len(r.names) < leastDevices || f.scan.filter.shared == nil {
+	if f == nil || !ok || f.scan.filter.shared == nil {
 		return false, nil
 	}
 	line := first.WholeLine()

@@ -17,24 +17,30 @@ const mostCells = 1 << 14
 const manyDevices = 16
 
 func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
-	if s.fusion != nil {
-		s.classes = s.fusion.narrow(s.classes, s.devices)
-	} else {
-		if s.classes == nil {
-			s.classes = new(batchClasses)
-		}
-		s.classes.Devices = s.devices
-		s.classes.setApart()
+	if s.classes == nil {
+		s.classes = new(batchClasses)
 	}
+	all := s.classes
 	for i := range s.sensors.n {
 		sensor := s.sensors.at(i)
+		devices := s.holdersOf(sensor)
+		switch {
+		case len(devices) == 0:
+			continue
+		case i > 0 && !s.mayBeSparse():
+		case s.fusion != nil:
+			s.classes = s.fusion.narrow(all, devices)
+		default:
+			s.classes.Devices = devices
+			s.classes.setApart()
+		}
 		window, buckets, count := s.gridOf(batch, sensor)
 		var err error
 		if count > 0 {
 			err = s.readCells(batch, sensor, window, buckets, count)
 		}
-		for k := 0; count == 0 && window.From <= window.To && k < len(s.devices) && err == nil; k++ {
-			err = s.readSeries(s.devices[k], sensor)
+		for k := 0; count == 0 && window.From <= window.To && k < len(devices) && err == nil; k++ {
+			err = s.readSeries(devices[k], sensor)
 		}
 		if err != nil {
 			return err

@@ -20,15 +20,19 @@ type seriesScan struct {
 	// names holds all the batch's sensors, for sensorFilter.
 	names        outputs
 	sensorFilter predicate
-	bounds       *bounds
+	// soleName, if set, says all that sensorFilter does.
+	soleName operand
+	bounds   *bounds
 
 	// What the current run reads.
 	devices []int32
 	sensors rows
 	next    sink
 
-	// one is a list of just one device.
-	one [1]int32
+	// one is a list of just one device, and sole of one sensor.
+	one, sole  [1]int32
+	holders    []int32
+	holderSets []deviceBits
 
 	// owners holds the device of each row that has not been pushed yet.
 	owners       []int32
@@ -43,6 +47,9 @@ func (b builder) seriesScan(n plan.Series) *seriesScan {
 		key: keyColumns{replica: b.x.replica, set: n.Devices}, sensorColumn: n.Sensor,
 	}
 	s.sensorFilter = b.predicate(n.Sensors, &s.names)
+	if test, ok := n.Sensors.(*plan.Compare); ok && test.Op == plan.Equal && test.Left == plan.Expr(n.Sensor) && !varies(test.Right) {
+		s.soleName = b.scalar(test.Right)
+	}
 	s.bounds = b.bounds(n.Bounds)
 	b.x.replica.scans = append(b.x.replica.scans, s)
 	return s
@@ -82,9 +89,35 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 
 func (s *seriesScan) chooseSensors(names []string) (err error) {
 	s.names.vectors[0].Strings = names
+	if s.soleName.evaluator != nil {
+		if name, err := s.soleName.value(); err == nil && !name.IsNull() {
+			position, found := slices.BinarySearch(names, name.Text())
+			s.sole[0] = int32(position)
+			s.sensors = pick(s.sole[:truth(found)])
+			return nil
+		}
+	}
 	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
 	return err
 }
+
+// mayBeSparse reports whether the batch has so many sensor names that most devices may lack each.
+func (s *seriesScan) mayBeSparse() bool {
+	const manyNames, fewDevices = 32, 4
+	return len(s.names.vectors[0].Strings) > manyNames && len(s.devices) > fewDevices
+}
+
+// holdersOf returns the run's devices, perhaps without those that lack a sensor. The list is valid until the next call.
+func (s *seriesScan) holdersOf(sensor int32) []int32 {
+	batch, ok := s.x.replica.batch.(scan.SparseBatch)
+	if !ok || !s.mayBeSparse() {
+		return s.devices
+	}
+	s.holders = batch.AppendHolders(s.holders[:0], s.table, int(sensor), s.devices, s.bounds.window)
+	return s.holders
+}
+
+type deviceBits [scan.MaxBatchDevices / 64]uint64
 
 // settleWindow works out the times to read, and reports whether there are any.
 func (s *seriesScan) settleWindow() (ok bool, err error) {
@@ -151,8 +184,19 @@ func (s *seriesScan) readings(sensor, device int32, window scan.Window, pass sca
 
 // eachSeries calls read for each sensor of each device, in key order.
 func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
+	sets := s.holderSets[:0]
+	for i := 0; i < s.sensors.n && s.mayBeSparse(); i++ {
+		sets = append(sets, deviceBits{})
+		for _, device := range s.holdersOf(s.sensors.at(i)) {
+			sets[i][device/64] |= 1 << (device % 64)
+		}
+	}
+	s.holderSets = sets
 	for _, device := range s.devices {
 		for i := range s.sensors.n {
+			if len(sets) > 0 && sets[i][device/64]>>(device%64)&1 == 0 {
+				continue
+			}
 			if err := cmp.Or(read(device, s.sensors.at(i)), s.x.pace(1)); err != nil {
 				return err
 			}

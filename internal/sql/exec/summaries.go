@@ -143,13 +143,18 @@ func (s *summaryScan) settleStats() (err error) {
 
 func (s *summaryScan) readWhole() error {
 	for i := range s.sensors.n {
-		sensor, devices := s.sensors.at(i), s.devices
+		sensor := s.sensors.at(i)
+		holders := s.holdersOf(sensor)
+		if len(holders) == 0 {
+			continue
+		}
+		devices := holders
 		if s.node.AnyDevice {
 			devices = devices[:1]
 		}
 		found, err := s.readDevices(sensor, devices)
-		if err == nil && found == 0 && len(devices) < len(s.devices) {
-			_, err = s.readDevices(sensor, s.devices)
+		if err == nil && found == 0 && len(devices) < len(holders) {
+			_, err = s.readDevices(sensor, holders)
 		}
 		if err != nil {
 			return err

@@ -260,6 +260,24 @@ func (c *Column) Snapshot() Snapshot {
 	return Snapshot{v, int(v.length.Load())}
 }
 
+// AppendHolders appends those of some positions in a list of slots whose slots have ever had a reading.
+func (s Snapshot) AppendHolders(dst, positions []int32, all []Slot) []int32 {
+	var logged [slots]bool
+	unseen := s.log.slots[:s.filled]
+	for _, position := range positions {
+		if slot := all[position]; len(s.blocksOf(slot)) == 0 {
+			for ; len(unseen) > 0; unseen = unseen[1:] {
+				logged[unseen[0]%slots] = true
+			}
+			if !logged[slot%slots] {
+				continue
+			}
+		}
+		dst = append(dst, position)
+	}
+	return dst
+}
+
 // Bytes returns about how much of the disk a snapshot of the column takes.
 func (c *Column) Bytes() int {
 	return c.tileBytes + len(c.log.slots)*storedEntryBytes
