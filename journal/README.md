@@ -79,6 +79,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Backup: a short snapshot, then prefixes](backup.md)
 - [An index by time, made of pages that readers build](time-index.md)
 - [Windows of hours, from cold](cold-history.md)
+- [One warm copy of a line's history](one-warm-copy.md)
 - [Text readings](text-readings.md)
 - [Rejected readings in packs](rejected-readings.md)
 - [Retention with two cutoffs](retention.md)
@@ -108,6 +109,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [One loop for a line](fusion.md)
 - [A line as a whole](whole-lines.md)
 - [Dashboards as their tools write them](dashboards.md)
+- [A plant engineer's queries, and fleets of other shapes](plant-queries.md)
 - [Single readings, four at a time](raw-readings.md)
 - [A shorter path for local reads](local-reads.md)
 - [Statements wait in line](statements-in-line.md)

@@ -71,6 +71,18 @@ cores with the generator, alternating, with seeds 1 to 3. No answer was wrong or
 | `aa28e93` | 5.7, 6.4, 7.2 | 48, 93, 121 | 0.90, 0.88, 0.77 |
 | `c5c678d` | 3.2, 3.5, 3.2 | 22, 73, 17 | 0.72, 0.72, 0.68 |
 
+Later, repeated floats were numbered through a small table in front of the hash table, short decimals came to travel packed, and the logarithm's polynomial was split into independent halves.
+These are the ranges of three runs on busy cores, in ns a reading.
+
+| Kind | Shoal | DuckDB |
+| --- | --- | --- |
+| `count(DISTINCT value)`, of one sensor; of 100 | 8 to 13; 7.3 | 15; 9 to 14.6 |
+| A fine histogram | 7; 4.7 to 6 | 16 to 20; 17 |
+| A percentile of 100 sensors | 8.3 | 26 to 32 |
+| A logarithm | 3.0; 3.5 to 4.1 | 4.4 to 7.5; 4.2 to 7.1 |
+
+So none is slower than DuckDB now, but the first and the last are not twice as fast.
+
 ## Wrong guesses
 
 - I expected the kernels to be most of the work. The largest ratios came from hashing less, and from not allocating: a tree that held over 4 MiB was dropped after each run, and growing its vectors again took five times the query.
