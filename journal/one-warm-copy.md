@@ -27,8 +27,6 @@ Six nodes and the generator on eight cores, at `--scale 0.25 --warm-up 0s`. One 
 | With the slow hand-over, and one filler | 713 | 164 |
 | Staying with the leader while all nodes are behind | 158 | 75 |
 
-FULL
-
 ## Wrong guesses
 
 - I expected reads at the leader to help a jump of the hot spot too. They made it worse, since all other copies were now cold when the load was spread at once.
