@@ -63,6 +63,9 @@ I first raised the fewest reads for any copy from 12 to 40. Two simulated crowds
 In the third, hubs loaded from feeders that were stale themselves, and reads waited for copies that could never catch up. The fourth also had a gentler refill of the zone's voters.
 It had one more slow second, 221, when merges made all hubs load several ranges again just as the hot spot jumped. A merge still drops the copies of both ranges.
 
+Without standing copies, the tree of a hot range ignored zones. It now keeps to them, and so do light reads of the voters. With 21 busy nodes at 11,500 queries a second, the cut then had 42, the return 55 and jumps 44 at most.
+There is no run from just before that change. One with 27 nodes at 15,000 was overloaded from its start until after the cut, waiting for the clock, and was not diagnosed.
+
 ## A jump on four-core machines
 
 At ten times `veltra` on 60 of them, a jump's second had a p99 of 400. The logs showed all nodes loading the whole range, of five lines and 10 MB, in 130 to 330 ms, while its split waited behind the exports.
