@@ -83,6 +83,8 @@ type fetch struct {
 	relayCutOff bool
 	// resumedAt is when a slow client last let the fetch go on. No new trouble is older.
 	resumedAt time.Duration
+	// hedgesOnce keeps the hedges of a hundred hubs, past two standing copies, from burying the voters that those wait for.
+	hedgesOnce bool
 	// wary means that a node which has long been quiet counts as a suspect.
 	wary bool
 	// again means that the job has made progress without a call, and has more to ask.

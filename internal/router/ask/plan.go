@@ -309,7 +309,8 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
 		cost := a.peers.cost(member.Node, now, work)
 		cost += time.Duration(a.config.Scheduler.Random() % uint64(cost))
-		if onDemand && member.Node == entry.Leader() {
+		// Where hubs are many, a new hot spot's first reads would all meet at the leader.
+		if onDemand && member.Node == entry.Leader() && a.currentStanding() == nil {
 			cost /= leaderDiscount
 		}
 		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {

@@ -74,3 +74,10 @@ func (p *pacer) answeredQuickly() {
 	defer p.mutex.Unlock()
 	p.owedSince, p.credit = 0, min(p.credit+2, maxCredit)
 }
+
+// isOwed reports whether a read that was just sent has had no quick answer.
+func (p *pacer) isOwed(now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.owedSince != 0 && now-p.sentAt < 2*lateGap
+}

@@ -1,6 +1,7 @@
 package ask
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +41,9 @@ func (a *Asker) currentStanding() Standing {
 // heat is a leaky bucket of a range's reads, as the time at which it will be empty. Races only blur it.
 type heat struct{ until atomic.Int64 }
 
-func (h *heat) isHot(now, gap time.Duration) bool {
-	return time.Duration(h.until.Load())-now > hotBurst*gap+gap/2
+// isHot also holds while a read of the range is unanswered. So in a hot spot's first moment, its voters get one from each hub.
+func (n *rangeNote) isHot(now, gap time.Duration) bool {
+	return time.Duration(n.heat.until.Load())-now > hotBurst*gap+gap/2 || n.pacer.isOwed(now)
 }
 
 // noteRead counts a read of a range, once.
@@ -49,7 +51,7 @@ func (j *readJob) noteRead(described *topology.Range, now time.Duration) {
 	if standing := j.asker.currentStanding(); standing != nil && described.ID != j.counted {
 		heat, gap := &j.asker.ranges.of(described).heat, standing.HotGap()
 		heat.until.Store(int64(min(max(time.Duration(heat.until.Load()), now)+gap, now+mostHeat*gap)))
-		j.counted = described.ID
+		j.counted, j.hedgesOnce = described.ID, true
 	}
 }
 
@@ -57,7 +59,7 @@ func (j *readJob) noteRead(described *topology.Range, now time.Duration) {
 // each mark sent down its tree, and every hub index the same lines.
 func (j *readJob) leavesIdle(local *replica.Local, now time.Duration) bool {
 	a, standing := j.asker, j.asker.currentStanding()
-	if standing == nil || local == nil || j.inTrouble() || a.ranges.of(local.Range).heat.isHot(now, standing.HotGap()) {
+	if standing == nil || local == nil || j.inTrouble() || a.ranges.of(local.Range).isHot(now, standing.HotGap()) {
 		return false
 	}
 	_, isMember := local.Range.ReplicaOn(a.config.Node)
@@ -72,17 +74,20 @@ func (j *readJob) standingHolder(key keys.Key, entry directory.Entry, now time.D
 		return 0
 	}
 	note := a.ranges.of(entry.Range)
-	if !note.heat.isHot(now, standing.HotGap()) {
+	if !note.isHot(now, standing.HotGap()) {
 		return 0
 	}
-	holders := standing.Holders(entry.Range)
-	for i, holder := range holders {
-		if holder != 0 && now >= time.Duration(note.lackingUntil[i].Load()) && j.mayAsk(holder, key, now) &&
-			!a.peers.full(holder, now, false) && (i > 0 || holders[1] == 0 || !a.peers.isAvoided(holder, now)) {
+	var avoided topology.NodeID
+	for i, holder := range standing.Holders(entry.Range) {
+		switch {
+		case holder == 0 || now < time.Duration(note.lackingUntil[i].Load()) || !j.mayAsk(holder, key, now):
+		case a.peers.isAvoided(holder, now) || a.peers.full(holder, now, false):
+			avoided = cmp.Or(avoided, holder)
+		default:
 			return holder
 		}
 	}
-	return 0
+	return avoided
 }
 
 // noteLacking takes a node's word that it cannot serve key.
