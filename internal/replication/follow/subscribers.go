@@ -129,9 +129,9 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 	load := h.config.ReadLoad(f.id)
 	queued, profitable := h.config.Backlog() >= urgentBacklog, float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads
 	if f.stands() {
-		// A hot spot's first second is its hardest. So its readers' copies come after that, and one by one unless they queue.
+		// A hot spot's first second is its hardest. So its readers' copies come after that, and one by one.
 		loading := slices.ContainsFunc(f.children, func(c *child) bool { return c.snapshot != nil })
-		return m.flag && f.head.Ahead && (queued || !loading) && (profitable || load >= hotLoad/2)
+		return m.flag && f.head.Ahead && !loading && (profitable || load >= hotLoad/2)
 	}
 	hot := load >= hotLoad || load >= hotLoad/4 && queued
 	return (size <= 2 || m.flag) && (f.isCrowded(h.now) || f.head.Ahead && (hot || profitable))

@@ -18,7 +18,7 @@ const (
 	// standingSensorsPerCore take up to a tenth of that core to keep up to date, at a reading every five seconds.
 	standingSensorsPerCore = 750_000
 	// Shares are dealt anew, and all their copies loaded again, only once they are overfullShare times too large.
-	overfullShare = 1.25
+	overfullShare = 1.12
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
 	leastCopies = 2
 	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.

@@ -18,8 +18,8 @@ import (
 
 const (
 	// Standing copies are planned to bring a node's data to plannedPercent of its memory, and are loaded up to
-	// standingPercent. Both are well short of where it counts as crowded.
-	plannedPercent, standingPercent = 25, 32
+	// standingPercent. Both are short of where it counts as crowded.
+	plannedPercent, standingPercent = 33, 37
 	// A node that is cut off drops them, as they could only keep readers waiting once it is back.
 	// It loads them again after restAfterReturn, when its zone's voters have caught up.
 	restAfterReturn = 10 * time.Second
