@@ -108,6 +108,13 @@ func (g *Gossip) Live() []topology.NodeID {
 	return g.table.active(view)
 }
 
+// Hears reports whether any node has spoken to this one in the last few rounds.
+func (g *Gossip) Hears() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.table.unanswered < min(g.table.rounds, missedBeats)
+}
+
 // Slow returns the nodes that say so of themselves, in order of id. The list must not be changed.
 func (g *Gossip) Slow() []topology.NodeID {
 	g.mu.Lock()

@@ -148,7 +148,8 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 			p.far = plan.Standing.findFarHolders(p.Self, known, p.far)
 			plan.Standing.HotGap = time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(own.Cores, 1))
 		}
-		return plan.Alone()
+		plan.Hubs = nil
+		return plan
 	}
 	if len(plan.Hubs) < 2 || known.Node(plan.Hubs[0]).Machine == known.Node(plan.Hubs[1]).Machine {
 		return plan
@@ -270,7 +271,13 @@ func (p *Planner) locate() Plan {
 // ownRelays returns those of a hub or a busy node. Of two for few nodes, the second is only a spare: each that
 // is in use asks the keepers hundreds of times a second.
 func (p *Planner) ownRelays() []topology.NodeID {
-	return inTurn(p.relays, max(slices.IndexFunc(p.ranked, is(p.Self)), 0)%p.placed.Relays)
+	place := slices.IndexFunc(p.ranked, is(p.Self))
+	relays := inTurn(p.relays, max(place, 0)%p.placed.Relays)
+	// With a third, the clock never turns to the keepers. The first hubs still do, for the rest.
+	if first := p.hubs[:min(len(p.hubs), usualHubs)]; p.size > CrowdLimit && !slices.ContainsFunc(first, is(p.Self)) {
+		relays = append(relays, inTurn(first, max(place, 0))[0])
+	}
+	return relays
 }
 
 func inTurn(among []topology.Node, turn int) []topology.NodeID {

@@ -51,3 +51,15 @@ func TestRelaysStayBoundedWhileNodesAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestFewNodesOfACrowdEverTurnToTheKeepers(t *testing.T) {
+	few := 0
+	for _, plan := range newCrowd(600).load(1, 0, 25).plans() {
+		if len(plan.Relays) <= usualHubs {
+			few++
+		}
+	}
+	if few > 2*maxRoots {
+		t.Errorf("%d nodes would ask the keepers if the clock were slow", few)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
+	"shoal/internal/router/hub"
 	"shoal/internal/system/wait"
 )
 
@@ -37,7 +38,12 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 
 	var outcomes []error
 	pause := max(minIntroductionPause, time.Duration(len(n.meta.View().Nodes))*firstPausePerNode)
-	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) {
+	// In a crowd, the seeds are left to the nodes that need them.
+	inTouch := func() bool {
+		view := n.meta.View()
+		return len(view.Nodes) > hub.CrowdLimit && n.gossip.Hears() && !isCutOff(view, n.gossip.Live())
+	}
+	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) && !inTouch() {
 		outcomes = n.greetSeeds(ctx)
 	}
 	if len(outcomes) > 0 && !slices.ContainsFunc(outcomes, func(err error) bool { return !errors.Is(err, transport.ErrWrongCluster) }) {
@@ -49,7 +55,7 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 	for wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 		view := n.meta.View()
 		recorded, _ := view.Node(n.ID())
-		if failed := n.transport.FailedDials(); failed > failedDials || recorded.PeerAddress != n.peerPort.advertised || missed && pause < maxIntroductionPause {
+		if failed := n.transport.FailedDials(); failed > failedDials && !inTouch() || recorded.PeerAddress != n.peerPort.advertised || missed && pause < maxIntroductionPause {
 			failedDials, missed = failed, errors.Join(n.greetSeeds(ctx)...) != nil
 		}
 		pause = min(2*pause, max(maxIntroductionPause, time.Duration(len(view.Nodes))*introductionPausePerNode))
