@@ -66,6 +66,18 @@ It had one more slow second, 221, when merges made all hubs load several ranges 
 Without standing copies, the tree of a hot range ignored zones. It now keeps to them, and so do light reads of the voters. With 21 busy nodes at 11,500 queries a second, the cut then had 42, the return 55 and jumps 44 at most.
 There is no run from just before that change. One with 27 nodes at 15,000 was overloaded from its start until after the cut, waiting for the clock, and was not diagnosed.
 
+## 492 machines
+
+With four nodes each and the full `veltra` load, 140 hubs kept seven shares. A typical second had a p50 of 15 and a p99 of 40. Three things went wrong that 90 machines had not shown, and all were a small number times all the hubs.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A jump's second had a p99 of 700 or more, mostly waiting for closing. The range's voters stood still for up to 230 | Three reads from each hub went to the leader, and then their second hedges | One read from each hub, to its own zone's voter, and one hedge |
+| The next second had 400 to 560 | A holder's first export made it seem queued, which let all six of its readers copy at once | One at a time, with a pause after each chunk. A share may take a third of a hub's budget |
+| Soon after a zone returned, the clock stopped for good. The keepers' machines were 90% busy, and their processes 5% | Inferred: after one slow moment, every hub asked all five itself | Above 128 nodes, only relays and two hubs of each zone may. No node bypasses its hubs, or fetches a catalog itself |
+
+I had worked the first out beforehand as 66 ms at each of three voters, and forgot that a range which closes on demand is asked at its leader.
+
 ## A jump on four-core machines
 
 At ten times `veltra` on 60 of them, a jump's second had a p99 of 400. The logs showed all nodes loading the whole range, of five lines and 10 MB, in 130 to 330 ms, while its split waited behind the exports.

@@ -35,7 +35,7 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 		if view.Catalog.Version >= version {
 			return view.Catalog, nil
 		}
-		trySend(c.outdated, struct{}{})
+		trySend(c.outdated, version)
 		select {
 		case <-changed:
 		case <-time.After(catalogRetryPause):

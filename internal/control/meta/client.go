@@ -53,6 +53,8 @@ type Client struct {
 	view      atomic.Pointer[View]
 	// leader and reader are the nodes to ask first for a command and for a read, or 0.
 	leader, reader atomic.Uint32
+	// hub, unless it is 0, is asked for a newer catalog before they are.
+	hub atomic.Uint32
 	// presentAt is when a replica last answered as part of a majority.
 	presentAt atomic.Pointer[time.Time]
 
@@ -64,7 +66,7 @@ type Client struct {
 	// newerPeer holds the peer to sync from next, and outdated is signalled to sync from the meta
 	// range. Neither waits for the other, since only a peer can help a View that lacks the meta range.
 	newerPeer chan topology.NodeID
-	outdated  chan struct{}
+	outdated  chan uint64
 	// pending is signalled when there is something to publish.
 	pending chan struct{}
 	// flushing is the lock of batch, which is sent under one id until it is taken.
@@ -94,7 +96,7 @@ func versionedFile(fs vfs.FS, path string) durable.File {
 func NewClient(config Config) (*Client, error) {
 	c := &Client{
 		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
-		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan struct{}, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
+		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan uint64, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
 		fetching: make(chan struct{}, 1), changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
 	}
 	c.view.Store(emptyView())
@@ -201,12 +203,28 @@ func (c *Client) syncFromMetaRange(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-c.outdated:
+		case version := <-c.outdated:
+			if c.Catalog().Version >= version || c.syncFromHub(ctx, version) {
+				continue
+			}
 			if _, err := c.ask(ctx, request{}); err != nil {
 				c.logger.Debug("cannot update the view of the cluster", "error", err)
 			}
 		}
 	}
+}
+
+// UseHub has the node get each new catalog through another, or with 0 from the meta range. Thousands
+// of nodes would otherwise all connect to that at once.
+func (c *Client) UseHub(hub topology.NodeID) { c.hub.Store(uint32(hub)) }
+
+func (c *Client) syncFromHub(ctx context.Context, version uint64) (done bool) {
+	if hub := topology.NodeID(c.hub.Load()); hub != 0 {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+		defer cancel()
+		_, _ = c.call(ctx, hub, kindSync, request{CatalogVersion: version}) // The meta range is asked next.
+	}
+	return c.Catalog().Version >= version
 }
 
 // Save returns once the newest View would outlast a restart. Run saves it a little later by itself.

@@ -68,8 +68,9 @@ func Serve(client *Client, store *Store, log Log) {
 		answer.View, answer.Leader, answer.Absent = client.View().since(r.Revision), log.Leader(), log.Absent()
 		return answer, err
 	})
-	transport.ServeValues(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {
-		return reply{View: client.View().since(r.Revision)}, nil
+	transport.ServeValues(client.transport, kindSync, func(ctx context.Context, r request) (reply, error) {
+		_, err := client.CatalogAt(ctx, r.CatalogVersion)
+		return reply{View: client.View().since(r.Revision)}, err
 	})
 	transport.ServeValues(client.transport, kindJoin, client.admit)
 }

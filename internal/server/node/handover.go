@@ -30,10 +30,8 @@ func (n *Node) passToHub(hubs *hubChooser, kind string, p *port, passes func([]b
 		kind += "+tls"
 	}
 	listener, err := handover.Listen(p.open(), handover.Config{Name: kind + "/" + n.peerPort.advertised, Passes: passes, HasRoom: p.lobby.HasSeats, Taker: func() string {
-		for _, id := range hubs.plan.Load().Hubs {
-			if hub, known := n.meta.View().Node(id); known && n.router.Reaches(id) {
-				return kind + "/" + hub.PeerAddress
-			}
+		if hub, known := n.meta.View().Node(hubs.firstHub()); known {
+			return kind + "/" + hub.PeerAddress
 		}
 		return ""
 	}})

@@ -70,7 +70,27 @@ func (h *hubChooser) choose() {
 	n.router.UseHubs(plan.Hubs)
 	n.router.SetLarge(plan.Large)
 	n.clock.UseRelays(plan.Relays)
+	if h.size > hub.CrowdLimit {
+		n.meta.UseHub(h.firstHub())
+	} else {
+		n.meta.UseHub(0)
+	}
+	if plan.Hubs == nil || plan.IsRelay {
+		for _, relay := range plan.Relays {
+			n.router.KeepLink(relay)
+		}
+	}
 	h.useStanding(plan.Standing, view, live)
+}
+
+// firstHub returns the node's best hub that is thought to be up, or 0.
+func (h *hubChooser) firstHub() topology.NodeID {
+	for _, id := range h.plan.Load().Hubs {
+		if h.node.router.Reaches(id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // coresInUse counts the kernel's work on packets too, if no other node could be its cause.
