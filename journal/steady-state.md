@@ -28,6 +28,8 @@ I also suspected Pebble's compactions, which come every two minutes. On a disk t
 
 A seal, a split and a start each made a range write all its memory again. Now an increment carries the sealed times, ranges share files, and a start notes where each group's chunks lie.
 At a twentieth of the load, checkpoints over the same 16 minutes went from 1.16 to 0.53 MB/s.
+Going on after a start first lost readings. Increments name columns by position, and a start sorts a group's tables, which had been in the order of their first writes. The random histories had one table of readings.
+They met it only in 2 of 40 seeds of another test, where that table left memory and came back behind its layers. They now write a second one.
 
 | MB/s for `veltra`, three copies | | How known |
 | --- | --- | --- |

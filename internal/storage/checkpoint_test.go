@@ -204,3 +204,18 @@ func TestEntriesInARangesRecordMoveToPages(t *testing.T) {
 		expectCount(t, r.Range, r.stamp, 0, 3000)
 	}
 }
+
+func TestIncrementsAfterAStartFindTheirColumnsWhicheverTableCameFirst(t *testing.T) {
+	r := newSealedRange(t)
+	later := steady(deviceA, epoch, 10)
+	for i := range later {
+		later[i].Table = readingsTable + 7
+	}
+	r.do(command.EncodeReadings(nil, later))
+	for round := range int64(3) {
+		r.do(command.EncodeReadings(nil, steady(deviceA, epoch+round*500*second, 100>>(3*round))))
+		check(t, save(r.Range))
+		r.restart()
+	}
+	expectCount(t, r.Range, r.stamp, 0, 100+12+1)
+}

@@ -81,6 +81,12 @@ func (w *world) appendSteadily(span keys.Span) {
 			}
 		}
 	}
+	// Some groups get a later table first.
+	if len(w.log) < 2 && len(readings) > 0 {
+		other := readings[0]
+		other.Table += 7
+		w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: command.EncodeReadings(nil, []backend.Reading{other})})
+	}
 	w.append(span, readings)
 }
 

@@ -47,7 +47,7 @@ func (w *Folder) Read(file uint64, oldest topology.Stamp) (Loaded, error) {
 	if err := r.finish(file, cmp.Or(err, r.decoder.err)); err != nil {
 		return Loaded{}, err
 	}
-	if r.mixed {
+	if r.mixed || r.decoder.reordered {
 		r.saved = nil
 	}
 	return Loaded{file, groups, r.files, r.saved}, nil

@@ -88,6 +88,8 @@ type Decoder struct {
 	columns []decodedColumn
 	writer  series.Incrementer
 	err     error
+	// reordered says that some group's layout numbers its columns otherwise than its records do.
+	reordered bool
 }
 
 type decodedColumn struct {
@@ -145,12 +147,20 @@ func (d *Decoder) readGroup(in *wire.Reader) {
 }
 
 func (d *Decoder) endGroup() {
-	for _, c := range d.columns {
+	for i := range d.columns {
+		c := &d.columns[i]
 		if len(c.increments) > 0 && d.err == nil {
 			c.column, d.err = d.writer.Extend(c.column, c.increments, d.oldest)
 		}
 		if d.err == nil {
 			d.groups[len(d.groups)-1].AddColumn(c.table, c.sensor, c.column)
+		}
+	}
+	if rest := d.columns; len(rest) > 0 && d.err == nil {
+		for _, t := range d.groups[len(d.groups)-1].Current().Tables() {
+			for _, column := range t.Columns {
+				d.reordered, rest = d.reordered || column != rest[0].column, rest[1:]
+			}
 		}
 	}
 	clear(d.columns)
