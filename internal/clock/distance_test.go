@@ -54,3 +54,43 @@ func TestPatientReadsBelowARelayShareFewRounds(t *testing.T) {
 		t.Errorf("800 reads took %d rounds and up to %v, and one that is not patient %v", rounds, slowest, eager)
 	}
 }
+
+// A keeper that has fallen behind must get fewer questions than before, or it would never catch up.
+func TestBusyNodesAskSilentOrBackloggedKeepersLessThanHealthyOnes(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, time.Hour} {
+		w := newWorld(t, 20, 30, 1, 2, 3, 4, 5)
+		for _, n := range w.nodes {
+			if n.id != 6 && n.id != 7 {
+				n.clock.UseRelays([]topology.NodeID{6 + n.id%2, 7 - n.id%2})
+			}
+		}
+		w.readSteadily(200 * time.Millisecond)
+		questions := func() (sum int) {
+			for _, n := range w.nodes[:5] {
+				sum -= n.received
+			}
+			w.readSteadily(500 * time.Millisecond)
+			for _, n := range w.nodes[:5] {
+				sum += n.received
+			}
+			return sum
+		}
+		healthy := questions()
+		for _, n := range w.nodes[:5] {
+			n.sendDelay = delay
+		}
+		w.readSteadily(500 * time.Millisecond)
+		for range 8 {
+			if asked := questions(); asked > healthy/2 {
+				t.Errorf("with answers %v late, the keepers got %d messages, and before %d", delay, asked, healthy)
+			}
+		}
+		for _, n := range w.nodes[:5] {
+			n.sendDelay = 0
+		}
+		w.readSteadily(400 * time.Millisecond)
+		if slowest := w.readSteadily(200 * time.Millisecond); slowest > 30*time.Millisecond {
+			t.Errorf("soon after answers had been %v late, a read took %v", delay, slowest)
+		}
+	}
+}

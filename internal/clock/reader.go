@@ -26,6 +26,8 @@ const (
 	hedgeAfter = 2 * time.Millisecond
 	// maxHedgeAfter bounds that time on a slow network.
 	maxHedgeAfter = 250 * time.Millisecond
+	// roundsInFlight is how many may be unanswered before a node backs off.
+	roundsInFlight = 12
 	// maxRetryPause bounds the pause between rounds while there is no majority.
 	maxRetryPause = 50 * time.Millisecond
 	// wideInterval is how often a round asks every keeper anyway, to sample their wall clocks.
@@ -208,9 +210,25 @@ func (c *Clock) tendReader() time.Duration {
 func (c *Clock) nextRoundAt() time.Duration {
 	next, r := c.nextUsualRoundAt(), &c.reader
 	if due := r.pushedAt(r.expedited); r.expedited > r.highest.stamp && due > r.sentAt {
-		return min(next, due)
+		next = min(next, due)
 	}
-	return next
+	if r.pushNow {
+		return next
+	}
+	return max(next, r.sentAt+r.backOff())
+}
+
+// backOff doubles with each round in flight beyond a few, however many new reads wait. Keepers that
+// are silent or behind would otherwise be asked by every node at its full pace, and never catch up.
+func (r *reader) backOff() time.Duration {
+	limit := maxRetryPause
+	if len(r.relays) > 0 {
+		limit = maxHedgeAfter
+	}
+	if inFlight := r.sent - r.served; inFlight > roundsInFlight {
+		return min(maxPace<<min(inFlight-roundsInFlight, 8)/2, limit)
+	}
+	return 0
 }
 
 func (c *Clock) nextUsualRoundAt() time.Duration {

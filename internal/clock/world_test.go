@@ -37,17 +37,17 @@ type event struct {
 // testNode is a Clock's Env. Its clock is nil while it is down.
 type testNode struct {
 	*world
-	id        topology.NodeID
-	clock     *Clock
-	speed     float64
-	wallError time.Duration
-	syncTime  time.Duration
-	sendDelay time.Duration
-	cutOff    bool
-	record    []byte
-	diskEpoch uint64
-	wakes     int
-	askers    map[topology.NodeID]bool
+	id              topology.NodeID
+	clock           *Clock
+	speed           float64
+	wallError       time.Duration
+	syncTime        time.Duration
+	sendDelay       time.Duration
+	cutOff          bool
+	record          []byte
+	diskEpoch       uint64
+	wakes, received int
+	askers          map[topology.NodeID]bool
 }
 
 func newWorld(t testing.TB, seed uint64, nodes int, keepers ...topology.NodeID) *world {
@@ -136,6 +136,7 @@ func (n *testNode) Send(to topology.NodeID, message []byte) {
 			n.after(n.sendDelay+n.upTo(n.maxDelay), func() {
 				if peer.clock != nil {
 					peer.askers[n.id] = true
+					peer.received++
 					peer.clock.Receive(n.id, message)
 				}
 			})

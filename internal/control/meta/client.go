@@ -46,6 +46,9 @@ type Config struct {
 
 // Client is a node's access to the meta range. It implements backend.Schema.
 type Client struct {
+	// spreadWantedAt is the uptime from which spreadCanWait has put a change off, or 0.
+	spreadWantedAt atomic.Int64
+
 	transport *transport.Transport
 	clock     *clock.Clock
 	file      durable.File

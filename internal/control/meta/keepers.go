@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -132,7 +133,7 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 		defer cancel()
 		return id == c.transport.Self() || c.Sync(ctx, id) == nil
 	})
-	if old.Epoch == 0 || view.NextKeepers == nil && slices.Equal(wanted, old.Nodes()) {
+	if old.Epoch == 0 || view.NextKeepers == nil && (c.spreadCanWait(old, wanted, nodes) || slices.Equal(wanted, old.Nodes())) {
 		return nil
 	}
 	// A read shows that the old set can be sealed, and wakes this node's links to it.
@@ -152,4 +153,24 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 	_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff}, Events: []backend.Event{event}})
 	c.clock.Spread(old)
 	return err
+}
+
+// A cluster of over crowd nodes spreads sound keepers better only after spreadAfter. The clock stops until this
+// node has finished a change, and a zone that returns keeps it busiest just when the keepers could move back there.
+const crowd, spreadAfter = 64, 2 * time.Minute
+
+// spreadCanWait reports whether a change would only spread the keepers, and has not been wanted for long.
+func (c *Client) spreadCanWait(current clock.Set, wanted []topology.NodeID, nodes []backend.NodeStatus) bool {
+	sound := 0
+	for _, node := range nodes {
+		if current.Contains(node.ID) && !isGoing(node) && node.State != backend.NodeRemoved {
+			sound++
+		}
+	}
+	if len(nodes) <= crowd || sound != len(wanted) || slices.Equal(wanted, current.Nodes()) {
+		c.spreadWantedAt.Store(0)
+		return false
+	}
+	c.spreadWantedAt.CompareAndSwap(0, int64(wait.Uptime()))
+	return wait.Uptime()-time.Duration(c.spreadWantedAt.Load()) < spreadAfter
 }

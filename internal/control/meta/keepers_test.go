@@ -56,3 +56,20 @@ func TestKeepersChangeOnlyTowardsNodesThatAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeClusterPutsOffOnlyAChangeThatSpreadsSoundKeepers(t *testing.T) {
+	var nodes []backend.NodeStatus
+	for id := range topology.NodeID(crowd + 1) {
+		nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1}, State: backend.NodeLive})
+	}
+	c, current, wanted := new(Client), clock.FirstSet(1, 2, 3, 4, 5), []topology.NodeID{1, 2, 3, 4, 6}
+	if !c.spreadCanWait(current, wanted, nodes) {
+		t.Error("it did not wait at first")
+	}
+	if c.spreadWantedAt.Add(-int64(spreadAfter)); c.spreadCanWait(current, wanted, nodes) || c.spreadCanWait(current, wanted, nodes[:crowd]) {
+		t.Error("it waited for too long, or in a small cluster")
+	}
+	if nodes[4].State = backend.NodeDead; c.spreadCanWait(current, wanted, nodes) {
+		t.Error("it waited to replace a dead keeper")
+	}
+}
