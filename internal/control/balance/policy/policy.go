@@ -124,6 +124,8 @@ type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
 	hotSince, coolSince, crowdedSince time.Duration
+	// survivors is how many nodes were live at the last tick, if that was in an outage.
+	survivors int
 	// The writes that fill a range are no sign of a hot spot.
 	growth, clusterGrowth growth
 	// generation is the range's. reshapedAt is when that last changed, or 0.
@@ -187,6 +189,13 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	}
 	if r.heat() > c.fairShare()/2 {
 		p.coolSince = now
+	}
+	if p.survivors > 0 && len(c.live) > p.survivors {
+		// A zone returns node by node. Until all are known, the first would get every voter.
+		p.holdUntil = max(p.holdUntil, now+CoolAfter)
+	}
+	if p.survivors = 0; c.outage {
+		p.survivors = len(c.live)
 	}
 	p.clusterGrowth.observe(now, c.weight)
 	p.growth.observe(now, float64(r.Sensors))

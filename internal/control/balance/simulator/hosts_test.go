@@ -58,10 +58,12 @@ func TestAZoneThatReturnsToBusyMachinesIsRefilledGently(t *testing.T) {
 		s.Kill(id)
 	}
 	s.Run(time.Minute, traffic)
-	for id := topology.NodeID(3); id <= hostedNodes; id += 3 {
+	clear(s.Steps)
+	for id := topology.NodeID(hostedNodes); id > 0; id -= 3 {
 		s.Revive(id)
+		s.Run(Tick, traffic)
 	}
-	moves, busiest := 0, 0
+	moves, busiest := s.Steps[policy.Move], s.Steps[policy.Move]
 	for range 24 {
 		clear(s.Steps)
 		s.Run(5*time.Second, traffic)
