@@ -75,6 +75,12 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		case errors.Is(err, command.ErrIndivisible):
 			return whole, memory.ErrFullForBackfill(uint64(noMemory))
 		}
+	case command.Adopt:
+		if noDisk != nil {
+			return whole, errDiskFull(noDisk)
+		} else if adoption, err := command.DecodeAdoption(encoded); err == nil && len(adoption.Sensors) > 0 {
+			return whole, memory.ErrFull(uint64(noMemory))
+		}
 	case command.Reveal:
 		if noDisk != nil {
 			return whole, srv.errNoDisk(local.Range, kind, noDisk)

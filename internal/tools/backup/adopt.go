@@ -16,6 +16,7 @@ import (
 	"shoal/internal/system/objects"
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -23,17 +24,17 @@ import (
 type adopter struct {
 	store   objects.Store
 	streams streams
-	// roomPatience is how long full disks may take to move some history to a bucket.
-	roomPatience time.Duration
+	// diskPatience is how long full disks may take to make room, as by moving history to a bucket.
+	diskPatience time.Duration
 	progress     func(bytes int64)
 }
 
 // adoptSeries restores the parts that have segments. Their tables take no other write until all of that has succeeded.
 func (o Options) adoptSeries(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, progress func(bytes int64)) error {
-	a := adopter{store: store, streams: newStreams(target, o.Streams), progress: progress}
+	a := adopter{store: store, streams: newStreams(target, o.Streams), progress: progress, diskPatience: 5 * time.Second}
 	defer a.streams.close()
 	if slices.ContainsFunc(manifest.Definitions, isArchiveAfter) {
-		a.roomPatience = 15 * time.Minute
+		a.diskPatience = 15 * time.Minute
 	}
 	parts, ids := map[string][]Part{}, map[string]int64{}
 	for _, part := range manifest.Parts {
@@ -68,7 +69,7 @@ func (o Options) adoptSeries(ctx context.Context, target client.Target, store ob
 }
 
 func (a adopter) exec(ctx context.Context, statement string, args ...any) error {
-	return a.streams.run(ctx, func(connection *pgx.Conn) error {
+	return a.run(ctx, func(connection *pgx.Conn) error {
 		_, err := connection.Exec(ctx, statement, args...)
 		return err
 	})
@@ -143,12 +144,16 @@ func AdoptFile(ctx context.Context, connection *pgx.Conn, table int64, file expo
 }
 
 func (a adopter) adoptFile(ctx context.Context, table int64, file export.File) error {
-	// Each try goes to other nodes, which may have room.
-	const leastTries, pause = 20, 250 * time.Millisecond
-	for tries, began := 1, time.Now(); ; tries++ {
-		err := a.streams.run(ctx, func(connection *pgx.Conn) error { return AdoptFile(ctx, connection, table, file) })
-		if client.Code(err) != pgerrcode.DiskFull || tries >= leastTries && time.Since(began) > a.roomPatience || !wait.Sleep(ctx, pause) {
-			a.progress(file.Bytes)
+	defer a.progress(file.Bytes)
+	return a.run(ctx, func(connection *pgx.Conn) error { return AdoptFile(ctx, connection, table, file) })
+}
+
+// run waits a while for nodes that are full. A file's next try goes to others, and ranges move to those.
+func (a adopter) run(ctx context.Context, work func(*pgx.Conn) error) error {
+	const pause, memoryPatience = 250 * time.Millisecond, 2 * time.Minute
+	patience := map[sqlstate.Code]time.Duration{pgerrcode.DiskFull: a.diskPatience, pgerrcode.OutOfMemory: memoryPatience}
+	for began := time.Now(); ; {
+		if err := a.streams.run(ctx, work); time.Since(began) >= patience[client.Code(err)] || !wait.Sleep(ctx, pause) {
 			return err
 		}
 	}
