@@ -58,10 +58,11 @@ func (v *View) writeMerged(ctx context.Context, m sealed.Merge, purged topology.
 	}
 	w := segmentsWriter{ctx: ctx, output: output, like: sealed.Entry{Table: table, Purged: purged}}
 	defer w.abandon()
+	spans := joinSmall(lineSpans(v.contents.groups, v.span), inputs)
 	for _, piece := range m.Pieces {
 		all.Window = scan.Window{From: max(piece.From, before), To: piece.To}
 		// A line at a time, so that a reader of one opens few files.
-		for _, all.Span = range lineSpans(v.contents.groups, v.span) {
+		for _, all.Span = range spans {
 			err := all.Each(w.add)
 			if err == nil && w.writer != nil && w.writer.Bytes() >= leastLineBytes {
 				err = w.finish()
@@ -97,6 +98,21 @@ func lineSpans(groups group.Index, span keys.Span) []keys.Span {
 		}
 	}
 	return spans
+}
+
+// joinSmall returns fewer spans with the same readings of some entries. Each span takes a pass over their whole indexes.
+func joinSmall(spans []keys.Span, entries []sealed.Entry) (joined []keys.Span) {
+	spans = slices.DeleteFunc(spans, func(span keys.Span) bool {
+		return !slices.ContainsFunc(entries, func(e sealed.Entry) bool { return e.Span.Overlaps(span) })
+	})
+	var bytes int64
+	for _, e := range entries {
+		bytes += e.Bytes
+	}
+	for some := range slices.Chunk(spans, 1+len(spans)/int(1+bytes/(leastLineBytes/16))) {
+		joined = append(joined, keys.Span{Start: some[0].Start, End: some[len(some)-1].End})
+	}
+	return joined
 }
 
 // eachCorrectedLayer visits the corrections of a table's columns.

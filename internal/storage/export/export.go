@@ -44,7 +44,7 @@ func ReadCursor(in *wire.Reader) Cursor {
 	return Cursor{catalog.TableID(in.Uint()), in.Bool(), topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(in), in.Text(), in.Bool(), in.Int()}
 }
 
-// Page is some sensors of one line.
+// Page is some sensors in a row.
 type Page struct {
 	// From is the cursor's. Segments may have older readings, which are no part of the snapshot.
 	From int64

@@ -65,3 +65,20 @@ func TestALongReadOfABucketWaitsForItOnlyAFewTimes(t *testing.T) {
 		})
 	}
 }
+
+func TestAScanOfManySensorNamesReadsTheIndexOnlyAFewTimes(t *testing.T) {
+	const names = 2000
+	source, files := newFiles()
+	files.Cache.SetLimit(0)
+	info := source.write(t, func(w *Writer) (err error) {
+		for i := range names {
+			err = errors.Join(err, w.Add(fmt.Sprint("tag", i), deviceA, []int64{1}, []float64{1}))
+		}
+		return err
+	})
+	check(t, Scan{Files: files, Parts: []Part{info.Part()}, Span: info.Span, Window: everyTime}.Each(func(string, keys.Key, []int64, []float64) error { return nil }))
+	// With no cache, each name takes its table twice, and its chunk.
+	if reads := source.reads.Load(); reads > 3*names+10 {
+		t.Errorf("%d names took %d reads", names, reads)
+	}
+}

@@ -89,11 +89,20 @@ const (
 
 // Reset points the reader at a sensor name. wide says that many neighbouring devices will be read in about the same window.
 func (r *Reader) Reset(files Files, sensor string, parts []Part, wide bool) {
+	// The indexes of files with many sensor names may not fit in the cache together.
+	open := r.parts
+	r.parts = nil
 	r.Release()
 	r.files, r.pages.wide, r.rising = files, wide, 0
 	r.Turn(sensor)
-	for _, part := range parts {
-		r.parts = append(r.parts, openPart{Part: part})
+	clear(open[min(len(open), len(parts)):])
+	r.parts = open[:0]
+	for i, part := range parts {
+		next := openPart{Part: part}
+		if i < len(open) && open[i].ID == part.ID {
+			next.index, next.from = open[i].index, keys.Max
+		}
+		r.parts = append(r.parts, next)
 	}
 }
 

@@ -79,3 +79,17 @@ func TestATableThatIsHalfRestoredTakesNoWritesUntilItIsEmptied(t *testing.T) {
 	mustRun(t, connection, "TRUNCATE readings", insert)
 	c.Await(0, "1", "SELECT count(*) FROM readings")
 }
+
+func TestManyLinesShareParts(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1, nodetest.SealSoon)
+	connection := source.Connect(0)
+	mustRun(t, connection, "SELECT shoal.split('p', 'l5')",
+		"INSERT INTO readings SELECT 'p', 'l' || l, 'd', 's', to_timestamp(n), l + n FROM generate_series(1, 2100) l, generate_series(1, 5) n",
+		"INSERT INTO text_readings VALUES ('p', 'l', 'd', 't', now(), 'on')")
+	source.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
+	manifest, restored := copyCluster(t, source)
+	if got, want := valueOf(t, restored, allReadings), valueOf(t, connection, allReadings); got != want || len(manifest.Parts) > 600 {
+		t.Errorf("%d parts restore to %s in place of %s", len(manifest.Parts), got, want)
+	}
+}

@@ -6,11 +6,13 @@ import (
 	"encoding/hex"
 	"io"
 	"maps"
+	"math/bits"
 	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/storage/export"
@@ -19,7 +21,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// line is one line of a series table, as it stood at the snapshot.
+// line is one line of a series table, or some neighbours among many, as it stood at the snapshot.
 type line struct {
 	Part
 	// source names the cluster and the table.
@@ -43,7 +45,14 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string) (lines [
 		cursor := export.ReadCursor(&in)
 		cursors[cursor.Span.Start] = cursor
 	}
+	// Many lines share their segments, which each part would list and read. Cuts go by name, so that the next backup has the same.
+	const usualParts = 256
+	together := uint64(1) << bits.Len(uint(len(cursors)/(2*usualParts)))
 	for _, start := range slices.Sorted(maps.Keys(cursors)) {
+		if len(lines) > 0 && xxhash.Sum64String(string(start))%together != 0 {
+			lines[len(lines)-1].cursor.Span.End = cursors[start].Span.End
+			continue
+		}
 		lines = append(lines, &line{Part: Part{Table: table, Series: true, Text: cursors[start].Text}, source: source, cursor: cursors[start]})
 	}
 	return lines, in.Err()
