@@ -20,7 +20,7 @@ const (
 	minPercent    = 15
 	// A node collects up to quietFactor times less often, as long as that takes no more than quietSlackBytes or
 	// quietPercent of its heap. A collection costs as much as hundreds of queries, and on one core it delays them.
-	quietFactor, quietSlackBytes, quietPercent = 8, 16 << 20, 75
+	quietFactor, quietSlackBytes, quietPercent = 8, 16 << 20, 50
 	// leastHeapBytes is the size that Go assumes of any smaller heap.
 	leastHeapBytes = 4 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
