@@ -39,7 +39,7 @@ func (x *execution) guess(p *Prepared) bool {
 	if x.replan(p) != nil || !p.statement.onlyReads {
 		return false
 	}
-	x.snapshot = snapshot
+	x.snapshot, s.tookSnapshot = snapshot, true
 	return true
 }
 

@@ -83,8 +83,9 @@ type Session struct {
 
 	// pipelined is set once the caller reports what it receives. Then recent holds what was
 	// asked for after the last input arrived and after the session's last commit.
-	pipelined bool
-	recent    sharedSnapshot
+	pipelined    bool
+	recent       sharedSnapshot
+	tookSnapshot bool
 }
 
 // sharedSnapshot is a snapshot that several statements may use while it is young.
@@ -392,7 +393,11 @@ func (s *Session) ReportParameters(report func(name, value string)) {
 // snapshot, and no statement has run since it was asked for.
 func (s *Session) Received(prefetched backend.SnapshotFunc) {
 	s.pipelined, s.recent = true, sharedSnapshot{prefetched: prefetched, since: time.Now()}
+	s.tookSnapshot = false
 }
+
+// TookSnapshot reports whether a new one has been needed since the last input.
+func (s *Session) TookSnapshot() bool { return s.tookSnapshot }
 
 // maxSharedAge keeps a statement's snapshot fresh when it waited behind a slow one.
 const maxSharedAge = 20 * time.Millisecond
@@ -407,7 +412,7 @@ func (s *Session) snapshot(ctx context.Context, started time.Time) (backend.Snap
 
 // freshSnapshot returns one that holds all that was acknowledged before the statement arrived.
 func (s *Session) freshSnapshot(ctx context.Context, started time.Time) (backend.Snapshot, error) {
-	if started.Sub(s.recent.since) >= maxSharedAge {
+	if s.tookSnapshot = true; started.Sub(s.recent.since) >= maxSharedAge {
 		s.recent = sharedSnapshot{}
 	}
 	if s.recent.taken.Catalog != nil {

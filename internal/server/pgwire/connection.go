@@ -113,7 +113,7 @@ func (c *connection) serve() {
 		err = c.serveMessage()
 	}
 	if errors.Is(err, poller.ErrNoInput) {
-		if err = c.raw.Rest(c.resume); err == nil {
+		if err = c.raw.Rest(c.resume, c.session.TookSnapshot()); err == nil {
 			rests = true
 			return
 		}

@@ -29,6 +29,7 @@ const (
 // startUp takes a connection from its first byte to its first ReadyForQuery.
 func (c *connection) startUp() error {
 	defer time.AfterFunc(loginTimeout, c.raw.Break).Stop()
+	c.raw.LoggingIn = true
 	startup, err := c.receiveStartup()
 	if err != nil {
 		return err
@@ -57,7 +58,7 @@ func (c *connection) startUp() error {
 	}
 	c.session.Attach(c, c.raw.RemoteAddr().String())
 	c.audit(audit.Login, user)
-	c.raw.Job.User = user
+	c.raw.Job.User, c.raw.LoggingIn = user, false
 	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.session.ProcessID(), SecretKey: c.session.CancelKey()})
 	c.sendReady()

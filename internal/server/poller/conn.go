@@ -24,6 +24,8 @@ type Conn struct {
 	Waiter Waiter
 	// MayRest has Read return ErrNoInput in place of waiting.
 	MayRest bool
+	// LoggingIn has Read wait for no beat.
+	LoggingIn bool
 	// Job resumes the connection after a Rest. Its owner sets the User.
 	Job cpu.Job
 
@@ -33,6 +35,7 @@ type Conn struct {
 	// brimming says that the last read filled its buffer, so that more has probably arrived.
 	brimming bool
 	woken    chan struct{}
+	habit    habit
 
 	// mu hands the fields below to the Intake while the connection waits, and keeps fd from
 	// being used once it is closed.
@@ -41,6 +44,9 @@ type Conn struct {
 	// watched is what the watcher has last been told, and waiting says that the connection waits for that.
 	watched interest
 	waiting bool
+	// prompt says that the input is to be read as it comes. promptWatched is like watched.
+	prompt        bool
+	promptWatched interest
 	// inputEnded says that this side has shut down reading, which the socket reports as a hang-up.
 	inputEnded bool
 	// onInput is set from Rest until it is called. arrived[taken:] is what was read meanwhile, and rested says that Read has yet to report that.
@@ -105,14 +111,15 @@ func (c *Conn) Read(into []byte) (int, error) {
 var ErrNoInput = os.ErrDeadlineExceeded
 
 // Rest follows ErrNoInput. Unless it fails, the caller gives the connection up, and some goroutine calls resume once Read has something to report.
-func (c *Conn) Rest(resume func()) error {
+// tookSnapshot says whether the last input needed one.
+func (c *Conn) Rest(resume func(), tookSnapshot bool) error {
 	if c.Waiter != nil {
 		c.Waiter.BeginWait(true)
 	}
 	c.Job.Done()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.onInput, c.into = resume, nil
+	c.onInput, c.into, c.prompt = resume, nil, c.habit.note(tookSnapshot)
 	return c.watchLocked(forInput)
 }
 
@@ -167,7 +174,7 @@ func (c *Conn) await(into []byte) error {
 	}
 	c.Job.StepAside()
 	c.mu.Lock()
-	c.into = into
+	c.into, c.prompt = into, into != nil && c.LoggingIn
 	wanted := forInput
 	if into == nil {
 		wanted = forRoom
@@ -186,13 +193,20 @@ func (c *Conn) watchLocked(wanted interest) error {
 		c.watched, c.waiting = wanted, true
 		c.intake.engaged.Add(-1)
 	}
+	// If this fails, the next beat reads the input.
+	if err == nil && c.prompt && c.intake.prompt.watch(c.fd, c.promptWatched, forOneInput) == nil {
+		c.promptWatched = forOneInput
+	}
 	return err
 }
 
 // fill is the Intake's part of await and Rest. It reports whether the connection was waiting.
-func (c *Conn) fill(b *batch, late bool) bool {
+func (c *Conn) fill(from *watcher, b *batch, late bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if from == c.intake.prompt && (!c.prompt || !c.waiting) {
+		return false
+	}
 	if !c.waiting {
 		// Input has come for a connection that is busy. If this fails, the next beat tries again.
 		if !c.closed && c.intake.watcher.watch(c.fd, c.watched, forNothing) == nil {
@@ -202,7 +216,7 @@ func (c *Conn) fill(b *batch, late bool) bool {
 	}
 	c.waiting = false
 	c.intake.engaged.Add(1)
-	switch scratch := c.intake.scratch[:]; {
+	switch scratch := from.scratch[:]; {
 	case c.onInput != nil:
 		c.count, c.err = cpu.ReadNow(uintptr(c.fd), scratch)
 		c.arrived, c.taken, c.rested, c.brimming = append(c.arrived[:0], scratch[:c.count]...), 0, true, c.count == len(scratch)
@@ -211,7 +225,7 @@ func (c *Conn) fill(b *batch, late bool) bool {
 	default:
 		return true
 	}
-	c.batch, c.unread = b, 0
+	c.snapshot, c.batch, c.unread = nil, b, 0
 	if !late {
 		return true
 	}

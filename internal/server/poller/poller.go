@@ -4,7 +4,7 @@
 // A statement cannot run before a clock read that began after it arrived, and those are
 // paced. So nothing is gained by waking a thread when a request arrives. Once a beat, one
 // goroutine reads every connection that has input, asks for one snapshot, and resumes them
-// when the clock has answered.
+// when the clock has answered. Input that is likely to need no snapshot is read as it comes.
 //
 // A batch's snapshot is asked for after all its input was read, and while none of its
 // connections was running a statement.
@@ -44,15 +44,14 @@ type Config struct {
 
 // Intake watches a set of connections.
 type Intake struct {
-	config  Config
-	watcher *watcher
-	ended   chan struct{}
+	config Config
+	// watcher has all connections that wait, and prompt also those whose input should wait for no beat.
+	watcher, prompt *watcher
+	running         sync.WaitGroup
 	// engaged counts the connections that are not waiting for their clients.
 	engaged atomic.Int64
 	// silent says that the clock has not answered since a batch gave up on it.
 	silent atomic.Bool
-	// scratch is what a resting connection is read into.
-	scratch [8 << 10]byte
 
 	mu sync.Mutex
 	// conns is keyed by descriptor.
@@ -65,15 +64,23 @@ func New(config Config) (*Intake, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &Intake{config: config, watcher: watcher, ended: make(chan struct{}), conns: map[int32]*Conn{}}
-	go in.run()
+	prompt, err := newWatcher()
+	if err != nil {
+		watcher.close()
+		return nil, err
+	}
+	in := &Intake{config: config, watcher: watcher, prompt: prompt, conns: map[int32]*Conn{}}
+	in.running.Go(in.run)
+	in.running.Go(in.runPrompt)
 	return in, nil
 }
 
 // Close stops the Intake. Its connections must have been closed.
 func (in *Intake) Close() {
 	in.watcher.stop()
-	<-in.ended
+	in.prompt.stop()
+	in.running.Wait()
+	in.prompt.close()
 	in.watcher.close()
 	in.config.Line.Dismiss()
 }
@@ -124,7 +131,6 @@ func (in *Intake) release(b *batch) {
 }
 
 func (in *Intake) run() {
-	defer close(in.ended)
 	var tempo tempo
 	timer, runtime := time.NewTimer(0), cpu.RealRuntime()
 	for last := time.Now(); ; {
@@ -133,7 +139,7 @@ func (in *Intake) run() {
 			return
 		}
 		now := time.Now()
-		next := in.take(ready, now, now.Sub(last) >= longGap)
+		next := in.take(in.watcher, ready, now, now.Sub(last) >= longGap)
 		if len(next.conns) == 0 {
 			continue
 		}
@@ -151,6 +157,12 @@ func (in *Intake) run() {
 			runtime.Sleep(left)
 		}
 		in.awaitClock(next)
+	}
+}
+
+func (in *Intake) runPrompt() {
+	for ready, open := in.prompt.next(); open; ready, open = in.prompt.next() {
+		in.release(in.take(in.prompt, ready, time.Now(), false))
 	}
 }
 
@@ -175,14 +187,14 @@ func (in *Intake) awaitClock(b *batch) {
 const longGap = 10 * time.Millisecond
 
 // take does the reads that the given descriptors' connections are waiting for.
-func (in *Intake) take(ready []int32, now time.Time, late bool) *batch {
+func (in *Intake) take(from *watcher, ready []int32, now time.Time, late bool) *batch {
 	taken := &batch{conns: make([]*Conn, len(ready)), read: now}
 	in.mu.Lock()
 	for i, fd := range ready {
 		taken.conns[i] = in.conns[fd]
 	}
 	in.mu.Unlock()
-	taken.conns = slices.DeleteFunc(taken.conns, func(c *Conn) bool { return c == nil || !c.fill(taken, late || len(ready) == maxBatch) })
+	taken.conns = slices.DeleteFunc(taken.conns, func(c *Conn) bool { return c == nil || !c.fill(from, taken, late || len(ready) == maxBatch) })
 	return taken
 }
 

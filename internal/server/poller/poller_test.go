@@ -218,3 +218,52 @@ func TestABusyConnectionIsLeftAloneAndMissesNothing(t *testing.T) {
 	}
 	expect("", io.EOF)
 }
+
+func TestADriversStepsAreForeseen(t *testing.T) {
+	// A query is q, and a step that needs no snapshot is a dot.
+	for _, steps := range []string{"q", ".", ".q", ".q.", "..q.", ".qq.", "..qqq.."} {
+		var h habit
+		for i := range 20 * len(steps) {
+			prompt := h.note(steps[i%len(steps)] == 'q')
+			if i >= 4*len(steps)+4 && prompt != (steps[(i+1)%len(steps)] == '.') {
+				t.Fatalf("%s: step %d was not foreseen", steps, i+1)
+			}
+		}
+	}
+	var h habit
+	for i := range 1000 {
+		if h.note(i%10 != 0) {
+			t.Fatalf("a rare ping took query %d out of its batch", i+1)
+		}
+	}
+}
+
+func TestInputThatNeedsNoSnapshotWaitsForNoBeat(t *testing.T) {
+	in, stuck, ended := start(t, new(atomic.Uint64), true), make(chan struct{}), make(chan struct{})
+	defer close(ended)
+	in.config.Beat = sync.OnceValue(func() time.Duration {
+		close(stuck)
+		<-ended
+		return 0
+	})
+	other, waiting := connect(t, in)
+	_, _ = other.Write([]byte{0})
+	_ = waiting.Rest(func() {}, true)
+	<-stuck
+	client, server := connect(t, in)
+	for range 10 {
+		server.habit.note(false)
+	}
+	server.MayRest = true
+	for i := range byte(100) {
+		got, resumed := []byte{0}, make(chan struct{})
+		if _, err := server.Read(got); !errors.Is(err, ErrNoInput) || server.Rest(func() { close(resumed) }, false) != nil {
+			t.Fatalf("it cannot rest after %v", err)
+		}
+		_, _ = client.Write([]byte{i})
+		<-resumed
+		if _, err := server.Read(got); err != nil || got[0] != i || server.TakeSnapshot() != nil {
+			t.Fatalf("input %d came as %d, with %v or a snapshot", i, got[0], err)
+		}
+	}
+}

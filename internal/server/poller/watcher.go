@@ -24,6 +24,8 @@ type watcher struct {
 	ringing syscall.RawConn
 	events  [maxBatch]unix.EpollEvent
 	ready   []int32
+	// scratch is what a resting connection is read into.
+	scratch [8 << 10]byte
 }
 
 func newWatcher() (*watcher, error) {
@@ -54,8 +56,9 @@ type interest uint32
 const (
 	unwatched interest = 0
 	// Input is reported for as long as there is any, so a client that takes turns with the node costs no call.
-	forInput interest = unix.EPOLLIN
-	forRoom  interest = unix.EPOLLOUT | unix.EPOLLONESHOT
+	forInput    interest = unix.EPOLLIN
+	forOneInput interest = unix.EPOLLIN | unix.EPOLLONESHOT
+	forRoom     interest = unix.EPOLLOUT | unix.EPOLLONESHOT
 	// A hang-up is reported whatever the interest, but then only once.
 	forNothing interest = unix.EPOLLONESHOT
 )
@@ -78,7 +81,7 @@ func (w *watcher) next() (ready []int32, open bool) {
 	err := w.ringing.Read(func(bell uintptr) (found bool) {
 		found = w.poll()
 		if !found && !armed {
-			w.setBell(bell, forInput|unix.EPOLLONESHOT)
+			w.setBell(bell, forOneInput)
 			// A socket that became ready just before does not always ring it.
 			armed, found = true, w.poll()
 		}
