@@ -58,6 +58,8 @@ here are from the time of each decision. Packages have the names that they had t
 - [One scheduler, by measured cost](scheduler.md)
 - [Costly queries, bursts and backlogs](sharing.md)
 - [A ration for costly queries](ration.md)
+- [A node past its peak](past-the-peak.md)
+- [Other clients than the load generator](other-clients.md)
 - [As few threads as keep queues short](threads.md)
 - [Saying where a slow statement waited](slow-statements.md)
 - [What stalls a small query on two cores](stalls.md)

@@ -50,3 +50,17 @@ Of a possible 4,800 answers it had 3,153. Ordering by a task's start gave 3,909,
 | --- | --- |
 | `TestACostlyScanStandsBackOnlyOnAFullMachineBesideManyCheapOnes` | `TestCostlyQueriesTakeWhatKeepsCheapOnesQuick` |
 | The poller's two tests of runners | `cpu/line_test.go`, with the same limits and more cases |
+
+## The first second
+
+A trace of it showed a node standing still for 200 ms before the first costly query came. The benchmark's 320 clients each started two more processes at that instant. They now start in the warm-up, and sleep in SQL.
+At half the load on 16 cores, the first second then had a p99 of 54 ms, and the next ones 14 to 20.
+
+| Floods of 80 clients with a new shape each, on three nodes and eight cores | The first second's p99, ms |
+| --- | --- |
+| As it is | 30, 38, 40, 37 |
+| A new flood starts at the least ration | 47, 26, 43, 20 |
+
+So that was not kept. A node on one thread also took 60 ms to add more, as only dear tasks counted. Any queue of tasks now does.
+
+`cpu-shortage` took 2.4 s at half the load on 16 cores, in one run. The node had worked off the clients' queue after 1.6 s.

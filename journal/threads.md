@@ -73,7 +73,7 @@ So only a lone thread hands over. A jam doubles the threads, and they stay for 2
 
 | Also tried or considered | Verdict |
 | --- | --- |
-| Collect every 16 s in place of 4, within three quarters of the heap and 256 MiB | Kept. With all the above, five one-core nodes at a quarter of the load went from a p99 of 13.4 ms to 10.5, and from 2.26 cores to 2.14, but from 2.5 GiB to 3.2. One run each |
+| Collect every 16 s in place of 4, within three quarters of the heap and 256 MiB | Kept. With all the above, five one-core nodes at a quarter of the load went from a p99 of 13.4 ms to 10.5, and from 2.26 cores to 2.14, but from 2.5 GiB to 3.2. One run each. It is now half of the heap |
 | One thread up to 0.75 cores | 2.86 cores against 2.90, on a slow host |
 | Read clients every 4 ms | 2.86 against 2.90, and p50 rose by 1 ms. Posts keep the clock's rounds going anyway |
 | A thread outside Go for the log's five calls, which would never wake the monitor | Not built. It might save 5% at light load, and would go around the file system that the fault tests use |
