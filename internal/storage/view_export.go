@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -74,6 +76,11 @@ func (v *View) export(c export.Cursor, limit int, dst []byte) ([]byte, error) {
 	page := export.Page{From: c.From, Segments: v.partsOf(c.Table, covered), Layered: v.partsOf(keyspace.LayerTable(c.Table), covered)}
 	v.from = c.From
 	return append(page.AppendHead(x.next.Append(dst)), x.sensors...), cmp.Or(v.checkUnexpired(c.Table), v.checkWhole(), v.checkKept(c.Table))
+}
+
+// Outline is that of a page, which may be of any range.
+func (s *Store) Outline(ctx context.Context, page *export.Page) error {
+	return page.Outline(s.segments(cpu.From(ctx)), func() error { return cpu.Yield(ctx) })
 }
 
 func (v *View) partsOf(table catalog.TableID, span keys.Span) (parts []segment.Part) {

@@ -59,12 +59,8 @@ func (x exporter) Outline(ctx context.Context, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, errForeignExport("page")
 	}
-	// Its own cache leaves that of the queries alone.
-	const cacheBytes = 32 << 20
 	cpu.StepAside(ctx)
-	files := segment.Files{Source: x.segments, Cache: new(segment.Cache), Task: cpu.From(ctx)}
-	files.Cache.SetLimit(cacheBytes)
-	if err := page.Outline(files, func() error { return cpu.Yield(ctx) }); err != nil {
+	if err := x.store.Outline(ctx, page); err != nil {
 		return nil, cmp.Or[error](context.Cause(ctx), sqlstate.Errorf(sqlstate.Unavailable, "%v", err))
 	}
 	return page.Append(nil), nil
