@@ -74,3 +74,19 @@ A backup's files have more than its snapshot: readings that were sealed later, d
 | Other writers | Refused until the table is whole | A write would uncover files that are half adopted. Before, one such reading failed the restore at its end |
 | Ids | New, with the first 10 bytes kept | A census may have condemned the old id. The shared bytes make a second upload harmless, and let the next backup use the files that it has |
 | Copies | The receiving node passes each MiB to all three holders | Writing it there first would be a fourth copy, and with one address all of it on one disk |
+
+`scripts/bench-restore`, three runs: 3.5 billion readings in 3,567 MiB took 10.5, 16.5 and 18.0 s to restore into six nodes. That is 200 to 340 million a second, where replaying gave 7. The one disk wrote three copies, so 600 to 1,000 MiB/s, and `dd` got 330 to 1,700 MB/s of it.
+At that rate 13 months of `veltra` take one to two days. All of it passes through the one machine that runs the program.
+
+### Shapes that it was not tuned to
+
+One range had 480,000 sensors in 20 lines, 8,000 lines of one sensor, 70,000 sensor names, and 600,000 texts that never repeat. The host was busy.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| One page's counts took 380 s | The indexes did not fit in the cache, and each sensor name loaded them again | A reader keeps them. Under 2 s |
+| The manifest had 19 MB, and the small lines took 29 s to restore | Each line listed all the files that it shares | From 512 lines on, neighbours share a part: 1 MB, and 8 s |
+| A merge still ran after eight minutes | It passed over its indexes once for each line of the range | Small lines go together |
+| The final `count(*)` always got `53000` | A scan that pauses within every turn never reported its work, so it was ended as one that waits | A pause reports it |
+
+A backup of all that still takes 11 s when nothing has changed, and up to 93 s beside merges.

@@ -58,7 +58,7 @@ An original can still delete what a clone that has never run names. The clone th
 
 ## Reads
 
-Blocks of 256 KiB are cached as files, and never synced, as frames check themselves. The first run of the tests gave `53000` for a stalled bucket: a request that has not *worked* for 200 ms ends after 1.85 s of waiting.
+Blocks, at first of 256 KiB, are cached as files, and never synced, as frames check themselves. The first run of the tests gave `53000` for a stalled bucket: a request that has not *worked* for 200 ms ends after 1.85 s of waiting.
 That would have ended honest queries of a slow bucket too. A wait for a bucket now counts as the request's work.
 
 Four nodes on a busy host, 300 devices, 130 days in 115 objects, and 30 ms added to each request. Single runs:
@@ -69,7 +69,22 @@ Four nodes on a busy host, 300 devices, 130 days in 115 objects, and 30 ms added
 | The line, all by day | 1.9 s; 1.45 s once a file's last two blocks are fetched together | 157; more | 30 ms |
 | One device, all its readings | 2.5 s | 522 | 49 to 64 ms |
 
-Tables are loaded 32 files at once, but chunks one after another, and those are most of the time. Reading chunks ahead across files is the next step.
 With the bucket stalled and 300 queries waiting for it, live queries through the same node took 3.4 ms on average, and none failed.
+
+### Reading ahead
+
+Tables were loaded 32 files at once, but chunks one after another. A reader now fetches together the chunks that no summary can stand for, and the tables of 128 files. Blocks are 64 KiB, and neighbours share a request.
+`scripts/bench-bucket`, cold, in ms: 384 devices for 13 months in 386 objects, 40 ms a request, with the server on the same 8 cores. These are single runs, and the changes were not timed apart unless the row says so.
+
+| One sensor name | Before | Now |
+| --- | --- | --- |
+| The line, an hour; a day by five minutes | 208; 321 | 198; 249 |
+| The line, all by day | 1,105 | 587 and 758 |
+| By Berlin's days; by its weeks | 2,685; 2,179 | 1,954; 1,260 |
+| One device, all by hour | 1,504 | 793 and 1,010 |
+| Its readings above a limit | 6,702 | 9,324 with the smaller blocks. 1,334 to 1,644 once the reader guessed the limit from the summaries that had left it open |
+| All its readings | Not timed | 11,425. 9,864 with reads joined across 96 KiB, and 4,633 once it kept its lead across the executor's seeks |
+
+Uploads go eight at a time, which took that move from 138 s on a busy host to 21. A slow read is also hedged to the other replicas, so the last row fetches everything three times.
 
 Not done: a test against Amazon's own S3, and a scrub of the bucket. A sweep finds only objects that are missing or have the wrong size.

@@ -73,3 +73,6 @@ With only the first three and the wait mended, three of four backups still ran o
 Two more runs of the last kind were cut off by their time limit. I guessed that 1.5 s passed before anything was copied, but the second row shows under 0.5 s. So the target is missed. The copying has not been profiled: each node fetches four files at once, and waits for each MiB before it asks for the next.
 
 **The script first reported 599 and 893 MiB/s, and both were wrong.** It counted the node's files when it was killed, and merges had replaced most of them before the repair began. The second figure was above the limit, which gave that away.
+
+Each fetch now reads two MiB ahead. With 10 GiB of history in day files, all of `veltra`, 32 cores and one disk, three runs gave 466, 501 and 424 MiB/s, with a p99 of 39, 13 and 17 ms. So one of three met both targets. The old fetch was not run on this data.
+Copying takes 3.5 core-seconds a GiB, over 40% of it in the kernel. With no load, three nodes on a busy host repaired about 0.75 GiB in 1.1 s. So under load the rest is probably waiting for turns and for the shared disk, which I did not show.

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 )
 
@@ -80,5 +82,18 @@ func TestAScanOfManySensorNamesReadsTheIndexOnlyAFewTimes(t *testing.T) {
 	// With no cache, each name takes its table twice, and its chunk.
 	if reads := source.reads.Load(); reads > 3*names+10 {
 		t.Errorf("%d names took %d reads", names, reads)
+	}
+}
+
+func TestAReadThatKeepsPausingCountsAsLongWork(t *testing.T) {
+	request := backend.WithArrival(t.Context(), backend.ArrivedAt(time.Now()))
+	task := cpu.New(1, cpu.RealRuntime()).Start(request, "")
+	defer task.Pause()
+	for task.Worked() < backend.LongWork {
+		Files{Task: task}.pause(false)()
+		steady(1000)
+	}
+	if (Files{Task: task}).pause(false)(); request.Worked.Load() < int64(backend.LongWork) {
+		t.Errorf("the request knows of %v of %v", time.Duration(request.Worked.Load()), task.Worked())
 	}
 }

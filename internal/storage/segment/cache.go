@@ -147,7 +147,12 @@ func (f Files) pause(forBucket bool) (resume func()) {
 	cpu.StepAside(f.Task)
 	f.Task.Pause()
 	end := func() {}
-	if request := backend.TimesheetOf(f.Task); forBucket && request != nil {
+	request := backend.TimesheetOf(f.Task)
+	// A task tells of its work only at the end of a turn, which one that keeps pausing never reaches.
+	if request != nil && f.Task.Worked() >= backend.LongWork && request.Worked.Load() < int64(backend.LongWork) {
+		request.Worked.Add(int64(backend.LongWork))
+	}
+	if forBucket && request != nil {
 		began, long := time.Now(), time.AfterFunc(backend.LongWork, func() { request.Worked.Add(int64(backend.LongWork)) })
 		end = func() {
 			long.Stop()
