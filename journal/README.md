@@ -20,6 +20,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [Closing without the disk](closing.md)
 - [What each beat costs](beat.md)
+- [Short beats](short-beats.md)
 - [Stragglers](stragglers.md)
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
 - [Failover by node pair](failover.md)

@@ -115,7 +115,7 @@ func (b *beat) choosePeriod() time.Duration {
 		return tickInterval
 	}
 	margin := led.margins / time.Duration(led.ahead)
-	wanted := max(quickPeriod, time.Duration(led.ahead)*periodPerRange, min(margin*2/3, 2*tickInterval))
+	wanted := max(quickPeriod, time.Duration(led.ahead)*periodPerRange, min(margin*2/3, tickInterval), min(margin/2, 2*tickInterval))
 	if h.config.Cores == 1 || h.liveness.watched > quickPeers || h.liveness.usualRoundTrip() > quickRoundTrip {
 		wanted = max(wanted, tickInterval)
 	}

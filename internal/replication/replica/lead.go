@@ -97,7 +97,13 @@ func (c *closer) spareTime(closed topology.Stamp) time.Duration {
 	if !c.closesAhead() || now == 0 || closed <= max(now, c.demand.Stamp) {
 		return 0
 	}
-	return max(min(time.Duration(closed-now)*clock.Tick-h.liveness.usualRoundTrip()/2, tickInterval)/2, 0)
+	// The frame has to get there, and its writes have to be applied.
+	left := max(time.Duration(closed-now)*clock.Tick-(h.liveness.usualRoundTrip()+clock.Tick)/2, 0)
+	// Copies further on may need the rest.
+	if c.replica.feeds() || c.control.margin > minMargin {
+		left /= 2
+	}
+	return min(left, tickInterval/2)
 }
 
 // currentMargin leaves time for nearly every write to commit, and then for a mark to get round.
