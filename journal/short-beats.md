@@ -42,7 +42,7 @@ I expected riding to make short beats free. Only about a fifth of Raft's frames 
 | Other changes | Before | After |
 | --- | --- | --- |
 | A lone statement commits from its own snapshot, and does not read the clock again. One client's changes a second to the hot line | 91 | 99, on a host that withheld CPU |
-| In a large cluster, a client that pauses between posts shares beats and rounds. Writes alone on 200 nodes | PATIENT_BEFORE | PATIENT_AFTER |
+| In a large cluster, a client that pauses between posts shares beats and rounds. Writes alone on 200 nodes | 6.2 cores, 14,800 messages of the clock and 9,200 of Raft a second | Not measured |
 
 ## The clock between real machines
 

@@ -16,6 +16,7 @@ Each row is a simulated case with that change alone.
 | One quick answer, asked for every 100 ms, made a keeper one of the usual three | Those stay for 2 s, unless one is late | 163 of 4,000 reads needed a hedge | 10 |
 
 Suspicion itself keeps its stretched limit. It makes a leader refuse writes, so two straggling followers would otherwise look like a lost majority. A lower cap on the limit was rejected for the same reason.
+At first a voter could take over at any time. Where whoever leads is the one that stalls, 100 stalls then caused 31 elections in place of 7, and 29 with 2 s of grace for a new leader. A voter that was itself deposed now keeps out for 20 s.
 I expected a straggling *follower* to delay a failover too, since both survivors had to time out. The case written for that passed before any change.
 
 ## A hot range's leader
@@ -24,6 +25,14 @@ A paused leader costs its readers 65 ms, and a hot range has most of a second's 
 So only a range with eight waiting readers is hasty, and only against a leader that has been steady, on a quick disk, and once in 2 s. Its readers wait 34 ms.
 
 The independent check had seen 70 to 294 ms under pauses, on a machine that was far short of CPU. On eight cores of their own, before this change, six nodes that were each paused in turn under a fifth of `veltra` had a p99 of 44 ms in the worst second.
+
+## A clock that stayed down
+
+On 492 machines with about 2,000 nodes, a zone returned. The meta range's leader, saturated by that, was moving keepers back there, which stops the clock until it has finished. The clock then had no majority for 70 s, until the run was ended.
+A node backed off only for reads that it had already sent. Each new read still started a round, and after 700 ms a hub sent that to both its relays and all five keepers: 186,000 messages a second in all.
+
+The pause now doubles with each unanswered round beyond twelve. Counting rounds, and not the time since an answer, also covers keepers that answer everything seconds late. With six, a read that had lost both relays took 38 ms, past its limit of 30.
+A large cluster also waits two minutes before a change that only spreads its keepers.
 
 ## Known issues that went
 

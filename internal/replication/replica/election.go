@@ -17,6 +17,7 @@ const (
 	// A voter campaigns after hastySilence, with no suspicion, if hastyWaits readers have had to wait meanwhile.
 	// A range has one such election in hastyInterval at most.
 	hastySilence, hastyWaits, hastyInterval = 2 * tickInterval, 8, 2 * time.Second
+	deposedFor                              = 20 * time.Second
 	// probeInterval paces the questions to a leader that may not be one.
 	probeInterval = 100 * time.Millisecond
 )
@@ -31,6 +32,8 @@ type elector struct {
 	campaigns                int
 	// ledAt is when the last new leader became known.
 	ledAt time.Duration
+	// deposedUntil is deposedFor after the replica last lost its leadership unasked.
+	deposedUntil time.Duration
 	// votedAt is when the replica's term or vote last changed.
 	votedAt time.Duration
 	// countedBy is when a vote that was slow to sync will have been counted. No new election is supported before.
@@ -44,6 +47,9 @@ func (r *replica) setLeader(leader topology.NodeID) {
 		refusal := &Refusal{Reason: NotLeader, Range: r.state.desc, Leader: leader}
 		if leader == 0 {
 			refusal.Leader = r.leading.successor
+		}
+		if r.leading.successor == 0 {
+			r.election.deposedUntil = h.now + deposedFor
 		}
 		if r.leading.term == r.log.term {
 			// It has stepped down, and no election tells the others.
@@ -122,6 +128,12 @@ func (e *elector) dropLeader() {
 	if e.campaignAt == h.now {
 		e.campaign()
 	}
+}
+
+// leaderStraggles is false for a voter that has lately done no better, since stalls may come from leading.
+func (e *elector) leaderStraggles() bool {
+	r, h := e.replica, e.replica.host
+	return r.readers.keen() && h.now >= e.deposedUntil && h.liveness.isLessSteady(h.liveness.peer(r.leader))
 }
 
 // hasten campaigns for a hot range whose leader has fallen silent, if that is unusual and an election would be quick. A false
@@ -229,7 +241,7 @@ func (e *elector) tick() {
 			r.watchFor(r.leader)
 		}
 		if h.liveness.live(r.leader) {
-			if active && h.now >= e.campaignAt && (e.leaderIsFar() || r.readers.keen() && h.liveness.isLessSteady(h.liveness.peer(r.leader))) {
+			if active && h.now >= e.campaignAt && (e.leaderIsFar() || e.leaderStraggles()) {
 				e.campaign()
 			} else if h.now >= e.auditAt {
 				e.auditAt = h.now + auditInterval
