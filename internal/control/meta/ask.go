@@ -23,8 +23,6 @@ const (
 	writeHedgeAfter = 250 * time.Millisecond
 	// In a large cluster a replica is more often slow because everyone is asking at once.
 	hedgePerNode = 200 * time.Microsecond
-	// retryPause follows a turn in which every replica declined.
-	retryPause = 20 * time.Millisecond
 )
 
 var (
@@ -57,14 +55,15 @@ func (c *Client) askWithin(ctx context.Context, limit time.Duration, r request) 
 	hedgeAfter += time.Duration(len(c.View().Nodes)) * hedgePerNode
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
-	inDoubt := false
+	inDoubt, turns := false, 0
 	for {
 		pause := hedgeAfter << len(silent)
 		if node := c.nextReplica(topology.NodeID(first.Load()), turn, silent); node != 0 {
 			turn, silent = append(turn, node), append(silent, node)
 			go c.attempt(ctx, node, r, attempts)
 		} else {
-			turn, pause = nil, retryPause
+			turn, pause = nil, pauseAfter(turns, len(c.View().Nodes))
+			turns++
 		}
 		select {
 		case a := <-attempts:
