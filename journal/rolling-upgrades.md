@@ -29,8 +29,17 @@ So such a program only refuses peers of another release: skipping a release need
 `TestUpgradeToTheNextRelease` builds the source a second time with `go build -overlay`, with the next version and a function that stores a new field of the catalog.
 A build tag would have left a test's code in the product.
 
+## Pinning the messages
+
+| Option | Verdict |
+| --- | --- |
+| Build the last release from git, and run it beside this one | Reasoned. It needs the history, covers only what its traffic sends, and says little about what broke |
+| An example of each message, written by hand | Reasoned. A new field would be left out of it |
+| **Examples filled by reflection, the shapes of what gob, CBOR and JSON encode, and the order of constants** | Each package has one `testdata/formats` |
+
+They pin layouts, not meanings. Payloads that a handler builds in place, such as those of a snapshot's chunks, are not covered. What a release stores is pinned by its folders in the acceptance tests.
+
 ## Not done yet
 
 - No range has a version of its own. Nothing needs one until a release changes how a range applies or stores.
-- Messages between nodes and fragments have no pinned fixtures. Closing and segments are about to change them.
 - The refusal of release 0.1.0's `shoal backup` still goes by its query's text. Without it that program exits 0 and leaves out the texts. It can go with `shoal.definitions`' part in backups.

@@ -1,0 +1,11 @@
+package policy
+
+import (
+	"testing"
+
+	"shoal/internal/values/wire/wiretest"
+)
+
+func TestFormatsAreAsPinned(t *testing.T) {
+	wiretest.Pin(t, wiretest.Constants(t, "ForRepair", "Target", "Split"))
+}

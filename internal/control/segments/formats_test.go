@@ -1,0 +1,16 @@
+package segments
+
+import (
+	"testing"
+
+	"shoal/internal/values/wire/wiretest"
+)
+
+func TestFormatsAreAsPinned(t *testing.T) {
+	var s Service
+	wiretest.Pin(t,
+		wiretest.Constants(t, "kindFetch"),
+		wiretest.Shapes(s.fetch, s.serveDigest, s.report, s.obey, s.countNeeded, s.serveCensus, s.serveEntries, s.serveCopies, s.serveTrouble, s.serveSite),
+		wiretest.Bytes("report", wiretest.Sample[Report]().encode()),
+	)
+}

@@ -1,0 +1,18 @@
+package plan
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"shoal/internal/values/wire/wiretest"
+)
+
+func TestFormatsAreAsPinned(t *testing.T) {
+	wiretest.Pin(t,
+		wiretest.Constants(t, "Count", "Equal", "ScalarSubquery", "InnerJoin", "Union", "PlantPart", "CountStat", "RowNumber", "RangeFrame", "Unbounded"),
+		fmt.Sprintln("numbered", wireTypes),
+		wiretest.Shapes(Fragment{}),
+		wiretest.Shapes(Map(wireTypes, func(t reflect.Type) any { return t })...),
+	)
+}
