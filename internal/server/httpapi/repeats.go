@@ -42,12 +42,14 @@ func isRepeatable(r *http.Request) bool {
 }
 
 func isRepeat(r, of *http.Request) bool {
-	if of == nil || !isRepeatable(r) || r.Method != of.Method || r.RequestURI != of.RequestURI || r.Host != of.Host || len(r.Header) != len(of.Header) {
+	if of == nil || !isRepeatable(r) || r.Method != of.Method || r.RequestURI != of.RequestURI || r.Host != of.Host {
 		return false
 	}
-	for name, values := range r.Header {
-		if name != "Content-Length" && !slices.Equal(values, of.Header[name]) {
-			return false
+	for _, header := range [...]http.Header{r.Header, of.Header} {
+		for name := range header {
+			if name != "Content-Length" && name != "Content-Encoding" && !slices.Equal(r.Header[name], of.Header[name]) {
+				return false
+			}
 		}
 	}
 	return true
@@ -99,9 +101,8 @@ type repeater struct {
 	handler http.Handler
 	request *http.Request
 	cancel  context.CancelFunc
-	// beforeLength and afterLength are the request's head as it is sent, around the digits of its Content-Length.
-	beforeLength, afterLength []byte
-	state                     repeaterState
+	heads   []head
+	state   repeaterState
 	// readBy and writeBy are the socket's deadlines.
 	readBy, writeBy time.Time
 
@@ -114,6 +115,14 @@ type repeater struct {
 	header http.Header
 	reply  []byte
 }
+
+// head is a repeat's as it is sent, around the digits of its Content-Length. A sender may compress only some of its bodies.
+type head struct {
+	beforeLength, afterLength []byte
+	header                    http.Header
+}
+
+const mostHeads = 2
 
 // run serves the first request and its repeats. It reports whether the connection can serve what follows them.
 func (p *repeater) run() (reusable bool) {
@@ -144,21 +153,29 @@ func (p *repeater) awaitRequest() bool {
 
 // readHead returns the length of a repeat's body. It reads nothing, and returns 0, unless the head of one has arrived whole.
 func (p *repeater) readHead() (length int64) {
-	const mostDigits = 10
 	arrived, _ := p.in.Peek(p.in.Buffered())
-	if p.beforeLength == nil && !p.learnHead(arrived) {
-		return 0
+	for i := 0; i < len(p.heads) || i < mostHeads && p.learnHead(arrived); i++ {
+		if size, length := p.heads[i].match(arrived); length > 0 {
+			_, _ = p.in.Discard(size) // That much is buffered.
+			p.request.Header = p.heads[i].header
+			return length
+		}
 	}
-	rest, repeats := bytes.CutPrefix(arrived, p.beforeLength)
+	return 0
+}
+
+// match returns the size of the head that starts some bytes, and the length of its body, or else 0.
+func (h *head) match(arrived []byte) (size int, length int64) {
+	const mostDigits = 10
+	rest, repeats := bytes.CutPrefix(arrived, h.beforeLength)
 	digits := 0
 	for ; digits < min(len(rest), mostDigits) && rest[digits]-'0' <= 9; digits++ {
 		length = 10*length + int64(rest[digits]-'0')
 	}
-	if !repeats || length == 0 || !bytes.HasPrefix(rest[digits:], p.afterLength) {
-		return 0
+	if !repeats || !bytes.HasPrefix(rest[digits:], h.afterLength) {
+		return 0, 0
 	}
-	_, _ = p.in.Discard(len(p.beforeLength) + digits + len(p.afterLength)) // That much is buffered.
-	return length
+	return len(h.beforeLength) + digits + len(h.afterLength), length
 }
 
 // learnHead keeps the head that starts some bytes, if net/http takes it for a repeat's.
@@ -169,19 +186,19 @@ func (p *repeater) learnHead(arrived []byte) bool {
 	if err != nil || !isRepeat(r, p.request) {
 		return false
 	}
-	head := bytes.Clone(arrived[:len(arrived)-text.Len()-parsed.Buffered()])
-	offset, lengths := 0, 0
-	for line := range bytes.Lines(head) {
+	sent := bytes.Clone(arrived[:len(arrived)-text.Len()-parsed.Buffered()])
+	learned, offset := head{header: r.Header}, 0
+	for line := range bytes.Lines(sent) {
 		name, value, _ := bytes.Cut(line, []byte(":"))
 		if offset += len(line); http.CanonicalHeaderKey(string(name)) == "Content-Length" {
-			lengths++
-			p.beforeLength, p.afterLength = head[:offset-len(value)+1], head[offset-2:]
-			if string(value) != " "+strconv.FormatInt(r.ContentLength, 10)+"\r\n" {
+			if learned.beforeLength != nil || string(value) != " "+strconv.FormatInt(r.ContentLength, 10)+"\r\n" {
 				return false
 			}
+			learned.beforeLength, learned.afterLength = sent[:offset-len(value)+1], sent[offset-2:]
 		}
 	}
-	return lengths == 1
+	p.heads = append(p.heads, learned)
+	return learned.beforeLength != nil
 }
 
 // serve answers a request whose head has been read, and reports whether another may follow.

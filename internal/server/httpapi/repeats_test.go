@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// echoing is a server of one connection. It answers with the request's header X and its body, but for some bodies that are commands.
+// echoing is a server of one connection. It answers with the request's encoding, its header X and its body, but for some bodies that are commands.
 type echoing struct {
 	*Server
 	net.Conn
@@ -50,7 +50,7 @@ func (e *echoing) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	default:
 		rest, err := io.ReadAll(r.Body)
-		fmt.Fprintf(w, "%s %s%s %v", r.Header.Get("X"), command, rest, err)
+		fmt.Fprintf(w, "%s %s%s %v", r.Header.Get("Content-Encoding")+r.Header.Get("X"), command, rest, err)
 	}
 }
 
@@ -97,6 +97,9 @@ func TestRepeatsAmongOtherRequestsAreEachAnswered(t *testing.T) {
 				case 3:
 					cut := 1 + random.IntN(60)
 					pieces, request = append(pieces, request[:cut]), request[cut:]
+				case 8, 9, 10, 11, 12, 13, 14, 15:
+					encoding := []string{"gzip", "gzip", "gzip", "br"}[random.IntN(4)]
+					request, want = strings.Replace(request, "Host: h\r\n", "Host: h\r\nContent-Encoding: "+encoding+"\r\n", 1), encoding+want
 				case 4, 5, 6, 7:
 					request, want = rawPost(header, "skip"+body), ""
 				}

@@ -9,7 +9,7 @@ const (
 	// Up to turnstileGroup requests pass in each turnstileWindow with no wait. Further ones go in groups of that size.
 	turnstileGroup, turnstileWindow = 16, 500 * time.Microsecond
 	// crowdPerThread is how many must wait for the process to get another thread.
-	crowdPerThread = 32
+	crowdPerThread = 160
 	// longestAtTurnstile leaves a request most of its deadline, however busy the process is.
 	longestAtTurnstile = 200 * time.Millisecond
 )
