@@ -59,3 +59,21 @@ One client posted to three nodes on busy cores, before the changes to sorting, f
 | Late readings, one for each sensor | 40 | Each is a row of its own |
 
 The last two are still that slow.
+
+## Where it stands
+
+| On 32 virtual cores, in turn | `1c3e3e9b` | After |
+| --- | --- | --- |
+| `flood` for 10 s, million readings a second, before the changes to sorting, floats and dictionaries | 1.95, 3.02, 3.00 | 2.55, 3.97, 4.22 |
+| `round-flushes` for 14 s, write p99 in ms. The host withheld CPU in all runs but the last | 4,686, 3,162, 234 | 354, 244, 202 |
+
+The later builds have other changes too. The first pair of floods ran on a new machine, whose host had yet to supply its memory.
+
+A joint flush is still far from its 100 ms. It seems to be plain lack of CPU, with the generator's own burst on the same cores: the slowest posts waited 51 ms to enter and read the clock, 32 for a turn, and 52 to commit.
+Its profile showed that few posts were served as repeats, since one pool of connections carries both plain and gzipped ones. A connection now keeps two heads.
+Also, a crowd now asks for a thread for each 160 that wait, not 32. Groups of 64 gained nothing.
+
+| Half of `round-flushes` on 16 cores, in turn | Before those two | After |
+| --- | --- | --- |
+| Cores | 6.1, 4.9, 5.7 | 5.5, 4.6, 4.9 |
+| Write p99, ms | 136, 129, 133 | 132, 119, 173 |
