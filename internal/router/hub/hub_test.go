@@ -141,7 +141,7 @@ func TestAZonesSizesFollowItsLoad(t *testing.T) {
 		return decider.Plan(now, c.load(1, 2_400_000, routingCores).Cluster, reading(now)).Sizes
 	}
 	idle, busy, lull, after := wanted(0, 0), wanted(wantedFor, 36), wanted(wantedFor+time.Second, 0), wanted(2*copiesShrinkAfter, 0)
-	if idle != (backend.HubSizes{Relays: 3, Hubs: 18}) || busy.Hubs != 34 || busy.Shares != 5 || lull != busy || after != idle {
+	if idle != (backend.HubSizes{Relays: 3, Hubs: 18}) || busy.Hubs != 42 || busy.Shares != 5 || lull != busy || after != idle {
 		t.Errorf("the sizes were %v, then %v under load, %v in a lull, and %v long after", idle, busy, lull, after)
 	}
 	if swamped := wanted(3*copiesShrinkAfter, 500); swamped.Hubs > 90 {
@@ -274,7 +274,7 @@ func TestLoadingCopiesCallsForNoMoreHubs(t *testing.T) {
 func TestHubsLeaveTheEarliestMachinesToTheData(t *testing.T) {
 	c := newCrowd(180).load(1, 0, 0)
 	for _, id := range c.Live[:6] {
-		c.loads[id] = backend.NodeLoad{Cores: 1, RoutingMillisPerSecond: 3000}
+		c.loads[id] = backend.NodeLoad{Cores: 1, RoutingMillisPerSecond: 2400}
 	}
 	for id, plan := range c.plans() {
 		if (plan.IsHub || plan.IsRelay) && id <= 60 {

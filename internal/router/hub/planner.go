@@ -97,14 +97,14 @@ type Planner struct {
 	unwantedAt, slowUntil time.Duration
 
 	// ranked are the zone's members, as rank returns them, and users adds its guests, in order of id. They are
-	// made from live, slow and keepers, and place, hubs and relays from them and placed.
+	// made from live, slow and keepers, and the rest from them and placed.
 	live, slow, spared      []topology.NodeID
 	keepers                 clock.Set
 	ranked, users           []topology.Node
 	fittest, machines, size int
 	placed                  backend.HubSizes
 	place                   Plan
-	hubs, relays            []topology.Node
+	hubs, relays, holders   []topology.Node
 }
 
 // Plan returns the node's place now.
@@ -135,18 +135,13 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	if decides {
 		plan.Sizes = sizes
 	}
-	if plan.IsHub || p.busy {
-		like := p.Self
-		if !plan.IsHub {
-			like = plan.Hubs[0]
-		}
+	routes := plan.IsHub || p.busy
+	if sizes.Shares > 0 && (routes || slices.ContainsFunc(p.holders, is(p.Self))) {
+		plan.Standing = p.newStanding(known, plan)
+	}
+	if routes {
 		if !plan.IsHub && !plan.IsRelay {
 			plan.Relays = p.ownRelays()
-		}
-		plan.Standing = newStanding(p.Self, like, p.hubs, sizes.Shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing })
-		if plan.Standing != nil {
-			p.far = plan.Standing.findFarHolders(p.Self, known, p.far)
-			plan.Standing.HotGap = time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(own.Cores, 1))
 		}
 		plan.Hubs = nil
 		return plan
@@ -250,6 +245,7 @@ func (p *Planner) locate() Plan {
 	slices.Reverse(relays)
 	roots, relays := relays[taken-rootCount:], relays[:taken-rootCount]
 	p.hubs, p.relays = rest[:min(count, len(rest))], relays
+	p.holders = rest[:max(min(count*p.placed.Shares/hubsPerHolder, end-taken), len(p.hubs))]
 	if slices.ContainsFunc(p.hubs, is(p.Self)) {
 		return Plan{Large: true, IsHub: true, Relays: p.ownRelays()}
 	}

@@ -10,7 +10,7 @@ import (
 const (
 	// usualShare is the part of its core that a hub should spend on requests. The rest is for
 	// bursts and for the nodes of a hub that fails. With several cores, requests queue less.
-	usualShare, multicoreShare = 0.35, 0.5
+	usualShare, multicoreShare = 0.28, 0.5
 	// There are standing copies if all reads, turned to one range, would take over crowdedShare of its voters' machines.
 	crowdedShare = 0.6
 	// They begin once that has been so for wantedFor.
@@ -21,8 +21,6 @@ const (
 	overfullShare = 1.12
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
 	leastCopies = 2
-	// The hubs of one share carry a new hot spot for all, so more shares need more hubs.
-	reservePerShare, mostReserve = 0.1, 0.6
 	// Hubs of one core take at most mostHubCores of the spare ones.
 	mostHubCores = 0.8
 	// The numbers grow at once, and shrink only after these times, since a new hub must first make its links and copies.
@@ -81,8 +79,7 @@ func (p *Planner) decide(now time.Duration, known Cluster, room int64) {
 	hubs := int(math.Round(routing / multicoreShare / cores))
 	if cores < 2 {
 		// Hubs that crowd the machines of the data, or each other, only add copies to keep.
-		reserve := 1 + min(reservePerShare*float64(max(p.sizes.shares.value-1, 0)), mostReserve)
-		hubs = min(int(reserve*routing/usualShare/cores), int(mostHubCores*float64(p.spareCores(known))))
+		hubs = min(int(routing/usualShare/cores), int(mostHubCores*float64(p.spareCores(known))))
 	}
 	p.sizes.hubs.follow(now, max(hubs, p.leastHubs(cores, machineCores)), hubsShrinkAfter)
 	p.sizes.relays.follow(now, p.relaysFor(max(p.sizes.hubs.value, routers), machineCores > 2*cores), hubsShrinkAfter)

@@ -17,7 +17,7 @@ const (
 func (p *Planner) isSlow(now time.Duration, known Cluster) bool {
 	// Every node plans anew at each such word, so only those that have a role or are next in line give it.
 	place, roles := slices.IndexFunc(p.ranked, is(p.Self)), len(p.relays)+usualHubs
-	if now >= p.slowUntil && place > 5*len(p.hubs)/4+roles && (place >= p.fittest || place < p.fittest-2*roles) {
+	if now >= p.slowUntil && place > 5*len(p.holders)/4+roles && (place >= p.fittest || place < p.fittest-2*roles) {
 		return false
 	}
 	if own := known.Load(p.Self); own.MachineStolen > slowStolen && own.MachineCores <= own.Cores && p.slowUntil-now < slowFor/2 {

@@ -11,6 +11,10 @@ import (
 // treeFanOut is how many hubs of its share each one feeds.
 const treeFanOut = 4
 
+// A holder carries a new hot spot for the hubs that lack its share. Where it would have over hubsPerHolder,
+// itself included, spare machines keep shares too.
+const hubsPerHolder = 2
+
 // easyReads is how many reads a second of one range its voters take from a zone, for each core that they have.
 const easyReads = 400
 
@@ -52,13 +56,22 @@ func dealShares(hubs []topology.Node, shares int, held func(topology.NodeID) bac
 	return holders
 }
 
-// newStanding returns the copies as self uses them, which is as the hub like does, or nil if there are none.
-func newStanding(self, like topology.NodeID, hubs []topology.Node, shares int, held func(topology.NodeID) backend.Share) *Standing {
-	if shares == 0 {
-		return nil
+// newStanding returns the copies as this node uses them. One that is no hub does so as its first hub does.
+func (p *Planner) newStanding(known Cluster, plan Plan) *Standing {
+	self, shares := p.Self, p.placed.Shares
+	s := &Standing{
+		holders: dealShares(p.holders, shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing }),
+		far:     make([]topology.NodeID, shares),
+		HotGap:  time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(known.Load(self).Cores, 1)),
 	}
-	s := &Standing{holders: dealShares(hubs, shares, held), far: make([]topology.NodeID, shares)}
-	s.place = float64(max(slices.IndexFunc(hubs, is(like)), 0)) / float64(len(hubs))
+	like := self
+	if !plan.IsHub {
+		like = plan.Hubs[0]
+	}
+	s.place = float64(max(slices.IndexFunc(p.hubs, is(like)), 0)) / float64(len(p.hubs))
+	if plan.IsHub || p.busy {
+		p.far = s.findFarHolders(self, known, p.far)
+	}
 	for nth, holders := range s.holders {
 		if i := slices.Index(holders, self); i >= 0 {
 			s.Own, s.position = backend.Share{Nth: nth, Of: shares}, i

@@ -12,7 +12,7 @@ func TestEachZoneKeepsEveryCellAndSpreadsItsReads(t *testing.T) {
 	for cell := range 7 {
 		readers, children, roots := map[topology.NodeID]int{}, map[topology.NodeID]int{}, 0
 		for id, plan := range plans {
-			if !plan.IsHub {
+			if plan.Standing == nil || !plan.IsHub && !plan.Standing.Keeps(cell) {
 				continue
 			}
 			source, keeps := plan.Standing.Feeder(cell), plan.Standing.Keeps(cell)
@@ -26,11 +26,11 @@ func TestEachZoneKeepsEveryCellAndSpreadsItsReads(t *testing.T) {
 			default:
 				readers[plan.Standing.Holders(cell)[0]]++
 			}
-			if children[source] > treeFanOut || readers[source] > 5 {
+			if children[source] > treeFanOut || readers[source] > hubsPerHolder+1 {
 				t.Errorf("hub %d feeds %d others cell %d, and serves %d", source, children[source], cell, readers[source])
 			}
 		}
-		if roots != 3 || len(readers) < 15 {
+		if roots != 3 || len(readers) < 30 {
 			t.Errorf("%d hubs ask the voters of cell %d, and %d serve it", roots, cell, len(readers))
 		}
 	}
@@ -40,7 +40,7 @@ func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
 	c := newCrowd(600).load(1, 2_400_000, 20)
 	before, lost := c.plans(), topology.NodeID(0)
 	for _, id := range c.Live {
-		if plan, load := before[id], c.loads[id]; plan.IsHub {
+		if plan, load := before[id], c.loads[id]; plan.Standing != nil {
 			load.Standing = plan.Standing.Own
 			if c.loads[id] = load; plan.Standing.Keeps(1) && plan.Standing.Feeder(1) == 0 {
 				lost = id
@@ -52,7 +52,7 @@ func TestAHubKeepsItsShareWhenAnotherIsLost(t *testing.T) {
 	for id, plan := range c.plans() {
 		if had := c.loads[id].Standing; had.Of > 0 && plan.Standing.Own != had {
 			t.Errorf("hub %d went from %v to %v", id, had, plan.Standing.Own)
-		} else if had.Of == 0 && plan.IsHub {
+		} else if had.Of == 0 && plan.Standing != nil {
 			replaced = replaced || plan.Standing.Keeps(1)
 		}
 	}

@@ -130,7 +130,9 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	}
 	for cell := range shares.Shares() {
 		for _, holder := range shares.Holders(cell) {
-			n.router.KeepLink(holder)
+			if !n.router.Forwards() {
+				n.router.KeepLink(holder)
+			}
 		}
 	}
 	n.standing.Store(place)
