@@ -80,7 +80,7 @@ I had worked the first out beforehand as 66 ms at each of three voters, and forg
 
 The next run, with those changes, had jumps of 778, 59, 253, 176, 67, 72, 180, 173 and 65. At the first, 17 holders served 102 hubs, and went from half busy to full. That made the zones add hubs, and 23 holders then rose by 30 points.
 So a forwarded read costs its holder 0.6 ms, while 207 machines stood idle. Those now keep shares as well, in place of extra hubs, which also had the clock to read. **That change has not run on real machines.**
-The 180 and 173 came while a zone that had returned was loading its copies again. Its return itself cost four seconds of 600 to 1,460, in which all its hubs copied the hot ranges, and machines of every zone stood still. That was not traced further.
+The 180 and 173 came while a zone that had returned was loading its copies again. Its return itself cost four seconds of 600 to 1,460, in which all its hubs copied the hot ranges, and machines of every zone stood still. Such hubs now copy from other zones' holders, one at a time. The pauses were not traced.
 
 ## A jump on four-core machines
 

@@ -122,7 +122,7 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 	data := h.data(f)
 	if m.urgent || data == nil || f.follower != nil && !f.stands() {
 		// A voter has agreed to the tree that this follower is in.
-		return m.urgent || f.follower != nil
+		return m.urgent || f.follower != nil && !f.stands()
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, float64(h.config.Store.Sensors(data))/lineSensors, 1)

@@ -73,6 +73,9 @@ func (p *standingPlace) HasRoom() bool {
 
 // Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and if it can one that is not slow, of its own zone.
 func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
+	if far := p.Holders(r)[1]; p.resting && far != 0 {
+		return []topology.NodeID{far}
+	}
 	if feeder := p.shares.Feeder(p.cell(r)); feeder != 0 {
 		return []topology.NodeID{feeder}
 	}
