@@ -40,6 +40,12 @@ A `DELETE` that was worked out before a step is refused, and worked out again. L
 `scripts/bench-replay` puts 45 million readings behind live ones, under all of `veltra` on six nodes. Two runs on a host that was short of CPU took 57 and 48 s.
 The median second's p99 went from 10 to 26 ms and from 8 to 11, and the worst seconds had 122 and 167. **So the minute is met, and the 15 ms is not.**
 
+Six nodes each let in 96,000 readings at once, all for two or three ranges, which apply a late one in about 340 ns on one core. Those ranges' readers waited behind them. A leader now spaces such commands out, by three times what they have lately cost.
+Two runs took 54 and 55 s. Their median seconds had 8.9 and 8.4 ms, nine in ten were within 13 and 15, and the worst had 105 and 48. That is the replay's first second, when queries queue for a core. **So the 15 ms is still missed in about five seconds of the minute.**
+A third run, on a starved host, got two 503s, and ended with no report. Half of that hour of a line then takes 3 to 6 ms to read, and 6 to 15 a minute later.
+
+Next, each node could let a backlog in by degrees. A third of applying is still the reading of each sensor's row, which is done twice.
+
 ## What the model found
 
 A view that stayed open across a `DELETE` and its `Reclaim` showed no readings in place of an error. [That was older](bugs/a-view-across-a-reclaim-missed-readings.md) than this work.

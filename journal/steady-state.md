@@ -18,7 +18,7 @@ I watched runs of a third to half of `veltra` second by second: p99, memory, and
 | Compactions kept their turn on a core while they synced | They give it up | Not measured |
 | All days end at once, so each node would merge on a whole core, and write 65 MB/s, for ten minutes (arithmetic) | After a second, a merge takes an eighth of the cores, or a quarter of one | Not measured under load |
 
-With the first three, full `veltra` after 25 minutes loaded had 266 ms in its first second, and at most 16 in the other 131.
+With the first three, full `veltra` after 25 minutes loaded had 266 ms in its first second, and at most 16 in the other 131. With all of them, full `ragged` had 28 in its first, and at most 25 after.
 On six nodes of one core, a quarter of `veltra` with seals and merges 110 times as often had a median second of 10 ms and a worst of 52. They took 17% of the CPU.
 
 I first meant merges to rest as transfers do, at a sixteenth of the cores. On one core that is 1.3 MB/s, so a step's first file could pass its deadline before the last was written.
@@ -61,7 +61,7 @@ A sensor's copy had 640 bytes of payloads, 136 of headers and 230 of log, and th
 | A log is a 96th of its tile, not a 32nd, since folds copy less | 257 to 181 |
 | Garbage may be 15% of a large heap, not 25% | About 80 MB a node (arithmetic) |
 
-Half of `ragged` took 6.7 GiB with 14 minutes loaded, and now takes 5.9 with 25. Blocks of 64 readings would leave sooner, but their headers would cost as much (arithmetic). Cutting the oldest block in half would save about 5% more, and is not built.
+Half of `ragged` took 6.7 GiB with 14 minutes loaded, and now takes 5.9 with 25. I took that to meet the 12 GiB, but **all of it, with 25 minutes, took 13.9 as its load ended and 12.8 after 45 s**. Blocks of 64 readings would leave sooner, but their headers would cost as much (arithmetic). Cutting the oldest block in half would save about 5% more, and is not built.
 
 ## Thirteen months
 
