@@ -50,7 +50,7 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int, yield f
 	const shortList = 32
 	pace := Pace{Yield: yield}
 	if wanted > shortList || wanted >= len(rows) || len(o) == 0 {
-		o.sort(columns, rows, &pace)
+		o.sort(withCoefficients(columns, len(rows)), rows, &pace)
 		return rows[:min(wanted, len(rows))], pace.Err
 	}
 	compare := func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) }
@@ -72,6 +72,23 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int, yield f
 		}
 	}
 	return best, pace.Err
+}
+
+// withCoefficients replaces a first column of short numerics of one scale with integers, if enough of it is to be sorted.
+func withCoefficients(columns []*types.Vector, rows int) []*types.Vector {
+	const fewRows = 32
+	if rows < fewRows || len(columns) == 0 || columns[0].Kind != types.KindNumeric || len(columns[0].Nulls) > 0 || columns[0].Len() > min(2*rows, longList) {
+		return columns
+	}
+	values := columns[0].Values
+	ints, scale := make([]int64, len(values)), values[0].Numeric().Scale()
+	for i, value := range values {
+		var small bool
+		if ints[i], small = value.Numeric().Small(); !small || value.Numeric().Scale() != scale {
+			return columns
+		}
+	}
+	return append([]*types.Vector{{Kind: types.KindInt, Ints: ints}}, columns[1:]...)
 }
 
 // Pace lets a loop that cannot return an error, such as a sort, yield.

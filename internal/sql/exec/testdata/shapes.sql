@@ -74,3 +74,9 @@ ORDER BY plant, line, device, sensor, ts DESC) n WHERE value > 24.8
 
 -- fleet/orders
 SELECT device, id, model FROM work_orders JOIN equipment USING (plant, line, device) WHERE status = 'open' ORDER BY opened_at DESC LIMIT 20
+
+-- device/grafana
+SELECT floor(extract(epoch FROM ts) / 5) * 5 AS time, avg(value) FROM readings WHERE plant = 'p0' AND line = 'l0' AND device = 'd00005' AND sensor = 'vibration' AND ts > now() - interval '10 minutes' GROUP BY 1 ORDER BY 1
+
+-- device/grafana_sensors
+SELECT floor(extract(epoch FROM ts) / 5) * 5 AS time, sensor, avg(value) FROM readings WHERE plant = 'p0' AND line = 'l0' AND device = 'd00005' AND ts > now() - interval '10 minutes' GROUP BY 1, 2 ORDER BY 1, 2
