@@ -27,6 +27,19 @@ Six nodes and the generator on eight cores, at `--scale 0.25 --warm-up 0s`. One 
 | With the slow hand-over, and one filler | 713 | 164 |
 | Staying with the leader while all nodes are behind | 158 | 75 |
 
+At `0124fc5` and just after, three seeds had 31, 618 and 627 ms in the worst 10 s. No query failed, and from the fifth second every p99 was under 20 ms. **The target of 25 ms from cold is missed.**
+
+At full size, on 32 cores, with seed 7 and one run each:
+
+| Build | Warm-up | Worst 10 s | Failed | Cores |
+| --- | --- | --- | --- | --- |
+| `aa28e93` | 10 s | 2,769 | | 13.9 |
+| Before the slow hand-over | 10 s | 150, at the jump | 693 in the warm-up | 9.1 |
+| The same | None | 1,139 | 27 | |
+| `0124fc5`, on a starved host | 10 s | 4,325. It was behind for 19 s, and then had 9 to 38 in each second | 10,761 in the warm-up | 12.7 |
+
+In that last run the machine's cores waited 551 s for the host, and three more runs timed out with thrice that. So it does not show whether the later changes help at full size.
+
 ## Wrong guesses
 
 - I expected reads at the leader to help a jump of the hot spot too. They made it worse, since all other copies were now cold when the load was spread at once.
