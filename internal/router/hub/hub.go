@@ -16,7 +16,7 @@ import (
 const (
 	// DirectLimit is the size of cluster up to which each node is its own hub.
 	DirectLimit = 16
-	// Above CrowdLimit nodes, whatever all of them fall back on is buried, and stays so. They then keep to their hubs and relays.
+	// CrowdLimit is the number of nodes above which whatever all of them fall back on is buried, and stays so. They then keep to their hubs and relays.
 	CrowdLimit = 128
 	// perNode is how many hubs a node knows. It uses the first two that are up.
 	perNode = 4
