@@ -39,6 +39,7 @@ Numbering each name's devices apart would save more, but changes how readings ar
 ## Wrong guesses
 
 - The first step for `ts::time < '06:00'` forgot that the answer also changes at midnight. Its new test found that.
+- Storage itself first declined short lines. The random tests, whose lines are short, then passed without reading any as a whole. The limit is now the executor's, and tests lower it.
 - I meant to turn `sum(value * rated)` into `sum(value) * rated`. That changes answers with infinities, so it still reads single readings.
 
 ## What is left

@@ -78,7 +78,7 @@ func (w *world) someWindow(id sensorID) scan.Window {
 
 // verifyLine reads each sensor of the line that a batch starts, from several of its readings on. It draws no random numbers.
 func (w *world) verifyLine(b scan.Batch, at *pin) error {
-	line := b.(scan.LineBatch).WholeLine()
+	line := b.(scan.LineBatch).WholeLine(0)
 	if line == nil {
 		return nil
 	}

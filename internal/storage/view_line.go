@@ -30,13 +30,11 @@ type wholeLine struct {
 
 var _ scan.LineBatch = (*batch)(nil)
 
-func (b *batch) WholeLine() scan.Line {
+func (b *batch) WholeLine(leastDevices int) scan.Line {
 	v := b.view
-	if !b.startsLine || b.first > 0 || b.end < len(b.layout.Slots) {
+	if !b.startsLine || b.first > 0 {
 		return nil
 	}
-	// A line of fewer is quicker to read as a batch.
-	const leastDevices = 48
 	groups := b.rest[:lineLength(b.rest)]
 	if len(groups) == 1 && b.end < leastDevices {
 		return nil

@@ -51,7 +51,7 @@ func (l *unevenLine) compare(t *testing.T, stamp topology.Stamp, classCount int,
 	got, want, present := make([]scan.Summary, count), make([]scan.Summary, count), make([]int64, classCount)
 	classesOf := func(b scan.Batch) scan.Classes { return classesOf(allDevices(b)[classCount-1:], classCount) }
 	check(t, view.Batches(func(b scan.Batch) error {
-		if line := b.(scan.LineBatch).WholeLine(); line != nil {
+		if line := b.(scan.LineBatch).WholeLine(0); line != nil {
 			key := scan.DerivedKey{Plan: classCount}
 			kept, _ := line.Derived(key).(keptClasses)
 			for batches, _ := line.Size(); batches > 0; batches-- {

@@ -6,7 +6,8 @@ import "shoal/internal/values/catalog"
 type LineBatch interface {
 	Batch
 	// WholeLine returns the view's batches of the line, if this is the first of them. It may return nil.
-	WholeLine() Line
+	// It is also nil for a line of one batch with too few devices.
+	WholeLine(leastDevices int) Line
 }
 
 // MaxLineClasses is the most classes that a Line's devices can be sorted into.

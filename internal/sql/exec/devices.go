@@ -35,6 +35,8 @@ type replica struct {
 	readings int
 	// covered counts the devices that the page has rows of, and mostDevices limits that.
 	covered, mostDevices int
+	// leastLine is that of the Executor.
+	leastLine int
 	// tables holds the encoded rows of the Shipped nodes.
 	tables  [][]byte
 	cutoffs cutoffs

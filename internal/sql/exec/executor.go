@@ -25,12 +25,17 @@ const maxFragments, maxFragmentBytes = 4096, 4 << 20
 type Executor struct {
 	// Memory may be nil. It is set before the Executor is used.
 	Memory *memory.Budget
+	// LeastLine is the fewest devices that are read as a whole line. It too is set before the Executor is used.
+	LeastLine int
 
 	mu sync.RWMutex
 	// fragments is keyed by the encoded form.
 	fragments map[string]*fragment
 	bytes     int
 }
+
+// DefaultLeastLine leaves out the lines that are quicker to read as a batch.
+const DefaultLeastLine = 48
 
 // fragment has a pool of idle fragmentTrees.
 type fragment struct {
@@ -55,7 +60,9 @@ type fragmentTree struct {
 }
 
 // NewExecutor returns an Executor.
-func NewExecutor() *Executor { return &Executor{fragments: map[string]*fragment{}} }
+func NewExecutor() *Executor {
+	return &Executor{LeastLine: DefaultLeastLine, fragments: map[string]*fragment{}}
+}
 
 // Execute implements scan.Executor.
 func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []scan.View, out []byte) (result []byte, resume keys.Key, err error) {
@@ -88,7 +95,7 @@ func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views
 	}
 	tree.warm(tree)
 	state := &tree.state
-	state.covered, state.mostDevices = 0, mostDevices
+	state.covered, state.mostDevices, state.leastLine = 0, mostDevices, e.LeastLine
 	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(state.sizeFor(cpu.From(ctx)), len(args))

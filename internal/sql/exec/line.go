@@ -50,7 +50,7 @@ func (e *eachBatch) readLine(batch scan.Batch) (done bool, err error) {
 	if f == nil || !ok || f.scan.filter.shared == nil {
 		return false, nil
 	}
-	line := first.WholeLine()
+	line := first.WholeLine(r.leastLine)
 	if line == nil || !f.findKey() {
 		return false, nil
 	}

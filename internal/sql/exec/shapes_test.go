@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -78,6 +79,7 @@ func BenchmarkFleetShapes(b *testing.B) {
 	for _, shape := range fleetShapes {
 		b.Run(shape.name, func(b *testing.B) {
 			c := sqltest.New(b)
+			c.SetLeastLine(exec.DefaultLeastLine)
 			shape.load(b, c)
 			s := c.Session(b)
 			eachQuery(b, "testdata/shapes.sql", func(name, query string) { measure(b, s, name, query) })

@@ -60,6 +60,7 @@ func New(t testing.TB) *Cluster {
 	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
 	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
 	c.catalog.Store(first)
+	c.SetLeastLine(8)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o monitor.Statement) {
 		if c.Observe != nil {
 			c.Observe(o)
@@ -67,6 +68,9 @@ func New(t testing.TB) *Cluster {
 	}})
 	return c
 }
+
+// SetLeastLine sets the executor's. It starts low, so that tests of few devices read whole lines.
+func (c *Cluster) SetLeastLine(devices int) { c.executor.LeastLine = devices }
 
 // DisableIndexes keeps storage from indexing any readings by time.
 func (c *Cluster) DisableIndexes() { c.store.Indexes.SetLimit(0) }
