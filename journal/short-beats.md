@@ -42,7 +42,7 @@ I expected riding to make short beats free. Only about a fifth of Raft's frames 
 | Other changes | Before | After |
 | --- | --- | --- |
 | A lone statement commits from its own snapshot, and does not read the clock again. One client's changes a second to the hot line | 91 | 99, on a host that withheld CPU |
-| In a large cluster, a client that pauses between posts shares beats and rounds. Writes alone on 200 nodes | 6.2 cores, 14,800 messages of the clock and 9,200 of Raft a second | Not measured |
+| In a large cluster, a client that pauses between posts shares beats and rounds. Writes alone on 200 nodes | 6.2 cores, 14,800 messages of the clock and 9,200 of Raft a second | 5.5 cores, 8,400 and 5,100, but on eight cores in place of 32, which also batches more |
 
 ## The clock between real machines
 
