@@ -39,6 +39,9 @@ Full `veltra` on 32 cores and a real disk, with two minutes preloaded, a jump ev
 
 The larger share of cores also shrank the pool from 15 holders to nine. That was not measured apart. Of 1,000 nodes' cores, 2.2 are the idle nodes' gossip and upkeep.
 
+At `97eb9f6a`, with all other work of this release, 6, 24, 200 and 1,000 nodes had 7.4, 13.7, 9.3 and 12.9 in their worst 10 s, on 7.4, 13.3, 11.2 and 14.1 cores.
+Writes alone on 200 nodes went from 7.9 cores to 6.8 with this change, on a starved host, and to 4.65 once posts shared the log's beats. The target is 4.
+
 ## What it costs
 
 A hub that is killed or paused takes along connections that were made to other nodes. With the flag on 20 nodes, an independent check found no wrong answer, but each fault or drain of a hub failed 47 to 172 queries of other nodes' clients, and none without it.

@@ -81,6 +81,7 @@ I had worked the first out beforehand as 66 ms at each of three voters, and forg
 The next run, with those changes, had jumps of 778, 59, 253, 176, 67, 72, 180, 173 and 65. At the first, 17 holders served 102 hubs, and went from half busy to full. That made the zones add hubs, and 23 holders then rose by 30 points.
 So a forwarded read costs its holder 0.6 ms, while 207 machines stood idle. Those now keep shares as well, in place of extra hubs, which also had the clock to read. **That change has not run on real machines.**
 The 180 and 173 came while a zone that had returned was loading its copies again. Its return itself cost four seconds of 600 to 1,460, in which all its hubs copied the hot ranges, and machines of every zone stood still. Such hubs now copy from other zones' holders, one at a time. The pauses were not traced.
+Two rehearsals with 96 nodes on 14 cores do not show that this helps: the return cost one second of 696 before it, and three of 850 to 1,480 after it, though the load generator was then short of CPU too.
 
 ## A jump on four-core machines
 
@@ -96,4 +97,4 @@ The demo now has eight nodes, each with too few reads to want a copy at once. In
 ## Tests that changed
 
 `TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` allowed the voters ten reads in all, and now three from each node, as an independent check advised.
-`TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom` succeeds it. Two tests of hubs expect fewer, as their least number now goes by machines.
+`TestThereAreNoStandingCopiesByDefault` went with that default, and `TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom` succeeds it. Two tests expect other numbers of hubs and holders.
