@@ -64,3 +64,6 @@ At half the load on 16 cores, the first second then had a p99 of 54 ms, and the 
 So that was not kept. A node on one thread also took 60 ms to add more, as only dear tasks counted. Any queue of tasks now does.
 
 `cpu-shortage` took 2.4 s at half the load on 16 cores, in one run. The node had worked off the clients' queue after 1.6 s.
+
+Once [the line no longer leaked](past-the-peak.md), eight floods of queries that were a little cheaper had 13 to 21 ms in their first seconds. Letting a new runner work for 5 ms before it looks at the network gave 13 to 42, in turn with those.
+On a slower host, eight of the earlier kind had 26 to 93.
