@@ -44,6 +44,9 @@ A large cluster also waits two minutes before a change that only spreads its kee
 
 The first one's test never had a learner: the move was refused, since the node did not answer within 2 s. Its successor slows the link once the learner is there.
 
+A search of 1,000 new seeds found one more. A leader was deposed while a change of members was committed and not released, and had the longest log. Raft lets no such replica campaign, and it forgot that commit
+only on hearing from a new leader, so the range had none for good. It now also forgets it before it campaigns.
+
 ## Not done
 
 - **An interrupted commit while the meta range is down.** Its records could be judged by reading all of them, but a record does not name the others, and a reader would then depend on other ranges' majorities.

@@ -260,7 +260,10 @@ func (e *elector) tick() {
 			r.tell(favoured, message{kind: kindSyncingVote, term: r.log.term})
 		}
 	} else if h.now >= e.campaignAt {
-		e.campaign()
+		// Raft does not campaign while a change of members is committed and not applied.
+		if r.raft.BasicStatus().RaftState != raft.StateFollower || r.forgetUnreleased() {
+			e.campaign()
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -291,4 +292,26 @@ func TestHandoverAndCloseLeaveNothingToReplay(t *testing.T) {
 	if *longest > 0 || c.leader(topology.MetaRange) <= 1 {
 		t.Errorf("a reader waited %v, and node %d leads the meta range", *longest, c.leader(topology.MetaRange))
 	}
+}
+
+// Node 1 has committed a change of members, and has not released it. It is
+// deposed by a candidate that is then lost, and only it can be elected.
+func TestADeposedLeaderWithAnUnreleasedChangeCanBeElectedAgain(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustChange(topology.GlobalRange, AddVoter{4})
+	r := c.replica(1, devices)
+	c.node(1).host.post(func() {
+		r.leading.unreleased = []inFlight{{first: r.log.lastIndex() + 1, last: math.MaxUint64, floor: never, pinned: never}}
+	})
+	c.isolate(3)
+	c.node(1).host.StartChange(devices, AddVoter{4}, func(error) {})
+	c.await("the change to commit", time.Second, func() bool { return r.raft.BasicStatus().GetCommit() > r.released })
+	c.crash(2)
+	c.node(1).host.post(func() {
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgVote.Enum(), From: new(uint64(2)), Term: new(r.log.term + 1)})
+	})
+	c.await("node 1 to be deposed", time.Second, func() bool { return r.leading == nil })
+	clear(c.cut)
+	c.awaitLeader(devices)
+	c.mustWrite(devices, testKey(1))
 }

@@ -475,20 +475,26 @@ func (r *replica) handleRaft(m *message) {
 		r.stepRaft(m.raft)
 		return
 	}
-	if r.raft.BasicStatus().GetCommit() > r.released {
-		// It has led, and what it committed without releasing is for the new leader to decide.
-		if r.advance(); r.condition != running {
-			return
-		}
-		if r.restartRaft(); !r.usable() {
-			return
-		}
+	if !r.forgetUnreleased() {
+		return
 	}
 	r.settled = m.index
 	r.hearLeader(m.flag)
 	r.skipCommitted(m.raft)
 	r.stepRaft(m.raft)
 	r.released = r.raft.BasicStatus().GetCommit()
+}
+
+// forgetUnreleased leaves what a former leader committed without releasing for the next to decide. It reports whether the replica still runs.
+func (r *replica) forgetUnreleased() bool {
+	if r.raft.BasicStatus().GetCommit() <= r.released {
+		return true
+	}
+	if r.advance(); r.condition != running {
+		return false
+	}
+	r.restartRaft()
+	return r.usable()
 }
 
 // hearLeader notes a message from the leader, which says whether the range closes ahead.
