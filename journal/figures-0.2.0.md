@@ -165,3 +165,80 @@ These were [measured for 0.1.0](figures-0.1.0.md), and not since:
 - The speed of import, backup and restore, and the cookbook's queries beside PostgreSQL.
 
 Never measured: a month of the whole fleet's history, or any history that is too large for the page cache.
+
+## On separate machines
+
+### The machines
+
+They were virtual, with 4 GiB a core. Their traffic passed through tunnels that used their own cores, 100 to 200 µs a packet at each end, and a round
+trip took about 2.5 ms. Some were three times slower than others, and the host throttled one that was over about 70% busy.
+
+Four-core clients sent the load to all the nodes, without TLS. Each figure is from one run on a new cluster, of a build that also logged some counters each
+second. Latencies are in ms. In these runs no answer was wrong, and every audit found all acknowledged writes.
+
+### One-core machines
+
+276 machines in five zones ran two nodes each. The full load is 20,000 queries and 500,000 readings a second, after ten minutes of history.
+
+```sh
+shoal bench --url $URL --token $TOKEN --clients 5 --set 'hot_spot.jump_takes="5s"' FLAGS
+```
+
+| | 80 s, two jumps | Five minutes, four jumps, a machine and a zone lost |
+| --- | --- | --- |
+| `FLAGS` | `--warm-up 40s --duration 80s --set 'hot_spot.jump_every="30s"'` | `--warm-up 30s --faults` |
+| Code | About `3ce5e09` | About `445fefa` |
+| p50 | 16 | 15 |
+| p99 | 41 | 47 |
+| p99 in the worst 10 s | **78**, the first 10; target 50 | **215**, as the zone went; target 100 |
+| p99 in the second of a jump | 131 and 78 | 82, 104, 350 as the zone went, and 126 |
+| Failed queries | 0 | 6 of 6 million |
+| A write's acknowledgement, p50 and p99 | 86 and 115 | 86 and 120 |
+| The nodes' cores, and memory in GiB | 43 and 55 | 39 and 58 |
+
+A query cost 4.5 messages, apart from replication. In both runs the first arrival of a hot spot was the slowest: p99 was 139 and 426 in that second.
+During the first load, one or two thousand requests got 503 and were sent again. A few said `58000`, although no node was down.
+
+| From second | Fault in the five-minute run | p99 in the worst second |
+| --- | --- | --- |
+| 126 | One of the first machines to join lost power | 42 in the next 10 s |
+| 181 to about 210 | A zone of 49 machines was cut off, a few at a time | 369. Five seconds were over 100. With the zone gone, a typical second had 35 to 45 |
+
+In another run the zone went 25 s after the machine, while that was being replaced. Two ranges then had no leader, refused with `58000`, and the run ended without an audit. One
+had lost two of its three voters. The other's members were not recorded.
+
+#### More load
+
+At `445fefa`, in steps of 30 s, with a jump every 35 s:
+
+| Queries/s sent, all but 5 queries answered | p50 | p99 in a typical second | p99 | p99 in the worst 10 s; target 100 |
+| --- | --- | --- | --- | --- |
+| 20,000 | 14 | 30 | 34 | 44 |
+| 40,000 | 16 | 45 | 78 | **133** |
+| 60,000 | 24 | 70 | 260 | **598** |
+| 60,000 again | 25 | 70 | 157 | **324** |
+
+89 machines at `--scale 0.3` held 20,000 queries/s at p99 127. Sent 60,000, they answered 32,000 a second, and were back to normal 4 s after the excess ended.
+That run had `--timeout 2s`, and `shoal.lead` at 150 ms.
+
+### Four-core machines
+
+One node a machine, `--scale 0.1` for each, and two minutes of history, at `445fefa`. So 58 machines took 116,000 queries and 2.9 million readings a second. The whole hot spot jumped at once.
+
+| 58 machines | 8 clients, 65 s, three jumps | 13 clients, 90 s, one jump |
+| --- | --- | --- |
+| p50 | 11 | 11 |
+| p99 in a typical second; target 25 | **30 to 75** | **30 to 60** |
+| p99 in the worst 10 s | **328** | **774**, the first 10 |
+| p99 in the second of a jump, and in the next | 264 and 30, 489 and 171, 268 and 63 | 313 and 26 |
+| Failed queries | 0 | 654 in the first 30 s, and none at the jump |
+| The nodes' cores | 64 | 63 |
+
+The clients' own delay had a p99 of 13 to 14, and is included. The balancer was still making several moves a second. In the second run a few nodes were overloaded from the warm-up until second 9, for reasons not known.
+
+| Machines | Queries/s held with p99 under 100 | p99 there | Next step | Of linear; target 80% |
+| --- | --- | --- | --- | --- |
+| 12 | 60,000 | 64 | 204 at 80,000 | |
+| 58 | 180,000 | 89 | 180 at 240,000, with none failed | **62%** |
+
+The steps lasted 10 and 30 s, and are too coarse to give that share to better than a quarter.

@@ -69,3 +69,40 @@ One node each, with two minutes preloaded, at about `c5fd6ea7`. The generator ha
 
 At 60 the machines were half busy, and the median was 22 to 25, of which the clock took 15. Its rounds were paced at 8 ms at a node and again at its relay, and nearly every round of a relay needed a second.
 In a jump all nodes copied the range before it was split, five lines in place of one.
+
+With both changed, 72 machines ran `91766ba0` at `--scale 10`, with enough connections. Their hosts were busier than those of the 60.
+
+| Run | Result |
+| --- | --- |
+| 200,000 queries a second, `--faults`, a zone cut off for 40 s, then a power cut | A median of 21 and a p99 of 108 in a typical second. Jumps gave 639, 700 and 4,456. Without the zone the rest were overloaded, and they had not caught up when the power went 40 s after its return. 2.1 million queries failed. The audit found every reading |
+| Steps of 30 s, with no faults | In the worst 10 s: 70 at 100,000, 309 at 150,000, and 2,818 at 200,000. 3,373 queries failed in all |
+
+The clock was still the largest wait of over half the slow statements. A machine sent 3,400 messages a second for 3,400 requests, and was 55% busy. No standing copies were kept, so each jump waited for copies. Nothing more was traced.
+
+## 492 one-core machines
+
+No more than 500 machines could be had, so each ran four nodes: as many as 1,000 with two. The load was all of `veltra`, with `--faults`. A zone was cut off for a minute, and a minute after its return all lost power.
+
+| Run | Code | Typical second | Jumps | The cut | The return | The power cut |
+| --- | --- | --- | --- | --- | --- | --- |
+| D | `dc666ded` | 40 | 1,171, 1,573; without the zone 2,400 to 3,500 | Up to 200 between jumps | **Nothing was answered for 70 s** | The generator had given up, so no audit |
+| | With the first fix | | | | | Begun twice. First the generator could not connect to the seed, which the joining nodes swamped. Then it was stopped for newer code |
+| E | About `83763067` | 45 | 778, 59, 253; without it 176, 67, 72; then 180, 173, 65 | 99, and once 171 | Four seconds of 600 to 1,460 | Back in 20 s, but **seven ranges refused writes** until the run ended 80 s later. No audit |
+| G | `6e8da126`, on other machines | 50 | 69, 72, 57; without it 1,524, 3,195, 221; then 121, 795, 87 | 791, and then about 115 | Up to 651 | Back in 20 s. One jump 15 s later failed queries. The audit found every reading |
+
+D's and E's figures are those of one client in six, since the runs ended early. Three faults showed only at this size, and two of them fed themselves:
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| Jumps took a second, with standing copies ready | Each of 140 hubs sent its first few reads, and its hedges, to the range's leader. That stalled for 300 ms, and the copies needed it to close their stamps | Hubs turn to the copies sooner, and spare the leader |
+| The clock stopped for good | The returning nodes swamped a keeper that was also a seed, just as the keepers changed. Then every hub asked all the keepers, at full pace, and they never caught up | Few nodes may ask the keepers, unanswered rounds slow a node down, and sound keepers are not changed at once |
+| The meta range elected no leader | Every node had logins to record, and asked each voter again every 20 ms. Three of those voters also held the seven ranges | The pause grows with the nodes and the failures. On 120 local nodes with no meta majority, a node's messages fell from 94 a second to 6.7 |
+
+The last cause was found by reading, and shown on one machine. That it was the only one on the 492 rests on run G.
+
+## What is left
+
+- Jumps while a zone is gone, and the first seconds of its loss and return. E and G differ more here than their code does.
+- A write waits 100 ms on one-core machines.
+- Leadership follows stolen time, which changes within ten seconds: 72 machines made four or five transfers a second. What that gains by itself was not measured.
+- Ten times the load.

@@ -144,7 +144,7 @@ I took the return's slow second for stale copies. `shoal.slow_statements` showed
 
 ## Two questions for real machines
 
-`scripts/machine` is one machine's part in these runs. Neither has been made.
+`scripts/machine` is one machine's part in these runs. [They were made later](many-machines.md).
 
 1. **Do jumps and a zone's loss stay under 100 ms in every second when packets have a real cost?** About 90 one-core machines in three zones, two nodes each, at `--scale 0.3 --query-rate 20000 --faults`.
    Run it with `--standing-copies`, without, and at `9e892a45`. That decides whether they become the default for small machines, or go.
