@@ -114,6 +114,108 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check of beats, idle sensors and adoption
+
+A model that wrote none of the product's code made these runs, on one 32-core machine whose shared cores other work kept at a load of 25 to 170. **The clusters kept their folders on tmpfs**, except in the rolling upgrades.
+The standard runs are unchanged. Every run that was begun is listed.
+
+### What it adds to the promises
+
+| # | Promise | Checked by |
+| --- | --- | --- |
+| 66 | Under the full load, nodes go to the next release, back and forward again, with no failed query and no second over 50 ms | `scripts/bench-event upgrade`, with a second build whose appends use a new kind of command once the upgrade is finalized |
+| 67 | Disks that segments have filled still answer, survive a kill of all nodes, and take writes once there is room | `fulldisk`, on disks of 320 MB: after a `DELETE`, a `TRUNCATE`, a retention, and with more nodes |
+| 68 | Sparkplug values and statuses are saved as sent, through deaths, rebirths and restarts | `sparkplug`: Eclipse Tahu's client and encoder, through Mosquitto |
+| 69 | A clone deletes nothing of its original's. A drain does not wait for a backup, which still restores | Four kinds of clone; three drains beside a paused backup |
+| 70 | Adopted segments behave as written ones do | `years`, whose table keeps being restored in place under faults, and is then corrected. `manylines`: six backups of 2,400 lines |
+| 71 | A sensor that has left memory is read, corrected, expired and backed up like any other | `idle`: 48 tables beside an earlier build that seals nothing |
+| 72 | Checkpoints that outlast seals, splits and starts give everything back | `cycles`: a few changes and a restart, over and over, beside 0.3.0 |
+| 73 | Forms of lines and kept connections change no reply. Shifts and times of day are PostgreSQL's, and so are views after a renaming | `bodies`; `years` around changes of the clock in seven zones; `schemas` |
+| 74 | Passed clients, and catalogs that come through hubs, change no answer | The record on 20 and on 136 nodes |
+
+### What was found
+
+| Found | Then |
+| --- | --- |
+| **A late refusal.** A `DROP` that met an outage waited for it twice, and was refused after 3.5 s. Its error was `40001`, which was taken for a conflict. Torture had once seen 3.7 s, which is two deadlines | That cause was fixed in `f550435d` |
+| **A wrong status.** After a restart of `shoal mqtt`, a Sparkplug metric with no quality stayed `STALE` for ever. A flapping edge node had 74 of 766 values rejected as late. Stored statuses were late too, and a birth made a false conflict | Fixed in `76886a50`. A kill of the command still loses the value in flight, as the manual says |
+| With `--pass-clients`, draining a hub failed up to 172 queries that were sent to other nodes | The promises say so. `shoal local` sets it only from 128 nodes |
+| Backups outlasted the checker's limit, and their leases kept 37,000 files on a node, where the cluster had 800 live ones. Two reads had no reply for 45 s | `sealed` passed at `48c7de42`, which reads distant chunks ahead. That this was the cause is not proved |
+| On full disks a large `INSERT ... SELECT` gets `40003`, and not `53100`. One restore of 43 ended with a bare `conn closed` under faults | Not fixed, as far as I know |
+
+**These checks missed three faults, which others found.** None was released. Increments went to the wrong columns after two restarts, which lost readings (`711c7b16`). A folder of an unreleased build lost its segments' names at its second start (`48c7de42`).
+A roll-up remembered unsealed readings (`b23a04c4`). The first was present in every passing run at `75a6ecf6`. It needs two saves and two starts with no new name or split between them, which my loads probably never gave.
+`cycles` and `reopen` were written afterwards. Each fails before its fix, and passes after it.
+
+The 40,000 refusals with `58000` of the last check came from its partitions, as far as small runs can tell. At 500 queries a second, 18 other faults gave none, and three partitions gave 421. A node that is cut off refuses within 10 ms, and the benchmark keeps asking it.
+
+### After the last fixes
+
+All these shared their cores, at a load of up to 110, much of it from my own runs. **None had a wrong answer or a lost write. Four failed on refusals, and were not run again.**
+
+| Code | Run, and its seed | Result |
+| --- | --- | --- |
+| `6e8da126` | `shoal torture`, 84211 | Twelve scenarios passed. `standing` **failed** on one `53000` during a drain. `repair` and `random` **failed**: a `DROP` was refused after 2.03 and 2.33 s |
+| `ce80408e` | `sealed`, 90533 | **Failed**: one write of old readings was refused after 2.48 s |
+| The same | `hubs`, `new` and `marks`, 90533; `cycles`, 4; `differ`, 70002; three upgrades that are killed as they start | Passed |
+| The same | The cases of the known bugs | 118 of 119 were right. One could not tell, as at 0.3.0 |
+| `80dc49ee` | `first`, 90533 | Passed: 260,164 writes |
+| With marks kept through a start that is killed | 90 s of restarts and kills of all nodes, 90533 | Passed. It is not known to fail without that change |
+
+**A `DROP` can still be refused late.** Both of those were retries, and probably waited for the lock that a failed attempt had left. It is a [known issue](../docs/reference/known-issues.md).
+
+Not repeated after `75a6ecf6`: `veltra`, `later`, `bench`, the starved runs and the tests on two cores. `standing` was not repeated after it failed.
+Not checked at all: power cuts, separate machines, over 136 nodes, Amazon's S3, and the default periods of sealing and idleness over hours.
+
+### At `75a6ecf6`
+
+The seed was 84211. **All passed, although this commit could lose readings.**
+
+| Run | Cores | Result |
+| --- | --- | --- |
+| `veltra`: the full load on six nodes, under 20 faults | 16, with the load's generator | 3.9 million answers were checked, 163 million readings audited, and the replicas agreed |
+| `first`; `later`; `hubs`; `bench` | 6 | 304,700, 260,931, 275,522 and 195,439 writes |
+| `starved`; `starved-hubs`; `naps`; `zombies` | 2 | No reply was late |
+| The cases of the known bugs | Shared | 117 of 119 were right, and two could not tell. One of those was right alone at `345ff99b` |
+| Nine upgrades | Shared | All whole |
+| `go test -timeout 30m ./...`, uncached | 2, shared | 16 minutes |
+
+`veltra` is not judged on speed. Its worst second had a p99 of 19 to 96 ms under a kill, a pause or a lost disk, and 533 under one partial partition. **The benchmark's own worst second was 2.4 s**, at about the time that all disks stalled just after ranges had changed.
+
+### The rolling upgrade
+
+| Commit | Result |
+| --- | --- |
+| `1c3e3e9b` | **Failed**: 37,866 queries timed out, and about 50 seconds were over 50 ms. The machine's host withheld 660 seconds of CPU. No answer was wrong |
+| `dc666ded`, twice, with under 5 seconds withheld | Passed. The worst second had 33 ms in both. Clients sent about 1,500 queries again after `57P01`, and none failed |
+
+### As changes landed
+
+All these shared their cores.
+
+| Code | Run, and its seeds | Result |
+| --- | --- | --- |
+| `1c3e3e9b` | `first`, 51807 | **Failed**: three refusals took 2.3 to 3.1 s, at a load of 60. Two of them had waited for a lock |
+| The same | `new` and `marks`, 51807; `fulldisk`, four times; the tests on two cores, half of them cached | Passed |
+| The same | `sparkplug`; `DROP` beside an outage | **Failed**, as above. They passed at `321ec49f` and `f550435d` |
+| `52ad87c9` | `sealed`, 3601 again | **Failed**, as above, with one refusal after 2.2 s and an unfinished audit too. Its drain ended. The stories of clones and drains passed |
+| `0bd0e88d` | `standing`, 51807 | **Failed**: two refusals took 2.12 and 2.14 s, on a crowded machine |
+| The same | `starved`; the two runs for `58000`; `years`, 21 | Passed |
+| `a15237c0` | `years`, 22; `sparkplug` | The first passed. The second **failed**, as it came before its fix |
+| `321ec49f` | `years`, 23; `idle`, 1 and 2; `bodies`, 1; passed clients | Passed. Five late replies in the last were not judged |
+| `c5fd6ea7` | `first` and `marks`, 51808; `years`, 24 | Passed |
+| `91f65453` | `schemas`, 5; three upgrades; `years`, 25, and `reopen`, both begun on 0.3.0 | Passed. `reopen` **failed** on a folder of `1c3e3e9b`, as expected |
+| `48c7de42` | `sealed`, 3601; that `reopen` | Passed, with three backups restored |
+| The same | `differ`, 70001 | **Failed** by my tolerance: four of 5,576 answers, all slopes and covariances of values near 10⁹, differed from PostgreSQL's in the fifth or sixth digit |
+| `b23a04c4` | `years`, 26 | **Failed** by my mistake: it emptied a table that a restore rightly refuses |
+| The same | `years`, 27; `rollups` | Passed |
+| `b5880cd8` | `years`, 28; `bodies`, 2 | The first passed. The second **differed** in one line that was both `Good` and `Bad`: the other status was kept |
+| `75a6ecf6` | `cycles`, 1 | **Failed**, as expected: a range stopped answering after 19 restarts |
+| `345ff99b` | `cycles`, 1 to 3, with 233 restarts; `manylines`; `idle`, 3; `late`; 136 nodes, 84211 | Passed. Deadlines were not judged in the last |
+
+The changed fault tests were read, and those of the hubs, cells, ration and `judgeSnapshot` that the last check had left. The MQTT outage test no longer crashed a node with posts in flight, and now does again.
+`TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` lets voters serve the first 50 ms, as the design now has it. The others are as strict as before.
+
 ## The check of sealed history
 
 A model that wrote none of the product's code made these runs, on one 32-core machine that other work kept at a load of 20 to 170. **The clusters kept their folders on tmpfs.**
