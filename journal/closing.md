@@ -194,6 +194,9 @@ Rule 10 failed four of eleven runs of the independent check, always after proces
 | A mapped file in the data folder | A store to a clean page waits for a frozen file system |
 | **Shared memory**, named after the folder, and valid only for the run that the disk knows as its last | Chosen. A mark costs five stores more |
 
+A run that was killed before it had logged its start left its own id there, which the disk did not know, so the marks were given up. The memory now also names the run before, until a mark changes.
+That was found by reading, after `shoal torture random` (seed 282658945) lost a snapshot in a lap with two such kills and no old disk. It is not proved to be that lap's cause.
+
 Rule 8 thus applies only after a reboot, on an old disk, or in a container with a new `/dev/shm`. The bound of an earlier loss is kept there too.
 Even then nothing is uncertain if the leader of the last opened term answers from the same run, since it made every mark since. That covers a power cut of all the other voters.
 In the scripted case of every subset of voters, with and without a partition, kills now lose no snapshot. `shoal torture` allows a lost snapshot only within 15 s of a start on an old disk, while another voter may be missing.

@@ -27,9 +27,13 @@ type heldMark struct {
 }
 
 // Stores to shared memory are atomic so that they happen in order, wherever the process is killed.
+// Another layout must keep the runs at other offsets, so that neither takes the other's marks for whole.
 type sharedHead struct {
+	forgotten atomic.Uint64
 	// run is the one whose marks these are, or 0 while they are not whole.
-	run, forgotten atomic.Uint64
+	run atomic.Uint64
+	// inherited is the run before, while the marks are as that left them. A run that is killed as it starts may never reach the disk.
+	inherited atomic.Uint64
 }
 
 // sharedMark is free if rangeID is 0. A new mark is written beside the old one, which current then leaves.
@@ -50,11 +54,15 @@ func (x *heldMarks) restore() {
 	}
 	x.layOut()
 	runs := h.identity.runs
-	left := runID(x.head.run.Swap(0))
-	whole := !h.identity.epochIsNew && left == runs[len(runs)-2].id
+	isLastRun := func(id *atomic.Uint64) bool { return runID(id.Load()) == runs[len(runs)-2].id }
+	whole := !h.identity.epochIsNew && (isLastRun(&x.head.run) || isLastRun(&x.head.inherited))
 	if whole {
 		x.forgotten = topology.Stamp(x.head.forgotten.Load())
+		x.head.inherited.Store(uint64(runs[len(runs)-2].id))
+	} else {
+		x.change()
 	}
+	x.head.run.Store(0)
 	for i := range x.slots {
 		slot := &x.slots[i]
 		if id, m := topology.RangeID(slot.rangeID.Load()), &slot.marks[slot.current.Load()%2]; whole && id != 0 {
@@ -65,6 +73,13 @@ func (x *heldMarks) restore() {
 	}
 	x.head.forgotten.Store(uint64(x.forgotten))
 	x.head.run.Store(uint64(h.identity.run()))
+}
+
+// change comes before any change to the marks.
+func (x *heldMarks) change() {
+	if x.head != nil {
+		x.head.inherited.Store(0)
+	}
 }
 
 func (x *heldMarks) layOut() {
@@ -95,6 +110,7 @@ func (x *heldMarks) hold(id topology.RangeID, taken mark, own bool) {
 	if held.newer(taken) == held.mark {
 		return
 	}
+	x.change()
 	if !known {
 		held.slot = x.freeSlot()
 	}
@@ -133,6 +149,7 @@ func (x *heldMarks) freeSlot() int {
 // drop forgets the mark of a range that the node has durably given up.
 func (x *heldMarks) drop(id topology.RangeID) {
 	if held, known := x.byRange[id]; known && x.head != nil {
+		x.change()
 		x.slots[held.slot].rangeID.Store(0)
 	}
 	delete(x.byRange, id)
