@@ -61,3 +61,8 @@ It is one run, of two lines, on 16 busy cores.
 
 On a smaller fleet, UTC days went from 1.2 to 1.9 s to 0.3 to 0.5, and Berlin's from 9.1 to 2.9. A read of three days or more is now divided among cores by batch,
 day tables are read 32 KiB at a time, and a reader gets only the segments near its window. Local days stay dear, since the day tables are of UTC.
+
+## One more run at full size
+
+At `eef1f1e7`, on a host that withheld a third of a core, `shift-review` had 15.5 ms in the worst 10 s after the default warm-up, on 11.6 cores. But 611 queries failed in that warm-up, so cold caches still miss the target.
+`control-room` ran just before it, with two cores withheld and no older build beside it: 10.1 cores, a p99 of 11.5, and 34 for writes. That is worse than at `fe68b8d`, and needs runs in turn.
