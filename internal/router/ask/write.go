@@ -84,6 +84,9 @@ type Write struct {
 	handedBack time.Duration
 	// reason is the last one that a leader gave for a refusal.
 	reason *sqlstate.Error
+	// noRoom is a refusal for want of disk or memory. It ends the write once the commands under way
+	// are answered, since the client can be told that nothing was written only if all were refused.
+	noRoom *sqlstate.Error
 	// detour, unless it is 0, is a member that follows a leader which this node cannot reach.
 	detour topology.NodeID
 }
@@ -109,6 +112,12 @@ func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 }
 
 func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
+	if j.noRoom != nil {
+		if slices.ContainsFunc(j.calls, func(c *call) bool { return !c.stalled }) {
+			return nil
+		}
+		return j.noRoom
+	}
 	now := j.asker.now()
 	inFlight := len(j.calls)
 	for _, c := range j.calls {
@@ -232,8 +241,17 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
 		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absence), j.reason)
-		if reply.Reason != nil && isFinal(reply.Reason) {
+		if reply.Reason == nil {
+			break
+		}
+		// These will outlast the request, wherever it is tried.
+		switch reply.Reason.Code {
+		case sqlstate.PastLimit, sqlstate.Conflict:
 			return reply.Reason
+		case pgerrcode.DiskFull, pgerrcode.OutOfMemory:
+			j.noRoom = reply.Reason
+			return nil
+		default:
 		}
 	case result.Status == command.Invalid:
 		j.Doubtful = true
@@ -281,11 +299,6 @@ func (j *Write) takesDetour(refused *call, hints []protocol.Hint) bool {
 		j.detour = refused.node
 	}
 	return refused.node == j.detour
-}
-
-// isFinal reports whether a refusal will outlast the request, wherever it is tried.
-func isFinal(reason *sqlstate.Error) bool {
-	return reason.Code == sqlstate.PastLimit || reason.Code == sqlstate.Conflict || reason.Code == pgerrcode.DiskFull || reason.Code == pgerrcode.OutOfMemory
 }
 
 // reachesPast reports whether hints show that span was cut by a split. Its leader

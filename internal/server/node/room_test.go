@@ -36,6 +36,10 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 	awaitCode(pgerrcode.DiskFull)
 	s.await(s.admin, "1,2", "SELECT string_agg(node_id::text, ',' ORDER BY node_id) FROM shoal.nodes WHERE problem = 'disk full'")
 	s.expect(s.admin, "UPDATE equipment SET model = 'm'", pgerrcode.DiskFull)
+	// These have many commands under way when the first is refused. The second is spooled.
+	for _, devices := range []int{1000, 3000} {
+		s.expect(s.admin, fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', 'd' || n, 's', to_timestamp(i), 1 FROM generate_series(1, %d) n, generate_series(1, 100) i", devices), pgerrcode.DiskFull)
+	}
 	s.must(s.admin, "DELETE FROM equipment WHERE device = 'b'")
 	s.must(s.admin, "ALTER SYSTEM SET shoal.retention = '90 years'")
 	s.await(s.admin, "1", "SELECT count(*) FROM equipment")
