@@ -51,6 +51,19 @@ A lone `TRUNCATE` of readings takes no lock and asks no range, so it still frees
 shows only as readings are saved. `40003` would have programs send the same late reading for ever. So a commit that saved anything succeeds with a
 warning, and the error stays where nothing was saved. A statement by itself keeps its error, which says what was saved, and is safe to send again.
 
+## A retried DROP that was refused late
+
+`shoal torture` saw refusals after 2.03 and 2.33 s. The log of the second showed 1.2 s of waiting for a lock. On a simulated clock, three causes showed, each with a test in `locks_deadline_test.go`.
+
+| Cause | Before | Now |
+| --- | --- | --- |
+| A definition waited up to 4 s for a lock, and an outage could begin at any time in those | `53000` after 2.3 s, for an outage from 1.9 s | It waits until its request is 1 s old |
+| Each look at a lock wiped out the request's waits, even a whole outage | A write that met two outages was refused after 2.2 s | A look that was held up for 400 ms stays charged |
+| A failed attempt tried to give up its lock once a second | The retry waited 0.8 s after the outage | Every 100 ms |
+
+Not chosen: to keep the 4 s and call a late refusal `40001`, as a contest for rows does. The client would wait as long as before, and a late `40003` has no other name.
+The price is that a reload gets `40001` behind another that takes over 1 s. Writes keep their 4 s, since a reload should not fail them.
+
 ## Tests that went
 
 | Test | Now |

@@ -66,7 +66,7 @@ func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
 
 // editAtOnce commits a definition by itself. It needs no lock, since no write can come between it and its commit.
 func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
-	return commit.AwaitLocks(x.ctx, func(bool) error {
+	return commit.AwaitClaims(x.ctx, func() error {
 		return x.ChangeCatalog(func(c *catalog.Catalog) error {
 			draft := catalog.Draft{Base: c.Clone(), Edited: c}
 			if err := edit(c); err != nil {

@@ -17,29 +17,50 @@ import (
 // A statement that drops or truncates a table locks it in the catalog until its transaction ends. The lock admits no other's
 // write, and a barrier ends those that are under way. So none is acknowledged and then destroyed. Queries never wait.
 
-// A statement waits up to lockWait for another transaction's locks and claims, and looks again every lockPoll.
-const lockWait, lockPoll = 4 * time.Second, 10 * time.Millisecond
+const (
+	// A write waits up to lockWait for another transaction's locks, and looks again every lockPoll.
+	lockWait, lockPoll = 4 * time.Second, 10 * time.Millisecond
+	// A definition waits until its request is claimWait old, which leaves time for its own steps and for a refusal.
+	// It may be a retry, behind the lock of an attempt that an outage ended.
+	claimWait = time.Second
+)
 
 // WaitError ends work that has had no effect, and may succeed once another transaction has ended.
 type WaitError struct{ Cause error }
 
 func (e WaitError) Error() string { return e.Cause.Error() }
 
-// AwaitLocks repeats work while it gives a WaitError. The attempts that do are not charged to the request.
+// AwaitLocks repeats a statement while it gives a WaitError.
 func AwaitLocks(ctx context.Context, work func(again bool) error) error {
+	return await(ctx, lockWait, work)
+}
+
+// AwaitClaims repeats a change of the catalog while it gives a WaitError.
+func AwaitClaims(ctx context.Context, change func() error) error {
+	patience := claimWait
+	if age := backend.TimesheetOf(ctx).Age(); age < backend.RefusalLimit {
+		patience -= age
+	}
+	return await(ctx, patience, func(bool) error { return change() })
+}
+
+// await charges the request for an attempt that met a lock only if the cluster held that attempt up.
+func await(ctx context.Context, patience time.Duration, work func(again bool) error) error {
 	request, began := backend.TimesheetOf(ctx), time.Now()
-	waited, excused := request.Waited.Load(), request.Excused.Load()
 	for again := false; ; again = true {
+		waited, excused := request.Waited.Load(), request.Excused.Load()
 		err := work(again)
 		held, waits := errors.AsType[WaitError](err)
 		if !waits {
 			return err
 		}
-		if time.Since(began) > lockWait {
+		if time.Since(began) > patience {
 			return held.Cause
 		}
-		request.Waited.Store(waited)
-		request.Excused.Store(excused)
+		if request.Waited.Load()-waited < int64(backend.HeldUpFrom) {
+			request.Waited.Store(waited)
+			request.Excused.Store(excused)
+		}
 		if cpu.From(ctx).Pause(); !wait.Sleep(ctx, lockPoll) {
 			return ctx.Err()
 		}
@@ -52,7 +73,7 @@ func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed
 	removed := edit.Removed()
 	backend.TimesheetOf(ctx).ExpectManySteps()
 	var locked []*catalog.Table
-	err := AwaitLocks(ctx, func(bool) error {
+	err := AwaitClaims(ctx, func() error {
 		return change(func(c *catalog.Catalog) error {
 			if err := CheckUnclaimed(c, t.Pending.Holder(), edit); err != nil {
 				return err

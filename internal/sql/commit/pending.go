@@ -17,6 +17,8 @@ const (
 	pendingLease, renewEvery = 10 * time.Second, 2500 * time.Millisecond
 	// settleWait is how long a transaction that a fault has ended waits to be tidied away. Its refusal must not be late.
 	settleWait = 100 * time.Millisecond
+	// abandonRetry is the pause between attempts to remove an entry. The client's retry may be waiting for that.
+	abandonRetry = 100 * time.Millisecond
 )
 
 var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the transaction could not renew its locks in time, and was taken to have died")
@@ -116,7 +118,7 @@ func (e *Committer) Abandon(t *Work, patience time.Duration) {
 			_ = e.Settle(own(), p.key)
 			return
 		}
-		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < pendingLease; time.Sleep(time.Second) {
+		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < pendingLease; time.Sleep(abandonRetry) {
 			noteTried()
 		}
 	}()

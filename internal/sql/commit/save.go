@@ -81,7 +81,7 @@ func (v *saver) save(ctx context.Context) error {
 
 // changeCatalog stores an edit, if the session may still do all that its transaction did.
 func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return AwaitLocks(ctx, func(bool) error {
+	return AwaitClaims(ctx, func() error {
 		return v.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
 			if err := cmp.Or(v.session.Authorize(c), backend.CheckTables(c, v.Writes.Tables...), CheckUnclaimed(c, v.Pending.Holder(), v.draft)); err != nil {
 				return err
