@@ -194,8 +194,18 @@ Rule 10 failed four of eleven runs of the independent check, always after proces
 | A mapped file in the data folder | A store to a clean page waits for a frozen file system |
 | **Shared memory**, named after the folder, and valid only for the run that the disk knows as its last | Chosen. A mark costs five stores more |
 
-A run that was killed before it had logged its start left its own id there, which the disk did not know, so the marks were given up. The memory now also names the run before, until a mark changes.
-That was found by reading, after `shoal torture random` (seed 282658945) lost a snapshot in a lap with two such kills and no old disk. It is not proved to be that lap's cause.
+`shoal torture random` (seed 282658945) then lost a snapshot with no reboot and no old disk. What the run left behind gave the cause:
+
+| Evidence | Shows |
+| --- | --- |
+| Node 3 had logged `started` three times, and its log knew two runs | One run was killed before its first sync, 200 ms after it began |
+| Only node 3's shared memory had a bound of forgotten marks: 25044 | That run had left its own id there, which the disk did not know, so the next gave up the marks |
+| Three openings made stamps unreadable up to exactly 25044, while node 2 stood still for 189 ms | The second voter that remembered could not answer |
+
+`TestSnapshotsKeepTheirAnswersWhenVotersAreKilledAgainAsTheyStart` repeats that in the simulation. The memory now names both runs until the new one is synced.
+The first fix named the old one only until a mark changed, but a start may drop a mark before its first sync. Going through every way in which the disk's last run can change found two more faults.
+A run that takes a new id, because a peer shows that it went backward, left the old id in the memory. And a start that took the files for a copy cleared the marks for its new epoch, so that a restart
+with `--trust-files` claimed to have forgotten nothing. That one could have changed a snapshot's answer.
 
 Rule 8 thus applies only after a reboot, on an old disk, or in a container with a new `/dev/shm`. The bound of an earlier loss is kept there too.
 Even then nothing is uncertain if the leader of the last opened term answers from the same run, since it made every mark since. That covers a power cut of all the other voters.

@@ -66,6 +66,7 @@ type testNode struct {
 	// anchorDisk, unless it is nil, holds the node's anchor, and is no part of its images.
 	anchorDisk *vfs.MemFS
 	verdicts   []Epoch
+	shared     SharedMemory
 }
 
 type testDisk struct {
@@ -278,7 +279,7 @@ func (c *cluster) start(id topology.NodeID) {
 	n.store = &testStore{scheduler: n.process, disk: n.saved, pieces: 2}
 	inode := n.inode
 	host, err := Open(Config{
-		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, TrustFiles: n.trustFiles,
+		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, Shared: n.shared, TrustFiles: n.trustFiles,
 		Anchors:   c.openAnchors(n),
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: inode}, nil },
 		Scheduler: n.process, Network: n.process, Clock: &c.keepers, Seed: c.random.Uint64(), Tuning: c.tuning,

@@ -20,6 +20,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Encoded((*header).append), wiretest.Encoded((*message).append), wiretest.Encoded((*command).append),
 		wiretest.Encoded((*identity).append), wiretest.Encoded((*syncPoint).append), wiretest.Encoded((*lineage).append),
 		wiretest.Encoded((*Uncertain).Append),
+		wiretest.Bytes("shared memory", sampleSharedMemory()),
 		wiretest.Bytes("state", wiretest.Sample[state]().encode()),
 	)
 }

@@ -26,14 +26,15 @@ type heldMark struct {
 	slot int
 }
 
+// sharedVersion names the layout of sharedHead and sharedMark. A program takes any other for memory that was lost.
+const sharedVersion = 1
+
 // Stores to shared memory are atomic so that they happen in order, wherever the process is killed.
-// Another layout must keep the runs at other offsets, so that neither takes the other's marks for whole.
 type sharedHead struct {
-	forgotten atomic.Uint64
-	// run is the one whose marks these are, or 0 while they are not whole.
-	run atomic.Uint64
-	// inherited is the run before, while the marks are as that left them. A run that is killed as it starts may never reach the disk.
-	inherited atomic.Uint64
+	// version comes first in every layout. It is 0 while the marks are not whole.
+	version, forgotten atomic.Uint64
+	// run is the one whose marks these are. Until that is on the disk, the run before it is named too.
+	run, previousRun atomic.Uint64
 }
 
 // sharedMark is free if rangeID is 0. A new mark is written beside the old one, which current then leaves.
@@ -42,8 +43,9 @@ type sharedMark struct {
 	marks            [2]struct{ term, index, closed atomic.Uint64 }
 }
 
-// restore takes the marks of the run before, if they are there. Those of any other run are not the disk's newest.
-func (x *heldMarks) restore() {
+// restore takes the marks of the disk's last run, if they are there. Those of any other are not the disk's newest.
+// last is 0 if that run was in another epoch.
+func (x *heldMarks) restore(last runID) {
 	h := x.host
 	x.byRange, x.forgotten = map[topology.RangeID]heldMark{}, never
 	if h.identity.epochIsNew {
@@ -52,34 +54,41 @@ func (x *heldMarks) restore() {
 	if h.config.Shared == nil {
 		return
 	}
-	x.layOut()
-	runs := h.identity.runs
-	isLastRun := func(id *atomic.Uint64) bool { return runID(id.Load()) == runs[len(runs)-2].id }
-	whole := !h.identity.epochIsNew && (isLastRun(&x.head.run) || isLastRun(&x.head.inherited))
-	if whole {
-		x.forgotten = topology.Stamp(x.head.forgotten.Load())
-		x.head.inherited.Store(uint64(runs[len(runs)-2].id))
-	} else {
-		x.change()
+	if x.layOut(); !x.head.names(last) {
+		if !h.identity.epochIsNew {
+			h.logger.Info("shared memory holds nothing of this node's last run, as after a reboot")
+		}
+		x.head.version.Store(0)
+		clear(h.config.Shared.Bytes())
+		x.head.forgotten.Store(uint64(x.forgotten))
+		x.head.version.Store(sharedVersion)
 	}
-	x.head.run.Store(0)
+	x.forgotten = topology.Stamp(x.head.forgotten.Load())
 	for i := range x.slots {
 		slot := &x.slots[i]
-		if id, m := topology.RangeID(slot.rangeID.Load()), &slot.marks[slot.current.Load()%2]; whole && id != 0 {
+		if id, m := topology.RangeID(slot.rangeID.Load()), &slot.marks[slot.current.Load()%2]; id != 0 {
 			x.byRange[id] = heldMark{mark: mark{m.term.Load(), m.index.Load(), topology.Stamp(m.closed.Load())}, slot: i}
-		} else {
-			slot.rangeID.Store(0)
 		}
 	}
-	x.head.forgotten.Store(uint64(x.forgotten))
-	x.head.run.Store(uint64(h.identity.run()))
+	x.passOn(last)
 }
 
-// change comes before any change to the marks.
-func (x *heldMarks) change() {
-	if x.head != nil {
-		x.head.inherited.Store(0)
+func (s *sharedHead) names(id runID) bool {
+	return s.version.Load() == sharedVersion && id != 0 && (runID(s.run.Load()) == id || runID(s.previousRun.Load()) == id)
+}
+
+// passOn gives the marks of last to the run that has just been recorded. A kill may leave either as the disk's last.
+func (x *heldMarks) passOn(last runID) {
+	if x.head == nil {
+		return
 	}
+	x.head.previousRun.Store(uint64(last))
+	x.head.run.Store(uint64(x.host.identity.run()))
+	x.host.disk.afterSync(func() {
+		if x.head != nil {
+			x.head.previousRun.CompareAndSwap(uint64(last), 0)
+		}
+	})
 }
 
 func (x *heldMarks) layOut() {
@@ -110,7 +119,6 @@ func (x *heldMarks) hold(id topology.RangeID, taken mark, own bool) {
 	if held.newer(taken) == held.mark {
 		return
 	}
-	x.change()
 	if !known {
 		held.slot = x.freeSlot()
 	}
@@ -133,7 +141,7 @@ func (x *heldMarks) freeSlot() int {
 		if slot == len(x.slots) {
 			if err := x.host.config.Shared.Grow(); err != nil {
 				x.host.logger.Warn("shared memory is full, so restarts of this node may end open snapshots", "error", err)
-				x.head.run.Store(0)
+				x.head.version.Store(0)
 				x.head, x.slots = nil, nil
 				break
 			}
@@ -149,7 +157,6 @@ func (x *heldMarks) freeSlot() int {
 // drop forgets the mark of a range that the node has durably given up.
 func (x *heldMarks) drop(id topology.RangeID) {
 	if held, known := x.byRange[id]; known && x.head != nil {
-		x.change()
 		x.slots[held.slot].rangeID.Store(0)
 	}
 	delete(x.byRange, id)

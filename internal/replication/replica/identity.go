@@ -91,8 +91,8 @@ func (id *diskIdentity) addRun() {
 	id.runs = id.runs[max(0, len(id.runs)-maxRuns):]
 }
 
-// startRun adds this start to the identity, and judges the files.
-func (id *diskIdentity) startRun(findings wal.Findings, trusted bool) {
+// startRun records this start, and judges the files. It returns the run before, or 0 if that was in another epoch.
+func (id *diskIdentity) startRun(findings wal.Findings, trusted bool) (last runID) {
 	id.addRun()
 	switch {
 	case id.epoch == 0:
@@ -105,7 +105,11 @@ func (id *diskIdentity) startRun(findings wal.Findings, trusted bool) {
 		moved := cmp.Or(id.moved, id.epoch)
 		id.startEpoch()
 		id.moved = moved
+	default:
+		last = id.runs[len(id.runs)-2].id
 	}
+	id.host.disk.recordIdentity()
+	return last
 }
 
 func (id *diskIdentity) startEpoch() {

@@ -38,6 +38,8 @@ func (id *diskIdentity) checkSyncPoint(seen syncPoint, evidence string) {
 		if seen.run == id.run() {
 			// Peers ignore a run that goes backward.
 			id.addRun()
+			id.host.disk.recordIdentity()
+			id.host.held.passOn(seen.run)
 		}
 		id.markStale(evidence)
 		id.checkSyncPoint(seen, evidence)

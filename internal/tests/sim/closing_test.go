@@ -175,6 +175,18 @@ func TestSnapshotsKeepTheirAnswersWhicheverVotersAreKilled(t *testing.T) {
 	}
 }
 
+func TestSnapshotsKeepTheirAnswersWhenVotersAreKilledAgainAsTheyStart(t *testing.T) {
+	lost := restartEachSubset(t, func(c *simulation, n *node, noticed bool) {
+		c.endProcess(n, noticed)
+		c.start(n)
+		// Its first sync takes 0.1 to 1 ms.
+		c.after(c.between(0, time.Millisecond), func() { c.endProcess(n, noticed) })
+	})
+	if lost > 0 {
+		t.Errorf("%d snapshots were lost", lost)
+	}
+}
+
 func restartEachSubset(t *testing.T, end func(_ *simulation, _ *node, noticed bool)) (lost int) {
 	for subset := range 8 {
 		for _, cutOff := range []topology.NodeID{0, 1, 2} {
