@@ -28,6 +28,8 @@ var (
 	wrapperKeys = []string{"values", "fields", "metrics", "readings", "data", "payload"}
 	// bareWords is a state such as ON, which devices publish with no quotes.
 	bareWords = regexp.MustCompile(`^\pL[\pL\pN_ -]*$`)
+	// nonFinite matches the numbers that JSON lacks, as Python and C write them, and the strings in which those words are text.
+	nonFinite = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan|Infinity|inf)\b`)
 	// shortKeys count beside a value only, as gateways such as Kepware's write them.
 	shortKeys = map[string]string{"v": "value", "id": "sensor", "name": "sensor", "tag": "sensor", "t": "ts", "q": "quality"}
 )
@@ -84,14 +86,30 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 		return // That clears a retained message.
 	}
 	s := scope{topicNames: *f.topics.names(m.topic)}
+	text, isJSON := m.payload, json.Valid(m.payload)
+	if !isJSON {
+		text = nonFinite.ReplaceAllFunc(text, spellInJSON)
+		isJSON = json.Valid(text)
+	}
 	switch {
-	case json.Valid(m.payload):
-		f.walk(m, out, gjson.ParseBytes(m.payload), s)
+	case isJSON:
+		f.walk(m, out, gjson.ParseBytes(text), s)
 	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(m.payload):
 		f.walk(m, out, gjson.Parse(`"`+string(m.payload)+`"`), s)
 	default:
-		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(m.payload, new(json.RawMessage))))
+		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
 	}
+}
+
+// spellInJSON makes NaN no reading, and an infinity a number that is too large.
+func spellInJSON(token []byte) []byte {
+	switch {
+	case token[0] == '"':
+		return token
+	case bytes.ContainsRune(token, 'f'):
+		return slices.Concat(token[:bytes.IndexAny(token, "Ii")], []byte("1e999"))
+	}
+	return []byte("null")
 }
 
 func (f *jsonFormat) walk(m *message, out *batch, value gjson.Result, s scope) {
@@ -224,6 +242,9 @@ func (f *jsonFormat) appendLine(m *message, out *batch, s *scope, fields []membe
 	line, separator := appendTag(line, "quality", s.quality), byte(' ')
 	for _, each := range fields {
 		if each.value.Type == gjson.JSON || each.value.Type == gjson.Null {
+			continue
+		} else if math.IsInf(each.value.Num, 0) {
+			out.refuse(m, m.payload, fmt.Errorf("%q is infinite, and is left out", each.key))
 			continue
 		} else if each.role == "value" && s.names[sensorName] != "" {
 			each.key = "value"

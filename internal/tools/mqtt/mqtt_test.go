@@ -213,6 +213,16 @@ func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestANumberThatJSONLacksCostsOnlyItself(t *testing.T) {
+	r := newRig(t, "json", "f/#")
+	client := r.mustStart()
+	client.Send("f/p/l/d", `{"ts": 1710324000, "a": NaN, "b": 1, "NaN": "\" NaN inf", "c": -nan}`)
+	client.Send("f/p/l/d", `{"ts": 1710324001, "a": Infinity, "b": 2, "c": -Infinity, "d": 1e400}`)
+	client.Send("f/p/l/d", `{"ts": 1710324002, "a": NaNa}`)
+	r.await(everything, `p/l/d NaN 0 '" NaN inf'`, "p/l/d b 0 1", "p/l/d b 1 2")
+	r.awaitRefused(`"a" is infinite`, `"c" is infinite`, `"d" is infinite`, "not JSON")
+}
+
 func TestLineProtocolGetsWhatItLacksFromItsTopic(t *testing.T) {
 	r := newRig(t, "line", "site/+/+", "own/#")
 	r.config.Precision, r.config.Names[plantName] = time.Second, "p"
