@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"shoal/internal/tools/client"
-	"shoal/internal/values/quality"
 )
 
 // The positions of a series table's columns after plant, line and device, and what --column calls that of the statuses.
@@ -25,8 +24,6 @@ var (
 	// identifierHeading matches a heading whose whole numbers may name things, and not measure them.
 	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
 		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)`)
-	// statusHeading keeps the sensor that a heading such as "Flow Quality" speaks of, if any.
-	statusHeading = regexp.MustCompile(`(?i)^(.*?)[ ._:(\[-]*(?:(?:opc|data|tag|value)[ _]?)?(quality|qualität|status[ _]?code|status)(?:[ _]?(?:code|detail|flag|text))?[)\]]?$`)
 	// numberingHeading matches the plain heading of what numbers rows. What it keeps does so only if it counts them, before the time.
 	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel0|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
 		`(id|no|nr|n|nº|num|number|index|idx|seq|sequence|item|sn|sno|slno|entry|(?:sample|scan)(?:no|nr|number)?))$`)
@@ -105,7 +102,9 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 		}
 	}
 	areOpen := l.wide && l.values == nil
-	err = l.findStatuses(areOpen)
+	if err = l.findStatuses(areOpen); !areOpen && chosen == nil {
+		l.findFlags()
+	}
 	for _, column := range l.unused(func(int) bool { return true }) {
 		heading, cells := l.headings[column], l.cells(column)
 		hasNumber := slices.ContainsFunc(cells, looksNumeric)
@@ -152,79 +151,4 @@ func (l *layout) identity(r *row) client.Sensor {
 		}
 	}
 	return sensor
-}
-
-// statusColumn is headed as a quality. Package quality has the rule that judges its cells.
-type statusColumn struct {
-	// owner is the one column that it speaks of, or -1 for all.
-	column, owner int
-	// isSensor says that the sample had measurements or states, so that it is only watched. mayBeOther says that its numbers could be those.
-	isSensor, mayBeOther bool
-	// These say that the sample has a good code of OPC DA, such as 192, and one that is bad only there, such as 0.
-	hasClassicGood, hasClassicBad bool
-	// hasStates says that it has a word such as Running, beside which Fault may be a machine's state.
-	hasStates bool
-}
-
-func isClassicGood(cell string) bool {
-	code, ok := quality.Code(cell)
-	return ok && code < 1<<25 && (code&0xFFFC == 192 || code&0xFFFC == 216)
-}
-
-func isClassicBad(cell string) bool { return quality.DA.IsBad(cell) && !quality.Unstated.IsBad(cell) }
-
-// isSurelyStatus reports whether a cell is a quality that no measurement or state resembles.
-func isSurelyStatus(cell string) bool {
-	return quality.Known(cell) && !quality.MayBeState(cell) && (!looksNumeric(cell) || quality.UA.IsBad(cell) && len(cell) >= 10)
-}
-
-// isMeasurement reports whether a cell is a number, and none of the codes that OPC and Sparkplug define.
-func isMeasurement(cell string) bool {
-	code, isCode := quality.Code(cell)
-	return !isCode && isFraction(cell) || isCode && code > 35 && code < 1<<16 && (code < 64 || code > 91) && code != 500 && !isClassicGood(cell)
-}
-
-// findStatuses takes the columns of qualities. If areOpen, any column with no other use is a sensor, so one with measurements or states is left to be one.
-func (l *layout) findStatuses(areOpen bool) error {
-	given, err := l.locate(statusName, nil)
-	for column, heading := range l.free {
-		m := statusHeading.FindStringSubmatch(heading)
-		if column != given && (given >= 0 || m == nil || m[1] != "" && matches(l.headings, m[1]) == nil) {
-			continue
-		}
-		cells := slices.Compact(l.cells(column))
-		c := statusColumn{column: column, owner: -1, hasClassicGood: slices.ContainsFunc(cells, isClassicGood), hasClassicBad: slices.ContainsFunc(cells, isClassicBad)}
-		if column != given {
-			if m[1] != "" {
-				c.owner = matches(l.headings, m[1])[0]
-			} else if len(matches(l.headings, heading)) > 1 {
-				c.owner = column - 1
-			}
-			hasBadCode := slices.ContainsFunc(cells, func(cell string) bool { return isDigits(cell) && quality.Unstated.IsBad(cell) })
-			c.hasStates = slices.ContainsFunc(cells, func(cell string) bool { return !quality.Known(cell) || strings.EqualFold(cell, "false") })
-			isPlain := strings.EqualFold(m[2], "status")
-			c.mayBeOther = (areOpen || isPlain) && l.QualityCodes == quality.Unstated && !slices.ContainsFunc(cells, isSurelyStatus)
-			c.isSensor = areOpen && c.mayBeOther && (slices.ContainsFunc(cells, isMeasurement) && !l.mostly(column, isClassicGood) || isPlain && !c.hasClassicGood && len(cells) > 0 && (c.owner < 0 || !hasBadCode))
-		}
-		if l.statuses = append(l.statuses, c); !c.isSensor {
-			l.take(column)
-		}
-	}
-	return err
-}
-
-// judge reports whether a cell makes its readings bad. It fails if the cell belies what the column was taken for.
-func (c *statusColumn) judge(heading, cell string, codes quality.Codes) (bad bool, _ error) {
-	switch {
-	case c.isSensor && (isSurelyStatus(cell) || c.hasClassicBad && isClassicGood(cell)), !c.isSensor && c.mayBeOther && isFraction(cell) && isMeasurement(cell):
-		return false, ambiguous("the column %[1]q has both qualities and other values, such as %[2]q; give --column quality=%[1]q or --quality-codes, or name the sensors with --sensor-columns", heading, cell)
-	case c.isSensor || codes != quality.Unstated:
-	case c.mayBeOther && quality.MayBeState(cell):
-		if c.hasStates && codes.IsBad(cell) {
-			return false, ambiguous("the column %[1]q has %[2]s, which may be a machine's state or a bad quality; give --column quality=%[1]q, or leave it out with --ignore", heading, cell)
-		}
-	case c.hasClassicGood && isClassicBad(cell), c.hasClassicBad && isClassicGood(cell), c.mayBeOther && !c.hasClassicGood && codes.IsBad(cell) && !isSurelyStatus(cell):
-		return false, ambiguous("the column %q has %s, and its codes may be OPC DA's, in which 0 to 63 are bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", heading, cell)
-	}
-	return !c.isSensor && codes.IsBad(cell), nil
 }

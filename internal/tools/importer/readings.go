@@ -143,7 +143,7 @@ func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (err error) {
 	var status string
 	for _, c := range d.statuses {
-		if key := (cellKey{c.column, client.Sensor{r.cell(c.column)}}); key.Sensor[0] != "" && (c.owner == column || c.owner < 0) {
+		if key := (cellKey{c.column, client.Sensor{c.status(r)}}); key.Sensor[0] != "" && (c.owner == column || c.owner < 0) {
 			if _, known := d.isBad[key]; !known && err == nil {
 				d.isBad[key], err = c.judge(d.headings[c.column], key.Sensor[0], d.codes)
 			}

@@ -42,7 +42,11 @@ func TestABadStatusIsBadUnderAnyHeading(t *testing.T) {
 		reading{"time,a,a Quality,b,b Quality\n1710324000,1,Good,2,Bad\n", "a=1; b=bad", nil},
 		reading{"time,a,a_status,b,b_status\n1710324000,1,192,-9999,24\n", "!--quality-codes", nil},
 		reading{withStatuses("time,Tag,value,State", "Good", "Bad"), "!--column quality=", nil},
-		reading{withStatuses("time,Tag,value,Questionable", "False", "True"), "!--ignore", nil},
+		reading{withStatuses("time,Tag,value,Questionable", "False", "True"), "v=1; v=1", nil},
+		reading{withStatuses("time,v,Questionable", "False", "True"), "v=1; v=1", func(o *importer.Options) { o.Columns = map[string]string{"quality": "Questionable"} }},
+		reading{withStatuses("time,Tag,value,IsGood", "1", "0"), "v=1; v=bad", nil},
+		reading{withStatuses("time,Tag,value,Good", "7", "0"), "!--ignore", nil},
+		reading{withStatuses("time,v,Good", "True", "False"), "Good=1; v=1; v=1", nil},
 		reading{"time,a,Quality,b,Quality\n1710324000,1,Bad,2,Good\n", "a=bad; b=2", nil},
 	)...)
 }
@@ -58,5 +62,19 @@ func TestAStatusIsKeptBesideItsReading(t *testing.T) {
 	report, err = load(t, nodetest.Start(t, 1), "readings,plant=p,line=l,device=d,quality=Good v=1 1\nreadings,plant=p,line=l,device=d,quality=24 v=2 2000\n", forDevice("d"))
 	if err != nil || report.Saved != 1 || report.Rejected != 1 {
 		t.Errorf("line protocol: %+v, %v", report, err)
+	}
+}
+
+func TestThePIHistoriansFlagsAreStatuses(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	report, err := load(t, cluster, `Name,Timestamp,Value,UnitsAbbreviation,Good,Questionable,Substituted,Annotated
+T1,2024-03-13T10:00:00Z,20.5,°C,True,False,False,False
+T1,2024-03-13T10:01:00Z,21,°C,True,True,True,False
+T1,2024-03-13T10:02:00Z,I/O Timeout,,False,False,False,False
+T1,2024-03-13T10:03:00Z,-9999,°C,False,False,False,True
+`, forDevice("d"))
+	got := column(t, cluster.Connect(0), "SELECT concat_ws(' ', q.value, r.value) FROM text_readings q LEFT JOIN readings r USING (ts) ORDER BY ts")
+	if err != nil || report.Saved != 2 || report.Rejected != 2 || report.Malformed != 0 || got != "Good 20.5; Good, Questionable 21; Bad; Bad" {
+		t.Errorf("got %q, %+v, %v", got, report, err)
 	}
 }
