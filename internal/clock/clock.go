@@ -289,11 +289,9 @@ func (c *Clock) Next(period topology.Stamp, after time.Duration) (stamp topology
 	return c.reader.next(c.env.Now(), period, after)
 }
 
-// AwaitFunc is the commit wait: done runs once some read has returned at least
+// StartAwait is the commit wait: done runs once some read has returned at least
 // stamp, or with the error of ReadFunc once no read has finished for 1.5 s.
-func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) { c.await(stamp, false, done) }
-
-func (c *Clock) await(stamp topology.Stamp, patient bool, done func(error)) {
+func (c *Clock) StartAwait(stamp topology.Stamp, patient bool, done func(error)) {
 	if c.Reached() >= stamp {
 		done(nil)
 		return
@@ -305,23 +303,25 @@ func (c *Clock) await(stamp topology.Stamp, patient bool, done func(error)) {
 	}
 }
 
-// Read is ReadFunc for callers that block.
+// Read is StartRead for callers that block.
 func (c *Clock) Read(ctx context.Context) (Reading, error) {
-	if wait.IsPatient(ctx) {
-		return wait.For(ctx, c.readPatiently)
-	}
-	return wait.For(ctx, c.ReadFunc)
+	return wait.For(ctx, func(done func(Reading, error)) { c.StartRead(wait.IsPatient(ctx), done) })
 }
 
-func (c *Clock) readPatiently(done func(Reading, error)) {
+// StartRead is ReadFunc for a caller that may be patient. Below a relay, such callers share fewer rounds.
+func (c *Clock) StartRead(patient bool, done func(Reading, error)) {
+	if !patient {
+		c.ReadFunc(done)
+		return
+	}
 	c.lock()
 	defer c.unlock()
 	c.addRead(done)
 }
 
-// Await is AwaitFunc for callers that block.
+// Await is StartAwait for callers that block.
 func (c *Clock) Await(ctx context.Context, stamp topology.Stamp) error {
-	return wait.ForError(ctx, func(done func(error)) { c.await(stamp, wait.IsPatient(ctx), done) })
+	return wait.ForError(ctx, func(done func(error)) { c.StartAwait(stamp, wait.IsPatient(ctx), done) })
 }
 
 // Announce returns once every later read carries at least the given version.

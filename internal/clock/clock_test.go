@@ -181,7 +181,7 @@ func TestNoMajorityIsAnErrorWithinTwoSeconds(t *testing.T) {
 	w.node(2).crash()
 	w.node(3).crash()
 	var awaitErr error
-	w.node(1).clock.AwaitFunc(stamp+10, func(err error) { awaitErr = err })
+	w.node(1).clock.StartAwait(stamp+10, false, func(err error) { awaitErr = err })
 	if _, took, err := w.read(1); !sqlstate.Is(err, sqlstate.Unavailable) || took > 2*time.Second {
 		t.Errorf("read gave %v after %v", err, took)
 	}
@@ -196,7 +196,7 @@ func TestCommitWaitEndsSoonAfterItsStamp(t *testing.T) {
 	target := w.mustRead(4).Stamp + 15
 	began, sent := w.now, w.sent
 	var took time.Duration
-	w.node(4).clock.AwaitFunc(target, func(error) { took = w.now - began })
+	w.node(4).clock.StartAwait(target, false, func(error) { took = w.now - began })
 	for took == 0 {
 		w.run(time.Millisecond)
 	}
@@ -216,7 +216,7 @@ func TestAnExpeditedCommitWaitTakesOneRoundAndNoPause(t *testing.T) {
 	target := c.Estimate() + 10
 	c.Expedite(target)
 	rounds, ended := c.Stats().Rounds, false
-	c.AwaitFunc(target, func(error) { ended = true })
+	c.StartAwait(target, false, func(error) { ended = true })
 	w.run(9 * Tick)
 	c.Prefetch(func() {})
 	if w.run(3 * Tick / 2); !ended || c.Stats().Rounds > rounds+2 {

@@ -29,7 +29,7 @@ func TestBusyNodesOfASlowNetworkReadInLittleMoreThanTwoRoundTrips(t *testing.T) 
 	for end := w.now + time.Second; w.now < end; w.run(w.upTo(100 * time.Microsecond)) {
 		c, began := w.nodes[5+w.random.IntN(30)].clock, w.now
 		c.ReadFunc(func(Reading, error) { reads.add(w.now - began) })
-		c.AwaitFunc(c.Estimate()+5, func(error) { commitWaits.add(w.now - began - 5*Tick) })
+		c.StartAwait(c.Estimate()+5, false, func(error) { commitWaits.add(w.now - began - 5*Tick) })
 	}
 	relay := w.node(6).clock.Stats()
 	t.Logf("reads took %v, commit waits %v, %d of a relay's %d rounds needed a push, and %d messages were sent", reads.value(), commitWaits.value(), relay.Pushes, relay.Rounds, w.sent-sent)
@@ -46,7 +46,7 @@ func TestPatientReadsBelowARelayShareFewRounds(t *testing.T) {
 	rounds, slowest := c.Stats().Rounds, time.Duration(0)
 	for range 800 {
 		began := w.now
-		c.readPatiently(func(Reading, error) { slowest = max(slowest, w.now-began) })
+		c.StartRead(true, func(Reading, error) { slowest = max(slowest, w.now-began) })
 		w.run(Tick)
 	}
 	rounds = c.Stats().Rounds - rounds

@@ -8,55 +8,32 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
-	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/series"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 // applyAdoption carries out a command.Adopt. A sensor then stands as one that is idle: memory has only its last reading.
 func (a *appender) applyAdoption(stamp topology.Stamp, encoded []byte) (command.Result, error) {
 	c, err := command.DecodeAdoption(encoded)
-	r := a.r
-	switch {
-	case err != nil:
+	if err != nil {
 		return command.Result{}, err
-	case !r.span.Covers(c.Span()):
-		return status(command.OutOfSpan), nil
-	case stamp > c.Deadline || slices.ContainsFunc(c.Entries, func(e sealed.Entry) bool { return stamp > e.Deadline }):
-		return status(command.Expired), nil
-	case !r.sealed.Covers(c.Span()):
-		return status(command.Held), nil
+	}
+	r := a.r
+	next, outcome := c.Apply(r.sealed, stamp, r.span)
+	if outcome != command.Done {
+		return status(outcome), nil
 	}
 	fresh, alone := a.sensorsToAdopt(c)
 	if !alone || slices.Contains(r.tables, keyspace.LayerTable(c.Table)) || !r.noteTable(c.Table) {
 		return status(command.Conflicted), nil
 	}
-	if len(c.Entries) > 0 {
-		r.sealed = r.sealed.Change(r.entriesToAdopt(c), stamp, func(*sealed.Entry) bool { return false })
-	}
+	r.sealed = next
 	// Readers must find the segments before their sensors.
 	r.publish()
 	if len(fresh) > 0 {
 		err = a.adoptSensors(stamp, c, fresh)
 	}
 	return status(command.Done), err
-}
-
-// entriesToAdopt leaves out what an earlier try has added, from the same upload or another.
-func (r *Range) entriesToAdopt(c *command.Adoption) (added []sealed.Entry) {
-	for _, e := range c.Entries {
-		left := keyspace.Runs{e.Span}
-		for _, own := range r.sealed.Entries {
-			if own.Table == c.Table && own.ID.Origin() == e.ID.Origin() {
-				left = left.Intersect(keyspace.Runs{{End: own.Span.Start}, {Start: own.Span.End, End: keys.Max}})
-			}
-		}
-		for _, span := range left {
-			added = append(added, sealed.Entry{File: e.File, Table: c.Table, Span: span, Window: e.Window, Final: e.Final})
-		}
-	}
-	return added
 }
 
 // sensorsToAdopt leaves out those that an earlier try has added. It reports false if one has other readings.

@@ -1,7 +1,10 @@
 package command
 
 import (
+	"slices"
+
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -60,6 +63,37 @@ func (a *Adoption) Within(span keys.Span) *Adoption {
 		}
 	}
 	return part
+}
+
+// Apply returns the state in which a range with some span names the entries, if the status is Done.
+func (a *Adoption) Apply(state *sealed.State, stamp topology.Stamp, span keys.Span) (*sealed.State, Status) {
+	switch {
+	case !span.Covers(a.Span()):
+		return nil, OutOfSpan
+	case stamp > a.Deadline || slices.ContainsFunc(a.Entries, func(e sealed.Entry) bool { return stamp > e.Deadline }):
+		return nil, Expired
+	case !state.Covers(a.Span()):
+		return nil, Held
+	case len(a.Entries) == 0:
+		return state, Done
+	}
+	return state.Change(a.newEntries(state), stamp, func(*sealed.Entry) bool { return false }), Done
+}
+
+// newEntries leaves out what an earlier try has added, from the same upload or another.
+func (a *Adoption) newEntries(state *sealed.State) (added []sealed.Entry) {
+	for _, e := range a.Entries {
+		left := keyspace.Runs{e.Span}
+		for _, own := range state.Entries {
+			if own.Table == a.Table && own.ID.Origin() == e.ID.Origin() {
+				left = left.Intersect(keyspace.Runs{{End: own.Span.Start}, {Start: own.Span.End, End: keys.Max}})
+			}
+		}
+		for _, span := range left {
+			added = append(added, sealed.Entry{File: e.File, Table: a.Table, Span: span, Window: e.Window, Final: e.Final})
+		}
+	}
+	return added
 }
 
 // Encode appends the command to dst.

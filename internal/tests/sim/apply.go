@@ -31,6 +31,8 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		result = r.deleteCorrected(encoded)
 	} else if kind >= command.Cut && kind <= command.Uncut {
 		result = r.applySealing(encoded)
+	} else if kind == command.Adopt {
+		result = r.applyAdoption(encoded)
 	} else if kind == command.Reject {
 		result = r.change(asInsert(encoded))
 	} else if change, err := command.DecodeChange(encoded); err == nil {

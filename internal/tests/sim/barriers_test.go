@@ -2,9 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,29 +12,7 @@ import (
 
 // TestBarriers runs the seeds' faults beside a client that locks the table of rows.
 func TestBarriers(t *testing.T) {
-	var locked atomic.Uint64
-	count := max(*seeds/4, 1)
-	t.Cleanup(func() {
-		t.Logf("%d barriers were checked", locked.Load())
-		if count >= 25 && locked.Load() < count {
-			t.Error("barriers have become too rare to be tested")
-		}
-	})
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := newSimulation(seed, nil)
-			if *narrate {
-				c.trace = os.Stdout
-			}
-			c.setup = drawSetup(c.world)
-			c.setup.locks = true
-			if err := c.play(c.torment); err != nil {
-				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run TestBarriers -seeds 1 -seed %d -narrate", seed, err, seed)
-			}
-			locked.Add(uint64(c.report.Locked))
-		})
-	}
+	playSeeds(t, 4, func(c *simulation) { c.setup.locks = true }, func(r Report) int { return r.Locked })
 }
 
 // distance is the delays of every node.

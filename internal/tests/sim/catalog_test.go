@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -61,17 +60,7 @@ func TestASnapshotThatShowsAWriteHasTheCatalogBeforeIt(t *testing.T) {
 
 // The audit holds every snapshot's catalog to its stamp, in both directions.
 func TestSeedsWithACatalogThatKeepsChanging(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/5, 1); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := newSimulation(seed, nil)
-			c.setup = drawSetup(c.world)
-			c.setup.catalogPause = pick(c.world, time.Millisecond, 20*time.Millisecond)
-			if err := c.play(c.torment); err != nil {
-				t.Errorf("seed %d: %v", seed, err)
-			}
-		})
-	}
+	playSeeds(t, 5, func(c *simulation) { c.setup.catalogPause = pick(c.world, time.Millisecond, 20*time.Millisecond) }, func(r Report) int { return r.Reads })
 }
 
 func TestAFarNodeGetsItsSnapshotsWhileTheCatalogChangesWithoutPause(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -155,6 +156,9 @@ func (c *simulation) newRequest(devices []int) (ops []*operation, readings []bac
 
 func (c *simulation) writeReadings(s *server, ops []*operation, readings []backend.Reading) (rejections []backend.Rejection, err error) {
 	err = c.call(s, func(ctx context.Context, r *router.Router) (err error) {
+		if share := c.setup.patientPosts; share > 0 && c.chance(share) {
+			ctx = wait.Patiently(ctx)
+		}
 		rejections, err = r.WriteReadings(ctx, slices.Clone(readings), backend.WriteOptions{})
 		return err
 	})

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -48,23 +47,11 @@ func TestStalls(t *testing.T) { playStalls(t, (*simulation).cutInStall) }
 func TestStallsWithKilledProcesses(t *testing.T) { playStalls(t, (*simulation).killInStall) }
 
 func playStalls(t *testing.T, aimed fault) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seeds/2, 1); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := newSimulation(seed, nil)
-			if *narrate {
-				c.trace = os.Stdout
-			}
-			c.setup = drawSetup(c.world)
-			c.setup.faults = []fault{aimed, aimed, (*simulation).stallDisks, pick(c.world, allFaults()...)}
-			c.setup.readPause, c.setup.writePause = pick(c.world, 3*time.Millisecond, 15*time.Millisecond), 10*time.Millisecond
-			c.setup.faultPause, c.setup.length = 400*time.Millisecond, 3*time.Second
-			if err := c.play(c.torment); err != nil {
-				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run %s -seeds 1 -seed %d -narrate", seed, err, t.Name(), seed)
-			}
-			t.Logf("%d postponements, %d kept stamps, %d lost reads", c.report.Postponements, c.report.KeptStamps, c.report.LostReads)
-		})
-	}
+	playSeeds(t, 2, func(c *simulation) {
+		c.setup.faults = []fault{aimed, aimed, (*simulation).stallDisks, pick(c.world, allFaults()...)}
+		c.setup.readPause, c.setup.writePause = pick(c.world, 3*time.Millisecond, 15*time.Millisecond), 10*time.Millisecond
+		c.setup.faultPause, c.setup.length = 400*time.Millisecond, 3*time.Second
+	}, func(r Report) int { return r.Postponements })
 }
 
 // The longest stall outlasts the keepers' ceilings.

@@ -24,6 +24,7 @@ const (
 	rejectedTable
 	listTable
 	correctedTable
+	restoredTable
 )
 
 func sensorNames() []string { return []string{"a", "b"} }

@@ -24,6 +24,9 @@ func (c *simulation) chooseHubs() {
 			}
 		}
 		s.Post(func() { s.router.UseHubs(hubs) })
+		if c.setup.patientPosts > 0 {
+			s.Post(func() { s.clock.UseRelays(hubs) })
+		}
 		s.usePlace(&place{feeders: hubs, every: pick[topology.RangeID](c.world, 0, 1, 2)})
 	}
 }
@@ -32,6 +35,9 @@ func (c *simulation) chooseHubs() {
 func (c *simulation) dropHubs() {
 	for _, s := range c.servers() {
 		s.Post(func() { s.router.UseHubs(nil) })
+		if c.setup.patientPosts > 0 {
+			s.Post(func() { s.clock.UseRelays(nil) })
+		}
 		s.usePlace(&place{})
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage/wal"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -165,6 +166,7 @@ func (s *server) open() (err error) {
 		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Judge: judge{s}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
+	s.router.SetLarge(c.setup.patientPosts > 0)
 	s.After(observeInterval, s.observe)
 	return nil
 }
@@ -271,12 +273,12 @@ func (e clockEnv) Save(record []byte) {
 type taskClock struct{ *server }
 
 func (t taskClock) Read(ctx context.Context) (clock.Reading, error) {
-	return t.wait(ctx, t.clock.ReadFunc)
+	return t.wait(ctx, func(done func(clock.Reading, error)) { t.clock.StartRead(wait.IsPatient(ctx), done) })
 }
 
 func (t taskClock) Await(ctx context.Context, stamp topology.Stamp) error {
 	_, err := t.wait(ctx, func(done func(clock.Reading, error)) {
-		t.clock.AwaitFunc(stamp, func(err error) { done(clock.Reading{}, err) })
+		t.clock.StartAwait(stamp, wait.IsPatient(ctx), func(err error) { done(clock.Reading{}, err) })
 	})
 	return err
 }

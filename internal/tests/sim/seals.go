@@ -30,7 +30,32 @@ type segmentFile struct {
 }
 
 func (c *simulation) fileOf(id segment.ID) *segmentFile {
-	return c.files[binary.BigEndian.Uint32(id[:])]
+	return c.files[binary.BigEndian.Uint32(id[len(id.Origin()):])]
+}
+
+// newFile returns one that no census sees until it has a deadline.
+func (c *simulation) newFile(origin segment.Origin, span keys.Span) *segmentFile {
+	file := &segmentFile{span: span}
+	binary.BigEndian.PutUint32(file.ID[copy(file.ID[:], origin[:]):], uint32(len(c.files)))
+	c.files = append(c.files, file)
+	return file
+}
+
+// finishFile may block the calling client for longer than the file can be named for.
+func (c *simulation) finishFile(file *segmentFile, now topology.Stamp) {
+	file.Deadline = now + pick[topology.Stamp](c.world, 50, 300)
+	c.clients.sleep(pick(c.world, 0, 0, 20*time.Millisecond, 400*time.Millisecond))
+}
+
+func (r *storedRange) noteNamed(entries []sealed.Entry) {
+	c := r.store.server.cluster
+	for _, e := range entries {
+		if file := c.fileOf(e.ID); !file.named {
+			if file.named, c.report.Seals = true, c.report.Seals+1; file.deleted {
+				c.failf("range %d names segment %s, which has been deleted", r.id, e.ID)
+			}
+		}
+	}
 }
 
 func (r *storedRange) applySealing(encoded []byte) command.Result {
@@ -44,13 +69,7 @@ func (r *storedRange) applySealing(encoded []byte) command.Result {
 		return command.Result{Status: status}
 	}
 	r.sealed = next
-	for _, e := range s.Added {
-		if file := c.fileOf(e.ID); !file.named {
-			if file.named, c.report.Seals = true, c.report.Seals+1; file.deleted {
-				c.failf("range %d names segment %s, which has been deleted", r.id, e.ID)
-			}
-		}
-	}
+	r.noteNamed(s.Added)
 	for _, e := range s.Retired {
 		for _, device := range devicesIn(e.Span) {
 			c.fileOf(e.ID).retired[device] = true
@@ -62,6 +81,7 @@ func (r *storedRange) applySealing(encoded []byte) command.Result {
 		}
 	}
 	r.checkSegments()
+	r.checkAdoptions()
 	return command.Result{}
 }
 
@@ -162,19 +182,15 @@ func (s *sealer) propose(floor topology.Stamp, c command.Sealing) bool {
 	})
 }
 
-// write makes a file, and may take longer than that can be named for.
 func (s *sealer) write(readingsOf func(device, sensor int) []reading) (_ []sealed.Entry, ok bool) {
-	file := &segmentFile{span: s.data.span}
+	file := s.newFile(segment.Origin{}, s.data.span)
 	for _, device := range devicesIn(file.span) {
 		for sensor := range sensorCount {
 			file.readings[device][sensor] = readingsOf(device, sensor)
 		}
 	}
 	stamp, ok := s.stamp()
-	file.Deadline = stamp + pick[topology.Stamp](s.world, 50, 300)
-	binary.BigEndian.PutUint32(file.ID[:], uint32(len(s.files)))
-	s.files = append(s.files, file)
-	s.clients.sleep(pick(s.world, 0, 0, 20*time.Millisecond, 400*time.Millisecond))
+	s.finishFile(file, stamp)
 	return []sealed.Entry{{File: file.File, Table: readingTable, Span: file.span}}, ok
 }
 
@@ -216,7 +232,7 @@ func (c *simulation) takeCensus() {
 		}
 	}
 	for _, file := range c.files {
-		if !file.deleted {
+		if !file.deleted && file.Deadline != 0 {
 			report.Copies = append(report.Copies, segments.Copy{Copy: segment.Copy{File: file.File}, Span: file.span})
 		}
 	}

@@ -53,6 +53,8 @@ type Report struct {
 	Locked int
 	// Seals counts the segments that were named, and Deletions those that a census has deleted.
 	Seals, Deletions int
+	// Adoptions counts the files of a backup that were acknowledged.
+	Adoptions int
 	// Verdicts counts those that were asked for.
 	Verdicts int
 	// Postponements counts the times that late writes gave way, KeptStamps the writes that then kept their stamps because
@@ -100,8 +102,11 @@ type setup struct {
 	corrections, storesLate bool
 	// locks adds a client that locks the table of rows. No seed draws it.
 	locks bool
-	// seals puts history in segments, and adds clients that seal, merge and delete those. No seed draws it.
-	seals bool
+	// seals puts history in segments, and adds clients that seal, merge and delete those. restores adds one that has files adopted.
+	// No seed draws them.
+	seals, restores bool
+	// patientPosts is the share of requests that may wait for the beat, as in a large cluster. No seed draws it.
+	patientPosts float64
 	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
 	catalogPause time.Duration
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
@@ -172,8 +177,9 @@ type simulation struct {
 	// sealing is set while the keepers are being replaced.
 	sealing bool
 	// parcels holds the snapshots that have been exported.
-	parcels []*storedRange
-	files   []*segmentFile
+	parcels  []*storedRange
+	files    []*segmentFile
+	backedUp []*backedUpFile
 
 	// These stand for the meta range.
 	catalog *catalog.Catalog
@@ -302,7 +308,11 @@ func (c *simulation) torment() {
 		c.heal()
 	}
 	c.weather = s.weather
-	for devices := range slices.Chunk(devicesIn(everything())[1:], 3) {
+	devicesPerGateway := 3
+	if s.patientPosts > 0 {
+		devicesPerGateway = 1
+	}
+	for devices := range slices.Chunk(devicesIn(everything())[1:], devicesPerGateway) {
 		c.keepDoing(s.writePause, (&gateway{simulation: c, devices: devices}).step)
 	}
 	for range 2 {
@@ -320,6 +330,9 @@ func (c *simulation) torment() {
 	}
 	if s.seals {
 		c.startSealing()
+	}
+	if s.restores {
+		c.keepDoing(s.length/100, c.restoreFile)
 	}
 	if s.locks {
 		c.keepDoing(s.length/40, c.lockAtRandom)

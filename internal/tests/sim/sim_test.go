@@ -2,12 +2,14 @@ package sim
 
 import (
 	"flag"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -75,6 +77,11 @@ func (r *Report) add(other Report) {
 	r.RecentOnlyReads += other.RecentOnlyReads
 	r.HubReads += other.HubReads
 	r.WrongGuesses += other.WrongGuesses
+	r.Corrections += other.Corrections
+	r.Locked += other.Locked
+	r.Seals += other.Seals
+	r.Deletions += other.Deletions
+	r.Adoptions += other.Adoptions
 	r.Verdicts += other.Verdicts
 	r.Postponements += other.Postponements
 	r.KeptStamps += other.KeptStamps
@@ -89,4 +96,42 @@ func TestASeedReplaysExactly(t *testing.T) {
 			t.Errorf("seed %d gave %+v and then %+v", seed, first, second)
 		}
 	}
+}
+
+// playSeeds runs one in so many of the seeds, each with an adjusted setup. From 25 runs on, it demands that
+// counted, which says how often the test's subject came up in a run, is at least 1 on average.
+func playSeeds(t *testing.T, oneIn uint64, adjust func(*simulation), counted func(Report) int) {
+	t.Helper()
+	var mutex sync.Mutex
+	var total Report
+	name, count := t.Name(), max(*seeds/oneIn, 1)
+	t.Cleanup(func() {
+		if t.Logf("%d seeds: %+v", count, total); count >= 25 && counted(total) < int(count) {
+			t.Error("the subject has become too rare to be tested")
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newSimulation(seed, nil)
+			if *narrate {
+				c.trace = os.Stdout
+			}
+			c.setup = drawSetup(c.world)
+			adjust(c)
+			if err := c.play(c.torment); err != nil {
+				t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run '%s$' -seeds 1 -seed %d -narrate", seed, err, name, seed)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.add(c.report)
+		})
+	}
+}
+
+// TestPosts has many gateways whose posts share beats, and rounds of the clock's relays.
+func TestPosts(t *testing.T) {
+	playSeeds(t, 8, func(c *simulation) {
+		c.setup.patientPosts, c.setup.writePause = pick(c.world, 0.7, 1), pick(c.world, 10*time.Millisecond, 30*time.Millisecond)
+	}, func(r Report) int { return r.Writes / 100 })
 }
