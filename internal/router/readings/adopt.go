@@ -46,6 +46,6 @@ func (adoptions) Applied(span keys.Span, result *command.Result, _ topology.Stam
 	case command.Held:
 		return sqlstate.Errorf(sqlstate.Unavailable, "the history of %s is still being migrated from an earlier release", span)
 	default:
-		return sqlstate.Errorf(sqlstate.Unavailable, "a step of the restore has reached %s too late", span)
+		return sqlstate.Errorf(sqlstate.Overloaded, "a step of the restore has reached %s too late", span)
 	}
 }
