@@ -54,7 +54,30 @@ I had planned a flag on the old place, and a function to lift it. Copying to the
 
 A cluster in doubt starts a new place, so the two copies never sweep each other's uploads. It leaves the earlier objects where they are, since a power cut must not copy 31 TB, and deletes none until `shoal.claim_archive()`.
 The price is that a cluster whose machines all lost power leaks what expires until then, with a warning and an alert. Signs no longer lapse after 30 days, for the same reason that no wait is long enough.
-An original can still delete what a clone that has never run names. The clone then shows `missing from the bucket`, and its reads of that fail. Machines that are cloned with their memory are told apart only by signs.
+An original can still delete what a clone that has never run names. The clone then shows `missing from the bucket`, and its reads of that fail.
+
+### Clones that keep their memory, and power cuts
+
+Three holes were left. A clone of suspended machines kept its sites. Two copies that ran on from one memory kept one sign, so each could sweep the other's uploads. And a power cut stopped all deleting.
+
+**What no design can do.** Let a cluster be suspended, resumed at once, and told to drop a table. It must delete the objects, or every `DROP` leaks. Now let a copy of the suspended machines be put aside first.
+The resumed cluster has the same memory, disks, clocks and replies from the bucket, as the copy has sent nothing. So it deletes them there too, and waking the copy is a rollback of the whole cluster. In the same way a start after a power cut is the start of a clone.
+
+But making a clone takes time, and the promises already assume that most keepers' clocks are right.
+
+| Option | Verdict |
+| --- | --- |
+| Delete nothing without an operator, but what has expired | It needs no sites or signs, but every `DROP`, merge and correction leaks |
+| A lease in the bucket, by the bucket's clock | It needs no right clocks, but each outage of a plant's uplink would count as a clone |
+| Each node watches its own clock for a gap | Clocks are set one after another, so some node has always stayed |
+| **A site lapses unless it is asked for within a minute, by the asker's cluster time** | Chosen. All lapse in one round. A stop of all nodes for a minute now counts too |
+| **A new sign every five minutes** | Chosen. It replaces the wait for earlier sweepers' signs, and an object goes no sooner than 15 minutes after it is found unnamed |
+| **In a shared place, delete what has expired by the retention that the original last had** | Chosen. The other copy hides that too, and cannot lengthen its retention without running, which leaves a sign |
+
+I nearly missed that a stopped copy freezes no roll-ups, and needs expired readings for that when it wakes. So roll-ups' retentions count too. An object does not name its table, so the longest of all archived tables is taken.
+A table or roll-up with no retention therefore still needs `shoal.claim_archive()` after a power cut.
+
+A clone is still taken for the original if its clocks show less than a minute. The copy that wakes later finds its own sites lapsed, deletes nothing that has not expired, and gives `58000` for what is gone.
 
 ## Reads
 

@@ -63,6 +63,7 @@ func (s *Service) archiveRange(ctx context.Context, r led) error {
 	for began := time.Now(); len(entries) > 0 && err == nil && failures.Load() < mostFailures && time.Since(began) < s.config.Tuning.CensusEvery; entries = entries[1:] {
 		e, c := entries[0], s.config.Meta.Catalog()
 		table, bin := c.TableByID(keyspace.LayerOwner(e.Table)), segment.ArchiveBin(len(c.Archives)-1)
+		_, recorded := c.ArchiveKeeps[keyspace.LayerOwner(e.Table)]
 		switch {
 		case table == nil:
 		case table.ArchiveAfter == 0:
@@ -72,7 +73,7 @@ func (s *Service) archiveRange(ctx context.Context, r led) error {
 		case c.Settings.Archive == "" || e.Bin >= bin || e.Bin.IsArchive() && c.Archives[e.Bin.Archive()].Use != catalog.LeftArchive:
 		// A new file may yet be merged.
 		case !e.Bin.IsArchive() && (!s.isOld(table, e) || stamp <= e.Deadline):
-		case !s.isOriginal(ctx, c):
+		case !recorded || !s.isOriginal(ctx, c):
 			err = errNoEffect
 		default:
 			uploading.Go(func() error {

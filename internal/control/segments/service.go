@@ -93,8 +93,9 @@ type Config struct {
 	Tuning    Tuning
 	// Room returns how many more bytes of segments the disk should take.
 	Room func() int64
-	// Site is not empty. It differs in any copy of the node's folder or machine, and may outlast a restart of the process.
-	Site string
+	// Site returns a text that differs in any copy of the node's folder or machine, and may outlast a restart of the process.
+	// It is given the cluster's time, and changes unless it is called often by that.
+	Site func(now int64) string
 	// Archive needs no Address or Room.
 	Archive archive.Config
 }

@@ -1,7 +1,6 @@
 package segments
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,21 +13,22 @@ import (
 )
 
 // A cluster must not delete what a running copy of it reads. So each sweep puts a sign beside the objects that its cluster uses.
-// A new sweeper takes a new one, and first records it in the catalog, where the two clusters then differ.
-// Nothing is deleted beside a sign that the catalog lacks, nor until an earlier sweeper's has stayed away for some sweeps.
+// It takes a new one, and first records it in the catalog, where the two clusters then differ even if they began with the same memory.
+// Nothing is deleted beside a sign that the catalog lacks, nor until a copy has had some sweeps in which to put one.
 const keptSigns, quietSweeps = 64, 3
 
 // signer belongs to one sweeper.
 type signer struct {
 	*Service
-	sign string
-	// quietSince has when each bin was first listed, or last had another sign.
-	quietSince map[segment.Bin]time.Time
+	sign    string
+	takenAt time.Time
+	// alone says that the cluster's earlier signs are gone. Until then it takes no other, or the catalog might forget them.
+	alone bool
 }
 
-// takeSign must succeed before any other call.
+// takeSign must succeed before each sweep.
 func (s *signer) takeSign(ctx context.Context) error {
-	if s.sign != "" {
+	if s.sign != "" && (!s.alone || time.Since(s.takenAt) < s.config.Tuning.CensusEvery) {
 		return nil
 	}
 	sign := strings.ToLower(rand.Text())
@@ -37,21 +37,19 @@ func (s *signer) takeSign(ctx context.Context) error {
 		return nil
 	})
 	if err == nil {
-		s.sign = sign
+		s.sign, s.takenAt, s.alone = sign, time.Now(), false
 	}
 	return err
 }
 
-// clearSigns deletes those of earlier sweepers, and those from before an operator's claim. It reports whether another is left.
+// clearSigns deletes the cluster's earlier ones, and those from before an operator's claim. It reports whether another is left.
 func (s *signer) clearSigns(ctx context.Context, bin segment.Bin, signs map[string]time.Time) (foreign bool, failure error) {
 	c := s.config.Meta.Catalog()
-	s.quietSince[bin] = cmp.Or(s.quietSince[bin], time.Now())
 	own, isSigned := signs[s.sign]
 	for sign, at := range signs {
 		if sign == s.sign {
 			continue
 		}
-		s.quietSince[bin] = time.Now()
 		if slices.Contains(c.ArchiveSigns, sign) || isSigned && s.Now()-own.Sub(at).Microseconds() < c.ArchivesClaimed {
 			failure = errors.Join(failure, s.archive.SetSign(ctx, bin, sign, false))
 		} else {
@@ -59,8 +57,4 @@ func (s *signer) clearSigns(ctx context.Context, bin segment.Bin, signs map[stri
 		}
 	}
 	return foreign, failure
-}
-
-func (s *signer) isQuiet(bin segment.Bin) bool {
-	return time.Since(s.quietSince[bin]) > quietSweeps*s.config.Tuning.CensusEvery
 }

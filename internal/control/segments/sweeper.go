@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"shoal/internal/storage/archive"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
@@ -19,15 +18,23 @@ import (
 // that began after it was listed has heard from all ranges, and not of its id. However late that deletion comes, it is right.
 type sweeper struct {
 	signer
-	// unnamed has when each object was first found to be that.
-	unnamed map[segment.ID]moment
+	unnamed map[segment.ID]unnamedObject
 	// done has the earlier archives that need no further sweep.
 	done map[segment.Bin]bool
 }
 
-type moment struct {
-	time  time.Time
-	stamp topology.Stamp
+type unnamedObject struct {
+	// due is when it may go, and found the stamp of the census that decided so. They are zero while another copy may need it.
+	due   time.Time
+	found topology.Stamp
+	// last is the time of its newest reading, once that has been read.
+	last *int64
+}
+
+// listing is what an archive has. foreign says that another copy of the cluster uses it.
+type listing struct {
+	sizes   map[segment.ID]int64
+	foreign bool
 }
 
 // sweepArchive is for the meta range's leader. It runs until ctx ends.
@@ -42,7 +49,7 @@ func (s *Service) sweepArchive(ctx context.Context) {
 			s.swept.Store(nil)
 			continue
 		} else if w == nil {
-			w = &sweeper{signer: signer{Service: s, quietSince: map[segment.Bin]time.Time{}}, done: map[segment.Bin]bool{}}
+			w = &sweeper{signer: signer{Service: s}, done: map[segment.Bin]bool{}}
 		}
 		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
 			due /= 10
@@ -84,7 +91,7 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 	// One that only the later census knows may have been put after the listing.
 	absent := map[segment.Ref]bool{}
 	for _, ref := range before.archived {
-		if listing, listed := listings[ref.Bin]; listed && listing.Sizes[ref.ID] != ref.Bytes {
+		if listing, listed := listings[ref.Bin]; listed && listing.sizes[ref.ID] != ref.Bytes {
 			absent[ref] = true
 		}
 	}
@@ -93,36 +100,52 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 			found.missing, absent[ref] = append(found.missing, ref.ID), false
 		}
 	}
-	earlier, freeing := w.unnamed, w.isFreeing()
-	w.unnamed, found.unclaimed = map[segment.ID]moment{}, map[int]int64{}
+	earlier, began, grace := w.unnamed, time.Now(), quietSweeps*w.config.Tuning.CensusEvery
+	if !w.isFreeing() {
+		grace = max(grace, w.config.Tuning.KeepUnnamed)
+	}
+	w.unnamed, found.unclaimed = map[segment.ID]unnamedObject{}, map[int]int64{}
 	for bin, listing := range listings {
-		use := archives[bin.Archive()].Use
-		foreign, err := w.clearSigns(ctx, bin, listing.Signs)
-		if use == catalog.LeftArchive {
+		a := archives[bin.Archive()]
+		if a.Use == catalog.LeftArchive {
 			continue
 		}
-		found.objects += len(listing.Sizes)
-		for id, bytes := range listing.Sizes {
+		found.objects += len(listing.sizes)
+		for id, bytes := range listing.sizes {
 			if !after.Whole || after.isNamed(id) {
 				continue
-			} else if foreign || use == catalog.SharedArchive {
+			}
+			o := earlier[id]
+			if a.Use == catalog.SharedArchive && a.Kept != catalog.Forever && o.last == nil && time.Since(began) < callTimeout {
+				o.last = w.lastTime(segment.Ref{ID: id, Bytes: bytes, Bin: bin})
+			}
+			switch {
+			case listing.foreign || a.Use == catalog.SharedArchive && (o.last == nil || *o.last >= w.Now()-a.Kept.Microseconds()):
 				found.unclaimed[bin.Archive()] += bytes
-				continue
+				o = unnamedObject{last: o.last}
+			case o.due.IsZero():
+				o.due, o.found = began.Add(grace), after.Ended
+			case found.failure == nil && began.After(o.due) && !after.mayList(0, o.found):
+				found.failure = w.archive.Delete(ctx, bin, id)
 			}
-			since := cmp.Or(earlier[id], moment{time.Now(), after.Ended})
-			due := w.isQuiet(bin) && (freeing || time.Since(since.time) >= w.config.Tuning.KeepUnnamed)
-			if w.unnamed[id] = since; err == nil && due && !after.mayList(0, since.stamp) {
-				err = w.archive.Delete(ctx, bin, id)
-			}
+			w.unnamed[id] = o
 		}
-		found.failure = cmp.Or(found.failure, err)
 	}
 	return found
 }
 
+// lastTime returns that of an object's readings, or nil if it cannot be read.
+func (w *sweeper) lastTime(ref segment.Ref) *int64 {
+	part, err := segment.Files{Source: w.archive, Cache: new(segment.Cache)}.Describe(ref)
+	if err != nil {
+		return nil
+	}
+	return &part.Window.To
+}
+
 // list signs the archives that the cluster uses, by the last census, and lists them. Those that it has left may be gone, or read-only.
-func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Findings) (map[segment.Bin]archive.Listing, error) {
-	listings, used := map[segment.Bin]archive.Listing{}, map[segment.Bin]bool{segment.ArchiveBin(len(archives) - 1): true}
+func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Findings) (map[segment.Bin]listing, error) {
+	listings, used := map[segment.Bin]listing{}, map[segment.Bin]bool{segment.ArchiveBin(len(archives) - 1): true}
 	last = cmp.Or(last, &Findings{tally: new(tally)})
 	for _, ref := range last.archived {
 		used[ref.Bin] = true
@@ -137,22 +160,28 @@ func (w *sweeper) list(ctx context.Context, archives []catalog.Archive, last *Fi
 			return nil, err
 		} else if err == nil {
 			listings[bin] = listing
-			w.done[bin] = !used[bin] && last.Whole && (a.Use == catalog.LeftArchive || len(listing.Sizes) == 0) && w.archive.SetSign(ctx, bin, w.sign, false) == nil
+			w.done[bin] = !used[bin] && last.Whole && (a.Use == catalog.LeftArchive || len(listing.sizes) == 0) && w.archive.SetSign(ctx, bin, w.sign, false) == nil
 		}
 	}
+	w.alone = true
 	return listings, nil
 }
 
-func (w *sweeper) signAndList(ctx context.Context, bin segment.Bin, use catalog.ArchiveUse, used bool) (archive.Listing, error) {
+func (w *sweeper) signAndList(ctx context.Context, bin segment.Bin, use catalog.ArchiveUse, used bool) (listing, error) {
 	if use == catalog.LeftArchive {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
 	if err := w.archive.SetSign(ctx, bin, w.sign, used || use == catalog.OwnArchive); err != nil {
-		return archive.Listing{}, err
+		return listing{}, err
 	}
-	return w.archive.List(ctx, bin)
+	listed, err := w.archive.List(ctx, bin)
+	if err != nil {
+		return listing{}, err
+	}
+	foreign, err := w.clearSigns(ctx, bin, listed.Signs)
+	return listing{listed.Sizes, foreign}, err
 }
 
 // archiveTrouble is what one node knows to be wrong with the bucket.

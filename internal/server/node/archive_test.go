@@ -207,12 +207,17 @@ func (a archiving) swap(next []*vfs.MemFS) (present []*vfs.MemFS) {
 	return present
 }
 
-// sweepAll deletes all history, and returns once the cluster has deleted what it dares to. An object of its own shows that.
-func (a archiving) sweepAll() {
+func (a archiving) deleteAll() {
 	a.t.Helper()
 	a.Await(0, "", "DELETE FROM readings")
 	a.Await(0, "0", "SELECT count(*) FROM shoal.segments")
-	a.SealHistory(0, "readings", "e", "2023-01-01")
+}
+
+// sweepAll deletes all history, and returns once the cluster has deleted what it dares to. An object of its own shows that.
+func (a archiving) sweepAll() {
+	a.t.Helper()
+	a.deleteAll()
+	a.SealHistory(0, "readings", "e", "2025-06-01")
 	own := a.awaitMoved()
 	a.Await(0, "", "DELETE FROM readings")
 	a.awaitObjects(own, 0)
@@ -227,6 +232,88 @@ func TestACloneDeletesNothingOfAnOriginalThatHasNotRunSince(t *testing.T) {
 	a.sweepAll()
 	a.swap(original)
 	a.Await(0, wholeHistory, readHistory)
+}
+
+// skipTime puts all the wall clocks ahead of the real one.
+func (a archiving) skipTime(by time.Duration) {
+	for slot := range 3 {
+		a.SetFaults(slot, fault.Plan{WallOffsetMillis: by.Milliseconds()})
+	}
+}
+
+// The running nodes stand for the clone, which has all of the original's memory and finds only that time has passed.
+func TestACloneOfASuspendedClusterWithItsMemoryDeletesNothingOfTheOriginal(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	original := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
+	a.skipTime(2 * time.Minute)
+	a.sweepAll()
+	a.swap(original)
+	a.Await(0, wholeHistory, readHistory)
+}
+
+// keepFor gives the history a retention that ends so long from now, and cannot be undone.
+func (a archiving) keepFor(further time.Duration) {
+	a.t.Helper()
+	age := time.Since(time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC))
+	a.Await(0, "", fmt.Sprintf("ALTER TABLE readings SET (retention = '%.0f seconds')", (age+further).Seconds()))
+	a.Await(0, "", "SELECT shoal.free_expired('readings')")
+}
+
+func TestHistoryExpiresFromTheBucketAfterAPowerCutOfAllNodes(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.keepFor(time.Hour)
+	store := a.awaitMoved()
+	a.swap(nil)
+	a.Await(0, "", "DELETE FROM readings") // Expiry would take minutes to give the segment up.
+	a.Await(0, "t", someUnclaimed)
+	a.skipTime(60 * 24 * time.Hour)
+	a.awaitObjects(store, 0)
+	a.Await(0, "f", someUnclaimed)
+}
+
+func TestACloneLetsExpireOnlyWhatItsOriginalCannotNeed(t *testing.T) {
+	t.Run("with a shorter retention", func(t *testing.T) {
+		a := startArchiving(t, s3test.Always(s3test.None))
+		a.keepFor(time.Hour)
+		a.awaitMoved()
+		original := a.swap(nil)
+		a.deleteAll()
+		a.keepFor(-48 * time.Hour)
+		a.sweepAll()
+		a.swap(original)
+		a.Await(0, wholeHistory, readHistory)
+	})
+	t.Run("with a roll-up that the original has yet to freeze", func(t *testing.T) {
+		a := startArchiving(t, s3test.Always(s3test.None))
+		a.Await(0, "", `CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+			SELECT plant, line, device, sensor, time_bucket('1 day', ts) AS day, count(*) AS n FROM readings GROUP BY 1, 2, 3, 4, 5`)
+		a.keepFor(time.Hour)
+		a.awaitMoved()
+		original := a.swap(nil)
+		a.Await(0, "", "DROP MATERIALIZED VIEW IF EXISTS daily")
+		a.deleteAll()
+		a.skipTime(60 * 24 * time.Hour)
+		a.sweepAll()
+		a.swap(original)
+		a.Await(0, wholeHistory, "SELECT sum(n) FROM daily")
+	})
+}
+
+// Two clusters that run on from the same memory would otherwise take each other's sign for their own.
+func TestAClusterKeepsReplacingItsSign(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store, seen := a.awaitMoved(), map[string]bool{}
+	a.Eventually(func(ctx context.Context) error {
+		listed, err := store.List(ctx, "")
+		if len(listed) == 2 {
+			seen[listed[1].Name] = true
+		}
+		if err == nil && len(seen) < 3 {
+			err = fmt.Errorf("the signs that stood alone were %v", seen)
+		}
+		return err
+	})
 }
 
 func TestACloneAndItsOriginalKeepWhatEachHasAdded(t *testing.T) {

@@ -73,8 +73,8 @@ type Config struct {
 	// if FS is nil.
 	FS       vfs.FS
 	Identify wal.IdentifyFunc
-	// Site stands in, with FS, for what tells this folder and machine from copies.
-	Site string
+	// SiteMemory stands in, with FS, for the shared memory that tells this machine from copies.
+	SiteMemory *[SiteBytes]byte
 	// Faults is nil outside of fault tests.
 	Faults   *fault.Injector
 	Tuning   replica.Tuning

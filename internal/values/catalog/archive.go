@@ -1,9 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
+	"maps"
+	"math"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Archive is a place in a bucket for old segments.
@@ -12,7 +16,12 @@ type Archive struct {
 	// Owner is random, so that no two clusters write to one place. The first has none until ShareArchives is called.
 	Owner string
 	Use   ArchiveUse `json:",omitempty"`
+	// Kept is the age at which a reading in a SharedArchive has expired for the other copy too.
+	Kept time.Duration `json:",omitempty"`
 }
+
+// Forever is the age at which readings expire if their table has no retention.
+const Forever time.Duration = math.MaxInt64
 
 // ArchiveUse says what a cluster may do in an Archive, besides reading.
 type ArchiveUse uint8
@@ -20,7 +29,7 @@ type ArchiveUse uint8
 const (
 	// OwnArchive is one in which it deletes what it no longer needs.
 	OwnArchive ArchiveUse = iota
-	// SharedArchive is one that it had before it may have been copied. It deletes nothing there, as the other copy may need that.
+	// SharedArchive is one that it had before it may have been copied. It deletes there only what the other copy cannot need.
 	SharedArchive
 	// LeftArchive is one that its segments are copied out of. It deletes nothing there.
 	LeftArchive
@@ -42,14 +51,34 @@ func (c *Catalog) SetArchive(address string) {
 func (c *Catalog) LeaveArchive() { c.addArchive(c.Archives[len(c.Archives)-1].Address, LeftArchive) }
 
 // ShareArchives has further segments go to a new place beside the present one, which there must be.
-func (c *Catalog) ShareArchives() { c.addArchive(c.Archives[len(c.Archives)-1].Address, SharedArchive) }
+func (c *Catalog) ShareArchives() {
+	c.Archives = slices.Clone(c.Archives)
+	for i := range c.Archives {
+		c.Archives[i].Kept = slices.Max(slices.AppendSeq([]time.Duration{c.Archives[i].Kept}, maps.Values(c.ArchiveKeeps)))
+	}
+	c.addArchive(c.Archives[len(c.Archives)-1].Address, SharedArchive)
+}
+
+// ArchivedPeriods returns, for each table that may have segments in an archive, how long a stopped copy of the cluster needs
+// its readings. That copy freezes nothing, so it needs them for as long as it keeps any roll-up of them.
+func (c *Catalog) ArchivedPeriods(now int64) map[TableID]time.Duration {
+	periods := map[TableID]time.Duration{}
+	for _, table := range c.Tables {
+		if _, had := c.ArchiveKeeps[table.ID]; had || table.ArchiveAfter > 0 {
+			for _, reader := range append(c.FrozenTables(table.ID), table) {
+				periods[table.ID] = max(periods[table.ID], cmp.Or(c.Retention(reader.ID).keptPeriod(now), Forever))
+			}
+		}
+	}
+	return periods
+}
 
 // ClaimArchives records an operator's word, at a time, that no other copy of the cluster needs them.
 func (c *Catalog) ClaimArchives(now int64) {
 	c.Archives, c.ArchivesClaimed = slices.Clone(c.Archives), now
 	for i := range c.Archives {
 		if a := &c.Archives[i]; a.Use == SharedArchive {
-			a.Use = OwnArchive
+			a.Use, a.Kept = OwnArchive, 0
 		}
 	}
 }

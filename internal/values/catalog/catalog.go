@@ -48,6 +48,8 @@ type Catalog struct {
 	ArchiveSigns []string `json:",omitempty"`
 	// ArchiveSites has where the meta range's voters ran when the last archive was known to be the cluster's own. It is replaced, not changed.
 	ArchiveSites map[topology.NodeID]string `json:",omitempty"`
+	// ArchiveKeeps is the ArchivedPeriods of that time. It is replaced, not changed.
+	ArchiveKeeps map[TableID]time.Duration `json:",omitempty"`
 	// ArchivesClaimed is the time of the last ClaimArchives, in Unix microseconds.
 	ArchivesClaimed int64 `json:",omitempty"`
 	// CountersInDoubt says that a recovery may have set the counters of sequences back behind values that are in use.

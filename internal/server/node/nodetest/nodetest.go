@@ -6,6 +6,7 @@
 package nodetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -47,8 +48,6 @@ type slot struct {
 	disk   *vfs.MemFS
 	// restores stands in for the inode and change time of every file.
 	restores int64
-	// boots counts the times that the machine has lost its memory.
-	boots int
 	// node is nil while the slot is down.
 	node *node.Node
 }
@@ -108,7 +107,7 @@ func (c *Cluster) Restart(i int) {
 	s.config.FS, s.config.Join = s.disk, nil
 	identity := wal.FileIdentity{Inode: 1, Changed: s.restores}
 	s.config.Identify = func(string) (wal.FileIdentity, error) { return identity, nil }
-	s.config.Site = fmt.Sprint(s.restores, s.boots)
+	s.config.SiteMemory = cmp.Or(s.config.SiteMemory, new([node.SiteBytes]byte))
 	for _, other := range c.slots {
 		if other != s {
 			s.config.Join = append(s.config.Join, other.config.Listen.Peer)
@@ -141,7 +140,7 @@ func (c *Cluster) Crash(slots ...int) {
 		s.disk = c.CopyDisk(i)
 		_ = s.node.Abort() // It writes to a disk that is no longer the slot's.
 		s.node = nil
-		s.boots++
+		s.config.SiteMemory = nil
 		c.SetFaults(i, fault.Plan{})
 	}
 }
