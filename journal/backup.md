@@ -90,3 +90,10 @@ One range had 480,000 sensors in 20 lines, 8,000 lines of one sensor, 70,000 sen
 | The final `count(*)` always got `53000` | A scan that pauses within every turn never reported its work, so it was ended as one that waits | A pause reports it |
 
 A backup of all that still takes 11 s when nothing has changed, and up to 93 s beside merges.
+
+## A restore that loses its node
+
+One of 43 restores under faults ended with `conn closed`. Its first step, which makes the tables, was the only one with no retry, as a second try would have met the first one's views. It now drops those and starts again.
+A test that loses the reply to each kind of write also covers a second gap: rows with no primary key were sent twice, and the final count then failed the restore. A repeated try now counts the table first.
+
+I did not have one `--url` stand for all the nodes in `shoal.nodes`. Through a tunnel those addresses may lead to another cluster, and a restored one has the same passwords.

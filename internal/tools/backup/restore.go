@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/system/objects"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 // Restore loads a backup into a cluster that holds no data in the tables that it restores. It writes nothing unless the
@@ -31,27 +32,12 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if isPartial {
 		remedy = "drop its tables, and start again"
 	}
-	var maxFuture string
-	var omitted []error
-	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if omitted, err = replaceSchema(ctx, connection, manifest, isPartial); err != nil {
-			return err
-		}
-		// History that was in a bucket may not fit on the disks.
-		archiving := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool {
-			return d.Name != "shoal.archive" && !isArchiveAfter(d)
-		})
-		if err := define(ctx, connection, archiving, client.Setting); err != nil || isPartial {
-			return err
-		}
-		// The backup's readings were accepted under whatever limit held at the time.
-		maxFuture, err = swapMaxFuture(ctx, connection, longestMaxFuture)
-		return err
-	})
-	if err != nil {
+	schema := schemaMaker{manifest: manifest, isPartial: isPartial}
+	// A paused node could drop a table long after the restore had succeeded without it.
+	if err := target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) error { return schema.try(ctx, connection) }); err != nil {
 		return nil, err
 	}
-	ctx, omitted = client.Reached(ctx), append(omitted, dropShadowed(manifest)...)
+	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
 	if err = options.loadParts(ctx, target, store, manifest); err == nil {
 		err = checkCounts(ctx, target, manifest, options.Streams)
 	}
@@ -61,7 +47,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
 	err = target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if err := putBackMaxFuture(ctx, connection, maxFuture); err != nil {
+		if err := putBackMaxFuture(ctx, connection, schema.maxFuture); err != nil {
 			return err
 		}
 		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), define(ctx, connection, manifest.Definitions, client.Sequence)); err != nil {
@@ -118,7 +104,8 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 			// A paused node could save its rows a second time after they were counted.
 			retry = target.RetryUnlessSilent
 		}
-		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
+		var saved int64
+		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record, &saved)) })
 	})
 }
 
@@ -177,20 +164,26 @@ func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, 
 			if err == nil && rows != want[tables[i]] {
 				return fmt.Errorf("the table %s has %d rows, and the backup %d", tables[i], rows, want[tables[i]])
 			}
-			return err
+			return client.PassingIf(err, sqlstate.SnapshotTooOld)
 		})
 	})
 }
 
-// copyRecord returns the work that saves a record of rows, however often it is tried.
-func copyRecord(ctx context.Context, table string, record []byte) func(*pgx.Conn) error {
-	repeated := false
+// copyRecord returns the work that saves a record of rows, however often it is tried, and adds them to the count of its table's.
+func copyRecord(ctx context.Context, table string, record []byte, saved *int64) func(*pgx.Conn) error {
+	repeated, before := false, *saved
 	return func(connection *pgx.Conn) error {
+		if repeated {
+			// A statement is atomic, so a try whose outcome was unknown wrote all or none.
+			if err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Table(table)).Scan(saved); err != nil || *saved > before {
+				return client.PassingIf(err, sqlstate.SnapshotTooOld)
+			}
+		}
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
-		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
-		if repeated && client.Code(err) == pgerrcode.UniqueViolation {
-			// A statement is atomic, so the try whose outcome was unknown wrote them all.
-			return nil
+		tag, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
+		if *saved += tag.RowsAffected(); repeated {
+			// That try's commit may have ended only now.
+			return client.PassingIf(err, pgerrcode.UniqueViolation, pgerrcode.SerializationFailure)
 		}
 		repeated = true
 		return err

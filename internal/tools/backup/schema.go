@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,6 +15,63 @@ import (
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 )
+
+// schemaMaker does all that comes before a restore's data.
+type schemaMaker struct {
+	manifest  *Manifest
+	isPartial bool
+	// found has the cluster's definitions before the first try that could change them.
+	found []client.Definition
+	// omitted is the result of replaceSchema, and maxFuture that of swapMaxFuture.
+	omitted   []error
+	maxFuture string
+}
+
+// try starts again from whatever an earlier one has left.
+func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
+	existing, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return err
+	} else if s.found == nil {
+		s.found = existing
+		return s.make(ctx, connection)
+	}
+	if err = s.dropOwnViews(ctx, connection, existing); err == nil {
+		err = s.make(ctx, connection)
+	}
+	// A dead node's locks last for some seconds, and its commit may end meanwhile.
+	return client.PassingIf(err, pgerrcode.SerializationFailure, pgerrcode.DuplicateTable, pgerrcode.UndefinedTable)
+}
+
+func (s *schemaMaker) dropOwnViews(ctx context.Context, connection *pgx.Conn, existing []client.Definition) error {
+	drops := map[string]string{client.View: "DROP VIEW ", client.Rollup: "DROP MATERIALIZED VIEW "}
+	for _, d := range slices.Backward(existing) {
+		same := func(other client.Definition) bool { return other.Name == d.Name && drops[other.Kind] != "" }
+		if same(d) && slices.ContainsFunc(s.manifest.Definitions, same) && !slices.ContainsFunc(s.found, same) {
+			if _, err := connection.Exec(ctx, drops[d.Kind]+"IF EXISTS "+client.Table(d.Name)+" CASCADE"); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error) {
+	if s.omitted, err = replaceSchema(ctx, connection, s.manifest, s.isPartial); err != nil {
+		return err
+	}
+	// History that was in a bucket may not fit on the disks.
+	archiving := slices.DeleteFunc(slices.Clone(s.manifest.Definitions), func(d client.Definition) bool {
+		return d.Name != "shoal.archive" && !isArchiveAfter(d)
+	})
+	if err := define(ctx, connection, archiving, client.Setting); err != nil || s.isPartial {
+		return err
+	}
+	// The backup's readings were accepted under whatever limit held at the time.
+	old, err := swapMaxFuture(ctx, connection, longestMaxFuture)
+	s.maxFuture = cmp.Or(s.maxFuture, old)
+	return err
+}
 
 // replaceSchema gives an empty cluster the backup's tables and views in place of its own, or only of those with the same names. It returns
 // the views and defaults that the cluster refused or that may have changed, which keep no data from being loaded.

@@ -2,49 +2,12 @@ package backup_test
 
 import (
 	"bytes"
-	"io"
-	"net"
-	"net/url"
 	"sync"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/backup"
-	"shoal/internal/tools/client"
 )
-
-type watcher func([]byte)
-
-func (w watcher) Write(sent []byte) (int, error) {
-	w(sent)
-	return len(sent), nil
-}
-
-// watched returns a way to a node on which watch sees what clients send before the node does.
-func watched(t *testing.T, node string, watch watcher) client.Target {
-	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = listener.Close() })
-	address, _ := url.Parse(node)
-	host := address.Host
-	go func() {
-		for from, err := listener.Accept(); err == nil; from, err = listener.Accept() {
-			go func() {
-				defer from.Close()
-				if to, err := new(net.Dialer).DialContext(t.Context(), "tcp", host); err == nil {
-					defer to.Close()
-					go func() { _, _ = io.Copy(from, to) }()
-					_, _ = io.Copy(to, io.TeeReader(from, watch))
-				}
-			}()
-		}
-	}()
-	address.Host, address.RawQuery = listener.Addr().String(), "sslmode=disable"
-	return client.Target{address.String()}
-}
 
 func TestACounterThatRisesAndIsSetBackAroundTheSnapshotIsRestoredPastItsRows(t *testing.T) {
 	source := nodetest.Start(t, 1)
@@ -55,7 +18,7 @@ func TestACounterThatRisesAndIsSetBackAroundTheSnapshotIsRestoredPastItsRows(t *
 		{"shoal.definitions", "DELETE FROM tickets WHERE id > 1; SELECT setval('tickets_id_seq', 1)"},
 	}
 	var mu sync.Mutex
-	target := watched(t, source.SQLURL(0), func(sent []byte) {
+	target := watched(t, source.SQLURL(0), func(sent []byte) bool {
 		mu.Lock()
 		defer mu.Unlock()
 		if len(steps) > 0 && bytes.Contains(sent, []byte(steps[0][0])) {
@@ -64,6 +27,7 @@ func TestACounterThatRisesAndIsSetBackAroundTheSnapshotIsRestoredPastItsRows(t *
 			}
 			steps = steps[1:]
 		}
+		return false
 	})
 	dir := t.TempDir()
 	_, err := backup.Write(t.Context(), target, dir, backup.Options{})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -88,7 +89,19 @@ func isPassing(err error) bool {
 	case sqlstate.Unavailable, sqlstate.OutcomeUnknown, sqlstate.Overloaded, pgerrcode.AdminShutdown, pgerrcode.CannotConnectNow:
 		return true
 	}
-	return false
+	return errors.As(err, new(passingError))
+}
+
+type passingError struct{ error }
+
+func (e passingError) Unwrap() error { return e.error }
+
+// PassingIf returns an error that Retry also tries again after, if it has one of some codes.
+func PassingIf(err error, codes ...sqlstate.Code) error {
+	if slices.Contains(codes, Code(err)) {
+		return passingError{err}
+	}
+	return err
 }
 
 // Code returns the SQLSTATE of a server's error, or "" for any other error.

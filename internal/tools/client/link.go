@@ -82,11 +82,12 @@ type reachedKey struct{}
 func Reached(ctx context.Context) context.Context { return context.WithValue(ctx, reachedKey{}, true) }
 
 func (l *Link) retry(ctx context.Context, afterSilence bool, work func(*pgx.Conn) error) error {
+	reached := ctx.Value(reachedKey{}) != nil
 	for deadline := (time.Time{}); ; l.Nth++ {
 		lost := false
 		err := l.with(ctx, func(connection *pgx.Conn) error {
 			err := work(connection)
-			lost = err != nil && connection.IsClosed() && !errors.As(err, new(visitError))
+			reached, lost = true, err != nil && connection.IsClosed() && !errors.As(err, new(visitError))
 			return err
 		})
 		if err == nil {
@@ -94,7 +95,7 @@ func (l *Link) retry(ctx context.Context, afterSilence bool, work func(*pgx.Conn
 		}
 		l.Close()
 		if _, unreached := errors.AsType[*pgconn.ConnectError](err); unreached && Code(err) == "" {
-			lost = ctx.Value(reachedKey{}) != nil
+			lost = reached
 		}
 		if errors.Is(err, ErrSilent) {
 			lost = afterSilence
