@@ -19,15 +19,20 @@ import (
 	realnode "shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
+	"shoal/internal/system/objects/s3test"
 )
 
 // TestWholeNodesKeepWhatWasAcknowledged cuts the power of whole nodes while they take definitions,
-// rows and readings, freeze roll-ups and move ranges. So it also covers the meta range, the catalog and the clock.
+// rows and readings, freeze roll-ups, move ranges, repair segments and move them to a bucket.
+// So it also covers the meta range, the catalog and the clock.
 func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
+	bucket := s3test.Start(t)
+	bucket.SetFaults(s3test.Sometimes(1, 10, s3test.Passing...))
 	c := nodetest.Start(t, 4, func(config *realnode.Config) {
 		config.Tuning = replica.Tuning{CheckpointAge: pick(300*time.Millisecond, 5*time.Second), CheckpointBytes: 8 << 20, SegmentBytes: 64 << 10, RetainBytes: 1, HistoryBytesPerSecond: 48 << 20}
 		config.Segments = segments.HurriedTuning()
 		config.Segments.SealBytes = 8 << 10
+		config.Env = bucket.Env
 		config.Logger = slog.New(slog.DiscardHandler)
 	})
 	urls := []string{c.SQLURL(0), c.SQLURL(1), c.SQLURL(2), c.SQLURL(3)}
@@ -65,6 +70,8 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 		return ""
 	}
 	var clients sync.WaitGroup
+	clients.Go(func() { keepArchiving(t, run, &calm) })
+	c.Await(0, "t", "SELECT count(object) > 0 FROM shoal.segments")
 	for id := range 4 {
 		clients.Go(func() {
 			const batch = 400
@@ -104,6 +111,10 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 		time.Sleep(upTo(3 * time.Second))
 		cuts.Add(1)
 		c.Crash(slots...)
+		// Every segment has a copy on some other node.
+		if slices.Contains(slots, 0) {
+			c.LoseSegments(0)
+		}
 		cuts.Add(1)
 		time.Sleep(upTo(pick(10*time.Millisecond, time.Second)))
 		for _, slot := range slices.Sorted(slices.Values(slots)) {
@@ -112,5 +123,6 @@ func TestWholeNodesKeepWhatWasAcknowledged(t *testing.T) {
 	}
 	calm.Store(true)
 	clients.Wait()
+	c.Await(0, "0", "SELECT count(*) FROM shoal.weak_segments")
 	t.Logf("%d cuts and %d steps", cuts.Load()/2, steps.Load())
 }
