@@ -10,6 +10,9 @@ import (
 
 func TestFormatsAreAsPinned(t *testing.T) {
 	known := newTable(7)
+	known.noteSpeaker(3, false)
+	known.merge(0, 4, &report{beat: 1, liveness: isRumoured})
+	known.merge(0, 5, &report{beat: 1, liveness: isDown})
 	wiretest.Pin(t,
 		wiretest.Bytes("load", appendLoad(nil, *wiretest.Sample[backend.NodeLoad]())),
 		wiretest.Bytes("message", known.message(time.Second, 9)),

@@ -7,7 +7,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
 
 const (
@@ -25,9 +24,6 @@ const (
 	// probeEvery is the number of rounds between tries of nodes that are down.
 	// About probers nodes then try each, since one that is only slow would be buried by all.
 	probeEvery, probers = 4, 16
-	// A node has lost its link to a neighbour of which lostAfter beats in a row came only through others,
-	// and to all if nothing came for lostAfter rounds.
-	lostAfter = 10
 	// newsRounds is how many rounds repeat a change of liveness.
 	newsRounds = 2
 	// These bound what one message says of other nodes.
@@ -36,15 +32,15 @@ const (
 	maxChangedLoads = 128
 	maxSpareLoads   = 32
 	maxLoads        = 16
-	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
-	maxStrangers = 8
+	// A round answers no further stranger once it has maxSpeakers to answer.
+	maxSpeakers = sampleSize + 2*rings
 
 	// maxNodeID bounds the table against a damaged message.
 	maxNodeID = 1 << 20
 )
 
 // entry is what is known of one node. Of two entries, the one with the higher beat is
-// newer, and at the same beat the one that is down. So any later beat clears a
+// newer, and at the same beat the one that is down, or else rumoured to be. So any later beat clears a
 // suspicion, and only the node itself can make one.
 type entry struct {
 	beat uint64
@@ -60,10 +56,12 @@ type entry struct {
 	heardAt, downAt time.Duration
 	// accused says that this node raised the suspicion.
 	accused bool
-	// relayed counts the beats that came since the node's own last message, or since it became a neighbour.
-	relayed int
-	// misses says that the node, by its last message, hears this one only through others.
-	misses bool
+	// returnedAt is when the node last came back up, or 0.
+	returnedAt time.Duration
+	// rumouredUntil is when a rumour that the node is down will be believed, or 0 if there is none.
+	rumouredUntil time.Duration
+	// unacknowledged counts the rounds for which the node has been up and has not said that it hears this one.
+	unacknowledged int
 	// news is how many more rounds will mention the entry.
 	news int
 }
@@ -76,7 +74,7 @@ type table struct {
 	neighbours []topology.NodeID
 	// These lists spare a round from looking at every entry. The loads of spare nodes wait apart, as they
 	// all change together and matter least.
-	down, news, changed, changedSpare []topology.NodeID
+	down, rumoured, news, changed, changedSpare []topology.NodeID
 	// upIDs lists the nodes that are active and not down in the View upIn, which is nil once that is out of date. The
 	// neighbours were chosen in chosenIn, likewise.
 	upIDs          []topology.NodeID
@@ -85,11 +83,13 @@ type table struct {
 	slow []topology.NodeID
 	// live counts the nodes that were up at the last round.
 	live int
-	// strangers have spoken to this node since the last round.
-	strangers []topology.NodeID
-	interval  time.Duration
-	roundAt   time.Duration
-	leniency  time.Duration
+	// asked are the nodes from which the last round wanted an answer, and speakers those that the next one answers.
+	asked, speakers []topology.NodeID
+	// sample holds the nodes that this one polls while it doubts its own links.
+	sample   []topology.NodeID
+	interval time.Duration
+	roundAt  time.Duration
+	leniency time.Duration
 	// rounds counts all rounds, and unanswered those since any message came.
 	rounds, unanswered int
 	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
@@ -128,11 +128,11 @@ func (t *table) setDown(now time.Duration, id topology.NodeID, down bool) {
 	if e.down == down {
 		return
 	}
-	e.down, t.upIn, t.chosenIn = down, nil, nil
+	e.down, e.rumouredUntil, t.upIn, t.chosenIn = down, 0, nil, nil
 	if i, _ := slices.BinarySearch(t.down, id); down {
 		e.downAt, t.down = now, slices.Insert(t.down, i, id)
 	} else {
-		t.down = slices.Delete(t.down, i, i+1)
+		e.returnedAt, t.down = now, slices.Delete(t.down, i, i+1)
 	}
 }
 
@@ -161,25 +161,6 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 	return e.down && now-e.downAt < keepSuspect
 }
 
-// cutOff reports whether this node is surely no part of a majority whose nodes all reach each other: it hears nobody, though
-// it keeps finding new neighbours, or has lost its links, either way, to half of all members. The second holds only if every node
-// beats to every other. In a ring, most of a sound node's neighbours may be among the faulty.
-func (t *table) cutOff(view *meta.View) bool {
-	members, lost := 0, 0
-	for i := 0; i < len(view.Nodes) && members <= meshLimit; i++ {
-		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced {
-			members++
-			if e := t.entry(node.ID); !e.down && (e.relayed >= lostAfter || e.misses) {
-				lost++
-			}
-		}
-	}
-	if members > meshLimit {
-		return t.unanswered >= 2*lostAfter
-	}
-	return members > 1 && (t.unanswered >= lostAfter || 2*lost >= members)
-}
-
 // round beats once, and returns the message and the nodes to send it to.
 func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
 	// A node that is cut off is of no use as a replica. It goes on sending, so that it is
@@ -190,15 +171,18 @@ func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad)
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
 	t.setLoad(t.self, load, now)
 	t.watch(now)
+	t.believeRumours(now)
 	t.chooseNeighbours(now, view)
 
-	targets := append(slices.Clone(t.neighbours), t.strangers...)
+	t.asked = t.askForAcknowledgements()
+	targets := slices.Concat(t.asked, t.speakers)
 	if probed := t.nextProbe(view); probed != 0 {
 		targets = append(targets, probed)
 	}
-	t.strangers = t.strangers[:0]
+	message := t.message(now, view.Revision)
+	t.speakers = t.speakers[:0]
 	slices.Sort(targets)
-	return slices.Compact(targets), t.message(now, view.Revision)
+	return slices.Compact(targets), message
 }
 
 // watch suspects silent neighbours. A node that was itself stalled blames nobody.
@@ -242,8 +226,7 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 	}
 	for _, id := range others {
 		if !slices.Contains(t.neighbours, id) {
-			e := t.entry(id)
-			e.heardAt, e.relayed = now+introduction, 0
+			t.entry(id).heardAt = now + introduction
 		}
 	}
 	t.neighbours = others
@@ -268,110 +251,39 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 	return down[(int(t.self)+t.probeCursor)%len(down)]
 }
 
-// message holds the nodes that the sender misses, its own entry, the news, and some other entries in turn.
-func (t *table) message(now time.Duration, revision uint64) []byte {
-	dst := wire.AppendUint(nil, revision)
-	for _, id := range slices.Concat(t.neighbours, t.down) {
-		if t.live <= meshLimit && t.entry(id).relayed >= lostAfter {
-			dst = wire.AppendUint(dst, id)
-		}
-	}
-	dst = t.appendEntry(wire.AppendUint(dst, 0), now, t.self, true)
-	for _, id := range t.news[:min(len(t.news), maxNews)] {
-		t.entry(id).news--
-		dst = t.appendEntry(dst, now, id, false)
-	}
-	t.news = slices.DeleteFunc(t.news, func(id topology.NodeID) bool { return t.entry(id).news == 0 })
-	// Repeating suspicions corrects whichever side has missed some news.
-	for range min(len(t.down), maxDown) {
-		t.downCursor = (t.downCursor + 1) % len(t.down)
-		dst = t.appendEntry(dst, now, t.down[t.downCursor], false)
-	}
-	// Their turn would bring loads across a large cluster only in minutes.
-	dst = t.appendQueued(t.appendQueued(dst, now, &t.changed, maxChangedLoads), now, &t.changedSpare, maxSpareLoads)
-	for range min(maxLoads, len(t.entries)) {
-		t.loadCursor = (t.loadCursor + 1) % len(t.entries)
-		if e := &t.entries[t.loadCursor]; e.load.Cores > 0 {
-			dst = t.appendEntry(dst, now, topology.NodeID(t.loadCursor), true)
-		}
-	}
-	return dst
-}
-
-func (t *table) appendQueued(dst []byte, now time.Duration, queue *[]topology.NodeID, most int) []byte {
-	for ; most > 0 && len(*queue) > 0; *queue = (*queue)[1:] {
-		if id := (*queue)[0]; t.entry(id).queuedIn == queue {
-			t.entry(id).queuedIn, most = nil, most-1
-			dst = t.appendEntry(dst, now, id, true)
-		}
-	}
-	return dst
-}
-
-func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, withLoad bool) []byte {
-	e := t.entry(id)
-	dst = wire.AppendBool(wire.AppendUint(wire.AppendUint(dst, id), e.beat), e.down)
-	dst = wire.AppendBool(dst, withLoad)
-	if withLoad {
-		e.told = gistOf(&e.load)
-		dst = appendLoad(wire.AppendInt(dst, (now-e.beatAt).Milliseconds()), e.load)
-	}
-	return dst
-}
-
-// receive merges a message, and returns the revision of its sender's View.
-func (t *table) receive(now time.Duration, from topology.NodeID, message []byte) uint64 {
-	if !slices.Contains(t.neighbours, from) && !slices.Contains(t.strangers, from) && len(t.strangers) < maxStrangers {
-		t.strangers = append(t.strangers, from)
-	}
-	in := wire.NewReader(message)
-	revision, misses := in.Uint(), false
-	for id := in.Uint(); id != 0; id = in.Uint() {
-		misses = misses || topology.NodeID(id) == t.self
-	}
-	t.entry(from).misses = misses
-	for in.Len() > 0 {
-		id, heard := topology.NodeID(in.Uint()), entry{beat: in.Uint(), down: in.Bool()}
-		if in.Bool() {
-			heard.beatAt = now - time.Duration(in.Int())*time.Millisecond
-			heard.load = readLoad(&in)
-		}
-		if in.Err() == nil && id != 0 && id < maxNodeID {
-			t.merge(now, id, heard)
-		}
-	}
-	t.unanswered, t.entry(from).relayed = 0, 0
-	return revision
-}
-
-func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
+func (t *table) merge(now time.Duration, id topology.NodeID, heard *report) {
 	e := t.entry(id)
 	if id == t.self {
 		// This is how a node that restarted overtakes its earlier beats.
 		e.beat = max(e.beat, heard.beat)
 		return
 	}
-	if heard.down != e.down {
+	if heard.liveness == isRumoured && e.down {
+		heard.liveness = isDown
+	}
+	if heard.liveness != e.liveness() {
 		// One side has yet to hear, and it may be the sender.
 		t.announce(id)
 	}
-	if heard.beat < e.beat || heard.beat == e.beat && e.down {
+	if heard.beat < e.beat || heard.beat == e.beat && (e.down || heard.liveness < e.liveness()) {
 		return
 	}
 	if heard.beat > e.beat {
-		e.heardAt = now
-		e.relayed++
+		e.heardAt, e.rumouredUntil = now, 0
 	}
-	if e.accused && !heard.down && t.justDown(now, id) {
+	if e.accused && heard.liveness == isUp && t.justDown(now, id) {
 		t.leniency = min(2*t.leniency+time.Second, maxLeniency)
 	}
-	e.accused = e.accused && heard.down
+	e.accused = e.accused && heard.liveness == isDown
 	if heard.load.Cores > 0 && (heard.beat > e.beat || e.load.Cores == 0) {
 		t.setLoad(id, heard.load, heard.beatAt)
 		t.queueIfChanged(id)
 	}
 	e.beat = heard.beat
-	t.setDown(now, id, heard.down)
+	t.setDown(now, id, heard.liveness == isDown)
+	if heard.liveness == isRumoured {
+		t.noteRumour(now, id)
+	}
 }
 
 func (t *table) queueIfChanged(id topology.NodeID) {

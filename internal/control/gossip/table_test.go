@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -288,17 +289,77 @@ func TestAConnectedMajorityKeepsBeating(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A node's few neighbours in a ring do not show on which side of a fault it is.
 func TestANodeOfALargeClusterThatFewHearCountsAsDown(t *testing.T) {
-	c := newCrowd(60)
-	c.rounds(20)
-	hearer := c.tables[1].neighbours[0]
-	c.blocked = func(from, to topology.NodeID) bool { return from == 1 && to != hearer }
-	c.rounds(120)
-	for range 60 {
-		if c.rounds(1); !c.tables[3].entry(1).down {
-			t.Skip("expected to fail: the node is up")
+	for _, size := range []int{meshLimit + 1, 24, 60} {
+		for name, both := range map[string]bool{"is heard by one": false, "reaches only one": true} {
+			c := newCrowd(size)
+			c.rounds(20)
+			hearer := c.tables[1].neighbours[0]
+			c.blocked = func(from, to topology.NodeID) bool {
+				return from == 1 && to != hearer || both && to == 1 && from != hearer
+			}
+			c.rounds(120)
+			for round := range 60 {
+				c.rounds(1)
+				for _, observer := range c.tables[2:] {
+					if !slices.Equal(observer.down, []topology.NodeID{1}) {
+						t.Fatalf("node 1 %s of %d, and in round %d node %d has %v as down", name, size, round, observer.self, observer.down)
+					}
+				}
+			}
+			c.blocked = func(_, _ topology.NodeID) bool { return false }
+			c.rounds(30)
+			c.expectTruth(t, "once its links are back")
 		}
 	}
-	t.Error("the known issue is fixed, so make this a plain test")
+}
+
+func TestANodeThatWasAwayLearnsWhoHasDied(t *testing.T) {
+	c := newCrowd(60)
+	c.rounds(20)
+	away := c.tables[1]
+	clear(c.tables[1:10])
+	c.rounds(30)
+	c.tables[1] = away
+	c.rounds(10)
+	c.expectTruth(t, "after a pause")
+}
+
+func TestARumourThatNobodyRefutesIsBelieved(t *testing.T) {
+	hearer := newTable(1)
+	hearer.merge(time.Second, 2, &report{beat: 5, liveness: isRumoured})
+	for _, now := range []time.Duration{believeAfter, believeAfter + time.Second} {
+		hearer.merge(now, 2, &report{beat: 5})
+		if hearer.believeRumours(now); hearer.entry(2).down != (now > believeAfter) {
+			t.Errorf("at %v, the node is down: %v", now, hearer.entry(2).down)
+		}
+	}
+}
+
+func TestNodesThatReturnBringNoOtherUnderSuspicion(t *testing.T) {
+	for name, isCut := range map[string]func(topology.NodeID) bool{
+		"a zone": func(id topology.NodeID) bool { return id%3 == 0 },
+		"a node": func(id topology.NodeID) bool { return id == 3 },
+	} {
+		c := newCrowd(300)
+		c.rounds(20)
+		c.blocked = func(from, to topology.NodeID) bool { return isCut(from) != isCut(to) }
+		c.rounds(15)
+		c.blocked = func(_, _ topology.NodeID) bool { return false }
+		most := 0
+		for range 25 {
+			c.rounds(1)
+			for _, observer := range c.tables[1:] {
+				if !isCut(observer.self) {
+					most = max(most, len(slices.DeleteFunc(slices.Clone(observer.down), isCut)))
+				}
+			}
+		}
+		if c.expectTruth(t, "after "+name+" returned"); most > 0 {
+			t.Errorf("as %s returned, one that had stayed took %d others for down", name, most)
+		}
+		if c.mostMessages > 2*rings {
+			t.Errorf("long after %s returned, a node sends %d messages a round", name, c.mostMessages)
+		}
+	}
 }
