@@ -119,6 +119,10 @@ type HubSizes struct{ Relays, Hubs, Shares int }
 // Share is one of some equal parts, counted from 0. The zero Share is none.
 type Share struct{ Nth, Of int }
 
+// Holders are the nodes whose standing copies of a range another should read, best first: two of its own zone, and one
+// of another. Any may be 0.
+type Holders [3]topology.NodeID
+
 // Room is how much more a node can take in replicas, and still work. The zero value is not measured, and has no limit.
 type Room struct {
 	Measured       bool

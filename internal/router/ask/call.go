@@ -173,7 +173,7 @@ func (e *fetch) watchCalls(now time.Duration) {
 // hedge lets another node be asked for a late call's keys. Without budget, it tries again later.
 func (e *fetch) hedge(c *call, now time.Duration) {
 	switch {
-	case e.hedges >= maxHedges || ((e.hubs != nil || e.hedgesOnce) && e.hedges >= usualHubs-1):
+	case e.hedges >= e.mostHedges || e.hubs != nil && e.hedges >= usualHubs-1:
 		c.hedgeAt = 0
 	case e.asker.repeat(&e.asker.counters.hedges, now, probeReserve):
 		c.hedgeAt, c.hedged = 0, true

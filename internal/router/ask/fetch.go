@@ -83,8 +83,8 @@ type fetch struct {
 	relayCutOff bool
 	// resumedAt is when a slow client last let the fetch go on. No new trouble is older.
 	resumedAt time.Duration
-	// hedgesOnce keeps the hedges of a hundred hubs, past two standing copies, from burying the voters that those wait for.
-	hedgesOnce bool
+	// mostHedges is lowered to keep those of a hundred hubs from burying the voters that standing copies wait for.
+	mostHedges int
 	// wary means that a node which has long been quiet counts as a suspect.
 	wary bool
 	// again means that the job has made progress without a call, and has more to ask.
@@ -104,7 +104,7 @@ type passedKeys struct {
 
 // reset prepares the fetch, and keeps the memory of its slices.
 func (e *fetch) reset(asker *Asker, spans []keys.Span, ordered bool) {
-	*e = fetch{asker: asker, tiling: tiling.Tiling{Missing: e.tiling.Missing[:0], Ordered: ordered}, unasked: e.unasked[:0]}
+	*e = fetch{asker: asker, mostHedges: maxHedges, tiling: tiling.Tiling{Missing: e.tiling.Missing[:0], Ordered: ordered}, unasked: e.unasked[:0]}
 	for _, span := range spans {
 		e.tiling.Missing.Add(span)
 	}

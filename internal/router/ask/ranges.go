@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
 )
 
@@ -16,7 +17,7 @@ type rangeNote struct {
 	// servedAt is when some node last answered for the range.
 	servedAt atomic.Int64
 	// Each of Standing.Holders is not asked before its lackingUntil.
-	lackingUntil [2]atomic.Int64
+	lackingUntil [len(backend.Holders{})]atomic.Int64
 	heat         heat
 	// provenAt is when the range last showed a majority to a write or a Watch, and outageAt when it was last found without.
 	provenAt, outageAt atomic.Int64

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
@@ -20,8 +21,8 @@ const (
 
 // Standing says where the standing copies of the node's zone are. Any goroutine may call it.
 type Standing interface {
-	// Holders returns the other nodes whose copies of a range this one should read, best first. Either may be 0.
-	Holders(*topology.Range) [2]topology.NodeID
+	// Holders returns the other nodes whose copies of a range this one should read.
+	Holders(*topology.Range) backend.Holders
 	// Keeps reports whether this node should have one itself.
 	Keeps(*topology.Range) bool
 	// HotGap is the time between this node's reads of a range below which all nodes' together would crowd its voters.
@@ -51,7 +52,7 @@ func (j *readJob) noteRead(described *topology.Range, now time.Duration) {
 	if standing := j.asker.currentStanding(); standing != nil && described.ID != j.counted {
 		heat, gap := &j.asker.ranges.of(described).heat, standing.HotGap()
 		heat.until.Store(int64(min(max(time.Duration(heat.until.Load()), now)+gap, now+mostHeat*gap)))
-		j.counted, j.hedgesOnce = described.ID, true
+		j.counted, j.mostHedges = described.ID, min(j.mostHedges, 1)
 	}
 }
 
@@ -77,17 +78,23 @@ func (j *readJob) standingHolder(key keys.Key, entry directory.Entry, now time.D
 	if !note.isHot(now, standing.HotGap()) {
 		return 0
 	}
-	var avoided topology.NodeID
+	var prompt, avoided topology.NodeID
+	usable := 0
 	for i, holder := range standing.Holders(entry.Range) {
-		switch {
-		case holder == 0 || now < time.Duration(note.lackingUntil[i].Load()) || !j.mayAsk(holder, key, now):
-		case a.peers.isAvoided(holder, now) || a.peers.full(holder, now, false):
+		if holder == 0 || now < time.Duration(note.lackingUntil[i].Load()) || !j.mayAsk(holder, key, now) {
+			continue
+		}
+		if usable++; a.peers.isAvoided(holder, now) || a.peers.full(holder, now, false) {
 			avoided = cmp.Or(avoided, holder)
-		default:
-			return holder
+		} else {
+			prompt = cmp.Or(prompt, holder)
 		}
 	}
-	return avoided
+	if usable == 1 {
+		// A hedge could only go to a voter.
+		j.mostHedges = 0
+	}
+	return cmp.Or(prompt, avoided)
 }
 
 // noteLacking takes a node's word that it cannot serve key.

@@ -23,7 +23,7 @@ const easyReads = 400
 type Standing struct {
 	// holders lists each share's hubs in the order of their tree.
 	holders [][]topology.NodeID
-	// far has a hub of another zone for each share, or 0.
+	// far has a hub of another zone, or 0, for each of that zone's shares. Their number may differ from this zone's.
 	far []topology.NodeID
 	// place is where the node stands among the zone's hubs, from 0 to under 1.
 	place float64
@@ -61,7 +61,6 @@ func (p *Planner) newStanding(known Cluster, plan Plan) *Standing {
 	self, shares := p.Self, p.placed.Shares
 	s := &Standing{
 		holders: dealShares(p.holders, shares, func(id topology.NodeID) backend.Share { return known.Load(id).Standing }),
-		far:     make([]topology.NodeID, shares),
 		HotGap:  time.Second * time.Duration(len(p.hubs)) / time.Duration(easyReads*max(known.Load(self).Cores, 1)),
 	}
 	like := self
@@ -70,7 +69,8 @@ func (p *Planner) newStanding(known Cluster, plan Plan) *Standing {
 	}
 	s.place = float64(max(slices.IndexFunc(p.hubs, is(like)), 0)) / float64(len(p.hubs))
 	if plan.IsHub || p.busy {
-		p.far = s.findFarHolders(self, known, p.far)
+		p.far = findFarHolders(self, known, p.far)
+		s.far = p.far
 	}
 	for nth, holders := range s.holders {
 		if i := slices.Index(holders, self); i >= 0 {
@@ -84,35 +84,55 @@ func (p *Planner) newStanding(known Cluster, plan Plan) *Standing {
 func (s *Standing) Keeps(cell int) bool { return s.Own.Of > 0 && cell%s.Own.Of == s.Own.Nth }
 
 // findFarHolders spreads a zone's hubs over those of the others. They need them after the zone was cut off, until they have loaded their copies again.
-func (s *Standing) findFarHolders(self topology.NodeID, known Cluster, former []topology.NodeID) []topology.NodeID {
+func findFarHolders(self topology.NodeID, known Cluster, former []topology.NodeID) []topology.NodeID {
 	zone, own := known.Node(self).Zone, self.Hash(pairOrder)
+	prefers := func(id, other topology.NodeID) bool {
+		return other == 0 || affinity(own, id.Hash(rankOrder)) > affinity(own, other.Hash(rankOrder))
+	}
+	// The former stay if none is heard of, since clients come back to a zone sooner than gossip does.
+	far, byShares := former, map[int][]topology.NodeID{}
+	var favourite topology.NodeID
 	for _, id := range known.Live {
 		share := known.Load(id).Standing
-		if share.Of != len(s.far) || share.Nth >= share.Of || known.Node(id).Zone == zone {
+		if share.Nth >= share.Of || known.Node(id).Zone == zone {
 			continue
 		}
-		if best := &s.far[share.Nth]; *best == 0 || affinity(own, id.Hash(rankOrder)) > affinity(own, best.Hash(rankOrder)) {
+		if byShares[share.Of] == nil {
+			byShares[share.Of] = make([]topology.NodeID, share.Of)
+		}
+		if best := &byShares[share.Of][share.Nth]; prefers(id, *best) {
 			*best = id
 		}
+		if prefers(id, favourite) {
+			favourite, far = id, byShares[share.Of]
+		}
 	}
-	// Clients come back to a zone sooner than gossip does.
-	if len(former) == len(s.far) && slices.Max(s.far) == 0 {
-		s.far = former
-	}
-	return s.far
+	return far
 }
 
-// Shares returns how many there are. The first cells have one each.
-func (s *Standing) Shares() int { return len(s.holders) }
+// Shares returns how many cells it takes for Holders to have named every node.
+func (s *Standing) Shares() int { return max(len(s.holders), len(s.far)) }
 
-// Holders returns the hubs whose copies of a cell's ranges this node should read while it has none: one of
-// its own zone, and one of another. Either may be 0.
-func (s *Standing) Holders(cell int) [2]topology.NodeID {
-	near, far := s.Feeder(cell), s.far[cell%len(s.far)]
-	if holders := s.holders[cell%len(s.holders)]; s.Keeps(cell) && s.position == 0 && len(holders) > 1 {
-		near = holders[1]
+// Holders returns the hubs whose copies of a cell's ranges this node should read while it has none.
+func (s *Standing) Holders(cell int) backend.Holders {
+	holders := s.holders[cell%len(s.holders)]
+	turn, others := int(s.place*float64(len(holders))), len(holders)
+	if s.Keeps(cell) {
+		turn, others = s.position+1, others-1
 	}
-	return [2]topology.NodeID{near, far}
+	found := backend.Holders{2: s.FarHolder(cell)}
+	for i := range min(others, 2) {
+		found[i] = holders[(turn+i)%len(holders)]
+	}
+	return found
+}
+
+// FarHolder returns a hub of another zone that keeps a cell's ranges, or 0.
+func (s *Standing) FarHolder(cell int) topology.NodeID {
+	if len(s.far) == 0 {
+		return 0
+	}
+	return s.far[cell%len(s.far)]
 }
 
 // Feeder returns the hub through which this node should follow a cell's ranges, or 0 if it should ask a voter.
@@ -123,6 +143,6 @@ func (s *Standing) Feeder(cell int) topology.NodeID {
 	case s.Keeps(cell):
 		return holders[(s.position-1)/treeFanOut]
 	default:
-		return holders[int(s.place*float64(len(holders)))]
+		return s.Holders(cell)[0]
 	}
 }

@@ -3,6 +3,7 @@ package hub
 import (
 	"testing"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
 )
 
@@ -78,18 +79,33 @@ func TestAZoneKeepsStandingCopiesIfItNeedsThemAndHasRoom(t *testing.T) {
 	}
 }
 
-func TestAHubKnowsAHolderInAnotherZone(t *testing.T) {
-	c := newCrowd(600).load(1, 2_400_000, 20)
-	var hubs []topology.NodeID
-	for id, plan := range c.plans() {
-		if load := c.loads[id]; plan.IsHub {
-			load.Standing = plan.Standing.Own
-			c.loads[id], hubs = load, append(hubs, id)
+func TestAHubKnowsTwoHoldersInItsZoneAndOneInAnother(t *testing.T) {
+	for name, step := range map[string]int{"zones have equally many shares": 0, "zones differ in their shares": 1} {
+		c := newCrowd(600).load(1, 2_400_000, 20)
+		plan := func(id topology.NodeID) Plan {
+			return (&Planner{Self: id, LeastShares: 5 + step*int((id-1)/2%3)}).Plan(wantedFor, c.Cluster, reading(wantedFor))
 		}
-	}
-	for _, id := range hubs {
-		if far := c.plan(id).Standing.Holders(7)[1]; c.Node(far).Zone == c.Node(id).Zone || c.loads[far].Standing.Nth != 7%5 {
-			t.Errorf("hub %d would turn to node %d", id, far)
+		for _, id := range append(c.deciders(), c.Live...) {
+			load, made := c.loads[id], plan(id)
+			if load.HubSizes = made.Sizes; made.Standing != nil {
+				load.Standing, load.Hub = made.Standing.Own, made.IsHub
+			}
+			c.loads[id] = load
+		}
+		for id, load := range c.loads {
+			if !load.Hub {
+				continue
+			}
+			standing := plan(id).Standing
+			for cell := range 9 {
+				holders := standing.Holders(cell)
+				for i, holder := range holders {
+					share, far := c.loads[holder].Standing, c.Node(holder).Zone != c.Node(id).Zone
+					if share == (backend.Share{}) || share.Nth != cell%share.Of || far != (i == 2) || holder == id || holders[0] == holders[1] {
+						t.Fatalf("where %s, hub %d would read cell %d from %v", name, id, cell, holders)
+					}
+				}
+			}
 		}
 	}
 }

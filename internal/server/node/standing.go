@@ -47,7 +47,7 @@ func (p *standingPlace) Keeps(r *topology.Range) bool {
 	return !p.resting && p.shares.Keeps(p.cell(r))
 }
 
-func (p *standingPlace) Holders(r *topology.Range) [2]topology.NodeID {
+func (p *standingPlace) Holders(r *topology.Range) backend.Holders {
 	return p.shares.Holders(p.cell(r))
 }
 
@@ -73,7 +73,7 @@ func (p *standingPlace) HasRoom() bool {
 
 // Feeders has the top of a share's tree ask the same voter for all the ranges of a cell, and if it can one that is not slow, of its own zone.
 func (p *standingPlace) Feeders(r *topology.Range) []topology.NodeID {
-	if far := p.Holders(r)[1]; p.resting && far != 0 {
+	if far := p.shares.FarHolder(p.cell(r)); p.resting && far != 0 {
 		return []topology.NodeID{far}
 	}
 	if feeder := p.shares.Feeder(p.cell(r)); feeder != 0 {

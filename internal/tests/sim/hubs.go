@@ -55,7 +55,7 @@ func (p *place) HotGap() time.Duration                     { return 100 * time.M
 func (p *place) HasRoom() bool                             { return true }
 func (p *place) Feeders(*topology.Range) []topology.NodeID { return p.feeders }
 
-func (p *place) Holders(r *topology.Range) (holders [2]topology.NodeID) {
+func (p *place) Holders(r *topology.Range) (holders backend.Holders) {
 	if !p.Keeps(r) {
 		copy(holders[:], p.feeders)
 	}

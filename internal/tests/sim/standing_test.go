@@ -63,6 +63,21 @@ func TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters(t *testing.T) {
 	})
 }
 
+func TestASlowStandingCopySendsNoCrowdToTheVoters(t *testing.T) {
+	stageStanding(t, func(c *crowd) {
+		c.jump()
+		c.clients.sleep(200 * time.Millisecond)
+		asked := c.votersReads()
+		for id := topology.NodeID(4); id < firstReader; id++ {
+			defer c.starve(c.node(id), 20*time.Millisecond)()
+		}
+		longest := c.slowest(func() { c.clients.sleep(500 * time.Millisecond) })
+		if asked = c.votersReads() - asked; asked > len(c.reads) || longest > 100*time.Millisecond {
+			t.Errorf("the voters served %d reads, and a read took %v", asked, longest)
+		}
+	})
+}
+
 func TestStandingCopiesFollowEveryChangeToARange(t *testing.T) {
 	stageStanding(t, func(c *crowd) {
 		expectCopy := func(after string) {
