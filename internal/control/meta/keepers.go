@@ -69,6 +69,9 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 // answerTimeout bounds the call that shows whether a node is up, and allAnswersTimeout those of one choice.
 const answerTimeout, allAnswersTimeout = time.Second, 5 * time.Second
 
+// A choice is given up after mostSilent nodes. Gossip will soon know of so many, and each costs a pass over all nodes.
+const mostSilent = 5
+
 // chooseAnswering is ChooseKeepers, but asks the members of a new set first. Gossip takes seconds to miss a node, and
 // may never miss one that hears nothing, and only a set whose majority answers can be changed again. So every newcomer has
 // answered, and a set keeps a silent member only if most answer, and no fewer than now. It marks the silent ones among nodes as suspect.
@@ -83,7 +86,7 @@ func chooseAnswering(current clock.Set, nodes []backend.NodeStatus, ask func(top
 	answering := func(ids []topology.NodeID) int {
 		return len(slices.DeleteFunc(slices.Clone(ids), func(id topology.NodeID) bool { return !answers(id) }))
 	}
-	for {
+	for range mostSilent + 1 {
 		wanted := ChooseKeepers(current, nodes)
 		if slices.Equal(wanted, current.Nodes()) {
 			return wanted
@@ -98,8 +101,9 @@ func chooseAnswering(current clock.Set, nodes []backend.NodeStatus, ask func(top
 		if count := answering(wanted); count == len(wanted) || 2*count > len(wanted) && count >= answering(current.Nodes()) {
 			return wanted
 		}
-		return current.Nodes()
+		break
 	}
+	return current.Nodes()
 }
 
 func isGoing(node backend.NodeStatus) bool {

@@ -57,6 +57,19 @@ func TestKeepersChangeOnlyTowardsNodesThatAnswer(t *testing.T) {
 	}
 }
 
+func TestAChoiceOfKeepersSoonGivesUpOnASilentCrowd(t *testing.T) {
+	var nodes []backend.NodeStatus
+	for id := range topology.NodeID(2000) {
+		nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: id + 1, Machine: fmt.Sprint(id % 500)}, State: backend.NodeLive})
+	}
+	nodes[2].State = backend.NodeDead
+	current, asked := clock.FirstSet(1, 2, 3, 4, 5), 0
+	got := chooseAnswering(current, nodes, func(topology.NodeID) bool { asked++; return false })
+	if !slices.Equal(got, current.Nodes()) || asked > 10 {
+		t.Errorf("it chose %v after asking %d nodes", got, asked)
+	}
+}
+
 func TestALargeClusterPutsOffOnlyAChangeThatSpreadsSoundKeepers(t *testing.T) {
 	var nodes []backend.NodeStatus
 	for id := range topology.NodeID(crowd + 1) {

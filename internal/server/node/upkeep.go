@@ -65,8 +65,8 @@ func (n *Node) followView(ctx context.Context) {
 		n.checkMembership(ctx, view)
 		pause := upkeepInterval
 		if n.leads(topology.MetaRange) {
-			n.tendKeepers(ctx)
 			n.reportDeaths(ctx, &deaths)
+			n.tendKeepers(ctx)
 			pause = gossip.ListPause(len(view.Nodes), stewardInterval)
 		} else {
 			deaths = nil
