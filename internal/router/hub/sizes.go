@@ -19,6 +19,8 @@ const (
 	standingSensorsPerCore = 750_000
 	// Shares are dealt anew, and all their copies loaded again, only once they are overfullShare times too large.
 	overfullShare = 1.12
+	// That must last overfullFor, since a zone that returns counts sensors again that were rebuilt without it.
+	overfullFor = time.Minute
 	// Fewer than leastCopies in a zone would carry a hot spot no better than the voters.
 	leastCopies = 2
 	// Hubs of one core take at most mostHubCores of the spare ones.
@@ -44,10 +46,14 @@ func (l *level) follow(now time.Duration, needed int, hold time.Duration) {
 }
 
 // sizes holds a zone's backend.HubSizes.
-type sizes struct{ relays, hubs, shares level }
+type sizes struct {
+	relays, hubs, shares level
+	// fittedAt is when the shares were last not overfull.
+	fittedAt time.Duration
+}
 
 func (s *sizes) adopt(now time.Duration, decided backend.HubSizes) {
-	*s = sizes{level{decided.Relays, now}, level{decided.Hubs, now}, level{decided.Shares, now}}
+	*s = sizes{level{decided.Relays, now}, level{decided.Hubs, now}, level{decided.Shares, now}, now}
 }
 
 // leastHubs is the number with which a zone of machines with so many cores meets a sudden load. Nodes
@@ -106,7 +112,11 @@ func (p *Planner) decideShares(now time.Duration, known Cluster, shareSensors, r
 		sensors += known.Load(id).Sensors / backend.WantedVoters
 	}
 	shares := max(int(math.Ceil(float64(sensors)/max(shareSensors, 1))), 1)
-	if kept := p.sizes.shares.value; float64(sensors) < overfullShare*shareSensors*float64(kept) {
+	kept := p.sizes.shares.value
+	if kept == 0 || float64(sensors) < overfullShare*shareSensors*float64(kept) {
+		p.sizes.fittedAt = now
+	}
+	if kept > 0 && now-p.sizes.fittedAt < overfullFor {
 		shares = min(shares, kept)
 	}
 	reading := routing * p.readShare * float64(len(p.live)) / float64(len(p.users))

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"testing"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/topology"
@@ -107,5 +108,22 @@ func TestAHubKnowsTwoHoldersInItsZoneAndOneInAnother(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestTheOldReplicasOfAReturningZoneDealNoSharesAnew(t *testing.T) {
+	c := newCrowd(600).load(1, 1_900_000, 20)
+	p, now := Planner{Self: c.deciders()[0], StandingCopies: true}, time.Duration(0)
+	sharesAfter := func(length time.Duration) (shares int) {
+		for end := now + length; now < end; {
+			now += 5 * time.Second
+			shares = p.Plan(now, c.Cluster, reading(now)).Sizes.Shares
+		}
+		return shares
+	}
+	before := sharesAfter(2 * overfullFor)
+	c.load(1, 1_900_000*4/3, 20)
+	if soon, later := sharesAfter(overfullFor/2), sharesAfter(overfullFor); before != 4 || soon != 4 || later != 6 {
+		t.Errorf("there were %d shares, then %d, and in the end %d", before, soon, later)
 	}
 }
