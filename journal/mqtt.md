@@ -64,3 +64,22 @@ I had expected 20,000 from that default. But the benchmark's disks are memory an
 
 `TestMessagesWaitForASubscriberABrokerAndAClusterThatWereAway` once lacked the 18 messages of the post during which its only node crashed. `nodetest.Crash` copies the disk and then stops the node,
 and a lone node needs no peer to acknowledge in between. The test now crashes three nodes, which are cut off from each other first. The acceptance test kills a node under posts.
+
+## Whose limit is 46,000 messages a second?
+
+Mosquitto's. A script replaced Shoal with a subscriber that only acknowledges. Mosquitto 2.0.11's one thread was fully busy in each run, and in a profile beside Shoal, 83% of it was in the kernel: it makes a system call for each packet that it writes, and several for each that it reads.
+These are messages a second, in one run each on shared cores, where Shoal got 41,000 in the second row's first case.
+
+| | `set_tcp_nodelay true`, as in the tests | Its default |
+| --- | --- | --- |
+| QoS 1, and no subscriber at all | 77,000 | 158,000 |
+| QoS 1 | 39,000 | 54,000 |
+| The same, with clients that read only every 2 ms, and so are seldom woken | 43,000 | 61,000 |
+| That with QoS 0 | 128,000 | 131,000 |
+
+So no subscriber gets 200,000 from one Mosquitto. Reading less often would gain a tenth, and was not built.
+
+## NaN
+
+Python's `json.dumps` writes `NaN` and `Infinity`, and C writes `nan` and `inf`. A message that is not JSON now has those words replaced outside its strings, and is tried once more.
+NaN becomes `null`, as it is no reading in an import either. An infinity may be a real overflow, so it is recorded as refused. Valid JSON pays nothing.
