@@ -442,6 +442,10 @@ func (c *change) addTo(x *execution, writes *commit.WriteSet, changes []*rowChan
 		if !r.moves() {
 			continue
 		}
+		if r.old == nil && c.Table.HasHiddenKey() {
+			writes.AddRow(r.newID, backend.Mutation{New: r.new})
+			continue
+		}
 		if taken, _ := writes.Row(r.newID); taken != nil {
 			return c.errDuplicate(x, r.new)
 		}

@@ -36,8 +36,11 @@ type StoredRows map[RowID][]types.Value
 type WriteSet struct {
 	// Log holds every change to a row. Each has the Old of the row's first.
 	Log []backend.Mutation
-	// newest holds the position in log of each row's last change.
-	newest   map[RowID]int
+	// newest holds the position of each row's last change among the first indexed of Log. Each of the others is its row's only one.
+	newest  map[RowID]int
+	indexed int
+	// replaced counts the changes that are not their row's last.
+	replaced int
 	Readings []backend.Reading
 	// Tables lists the tables that are written to.
 	Tables []catalog.TableID
@@ -57,15 +60,26 @@ func (w *WriteSet) Mark() WriteMark {
 // Undo drops the changes after a mark.
 func (w *WriteSet) Undo(to WriteMark) {
 	w.Log, w.Readings, w.Tables = w.Log[:to.log], w.Readings[:to.readings], w.Tables[:to.tables]
-	clear(w.newest)
-	for i := range w.Log {
-		w.newest[MutationID(&w.Log[i])] = i
+	if w.newest, w.indexed = nil, 0; w.replaced > 0 {
+		w.replaced = len(w.Log) - len(w.index())
 	}
+}
+
+// index returns the position in Log of each row's last change.
+func (w *WriteSet) index() map[RowID]int {
+	if w.newest == nil {
+		w.newest = make(map[RowID]int, len(w.Log))
+	}
+	for pacer := (cpu.Pacer{}); w.indexed < len(w.Log); w.indexed++ {
+		pacer.Step()
+		w.newest[MutationID(&w.Log[w.indexed])] = w.indexed
+	}
+	return w.newest
 }
 
 // Row returns what the changes make of a row, if they touch it. That is nil if they delete it.
 func (w *WriteSet) Row(id RowID) (row []types.Value, changed bool) {
-	if i, ok := w.newest[id]; ok {
+	if i, ok := w.index()[id]; ok {
 		return w.Log[i].New, true
 	}
 	return nil, false
@@ -73,14 +87,19 @@ func (w *WriteSet) Row(id RowID) (row []types.Value, changed bool) {
 
 // SetRow replaces a row. Of its changes, the first says what must be stored when they are saved.
 func (w *WriteSet) SetRow(id RowID, m backend.Mutation) {
-	if i, ok := w.newest[id]; ok {
+	if i, ok := w.index()[id]; ok {
 		m.Old, m.Seen, m.Moves = w.Log[i].Old, w.Log[i].Seen, m.Moves || w.Log[i].Moves
 		m.StoredExcess = max(m.StoredExcess, w.Log[i].StoredExcess)
-	} else if w.newest == nil {
-		w.newest = map[RowID]int{}
+		w.replaced++
 	}
+	w.AddRow(id, m)
+	w.index()
+}
+
+// AddRow is SetRow for a row that no earlier change can have touched.
+func (w *WriteSet) AddRow(id RowID, m backend.Mutation) {
 	m.Table, m.Device, m.RowKey = id.Table, id.Device, id.Key
-	w.newest[id], w.Log = len(w.Log), cpu.Append(w.Log, m)
+	w.Log = cpu.Append(w.Log, m)
 	w.touch(id.Table)
 }
 
@@ -100,12 +119,12 @@ func (w *WriteSet) touch(table catalog.TableID) {
 // Mutations returns the net change of each row. One that was added and deleted again still
 // needs its key to be free, and its table to exist. The result may share the log's memory.
 func (w *WriteSet) Mutations() []backend.Mutation {
-	if len(w.Log) == len(w.newest) {
+	if w.replaced == 0 {
 		return w.Log
 	}
-	net := make([]backend.Mutation, 0, len(w.newest))
+	net, newest := make([]backend.Mutation, 0, len(w.Log)-w.replaced), w.index()
 	for i, m := range w.Log {
-		if w.newest[MutationID(&m)] == i {
+		if newest[MutationID(&m)] == i {
 			net = append(net, m)
 		}
 	}
@@ -154,7 +173,7 @@ func withMutation(changes exec.Changes, table *catalog.Table, m *backend.Mutatio
 
 // RowChanges returns what has been done to one row.
 func (w *WriteSet) RowChanges(table *catalog.Table, id RowID) (changes exec.Changes) {
-	if i, ok := w.newest[id]; ok {
+	if i, ok := w.index()[id]; ok {
 		return withMutation(changes, table, &w.Log[i])
 	}
 	return changes

@@ -4,7 +4,6 @@ package keyspace
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -180,7 +179,13 @@ func TableOfRow(key []byte) catalog.TableID {
 
 // Less orders rows as their keys are.
 func (id RowID) Less(other RowID) bool {
-	return cmp.Or(cmp.Compare(id.Device, other.Device), cmp.Compare(id.Table, other.Table), cmp.Compare(id.Key, other.Key)) < 0
+	switch {
+	case id.Device != other.Device:
+		return id.Device < other.Device
+	case id.Table != other.Table:
+		return id.Table < other.Table
+	}
+	return id.Key < other.Key
 }
 
 // Everything holds every key.

@@ -308,7 +308,8 @@ func idOf(m *backend.Mutation) keyspace.RowID {
 func (c *changer) version(m *backend.Mutation) rows.Version {
 	v := rows.Version{Stamp: c.Stamp, Moves: m.Moves}
 	if m.New != nil {
-		v.Row = types.AppendRow(nil, m.New)
+		const usualValueBytes = 12
+		v.Row = types.AppendRow(make([]byte, 0, usualValueBytes*len(m.New)), m.New)
 	}
 	c.guard(m.Table, &v)
 	return v

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"shoal/internal/values/wire"
 )
@@ -117,7 +118,9 @@ func AppendRow(dst []byte, row []Value) []byte {
 
 // ReadRow reads what AppendRow wrote, and appends the values to dst.
 func ReadRow(r *wire.Reader, dst []Value) []Value {
-	for range r.Count() {
+	count := r.Count()
+	dst = slices.Grow(dst, count)
+	for range count {
 		dst = append(dst, ReadValue(r))
 	}
 	return dst
