@@ -36,7 +36,7 @@ func AdmitWrite(c *catalog.Catalog, holder uint64, tables ...catalog.TableID) er
 			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(id).Name)
 		}
 		if key := c.LockHolder(id); key != 0 && key != holder {
-			return errLocked("table %q is locked by a transaction that drops or truncates it", c.TableByID(id).Name)
+			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, RENAME or LOCK TABLE", c.TableByID(id).Name)
 		}
 	}
 	return CheckTables(c, tables...)
