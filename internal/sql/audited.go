@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,23 +44,24 @@ func auditOfQuery(bound *bind.Statement) audit.Action {
 	return ""
 }
 
-// audit logs a statement that has ended, if it changes the cluster or was denied.
+// audit logs a statement that has ended, once, if it changes the cluster or was denied.
 func (x *execution) audit(err error) {
 	if errors.Is(err, ErrAbandoned) {
 		err = nil
 	}
 	denied := err != nil && sqlstate.Is(err, pgerrcode.InsufficientPrivilege)
-	if x.audited == "" && !denied {
+	if x.audited == "" && !denied && !x.overwrites {
 		return
 	}
 	s := x.session
 	s.Pause()
-	entry := audit.Entry{Action: x.audited, Name: s.user, Client: s.address, Text: verifiers.ReplaceAllString(x.auditText(), "..."), Err: err}
+	entry := audit.Entry{Action: cmp.Or(x.audited, audit.Correction), Name: s.user, Client: s.address, Text: verifiers.ReplaceAllString(x.auditText(), "..."), Err: err}
 	if denied {
 		entry.Action = audit.Denied
 	}
-	// Anyone can be denied, or change their own password, as often as they like.
-	if denied || !x.role.Writes() {
+	// Anyone can be denied, or change their own password, as often as they like. So can a writer overwrite readings.
+	unbounded := denied || !x.role.Writes() || x.audited == ""
+	if x.audited, x.overwrites = "", false; unbounded {
 		x.config().Audit.Attempt(entry)
 		return
 	}

@@ -55,6 +55,8 @@ type execution struct {
 	role    catalog.Role
 	plants  catalog.Plants
 	audited audit.Action
+	// overwrites says that it may correct readings, as a program may do with every write.
+	overwrites bool
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -162,6 +164,10 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.returnUnused()
 	t.sink = x.sink
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
+		if t.audited {
+			// Its entry comes before that of the commit.
+			x.audit(nil)
+		}
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
 	x.writes = x.writes || unsaved && !t.HasWork()

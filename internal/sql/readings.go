@@ -42,8 +42,9 @@ func (x *execution) finishLoad(l *load.Loader, failure error, noun string) error
 }
 
 func (c *change) insertReadings(x *execution) error {
+	x.overwrites = c.OnConflict == bind.DoUpdate
 	source := &load.Source{Texts: [...]string{x.source.Text, x.executeText}, Parameters: x.parameters, Rounded: x.session.rounded}
-	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: c.OnConflict == bind.DoUpdate})
+	l := x.newLoader(c.Table, load.Config{Source: source, RepeatsAllowed: c.OnConflict == bind.DoNothing, Overwrites: x.overwrites})
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {
 		for _, row := range rows {

@@ -72,3 +72,14 @@ func TestTheAuditLogSaysWhoChangedWhatAndFromWhere(t *testing.T) {
 	expect(t, auditor, [2]string{"ALTER SYSTEM SET shoal.audit_retention = '1 s'", ""})
 	awaitText(t, auditor, "SELECT count(*) FROM shoal.audit_log", "0")
 }
+
+func TestTheAuditLogHasOverwritesAndEndsATransactionWithItsCommit(t *testing.T) {
+	admin := nodetest.Start(t, 1).Connect(0)
+	expect(t, admin, [2]string{"CREATE TABLE a (n int); ALTER TABLE readings SET (late_readings = 'store')", ""})
+	for range 12 {
+		expect(t, admin, [2]string{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', random()) ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value", ""})
+	}
+	expect(t, admin, [2]string{"DROP TABLE a", ""})
+	awaitText(t, admin, "SELECT concat_ws(' ', action, left(statement, 3)) FROM shoal.audit_log WHERE action <> 'login'",
+		"definition CRE; definition ALT; commit; "+strings.Repeat("correction INS; ", 10)+"definition DRO")
+}
