@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -23,6 +22,8 @@ type Zone struct {
 	location     *time.Location
 	offset       int64
 	abbreviation string
+	// periods lists the offsets of the usual years, in order and without gaps. It may be empty.
+	periods []period
 }
 
 // maxOffset bounds a fixed zone's distance from UTC.
@@ -54,7 +55,9 @@ func newZone(location *time.Location) *Zone {
 		abbreviation, offset := instant.Zone()
 		return &Zone{name: location.String(), offset: int64(offset) * Second, abbreviation: abbreviation}
 	}
-	return &Zone{name: location.String(), location: location}
+	z := &Zone{name: location.String(), location: location}
+	z.periods = z.listPeriods()
+	return z
 }
 
 // ParseZoneSetting is LoadZone for SET TIME ZONE, where a plain number is hours east.
@@ -128,60 +131,6 @@ func (z *Zone) Fixed() (offset int64, ok bool) {
 		return 0, true
 	}
 	return z.offset, z.location == nil
-}
-
-// Offset returns how many microseconds z is east of UTC at a finite instant.
-func (z *Zone) Offset(instant int64) int64 {
-	if offset, ok := z.Fixed(); ok {
-		return offset
-	}
-	for at := time.UnixMicro(instant).In(z.location); ; {
-		abbreviation, seconds := at.Zone()
-		if z.abbreviation == "" || z.abbreviation == abbreviation {
-			return int64(seconds) * Second
-		}
-		start, _ := at.ZoneBounds()
-		if start.IsZero() {
-			return z.offset
-		}
-		at = start.Add(-time.Second)
-	}
-}
-
-// Period returns z's offset at an instant, and a last instant up to which it holds.
-func (z *Zone) Period(instant int64) (offset, until int64) {
-	offset, fixed := z.Fixed()
-	if fixed {
-		return offset, Infinity
-	}
-	_, end := time.UnixMicro(instant).In(z.location).ZoneBounds()
-	if end.IsZero() || instant >= endDate*Day {
-		return z.Offset(instant), Infinity
-	}
-	// Where a zone's rule repeats yearly, ZoneBounds ends a leap year a day early.
-	until = end.UnixMicro() - 1
-	if until < instant {
-		until += Day
-	}
-	return z.Offset(instant), until
-}
-
-// PeriodStart returns z's offset at an instant, and a first instant since which it holds.
-func (z *Zone) PeriodStart(instant int64) (offset, since int64) {
-	offset, fixed := z.Fixed()
-	if fixed {
-		return offset, MinusInfinity
-	}
-	start, _ := time.UnixMicro(instant).In(z.location).ZoneBounds()
-	if start.IsZero() || instant >= endDate*Day {
-		return z.Offset(instant), MinusInfinity
-	}
-	offset, since = z.Offset(instant), start.UnixMicro()
-	if z.Offset(since) != offset {
-		// Just after a zone adopts a yearly rule, ZoneBounds applies it to the time before as well.
-		since += Second * int64(sort.Search(int((instant-since)/Second), func(i int) bool { return z.Offset(since+int64(i)*Second) == offset }))
-	}
-	return offset, since
 }
 
 // Abbreviation returns z's short name at a finite instant, such as CEST.

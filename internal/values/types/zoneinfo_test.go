@@ -26,3 +26,21 @@ func TestEveryZoneLoadsAndKeepsItsOffsetThroughEachPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestListedPeriodsHaveTheOffsetsOfPackageTime(t *testing.T) {
+	for name, load := range namedZones() {
+		zone := load()
+		for i, p := range zone.periods {
+			if i > 0 && p.since != zone.periods[i-1].until+1 {
+				t.Fatalf("%s has a gap before %v", name, time.UnixMicro(p.since).UTC())
+			}
+			last := min(p.until, 40_000*Day)
+			for at := max(p.since, -1000*Day); at < last+50*Day; at += 50 * Day {
+				instant := time.UnixMicro(min(at, last)).In(zone.location)
+				if _, want := instant.Zone(); zone.Offset(instant.UnixMicro()) != int64(want)*Second {
+					t.Fatalf("%s has the wrong offset at %v", name, instant)
+				}
+			}
+		}
+	}
+}
