@@ -19,10 +19,11 @@ type Cache struct {
 	byUse list.List
 }
 
-// cacheKey has the offset of a table, or indexOffset. Only that of a piece has a size.
+// cacheKey has the offset of a table, or indexOffset. Only that of a piece has a size, and only that of merged chunks a calendar.
 type cacheKey struct {
 	id           ID
 	offset, size int64
+	merged       calendar
 }
 
 const indexOffset = -1
@@ -166,21 +167,11 @@ func (f Files) pause(forBucket bool) (resume func()) {
 }
 
 func (f Files) index(ref Ref) (*index, error) {
-	return cached(f.Cache, cacheKey{ref.ID, indexOffset, 0}, func() (*index, error) { return readIndex(f, ref) })
+	return cached(f.Cache, cacheKey{id: ref.ID, offset: indexOffset}, func() (*index, error) { return readIndex(f, ref) })
 }
 
-func (f Files) table(ref Ref, at extent) (*table, error) {
-	return cached(f.Cache, cacheKey{ref.ID, at.offset, 0}, func() (*table, error) {
-		encoded, _, err := read(f, ref, at, nil)
-		if err != nil {
-			return nil, err
-		}
-		t, err := readTable(encoded)
-		if err != nil {
-			return nil, errMalformed(ref)
-		}
-		return t, nil
-	})
+func (f Files) table(ref Ref, at extent, merged calendar) (*table, error) {
+	return cached(f.Cache, cacheKey{id: ref.ID, offset: at.offset, merged: merged}, func() (*table, error) { return loadTable(f, ref, at, merged) })
 }
 
 // Buffered is a Source that reads a slow one in pieces of Bytes, which must be whole frames, and keeps those in a cache.
@@ -201,7 +192,7 @@ func (b Buffered) ReadFrames(ref Ref, frames []byte, offset int64) error {
 	}
 	for len(frames) > 0 {
 		start := offset - offset%b.Bytes
-		held, err := cached(b.Cache, cacheKey{ref.ID, start, b.Bytes}, func() (piece, error) {
+		held, err := cached(b.Cache, cacheKey{id: ref.ID, offset: start, size: b.Bytes}, func() (piece, error) {
 			p := make(piece, min(b.Bytes, ref.Bytes-start))
 			return p, b.Source.ReadFrames(ref, p, start)
 		})

@@ -90,7 +90,7 @@ func (f Files) EverySensor(part Part, passes func(sensor string, device keys.Key
 		if r.days.size > 0 {
 			smaller = r.days
 		}
-		t, err := f.table(part.Ref, smaller)
+		t, err := f.table(part.Ref, smaller, calendar{})
 		if err != nil {
 			return false, err
 		}

@@ -18,9 +18,10 @@ type openPart struct {
 	Part
 	index *index
 	// run is the first of the sensor that ends at or after the devices from from on, or nil.
-	run          *run
-	from         keys.Key
-	chunks, days *table
+	run    *run
+	from   keys.Key
+	chunks *table
+	days   heldDays
 	// position is that of the last device that was found in the run.
 	position int
 	// wide says that the next runs will likely be read too.
@@ -44,7 +45,7 @@ func (p *openPart) isLoaded(q *Query, coarse bool) bool {
 	case !p.has(q):
 		return true
 	case coarse && q.suitsDays(p.run):
-		return p.days != nil
+		return p.days.find(q.calendar) != nil
 	}
 	return p.chunks != nil
 }
@@ -57,7 +58,7 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 				return nil, 0, err
 			}
 		}
-		p.run, p.from, p.chunks, p.days, p.position = nil, q.Device, nil, nil, 0
+		p.run, p.from, p.chunks, p.days, p.position = nil, q.Device, nil, heldDays{}, 0
 		if runs := p.index.from(sensor, q.Device); len(runs) > 0 {
 			p.run, p.from = &runs[0], min(q.Device, runs[0].first)
 		}
@@ -65,16 +66,20 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 	if !p.has(q) {
 		return nil, 0, nil
 	}
-	held, at, level := &p.chunks, p.run.chunks, chunkLevel
+	held, at, level, merged := &p.chunks, p.run.chunks, chunkLevel, calendar{}
 	if coarse && q.suitsDays(p.run) {
-		held, at, level = &p.days, p.run.days, dayLevel
+		if held, level = p.days.place(q.calendar), dayLevel; q.calendar == utcDays {
+			at = p.run.days
+		} else {
+			merged = q.calendar
+		}
 	}
 	if *held == nil {
 		source := files
 		if p.wide && at.size < tablePieceBytes/2 {
 			source = Files{Source: Buffered{files, files.Cache, tablePieceBytes}, Cache: files.Cache}
 		}
-		if *held, err = source.table(p.Ref, at); err != nil {
+		if *held, err = source.table(p.Ref, at, merged); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -28,16 +28,12 @@ type Query struct {
 	Settles func(*scan.Summary) bool
 	// Deleted, if set, returns the times to leave out of the part at a position, as windows in order that do not overlap.
 	Deleted func(part int) []scan.Window
+	// Seek sets calendar.
+	calendar calendar
 }
 
 func (q *Query) inOneBucket(w scan.Window) bool {
 	return q.Width == 0 || uint64(w.To-w.From) < uint64(q.Width-((w.From%q.Width-q.Origin%q.Width)%q.Width+q.Width)%q.Width)
-}
-
-// suitsDays reports whether most days lie in one bucket, and the window has room for one.
-func (q *Query) suitsDays(r *run) bool {
-	covers := uint64(q.Window.To-q.Window.From) >= uint64(day) || q.Window.From <= r.window.From && r.window.To <= q.Window.To
-	return (q.Summaries || q.Settles != nil) && r.days.size > 0 && covers && (q.Width == 0 || q.Width%day == 0 && q.Origin%day == 0 || q.Width >= 5*day)
 }
 
 // Piece is some readings, oldest first, or else their Summary. It is empty after the last.
@@ -139,6 +135,7 @@ func (r *Reader) Seek(q Query) {
 	if last := r.query.Window; q.Device != r.query.Device || q.Window.From < last.From || q.Window.To > last.To || q.Window == last {
 		r.pages.needed, r.pages.lastNeeded, r.ahead = 0, r.pages.needed, 1
 	}
+	q.calendar = calendarOf(&q)
 	r.query, r.pending, r.cluster = q, r.pending[:0], r.cluster[:0]
 	for i := range r.parts {
 		if p := &r.parts[i]; q.Window.From <= q.Window.To && overlap(p.Window, q.Window) && p.Span.Contains(q.Device) {

@@ -69,7 +69,7 @@ func (s Scan) eachSensor(reader *Reader, visit func(sensor string, device keys.K
 				if r.days.size > 0 {
 					smaller = r.days
 				}
-				t, err := s.Files.table(part.Ref, smaller)
+				t, err := s.Files.table(part.Ref, smaller, calendar{})
 				if err != nil {
 					return err
 				}
@@ -117,7 +117,7 @@ func Verify(source Source, info Info, pace func() error) error {
 			chunks = append(chunks, placedRow{row: row{Summary: summarize(piece.Times, piece.Values, integers, scale)}})
 		}
 		for _, coarse := range [...]bool{false, true} {
-			rows, level, err := reader.parts[0].rows(reader.files, sensor, &Query{Device: device, Window: everyTime, Summaries: true}, coarse)
+			rows, level, err := reader.parts[0].rows(reader.files, sensor, &Query{Device: device, Window: everyTime, Summaries: true, calendar: utcDays}, coarse)
 			if err != nil {
 				return err
 			}

@@ -218,7 +218,7 @@ func checkQuery(t *testing.T, reader *Reader, q Query, all []reading) (summarize
 func randomQuery(random *rand.Rand, device keys.Key, all []reading) Query {
 	return Query{
 		Device: device, Window: randomWindow(random, all), Backward: random.IntN(3) == 0, Summaries: random.IntN(3) > 0,
-		Origin: []int64{0, 0, -5*hour - 1}[random.IntN(3)], Width: []int64{0, 0, hour / 12, hour, day, 7 * day}[random.IntN(6)],
+		Origin: []int64{0, 0, 0, -hour, 22 * hour, -5*hour - 1}[random.IntN(6)], Width: []int64{0, 0, hour / 12, hour, 8 * hour, day, 7 * day}[random.IntN(7)],
 	}
 }
 

@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"shoal/internal/contract/scan"
@@ -134,7 +136,41 @@ func readDevices(in *wire.Reader, count int) []keys.Key {
 	return devices
 }
 
-func readTable(encoded []byte) (*table, error) {
+// tableDecoder holds only scratch memory.
+type tableDecoder struct {
+	frames   []byte
+	integers []int64
+	values   []float64
+	rows     []row
+}
+
+var tableDecoders = sync.Pool{New: func() any { return new(tableDecoder) }}
+
+// loadTable reads the table that lies at an extent. Unless the calendar is zero, it merges the rows into days of that.
+func loadTable(source Source, ref Ref, at extent, merged calendar) (*table, error) {
+	const mostPooledBytes = 4 << 20
+	d := tableDecoders.Get().(*tableDecoder)
+	encoded, frames, err := read(source, ref, at, d.frames)
+	if err != nil {
+		return nil, err
+	}
+	t, err := d.decode(encoded)
+	if err != nil {
+		return nil, errMalformed(ref)
+	}
+	if d.frames = frames; t.bytes() <= mostPooledBytes {
+		defer tableDecoders.Put(d)
+	}
+	if merged.length > 0 {
+		return merged.daysOf(t), nil
+	}
+	t.rows = slices.Clone(t.rows)
+	return t, nil
+}
+
+// decode takes all the columns first, so that the rows, which are many times as large, are written once and in order.
+// They stay in the decoder's memory.
+func (d *tableDecoder) decode(encoded []byte) (*table, error) {
 	in := wire.NewReader(encoded)
 	// A batch of 128 numbers takes at least a byte.
 	deviceCount, rowCount := in.Uint(), in.Uint()
@@ -142,78 +178,82 @@ func readTable(encoded []byte) (*table, error) {
 		return nil, wire.ErrMalformed
 	}
 	n := int(rowCount)
-	t := &table{devices: readDevices(&in, int(deviceCount)), starts: make([]int32, deviceCount+2), rows: make([]row, n)}
-	scratch, values := make([]int64, 6*n), make([]float64, 4*n)
-	places, column, ends := scratch[:n], scratch[n:2*n], scratch[2*n:]
+	t := &table{devices: readDevices(&in, int(deviceCount)), starts: make([]int32, deviceCount+2)}
+	d.integers, d.values = resize(d.integers, 11*n), resize(d.values, 6*n)
+	integers := func(column int) []int64 { return d.integers[column*n:][:n] }
+	values := func(column int) []float64 { return d.values[column*n:][:n] }
+	spare, order, sizes, counts, times, lengths, offsets, ends := integers(0), integers(1), integers(2), integers(3), integers(4), integers(5), integers(6), d.integers[7*n:]
 
-	block.ReadDifferences(&in, places)
-	for _, device := range places {
-		if uint64(device) >= deviceCount {
+	if block.ReadDifferences(&in, spare); !t.sortByDevice(order, spare) {
+		return nil, wire.ErrMalformed
+	}
+	block.ReadTrend(&in, sizes)
+	block.ReadTrend(&in, counts)
+	unit := int64(in.Uint())
+	block.ReadDifferences(&in, times)
+	lengthUnit := int64(in.Uint())
+	block.ReadDifferences(&in, lengths)
+
+	scale := in.Byte()
+	block.ReadDifferences(&in, ends[:n])
+	block.ReadNumbers(&in, ends[n:])
+	for distances := range slices.Chunk(ends[n:], n) {
+		for i, first := range ends[:len(distances)] {
+			distances[i] += first
+		}
+	}
+	block.Values(d.values, ends, scale)
+	firsts, lasts, least, most, sums, spreads := values(0), values(1), values(2), values(3), values(4), values(5)
+	sumScale := in.Byte()
+	block.ReadNumbers(&in, spare)
+	for i := 0; i < n && sumScale == scale; i++ {
+		spare[i] += ends[i] * counts[i]
+	}
+	block.Values(sums, spare, sumScale)
+	scale = in.Byte()
+	block.ReadDifferences(&in, spare)
+	block.Values(spreads, spare, scale)
+
+	var offset, pageHour int64
+	pages := spare
+	for i, size := range sizes {
+		if size < 0 || size > math.MaxInt32 {
 			return nil, wire.ErrMalformed
+		}
+		times[i] *= unit
+		if own := floorDiv(times[i], hour); i == 0 || own != pageHour {
+			t.pages, pageHour = append(t.pages, offset), own
+		}
+		offsets[i], pages[i], offset = offset, int64(len(t.pages)-1), offset+size
+	}
+	d.rows = resize(d.rows, n)
+	t.pages, t.rows = append(t.pages, offset), d.rows
+	for place, i := range order {
+		r := &t.rows[place]
+		r.Count, r.Sum, r.Spread, r.Min, r.Max = counts[i], sums[i], spreads[i], least[i], most[i]
+		r.FirstTime, r.LastTime, r.First, r.Last = times[i], times[i]+lengths[i]*lengthUnit, firsts[i], lasts[i]
+		r.offset, r.size, r.page = offsets[i], int32(sizes[i]), int32(pages[i])
+	}
+	if in.Len() > 0 {
+		in.Fail()
+	}
+	return t, in.Err()
+}
+
+// sortByDevice sets t.starts from each stored row's device, and order to those rows' positions. It reports whether all the devices exist.
+func (t *table) sortByDevice(order, devices []int64) bool {
+	for _, device := range devices {
+		if uint64(device) >= uint64(len(t.devices)) {
+			return false
 		}
 		t.starts[device+2]++
 	}
 	for i := 2; i < len(t.starts); i++ {
 		t.starts[i] += t.starts[i-1]
 	}
-	for i, device := range places {
-		places[i] = int64(t.starts[device+1])
+	for i, device := range devices {
+		order[t.starts[device+1]] = int64(i)
 		t.starts[device+1]++
 	}
-
-	var offset int64
-	block.ReadTrend(&in, column)
-	for i, size := range column {
-		r := &t.rows[places[i]]
-		r.offset, r.size, offset = offset, int32(size), offset+size
-		if size < 0 || int64(r.size) != size {
-			return nil, wire.ErrMalformed
-		}
-	}
-	block.ReadTrend(&in, column)
-	unit := int64(in.Uint())
-	block.ReadDifferences(&in, ends[:n])
-	lengthUnit := int64(in.Uint())
-	block.ReadDifferences(&in, ends[n:2*n])
-	var pageHour int64
-	for i, count := range column {
-		r := &t.rows[places[i]]
-		r.Count, r.FirstTime = count, ends[i]*unit
-		r.LastTime = r.FirstTime + ends[n+i]*lengthUnit
-		if own := floorDiv(r.FirstTime, hour); i == 0 || own != pageHour {
-			t.pages, pageHour = append(t.pages, r.offset), own
-		}
-		r.page = int32(len(t.pages) - 1)
-	}
-	t.pages = append(t.pages, offset)
-
-	scale := in.Byte()
-	block.ReadDifferences(&in, ends[:n])
-	block.ReadNumbers(&in, ends[n:])
-	for part := n; part < len(ends); part += n {
-		for i, first := range ends[:n] {
-			ends[part+i] += first
-		}
-	}
-	block.Values(values, ends, scale)
-	for i, place := range places {
-		r := &t.rows[place]
-		r.First, r.Last, r.Min, r.Max = values[i], values[n+i], values[2*n+i], values[3*n+i]
-	}
-	sumScale := in.Byte()
-	block.ReadNumbers(&in, column)
-	for i := 0; i < n && sumScale == scale; i++ {
-		column[i] += ends[i] * t.rows[places[i]].Count
-	}
-	block.Values(values, column, sumScale)
-	scale = in.Byte()
-	block.ReadDifferences(&in, column)
-	block.Values(values[n:], column, scale)
-	for i, place := range places {
-		t.rows[place].Sum, t.rows[place].Spread = values[i], values[n+i]
-	}
-	if in.Len() > 0 {
-		in.Fail()
-	}
-	return t, in.Err()
+	return true
 }
