@@ -161,7 +161,7 @@ func threshold(e plan.Expr) *plan.Compare {
 	return test
 }
 
-// steadyOperand returns the position of a time with which op's result only rises or only falls, or -1.
+// steadyOperand returns the position of a time or a number with which op's result only rises or only falls, or -1.
 func steadyOperand(op *plan.Call) (position int, rises bool) {
 	isTime := func(e plan.Expr) bool { return e.ResultType() == types.Timestamptz }
 	isAge := func(e plan.Expr) bool { return len(callArgs(e, "-")) == 2 && all(callArgs(e, "-"), isTime) }
@@ -172,8 +172,21 @@ func steadyOperand(op *plan.Call) (position int, rises bool) {
 		return 0, true
 	case (name == "extract" || name == "date_part") && textOf(op.Args[0]) == "epoch" && (isTime(op.Args[1]) || isAge(op.Args[1])):
 		return 1, true
+	case roundsNumber(op):
+		return 0, true
 	}
 	return -1, false
+}
+
+// roundsNumber reports whether op keeps the order of its first argument, NaN included, and takes all of its values alike.
+func roundsNumber(op *plan.Call) bool {
+	switch op.Func.Name {
+	case builtin.CastName:
+		return len(op.Args) == 1 && op.Args[0].ResultType() == types.Float8 && op.Type == types.Numeric
+	case "floor", "ceil", "ceiling", "round", "trunc":
+		return plan.ExprTraits(op.Args[1:]...).Constant()
+	}
+	return false
 }
 
 // fromCounts returns the sum or the mean of ones and zeros in terms of counts, or nil.
@@ -251,6 +264,9 @@ func (m callMaker) aroundCall(f plan.AggregateFunc, op *plan.Call) plan.Expr {
 		operands := slices.Clone(op.Args)
 		operands[position] = of(f, operands[position])
 		return &plan.Call{Func: op.Func, Args: operands, Type: op.Type}
+	case (f == plan.StddevSamp || f == plan.StddevPop) && commutingOperand(plan.Avg, op) >= 0:
+		// A term moves all the values alike.
+		return of(f, op.Args[commutingOperand(plan.Avg, op)])
 	case !isColumn:
 	case f == plan.Max && name == "abs":
 		return peak()
@@ -288,7 +304,7 @@ func commutingOperand(f plan.AggregateFunc, op *plan.Call) int {
 		k, name, extreme := constant.Value.Float(), op.Func.Name, f == plan.Min || f == plan.Max
 		scales := (name == "*" || name == "/" && position == 0) && k > 1/largestFactor && k < largestFactor
 		shifts := (name == "+" || name == "-" && position == 0) && math.Abs(k) <= largestTerm
-		if scales && f == plan.Sum || (scales || shifts) && (extreme || f == plan.Avg) {
+		if scales && (f == plan.Sum || f == plan.StddevSamp || f == plan.StddevPop) || (scales || shifts) && (extreme || f == plan.Avg) {
 			return position
 		}
 	}

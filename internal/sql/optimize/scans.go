@@ -154,6 +154,10 @@ func addBounds(bounds *plan.Bounds, condition plan.Expr, scan *plan.ReadingScan)
 		// Storage holds codes, which are not in the order of their texts.
 		return false
 	}
+	if unequal := exclusions(condition, scan); unequal != nil {
+		bounds.Values = plan.Conjoin(bounds.Values, unequal)
+		return true
+	}
 	value := comparisonOn(condition, scan.Value, scan.Output())
 	if opposite := comparisonOn(negate(condition), scan.Value, scan.Output()); value == nil && opposite != nil {
 		value = &plan.Compare{Op: opposite.Op.Negated(), Left: opposite.Left, Right: opposite.Right}
@@ -162,6 +166,16 @@ func addBounds(bounds *plan.Bounds, condition plan.Expr, scan *plan.ReadingScan)
 		bounds.Values = plan.Conjoin(bounds.Values, value)
 	}
 	return value != nil
+}
+
+// exclusions returns value NOT IN (a, b) as value <> a AND value <> b. It returns nil for anything else.
+func exclusions(condition plan.Expr, scan *plan.ReadingScan) plan.Expr {
+	const mostItems = 8
+	in, ok := negate(condition).(*plan.In)
+	if !ok || !isColumn(in.Arg, scan.Value) || len(in.List) > mostItems || !plan.ExprTraits(in.List...).Constant() {
+		return nil
+	}
+	return plan.Conjoin(plan.Map(in.List, func(item plan.Expr) plan.Expr { return negate(equals(in.Arg, item)) })...)
 }
 
 // hull returns the one window that holds all the times that a condition with alternatives allows.

@@ -124,22 +124,29 @@ func (r *rounder) roundingsFor(e plan.Expr) []plan.Expr {
 		return []plan.Expr{truncation(min(unit, types.Day), time)}
 	}
 	test, ok := e.(*plan.Compare)
-	if !ok || test.Op < plan.Less || test.Op > plan.GreaterOrEqual || test.Left.ResultType() != types.Time {
+	if !ok || test.Op < plan.Less || test.Op > plan.GreaterOrEqual {
 		return nil
 	}
 	if plan.ExprTraits(test.Left).Constant() {
 		test = &plan.Compare{Op: test.Op.Swapped(), Left: test.Right, Right: test.Left}
 	}
-	time := callArgs(test.Left, builtin.CastName)
-	if len(time) != 1 || !r.isTime(time[0]) || !plan.ExprTraits(test.Right).Constant() {
-		return nil
+	// The test has its other result from the edge on.
+	edge := func(limit plan.Expr) plan.Expr {
+		if test.Op == plan.LessOrEqual || test.Op == plan.Greater {
+			return operator("+", limit, intervalOf(1))
+		}
+		return limit
 	}
-	edge := cast(test.Right, types.Interval)
-	if test.Op == plan.LessOrEqual || test.Op == plan.Greater {
-		edge = operator("+", edge, intervalOf(1))
+	switch time := callArgs(test.Left, builtin.CastName); {
+	case !plan.ExprTraits(test.Right).Constant():
+	case isColumn(test.Left, r.scan.Time) && test.Right.ResultType() == types.Timestamptz:
+		const century = 36525 * types.Day
+		return []plan.Expr{call("date_bin", intervalOf(century), test.Left, edge(test.Right))}
+	case test.Left.ResultType() == types.Time && len(time) == 1 && r.isTime(time[0]):
+		local := cast(time[0], types.Timestamp)
+		return []plan.Expr{truncation(types.Day, local), call("time_bucket", intervalOf(types.Day), local, edge(cast(test.Right, types.Interval)))}
 	}
-	local := cast(time[0], types.Timestamp)
-	return []plan.Expr{truncation(types.Day, local), call("time_bucket", intervalOf(types.Day), local, edge)}
+	return nil
 }
 
 // isTime reports whether e is the scan's time, shifted a few times at most.

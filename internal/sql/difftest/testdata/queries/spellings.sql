@@ -250,3 +250,18 @@ SELECT time_bucket('2 hours', ts + interval '24 hours'), count(*), min(ts), max(
 SELECT time_bucket('5 hours', ts - interval '90 minutes'), device, count(*), last(value, ts) FROM readings WHERE plant = 'p01' AND line = 'l1' AND sensor = 'vibration' GROUP BY 1, 2
 SELECT time_bucket('2 hours', ts + interval '1 hour'), date_trunc('day', ts), count(*) FROM readings GROUP BY 1, 2
 SET TIME ZONE 'Europe/Berlin'; SELECT time_bucket('2 hours', ts + interval '1 day'), count(*) FROM readings GROUP BY 1
+
+-- Summaries under rounding, units, lists of marker values, and the two sides of a time.
+SELECT device, sensor, max(round(value)), min(floor(value)), max(ceil(value * 2)), min(trunc(value)), max(value::numeric), min(round(value::numeric, 1)), max(trunc(value::numeric, -1)), max(round(value::numeric, NULL)) FROM readings GROUP BY 1, 2
+SELECT max(value::numeric(4, 3)) FROM readings
+SELECT max(round(value)), stddev(value * 2) FROM readings WHERE sensor = 'none'
+SELECT device, sensor, stddev(value * 1.8 + 32), stddev_pop(10 + value / 4), stddev(5 - value), stddev(value * -2), variance(value * 2) FROM readings GROUP BY 1, 2
+SELECT device, sensor, count(*), max(value), count(*) FILTER (WHERE value NOT IN (2, 3)) FROM readings WHERE value NOT IN (0, -999, 'NaN', 'Infinity') GROUP BY 1, 2
+SELECT count(*) FROM readings WHERE value NOT IN (1, NULL)
+SELECT device, ts, value FROM readings WHERE sensor = 'running' AND value NOT IN (1, 7)
+SELECT ts > '2024-03-31 01:00Z', ts >= '2024-03-31 01:00Z', sensor, count(*), max(value), min(ts) FROM readings GROUP BY 1, 2, 3
+SELECT CASE WHEN '2024-03-30 12:00Z' > ts THEN 'before' WHEN ts <= '2024-03-31Z' THEN 'during' ELSE 'after' END, model, count(*) FROM readings JOIN equipment USING (plant, line, device) WHERE plant = 'p01' AND line = 'l1' GROUP BY 1, 2
+SELECT ts < '2024-03-30 12:34:56Z', date_trunc('hour', ts), count(*), max(ts) FROM readings WHERE sensor = 'vibration' GROUP BY 1, 2
+SELECT ts < 'infinity', ts > '-infinity', ts > NULL, ts > '1024-03-31Z', ts <= '200000-01-01Z', count(*) FROM readings GROUP BY 1, 2, 3, 4, 5
+SELECT ts > '1924-03-31Z', count(*) FROM readings GROUP BY 1
+SELECT device, count(*), min(value) FROM readings WHERE ts BETWEEN '2024-03-29 06:00Z' AND '2024-03-29 14:00Z' OR ts BETWEEN '2024-03-31 06:00Z' AND '2024-03-31 14:00Z' GROUP BY 1
