@@ -100,10 +100,15 @@ func (x *Indexes) add(c *Column, t *tile, p *page) {
 // Sweep drops the pages that have cooled. It drops more, least recently used first, to leave
 // room for whatever gets hot next. One goroutine at a time may call it.
 func (x *Indexes) Sweep() {
+	// Each page is a cache miss, so while there is room they are seldom looked at.
+	const roomyTicks = 8
+	tick := x.tick.Add(1)
+	if tick%roomyTicks != 0 && x.doublings.Load() == 0 && x.Bytes() < x.limit.Load()*3/4 {
+		return
+	}
 	x.mu.Lock()
 	all := slices.Clone(x.all)
 	x.mu.Unlock()
-	tick := x.tick.Add(1)
 	var bytesByAge [idleTicks + 1]int64
 	oldest := make([]uint32, len(all))
 	for i, own := range all {

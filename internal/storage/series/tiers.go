@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"shoal/internal/contract/scan"
@@ -50,7 +51,8 @@ func growthAfter(count int) int { return max(count/8, min(4*count, 1<<16)) }
 func mostAfter(count int) int { return (count + growthAfter(count)) * 9 / 8 }
 
 // start makes room for about so many readings in a window, and for more after it. It reports whether it could.
-func (t *tiers) start(classes, count int, window scan.Window) bool {
+// The tiers use the given memory until sumUp returns.
+func (t *tiers) start(classes, count int, window scan.Window, memory *[]binned) bool {
 	const leastInBin, perCell, longest = 96, 24, 1 << 46
 	length, inBin := window.To-window.From+1, max(leastInBin, perCell*classes)
 	if length > longest || count < 4*inBin {
@@ -62,7 +64,8 @@ func (t *tiers) start(classes, count int, window scan.Window) bool {
 	t.bins = make([]bin, filled+filled*growthAfter(count)/count+1)
 	t.end = t.from + int64(len(t.bins))<<t.shift
 	room := int(float64(count)*min(1, float64(int64(1)<<t.shift)/float64(length)))*17/16 + inBin
-	all := make([]binned, filled*room)
+	*memory = slices.Grow((*memory)[:0], filled*room)
+	all := *memory
 	for i := range filled {
 		t.bins[i].loose = all[i*room : i*room : (i+1)*room]
 	}

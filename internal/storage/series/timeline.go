@@ -63,6 +63,9 @@ func (t *timeline) bytes() int {
 	return 8*slots*len(t.newest) + t.tiers.bytes()
 }
 
+// unpackedReadings holds memory for building timelines, which is several times what they keep.
+var unpackedReadings = sync.Pool{New: func() any { return new([]binned) }}
+
 // buildTimeline returns nil if the readings from a time on are too few or too many, or have left memory.
 func (r *Reader) buildTimeline(read *LineRead, classes *LineClasses, from int64, need scan.Need) (*timeline, error) {
 	const readingBytes = 16
@@ -72,7 +75,9 @@ func (r *Reader) buildTimeline(read *LineRead, classes *LineClasses, from int64,
 		return nil, nil
 	}
 	t := &timeline{classes: classes, sources: make([]source, len(columns)), newest: make([][slots]int64, len(columns)), tiers: tiers{need: need}}
-	if !t.tiers.start(classes.count, count, scan.Window{From: from, To: latest}) {
+	memory := unpackedReadings.Get().(*[]binned)
+	defer unpackedReadings.Put(memory)
+	if !t.tiers.start(classes.count, count, scan.Window{From: from, To: latest}, memory) {
 		return nil, nil
 	}
 	t.used.Store(int64(all.Tick()))
