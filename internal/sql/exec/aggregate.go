@@ -19,6 +19,8 @@ type grouper struct {
 	groups *column.Table
 	calls  []*aggregateCall
 	held   account
+	// If device is set, the first key is the number of the fragment's only device. It is then left out of groups.
+	device *types.Vector
 	// heads holds the keys of the rows that are no repeats.
 	repeats column.Repeats
 	heads   []*types.Vector
@@ -33,15 +35,31 @@ type grouper struct {
 func (b builder) aggregate(n *plan.Aggregate) operator {
 	n = sharingCommon(n)
 	input, keys := b.operator(n.Input), exprsOf(n.Groups)
-	g := &grouper{x: b.x, outputs: newOutputs(n.Output()), input: input, keys: b.operands(keys, input), groups: tableFor(keys), heads: vectorsFor(keys)}
-	for i := range keys {
-		g.vectors[i] = &g.groups.Keys[i]
-	}
+	g := &grouper{x: b.x, outputs: newOutputs(n.Output()), input: input, keys: b.operands(keys, input)}
 	if device, ok := plan.OneRowEach(n.Input, keys); ok && len(keys) > 0 {
 		g.apart = b.x.replica.single || slices.Contains(keys, plan.Expr(device))
 	}
+	hashed := keys
+	if !g.apart && len(keys) > 1 && isDeviceNumber(keys[0], n.Input) && b.x.replica.single {
+		g.device, hashed = g.vectors[0], keys[1:]
+	}
+	g.groups, g.heads = tableFor(hashed), vectorsFor(hashed)
+	for i := range hashed {
+		g.vectors[len(keys)-len(hashed)+i] = &g.groups.Keys[i]
+	}
 	g.calls = plan.Map(n.Calls, func(c plan.AggregateCall) *aggregateCall { return b.aggregateCall(c, input) })
 	return g
+}
+
+// isDeviceNumber reports whether n is a scan of readings or summaries, and key the number of its device.
+func isDeviceNumber(key plan.Expr, n plan.Node) bool {
+	switch n := n.(type) {
+	case *plan.ReadingScan:
+		return key == plan.Expr(n.Devices.Number)
+	case *plan.SummaryScan:
+		return key == plan.Expr(n.Devices.Number)
+	}
+	return false
 }
 
 func (g *grouper) count() int {
@@ -62,6 +80,9 @@ func (g *grouper) run(next sink) error {
 	}
 	if err := g.input.run(g); err != nil || g.count() == 0 {
 		return err
+	}
+	if g.device != nil {
+		g.device.Ints = column.Extended(g.device.Ints, g.count(), g.device.Ints[0])
 	}
 	for i, call := range g.calls {
 		if err := call.finish(g.x, g.count(), g.vectors[len(g.keys.list)+i]); err != nil {
@@ -92,6 +113,10 @@ func (g *grouper) group(r rows) (grouping, error) {
 		g.numbers, g.stored = column.Consecutive(g.numbers, g.stored, g.stored+r.n), g.stored+r.n
 		return grouping{numbers: g.numbers}, nil
 	}
+	if g.device != nil && r.n > 0 {
+		g.device.Ints = append(g.device.Ints[:0], keys[0].Ints[0])
+	}
+	keys = keys[len(keys)-len(g.heads):]
 	repeats := g.repeats.Find(keys, r.n)
 	if repeats {
 		truncate(g.heads)

@@ -25,14 +25,14 @@ func Log(dst, xs []float64) {
 		exponent := (bits - rootHalfBits) >> 52
 		k, f := float64(exponent), math.Float64frombits(uint64(bits-exponent<<52))-1
 		s := f / (2 + f)
-		// Estrin's scheme has shorter chains than Horner's. The conversions keep a compiler from fusing a product with its sum.
+		// Estrin's scheme has shorter chains than Horner's. Each product that is added is fused, as in the assembly.
 		z := s * s
 		z2 := z * z
 		z4 := z2 * z2
-		pair := func(i int) float64 { return logSeries[i] + float64(logSeries[i+1]*z) }
-		upper := pair(4) + float64(pair(6)*z2) + float64(pair(8)*z4)
-		series := float64((pair(0) + float64(pair(2)*z2) + float64(upper*z4)) * z)
+		pair := func(i int) float64 { return math.FMA(logSeries[i+1], z, logSeries[i]) }
+		upper := math.FMA(pair(8), z4, math.FMA(pair(6), z2, pair(4)))
+		series := math.FMA(upper, z4, math.FMA(pair(2), z2, pair(0)))
 		halfSquare := float64(0.5 * f * f)
-		dst[i] = float64(k*ln2High) + (f - (halfSquare - (float64(s*(halfSquare+series)) + float64(k*ln2Low))))
+		dst[i] = math.FMA(k, ln2High, f-(halfSquare-math.FMA(s, math.FMA(series, z, halfSquare), k*ln2Low)))
 	}
 }

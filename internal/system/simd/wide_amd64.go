@@ -2,7 +2,7 @@ package simd
 
 import "golang.org/x/sys/cpu"
 
-var hasWide = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+var hasWide = cpu.X86.HasAVX2 && cpu.X86.HasFMA && cpu.X86.HasPOPCNT
 
 // wide returns how many of n numbers the assembly takes.
 func wide(n int) int {

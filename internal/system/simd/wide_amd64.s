@@ -462,8 +462,7 @@ loop:
 #define PAIR(i, into) \
 	VBROADCASTSD (8*i+8)(BX), into \
 	VBROADCASTSD (8*i)(BX), Y15 \
-	VMULPD       Y3, into, into \
-	VADDPD       Y15, into, into
+	VFMADD213PD  Y15, Y3, into
 
 // There is no signed shift of 64 bits, so the exponent is found with a bias of 1023, which the bits of 1 have.
 TEXT ·logWide(SB), NOSPLIT, $0-48
@@ -472,7 +471,6 @@ TEXT ·logWide(SB), NOSPLIT, $0-48
 	MOVQ         xs+16(FP), SI
 	MOVQ         $32, R8
 	MOVQ         series+24(FP), BX
-	VBROADCASTSD high+32(FP), Y8
 	VBROADCASTSD low+40(FP), Y9
 	BROADCAST($0x3ff0000000000000, X10, Y10)
 	BROADCAST($(0x3ff0000000000000-const_rootHalfBits), X11, Y11)
@@ -495,31 +493,25 @@ loop:
 	VDIVPD  Y2, Y1, Y2  // s
 	VMULPD  Y2, Y2, Y3
 	VMULPD  Y3, Y3, Y6
+	VMULPD  Y6, Y6, Y7
 	PAIR(4, Y4)
 	PAIR(6, Y5)
-	VMULPD  Y6, Y5, Y5
-	VADDPD  Y5, Y4, Y4
-	VMULPD  Y6, Y6, Y7
+	VFMADD231PD Y6, Y5, Y4
 	PAIR(8, Y5)
-	VMULPD  Y7, Y5, Y5
-	VADDPD  Y5, Y4, Y4
-	VMULPD  Y7, Y4, Y4
-	PAIR(0, Y7)
+	VFMADD231PD Y7, Y5, Y4
 	PAIR(2, Y5)
-	VMULPD  Y6, Y5, Y5
-	VADDPD  Y5, Y7, Y7
-	VADDPD  Y7, Y4, Y4
-	VMULPD  Y3, Y4, Y4  // the series
-	VMULPD  Y14, Y1, Y3
-	VMULPD  Y1, Y3, Y3  // half the square
-	VADDPD  Y4, Y3, Y4
-	VMULPD  Y2, Y4, Y4
-	VMULPD  Y9, Y0, Y5
-	VADDPD  Y5, Y4, Y4
-	VSUBPD  Y4, Y3, Y4
+	PAIR(0, Y8)
+	VFMADD231PD Y6, Y5, Y8
+	VFMADD213PD Y8, Y7, Y4 // the series
+	VMULPD  Y14, Y1, Y5
+	VMULPD  Y1, Y5, Y5     // half the square
+	VFMADD213PD Y5, Y3, Y4
+	VMULPD  Y9, Y0, Y6
+	VFMADD213PD Y6, Y2, Y4
+	VSUBPD  Y4, Y5, Y4
 	VSUBPD  Y4, Y1, Y4
-	VMULPD  Y8, Y0, Y0
-	VADDPD  Y4, Y0, Y0
+	VBROADCASTSD high+32(FP), Y8
+	VFMADD213PD Y4, Y8, Y0
 	VMOVUPD Y0, (DI)
 	NEXT(loop)
 	VZEROUPPER

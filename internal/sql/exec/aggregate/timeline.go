@@ -52,17 +52,25 @@ func (s *signals) Footprint() int { return 56*len(s.states) + s.bytes }
 
 func (s *signals) Add(groups []int32, args []*types.Vector) error {
 	times, values := args[s.time].Ints, args[s.time+1]
-	for row, group := range groups {
-		all, point := &s.states[group], timeline.Point{Time: times[row]}
+	for from, to := 0, 0; from < len(groups); from = to {
+		for to < len(groups) && groups[to] == groups[from] {
+			to++
+		}
+		all := &s.states[groups[from]]
 		if all.points == nil {
-			all.option = args[s.option].Get(row)
+			all.option = args[s.option].Get(from)
 		}
-		if values.Kind == types.KindFloat {
-			point.Value = values.Floats[row]
-		} else {
-			point.Value = float64(s.place(values.Get(row)))
+		points := cpu.Grown(all.points, to-from)
+		for row := from; row < to; row++ {
+			point := timeline.Point{Time: times[row]}
+			if values.Kind == types.KindFloat {
+				point.Value = values.Floats[row]
+			} else {
+				point.Value = float64(s.place(values.Get(row)))
+			}
+			points = append(points, point)
 		}
-		all.points = cpu.Append(all.points, point)
+		all.points = points
 	}
 	s.bytes += 16 * len(groups)
 	return nil
@@ -89,6 +97,9 @@ func (s *signals) Result(out *types.Vector) error {
 		if err := s.order(all, &pace); err != nil {
 			return types.Null(), err
 		}
+		if err := cmp.Or(timeline.CheckTime(all.points[0].Time), timeline.CheckTime(all.points[len(all.points)-1].Time)); err != nil {
+			return types.Null(), err
+		}
 		summary, err := s.summarize(all, made)
 		made += len(summary)
 		return types.NewText(summary), cmp.Or(err, s.spec.Hold(made))
@@ -102,12 +113,22 @@ func comparePoints(a, b timeline.Point) int {
 	return types.CompareFloats(a.Value, b.Value)
 }
 
+func timesRise(points []timeline.Point) bool {
+	for i := 1; i < len(points); i++ {
+		if points[i].Time <= points[i-1].Time {
+			return false
+		}
+	}
+	return true
+}
+
 // order sorts a signal, and drops its repeats. Only a chart can have two values at one time.
 func (s *signals) order(all *signal, pace *column.Pace) error {
-	if !slices.IsSortedFunc(all.points, comparePoints) {
+	rising := timesRise(all.points)
+	if !rising {
 		sortPaced(all.points, comparePoints, pace)
 	}
-	if pace.Step(); pace.Err != nil {
+	if pace.Step(); rising || pace.Err != nil {
 		return pace.Err
 	}
 	all.points = slices.CompactFunc(all.points, func(a, b timeline.Point) bool { return comparePoints(a, b) == 0 })
@@ -118,7 +139,7 @@ func (s *signals) order(all *signal, pace *column.Pace) error {
 			return refusal
 		}
 	}
-	return cmp.Or(timeline.CheckTime(all.points[0].Time), timeline.CheckTime(all.points[len(all.points)-1].Time))
+	return nil
 }
 
 // summarize is told how many bytes the earlier groups' summaries take.
