@@ -48,7 +48,9 @@ type windowCall struct {
 	args      operands
 	aggregate *aggregateCall
 	// slider is nil unless it can stand in for aggregate. slides says that it does in this run, with the argument in values.
+	// slid computes that apart from aggregate's own, which are overwritten for each partition that the slider declines.
 	slider *aggregate.Slider
+	slid   operands
 	slides bool
 	// guesses holds the last frame's bounds.
 	guesses [2]int
@@ -86,9 +88,13 @@ func (b builder) addCalls(w *window, calls []plan.WindowCall) {
 	for _, c := range calls {
 		call := &windowCall{WindowCall: c, out: w.results.add(c.Result), one: *newVector(c.Result.Type)}
 		if c.Aggregate != 0 {
-			call.aggregate = b.aggregateCall(plan.AggregateCall{Result: c.Result, Func: c.Aggregate, Args: c.Args, Filter: c.Filter}, &w.ordered)
+			whole := plan.AggregateCall{Result: c.Result, Func: c.Aggregate, Args: c.Args, Filter: c.Filter}
+			call.aggregate = b.aggregateCall(whole, &w.ordered)
 			if traits := plan.ExprTraits(c.Args...); c.Filter == nil && !traits.Volatile && !traits.HasSubquery {
 				call.slider = aggregate.NewSlider(c.Aggregate, plan.Map(c.Args, plan.Expr.ResultType), c.Result.Type)
+			}
+			if call.slider != nil {
+				call.slid = b.operands(quickArgs(whole), &w.ordered)
 			}
 		} else {
 			call.args = b.operands(c.Args, &w.ordered)
@@ -206,7 +212,7 @@ func (c *windowCall) prepare(n int) (err error) {
 		return err
 	}
 	// The cause of an error may be a row that is in no frame.
-	c.values, err = c.aggregate.args.eval(rows{n: n})
+	c.values, err = c.slid.eval(rows{n: n})
 	if c.slides = err == nil; isOfItsArguments(err) {
 		return nil
 	}

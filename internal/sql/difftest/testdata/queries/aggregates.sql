@@ -93,3 +93,6 @@ SELECT 1 FROM readings WHERE rank() OVER () = 1
 SELECT plant, bit_or(value::int), bit_and(value::int), bit_xor(value::int), bit_xor(DISTINCT value::int) FROM readings WHERE sensor = 'parts' GROUP BY 1
 SELECT model, bit_xor(value::int8) FROM readings JOIN equipment USING (plant, line, device) JOIN work_orders USING (plant, line, device) WHERE sensor = 'parts' GROUP BY 1
 SELECT device, ts, count(*) OVER (PARTITION BY plant, line, device ORDER BY value RANGE BETWEEN 2 PRECEDING AND 'inf' FOLLOWING) FROM readings WHERE sensor = 'running'
+
+-- A partition with a value that is not finite, before others.
+SELECT p, n, avg(v) OVER (PARTITION BY p), max(v * 2) OVER w, stddev(v) OVER w FROM (VALUES (1, 1, 'NaN'::float8), (1, 2, 1), (2, 1, 2), (2, 2, 3), (3, 1, NULL), (3, 2, 'Infinity'), (3, 3, 4), (4, 1, 5)) t (p, n, v) WINDOW w AS (PARTITION BY p ORDER BY n ROWS 1 PRECEDING)
