@@ -44,3 +44,10 @@ spliced those statements together at random, once, and ran the 53,882 that parse
 table contents. No answer differed, except for `LIMIT` without an order. Shoal refused 196 that PostgreSQL runs (rows used as
 values), and accepted 29 that it refuses. In the samples that we read, those were mostly `pg_typeof` of an ungrouped
 column, or syntax that is newer than PostgreSQL 15.
+
+## CREATE TABLE AS of a million rows
+
+It took 8.2, 8.9 and 8.2 s on three nodes with eight cores of their own, and 13 to 19 s on shared ones. The transaction hashed every row into its index three times: as it was added, and when the commit discarded and renumbered tables.
+The index is now built when a row is first looked up, and a row with a hidden key needs no look-up. Replicas also size a row's buffers at once, and compare ids only as far as they differ. Together, in turn with the above: 5.2, 6.2 and 6.2 s. They were not timed apart.
+
+The rest is a thousand `Prepare` commands in turn, each of which walks three B-trees for every row, and collection. Two in flight would hide some of that, but a range's other writes would wait behind both.

@@ -77,3 +77,25 @@ Also, a crowd now asks for a thread for each 160 that wait, not 32. Groups of 64
 | --- | --- | --- |
 | Cores | 6.1, 4.9, 5.7 | 5.5, 4.6, 4.9 |
 | Write p99, ms | 136, 129, 133 | 132, 119, 173 |
+
+## A joint flush was not only short of CPU
+
+A profile cut into 10 ms showed that I had been wrong. The generator took 4 of 8 cores for the first 30 ms. For the next 80, the nodes used 1.5 cores each, and over two cores were idle.
+Two limits held them: the readings that a node lets go on to the log at once, and its threads, which rose only if posts queued at the turnstile. The generator spreads its posts over 30 ms, so few did.
+
+Variants were switched every 3 s within one run. Each figure is the median second's longest write, and then its query p99, in ms.
+
+| Variant | Half the load, 3 nodes, 16 cores | 0.3 of it on 8 cores | All of it, 6 nodes, 32 cores | That, flushed every 5 s |
+| --- | --- | --- | --- | --- |
+| 3,000 readings a core | 125; 22 | 137; 27 | 200; 56 | 414; 63 |
+| 12,000 | 129; 26 | | | |
+| 3,000, and all threads always | 126; 21 | | | |
+| 12,000, and all threads always | 91; 26 | | | |
+| 12,000, and a thread for each 24 posts that wait or arrive in 10 ms | | 120; 30 | 164; 26 | 285; 116 |
+| That with no turnstile | | 112; 35 | 189; 50 | 387; 158 |
+| **6,000, and those threads** | | 123; 31 | 160; 32 | 352; 74 |
+
+Neither limit gains anything when it is raised by itself. 12,000 doubles the queries' p99 in a large flush, so 6,000 was chosen, and the turnstile stays. The last column has only three flushes for each variant.
+**The 100 ms are still missed.** A post costs the generator about 60% of what it costs all the nodes, on the same cores and at the same moment.
+
+A flood was profiled again, and nothing was changed for it. Receiving is 30%, applying 28% (folds are 12 of those), new memory 15% and collection 10%. The contained savings that I could see add up to 3%: listing a queued post's ranges, and three timers a post.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A live request goes on at once while under burstReadings for each core are on their way to the log.
-	burstReadings = 3_000
+	burstReadings = 6_000
 	// However slowly those are logged, a burst enters at burstRatio times the node's mean rate, which looks back about
 	// meanWindow, and at no less than leastBurstRate readings a second for each core.
 	burstRatio     = 2.5

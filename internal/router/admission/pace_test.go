@@ -11,6 +11,7 @@ import (
 )
 
 func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
+	const size = burstReadings / 3
 	for name, test := range map[string]struct {
 		// Each second has a hundred requests, of which some come together and the rest evenly.
 		together, readings int
@@ -18,11 +19,11 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 		// logging is how long a request takes to be logged.
 		logging, least, most time.Duration
 	}{
-		"evenly":                     {0, 1000, true, time.Second, 0, 0},
-		"a third together":           {33, 1000, true, time.Second, 90 * time.Millisecond, 140 * time.Millisecond},
-		"all together":               {100, 1000, true, time.Second, 300 * time.Millisecond, longestPace},
-		"together, and soon logged":  {100, 1000, true, 2 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond},
-		"together, with no queries":  {100, 1000, false, time.Second, 0, 0},
+		"evenly":                     {0, size, true, time.Second, 0, 0},
+		"a third together":           {33, size, true, time.Second, 90 * time.Millisecond, 140 * time.Millisecond},
+		"all together":               {100, size, true, time.Second, 300 * time.Millisecond, longestPace},
+		"together, and soon logged":  {100, size, true, 2 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond},
+		"together, with no queries":  {100, size, false, time.Second, 0, 0},
 		"together, and each is tiny": {100, fewReadings, true, time.Second, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

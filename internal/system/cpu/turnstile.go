@@ -8,8 +8,8 @@ import (
 const (
 	// Up to turnstileGroup requests pass in each turnstileWindow with no wait. Further ones go in groups of that size.
 	turnstileGroup, turnstileWindow = 16, 500 * time.Microsecond
-	// crowdPerThread is how many must wait for the process to get another thread.
-	crowdPerThread = 160
+	// crowdPerThread is how many must wait, or arrive between two probes, for the process to get another thread.
+	crowdPerThread = 24
 	// longestAtTurnstile leaves a request most of its deadline, however busy the process is.
 	longestAtTurnstile = 200 * time.Millisecond
 )
@@ -21,6 +21,8 @@ type turnstile struct {
 	// passed counts those that have not waited since a time.
 	passed int
 	since  time.Duration
+	// arrivals counts all since the last call of demand.
+	arrivals int
 	// waiting is oldest first. Its first one lets the others in.
 	waiting []entrant
 }
@@ -42,6 +44,7 @@ func (s *Scheduler) AwaitEntry() time.Duration {
 	if arrived-t.since >= turnstileWindow {
 		t.passed, t.since = 0, arrived
 	}
+	t.arrivals++
 	first := len(t.waiting) == 0
 	if t.passed++; first && t.passed <= turnstileGroup {
 		t.mu.Unlock()
@@ -70,9 +73,11 @@ func (t *turnstile) release(now time.Duration) {
 	}
 }
 
-// demand returns how many threads the crowd could use.
+// demand returns how many threads the crowd could use. Those that have just passed count too, as their work is still to come.
 func (t *turnstile) demand() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.waiting) / crowdPerThread
+	crowd := len(t.waiting) + t.arrivals
+	t.arrivals = 0
+	return crowd / crowdPerThread
 }

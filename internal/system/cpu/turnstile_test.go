@@ -30,6 +30,9 @@ func TestACrowdEntersInOrderAsThreadsRunOutOfWork(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
+		if first := s.turnstile.demand(); first != 3+crowd/crowdPerThread {
+			t.Fatalf("as they arrive, they ask for %d threads", first)
+		}
 		if entered.Load() != turnstileGroup || s.turnstile.demand() != 3 {
 			t.Fatalf("%d entered at once, and the others ask for %d threads", entered.Load(), s.turnstile.demand())
 		}
