@@ -2,6 +2,7 @@ package hub
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -165,6 +166,30 @@ func TestTheLossOfAZoneChangesNothingInTheOthers(t *testing.T) {
 	for _, id := range c.Live {
 		if was, is := before[id], c.plan(id); was.Sizes.Hubs == 0 && !reflect.DeepEqual(was, is) || was.Sizes.Hubs != is.Sizes.Hubs || was.Sizes.Relays != is.Sizes.Relays {
 			t.Fatalf("node %d went from %+v to %+v", id, was, is)
+		}
+	}
+}
+
+func TestAClusterJustLargeEnoughForHubsKeepsThemWithoutAZone(t *testing.T) {
+	c := newCrowd(DirectLimit + 2)
+	before := c.plans()
+	c.lose(func(id topology.NodeID) bool { return c.Node(id).Zone == "z1" })
+	for id, is := range c.plans() {
+		if was := before[id]; !is.Large || !reflect.DeepEqual(was, is) {
+			t.Errorf("node %d went from %+v to %+v", id, was, is)
+		}
+	}
+}
+
+func TestEveryNodeHasAPlaceHoweverFewAreLeft(t *testing.T) {
+	c := newCrowd(30).load(1, 400_000, 10)
+	for _, lost := range rand.New(rand.NewPCG(1, 2)).Perm(c.Size)[1:] {
+		c.lose(func(id topology.NodeID) bool { return int(id) == lost+1 })
+		plans := c.plans()
+		for id, plan := range plans {
+			if plan.Large && !plan.IsHub && !plans[plan.Hubs[0]].IsHub {
+				t.Fatalf("with %d nodes left, node %d has the hubs %v", len(c.Live), id, plan.Hubs)
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ type Cluster struct {
 	Live []topology.NodeID
 	// Slow are those whose loads say so, in order too.
 	Slow []topology.NodeID
-	// Size also counts the nodes that are down, so that a zone's numbers stay when another is lost.
+	// Size also counts the nodes that are down, so that a zone's hubs stay when another is lost.
 	Size    int
 	Keepers clock.Set
 	Node    func(topology.NodeID) topology.Node
@@ -110,7 +110,7 @@ type Planner struct {
 // Plan returns the node's place now.
 func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	p.measure(now, traffic)
-	if len(known.Live) <= DirectLimit {
+	if known.Size <= DirectLimit || len(known.Live) <= DirectLimit/2 {
 		return Plan{}
 	}
 	if p.size = known.Size; known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) || !slices.Equal(known.Slow, p.slow) {

@@ -50,7 +50,7 @@ func (h *hubChooser) choose() {
 	if view != h.counted {
 		h.counted, h.size = view, 0
 		for i := range view.Nodes {
-			if view.Nodes[i].State == meta.Active {
+			if view.Nodes[i].State == meta.Active && !view.Nodes[i].Displaced {
 				h.size++
 			}
 		}

@@ -36,9 +36,10 @@ const (
 	warningsQuery = `SELECT format('nodes are up to %s ms apart, and every statement waits for such round trips; keep a cluster in one region',
 				round(max(farthest_peer_ms))) AS warning
 			FROM shoal.nodes WHERE state = 'live' HAVING max(farthest_peer_ms) > 10
-		UNION ALL SELECT format('the zone %s holds %s of the clock''s %s keepers, so its loss stops the whole cluster; use three zones', zone, count(*), total)
+		UNION ALL SELECT format('the zone %s holds %s of the clock''s %s keepers, so its loss stops the whole cluster; %s', zone, count(*), total,
+				CASE WHEN zones < 3 THEN 'use three zones' ELSE 'they spread again by themselves once three zones are up' END)
 			FROM shoal.nodes, (SELECT count(*) FILTER (WHERE keeper) AS total, count(DISTINCT zone) AS zones FROM shoal.nodes WHERE state <> 'removed') counts
-			WHERE keeper AND zones > 1 GROUP BY zone, total HAVING 2 * count(*) > total
+			WHERE keeper AND zones > 1 GROUP BY zone, total, zones HAVING 2 * count(*) > total
 		UNION ALL SELECT format('%s MiB stay under %s only because another copy of this cluster may need them; if there is none, run SELECT shoal.claim_archive()',
 				unclaimed_bytes / 1048576, place)
 			FROM shoal.archives WHERE unclaimed_bytes > 0`
@@ -117,7 +118,7 @@ func printSection(ctx context.Context, out io.Writer, connection *pgx.Conn, titl
 		for _, cell := range row {
 			// Quoting keeps a name's control characters from reaching the terminal.
 			quoted := strconv.QuoteToGraphic(string(cell))
-			fmt.Fprintf(table, "\t%s", quoted[1:len(quoted)-1])
+			fmt.Fprintf(table, "\t%s", strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`))
 		}
 	}
 	fmt.Fprint(table, "\n\n")
