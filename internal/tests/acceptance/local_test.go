@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -66,12 +67,12 @@ func TestNodesAreRestartedAndReplacedByTheirArgv(t *testing.T) {
 	reopened.connect(t, 0).expect("3|0|10ms", "SELECT sum(value), (SELECT count(*) FROM equipment), current_setting('shoal.lead') FROM readings")
 }
 
-func TestReopenedClusterKeepsItsSize(t *testing.T) {
+func TestReopenedClusterKeepsItsSizeAndZones(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	check(t, stop(startCluster(t, dir, 1).process))
-	if reopened := runLocal(t, dir); len(reopened.Nodes) != 1 {
-		t.Errorf("it has %d nodes", len(reopened.Nodes))
+	check(t, stop(runLocal(t, dir, "--nodes", "1", "--zones", "3").process))
+	if reopened := runLocal(t, dir); len(reopened.Nodes) != 1 || !slices.Contains(reopened.Nodes[0].Argv, "zone1") {
+		t.Errorf("it has the nodes %+v", reopened.Nodes)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 func newLocalCommand() *cobra.Command {
 	var config local.Config
-	var zones int
 	command := &cobra.Command{
 		Use:   "local --nodes N --dir DIR",
 		Short: "Run a cluster of node processes on this machine",
@@ -36,11 +35,6 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 					command.PrintErrf("the node in %s has stopped (%v); see %s\n", node.Dir, err, node.Log)
 				}
 			}
-			if zones > 0 {
-				config.ExtraArgs = func(index int, _ local.Addresses) []string {
-					return []string{"--zone", fmt.Sprint("zone", 1+index%zones)}
-				}
-			}
 			cluster, err := local.Start(command.Context(), config)
 			if err != nil {
 				return err
@@ -54,7 +48,7 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.Nodes, "nodes", 3, "number of node processes; a cluster that is reopened keeps its own")
-	flags.IntVar(&zones, "zones", 0, "deal the nodes out to this many zones")
+	flags.IntVar(&config.Zones, "zones", 0, "deal the nodes out to this many zones; a cluster that is reopened keeps its own")
 	flags.StringVar(&config.Dir, "dir", "", "folder for the cluster's keys, data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes three: SQL, HTTP and peer (0 picks free ones)")
 	// Pinned, 200 nodes on one machine took 14.6 cores in place of 18.1. It is off because two busy nodes may land on one core.

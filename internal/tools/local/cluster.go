@@ -27,6 +27,8 @@ type Config struct {
 	Program string
 	Dir     string
 	Nodes   int
+	// Zones is how many the nodes are dealt out to. If it is 0, a cluster that is reopened keeps those that it had.
+	Zones int
 	// BasePort is the first of the ports, three for each node. If it is 0, free ones
 	// are picked. A cluster that is reopened keeps the ports that it had.
 	BasePort int

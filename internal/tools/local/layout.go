@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,6 +54,7 @@ type Addresses struct {
 type layout struct {
 	BasePort int `json:"base_port"`
 	Nodes    int `json:"nodes"`
+	Zones    int `json:"zones"`
 	config   Config
 	claims   []net.PacketConn
 }
@@ -72,7 +74,7 @@ func newLayout(config Config) (*layout, error) {
 	case config.Nodes < l.Nodes:
 		return nil, fmt.Errorf("the cluster in %s has %d nodes; reopen it with --nodes %d or more", config.Dir, l.Nodes, l.Nodes)
 	}
-	l.Nodes = config.Nodes
+	l.Nodes, l.Zones = config.Nodes, cmp.Or(config.Zones, l.Zones)
 	if err := l.findPorts(); err != nil {
 		return nil, err
 	}
@@ -152,6 +154,9 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
 		"--anchors", filepath.Join(l.config.Dir, AnchorsDir),
 		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
+	}
+	if l.Zones > 0 {
+		node.Argv = append(node.Argv, "--zone", fmt.Sprint("zone", 1+index%l.Zones))
 	}
 	if bytes := l.config.MemoryPerNode; bytes > 0 {
 		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
