@@ -7,6 +7,8 @@ One machine cannot say what happens when packets have a real cost. [Two question
 1. Do jumps and a zone's loss stay under 100 ms in every second? 90 one-core machines can tell.
 2. Does the design hold at 1,000 machines, and at ten times the load? Twelve four-core machines first say how many that takes.
 
+A third came from the answer to the second. The sizing guide recommends twelve four-core machines, which had only been run calm. Do they hold `veltra` while a machine, and then a zone, is gone? Local nodes share their cores, so losing some of them loses no capacity.
+
 `scripts/machine` made every run. Each is one run on a new cluster in three zones, with four-core clients and no TLS. Times are in ms.
 
 ## The machines
