@@ -81,6 +81,20 @@ With both changed, 72 machines ran `91766ba0` at `--scale 10`, with enough conne
 
 The clock was still the largest wait of over half the slow statements. A machine sent 3,400 messages a second for 3,400 requests, and was 55% busy. No standing copies were kept, so each jump waited for copies. Nothing more was traced.
 
+### Twelve, with faults
+
+`83e0193f` ran `veltra` for 215 s with `--faults`, and a sudden jump every 20 s. The hosts were busy: half the machines waited for 0.4 to 1.1 of their four cores.
+
+| When | p99 in a typical second | Seconds over 100 |
+| --- | --- | --- |
+| Before any fault, 50 s | 73 | Ten, up to 210 at a jump |
+| A keeper's machine loses power, for 18 s | 34 | A jump, 147. The loss itself gave 45 |
+| A zone is cut off, for 60 s | 50 | The cut, 142; later 139, 195 and 102 |
+| It has returned | About 48 | None |
+
+So eight machines hold the load, and the faults cost less than the hosts did. Two of 4.3 million queries failed, probably while connecting to the lost zone. The audit found every reading.
+There were 219 transfers of leadership and 154 moves.
+
 ## 492 one-core machines
 
 No more than 500 machines could be had, so each ran four nodes: as many as 1,000 with two. The load was all of `veltra`, with `--faults`. A zone was cut off for a minute, and a minute after its return all lost power.
