@@ -96,7 +96,7 @@ type NodeLoad struct {
 	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
 	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
 	MachineBusy, Fill float64
-	// MachineStolen is the share of the time that a virtual machine wants for which its host keeps it waiting.
+	// MachineStolen is the share of the time that a virtual machine wants for which its host keeps it waiting. A bad spell fades over minutes.
 	// Every wake-up is then late, however little the machine has to do.
 	MachineStolen float64
 	// Slow says that this has lately been far more than on most machines of the zone.

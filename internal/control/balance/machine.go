@@ -15,6 +15,8 @@ const (
 	quietShare, quietInterval = 0.02, 10 * time.Second
 	// busyMemory is the time over which it is averaged. Voters move too slowly to help with a burst.
 	busyMemory = 20 * time.Second
+	// Stolen time fades over stolenMemory, since it comes in spells, and leaders would go to and fro with each.
+	stolenMemory = 2 * time.Minute
 	// leastSample keeps a few stolen ticks of an idle machine from counting for much.
 	leastSample = 0.05
 )
@@ -26,7 +28,7 @@ type machineMeter struct {
 	spent      coreSeconds
 	// last and mean are shares of the cores' time.
 	last, mean float64
-	// stolen is averaged likewise, as a share of the time that was not idle.
+	// stolen is a share of the time that was not idle.
 	stolen   float64
 	readings int
 }
@@ -42,10 +44,13 @@ func (m *machineMeter) busy(now time.Duration, own float64) float64 {
 
 func (m *machineMeter) record(now time.Duration, spent coreSeconds, own float64) {
 	if total := spent.total - m.spent.total; m.spent.total > 0 && total > 0 {
-		weight := -math.Expm1(-(now - m.measuredAt).Seconds() / busyMemory.Seconds())
+		weight := func(memory time.Duration) float64 {
+			return -math.Expm1(-(now - m.measuredAt).Seconds() / memory.Seconds())
+		}
 		m.last = max(1-(spent.idle-m.spent.idle)/total, min(own, 1))
-		m.mean += (m.last - m.mean) * weight
-		m.stolen += ((spent.stolen-m.spent.stolen)/total/max(m.last, leastSample) - m.stolen) * weight
+		m.mean += (m.last - m.mean) * weight(busyMemory)
+		rise := (spent.stolen-m.spent.stolen)/total/max(m.last, leastSample) - m.stolen
+		m.stolen += max(rise*weight(busyMemory), rise*weight(stolenMemory))
 	}
 	m.measuredAt, m.spent, m.readings = now, spent, m.readings+1
 }

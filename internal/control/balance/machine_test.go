@@ -47,3 +47,13 @@ func TestStolenTimeIsAShareOfWhatTheMachineWanted(t *testing.T) {
 		}
 	}
 }
+
+func TestASpellOfStolenTimeCountsSoonAndFadesSlowly(t *testing.T) {
+	var m machineMeter
+	for second := 2.0; second <= 600; second += 2 {
+		m.record(time.Duration(second)*time.Second, coreSeconds{stolen: 0.4 * min(second, 30), total: second}, 0)
+		if (second == 20 || second == 90) && m.stolen < 0.15 || second == 600 && m.stolen > 0.01 {
+			t.Errorf("after %v s, the share is %.2f", second, m.stolen)
+		}
+	}
+}
