@@ -87,3 +87,10 @@ func (s *summaryScan) cellsFrom(from int64) cells {
 	}
 	return all
 }
+
+// enterCells makes s.cells hold a time.
+func (s *summaryScan) enterCells(time int64) {
+	if time < s.cells.from || time > s.cells.until {
+		s.cells = s.cellsFrom(time)
+	}
+}

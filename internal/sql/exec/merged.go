@@ -36,17 +36,45 @@ func (s *summaryScan) readMerged(batch scan.ClassBatch) error {
 		}
 		window, buckets, count := s.gridOf(batch, sensor)
 		var err error
-		if count > 0 {
+		switch {
+		case count > 0:
 			err = s.readCells(batch, sensor, window, buckets, count)
-		}
-		for k := 0; count == 0 && window.From <= window.To && k < len(devices) && err == nil; k++ {
-			err = s.readSeries(devices[k], sensor)
+		case s.hasFewGrids(window):
+			for rest := window; rest.From <= rest.To && err == nil; rest.From = window.To + 1 {
+				window, buckets, count = s.firstGrid(rest)
+				err = s.readCells(batch, sensor, window, buckets, count)
+			}
+		default:
+			for k := 0; k < len(devices) && err == nil; k++ {
+				err = s.readSeries(devices[k], sensor)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// firstGrid returns the start of a window, as far as its buckets are even, with bucketsOf that.
+func (s *summaryScan) firstGrid(window scan.Window) (_ scan.Window, buckets scan.Buckets, count int) {
+	s.enterCells(window.From)
+	window.To = min(window.To, s.cells.until)
+	buckets, count = s.bucketsOf(window)
+	return window, buckets, count
+}
+
+// hasFewGrids reports whether a window is a few parts with even buckets, as between changes of the clocks.
+func (s *summaryScan) hasFewGrids(rest scan.Window) bool {
+	const mostGrids = 16
+	for i := 0; i < mostGrids && rest.From <= rest.To; i++ {
+		part, _, count := s.firstGrid(rest)
+		if count == 0 {
+			return false
+		}
+		rest.From = part.To + 1
+	}
+	return rest.From > rest.To
 }
 
 // extents is a scan.ClassBatch or a scan.Line.
@@ -72,9 +100,7 @@ func (s *summaryScan) gridOf(devices extents, sensor int32) (window scan.Window,
 
 // bucketsOf returns a window's buckets, and a count of 0 if they are uneven or too many.
 func (s *summaryScan) bucketsOf(window scan.Window) (_ scan.Buckets, count int) {
-	if window.From < s.cells.from || window.From > s.cells.until {
-		s.cells = s.cellsFrom(window.From)
-	}
+	s.enterCells(window.From)
 	width := s.cells.width
 	start, ok := types.SubtractInts(window.From, s.cells.into(window.From))
 	last := uint64(window.To-start) / uint64(width)

@@ -219,9 +219,7 @@ func (s *summaryScan) readSeries(device, sensor int32) error {
 		rest = scan.Window{From: s.summaries[0].FirstTime, To: s.summaries[0].LastTime}
 	}
 	for s.summaries = s.summaries[:0]; rest.From <= rest.To; {
-		if rest.From < s.cells.from || rest.From > s.cells.until {
-			s.cells = s.cellsFrom(rest.From)
-		}
+		s.enterCells(rest.From)
 		part := scan.Window{From: rest.From, To: min(rest.To, s.cells.until)}
 		if err := batch.SummarizeBuckets(s.table, int(sensor), device, part, s.cells.origin, s.cells.width, s.need, s.visit); err != nil {
 			return err
