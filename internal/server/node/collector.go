@@ -12,15 +12,18 @@ import (
 )
 
 const (
-	// tuneInterval is half the time between collections that a busy node aims for.
+	// tuneInterval is the time between collections that a busy node aims for.
 	tuneInterval = 2 * time.Second
 	// A small heap may grow by up to maxSlackBytes between collections. A large one is
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
 	maxSlackBytes = 256 << 20
-	minPercent    = 15
-	// A node collects up to quietFactor times less often, as long as that takes no more than quietSlackBytes or
-	// quietPercent of its heap. A collection costs as much as hundreds of queries, and on one core it delays them.
-	quietFactor, quietSlackBytes, quietPercent = 8, 16 << 20, 50
+	minPercent    = 10
+	// A collection costs as much as hundreds of queries. So a node collects up to quietFactor times less often, as long
+	// as that takes no more than quietPercent of its heap, within these bounds.
+	quietFactor, quietPercent       = 8, 25
+	leastQuietBytes, mostQuietBytes = 16 << 20, 128 << 20
+	// With no core to spare, a collection delays queries, and is worth scarceRatio times as much memory.
+	scarceRatio = 2
 	// leastHeapBytes is the size that Go assumes of any smaller heap.
 	leastHeapBytes = 4 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
@@ -131,6 +134,11 @@ func (c *collector) tune(now heapSample, percent uint64) {
 
 // slackPercent returns by how much the heap should grow between collections.
 func slackPercent(liveBytes, recentBytes uint64) uint64 {
-	slack := min(max(2*recentBytes, min(quietFactor*recentBytes, max(quietSlackBytes, liveBytes/100*quietPercent))), maxSlackBytes)
+	ratio := uint64(1)
+	if cpu.Cores() <= collectorThreads {
+		ratio = scarceRatio
+	}
+	quiet := max(leastQuietBytes, ratio*min(liveBytes/100*quietPercent, mostQuietBytes))
+	slack := min(max(ratio*recentBytes, min(quietFactor*recentBytes, quiet)), maxSlackBytes)
 	return max(100*slack/max(liveBytes, leastHeapBytes), minPercent)
 }

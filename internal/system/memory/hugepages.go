@@ -27,7 +27,7 @@ const (
 	leastHeapBytes = 64 << 20
 	// A larger one has 1/stockRatio of its size in stock, up to maxStockBytes, which is made up every stockInterval,
 	// and up to hasteRatio times as often while it is being used.
-	stockRatio, maxStockBytes = 8, 32 << 20
+	stockRatio, maxStockBytes = 16, 16 << 20
 	stockInterval, hasteRatio = 500 * time.Millisecond, 16
 )
 
