@@ -51,17 +51,17 @@ func KeepHugePages(ctx context.Context, short func() bool) {
 		if allocated-before < leastAllocatedBytes {
 			continue
 		}
-		full, err := residentStretches(now.mapped >= leastHeapBytes, tried)
+		all, err := stretches(now.mapped >= leastHeapBytes)
 		if err != nil {
 			return
 		}
-		next := make(map[uintptr]bool, len(full))
-		for _, start := range full {
-			next[start] = true
-			if tried[start] {
+		next := make(map[uintptr]bool, len(all))
+		for _, s := range all {
+			// A pass can take a minute, and collapsing would bring back what Go has given up meanwhile. So this is checked last.
+			if next[s.start] = tried[s.start] || s.code || isResident(s.start); tried[s.start] || !next[s.start] {
 				continue
 			}
-			rest := collapse(start)
+			rest := collapse(s)
 			if short() {
 				rest *= shortRests
 			}
@@ -89,15 +89,19 @@ func keepStock(ctx context.Context) {
 	}
 }
 
-// residentStretches returns where a huge page could replace small ones that are nearly all in use.
-// That includes the program's code and constants, which all nodes of a machine share. Known ones are not checked again.
-func residentStretches(withHeap bool, known map[uintptr]bool) (starts []uintptr, _ error) {
+// stretch is where a huge page could replace small ones.
+type stretch struct {
+	start uintptr
+	// code is set for the program's code and constants, which all nodes of a machine share.
+	code bool
+}
+
+func stretches(withHeap bool) (all []stretch, _ error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return nil, err
 	}
 	mappings, err := self.ProcMaps()
-	resident := make([]byte, max(hugePageBytes/os.Getpagesize(), 1))
 	program, _ := os.Executable()
 	for _, m := range mappings {
 		heap, code := withHeap && m.Inode == 0 && m.Perms.Write, m.Inode != 0 && !m.Perms.Write && m.Pathname == program
@@ -105,19 +109,19 @@ func residentStretches(withHeap bool, known map[uintptr]bool) (starts []uintptr,
 			continue
 		}
 		for start := (m.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); start+hugePageBytes <= m.EndAddr; start += hugePageBytes {
-			if code || known[start] {
-				starts = append(starts, start)
-				continue
-			}
-			_, _, failure := unix.Syscall(unix.SYS_MINCORE, start, hugePageBytes, uintptr(unsafe.Pointer(&resident[0])))
-			count := 0
-			for _, state := range resident {
-				count += int(state & 1)
-			}
-			if failure == 0 && count >= len(resident)*7/8 {
-				starts = append(starts, start)
-			}
+			all = append(all, stretch{start, code})
 		}
 	}
-	return starts, err
+	return all, err
+}
+
+// isResident reports whether nearly all the small pages of a stretch are in use.
+func isResident(start uintptr) bool {
+	resident := make([]byte, max(hugePageBytes/os.Getpagesize(), 1))
+	_, _, failure := unix.Syscall(unix.SYS_MINCORE, start, hugePageBytes, uintptr(unsafe.Pointer(&resident[0])))
+	count := 0
+	for _, state := range resident {
+		count += int(state & 1)
+	}
+	return failure == 0 && count >= len(resident)*7/8
 }

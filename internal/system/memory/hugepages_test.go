@@ -21,9 +21,12 @@ func TestOnlyResidentMemoryIsOfferedForHugePages(t *testing.T) {
 	for i := range uintptr(hugePageBytes * 3 / 2) {
 		mapped[skipped+i] = 1
 	}
-	starts, err := residentStretches(true, nil)
-	if full := address + skipped; err != nil || !slices.Contains(starts, full) || slices.Contains(starts, full+hugePageBytes) {
-		t.Errorf("%x is full and the next is half empty, but got %x and error %v", full, starts, err)
+	full := address + skipped
+	if all, err := stretches(true); err != nil || !slices.Contains(all, stretch{start: full}) {
+		t.Errorf("%x is not among the stretches %v, with error %v", full, all, err)
+	}
+	if !isResident(full) || isResident(full+hugePageBytes) {
+		t.Error("one stretch is full and the next half empty, but they are not told apart")
 	}
 }
 

@@ -27,6 +27,8 @@ void *__wrap_mmap(void *at, size_t bytes, int access, int flags, int file, off_t
 	}
 	next += moved;
 	pthread_mutex_unlock(&lock);
+	// The pages stay huge. Without this, the kernel would fill in again whatever parts of them Go gives up.
+	madvise(at, moved, MADV_NOHUGEPAGE);
 	return moved < bytes && __real_mmap((char *)at + moved, bytes - moved, access, flags, file, offset) == MAP_FAILED ? MAP_FAILED : at;
 }
 
