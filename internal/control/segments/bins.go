@@ -89,20 +89,30 @@ func scramble(a, b uint64) uint64 {
 	return (x ^ x>>31) * 0x94d049bb133111eb
 }
 
-// Tend returns at least some bins, with other nodes in place of those that are going. One stays if none can take its place.
-func (b Bins) Tend(members []Member, least int) Bins {
+// Tend returns at least the bins that have a size, with other nodes in place of those that are going. One stays if none can take its place.
+// The others each take about the same bytes, since a repair lasts as long as the largest share.
+func (b Bins) Tend(members []Member, binBytes []int64) Bins {
 	// With equal loads, nodes meet in the same few ways. So few sets of three share a bin, and yet a repair has many sources.
 	const shuffles = 4
-	load := map[topology.NodeID]uint64{}
+	load, takenMiB := map[topology.NodeID]uint64{}, map[topology.NodeID]uint64{}
 	for _, holders := range b {
 		for _, id := range holders {
 			load[id]++
 		}
 	}
-	rank := func(m Member) uint64 { return load[m.ID]<<32 | scramble(uint64(m.ID), load[m.ID]%shuffles)>>32 }
 	staying := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Going })
-	next := make(Bins, max(len(b), least, binsPerNode*len(staying)))
+	next := make(Bins, max(len(b), len(binBytes), binsPerNode*len(staying)))
+	mib, largestFirst := make([]uint64, len(next)), make([]int, len(next))
 	for bin := range next {
+		if largestFirst[bin] = bin; bin < len(binBytes) {
+			mib[bin] = uint64(binBytes[bin] >> 20)
+		}
+	}
+	slices.SortStableFunc(largestFirst, func(x, y int) int { return cmp.Compare(mib[y], mib[x]) })
+	for _, bin := range largestFirst {
+		rank := func(m Member) uint64 {
+			return min(mib[bin], 1)*takenMiB[m.ID]<<34 | load[m.ID]<<20 | scramble(uint64(m.ID), load[m.ID]%shuffles)>>44
+		}
 		var kept, leaving []Member
 		for _, id := range b.of(segment.Bin(bin)) {
 			m, exists := find(members, id)
@@ -118,6 +128,7 @@ func (b Bins) Tend(members []Member, least int) Bins {
 		filled := fill(slices.Clone(kept), members, rank)
 		for _, m := range filled[len(kept):] {
 			load[m.ID]++
+			takenMiB[m.ID] += mib[bin]
 		}
 		for _, m := range leaving {
 			if len(filled) < wantedCopies && !onMachine(filled, m.Machine) {

@@ -24,7 +24,7 @@ func someMembers(count int) []Member {
 
 func TestBinsSpanZonesShareFewSetsAndSpreadARepair(t *testing.T) {
 	members := someMembers(12)
-	bins := Bins{}.Tend(members, 0)
+	bins := Bins{}.Tend(members, nil)
 	sets, load := map[string]bool{}, map[topology.NodeID]int{}
 	for _, own := range bins {
 		zones := map[topology.NodeID]bool{}
@@ -41,7 +41,7 @@ func TestBinsSpanZonesShareFewSetsAndSpreadARepair(t *testing.T) {
 	}
 	members[0].Up, members[0].Going = false, true
 	sources, targets := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
-	for bin, own := range bins.Tend(members, 0) {
+	for bin, own := range bins.Tend(members, nil) {
 		for _, id := range own {
 			switch had := slices.Contains(bins[bin], id); {
 			case id == 1 || !had && !slices.Contains(bins[bin], 1):
@@ -61,7 +61,7 @@ func TestBinsSpanZonesShareFewSetsAndSpreadARepair(t *testing.T) {
 func TestAFileIsPlacedOnThreeMachinesWhileThreeWork(t *testing.T) {
 	for _, test := range []struct{ nodes, down, want int }{{1, 0, 1}, {3, 0, 3}, {3, 1, 2}, {3, 2, 0}, {4, 1, 3}, {6, 3, 3}} {
 		members := someMembers(test.nodes)
-		bins := Bins{}.Tend(members, 0)
+		bins := Bins{}.Tend(members, nil)
 		for i := range test.down {
 			members[i].Up = false
 		}
@@ -130,7 +130,7 @@ func (s *simulation) seal() {
 func (s *simulation) census() {
 	stamp, waiting := s.stamp, len(s.members)
 	var reports []Report
-	s.bins = s.bins.Tend(s.members, 0)
+	s.bins = s.bins.Tend(s.members, nil)
 	bins := s.bins
 	for _, m := range s.members {
 		s.soon(func() {
@@ -226,7 +226,7 @@ func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing
 		for i := range s.named {
 			s.named[i] = map[segment.ID]segment.File{}
 		}
-		s.bins = s.bins.Tend(s.members, 0)
+		s.bins = s.bins.Tend(s.members, nil)
 		for range 4000 {
 			s.stamp++
 			switch roll := s.random.IntN(200); {
@@ -274,7 +274,7 @@ func BenchmarkCensus(b *testing.B) {
 }
 
 func benchmarkCensus(b *testing.B, lines, nodes int) {
-	bins, reports := Bins{}.Tend(someMembers(nodes), 0), make([]Report, nodes)
+	bins, reports := Bins{}.Tend(someMembers(nodes), nil), make([]Report, nodes)
 	for i := range lines * 420 {
 		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20, Bin: segment.Bin(rand.N(len(bins)))}, Deadline: topology.Stamp(i) << 14}
 		reports[i%nodes].Named = append(reports[i%nodes].Named, file)

@@ -11,14 +11,14 @@ import (
 
 func TestOldHistorySpreadsOverNewDisksByTheirSizeAndThenRests(t *testing.T) {
 	members := someMembers(12)
-	bins, usage := Bins{}.Tend(members[:3], 0), Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}
+	bins, usage := Bins{}.Tend(members[:3], nil), Usage{Capacity: map[topology.NodeID]int64{}, Settled: true}
 	usage.BinBytes = slices.Repeat([]int64{60 << 30}, len(bins))
 	for _, m := range members {
 		usage.Capacity[m.ID] = 1 << 40 << (m.ID / 10)
 	}
-	bins = bins.Tend(members, 0)
+	bins = bins.Tend(members, nil)
 	for rounds := 0; ; rounds++ {
-		next := bins.Tend(members, 0).Even(members, usage)
+		next := bins.Tend(members, nil).Even(members, usage)
 		if slices.EqualFunc(next, bins, slices.Equal) {
 			break
 		}
@@ -42,6 +42,29 @@ func TestOldHistorySpreadsOverNewDisksByTheirSizeAndThenRests(t *testing.T) {
 	}
 }
 
+func TestALostNodesHistoryIsSharedOutByItsSize(t *testing.T) {
+	members := someMembers(12)
+	bins := Bins{}.Tend(members, nil)
+	sizes, lost := make([]int64, len(bins)), []int64{1, 1, 6, 1, 2, 3, 1, 0, 3}
+	for bin, own := range bins {
+		if own[0] == 1 && len(lost) > 0 {
+			sizes[bin], lost = lost[0]<<40, lost[1:]
+		}
+	}
+	members[0].Going = true
+	taken := map[topology.NodeID]int64{}
+	for bin, own := range bins.Tend(members, sizes) {
+		for _, id := range own {
+			if !slices.Contains(bins[bin], id) {
+				taken[id] += sizes[bin] >> 40
+			}
+		}
+	}
+	if taken[4] != 6 || taken[7] != 6 || taken[10] != 6 {
+		t.Errorf("the nodes take %v TiB", taken)
+	}
+}
+
 func TestRepairNeverFillsADiskAndItsBinGoesElsewhere(t *testing.T) {
 	members, bins := someMembers(4), Bins{{1, 2, 3}}
 	file := segment.File{Ref: segment.Ref{Bytes: 1000}}
@@ -58,7 +81,7 @@ func TestRepairNeverFillsADiskAndItsBinGoesElsewhere(t *testing.T) {
 func TestFullDisksTakeAFileOnlyIfTooFewOthersCan(t *testing.T) {
 	for full, want := range []int{3, 2, 3, 3} {
 		members := someMembers(3)
-		bins := Bins{}.Tend(members, 0)
+		bins := Bins{}.Tend(members, nil)
 		for i := range full {
 			members[i].Full = true
 		}

@@ -100,8 +100,9 @@ func (s *Service) tendBins(ctx context.Context, members []Member) error {
 		usage = found.Usage
 	}
 	tended := func(c *catalog.Catalog) Bins {
-		usage.Settled = usage.Settled && c.Settings.Balancing
-		return Bins(c.Bins).Tend(members, len(usage.BinBytes)).Even(members, usage)
+		bins := Bins(c.Bins).Tend(members, usage.BinBytes)
+		usage.Settled = usage.Settled && c.Settings.Balancing && slices.EqualFunc(bins[:len(c.Bins)], c.Bins, slices.Equal)
+		return bins.Even(members, usage)
 	}
 	if known := s.config.Meta.Catalog(); slices.EqualFunc(tended(known), known.Bins, slices.Equal) {
 		return nil
