@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/network/transport"
@@ -24,8 +25,24 @@ func (s *Service) serveFrames(_ context.Context, _ topology.NodeID, request []by
 	if in.Err() != nil || bytes > transport.MaxPayload/2 {
 		return nil, wire.ErrMalformed
 	}
-	frames := make([]byte, bytes)
+	var frames []byte
+	if bytes == segment.TransferBytes {
+		frames = pieces.Get().(*piece)[:]
+	} else {
+		frames = make([]byte, bytes)
+	}
 	return frames, s.config.Folder.ReadFrames(ref, frames, offset)
+}
+
+// piece is what copying a file asks for at once.
+type piece [segment.TransferBytes]byte
+
+var pieces = sync.Pool{New: func() any { return new(piece) }}
+
+func recycleFrames(frames []byte) {
+	if len(frames) == segment.TransferBytes {
+		pieces.Put((*piece)(frames))
+	}
 }
 
 // holders is a segment.Source that asks some nodes in turn, and the next also while one is slow.
@@ -40,8 +57,8 @@ type holders struct {
 func (h holders) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
 	// A request of this size leaves other messages room on the link.
 	const mostBytes = 1024 * segment.FrameBytes
-	for piece := range slices.Chunk(frames, mostBytes) {
-		if err := h.readPiece(ref, piece, offset); err != nil {
+	for some := range slices.Chunk(frames, mostBytes) {
+		if err := h.readPiece(ref, some, offset); err != nil {
 			return err
 		}
 		offset += mostBytes
@@ -50,36 +67,39 @@ func (h holders) ReadFrames(ref segment.Ref, frames []byte, offset int64) error 
 }
 
 func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
-	type answer struct {
-		frames []byte
-		err    error
-	}
 	ctx, cancel := context.WithTimeout(h.ctx, h.patience)
 	defer cancel()
-	answers, failures := make(chan answer, len(h.nodes)), []error{segment.ErrAbsent}
+	// Only the first sound answer is copied, and none after the return.
+	var copying sync.Once
+	defer copying.Do(func() {})
+	answers, failures := make(chan error, len(h.nodes)), []error{segment.ErrAbsent}
 	for asked := 0; len(failures) <= len(h.nodes); {
 		var next <-chan time.Time
 		if asked < len(h.nodes) {
 			node := h.nodes[asked]
 			asked, next = asked+1, time.After(h.hedge)
-			go func() {
-				got, err := h.transport.Call(ctx, node, kindFrames|transport.Bulk, framesRequest(ref, offset, len(frames)))
-				if err == nil && (len(got) != len(frames) || ref.CheckFrames(got, offset) != nil) {
-					err = segment.ErrDamaged
+			take := func(got []byte, err error) {
+				if err != nil || len(got) != len(frames) || ref.CheckFrames(got, offset) != nil {
+					answers <- fmt.Errorf("node %d: %w", node, cmp.Or(err, segment.ErrDamaged))
+					return
 				}
-				if err != nil {
-					err = fmt.Errorf("node %d: %w", node, err)
-				}
-				answers <- answer{got, err}
-			}()
+				copying.Do(func() { copy(frames, got) })
+				answers <- nil
+			}
+			pending, err := h.transport.Go(node, kindFrames|transport.Bulk, framesRequest(ref, offset, len(frames)), take)
+			if err != nil {
+				take(nil, err)
+			}
+			defer pending.Cancel()
 		}
 		select {
-		case a := <-answers:
-			if a.err == nil {
-				copy(frames, a.frames)
+		case err := <-answers:
+			if err == nil {
 				return nil
 			}
-			failures = append(failures, a.err)
+			failures = append(failures, err)
+		case <-ctx.Done():
+			return errors.Join(append(failures[1:], fmt.Errorf("nodes %v: %w", h.nodes[:asked], ctx.Err()))...)
 		case <-next:
 		}
 	}

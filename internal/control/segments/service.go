@@ -165,7 +165,7 @@ func New(config Config) *Service {
 func (s *Service) Serve(replicas Replicas) {
 	s.replicas = replicas
 	t := s.config.Transport
-	t.Serve(kindFrames, s.serveFrames)
+	t.ServeReusing(kindFrames, s.serveFrames, recycleFrames)
 	t.Serve(kindWrite, s.serveWrite)
 	transport.ServeValues(t, kindFetch, s.fetch)
 	transport.ServeValues(t, kindDigest, s.serveDigest)

@@ -90,6 +90,11 @@ func await(ctx context.Context, start func(done func([]byte, error)) (Pending, e
 // Serve registers a handler that may block. It gets its own goroutine, its own
 // copy of the request, and a context that ends with t.
 func (t *Transport) Serve(kind Kind, serve func(ctx context.Context, from topology.NodeID, request []byte) ([]byte, error)) {
+	t.ServeReusing(kind, serve, func([]byte) {})
+}
+
+// ServeReusing is Serve, and gives each reply back once it is no longer needed.
+func (t *Transport) ServeReusing(kind Kind, serve func(context.Context, topology.NodeID, []byte) ([]byte, error), release func(reply []byte)) {
 	slots := make(chan struct{}, maxServing)
 	t.Handle(kind, func(m Message) {
 		select {
@@ -104,6 +109,7 @@ func (t *Transport) Serve(kind Kind, serve func(ctx context.Context, from topolo
 			switch reply, err := serve(t.lifetime, m.From, request); {
 			case err == nil:
 				m.Reply(reply)
+				release(reply)
 			case m.local == nil && t.lifetime.Err() != nil && errors.Is(err, context.Canceled):
 				// The caller canceled nothing. The link is closing, which tells it ErrLost.
 			default:
