@@ -58,7 +58,8 @@ type Log struct {
 	mu      sync.Mutex
 	since   time.Time
 	repeats map[attempt]int
-	totals  map[Action]int
+	// totals has no names or hosts. A fleet of gateways must not use up the room for logins by SQL.
+	totals map[attempt]int
 	// pending waits for the next batch. paidUntil is when all batches so far would have left, at one in each attemptGap.
 	pending   []backend.Event
 	paidUntil time.Time
@@ -97,17 +98,18 @@ func (l *Log) Attempt(e Entry) {
 	}
 	host, _, _ := net.SplitHostPort(e.Client)
 	key := attempt{e.Action, e.Name[:min(len(e.Name), maxNameBytes)], host, e.EachRequest}
+	kind := attempt{action: e.Action, eachRequest: e.EachRequest}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now := time.Now(); now.Sub(l.since) >= period {
-		l.since, l.repeats, l.totals = now, map[attempt]int{}, map[Action]int{}
+		l.since, l.repeats, l.totals = now, map[attempt]int{}, map[attempt]int{}
 	}
-	if repeats := l.repeats[key]; repeats == maxRepeats || repeats > 0 && e.EachRequest || l.totals[e.Action] == maxAttempts {
+	if repeats := l.repeats[key]; repeats == maxRepeats || repeats > 0 && e.EachRequest || l.totals[kind] == maxAttempts {
 		return
 	}
 	key.name = strings.Clone(key.name)
 	l.repeats[key]++
-	l.totals[e.Action]++
+	l.totals[kind]++
 	if l.pending = append(l.pending, l.event(backend.AuditedAttempts, e)); len(l.pending) == 1 {
 		owed := max(time.Until(l.paidUntil), 0)
 		l.paidUntil = time.Now().Add(owed + attemptGap)

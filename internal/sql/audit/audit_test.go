@@ -29,3 +29,21 @@ func TestAFleetThatConnectsMakesFewBatches(t *testing.T) {
 		}
 	})
 }
+
+func TestAFleetOfGatewaysHidesNoLoginBySQL(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		last := make(chan backend.Event, 1)
+		l := &Log{Now: func() int64 { return 1 }, Record: func(_ context.Context, events ...backend.Event) {
+			if e := events[len(events)-1]; e.User == "admin" {
+				last <- e
+			}
+		}}
+		for gateway := range 2 * maxAttempts {
+			l.Attempt(Entry{Action: Login, Name: fmt.Sprint("gateway", gateway), EachRequest: true})
+		}
+		l.Attempt(Entry{Action: Login, Name: "admin"})
+		if time.Sleep(time.Hour); len(last) == 0 {
+			t.Error("the admin's login is not in the log")
+		}
+	})
+}
