@@ -76,3 +76,13 @@ Two more runs of the last kind were cut off by their time limit. I guessed that 
 
 Each fetch now reads two MiB ahead. With 10 GiB of history in day files, all of `veltra`, 32 cores and one disk, three runs gave 466, 501 and 424 MiB/s, with a p99 of 39, 13 and 17 ms. So one of three met both targets. The old fetch was not run on this data.
 Copying takes 3.5 core-seconds a GiB, over 40% of it in the kernel. With no load, three nodes on a busy host repaired about 0.75 GiB in 1.1 s. So under load the rest is probably waiting for turns and for the shared disk, which I did not show.
+
+**That guess was wrong.** Timing each fetch showed every node at its limit of 256 MiB/s, but the three took 25, 26 and 60 files. Bins went to whoever had fewest, and their sizes and counts differ once they have been evened out.
+They now go largest first, each to the node that has taken the fewest bytes, and no other bin moves in that census. Both ends also reuse their buffers, where each had allocated all that it copied.
+
+| Half of `veltra`, 16 cores, 6 GiB in memory, one run each | Files for each node | MiB/s | p99 in the worst second |
+| --- | --- | --- | --- |
+| Before | 25, 26, 60 | 437 | 49 |
+| Both changes | 34, 35, 33 | 695 | 21 |
+
+The shares alone explain the rate. The buffers were not timed apart, and one pair of runs does not show that they lowered the p99.
