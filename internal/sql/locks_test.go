@@ -5,11 +5,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -251,5 +253,29 @@ func TestATruncationThatChangesNoOtherTableReadsNothing(t *testing.T) {
 	}
 	if s.Must("BEGIN; TRUNCATE t; INSERT INTO log VALUES (1); COMMIT"); node.reads[true] != 1 || node.reads[false] > 0 {
 		t.Errorf("with another table's rows, the reads were %v", node.reads)
+	}
+}
+
+// The claim is what a node leaves that dies while it commits the same statement.
+func TestCreateTableAsRunsOnceBesideAClaimOnItsName(t *testing.T) {
+	for _, text := range []string{"CREATE TABLE IF NOT EXISTS a AS SELECT 1", "CREATE TABLE a AS SELECT 1"} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) })
+			c := sqltest.New(t)
+			change := func(edit func(*catalog.Catalog)) {
+				if err := c.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error { edit(c); return nil }); err != nil {
+					t.Error(err)
+				}
+			}
+			change(func(c *catalog.Catalog) {
+				rival := catalog.Draft{Base: c.Clone(), Edited: c.Clone()}
+				rival.Edited.Tables["a"] = &catalog.Table{Name: "a", ID: 1000}
+				c.SetPending(1, &catalog.Pending{Changes: rival.Changes(), Subjects: rival.Subjects()})
+			})
+			time.AfterFunc(500*time.Millisecond, func() { change(func(c *catalog.Catalog) { c.EndPending(1, false, 0) }) })
+			s := c.Session(t)
+			s.Must(text)
+			expect(t, s, "TABLE a", "1")
+		})
 	}
 }

@@ -132,10 +132,11 @@ func (c *Catalog) pendingTable(id TableID) *Table {
 }
 
 // LockHolder returns the key of the pending transaction that has locked a table, or will drop, replace or rename it, or else 0.
+// No other locks a transaction's own new table. A clash of their names shows at its commit.
 func (c *Catalog) LockHolder(id TableID) uint64 {
 	for key, p := range c.Pending {
 		table := c.TableByID(id)
-		if table == nil {
+		if table == nil || id >= FirstPrivateID {
 			break
 		}
 		if next, changes := p.Changes.Relations[table.Name]; slices.Contains(p.Locked, id) || changes && (next.Table == nil || next.Table.ID != id) {
