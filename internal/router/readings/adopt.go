@@ -44,7 +44,7 @@ func (adoptions) Applied(span keys.Span, result *command.Result, _ topology.Stam
 	case command.Conflicted:
 		return sqlstate.Errorf(pgerrcode.ObjectInUse, "something else has written to the table in %s, or has dropped it", span)
 	case command.Held:
-		return sqlstate.Errorf(sqlstate.Unavailable, "the history of %s is still being migrated from an earlier release", span)
+		return sqlstate.Errorf(sqlstate.Overloaded, "the history of %s is still being migrated from an earlier release", span)
 	default:
 		return sqlstate.Errorf(sqlstate.Overloaded, "a step of the restore has reached %s too late", span)
 	}
