@@ -146,6 +146,7 @@ func (f *framer) observeSync(p *peer, head *header) bool {
 	if restarted {
 		f.host.liveness.suspect(p)
 		p.timedOut = false
+		f.host.sender.endAllTo(p.node)
 	}
 	return true
 }

@@ -178,6 +178,15 @@ func (snd *snapshotSender) end(s *outgoingSnapshot) {
 	}
 }
 
+// endAllTo is for a node that has restarted, and so will pull no more.
+func (snd *snapshotSender) endAllTo(node topology.NodeID) {
+	for _, s := range snd.active {
+		if s.to.Node == node {
+			snd.end(s)
+		}
+	}
+}
+
 func (snd *snapshotSender) tick() {
 	h := snd.host
 	for _, s := range snd.active {

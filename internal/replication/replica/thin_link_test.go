@@ -73,3 +73,22 @@ func TestALostChunkIsSentAgainSoon(t *testing.T) {
 		t.Errorf("%d losses took %v", lost, took)
 	}
 }
+
+func TestASnapshotStartsAgainSoonIfItsReceiverRestarts(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustWrite(devices, testKey(1))
+	c.filter = func(_, _ topology.NodeID, messages []message) bool {
+		if len(messages) == 0 || messages[0].kind != kindChunk {
+			return true
+		}
+		c.filter = nil
+		c.crash(4)
+		c.start(4)
+		return false
+	}
+	began := c.now
+	c.mustChange(devices, AddVoter{4})
+	if took := c.now - began; c.filter != nil || took > snapshotTimeout/3 {
+		t.Errorf("it took %v", took)
+	}
+}
