@@ -127,7 +127,7 @@ func (l *lookahead) eachChunk(x item, visit func(item) bool) bool {
 		if r.query.Backward {
 			i = len(rows) - 1 - i
 		}
-		if !l.eachChunk(item{scan.Window{From: rows[i].FirstTime, To: rows[i].LastTime}, &rows[i], x.part, level}, visit) {
+		if !l.eachChunk(r.query.itemOf(&rows[i], x.part, level), visit) {
 			return false
 		}
 	}

@@ -22,7 +22,7 @@ func calendarOf(q *Query) calendar {
 	c := calendar{length: types.GCD(q.Width, day)}
 	_, c.phase = types.FloorDivide(q.Origin, c.length)
 	// The ends of a window need the chunks' own tables too.
-	if c == utcDays || c.length >= 4*hour && c.length%hour == 0 && c.phase%hour == 0 && uint64(q.Window.To-q.Window.From) >= uint64(4*day) {
+	if c == utcDays || c.length >= 4*hour && uint64(q.Window.To-q.Window.From) >= uint64(4*day) {
 		return c
 	}
 	return calendar{}
@@ -34,23 +34,33 @@ func (q *Query) suitsDays(r *run) bool {
 	return (q.Summaries || q.Settles != nil) && r.days.size > 0 && covers && q.calendar.length > 0
 }
 
-// daysOf returns a table with one row for a device's chunks that lie in one day, and one for each chunk that does not.
-// It overwrites the chunks' table.
+// daysOf returns a table in which one row, of no size, stands for several chunks of a device that lie in one day. Other chunks keep
+// their own. It overwrites the chunks' table.
 func (c calendar) daysOf(chunks *table) *table {
 	days := chunks.rows[:0]
 	for device := range chunks.devices {
 		rest := chunks.rows[chunks.starts[device]:chunks.starts[device+1]]
 		for chunks.starts[device] = int32(len(days)); len(rest) > 0; {
-			s := rest[0].Summary
+			merged := rest[0]
+			s := &merged.Summary
 			_, into := types.FloorDivide(s.FirstTime%c.length-c.phase, c.length)
 			for rest = rest[1:]; len(rest) > 0 && uint64(rest[0].LastTime-s.FirstTime) < uint64(c.length-into); rest = rest[1:] {
-				block.Merge(&s, &rest[0].Summary, ^scan.Need(0))
+				block.Merge(s, &rest[0].Summary, ^scan.Need(0))
+				merged.size = 0
 			}
-			days = append(days, row{Summary: s})
+			days = append(days, merged)
 		}
 	}
 	chunks.starts[len(chunks.devices)] = int32(len(days))
-	return &table{devices: chunks.devices, starts: chunks.starts, rows: slices.Clone(days)}
+	return &table{devices: chunks.devices, starts: chunks.starts, rows: slices.Clone(days), pages: chunks.pages}
+}
+
+// itemOf returns the item for one of the rows that a part has given the query at a level.
+func (q *Query) itemOf(r *row, part int32, at level) item {
+	if r.size > 0 && q.calendar != utcDays {
+		at = chunkLevel
+	}
+	return item{scan.Window{From: r.FirstTime, To: r.LastTime}, r, part, at}
 }
 
 // heldDays has a run's tables for the last two calendars, as on either side of a change of clocks.

@@ -22,6 +22,8 @@ type openPart struct {
 	from   keys.Key
 	chunks *table
 	days   heldDays
+	// pages is that of the chunks' table, once that or one made from it is loaded.
+	pages []int64
 	// position is that of the last device that was found in the run.
 	position int
 	// wide says that the next runs will likely be read too.
@@ -81,6 +83,9 @@ func (p *openPart) rows(files Files, sensor string, q *Query, coarse bool) (_ []
 		}
 		if *held, err = source.table(p.Ref, at, merged); err != nil {
 			return nil, 0, err
+		}
+		if at == p.run.chunks {
+			p.pages = (*held).pages
 		}
 	}
 	t, found := *held, true
@@ -145,8 +150,9 @@ func (r *Reader) mayNeedChunks(x item) bool {
 	if !p.isLoaded(&r.query, true) {
 		return false
 	}
-	days, _, _ := p.rows(r.files, r.sensor, &r.query, true) // It reads nothing.
+	days, level, _ := p.rows(r.files, r.sensor, &r.query, true) // It reads nothing.
 	return slices.ContainsFunc(rowsWithin(days, x.Window, r.query.Window), func(day row) bool {
-		return !r.query.Summaries || !r.summarizes(&item{scan.Window{From: day.FirstTime, To: day.LastTime}, &day, x.part, dayLevel})
+		own := r.query.itemOf(&day, x.part, level)
+		return own.level == dayLevel && (!r.query.Summaries || !r.summarizes(&own))
 	})
 }

@@ -55,7 +55,7 @@ func (s *pages) toRead(p *openPart, r *row) (_ extent, isPage bool) {
 	if s.lastNeeded > 0 {
 		shares = min(shares, 2*s.lastNeeded)
 	}
-	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.chunks.pages[r.page+1]-r.offset)
+	size := min(maxPageBytes/shares/int64(len(s.sensors)), p.pages[r.page+1]-r.offset)
 	if !s.wide || size <= wanted.size || s.bytes-int64(len(held.memory))+size > maxPageBytes {
 		return wanted, false
 	}

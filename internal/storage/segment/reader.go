@@ -226,7 +226,7 @@ func (r *Reader) expand(first int, top level) error {
 		}
 		rows = rowsWithin(rows, x.Window, r.query.Window)
 		for k := range rows {
-			r.cluster = append(r.cluster, item{scan.Window{From: rows[k].FirstTime, To: rows[k].LastTime}, &rows[k], x.part, level})
+			r.cluster = append(r.cluster, r.query.itemOf(&rows[k], x.part, level))
 		}
 	}
 	r.pending = r.pending[:first]
