@@ -67,6 +67,34 @@ On 60 four-core machines, 3 ms apart, a read of the clock took 15 ms. Half of a 
 | A question that goes round three keepers | Reasoned: 11 messages a round in place of 26, but three hops in place of two for every query |
 | Keepers of one machine read through shared memory | It would help only a cluster on one machine, whose figures would then say nothing of others |
 
+## Where a p99 of 30 comes from
+
+`control-room` had a write p99 of 32 where `veltra` had 21. I guessed that its bursts stretched the margin, and so the beat to 16 ms. Timing each step of every write showed that on only 1 to 4% of beats.
+On the same machine `veltra` then had 31 too, with the timing's own cost. So the host decides more than the workload does.
+
+| Step of `control-room`, ms | p50 | p99 |
+| --- | --- | --- |
+| The wait for the beat | 3.6 | 11.1 |
+| A sync of the log and its marker | 1.3 | 5.2 |
+| A commit | 2.8 | 7.3 |
+| From the proposal to its stamp | 6 | 14 |
+| From the parsed request to the answer | 12.6 | 26.2 |
+| As the client sees it | 15.9 | 31.3 |
+
+No one step makes the tail. A thread that is a few milliseconds late delays any of six hops, and also widens the margin of the next writes.
+
+Variants took turns of 3 s within one run. A is `control-room` and B is `scripts/bench-event calm`, both on 32 cores. C is `calm` at 0.45 of the load, on eight cores of a busy host. Turns of one variant differ by about 3 ms in their p99.
+
+| Change | Run | Before | After | Verdict |
+| --- | --- | --- | --- | --- |
+| Where clients wait for each change, the lead ends at the next write's stamp, and not one tick before it | B; C | A change takes 8.4 ms; 10.0 | 7.3; 8.8. Query p99 did not move | Chosen |
+| Beats lengthen with the mean round trip, and not with its jitter | C | 12% of beats are long | 5% | Chosen |
+| Also only from a margin of 16 ms, and not 12 | C | 5% | 1%. The wait for the beat has a p99 of 11 in place of 15, but the write's p99 moved less than the noise | Chosen |
+| The margin follows the slowest 1.4% of commits, and not four deviations | A; B | Write p50 16.5, p99 34.8; 15.1, 31.1 | 18.1, 29.8; 16.1, 28.3 | It takes from the median what it gives the tail, and slows a waiting client by 0.8 ms |
+| Four times as many reads may wait in such a client's range | B | A change takes 9.0 | 8.4 | Readers come first |
+| Its marks wait for no other packet | B | 9.0 | 9.0 | Nothing |
+| All of a node's threads, in place of about three | A | Write p99 29.8 | 27.8 | [It costs CPU](threads.md) |
+
 ## Tests that changed
 
 | Test | Change |

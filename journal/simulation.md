@@ -67,6 +67,21 @@ Those 100,032 seeds missed a loss of data that was already known ([catching up](
 A model that is kinder than the real thing hides bugs without any sign. Counting how often each state is reached would have
 shown the first row, so `TestSeeds` now fails if catching up, recent-only reads or disk losses become rare.
 
+## Adoptions and batched posts
+
+`TestAdoptions` has a client upload and adopt files beside seals and censuses, by the product's own rules. `TestPosts` has nine gateways whose posts wait for beats and for rounds of the clock's relays, which no random run had used.
+
+| Seed | Found | Change |
+| --- | --- | --- |
+| 9, 13, 5002802 | A step of a restore that had expired, or met a migration, said `58000` though a majority had answered | It says `53000` |
+| 5002833 | A voter restarted while it pulled a snapshot, and the sender waited 5 s for its next pull. Another voter's disk was old, so the range committed nothing meanwhile | A snapshot ends when its receiver shows a new run |
+| 5002035 | The new test counted a bulk write's 2 s from its arrival. The promise counts from the outage | It counts from the last fault's start, if that is later |
+| 5002414 | A bulk write was refused after 2.02 s. A node that holds one and then hands it back gives its successor a fresh 1.5 s | None. Without that, large writes fail whenever slow disks change a leader |
+
+The second was there for every kind of client. Only this one waits for a slow leader, so only it noticed. Nothing else bounds how long a range with a majority may take to commit again, short of the 30 s at a run's end.
+
+I also expected a repeated adoption to double readings once its first try had been merged and forgotten. On a real node the file was indeed named twice, but readers take equal times once, and the next merge dropped it.
+
 ## Speed
 
 A seed costs about 95 ms of one core. On ten cores it first cost 230 ms, because the heap is so small that the

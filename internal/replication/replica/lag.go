@@ -106,7 +106,12 @@ func (l *liveness) tickLag(syncing time.Duration) {
 
 // usualRoundTrip is seldom exceeded by an average one of the watched peers.
 func (l *liveness) usualRoundTrip() time.Duration {
-	return l.roundTrip / time.Duration(max(l.watched, 1))
+	return l.roundTrip.high() / time.Duration(max(l.watched, 1))
+}
+
+// meanRoundTrip is hardly moved by a few answers that were kept waiting.
+func (l *liveness) meanRoundTrip() time.Duration {
+	return l.roundTrip.mean / time.Duration(max(l.watched, 1))
 }
 
 // slow reports whether this node is much slower than some live peer.

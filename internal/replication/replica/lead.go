@@ -79,7 +79,8 @@ func (c *closer) lead() time.Duration {
 func (c *closer) closeAheadTo(now topology.Stamp) topology.Stamp {
 	h := c.replica.host
 	if c.control.isWaitedFor() {
-		return now + clock.Ticks(c.lead())
+		// The lead ends at the next write's stamp.
+		return now + max(clock.Ticks(c.lead()), 1) - 1
 	}
 	next := min(max(h.beat.nextStamp, now), now+2*clock.Ticks(h.beat.period))
 	return min(floorFor(next, c.control.currentMargin()), now+clock.Ticks(h.settings.Lead))

@@ -49,7 +49,7 @@ type liveness struct {
 	falseAlarms uint64
 	// These are as of the last tick: how many peers are watched, and the sum of their round trips.
 	watched    int
-	roundTrip  time.Duration
+	roundTrip  usualTime
 	anyMissing bool
 	// unreached lists, as of the last tick, the peers that share a range and are out of touch.
 	unreached []topology.NodeID
@@ -263,7 +263,7 @@ func (l *liveness) clearSuspicion(p *peer) {
 // tick judges the peers' silence, and decides who is owed a frame. A node
 // that was itself stalled does not count that time against anyone.
 func (l *liveness) tick(stalled time.Duration, starting bool) {
-	l.watched, l.roundTrip, l.anyMissing, l.unreached = 0, 0, false, l.unreached[:0]
+	l.watched, l.roundTrip, l.anyMissing, l.unreached = 0, usualTime{}, false, l.unreached[:0]
 	for _, p := range l.peers {
 		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
 		p.watchFrom, p.suspectedAt = min(p.watchFrom+stalled, *l.now), min(p.suspectedAt+stalled, *l.now)
@@ -274,7 +274,7 @@ func (l *liveness) tick(stalled time.Duration, starting bool) {
 		watching := *l.now < p.watchUntil
 		if watching {
 			l.watched++
-			l.roundTrip += p.usualTrip.high()
+			l.roundTrip = usualTime{l.roundTrip.mean + p.usualTrip.mean, l.roundTrip.deviation + p.usualTrip.deviation}
 		}
 		overdue := func(since time.Duration) bool {
 			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)
