@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// jobsPerRunner is how many jobs may wait for each runner before another starts.
-	jobsPerRunner = 16
+	// jobsPerRunner is how many jobs may wait for each runner before another starts, and jobsPerThread before the process gets another thread.
+	jobsPerRunner, jobsPerThread = 6, 16
 	// Every patience, a line that is not empty replaces the runners whose jobs have taken half of that.
 	patience = 2 * time.Millisecond
 	// From a backlog of borrowFrom, runners also take spare threads.
@@ -144,7 +144,7 @@ func (l *Line) demand() int {
 	defer l.mu.Unlock()
 	longest := l.longest
 	l.longest = l.waiting
-	return min(longest/jobsPerRunner, l.most)
+	return min(longest/jobsPerThread, l.most)
 }
 
 func (l *Line) limit() int {
