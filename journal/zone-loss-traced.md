@@ -12,6 +12,7 @@ The slow statements of that minute had been overwritten. What was left was the e
 | In each slow jump, the range's two voters were 85 to 100% busy. In quick ones they were not | The logs of who copied what show six shares in one zone and five in the other. A hub used another zone's copy only if the numbers matched, and knew one copy in its own. So its hedges went to the voters, which the copies were waiting for | A hub knows two near copies, and a far one at any number of shares. It hedges only among those | In the simulation, with slow copies, the voters served 277 of about 450 reads, and now at most 9 |
 | A keeper's machine was full for 16 s after the cut, with fewer packets than before. It then logged 438 deaths in one second | It led the meta range. Its choice of keepers had used up its 5 s on silent candidates, after which every question failed at once. It struck out all 1,968 nodes, with a pass over all for each | It gives up after five silent nodes | A test with 2,000 nodes went from 10.8 s to under 0.1 |
 | At the return, hubs of the two sound zones dropped their shares, and others loaded them | The returning zone brought its suspicions along. Few nodes know a newer beat of a distant one, so they believed them | Such suspicions are passed on as rumours, and count only after 20 s unrefuted | With 1,968 gossip tables and a cut of 60 rounds, a node took up to 348 of its own side for down, and 54 when only one node returned. Now none |
+| After repair, the machines with data were 41% busy where they had been 36%. A holder's peers had gone from 2 to 6, and on the 72 machines to 10 | Each lost voter went to the lightest node anywhere | A cell's lost voters all go to the next cell | In the simulator, 72 nodes had 16 peers each, and now 5. Repair took no longer |
 | Found by reading | The returning zone counts sensors that were rebuilt without it. A third more can raise the number of shares, which reloads every copy | Shares must stay overfull for a minute | Not measured |
 | Found on 21 local nodes | From 17 to 24 nodes, a zone's loss left 16 or fewer, which ended all hubs and standing copies | Nodes that are down count too | Not measured |
 

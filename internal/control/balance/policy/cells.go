@@ -114,6 +114,24 @@ func (c *Cluster) atHome(r *Range) func(*backend.NodeStatus) bool {
 	return func(node *backend.NodeStatus) bool { return c.cells[node.ID] == home }
 }
 
+// standIns returns a test for the roomy nodes of the cell after a range's own, during an outage. If each cell's
+// lost voters were spread over all the others, every node would exchange packets with a dozen more.
+func (c *Cluster) standIns(r *Range) func(*backend.NodeStatus) bool {
+	home := MainCell(r.Range, c.cells)
+	next := home
+	for cell, size := range c.cellSizes {
+		// The unsigned distance wraps around, from the last cell to the first.
+		if size >= backend.WantedVoters-1 && uint64(cell-home-1) < uint64(next-home-1) {
+			next = cell
+		}
+	}
+	// If the lost voter's zone is still there, its one node in that cell would take everything.
+	staying := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return isLeaving(c.node(id)) })
+	return func(node *backend.NodeStatus) bool {
+		return c.outage && c.cells[node.ID] == next && c.inZone(node.Zone, staying) > 0 && c.isRoomy(node)
+	}
+}
+
 // worthLeaving reports whether a node's cell is so much lighter than the range's home that
 // the whole range should go there.
 func (c *Cluster) worthLeaving(r *Range, to *backend.NodeStatus) bool {

@@ -87,7 +87,7 @@ func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *ba
 	atHome := c.atHome(r)
 	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
 	bearsAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.canBear(node) }
-	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, bearsAtHome, c.isRoomy, anywhere} {
+	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, bearsAtHome, c.standIns(r), c.isRoomy, anywhere} {
 		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
 			return to
 		}

@@ -132,3 +132,32 @@ func peers(s *Simulator) float64 {
 	}
 	return float64(len(pairs))/float64(holders(s)) - 1
 }
+
+func TestRepairAroundAZoneKeepsPeersFew(t *testing.T) {
+	const nodes = 72
+	large := fleet
+	large.Lines, large.BytesPerSensor = 600, 0
+	s := New(Config{Seed: 5, Nodes: nodes, Zones: 3, Fleet: large})
+	s.Run(2*time.Minute, Traffic{})
+	for id := topology.NodeID(3); id <= nodes; id += 3 {
+		s.Kill(id)
+	}
+	isWeak := func(r *topology.Range) bool {
+		return slices.ContainsFunc(r.Replicas, func(member topology.Replica) bool { return member.Node%3 == 0 })
+	}
+	var took time.Duration
+	for ; took < 2*time.Minute && slices.ContainsFunc(s.Ranges(), isWeak); took += time.Second {
+		s.Run(time.Second, Traffic{})
+	}
+	var heaviest, total int64
+	for _, node := range s.Nodes() {
+		if node.ID%3 != 0 {
+			heaviest, total = max(heaviest, node.Sensors), total+node.Sensors
+		}
+	}
+	uneven := float64(heaviest*nodes*2/3) / float64(total)
+	t.Logf("repair took %v, and left %.1f peers a node, the heaviest with %.2f times the mean", took, peers(s), uneven)
+	if took > time.Minute || peers(s) > 6 || uneven > 1.5 {
+		t.Fail()
+	}
+}
