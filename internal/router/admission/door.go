@@ -23,6 +23,9 @@ const (
 	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
 	// while the node answers queries.
 	wideReadings, narrowReadings = 32_000, 3_000
+	// After a lull, it starts with the room of one core, and gains another's every openInterval. Otherwise all the gateways
+	// of a plant would enter at once, before the node has woken threads for them, and their ranges know what they cost.
+	lull, openInterval = 5 * time.Second, 50 * time.Millisecond
 	// A backlog's place then stays empty for up to mostRest times as long as it was taken. It is that
 	// long from busyReads a second on each core.
 	mostRest, busyReads = 7, 100
@@ -58,6 +61,9 @@ type door struct {
 	// queueing rises with time while requests wait, and otherwise falls. queued says which, since queuedAt.
 	queueing, queuedAt time.Duration
 	queued             bool
+
+	// openedAt is when the last lull ended, and usedAt when a request last came or waited.
+	openedAt, usedAt time.Duration
 
 	// readRate is for each core, from when the node had begun readsThen reads until measuredAt.
 	readRate   float64
@@ -275,9 +281,13 @@ func (d *door) noteQueueLocked(now time.Duration) {
 func (c *Controller) admitLocked(d *door) {
 	now, count := c.now(), 0
 	d.expireLocked(now)
+	if now-d.usedAt >= lull {
+		d.openedAt = now
+	}
+	d.usedAt = now
 	room := wideReadings * c.cores
 	if d != &c.liveDoor && c.measureReadsLocked(d, now) > 0 {
-		room = narrowReadings * c.cores
+		room = narrowReadings * min(c.cores, 1+int((now-d.openedAt)/openInterval))
 	}
 	for _, p := range d.waiting {
 		if len(d.inside) > 0 && d.readings+p.readings > room {

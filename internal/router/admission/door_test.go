@@ -77,6 +77,23 @@ func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
 	})
 }
 
+func TestABacklogEntersByDegreesAfterALull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores = 32
+		c := New(1, cores, sched.New())
+		defer keepQuerying(c)()
+		for range 2 {
+			time.Sleep(lull)
+			_, first := flood(t, c, narrowReadings, time.Minute)
+			flood(t, c, narrowReadings, time.Minute)
+			time.Sleep(time.Second)
+			if _, later := flood(t, c, narrowReadings, time.Minute); first > cores*2/3 || later != cores {
+				t.Errorf("%d requests were inside at once in the first second, and %d later", first, later)
+			}
+		}
+	})
+}
+
 func TestABackfillGivesWayHoweverLongItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := New(1, 1, sched.New())
