@@ -44,7 +44,17 @@ Six nodes each let in 96,000 readings at once, all for two or three ranges, whic
 Two runs took 54 and 55 s. Their median seconds had 8.9 and 8.4 ms, nine in ten were within 13 and 15, and the worst had 105 and 48. That is the replay's first second, when queries queue for a core. **So the 15 ms is still missed in about five seconds of the minute.**
 A third run, on a starved host, got two 503s, and ended with no report. Half of that hour of a line then takes 3 to 6 ms to read, and 6 to 15 a minute later.
 
-Next, each node could let a backlog in by degrees. A third of applying is still the reading of each sensor's row, which is done twice.
+I took that first second for the store's. But most of its slow statements had waited for their sockets, and the script started 240 `curl`s at that moment, on the same machine. Started five seconds earlier, and sending nothing, they made a second of 34 and of 38 ms by themselves, in spite of `nice`.
+The script now does so, and releases them together. Each node also lets a backlog in by degrees after a lull. These are one run each, and both took 51 s:
+
+| p99 in ms | The first second | Its slow statements | Median second | Nine in ten | Other seconds over 15 |
+| --- | --- | --- | --- | --- | --- |
+| All at once | 25 | 41 | 7.8 | 9.5 | 17, 19 |
+| By degrees | 19 | 17 | 8.0 | 9.7 | 23 |
+
+**So two seconds of the minute still miss the 15 ms.** The other came 15 s into both runs, had no statement over 25 ms, and is not traced. Just after the replay, the hot spot jumped as the script counted the 45 million. That second had 24 ms in one run and 71 in the other, which also logged a pause.
+
+A third of applying is still the reading of each sensor's row, which is done twice.
 
 ## What the model found
 

@@ -63,6 +63,27 @@ A sensor's copy had 640 bytes of payloads, 136 of headers and 230 of log, and th
 
 Half of `ragged` took 6.7 GiB with 14 minutes loaded, and now takes 5.9 with 25. I took that to meet the 12 GiB, but **all of it, with 25 minutes, took 13.9 as its load ended and 12.8 after 45 s**. Blocks of 64 readings would leave sooner, but their headers would cost as much (arithmetic). Cutting the oldest block in half would save about 5% more, and is not built.
 
+### More than 0.3.0 took
+
+With two minutes loaded, `veltra` had gone from 6.5 GiB to 7.0, `control-room` from 6.6 to 7.6, and small clusters took up to 44% more. I expected new live data. But heap profiles of `veltra` had 496 MB a node, against 520.
+
+| Found | Change |
+| --- | --- |
+| Garbage could be half of the heap, or 4 s of allocation, for the sake of one-core machines | That holds only on one or two cores. Other nodes keep half as much, and a large heap 10% |
+| The stock of huge pages took 32 MiB a node | 16 |
+| Memory was found resident at the start of a pass, and collapsed into huge pages up to a minute later. That brought back what Go had released after a load: a node took 430 MB where Go counted 250 | Each stretch is checked just before its collapse |
+| The kernel would fill in released parts of the stock's pages likewise (by reading) | They are closed to it |
+
+| GiB, one run each | 0.3.0 | Before | The first two | All |
+| --- | --- | --- | --- | --- |
+| A tenth of `veltra`, three nodes | 1.07 | | 1.42 | 0.99 |
+| 0.4 of it | 2.48 | 2.85 | | 2.58 |
+| 0.4 of `control-room` | 2.64 | 3.13 | | 2.93 |
+| One node with its share of `ragged`, 25 minutes loaded: at once; after 40 s | | 2.05; 2.05 | | 1.95; 1.87 |
+
+A collection takes about 100 ms of CPU, so twice as many cost `veltra` about 0.1 cores (arithmetic). What is left in `control-room` is mostly the row cache, which is now filled ahead, and the stock.
+Stamps of four bytes in the logs would save 25 MB a node, and need a rule for a sensor that is silent for 49 days. They are not built.
+
 ## Thirteen months
 
 A line has a segment a day. Ten fleets on 60 nodes have 1.3 million, and a node names and holds 63,000, as it does with one fleet on six. `BenchmarkMonths`, on a busy host:
