@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestCreateTableAsTakesParameters(t *testing.T) {
@@ -26,4 +27,50 @@ func TestATableThatIsRenamedAsideAndRebuiltLosesNoWrite(t *testing.T) {
 	s.Must("BEGIN; ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old")
 	whileWaiting(t, c, "INSERT INTO t VALUES (7)", func() { s.Must("DROP TABLE old; COMMIT") })
 	expect(t, s, "SELECT sum(id) FROM t", "8")
+}
+
+const replaceByCopy = "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old INCLUDING ALL); INSERT INTO t TABLE old"
+
+// A write that followed the old table would be acknowledged, and be missing from the one that it named.
+func TestNoWriteFollowsATableThatAnotherHasRenamed(t *testing.T) {
+	for like, row := range map[string]string{"equipment": "'p', 'l', 'd'", "readings": "'p', 'l', 'd', 's', now(), 1"} {
+		start := func() (c *sqltest.Cluster, s, other *sqltest.Session) {
+			c = sqltest.New(t)
+			s, other = c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE t (LIKE " + like + " INCLUDING ALL)")
+			return c, s, other
+		}
+		insert := "INSERT INTO t VALUES (" + row + ")"
+		for _, next := range []string{"COMMIT", "TABLE t", "TABLE work_orders; COMMIT"} {
+			_, s, other := start()
+			s.Must("BEGIN; " + insert)
+			other.Must(replaceByCopy)
+			_, err := s.Run(next)
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, other, "SELECT count(*) FROM old", "0")
+		}
+
+		c, s, other := start()
+		c.BeforeWrite = func() error {
+			c.BeforeWrite = nil
+			other.Must(replaceByCopy)
+			return nil
+		}
+		s.Must(insert)
+		expect(t, s, "SELECT (SELECT count(*) FROM t) - count(*) FROM old", "1")
+
+		_, s, other = start()
+		s.Must("BEGIN")
+		if _, err := s.Copy("COPY t FROM STDIN (FORMAT csv)", "p,l,d,s,"+map[string]string{"equipment": ",\n", "readings": "2024-01-01,1\n"}[like]); err != nil {
+			t.Fatal(err)
+		}
+		other.Must(replaceByCopy)
+		_, err := s.Run("COMMIT")
+		expectCode(t, err, sqlstate.Conflict)
+
+		_, s, other = start()
+		s.Must("BEGIN; INSERT INTO equipment VALUES ('p', 'l', 'd')")
+		other.Must(replaceByCopy)
+		expect(t, s, insert+"; COMMIT; SELECT count(*) FROM t", "1")
+	}
 }

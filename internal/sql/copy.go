@@ -38,7 +38,7 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	table := bound.Change.Table
 	layout, err := copyformat.NewLayout(node, plan.Map(bound.Positions, func(position int) catalog.Column { return table.Columns[position] }))
 	in := &copyIn{change: newChange(p.catalog, bound.Statement, newProgram(bound.Query)), load: bound, layout: layout, backfills: backfills}
-	p.role, p.needs, p.run = bound.Role, bound.Needs, in.run
+	p.role, p.needs, p.run, p.usesTables = bound.Role, bound.Needs, in.run, true
 	if backfills && err == nil {
 		p.role, p.audited, err = catalog.AdminRole, audit.Correction, checkBackfill(table)
 	}

@@ -33,7 +33,7 @@ func (c *change) deleteReadings(x *execution) error {
 	doomed.Sort()
 	x.rows = doomed.Readings
 	x.session.recent = sharedSnapshot{}
-	err := x.config().Writer.DeleteReadings(x.ctx, x.snapshot, c.Table.ID, doomed.List)
+	err := x.config().Writer.DeleteReadings(backend.NamedIn(x.ctx, x.snapshot.Catalog), x.snapshot, c.Table.ID, doomed.List)
 	if extent := "deleted"; err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		if err != nil {
 			extent = "deleted up to"

@@ -328,9 +328,11 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	if s.usesTables && x.snapshot.Catalog != nil {
 		// The table that has taken such a one's name lacks the transaction's own writes.
-		if err := backend.CheckTables(x.snapshot.Catalog, x.session.transaction.Writes.Tables...); err != nil {
+		t, stored := &x.session.transaction, x.snapshot.Catalog
+		if err := cmp.Or(backend.CheckTables(stored, t.Writes.Tables...), backend.CheckNames(t.named, stored, t.Writes.Tables...)); err != nil {
 			return "", err
 		}
+		t.named = stored
 	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x

@@ -37,6 +37,8 @@ type transaction struct {
 	// role has all the rights that its statements have needed.
 	role      catalog.Role
 	heldBytes int
+	// named is a stored catalog in which the tables that it has written have the names by which it did so.
+	named *catalog.Catalog
 	// audited is set while a statement in the audit log has yet to be committed.
 	audited bool
 	// text is the client's text that is running, and keepsText says that changes came from it.

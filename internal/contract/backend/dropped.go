@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"shoal/internal/values/catalog"
@@ -28,9 +30,30 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return nil
 }
 
-// AdmitWrite is CheckTables that also fails if a transaction other than holder, which may be 0, has locked one
+// CheckNames fails with a LockedError if c has renamed one of the tables since the catalog in which they were named, which may be nil.
+// The write would be missing from a copy that has taken the name.
+func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
+	if named == nil || c.Version <= named.Version {
+		return nil
+	}
+	for _, id := range tables {
+		if old, now := named.TableByID(id), c.TableByID(id); old != nil && now != nil && old.Name != now.Name {
+			return errLocked("table %q was renamed while it was being written", old.Name)
+		}
+	}
+	return nil
+}
+
+type namedKey struct{}
+
+// NamedIn returns the context of writes whose client named their tables in a stored catalog.
+func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
+	return context.WithValue(ctx, namedKey{}, c)
+}
+
+// AdmitWrite is CheckTables and CheckNames, and also fails if a transaction other than holder, which may be 0, has locked one
 // of the tables. Every write is checked against a catalog that was read after the write arrived.
-func AdmitWrite(c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
+func AdmitWrite(ctx context.Context, c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
 	for _, id := range tables {
 		if slices.Contains(c.Restoring, id) && c.TableByID(id) != nil {
 			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(id).Name)
@@ -39,7 +62,8 @@ func AdmitWrite(c *catalog.Catalog, holder uint64, tables ...catalog.TableID) er
 			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, RENAME or LOCK TABLE", c.TableByID(id).Name)
 		}
 	}
-	return CheckTables(c, tables...)
+	named, _ := ctx.Value(namedKey{}).(*catalog.Catalog)
+	return cmp.Or(CheckTables(c, tables...), CheckNames(named, c, tables...))
 }
 
 // TablesOf adds to tables those of some readings.

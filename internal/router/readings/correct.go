@@ -90,7 +90,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	if err := work.checkSize(); err != nil {
 		return err
 	}
-	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, table); err != nil {
+	if err := backend.AdmitWrite(ctx, w.asker.NewestCatalog(), 0, table); err != nil {
 		return err
 	}
 	for _, sensor := range work.Sensors {

@@ -99,7 +99,7 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	}
 	// No barrier stops readings, so those that a lock has overtaken are not acknowledged.
 	newest := s.writer.asker.NewestCatalog()
-	if err := cmp.Or(backend.AdmitWrite(newest, 0, s.tables...), backend.AdmitWrite(newest, 0, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest)); err != nil {
+	if err := cmp.Or(backend.AdmitWrite(ctx, newest, 0, s.tables...), backend.AdmitWrite(ctx, newest, 0, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest)); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
@@ -118,7 +118,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	}
 	s.since = cmp.Or(s.since, snapshot.Stamp)
 	s.tables = backend.TablesOf(s.tables, readings)
-	if err := backend.AdmitWrite(w.asker.NewestCatalog(), 0, s.tables...); err != nil {
+	if err := backend.AdmitWrite(ctx, w.asker.NewestCatalog(), 0, s.tables...); err != nil {
 		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)

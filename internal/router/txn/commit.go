@@ -108,7 +108,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 // begin is checkTables, but takes the request's own snapshot if that will do. request may be nil.
 func (c *commit) begin(ctx context.Context, request *backend.Timesheet) error {
 	if request != nil {
-		if taken := request.Snapshot.Swap(nil); taken != nil && request.Age() < snapshotServesFor && c.admit(taken) == nil {
+		if taken := request.Snapshot.Swap(nil); taken != nil && request.Age() < snapshotServesFor && c.admit(ctx, taken) == nil {
 			return nil
 		}
 	}
@@ -121,12 +121,12 @@ func (c *commit) checkTables(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.admit(&snapshot)
+	return c.admit(ctx, &snapshot)
 }
 
-func (c *commit) admit(snapshot *backend.Snapshot) error {
+func (c *commit) admit(ctx context.Context, snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
-	return backend.AdmitWrite(snapshot.Catalog, c.holder, c.tables...)
+	return backend.AdmitWrite(ctx, snapshot.Catalog, c.holder, c.tables...)
 }
 
 // getPast returns when it is worth sending commands again that met intents or a barrier.

@@ -63,6 +63,7 @@ type Post struct {
 func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) (err error) {
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
+	ctx = backend.NamedIn(ctx, p.Snapshot.Catalog)
 	var stream backend.ReadingStream
 	var refused []lineproto.BadLine
 	untimedBefore, options := p.Untimed, backend.WriteOptions{Turn: p.Turn, WithStatuses: true}

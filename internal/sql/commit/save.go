@@ -252,7 +252,7 @@ func (v *saver) rejectedRows() map[RowID]bool {
 // saveRowsFirst lets whoever sees a reading find the rows that came with it.
 func (v *saver) saveRowsFirst(ctx context.Context) error {
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
-	if err := backend.AdmitWrite(v.session.NewestCatalog(), 0, v.Writes.Tables...); err != nil {
+	if err := backend.AdmitWrite(ctx, v.session.NewestCatalog(), 0, v.Writes.Tables...); err != nil {
 		return err
 	}
 	if err := v.note("rows", v.saveOwnRows(ctx, nil)); err != nil {

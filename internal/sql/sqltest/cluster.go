@@ -174,17 +174,17 @@ func (c *Cluster) beforeWrite() error {
 }
 
 // Save implements backend.Writer.
-func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	return c.save(mutations, 0)
+func (c *Cluster) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	return c.save(ctx, mutations, 0)
 }
 
-func (c *Cluster) save(mutations []backend.Mutation, holder uint64) (topology.Stamp, error) {
+func (c *Cluster) save(ctx context.Context, mutations []backend.Mutation, holder uint64) (topology.Stamp, error) {
 	if err := c.beforeWrite(); err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(c.Catalog(), holder, backend.TablesChangedBy(mutations)...); err != nil {
+	if err := backend.AdmitWrite(ctx, c.Catalog(), holder, backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
 	err := c.store.Commit(mutations)
@@ -192,13 +192,13 @@ func (c *Cluster) save(mutations []backend.Mutation, holder uint64) (topology.St
 }
 
 // SaveAfter implements backend.Writer. Nothing holds the rows during the step.
-func (c *Cluster) SaveAfter(_ context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
 	if after.Step == nil {
-		return c.save(mutations, after.Holder)
+		return c.save(ctx, mutations, after.Holder)
 	}
 	// A mutation that expects a row which never exists makes a commit that only checks.
 	doomed := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, Old: []types.Value{types.Null()}}
-	_, err := c.save(append(slices.Clip(mutations), doomed), after.Holder)
+	_, err := c.save(ctx, append(slices.Clip(mutations), doomed), after.Holder)
 	found, checked := errors.AsType[*backend.ConflictError](err)
 	if !checked {
 		return 0, err
@@ -209,7 +209,7 @@ func (c *Cluster) SaveAfter(_ context.Context, mutations []backend.Mutation, aft
 	if err := after.Step(); err != nil {
 		return 0, err
 	}
-	return c.save(mutations, after.Holder)
+	return c.save(ctx, mutations, after.Holder)
 }
 
 // Barrier implements backend.Writer. A Save is admitted and applied under one lock.
@@ -224,13 +224,13 @@ func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil
 
 // WriteReadings implements backend.Writer. It rejects as late every reading that is
 // not newer than its sensor's newest, and does not keep those.
-func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (rejections []backend.Rejection, _ error) {
+func (c *Cluster) WriteReadings(ctx context.Context, readings []backend.Reading, _ backend.WriteOptions) (rejections []backend.Rejection, _ error) {
 	if err := c.beforeWrite(); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(c.Catalog(), 0, backend.TablesOf(nil, readings)...); err != nil {
+	if err := backend.AdmitWrite(ctx, c.Catalog(), 0, backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {
