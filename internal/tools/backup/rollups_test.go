@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
@@ -42,4 +43,27 @@ func TestARollupIsRestoredWithWhatIsFrozenHiddenAndLive(t *testing.T) {
 		expectSame(t, original, restored, "SELECT * FROM hourly"+since, "SELECT * FROM daily"+since, "SELECT sum FROM daily WHERE line = 'huge'",
 			"SELECT name, retention FROM shoal.rollups ORDER BY 1", "SELECT obj_description('daily'::regclass)")
 	}
+}
+
+func TestRestoringATableNeverDropsARollupThatJoinsIt(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "INSERT INTO equipment (plant, line, device, model) VALUES ('p', 'l', 'd', 'press')",
+		"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)",
+		`CREATE MATERIALIZED VIEW by_model WITH (timescaledb.continuous) AS
+		SELECT model, time_bucket('1 day', ts), count(*) FROM readings JOIN equipment USING (plant, line, device) GROUP BY 1, 2`)
+	dir := backUp(t, c)
+	restore := func() error {
+		mustRun(t, connection, "DELETE FROM equipment")
+		_, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"equipment"}})
+		return err
+	}
+	if err := restore(); err != nil || valueOf(t, connection, "SELECT model FROM by_model") != "press" {
+		t.Fatalf("the roll-up lacks its model after a restore that gave %v", err)
+	}
+	mustRun(t, connection, "ALTER TABLE equipment ADD COLUMN added int")
+	if err := restore(); err == nil || !strings.Contains(err.Error(), `roll-up "by_model" would be lost`) {
+		t.Errorf("a restore that must replace the table gave %v", err)
+	}
+	mustRun(t, connection, "TABLE by_model")
 }

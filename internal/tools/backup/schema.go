@@ -83,7 +83,7 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	if isPartial {
 		return nil, replaceTables(ctx, connection, manifest, existing)
 	}
-	if err := dropAll(ctx, connection, existing, "", func() error { return nil }); err != nil {
+	if err := dropAll(ctx, connection, existing, nil, "", func() error { return nil }); err != nil {
 		return nil, err
 	}
 	for _, d := range inCreationOrder(manifest.Definitions) {
@@ -102,8 +102,8 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	return omitted, nil
 }
 
-// dropAll drops the tables among some definitions, unless there is a view or any data. It calls then in the same transaction.
-func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Definition, cascade string, then func() error) error {
+// dropAll drops the tables among some definitions, but for those that are kept, unless there is a view or any data. It calls then in the same transaction.
+func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.Definition, cascade string, then func() error) error {
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
@@ -112,7 +112,9 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing []client.Defini
 		case client.View, client.Rollup:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))
 		case client.SeriesTable, client.RowTable:
-			drops = append(drops, "DROP TABLE "+client.Table(definition.Name)+cascade)
+			if !slices.Contains(kept, definition) {
+				drops = append(drops, "DROP TABLE "+client.Table(definition.Name)+cascade)
+			}
 		}
 		tables, quoted = append(tables, definition.Name), append(quoted, client.Table(definition.Name))
 	}

@@ -90,15 +90,21 @@ func replaceTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
 		return fmt.Errorf("the cluster's roll-up %s would be lost; drop it first, or rename it and its table", client.Quote(replaced[i].Name))
 	}
-	return dropAll(ctx, connection, replaced, " CASCADE", func() error {
+	// A table of rows that is as the backup has it stays, and with it the roll-ups that join it.
+	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
+		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d)
+	})
+	return dropAll(ctx, connection, replaced, kept, " CASCADE", func() error {
 		left, err := client.Definitions(ctx, connection)
 		if err != nil {
 			return err
 		}
-		needed := inCreationOrder(manifest.Definitions)
+		needed := slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) })
 		for _, d := range before {
 			if slices.ContainsFunc(left, func(other client.Definition) bool { return other.Name == d.Name }) {
 				continue
+			} else if d.Kind == client.Rollup {
+				return fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first", client.Quote(d.Name))
 			} else if d.Kind == client.View {
 				needed = append(needed, slices.DeleteFunc(slices.Clone(before), func(other client.Definition) bool { return !belongsTo(other, d.Name) })...)
 			}
