@@ -129,18 +129,18 @@ func (b *bounds) hasCurves() bool {
 // testsReadings reports whether some readings within the window may not pass.
 func (b *bounds) testsReadings() bool { return len(b.values)+len(b.unsure) > 0 }
 
-// verdict is how many of some readings pass.
-type verdict uint8
+// howMany is how many of some readings pass.
+type howMany uint8
 
 const (
-	nonePass verdict = iota
+	nonePass howMany = iota
 	anyMayPass
 	somePass
 	allPass
 )
 
 // judge tells from the extremes of readings within the window how many pass.
-func (b *bounds) judge(s *scan.Summary) verdict {
+func (b *bounds) judge(s *scan.Summary) howMany {
 	if s.Count == 0 {
 		return nonePass
 	}

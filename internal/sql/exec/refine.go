@@ -50,7 +50,7 @@ func (set *statSet) cutCells(window scan.Window, buckets scan.Buckets, classes i
 	return window, buckets, set.cells[int(skipped)*classes:]
 }
 
-func (set *statSet) judge(s *scan.Summary) verdict {
+func (set *statSet) judge(s *scan.Summary) howMany {
 	least := allPass
 	for _, filter := range set.filters {
 		least = min(least, filter.judge(s))
