@@ -26,7 +26,7 @@ func (m *pairMoments) merge(part *pairMoments) {
 	x, y := part.x+part.count*(part.originX-m.originX), part.y+part.count*(part.originY-m.originY)
 	dx, dy, scale := x*m.count-m.x*part.count, y*m.count-m.y*part.count, 1/max(m.count*part.count*(m.count+part.count), 1)
 	m.count, m.x, m.y = m.count+part.count, m.x+x, m.y+y
-	m.xx, m.yy, m.xy = m.xx+part.xx+dx*dx*scale, m.yy+part.yy+dy*dy*scale, m.xy+part.xy+dx*dy*scale
+	m.xx, m.yy, m.xy = m.xx+part.xx+dx*scale*dx, m.yy+part.yy+dy*scale*dy, m.xy+part.xy+dx*scale*dy
 }
 
 // regression is the aggregates of pairs (y, x).
