@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
@@ -88,7 +89,7 @@ func (s *Service) tendSites(ctx context.Context) error {
 	if maps.Equal(sites, c.ArchiveSites) && maps.Equal(keeps, c.ArchiveKeeps) || len(sites) == 0 {
 		return nil
 	}
-	return s.config.Meta.ChangeCatalog(ctx, func(next *catalog.Catalog) error {
+	err := s.config.Meta.ChangeCatalog(ctx, func(next *catalog.Catalog) error {
 		if !maps.Equal(next.ArchiveSites, c.ArchiveSites) || !maps.Equal(next.ArchiveKeeps, c.ArchiveKeeps) {
 			return errNoEffect
 		}
@@ -99,4 +100,8 @@ func (s *Service) tendSites(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil && !original && len(recorded) > 0 {
+		s.config.Meta.Record(backend.Event{Kind: "retention", Reason: "all nodes were off, suspended or copied, so the cluster may be a clone, and takes a new place in the bucket"})
+	}
+	return err
 }

@@ -248,6 +248,7 @@ func TestACloneOfASuspendedClusterWithItsMemoryDeletesNothingOfTheOriginal(t *te
 	original := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
 	a.skipTime(2 * time.Minute)
 	a.sweepAll()
+	a.Await(0, "t", "SELECT count(*) > 0 FROM shoal.events WHERE reason LIKE '%may be a clone%'")
 	a.swap(original)
 	a.Await(0, wholeHistory, readHistory)
 }
