@@ -3,7 +3,6 @@ package client
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -35,9 +34,6 @@ type Point struct {
 	Time  int64
 	Value float64
 }
-
-// Compare orders points by time.
-func (p Point) Compare(other Point) int { return cmp.Compare(p.Time, other.Time) }
 
 // Series is readings of one sensor, oldest first.
 type Series struct {
@@ -177,9 +173,3 @@ func AppendCopyRow(dst []byte, fields [][]byte) []byte {
 	}
 	return dst
 }
-
-// FieldTime reads a timestamp field as Unix microseconds.
-func FieldTime(field []byte) int64 { return int64(binary.BigEndian.Uint64(field)) + postgresEpoch }
-
-// FieldFloat reads a double precision field.
-func FieldFloat(field []byte) float64 { return math.Float64frombits(binary.BigEndian.Uint64(field)) }
