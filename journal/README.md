@@ -147,5 +147,6 @@ here are from the time of each decision. Packages have the names that they had t
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)
 - [Other systems' tests as a source of wrong answers](peer-queries.md)
+- [Trying access and upgrades as a newcomer](review-access.md)
 - [Trying the features where they meet](where-features-meet.md)
 - [Snapshots and definitions, as a client sees them](review-snapshots.md)
