@@ -66,3 +66,11 @@ day tables are read 32 KiB at a time, and a reader gets only the segments near i
 
 At `eef1f1e7`, on a host that withheld a third of a core, `shift-review` had 15.5 ms in the worst 10 s after the default warm-up, on 11.6 cores. But 611 queries failed in that warm-up, so cold caches still miss the target.
 `control-room` ran just before it, with two cores withheld and no older build beside it: 10.1 cores, a p99 of 11.5, and 34 for writes. That is worse than at `fe68b8d`, and needs runs in turn.
+
+## Where a cold start goes
+
+At a quarter of the size, on six nodes and eight cores, fragments took 5.8 of the first 12.7 core-seconds. About a fifth of that made blocks from segments, a sixth built pages, and most of the rest
+read blocks that had no page yet. Sealing the end of the load took another 8 to 13% of all. In `BenchmarkReview` one copy of a line takes about 0.45 core-seconds to warm, in parts of which none is over a tenth.
+
+That run had 242 ms in its worst 10 s. One at 0.4 of the size had 897 ms, and was behind for 5 s. No query failed in either. A line's first read alone takes 10 to 25 ms, and a fifth of the queries are of lines.
+So tuning will not reach 25 ms from cold. It would take summaries finer than an hour in the segments.

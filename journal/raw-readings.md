@@ -83,6 +83,47 @@ These are the ranges of three runs on busy cores, in ns a reading.
 
 So none is slower than DuckDB now, but the first and the last are not twice as fast.
 
+## All the kinds
+
+One device's groups then stopped hashing that device's number, which lets them use the small table. By itself, on busy cores, that took `count(DISTINCT value)` of one sensor from 12 to 15 ns
+down to 6.3 to 7.8, and a fine histogram from 9.1 to 11 down to 5.6 to 7.5. Fused products took the logarithm from 3.6 to 4.4 down to 2.9 to 3.1. Its Go twin calls `math.FMA`, so the bits still agree.
+A small table of 16-bit numbers, with or without a second loop in place of its branch, gained nothing that could be told from noise, and was dropped.
+
+These are medians of three alternating runs at `082536b`, in ns a reading, over one sensor and over 100. Each had four cores of a machine whose other cores were overloaded.
+The first kind is answered by summaries. Five of the 58 medians are under twice DuckDB's speed, and none is slower. One single run of the logarithm was.
+
+| Kind | `aa28e93` | Now | DuckDB | Times faster, in the worst run |
+| --- | --- | --- | --- | --- |
+| rms | 0.09, 0.06 | 0.08, 0.04 | 9.7, 6.9 | 106, 126 |
+| filter | 5.2, 5.4 | 0.99, 0.83 | 6.5, 7 | 6.5, 8.5 |
+| percentile | 41, 61 | 3.8, 6.6 | 25, 36 | 6.5, 4.1 |
+| histogram | 38, 28 | 5.6, 4.4 | 13, 14 | 1.5, 2.5 |
+| moment | 73, 52 | 2.9, 2.8 | 25, 16 | 8.2, 5.3 |
+| fit | 81, 120 | 4.4, 3.1 | 11, 9.5 | 2.4, 2.4 |
+| lag | 159, 57 | 7.8, 7.2 | 137, 97 | 15, 13 |
+| rms about a set point | 35, 72 | 3.3, 3.2 | 6.4, 6.1 | 1.5, 1.6 |
+| rms by device | 12, 12 | 2.5, 2.4 | 22, 26 | 8.1, 9 |
+| rms by second | 58, 57 | 5.6, 4.3 | 61, 53 | 9.4, 10 |
+| bands | 18, 19 | 3.3, 3 | 33, 25 | 9, 8.2 |
+| outside a band | 24, 26 | 2.8, 2.5 | 11, 7.1 | 3.5, 2.6 |
+| either side | 27, 28 | 1.7, 1.8 | 12, 12 | 5.7, 5 |
+| case | 22, 26 | 3.3, 3.2 | 16, 13 | 3.6, 3.4 |
+| excess | 19, 15 | 2.2, 1.8 | 16, 13 | 5.7, 6.1 |
+| three percentiles | 117, 126 | 5.5, 12 | 77, 86 | 8.9, 7.2 |
+| median by minute | 56, 64 | 6.6, 10 | 83, 60 | 9, 5.1 |
+| fine histogram | 45, 35 | 7.6, 6.5 | 19, 21 | 2.4, 2.7 |
+| heat map | 43, 58 | 7.9, 8.9 | 47, 49 | 4.2, 3.3 |
+| distinct | 21, 36 | 8.1, 6.7 | 16, 9.9 | 1.9, 1.5 |
+| kurtosis | 117, 353 | 4.2, 5 | 43, 35 | 7.3, 6.7 |
+| logarithm | 24, 61 | 2.9, 2.7 | 7.4, 4.9 | 2.4, 0.96 |
+| fit by device | 230, 161 | 17, 19 | 58, 61 | 2.7, 2.9 |
+| farthest | 21, 22 | 2.5, 2 | 7.4, 12 | 2.4, 4.5 |
+| rate | 221, 107 | 17, 15 | 118, 170 | 6.3, 8.3 |
+| crossings | 132, 31 | 6.9, 7.3 | 81, 138 | 11, 17 |
+| moving mean | 534, 318 | 36, 21 | 202, 167 | 4.7, 4.7 |
+| moving peak | 616, 424 | 45, 58 | 547, 371 | 12, 5.1 |
+| running sum | 250, 113 | 25, 21 | 193, 327 | 5.3, 13 |
+
 ## Wrong guesses
 
 - I expected the kernels to be most of the work. The largest ratios came from hashing less, and from not allocating: a tree that held over 4 MiB was dropped after each run, and growing its vectors again took five times the query.

@@ -76,3 +76,17 @@ collections. Neither was built. A block stays until 15.5 minutes after its end, 
 - A cold line takes 0.7 to 2 ms, and such lines are now most of the time that line queries take.
 - Classes that follow work orders change too often for a timeline. With more than 128 classes, or a condition on the device, a line is read by batch.
 - A window that starts before the readings in memory uses no timeline, not even for its recent part.
+
+## Why the engine cannot halve the cores
+
+At `0dd6ed9`, three nodes ran 0.4 of `control-room`, and 0.3 of `ragged`. Fragments took 24% and 15% of their CPU. All queries of a whole line that have no device among their keys were fused, and no function of the engine was above 2.1%.
+System calls and thread wake-ups took 21% of `control-room`. These are its seconds, of 58.7:
+
+| Part | Seconds | What was done |
+| --- | --- | --- |
+| Lines without a timeline | 5.0 | Nothing. A device is a few cache misses |
+| Top-N by device | 3.6 | Reasoned: skipping devices by their extremes over a wider window leaves about a hundred single reads, and saves under 2% of all |
+| Building timelines | 1.5 | Their scratch memory, over a quarter of all allocation, is now reused. I expected the time to fall too, and it did not |
+| Sweeping idle pages | 0.43 | Now every eighth second while there is room: 0.07 |
+
+A timeline starts at the earliest of 16 windows, so a hot line likely builds a second one soon after. Starting earlier might spare that, for more memory. It was not tried.
