@@ -225,7 +225,6 @@ func (p *Planner) survey(known Cluster) {
 		machines[node.Machine] = true
 	}
 	p.machines = len(machines)
-	slices.SortFunc(p.users, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 func is(id topology.NodeID) func(topology.Node) bool {
