@@ -49,6 +49,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Standing copies, zones and a placement that rests](standing-copies.md)
 - [Runs on many machines](many-machines.md)
 - [What a zone's loss cost 492 machines](zone-loss-traced.md)
+- [Trying an operator's work](review-operating.md)
 - [Packing data on a pool of nodes](placement.md)
 - [Hubs and copies on small machines](small-machines.md)
 - [Hundreds of nodes on one machine](crowded-machines.md)

@@ -118,7 +118,7 @@ The last cause was found by reading, and shown on one machine. That it was the o
 
 ## What is left
 
-- Jumps while a zone is gone, and the first seconds of its loss and return. E and G differ more here than their code does.
+- Jumps while a zone is gone, and the first seconds of its loss and return. E and G differ more here than their code does. [G was traced later](zone-loss-traced.md).
 - A write waits 100 ms on one-core machines.
 - Leadership follows stolen time, which changes within ten seconds: 72 machines made four or five transfers a second. What that gains by itself was not measured.
 - Ten times the load.
