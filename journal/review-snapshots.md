@@ -25,7 +25,7 @@ A `COPY` that a change of columns overtook put each value in its own column. Bot
 | Bug | Cause | Fix |
 | --- | --- | --- |
 | **`CREATE TABLE IF NOT EXISTS ... AS` could commit an empty table**, and without those words said that a table existed which did not. That was a retry after its first node had died | The dead attempt's claim on the name made the statement's own new table count as locked. So it ran again, and found that table | Nobody locks a transaction's own new table. `TestCreateTableAsRunsOnceBesideAClaimOnItsName` |
-| **An acknowledged write was missing from the table that it named.** Another session had renamed that table and replaced it with a copy, while a transaction, a `COPY` or a post was open | Writes go by a table's id, which a renaming keeps. PostgreSQL makes the renaming wait | A write is admitted only while its tables have the names that it used. `TestNoWriteFollowsATableThatAnotherHasRenamed` |
+| **An acknowledged write was missing from the table that it named.** Another session had renamed that table and replaced it with a copy, while a transaction, a `COPY` or a post was open | Writes go by a table's id, which a renaming keeps. PostgreSQL makes the renaming wait | A write is admitted only while its tables, and their columns, have the names that it used. A copied column lost values in the same way. `TestNoWriteFollows...` |
 | `ON CONFLICT DO UPDATE` corrected a reading with no entry in the audit log | | It is logged, but only ten times an hour for one name and host. A program that always upserts would otherwise push all other changes out, and wait for the meta range each time |
 | The audit log had a message's commit before its last statement | | That statement is logged first |
 | A table that `RENAME` or `LOCK TABLE` held was said to be dropped or truncated | | The message names all four |

@@ -74,3 +74,15 @@ func TestNoWriteFollowsATableThatAnotherHasRenamed(t *testing.T) {
 		expect(t, s, insert+"; COMMIT; SELECT count(*) FROM t", "1")
 	}
 }
+
+func TestNoWriteFollowsAColumnThatAnotherHasReplaced(t *testing.T) {
+	for _, migration := range []string{"ADD m bigint; UPDATE t SET m = n; ALTER TABLE t DROP n", "RENAME n TO m; ALTER TABLE t ADD n bigint; UPDATE t SET n = m"} {
+		c := sqltest.New(t)
+		s, other := c.Session(t), c.Session(t)
+		s.Must("CREATE TABLE t (id int PRIMARY KEY, n int)")
+		s.Must("BEGIN; INSERT INTO t VALUES (1, 7)")
+		other.Must("BEGIN; LOCK TABLE t; ALTER TABLE t " + migration + "; COMMIT")
+		_, err := s.Run("COMMIT")
+		expectCode(t, err, sqlstate.Conflict)
+	}
+}

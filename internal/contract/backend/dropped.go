@@ -30,15 +30,19 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return nil
 }
 
-// CheckNames fails with a LockedError if c has renamed one of the tables since the catalog in which they were named, which may be nil.
-// The write would be missing from a copy that has taken the name.
+// CheckNames fails with a LockedError if c has renamed one of the tables, or renamed or dropped a column, since the catalog in which
+// they were named, which may be nil. The write would be missing from a copy that has taken the place of either.
 func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
 	if named == nil || c.Version <= named.Version {
 		return nil
 	}
 	for _, id := range tables {
-		if old, now := named.TableByID(id), c.TableByID(id); old != nil && now != nil && old.Name != now.Name {
+		switch old, now := named.TableByID(id), c.TableByID(id); {
+		case old == nil || now == nil:
+		case old.Name != now.Name:
 			return errLocked("table %q was renamed while it was being written", old.Name)
+		case !slices.EqualFunc(old.Columns, now.Columns[:min(len(old.Columns), len(now.Columns))], func(a, b catalog.Column) bool { return a.Name == b.Name }):
+			return errLocked("a column of table %q was dropped or renamed while it was being written", old.Name)
 		}
 	}
 	return nil
