@@ -9,6 +9,8 @@ One machine cannot say what happens when packets have a real cost. [Two question
 
 A third came from the answer to the second. The sizing guide recommends twelve four-core machines, which had only been run calm. Do they hold `veltra` while a machine, and then a zone, is gone? Local nodes share their cores, so losing some of them loses no capacity.
 
+A fourth followed the fixes to what the 492 machines showed. Are jumps without a zone, and its return, now quicker on 90 one-core machines than in set C? The cause was voters that ran out of their one core on packets, which one machine does not show.
+
 `scripts/machine` made every run. Each is one run on a new cluster in three zones, with four-core clients and no TLS. Times are in ms.
 
 ## The machines
