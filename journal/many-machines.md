@@ -118,6 +118,17 @@ D's and E's figures are those of one client in six, since the runs ended early. 
 
 The last cause was found by reading, and shown on one machine. That it was the only one on the 492 rests on run G.
 
+## 90 one-core machines again
+
+Run H had `ae8b0920`, with those fixes, and set C's higher load. The machines were others, so it is no fair pair. A zone was cut off for 60 s.
+
+| | Typical second | Jumps | The cut; the return | Failed | Moves |
+| --- | --- | --- | --- | --- | --- |
+| Set C | 45 | 270 to 1,100, and once 2,900 | 291; 614 | 15 | 314 |
+| H | 50, and 62 without the zone | 143, 103; without it 196, 266, 1,020; then 532, 250, 276 | 247; 230 | 5 | 206 |
+
+The audit found every reading. So the answer is quicker, but not under 100. In the last jump, slow statements waited mostly in the queues of the nodes that answered them. Why jumps are slower after the return than before the cut was not traced.
+
 ## What is left
 
 - Jumps while a zone is gone, and the first seconds of its loss and return. E and G differ more here than their code does. [G was traced later](zone-loss-traced.md).
