@@ -31,3 +31,5 @@ A `COPY` that a change of columns overtook put each value in its own column. Bot
 | A table that `RENAME` or `LOCK TABLE` held was said to be dropped or truncated | | The message names all four |
 
 `shoal.backfill` moved 200,000 rejected readings in under 0.8 s. With a `reorder_window` of 500 ms, 600 of 600 overlapping posts were saved, across a split.
+
+`TestWritesThatQueueForARowAreAnsweredInTime` failed once, with a write that ended after 4.35 s. When a queued commit gives up at 4 s, that ends its turn, and those behind it could start without a look at their own time. How many did depended on the order in which goroutines woke. They now look. In 300 runs, seven writes had been saved after 4.05 s, and now none is. The test is unchanged.

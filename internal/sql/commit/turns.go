@@ -65,7 +65,8 @@ func (t *turn) await(ctx context.Context) error {
 		}
 		select {
 		case <-t.ended:
-			return nil
+			// Its commit may only have given up, and those as old behind it must not all start now.
+			return backend.TimesheetOf(ctx).Contend()
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(longestTurn):
