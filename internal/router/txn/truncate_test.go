@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -102,6 +104,40 @@ func TestReloadsGetPastBusyWritersAndLoseNoLaterRow(t *testing.T) {
 		})
 		if want, got := acknowledged[i].Load(), count(t, owner, fmt.Sprint("t WHERE round = ", i)); int64(got) < want || count(t, owner, "t WHERE device = 'reload'") != 10 {
 			t.Fatalf("after reload %d, the table has %d of %d acknowledged rows", i, got, want)
+		}
+	}
+}
+
+// The writers' transactions are open during the whole of a replacement, or overlap either end of it.
+func TestATableThatIsReplacedByItsCopyLosesNoAcknowledgedWrite(t *testing.T) {
+	c := nodetest.Start(t, 3)
+	owner := c.Connect(0)
+	for like, row := range map[string]string{"equipment": "", "readings": ", 's', now(), 1"} {
+		run(t, owner, "DROP TABLE IF EXISTS t", "CREATE TABLE t (LIKE "+like+" INCLUDING ALL)")
+		for round := range 4 {
+			var writers sync.WaitGroup
+			var failures [6]error
+			replaced, end := context.WithCancel(t.Context())
+			for i := range failures {
+				conn := c.Connect(i % 3)
+				run(t, conn, "BEGIN", fmt.Sprintf("INSERT INTO t VALUES ('p', '%d', '%d'%s)", round, i, row))
+				writers.Go(func() {
+					if time.Sleep(time.Duration(i*round) * time.Millisecond); i == 0 {
+						<-replaced.Done()
+					}
+					_, failures[i] = conn.Exec(t.Context(), "COMMIT")
+				})
+			}
+			old := fmt.Sprint(like, round)
+			run(t, owner, "BEGIN", "ALTER TABLE t RENAME TO "+old, "CREATE TABLE t (LIKE "+like+" INCLUDING ALL)", "INSERT INTO t TABLE "+old, "COMMIT")
+			end()
+			writers.Wait()
+			for i, err := range failures {
+				found := count(t, owner, fmt.Sprintf("t WHERE line = '%d' AND device = '%d'", round, i))
+				if err == nil && found != 1 || err != nil && codeOf(err) != sqlstate.OutcomeUnknown && (found != 0 || codeOf(err) != sqlstate.Conflict) {
+					t.Errorf("like %s, write %d of round %d gave %v, and is there %d times", like, i, round, err, found)
+				}
+			}
 		}
 	}
 }
