@@ -14,6 +14,7 @@ Others renamed the tables back and forth, dropped and added a column, and rebuil
 | Three nodes from here on, with splits, and a table that is renamed and replaced by its copy; 25 s | 0 | **Failed** five times, by the second bug below |
 | After its first fix, 120 s | 19 | **Failed** three times: the fix had missed `COPY` in a transaction |
 | After the whole fix, 120 s | 19 | Passed |
+| With a table of readings and a column replaced too, 120 s | 20 | No write was lost, but 90 statements **failed** by the third bug |
 
 No snapshot ended with `72000`.
 
@@ -26,6 +27,7 @@ A `COPY` that a change of columns overtook put each value in its own column. Bot
 | --- | --- | --- |
 | **`CREATE TABLE IF NOT EXISTS ... AS` could commit an empty table**, and without those words said that a table existed which did not. That was a retry after its first node had died | The dead attempt's claim on the name made the statement's own new table count as locked. So it ran again, and found that table | Nobody locks a transaction's own new table. `TestCreateTableAsRunsOnceBesideAClaimOnItsName` |
 | **An acknowledged write was missing from the table that it named.** Another session had renamed that table and replaced it with a copy, while a transaction, a `COPY` or a post was open | Writes go by a table's id, which a renaming keeps. PostgreSQL makes the renaming wait | A write is admitted only while its tables, and their columns, have the names that it used. A copied column lost values in the same way. `TestNoWriteFollows...` |
+| A table had two columns of one name: for a moment, or for good if the commit then failed | A transaction replaced a column by its copy. Its commit adds new columns before it drops old ones | The new one has a numbered name in between. `TestAColumnThatReplacesAnotherNeverSharesItsName` |
 | `ON CONFLICT DO UPDATE` corrected a reading with no entry in the audit log | | It is logged, but only ten times an hour for one name and host. A program that always upserts would otherwise push all other changes out, and wait for the meta range each time |
 | The audit log had a message's commit before its last statement | | That statement is logged first |
 | A table that `RENAME` or `LOCK TABLE` held was said to be dropped or truncated | | The message names all four |

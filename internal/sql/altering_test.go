@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
@@ -84,5 +85,27 @@ func TestNoWriteFollowsAColumnThatAnotherHasReplaced(t *testing.T) {
 		other.Must("BEGIN; LOCK TABLE t; ALTER TABLE t " + migration + "; COMMIT")
 		_, err := s.Run("COMMIT")
 		expectCode(t, err, sqlstate.Conflict)
+	}
+}
+
+// A commit adds the columns that its rows need before it drops or renames others, and may end in between.
+func TestAColumnThatReplacesAnotherNeverSharesItsName(t *testing.T) {
+	for _, removal := range []string{"DROP n", "RENAME n TO old"} {
+		for steps, committed := 0, false; !committed; steps++ {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE t (id int PRIMARY KEY, n int, n_1 int); INSERT INTO t VALUES (1, 7, 8)")
+			s.Must("BEGIN; ALTER TABLE t ADD m bigint; UPDATE t SET m = n; ALTER TABLE t " + removal + "; ALTER TABLE t RENAME m TO n")
+			var taken atomic.Int64
+			c.BeforeWrite = func() error {
+				if taken.Add(1) == int64(steps+1) {
+					return sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+				}
+				return nil
+			}
+			_, err := s.Run("COMMIT")
+			committed = err == nil
+			expect(t, other, "SELECT 10 * n + n_1 FROM t", "78")
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // FirstPrivateID is where the ids start that a transaction gives out before it commits. No stored data has one.
@@ -280,7 +281,7 @@ func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
 		part := Definition{Table: new(*old), Retention: d.Base.Retention(old.ID)}
 		widens, lengthens := slices.Contains(widened, old.ID), hasReadings && Shorter(part.Retention.Period, next.Retention.Period)
 		if widens {
-			part.Table.Columns = slices.Concat(old.Columns, next.Table.Columns[len(old.Columns):])
+			part.Table.Columns = withAdded(old.Columns, next.Table.Columns[len(old.Columns):])
 		}
 		if lengthens {
 			part.Retention = next.Retention
@@ -294,4 +295,22 @@ func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
 		needed.Settings.MaxFuture = furthest
 	}
 	return needed
+}
+
+// withAdded returns a table's stored columns and some more. One whose name a stored column has yet to give up gets a numbered one meanwhile.
+func withAdded(stored, added []Column) []Column {
+	// longestStem leaves room for the number in an identifier.
+	const longestStem = 58
+	all := slices.Concat(stored, added)
+	has := func(columns []Column, name string) bool {
+		return slices.ContainsFunc(columns, func(c Column) bool { return c.Name == name })
+	}
+	for i, c := range added {
+		name := c.Name
+		for n := 1; has(stored, c.Name) && has(all, name); n++ {
+			name = fmt.Sprint(strings.ToValidUTF8(c.Name[:min(len(c.Name), longestStem)], ""), "_", n)
+		}
+		all[len(stored)+i].Name = name
+	}
+	return all
 }
