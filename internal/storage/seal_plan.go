@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -131,9 +130,14 @@ type deletion struct {
 
 // appendDeletions appends a layer's that are at or below a stamp.
 func appendDeletions(dst []deletion, device keys.Key, row *corrections.Row, layer int, through topology.Stamp) []deletion {
+	// A Flatten drops the tombstones of layer 0. Whoever wrote a segment may have had them under any stamp up to the last deletion's.
+	mayGo := layer == 0 && len(row.Layers) > 1 && row.Deleted <= through
 	for _, t := range row.Layers[layer] {
-		// One that a Reclaim has left stands for the deletion before.
-		if t.Stamp = cmp.Or(t.Stamp, row.Deleted); t.Stamp <= through {
+		// One that a Reclaim has left has no stamp.
+		if mayGo || t.Stamp == 0 {
+			t.Stamp = row.Deleted
+		}
+		if t.Stamp <= through {
 			dst = append(dst, deletion{device, t})
 		}
 	}

@@ -200,22 +200,22 @@ func (c *Row) NoteDeletion(stamp, horizon topology.Stamp) {
 	c.Deleted = stamp
 }
 
-// compact joins the tombstones that every reader at or above oldest sees.
+// compact joins the neighbouring tombstones that every reader at or above oldest sees, under the newest of their
+// stamps. Each replica has its own oldest, so they may differ in those stamps.
 func (c *Row) compact(oldest topology.Stamp) {
 	for layer, tombstones := range c.Layers {
+		dead := c.Dead(layer, oldest)
 		var kept []Tombstone
-		var stamp topology.Stamp
+		joined := make([]Tombstone, len(dead))
 		for _, t := range tombstones {
 			if t.Stamp > oldest {
 				kept = append(kept, t)
 			} else {
-				stamp = max(stamp, t.Stamp)
+				i := dead.firstReaching(t.To)
+				joined[i] = Tombstone{dead[i], max(joined[i].Stamp, t.Stamp)}
 			}
 		}
-		for _, w := range c.Dead(layer, oldest) {
-			kept = append(kept, Tombstone{w, stamp})
-		}
-		c.Layers[layer] = kept
+		c.Layers[layer] = append(kept, joined...)
 	}
 }
 

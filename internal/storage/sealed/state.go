@@ -22,7 +22,7 @@ type Entry struct {
 	Table  catalog.TableID
 	Span   keys.Span
 	Window scan.Window
-	// Purged is a stamp. The segment has no reading that was deleted at or below it.
+	// Purged is a stamp. The segment has no deleted reading of a sensor whose last deletion is at or below it.
 	Purged topology.Stamp
 	// Final says that it came from the merge of a stretch of time that had ended.
 	Final bool
