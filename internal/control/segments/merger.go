@@ -10,6 +10,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // mergeRanges takes the steps that the led ranges' segments call for, until ctx ends.
@@ -45,13 +46,32 @@ func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
 	return merged, failures
 }
 
+// awaitPurgeable returns a stamp up to which no snapshot needs deleted readings, once the replica has applied every command up to it.
+// A leader that is behind would otherwise mark a segment as free of readings that it has.
+func (s *Service) awaitPurgeable(ctx context.Context, task *cpu.Task, r led) (topology.Stamp, error) {
+	unused := s.unusedThrough()
+	switch local := s.replicas.Host.LookupID(r.ID); {
+	case local == nil || local.Data != r.data:
+		return 0, errNoEffect
+	case local.Closed() >= unused:
+		return unused, nil
+	}
+	// A range that nobody reads seldom closes, but stamps never fall along its log.
+	task.Pause()
+	return unused, s.propose(ctx, r.ID, unused, &command.Sealing{Kind: command.Replace, Span: r.Span})
+}
+
 func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next sealed.Merge) error {
+	purged, err := s.awaitPurgeable(ctx, task, r)
+	if err != nil {
+		return err
+	}
 	output := &output{Service: s, r: r, task: task}
 	for _, e := range next.Inputs {
 		output.bytes += e.Bytes
 	}
 	task.Watcher = &restingStep{task, task.Worked() + briefStep}
-	replace, err := r.data.WriteMerged(task, next, s.unusedThrough(), output)
+	replace, err := r.data.WriteMerged(task, next, purged, output)
 	if task.Pause(); err != nil {
 		return err
 	}
@@ -80,14 +100,15 @@ func (s *restingStep) TurnEnded(time.Duration) error {
 
 // flatten moves what it can from further layers to layer 0, and reports whether that was anything.
 func (s *Service) flatten(ctx context.Context, task *cpu.Task, r led) (moved bool, failures error) {
-	age, unused := s.config.Tuning.FlattenAge.Microseconds(), s.unusedThrough()
-	// A view must be at a stamp that is closed.
-	if local := s.replicas.Host.LookupID(r.ID); age == 0 || unused == 0 || local == nil || local.Data != r.data {
-		return false, nil
-	} else if unused = min(unused, local.Closed()); unused == 0 {
+	age := s.config.Tuning.FlattenAge.Microseconds()
+	if age == 0 || s.unusedThrough() == 0 {
 		return false, nil
 	}
 	for _, step := range r.data.NextFlattens((s.Now() - age) / (age / 2) * (age / 2)) {
+		unused, err := s.awaitPurgeable(ctx, task, r)
+		if err != nil {
+			return moved, errors.Join(failures, err)
+		}
 		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, r: r, task: task, bytes: step.Bytes})
 		if task.Pause(); c != nil && err == nil {
 			err = s.proposeNow(ctx, r, c)
