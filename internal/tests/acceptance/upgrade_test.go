@@ -17,12 +17,12 @@ import (
 	"shoal/internal/values/version"
 )
 
-// release names a released program by its commit. testdata/releases/make records what it wrote.
+// release names a released program by its commit or its number. testdata/releases/make records what it wrote.
 type release string
 
-const firstRelease, secondRelease release = "da6b425", "8c18952"
+const firstRelease, secondRelease, firstWithSegments release = "da6b425", "8c18952", "0.4.0"
 
-var releases = []release{firstRelease, secondRelease, "aa28e93"}
+var releases = []release{firstRelease, secondRelease, "aa28e93", firstWithSegments}
 
 var releasesDir = filepath.Join("testdata", "releases")
 
@@ -57,16 +57,28 @@ func (r release) unpack(t *testing.T, name string) string {
 	}
 }
 
+// readScript returns a file of psql's, with those that it includes. Each line is a statement.
+func readScript(t *testing.T, dir, name string) (statements []string) {
+	for line := range strings.Lines(readText(t, dir, name)) {
+		if included, found := strings.CutPrefix(strings.TrimSpace(line), `\ir `); found {
+			statements = append(statements, readScript(t, dir, included)...)
+		} else {
+			statements = append(statements, line)
+		}
+	}
+	return statements
+}
+
 // expectData checks what the scripts wrote, and that queries get the release's own answers.
 func (r release) expectData(s session) {
 	s.t.Helper()
-	queries := readText(s.t, releasesDir, "queries.sql")
+	queries := readScript(s.t, releasesDir, "queries.sql")
 	if r != firstRelease {
-		queries += "\n" + readText(s.t, releasesDir, string(r), "queries.sql")
+		queries = append(queries, readScript(s.t, filepath.Join(releasesDir, string(r)), "queries.sql")...)
 	}
 	// The rows of one answer follow those of the last.
 	rest := strings.ReplaceAll(readText(s.t, releasesDir, string(r), "answers"), "\n", " ") + " "
-	for query := range strings.Lines(queries) {
+	for _, query := range queries {
 		got := strings.ReplaceAll(s.must(query), "\n", " ") + " "
 		var same bool
 		if rest, same = strings.CutPrefix(rest, got); !same {
@@ -108,10 +120,19 @@ func (r release) expectWritesWork(t *testing.T, c *cluster) {
 	s.expect("1", "SELECT shoal.backfill('rejected_mended', 'true')")
 	s.must("DELETE FROM mended WHERE device = 'd1' AND ts < '2026-01-01 00:00Z'")
 	s.expect("d1|2160 d3|2984 d5|2881 d9|1", "SELECT device, count(*) FROM mended GROUP BY 1 ORDER BY 1")
+	if r != firstWithSegments {
+		return
+	}
+	s.must("INSERT INTO replays VALUES ('p0', 'l1', 'd3', 'speed', '2026-01-02 09:00:01Z', 1)")
+	s.refuse("23000", "INSERT INTO replays VALUES ('p0', 'l1', 'd3', 'speed', '2026-01-02 09:00:00Z', -1)")
+	s.expect("d1|3000 d3|2881 d5|3300 live|840", "SELECT device, count(*) FROM replays GROUP BY 1 ORDER BY 1")
+	s.must("DELETE FROM rolled WHERE value = 99 AND ts > '2026-01-01'")
+	s.expect("6000|3000", "SELECT sum(count), (SELECT count(*) FROM rolled) FROM daily")
+	s.expect("4|more", "INSERT INTO notes VALUES (4, 'more') RETURNING *")
 }
 
 // expectAccess checks the users and tokens, of which one each was dropped at the very end.
-func expectAccess(t *testing.T, c *cluster, dir string) {
+func (r release) expectAccess(t *testing.T, c *cluster, dir string) {
 	login := func(user, password string) (session, error) {
 		address, err := url.Parse(c.Nodes[0].SQLURL)
 		check(t, err)
@@ -139,6 +160,22 @@ func expectAccess(t *testing.T, c *cluster, dir string) {
 			t.Errorf("%s got %d %s", name, status, reply)
 		}
 	}
+	if r != firstWithSegments {
+		return
+	}
+	limited, err := login("contractor", "a fourth long one")
+	check(t, err)
+	limited.expect("p1", "SELECT DISTINCT plant FROM readings")
+	mapped := *c
+	mapped.Token = readText(t, dir, "mapped-token")
+	for site, want := range map[string]int{"berlin": 204, "p1": 403} {
+		if status, reply := mapped.post(t, 2, "watts,machine=m1,site="+site+" value=1"); status != want {
+			t.Errorf("a post for %s got %d %s", site, status, reply)
+		}
+	}
+	admin := c.connect(t, 0)
+	admin.expect("main|m1|watts", "SELECT line, device, sensor FROM power WHERE plant = 'berlin'")
+	admin.must("DELETE FROM power WHERE plant = 'berlin'")
 }
 
 func TestReleasedClusterOpensWhole(t *testing.T) {
@@ -152,7 +189,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 					r.expectData(c.connect(t, node))
 				}
 				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
-				expectAccess(t, c, dir)
+				r.expectAccess(t, c, dir)
 				c.connect(t, 0).await("4|5", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
 
 				// What this release has now saved opens too, and no replica can hide behind another.
@@ -172,6 +209,12 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 					s.must("ALTER TABLE freed RESET (retention)")
 					s.expect("1500", "SELECT count(*) FROM freed")
 				}
+				if r == firstWithSegments {
+					s := c.connect(t, 2)
+					s.expect("t|t", "SELECT bool_or(statement ~ 'RENAME TO notes'), bool_or(statement ~ 'RENAME TO replays') FROM shoal.audit_log")
+					// No resend undoes a DELETE.
+					s.refuse("23000", "INSERT INTO replays VALUES ('p0', 'l1', 'd3', 'speed', '2026-01-02 11:00Z', 1)")
+				}
 			})
 		}
 	}
@@ -184,6 +227,9 @@ func TestReleasedBackupRestoresWhole(t *testing.T) {
 			c := startCluster(t, dir, 3)
 			mustShoal(t, "restore", "--cluster", dir, r.unpack(t, "backup"))
 			r.expectData(c.connect(t, 1))
+			if r == firstWithSegments {
+				r.expectAccess(t, c, r.unpack(t, "stopped"))
+			}
 			r.expectWritesWork(t, c)
 		})
 	}
