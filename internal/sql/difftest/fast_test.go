@@ -11,16 +11,16 @@ import (
 )
 
 // fastReadings returns sensors of very different lengths, so that batches are full, short, and end anywhere in a sensor.
-// Their values are quarters, whose sums are exact. One sensor also has values that no kernel takes.
+// Their values are quarters, whose sums are exact. One sensor, which sorts between the others, also has values that no kernel takes.
 func fastReadings(random *rand.Rand) string {
 	var rows strings.Builder
 	for device, count := range []int{2600, 3, 1024, 40, 1, 700} {
-		for _, sensor := range []string{"a", "b", "odd"}[:1+device%3] {
+		for _, sensor := range []string{"a", "b", "amiss"}[:1+device%3] {
 			at := dataStart
 			for range count {
 				at = at.Add(time.Duration(1+random.IntN(20)) * 10 * time.Millisecond)
 				value := fmt.Sprint(float64(random.IntN(80)-20) / 4)
-				if sensor == "odd" && random.IntN(150) == 0 {
+				if sensor == "amiss" && random.IntN(150) == 0 {
 					value = pick(random, []string{"NaN", "Infinity", "-Infinity"})
 				}
 				fmt.Fprintf(&rows, "p\tl\td%d\t%s\t%s\t%s\n", device, sensor, at.Format(time.RFC3339Nano), value)
@@ -70,7 +70,7 @@ func fastQuery(r *rand.Rand) query {
 		fmt.Sprintf("SELECT device, percentile_cont(0.5) %[1]s, percentile_cont(0.99) %[1]s, percentile_disc(0.5) %[1]s, percentile_cont(0.5) %[1]s, percentile_disc(0) %[1]s FROM %s GROUP BY 1",
 			"WITHIN GROUP (ORDER BY least(greatest("+number()+", -99), 99))"+pick(r, []string{"", " FILTER (WHERE value > 14.5)"}), from),
 		fmt.Sprintf("SELECT kind, %s FROM (SELECT * FROM %s) r JOIN (VALUES ('a', 'x', 3), ('b', 'y', 9), (%s, 'x', 0)) k (name, kind, bound) ON name = sensor AND value > bound GROUP BY 1",
-			figure(), from, pick(r, []string{"'odd'", "'a'", "NULL"})),
+			figure(), from, pick(r, []string{"'amiss'", "'a'", "NULL"})),
 		fmt.Sprintf("SELECT %s AS x, device, sensor, ts FROM %s ORDER BY 1 %s, 2, 3, 4 LIMIT 7", number(), from, pick(r, []string{"ASC", "DESC", "DESC NULLS LAST"})),
 	})}
 }
