@@ -114,6 +114,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [One loop for a line](fusion.md)
 - [A line as a whole](whole-lines.md)
 - [A year by local days](local-days.md)
+- [Dashboard queries against PostgreSQL](review-queries.md)
 - [Dashboards as their tools write them](dashboards.md)
 - [A plant engineer's queries, and fleets of other shapes](plant-queries.md)
 - [Single readings, four at a time](raw-readings.md)
