@@ -86,3 +86,6 @@ They now go largest first, each to the node that has taken the fewest bytes, and
 | Both changes | 34, 35, 33 | 695 | 21 |
 
 The shares alone explain the rate. The buffers were not timed apart, and one pair of runs does not show that they lowered the p99.
+
+With all of `veltra`, 32 cores, one disk and 10 GiB, three runs at `02fbb176` gave 785, 694 and 755 MiB/s, with a p99 of 19, 28 and 15 ms. The second had the most starved host, and 20 ms while calm.
+That rate counts from the first finished file, when others are nearly done, and so can pass the limit. From the drain to the last copy it was 683, 658 and 678.
