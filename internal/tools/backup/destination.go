@@ -59,8 +59,9 @@ func listManifests(ctx context.Context, store objects.Store) (names []string, ha
 }
 
 func takenAt(name string) (time.Time, bool) {
-	at, err := time.Parse(nameLayout, strings.TrimPrefix(name, manifestsDir+"/"))
-	return at, err == nil
+	name, inPlace := strings.CutPrefix(name, manifestsDir+"/")
+	at, err := time.Parse(nameLayout, name)
+	return at, inPlace && err == nil
 }
 
 // openBackups fails unless there is at least one.

@@ -4,7 +4,9 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -23,5 +25,17 @@ func TestARemoteAddressIsNeverTakenForAFolder(t *testing.T) {
 	}
 	if made, err := os.ReadDir("."); len(made) > 0 || err != nil {
 		t.Errorf("made %v, %v", made, err)
+	}
+}
+
+func TestTheFolderOfManifestsIsNoPlaceOfBackups(t *testing.T) {
+	t.Parallel()
+	source := nodetest.Start(t, 1)
+	inner := backUp(t, source) + "/backups"
+	if _, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, inner, backup.Options{}); err == nil || !strings.Contains(err.Error(), "other files") {
+		t.Errorf("a backup gives %v", err)
+	}
+	if _, err := backup.Prune(t.Context(), inner, time.Now(), backup.Options{}); err == nil || !strings.Contains(err.Error(), "no manifest") {
+		t.Errorf("a pruning gives %v", err)
 	}
 }

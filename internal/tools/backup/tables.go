@@ -47,7 +47,7 @@ func (m *Manifest) narrow(tables []string) error {
 	members := familiesOf(tables, m.Definitions)
 	for _, table := range tables {
 		if !slices.Contains(members, table) {
-			return fmt.Errorf("the backup has no table %q", table)
+			return fmt.Errorf("the backup has no table %q; give --table once for each, by its exact name with no schema", table)
 		}
 	}
 	m.Accounts = ""
