@@ -15,8 +15,9 @@ Others renamed the tables back and forth, dropped and added a column, and rebuil
 | After its first fix, 120 s | 19 | **Failed** three times: the fix had missed `COPY` in a transaction |
 | After the whole fix, 120 s | 19 | Passed |
 | With a table of readings and a column replaced too, 120 s | 20 | No write was lost, but 90 statements **failed** by the third bug |
+| The same after its fix | 21 | Passed |
 
-No snapshot ended with `72000`.
+No snapshot ended with `72000`. `TestAnInterruptedMigrationIsWholeOrUndone` was written afterwards, and fails each step of random transactions' commits. It finds the third bug within 12 seeds, and nothing else in 1,000.
 
 ## Single cases
 
