@@ -82,11 +82,16 @@ type member struct {
 }
 
 func (f *jsonFormat) decode(m *message, out *batch) {
-	if len(bytes.TrimSpace(m.payload)) == 0 {
+	// Programs in .NET often send a byte-order mark, and those in C their string's final NUL.
+	payload := bytes.TrimPrefix(m.payload, []byte("\ufeff"))
+	if trimmed := bytes.TrimRight(payload, "\x00"); bytes.HasSuffix(trimmed, []byte("}")) {
+		payload = trimmed
+	}
+	if len(bytes.TrimSpace(payload)) == 0 {
 		return // That clears a retained message.
 	}
 	s := scope{topicNames: *f.topics.names(m.topic)}
-	text, isJSON := m.payload, json.Valid(m.payload)
+	text, isJSON := payload, json.Valid(payload)
 	if !isJSON {
 		text = nonFinite.ReplaceAllFunc(text, spellInJSON)
 		isJSON = json.Valid(text)
@@ -94,8 +99,8 @@ func (f *jsonFormat) decode(m *message, out *batch) {
 	switch {
 	case isJSON:
 		f.walk(m, out, gjson.ParseBytes(text), s)
-	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(m.payload):
-		f.walk(m, out, gjson.Parse(`"`+string(m.payload)+`"`), s)
+	case cmp.Or(s.names[sensorName], s.spare) != "" && bareWords.Match(payload):
+		f.walk(m, out, gjson.Parse(`"`+string(payload)+`"`), s)
 	default:
 		out.refuse(m, m.payload, fmt.Errorf("the message is not JSON: %w", json.Unmarshal(text, new(json.RawMessage))))
 	}

@@ -213,6 +213,16 @@ func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAByteOrderMarkAndAFinalNULAreNoPartOfAnObject(t *testing.T) {
+	r := newRig(t, "json", "f/{plant}/{line}/{device}/{sensor}")
+	client := r.mustStart()
+	client.Send("f/p/l/d/a", "\ufeff"+`{"ts": 1710324000, "value": 1}`)
+	client.Send("f/p/l/d/a", `{"ts": 1710324001, "value": 2}`+"\x00")
+	client.Send("f/p/l/d/binary", "5\x00")
+	r.await(everything, "p/l/d a 0 1", "p/l/d a 1 2")
+	r.awaitRefused("not JSON")
+}
+
 func TestANumberThatJSONLacksCostsOnlyItself(t *testing.T) {
 	r := newRig(t, "json", "f/#")
 	client := r.mustStart()
