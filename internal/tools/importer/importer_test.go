@@ -111,10 +111,16 @@ func TestAmbiguousFileNamesTheFlagAndSavesNothing(t *testing.T) {
 func TestRefusalNamesItsCause(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	for cause, file := range map[string]string{
-		"the file is empty":          "\r\n",
-		"count of days":              "time,flow\n46094.4166666667,1\n",
-		`the column "line" is empty`: "time,line,flow\n2024-01-02,,1\n",
-		"NUL byte":                   "time,sensor,value\n2024-01-02,a\x00,1\n",
+		"the file is empty":                   "\r\n",
+		"a spreadsheet has rounded":           "time,flow\n1.71032E+12,1\n",
+		"a workbook or a zip archive":         "PK\x03\x04\x14\x00\xff",
+		"not with gzip":                       "\x28\xb5\x2f\xfd\x24",
+		"the file is JSON":                    `[{"ts":"2024-03-13T10:00:00Z","flow":1}]`,
+		`units in its cells, as in "21.5 °C"`: "time,temp\n2024-01-02T00:00Z,21.5 °C\n",
+		`units in its cells, as in "6%"`:      "time,flow,load\n2024-01-02T00:00Z,1,5%\n2024-01-03T00:00Z,1,6%\n",
+		"count of days":                       "time,flow\n46094.4166666667,1\n",
+		`the column "line" is empty`:          "time,line,flow\n2024-01-02,,1\n",
+		"NUL byte":                            "time,sensor,value\n2024-01-02,a\x00,1\n",
 	} {
 		options := forDevice("d")
 		if strings.Contains(file, "line") {

@@ -105,6 +105,7 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 	if err = l.findStatuses(areOpen); !areOpen && chosen == nil {
 		l.findFlags()
 	}
+	var withUnits error
 	for _, column := range l.unused(func(int) bool { return true }) {
 		heading, cells := l.headings[column], l.cells(column)
 		hasNumber := slices.ContainsFunc(cells, looksNumeric)
@@ -118,13 +119,16 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 		case !isHarmless && l.wide && !areOpen && heading != "" && hasNumber:
 			err = fmt.Errorf("beside %q, the column %[2]q could name the sensor or be one; give --column sensor=%[2]q, --sensor-columns or --ignore %[2]q", l.headings[value], heading)
 		default:
+			if !isHarmless && areOpen && !mayIdentify && l.mostly(column, numberWithUnit.MatchString) {
+				withUnits = errUnits(heading, cells[0])
+			}
 			l.leftOut[column], l.isSteady[column] = fmt.Sprintf("cells of the column %q", heading), !isHarmless && (!remarkHeading.MatchString(plain(heading)) || l.mostly(column, isSurelyStatus))
 		}
 	}
 	if i := slices.IndexFunc(l.values, func(column int) bool { return slices.Index(l.headings, l.headings[column]) != column }); i >= 0 {
 		err = fmt.Errorf("two columns are headed %q, and would become one sensor", l.headings[l.values[i]])
 	} else if err == nil && len(l.values) == 0 {
-		err = fmt.Errorf("no column of %q holds the values; name it with --column %s=Heading, or the sensors with --sensor-columns", l.headings, valueName)
+		err = cmp.Or(withUnits, fmt.Errorf("no column of %q holds the values; name it with --column %s=Heading, or the sensors with --sensor-columns", l.headings, valueName))
 	}
 	return err
 }

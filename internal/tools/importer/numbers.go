@@ -43,6 +43,10 @@ func isWord(cell string) bool {
 	return strings.ContainsFunc(cell, unicode.IsLetter) && !looksNumeric(cell) && !numberWithUnit.MatchString(cell)
 }
 
+func errUnits(heading, cell string) error {
+	return ambiguous("the column %q seems to have units in its cells, as in %q; export plain numbers, or give --ignore %[1]q, or --column device=%[1]q if those are names", heading, cell)
+}
+
 // decimalMark is a point or a comma, and reads the numbers that have it.
 type decimalMark byte
 

@@ -134,6 +134,8 @@ func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 	}
 	if earlier == text {
 		return nil
+	} else if numberWithUnit.MatchString(text) && !identifierHeading.MatchString(d.headings[key.column]) {
+		return errUnits(d.headings[key.column], text)
 	}
 	return ambiguous("the column %[1]q has both %[2]q and %[3]q, which may be different devices or sensors; "+
 		"give --column device=%[1]q, --column sensor=%[1]q, --column quality=%[1]q or --ignore %[1]q, or list it among --sensor-columns", d.headings[key.column], earlier, text)

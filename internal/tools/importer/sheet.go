@@ -40,7 +40,9 @@ type sheet struct {
 func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) error {
 	o := &im.Options
 	var columns []pgconn.FieldDescription
-	if !utf8.ValidString(sample) {
+	if err := checkFormat(sample); err != nil {
+		return err
+	} else if !utf8.ValidString(sample) {
 		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
 	} else if err := im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		columns, err = client.Columns(ctx, connection, o.Table)
@@ -63,7 +65,9 @@ func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) 
 		}
 	}
 	header := findHeader(sample, o, choose)
-	if header == nil {
+	if header == nil && jsonStart.MatchString(sample) {
+		return errors.New("the file is JSON; convert it to CSV, Parquet or line protocol")
+	} else if header == nil {
 		return fmt.Errorf("no row near the top, or at --header-line, has headings for %s; add a header, or name the file's columns with --column, as in --column ts=Heading", o.Table)
 	} else if header.err != nil {
 		return header.err

@@ -48,6 +48,7 @@ var (
 	unixTime = regexp.MustCompile(`^(\d{9,10})((?:\d{3}){0,3})(?:[.,](\d*))?$`)
 	// spreadsheetDay matches the years from 1982 to 2064.
 	spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?( .*)?$`)
+	roundedTime    = regexp.MustCompile(`^[12][.,]\d+E\+(09|1\d)$`)
 	// offsetShape matches a distance east of UTC, and may end with a name that adds nothing to it. Odd minutes come only with seconds.
 	offsetShape = regexp.MustCompile(`(?i)^(?:UTC ?|GMT ?)?([-+]) ?(\d\d?)(?::?(00|30|45)|:(\d\d):(0[1-9]|[1-5]\d))?(?: [a-z]{3,5}| ?\([a-z ]+\)| ?\[[\w/+-]+\])?$`)
 	zoneName    = regexp.MustCompile(`^([A-Za-z]+(/[\w/+-]+)?|EST5EDT|CST6CDT|MST7MDT|PST8PDT)$`)
@@ -251,6 +252,9 @@ func (r *timeReader) parse(text string) (moment, error) {
 	w, ok := splitTime(text)
 	if !ok && spreadsheetDay.MatchString(text) {
 		return moment{}, ambiguous("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
+	}
+	if !ok && roundedTime.MatchString(text) {
+		return moment{}, ambiguous("%q looks like a time that a spreadsheet has rounded; format the column as a whole number, and export it again", text)
 	}
 	clock, err := types.ParseText(types.Time, cmp.Or(w.clock, "00:00"), nil)
 	if !ok || err != nil {
