@@ -62,6 +62,6 @@ func TestTheGuideLeadsToAChart(t *testing.T) {
 		}
 		t.Log(lines.Text())
 	}
-	check(chromedp.Do(browser, chromedp.Navigate(address), chromedp.WaitVisible("#login"), chromedp.SendKeys("#password", token), chromedp.Click("#login button"),
+	check(chromedp.Do(browser, chromedp.Navigate(address), chromedp.WaitVisible("#login"), chromedp.SendKeys("#password", " "+token), chromedp.Click("#login button"),
 		shows("sensors", "64.5"), holds(`$("#plots .plot")?.dataset.points === "4"`)))
 }

@@ -1,5 +1,6 @@
 // The data page's lists of plants, lines and devices. A name is there once it has a reading.
 
+import { hasCredentials } from "./api.js";
 import { DeviceView } from "./device.js";
 import { addressOf, currentPlace } from "./place.js";
 import { contains, identifier, literal, onTyping, rowsOf } from "./sql.js";
@@ -78,7 +79,7 @@ export class DataPage {
   async open() {
     const address = location.hash, place = currentPlace();
     const listed = await rowsOf("SELECT kind, name FROM shoal.definitions WHERE kind IN ('series', 'text') ORDER BY name").catch((failure) => failure);
-    if (address !== location.hash) return;
+    if (address !== location.hash || !hasCredentials()) return;
     this.failed = listed instanceof Error;
     const named = (wanted) => (this.failed ? [] : listed).filter(([kind]) => kind === wanted).map(([, name]) => name);
     const tables = named("series");

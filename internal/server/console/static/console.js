@@ -156,7 +156,8 @@ function showLists({ spans, weak, devices, rangesKnown, eventsKnown }) {
 
 byID("login").addEventListener("submit", (submit) => {
   submit.preventDefault();
-  logIn(byID("user").value, byID("password").value);
+  // A token that is copied from a terminal often brings a space along.
+  logIn(byID("user").value, byID("password").value.replace(/^\s*([A-Z2-7]{26})\s*$/, "$1"));
   location.reload();
 });
 byID("logout").addEventListener("click", () => logOut());

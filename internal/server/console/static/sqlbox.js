@@ -53,7 +53,7 @@ function pointAt(text, position) {
 }
 
 function summary({ tag, rows, truncated, rolledBack }) {
-  const done = truncated ? `${tag || "Done"}. Only the first ${rows?.length ?? 0} rows were fetched` : tag;
+  const done = truncated ? `${tag || "Done"}. Only the first ${rows?.length ?? 0} rows were fetched` : tag || "Done";
   return rolledBack ? `${done}, rolled back` : done;
 }
 
