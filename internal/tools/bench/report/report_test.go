@@ -106,3 +106,9 @@ func TestPlotIsWellFormed(t *testing.T) {
 		t.Errorf("the jump is not marked halfway:\n%s", svg.String())
 	}
 }
+
+func TestAnEventOfANodeNamesNoRange(t *testing.T) {
+	if got := (Event{Second: 7, Kind: "pause", Reason: "node 8 stood still"}).String(); got != "   7 s   * pause: node 8 stood still" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -129,6 +129,9 @@ func (s Second) String() string {
 
 // String gives the event as one line of a live display.
 func (e Event) String() string {
+	if e.Range == "" {
+		return fmt.Sprintf("%4.0f s   * %s: %s", e.Second, e.Kind, e.Reason)
+	}
 	return fmt.Sprintf("%4.0f s   * %s of range %s: %s", e.Second, e.Kind, e.Range, e.Reason)
 }
 
