@@ -178,13 +178,17 @@ func importFile(ctx context.Context, loader *importer.Importer, path string) err
 	content := bufio.NewReader(file)
 	var text io.Reader = content
 	if start, _ := content.Peek(len(parquetcsv.Magic) + 1); bytes.HasPrefix(start, []byte(parquetcsv.Magic)) && !unicode.IsPrint(rune(start[len(start)-1])) {
+		isBinary, err := loader.BinaryHeadings(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
 		reader, writer := io.Pipe()
 		defer reader.Close()
 		// Its numbers have types, so their mark must not be guessed from its strings.
 		defer func(given byte) { loader.Options.Decimal = given }(loader.Options.Decimal)
 		loader.Options.Decimal = cmp.Or(loader.Options.Decimal, '.')
 		go func(size int64, o importer.Options) {
-			writer.CloseWithError(copyParquet(writer, file, content, size, &o))
+			writer.CloseWithError(copyParquet(writer, file, content, size, &o, isBinary))
 		}(size, loader.Options)
 		text, size = reader, -1
 	}
@@ -194,7 +198,7 @@ func importFile(ctx context.Context, loader *importer.Importer, path string) err
 }
 
 // copyParquet writes a file as CSV. Parquet is read from its end, so a pipe, whose size is -1, is first held in memory.
-func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, o *importer.Options) error {
+func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, o *importer.Options, isBinary func(string) bool) error {
 	if size < 0 {
 		all, err := io.ReadAll(content)
 		if err != nil {
@@ -202,5 +206,5 @@ func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int
 		}
 		file, size = bytes.NewReader(all), int64(len(all))
 	}
-	return parquetcsv.Copy(output, file, size, o.Decimal, o.Ignore)
+	return parquetcsv.Copy(output, file, size, o.Decimal, o.Ignore, isBinary)
 }

@@ -28,7 +28,8 @@ func TestAParquetExportIsImportedAsItWas(t *testing.T) {
 		return output.String()
 	}
 	// The long texts fill more than one row group.
-	run(`CREATE TABLE kinds (z int PRIMARY KEY, y text, x float8, w numeric, v date, u timestamptz, t timestamp, s bool, r int2, q int8, p real, o interval, n uuid, m json);
+	run(`CREATE TABLE kinds (z int PRIMARY KEY, y text, x float8, w numeric, v date, u timestamptz, t timestamp, s bool, r int2, q int8, p real, o interval, n uuid, m json, l bytea);
+		INSERT INTO kinds (z, l, v, u, t) VALUES (-1, '', 'infinity', '-infinity', 'infinity'), (-2, '\x00ff0a', '-infinity', 'infinity', NULL), (-3, '\x5c783431', NULL, NULL, NULL);
 		INSERT INTO kinds VALUES (1, E' a,"b"\n', 0.1, -1234.5678, '1960-01-01', '2024-03-13 10:00:00.000001+02', '2024-03-13 10:00', true, -5, 9007199254740993, 21.3, '1 day', gen_random_uuid(), '{"a": 1}'), (2, '', 1e300, 0, NULL, NULL, NULL, false, 0, 0, 0, NULL, NULL, NULL);
 		INSERT INTO kinds (z, y) SELECT n, repeat('long ', 10000) || n FROM generate_series(3, 400) n; INSERT INTO kinds (z, y) SELECT n, repeat('long ', 10000) || n FROM generate_series(401, 800) n; INSERT INTO kinds (z) VALUES (0);
 		INSERT INTO readings SELECT 'p', 'l', 'd' || n % 7, 's ' || n % 3, to_timestamp(1710324000 + n / 7.0), random() FROM generate_series(1, 50000) n`)

@@ -106,7 +106,7 @@ func (f *field) encode(s *sheet, r *row, rowNumber int) (_ []byte, err error) {
 		if value, err = types.ParseText(f.dataType, text, nil); err != nil || text != "NaN" && text != "null" || !s.isExported(r) {
 			return nil, nil //nolint:nilerr // The word means that there is no value.
 		}
-	case f.times != nil:
+	case f.times != nil && strings.TrimPrefix(text, "-") != "infinity":
 		value, err = f.readTime(text)
 	case f.dataType.Category() == types.NumberCategory:
 		value, err = types.ParseText(f.dataType, f.numbers.normalize(text), nil)

@@ -37,17 +37,36 @@ type sheet struct {
 	quotesAll, isExport bool
 }
 
+func (im *Importer) tableColumns(ctx context.Context) (columns []pgconn.FieldDescription, err error) {
+	err = im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
+		columns, err = client.Columns(ctx, connection, im.Options.Table)
+		return err
+	})
+	return columns, err
+}
+
+// BinaryHeadings returns a test of whether a heading is that of one of the table's bytea columns.
+func (im *Importer) BinaryHeadings(ctx context.Context) (func(string) bool, error) {
+	columns, err := im.tableColumns(ctx)
+	given := im.Options.Columns
+	return func(heading string) bool {
+		var headings []string
+		for _, column := range columns {
+			headings = append(headings, cmp.Or(given[column.Name], column.Name))
+		}
+		return slices.ContainsFunc(matches(headings, heading), func(i int) bool { return types.Type(columns[i].DataTypeOID) == types.Bytea })
+	}, err
+}
+
 func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) error {
 	o := &im.Options
-	var columns []pgconn.FieldDescription
 	if err := checkFormat(sample); err != nil {
 		return err
 	} else if !utf8.ValidString(sample) {
 		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
-	} else if err := im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		columns, err = client.Columns(ctx, connection, o.Table)
-		return err
-	}); err != nil {
+	}
+	columns, err := im.tableColumns(ctx)
+	if err != nil {
 		return err
 	}
 	var names []string

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -26,7 +27,8 @@ const Magic = "PAR1"
 type appender func(dst []byte, value parquet.Value) []byte
 
 // Copy writes a file as CSV, whose reader must be told the decimal mark. The columns that ignored names stay empty, and so may be of any type.
-func Copy(output io.Writer, input io.ReaderAt, size int64, decimal byte, ignored []string) (err error) {
+// Plain bytes are text, as older writers mean them, unless isBinary says otherwise of their column.
+func Copy(output io.Writer, input io.ReaderAt, size int64, decimal byte, ignored []string, isBinary func(name string) bool) (err error) {
 	defer func() {
 		// The library trusts the sizes in a file.
 		if cause := recover(); cause != nil {
@@ -49,6 +51,8 @@ func Copy(output io.Writer, input io.ReaderAt, size int64, decimal byte, ignored
 			write = nil
 		case leaf.MaxRepetitionLevel > 0:
 			return fmt.Errorf("the column %[1]q holds lists or maps; give --ignore %[1]q", path[0])
+		case leaf.Node.Type().LogicalType() == nil && leaf.Node.Type().Kind() >= parquet.ByteArray && isBinary(name):
+			write = func(dst []byte, v parquet.Value) []byte { return fmt.Appendf(dst, `\x%x`, v.ByteArray()) }
 		case write == nil:
 			return fmt.Errorf("the column %[1]q has the type %[2]v, which cannot be imported; give --ignore %[1]q", name, leaf.Node.Type())
 		case name == "__index_level_0__" && strings.HasPrefix(leaf.Node.Type().String(), "TIMESTAMP"):
@@ -129,6 +133,9 @@ func appenderOf(t parquet.Type) appender {
 		return appendTime(logical.Unit, "15:04:05.999999999")
 	case *format.DateType:
 		return func(dst []byte, v parquet.Value) []byte {
+			if word := infinity(integer(v), math.MaxInt32); word != "" {
+				return append(dst, word...)
+			}
 			return time.Unix(int64(v.Int32())*86400, 0).UTC().AppendFormat(dst, time.DateOnly)
 		}
 	case *format.DecimalType:
@@ -181,6 +188,17 @@ func integer(v parquet.Value) int64 {
 	return v.Int64()
 }
 
+// infinity spells the extreme times that Shoal and DuckDB write for infinite ones, and is empty for any other.
+func infinity(count, most int64) string {
+	switch count {
+	case most:
+		return "infinity"
+	case -most:
+		return "-infinity"
+	}
+	return ""
+}
+
 func appendTime(unit format.TimeUnit, layout string) appender {
 	perSecond := int64(1e9)
 	switch unit.Value.(type) {
@@ -193,6 +211,9 @@ func appendTime(unit format.TimeUnit, layout string) appender {
 	var last int64
 	var text []byte
 	return func(dst []byte, v parquet.Value) []byte {
+		if word := infinity(integer(v), math.MaxInt64); word != "" {
+			return append(dst, word...)
+		}
 		if count := integer(v); count != last || text == nil {
 			last, text = count, time.Unix(count/perSecond, count%perSecond*(1e9/perSecond)).UTC().AppendFormat(text[:0], layout)
 		}

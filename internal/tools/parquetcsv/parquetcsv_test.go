@@ -20,7 +20,7 @@ func read(t *testing.T, name string) []byte {
 
 func convert(data []byte, ignored ...string) (string, error) {
 	var text strings.Builder
-	err := Copy(&text, bytes.NewReader(data), int64(len(data)), '.', ignored)
+	err := Copy(&text, bytes.NewReader(data), int64(len(data)), '.', ignored, func(string) bool { return false })
 	return text.String(), err
 }
 
