@@ -309,8 +309,13 @@ func (x *execution) replan(p *Prepared) error {
 
 // errResultChanged has the routine at which drivers prepare the statement anew and run it again, so nothing of it may have run.
 func errResultChanged() error {
-	return &sqlstate.Error{Code: pgerrcode.FeatureNotSupported, Message: "cached plan must not change result type", Routine: "RevalidateCachedQuery"}
+	return &sqlstate.Error{Code: pgerrcode.FeatureNotSupported, Message: "cached plan must not change result type", Routine: revalidation}
 }
+
+const revalidation = "RevalidateCachedQuery"
+
+// IsResultChanged reports whether a prepared statement was not run because its columns are no longer those that were described.
+func IsResultChanged(err error) bool { return err != nil && sqlstate.From(err).Routine == revalidation }
 
 func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error) {
 	s := p.statement

@@ -60,6 +60,9 @@ type connection struct {
 	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
 	portalMemory memory.Reservation
 	unopened     *portal
+	// justBound, unless it is nil, has at most been described since its Bind, whose reply is out[boundAt:].
+	justBound *portal
+	boundAt   int
 	// hasUndone says that a rollback has marked portals to be closed.
 	hasUndone bool
 	// mayEnd says that the current Execute began in a block, or is a COMMIT or ROLLBACK.
@@ -187,6 +190,7 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	default:
 		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "message %T is not supported here", message)
 	}
+	c.settleBind(message, err)
 	c.closeUndonePortals()
 	if err != nil {
 		c.session.Fail()
@@ -368,7 +372,7 @@ func (c *connection) flush() error {
 			c.broken, c.cutShort = io.EOF, true
 		}
 	}
-	c.out = c.out[:0]
+	c.out, c.justBound = c.out[:0], nil
 	if cap(c.out) > 4*flushBytes {
 		c.out = nil
 	}

@@ -59,8 +59,22 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	if err := c.addPortal(name, portal{statement: statement, arguments: arguments, rounded: rounded, sink: sink}); err != nil {
 		return err
 	}
+	c.justBound, c.boundAt = c.portals[name], len(c.out)
 	c.send(&pgproto3.BindComplete{})
 	return nil
+}
+
+// settleBind follows each message. It takes back the reply to a Bind whose statement has proved stale, since
+// PostgreSQL fails the Bind itself, and some drivers prepare the statement anew only then.
+func (c *connection) settleBind(message pgproto3.FrontendMessage, err error) {
+	switch message.(type) {
+	case *pgproto3.Bind, *pgproto3.Describe:
+		return
+	}
+	if p := c.justBound; err != nil && p != nil && sql.IsResultChanged(p.failure) {
+		c.out = c.out[:c.boundAt]
+	}
+	c.justBound = nil
 }
 
 func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *load.RoundedIntegers) ([]types.Value, error) {

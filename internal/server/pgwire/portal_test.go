@@ -437,3 +437,24 @@ func TestAnArgumentCanBeNow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStaleStatementFailsAtItsBind(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "CREATE TABLE grown (a int)")
+	exchange(t, connection, &pgproto3.Parse{Name: "stale", Query: "SELECT * FROM grown"}, &pgproto3.Parse{Name: "sound", Query: "SELECT a FROM grown"}, &pgproto3.Sync{})
+	must(t, connection, "ALTER TABLE grown ADD b int")
+	stale, sound, run, sync := &pgproto3.Bind{PreparedStatement: "stale"}, &pgproto3.Bind{PreparedStatement: "sound"}, &pgproto3.Execute{}, &pgproto3.Sync{}
+	for _, c := range []struct {
+		bound    int
+		messages []pgproto3.FrontendMessage
+	}{
+		{0, []pgproto3.FrontendMessage{stale, run, sync}},
+		{0, []pgproto3.FrontendMessage{stale, &pgproto3.Flush{}, sync}},
+		{1, []pgproto3.FrontendMessage{sound, run, stale, &pgproto3.Describe{ObjectType: 'P'}, run, sync}},
+	} {
+		got := exchange(t, connection, c.messages...)
+		if strings.Count(got, "BindComplete") != c.bound || strings.Contains(got, "RowDescription") || !strings.Contains(got, "0A000") {
+			t.Errorf("got %s, want %d bound and the error", got, c.bound)
+		}
+	}
+}
