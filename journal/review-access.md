@@ -28,3 +28,12 @@ One cluster had six plants, among them `p`, `p1` and `p10`, and a user who was l
 ## Backups under kills
 
 After [the fix](backup.md#a-restore-that-loses-its-node), one of three nodes was killed at a random moment of six backups and 22 restores. All succeeded, and each whole restore gave the source's answers.
+
+## History's features together
+
+A seeded script kept an exact model of numbers, texts and up to four roll-ups. It mixed late readings, overwrites, deletions, shorter retentions, renamings, splits, moves to a bucket and back, kills, backups and prunings.
+Now and then it restored one of the last backups, whole or by table, and carried on from that. Five runs of 6 to 12 minutes ended with no difference, after 338 backups, 55 restores and 2,905 comparisons. Two also lost nodes' segments, and one recovered from a lost majority three times.
+
+Two more runs did not end. I stopped one to spare the machine. In the other a backup that was interrupted as it started left its lock in the bucket, so `prune` refused, as it does for ten minutes after a kill.
+
+Trying wrong addresses by hand showed that `PLACE/backups` was itself taken for a place, as its files have the names of manifests. That is now refused.
