@@ -62,7 +62,9 @@ warning, and the error stays where nothing was saved. A statement by itself keep
 | A failed attempt tried to give up its lock once a second | The retry waited 0.8 s after the outage | Every 100 ms |
 
 Not chosen: to keep the 4 s and call a late refusal `40001`, as a contest for rows does. The client would wait as long as before, and a late `40003` has no other name.
-The price is that a reload gets `40001` behind another that takes over 1 s. Writes keep their 4 s, since a reload should not fail them.
+The price is that a reload gets `40001` behind another that takes over 1 s. Writes at first kept their 4 s, so that a reload would not fail them, and the promise had an exception for that.
+The independent check then saw an `INSERT` refused after 2.92 s, by its logs behind the lock of a `DROP` that a partition had ended. Writes now wait until they are 1.4 s old, and the exception is gone. Beside a longer reload they must be retried.
+The case of `TestAWriteBehindALockHasOneDeadlineForAllItsOutages` that outwaited a lock of 3 s now has one of 1.3 s.
 
 ## Tests that went
 

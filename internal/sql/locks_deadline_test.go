@@ -84,14 +84,14 @@ func behindLock(t *testing.T, text string, lasts time.Duration, outages ...outag
 	return took, err
 }
 
-func TestADefinitionBehindALockIsRefusedWithinTwoSeconds(t *testing.T) {
+func TestAStatementBehindALockIsRefusedWithinTwoSeconds(t *testing.T) {
 	const ms = time.Millisecond
-	for _, text := range []string{"DROP TABLE equipment", "ALTER TABLE equipment ADD n int", "BEGIN; ALTER TABLE equipment ADD n int; COMMIT"} {
+	for _, text := range []string{"INSERT INTO equipment VALUES ('p', 'l', 'd')", "DROP TABLE equipment", "ALTER TABLE equipment ADD n int", "BEGIN; ALTER TABLE equipment ADD n int; COMMIT"} {
 		if _, err := behindLock(t, text, 900*ms); err != nil {
 			t.Errorf("%s did not outwait a short lock: %v", text, err)
 		}
-		for _, lasts := range []time.Duration{950 * ms, 1900 * ms, 15 * time.Second} {
-			for _, from := range []time.Duration{980 * ms, 1920 * ms} {
+		for _, lasts := range []time.Duration{950 * ms, 1390 * ms, 1900 * ms, 15 * time.Second} {
+			for _, from := range []time.Duration{980 * ms, 1400 * ms, 1920 * ms} {
 				if took, err := behindLock(t, text, lasts, outage{from, 20 * time.Second}); took > backend.RefusalLimit {
 					t.Errorf("behind a lock of %v, with an outage from %v, %s ended after %v with %v", lasts, from, text, took, err)
 				}
@@ -102,11 +102,11 @@ func TestADefinitionBehindALockIsRefusedWithinTwoSeconds(t *testing.T) {
 
 func TestAWriteBehindALockHasOneDeadlineForAllItsOutages(t *testing.T) {
 	const ms, write = time.Millisecond, "INSERT INTO equipment VALUES ('p', 'l', 'd')"
-	if _, err := behindLock(t, write, 3*time.Second, outage{100 * ms, 400 * ms}, outage{2000 * ms, 2300 * ms}); err != nil {
+	if _, err := behindLock(t, write, 1300*ms, outage{100 * ms, 400 * ms}, outage{900 * ms, 1200 * ms}); err != nil {
 		t.Errorf("short delays ended the wait: %v", err)
 	}
 	took, err := behindLock(t, write, 3*time.Second, outage{100 * ms, 1500 * ms}, outage{1800 * ms, 20 * time.Second})
-	if took > backend.RefusalLimit || !sqlstate.Is(err, sqlstate.Overloaded) {
+	if took > backend.RefusalLimit || !sqlstate.Is(err, sqlstate.Conflict) {
 		t.Errorf("the write ended after %v with %v", took, err)
 	}
 }

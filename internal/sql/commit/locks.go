@@ -18,11 +18,11 @@ import (
 // write, and a barrier ends those that are under way. So none is acknowledged and then destroyed. Queries never wait.
 
 const (
-	// A write waits up to lockWait for another transaction's locks, and looks again every lockPoll.
-	lockWait, lockPoll = 4 * time.Second, 10 * time.Millisecond
-	// A definition waits until its request is claimWait old, which leaves time for its own steps and for a refusal.
-	// It may be a retry, behind the lock of an attempt that an outage ended.
-	claimWait = time.Second
+	// A write waits for another transaction's locks until its request is lockWait old, and a definition, which has more steps,
+	// until claimWait. That leaves time for a refusal, if an outage then begins. Both look again every lockPoll.
+	lockWait, claimWait, lockPoll = 1400 * time.Millisecond, time.Second, 10 * time.Millisecond
+	// A query that keeps losing its snapshot starts again for restartsFor.
+	restartsFor = 4 * time.Second
 )
 
 // WaitError ends work that has had no effect, and may succeed once another transaction has ended.
@@ -37,16 +37,15 @@ func AwaitLocks(ctx context.Context, work func(again bool) error) error {
 
 // AwaitClaims repeats a change of the catalog while it gives a WaitError.
 func AwaitClaims(ctx context.Context, change func() error) error {
-	patience := claimWait
-	if age := backend.TimesheetOf(ctx).Age(); age < backend.RefusalLimit {
-		patience -= age
-	}
-	return await(ctx, patience, func(bool) error { return change() })
+	return await(ctx, claimWait, func(bool) error { return change() })
 }
 
 // await charges the request for an attempt that met a lock only if the cluster held that attempt up.
 func await(ctx context.Context, patience time.Duration, work func(again bool) error) error {
 	request, began := backend.TimesheetOf(ctx), time.Now()
+	if age := request.Age(); age < backend.RefusalLimit {
+		patience -= age
+	}
 	for again := false; ; again = true {
 		waited, excused := request.Waited.Load(), request.Excused.Load()
 		err := work(again)
@@ -54,7 +53,7 @@ func await(ctx context.Context, patience time.Duration, work func(again bool) er
 		if !waits {
 			return err
 		}
-		if time.Since(began) > patience {
+		if waited := time.Since(began); waited > restartsFor || waited > patience && !backend.IsSnapshotLost(held.Cause) {
 			return held.Cause
 		}
 		if request.Waited.Load()-waited < int64(backend.HeldUpFrom) {
