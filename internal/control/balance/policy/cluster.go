@@ -54,7 +54,7 @@ type Cluster struct {
 func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	c := &Cluster{Balancing: balancing, nodes: make(map[topology.NodeID]*backend.NodeStatus, len(nodes))}
 	var staying []backend.NodeStatus
-	zones, silent := map[string]bool{}, 0
+	zones := map[string]bool{}
 	for i := range nodes {
 		node := &nodes[i]
 		c.nodes[node.ID] = node
@@ -63,9 +63,6 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 		}
 		if node.State == backend.NodeLive {
 			c.live = append(c.live, node)
-		}
-		if node.State == backend.NodeSuspect || node.State == backend.NodeDead {
-			silent++
 		}
 	}
 	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
@@ -77,7 +74,7 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	if len(c.pool) < len(c.live) {
 		c.unfit = unfit
 	}
-	c.outage = c.cells != nil && silent > max(len(c.live)/outageShare, 2)
+	c.outage = c.cells != nil && countSilent(nodes, c.live) > max(len(c.live)/outageShare, 2)
 	ranges, holders, forData := 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders
@@ -101,6 +98,20 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	}
 	c.rangeWeight = c.weight * forData / float64(backend.WantedVoters*max(ranges, 1))
 	return c
+}
+
+// countSilent leaves out the dead whose machines are up. Those have usually been replaced, and stay listed until they are drained.
+func countSilent(nodes []backend.NodeStatus, live []*backend.NodeStatus) (silent int) {
+	up := map[string]bool{}
+	for _, node := range live {
+		up[node.Machine] = true
+	}
+	for i := range nodes {
+		if node := &nodes[i]; node.State == backend.NodeSuspect || node.State == backend.NodeDead && !up[node.Machine] {
+			silent++
+		}
+	}
+	return silent
 }
 
 // WithWork returns the cluster with its mean work raised to what some nodes have just
