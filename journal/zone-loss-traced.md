@@ -18,6 +18,17 @@ The slow statements of that minute had been overwritten. What was left was the e
 
 A hub that is left with one usable copy now waits for it to stall, in place of hedging. In the simulation that makes the longest read after a crash 66, where it was 31.
 
+## On 90 machines afterwards
+
+One run had all these changes, on other machines than [set C](many-machines.md#one-core-machines), with the same load.
+
+| | Jumps before the cut | The cut | Jumps without the zone | The return | Later jumps |
+| --- | --- | --- | --- | --- | --- |
+| Set C | 268, 471, 463 | 291 | 537, 2,933 | 614 | 733, 1,139 |
+| Afterwards | 143, 103 | 247 | 196, 266, 1,020 | 230 | 532, 250, 276 |
+
+Other work also landed between the two. In the jumps of 266 and 1,020, the range's voters were under 70% busy. The 12 machines with its share were 75 to 100% busy, so the limit is now their cores.
+
 ## Much of the rest is the load generator
 
 With `--faults`, a query is repeated after 30 ms, and repeats may add a tenth. At a median of 21, more than a tenth of healthy queries take that long, so the budget is always empty.
