@@ -16,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/text/encoding"
 
 	"shoal/internal/contract/backend"
@@ -72,6 +73,7 @@ type Importer struct {
 	target      client.Target
 	Options     Options // These may change between files.
 	definitions []client.Definition
+	columns     []pgconn.FieldDescription
 	file        string
 	// What is loaded waits in series. Past heldBytes, they move it to the spool, which is a temporary file with no name.
 	series           map[string]*series

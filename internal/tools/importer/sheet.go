@@ -37,12 +37,15 @@ type sheet struct {
 	quotesAll, isExport bool
 }
 
-func (im *Importer) tableColumns(ctx context.Context) (columns []pgconn.FieldDescription, err error) {
-	err = im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-		columns, err = client.Columns(ctx, connection, im.Options.Table)
-		return err
-	})
-	return columns, err
+// tableColumns asks only once, as a login takes longer than a small file.
+func (im *Importer) tableColumns(ctx context.Context) (_ []pgconn.FieldDescription, err error) {
+	if im.columns == nil {
+		err = im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
+			im.columns, err = client.Columns(ctx, connection, im.Options.Table)
+			return err
+		})
+	}
+	return im.columns, err
 }
 
 // BinaryHeadings returns a test of whether a heading is that of one of the table's bytea columns.
