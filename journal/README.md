@@ -62,6 +62,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Costly queries, bursts and backlogs](sharing.md)
 - [A ration for costly queries](ration.md)
 - [A node past its peak](past-the-peak.md)
+- [The slowest percent of queries](the-last-percent.md)
 - [Other clients than the load generator](other-clients.md)
 - [As few threads as keep queues short](threads.md)
 - [Saying where a slow statement waited](slow-statements.md)
@@ -150,6 +151,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)
 - [Other systems' tests as a source of wrong answers](peer-queries.md)
+- [Trying what a newcomer meets](review-newcomer.md)
 - [Trying access and upgrades as a newcomer](review-access.md)
 - [Trying the features where they meet](where-features-meet.md)
 - [Snapshots and definitions, as a client sees them](review-snapshots.md)
