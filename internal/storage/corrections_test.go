@@ -26,6 +26,14 @@ func TestRandomHistoriesWithCorrections(t *testing.T) {
 func TestRandomHistoriesWithLayersThatAreFlattened(t *testing.T) {
 	t.Run("corrected", func(t *testing.T) { runFlattening(t, (*world).correctSome) })
 	t.Run("deleted whole", func(t *testing.T) { runFlattening(t, (*world).deleteSomeWhole) })
+	// Only tombstones that are this old are joined, by each replica as far as it has forgotten.
+	t.Run("far apart", func(t *testing.T) {
+		runFlattening(t, func(w *world) {
+			if w.correctSome(); w.random.IntN(8) == 0 {
+				w.stamp += command.DeletionMemory / 2
+			}
+		})
+	})
 }
 
 func runFlattening(t *testing.T, correct func(*world)) {
