@@ -147,7 +147,7 @@ func TestSpreadOfLargeAndNearlyEqualValues(t *testing.T) {
 			b.AddTo(&got, 0, 100, needAll)
 		}
 		for _, value := range values[900:] {
-			AddReading(&got, 0, value, needAll)
+			AddValues(&got, []float64{value}, needAll)
 		}
 		if _, want := precisely(values); math.Abs(got.Spread-want) > 1e-6*want {
 			t.Errorf("spread is %v, want %v", got.Spread, want)

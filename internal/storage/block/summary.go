@@ -122,21 +122,6 @@ func (b Block) summarizeUnscaled(i, j int, need scan.Need) (s scan.Summary) {
 	return s
 }
 
-// AddReading adds a reading to s, whose own are all older.
-func AddReading(s *scan.Summary, time int64, value float64, need scan.Need) {
-	if s.Count == 0 {
-		s.Min, s.Max, s.FirstTime, s.First = value, value, time, value
-		s.Spread = math.Abs(value * 0) // NaN unless the value is finite
-	} else if need&scan.NeedSpread != 0 {
-		count := float64(s.Count)
-		gap := math.FMA(value, count, -s.Sum)
-		s.Spread += gap * gap / (count * (count + 1))
-	}
-	s.Count++
-	s.Sum += value
-	s.Min, s.Max, s.LastTime, s.Last = lesser(s.Min, value), greater(s.Max, value), time, value
-}
-
 // AddReadings adds readings to s, whose own are all older. There must be some.
 func AddReadings(s *scan.Summary, times []int64, values []float64, need scan.Need) {
 	if s.Count == 0 {

@@ -1,7 +1,7 @@
 // Package command defines what the log of a data range carries, and what applying
 // it answers.
 //
-// A command is either an append of readings or a Change to rows. The encodings are
+// A command writes or corrects readings, seals them, or is a Change to rows. The encodings are
 // stored in Raft logs, and docs/internals/formats/commands.md specifies them. The package
 // holds no state, and any goroutine may call it.
 package command
@@ -21,7 +21,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append, Write, Delete, Reject, Stage, Reveal and Reclaim are a Change.
+// The first kinds of command. All but Append, Write, Delete, Reject, Stage, Reveal and Reclaim are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1

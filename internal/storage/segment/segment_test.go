@@ -150,7 +150,7 @@ func checkSummary(t *testing.T, got *scan.Summary, want []reading) {
 	var s scan.Summary
 	var size float64
 	for _, r := range want {
-		block.AddReading(&s, r.time, r.value, ^scan.Need(0))
+		block.AddReadings(&s, []int64{r.time}, []float64{r.value}, ^scan.Need(0))
 		size += math.Abs(r.value)
 	}
 	same := func(a, b float64) bool { return a == b || a != a && b != b }
