@@ -155,3 +155,4 @@ here are from the time of each decision. Packages have the names that they had t
 - [Trying access and upgrades as a newcomer](review-access.md)
 - [Trying the features where they meet](where-features-meet.md)
 - [Snapshots and definitions, as a client sees them](review-snapshots.md)
+- [Roll-ups, backups and the bucket, tried together](review-history.md)
