@@ -23,7 +23,6 @@
 
 ## Left as it is
 
-- `shoal mqtt --table` with a wrong name subscribes all the same. By its design, each message is then acknowledged and refused, and `shoal.refused_lines` keeps only so many.
 - An array of numbers in a message, such as an accelerometer's three axes, is refused by name.
 - A signal to all of `shoal torture`'s processes, as from Ctrl-C, can print that a node "ended by itself".
 - psql's `\db` fails. Grafana itself was again not run.
