@@ -7,6 +7,7 @@ I had written none of these. I read the code, tried its suspects through psql, a
 | Fault | By | Then |
 | --- | --- | --- |
 | **Lost data.** `restore --table equipment` dropped the empty table with `CASCADE`, and made only plain views again. A roll-up that joined it went with its frozen buckets, and nothing was said | Reading, and then a cluster | A table of rows that is as the backup has it now stays. Otherwise the restore refuses. `TestRestoringATableNeverDropsARollupThatJoinsIt` |
+| **Lost data.** A restore took a table for empty, and dropped it, when a mistaken retention hid all its readings. That ended the day in which they could be brought back | A cluster | It looks under the retention, in a transaction that it rolls back, and refuses. `TestARestoreDropsNoReadingsThatALongerRetentionWouldBringBack` |
 | A leader that was over 30 s behind its log could mark a merged segment as free of deletions that it had not applied. A later flattening would show those readings again | Reading, for a like fault that a fuzzer had found | It first applies everything up to that stamp. **It was not reproduced, and has no test** |
 | No random history of the store lasted the 30,000 stamps after which tombstones are joined | The same | One now jumps |
 

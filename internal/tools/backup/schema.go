@@ -121,6 +121,9 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	if len(tables) == 0 {
 		return then()
 	}
+	if err := checkNothingHidden(ctx, connection, tables); err != nil {
+		return err
+	}
 	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
 		// The first look spares a cluster in use its locks, and nothing is written after the second.
 		for _, step := range []string{"LOCK TABLE " + strings.Join(quoted, ", "), strings.Join(drops, "; ")} {
@@ -143,6 +146,26 @@ func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string) erro
 		}
 		if holdsData {
 			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or rename that table and use --table", client.Quote(name))
+		}
+	}
+	return nil
+}
+
+// checkNothingHidden fails if a table shows nothing, and yet has readings that a longer retention would bring back.
+func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []string) error {
+	rows, _ := connection.Query(ctx, "SELECT table_name FROM shoal.retention WHERE undo_until IS NOT NULL AND table_name = ANY($1)", tables)
+	undoable, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	for _, name := range undoable {
+		table := client.Table(name)
+		results, err := connection.PgConn().Exec(ctx, "BEGIN; ALTER TABLE "+table+" RESET (retention); SELECT 1 FROM "+table+" LIMIT 1; ROLLBACK").ReadAll()
+		if err != nil {
+			return err
+		} else if len(results[2].Rows) > 0 {
+			return cmp.Or(checkEmpty(ctx, connection, tables),
+				fmt.Errorf("the cluster's table %s holds data that its retention hides; a longer retention brings that back, and shoal.free_expired gives it up", client.Quote(name)))
 		}
 	}
 	return nil
