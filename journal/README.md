@@ -153,6 +153,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Other systems' tests as a source of wrong answers](peer-queries.md)
 - [Trying what a newcomer meets](review-newcomer.md)
 - [Trying access and upgrades as a newcomer](review-access.md)
+- [Trying storage as a newcomer](review-storage.md)
 - [Trying the features where they meet](where-features-meet.md)
 - [Snapshots and definitions, as a client sees them](review-snapshots.md)
 - [Roll-ups, backups and the bucket, tried together](review-history.md)

@@ -82,6 +82,9 @@ The second was there for every kind of client. Only this one waits for a slow le
 
 I also expected a repeated adoption to double readings once its first try had been merged and forgotten. On a real node the file was indeed named twice, but readers take equal times once, and the next merge dropped it.
 
+About 13,000 further seeds from 5,000,000 on, with their shares of the variants, found nothing else. With 120 seeds, `remove-safeguards` missed four rules.
+Seeds 223 to 489 catch those of a seal's cut and inputs and of a barrier's version. Only the clock's own tests catch a keeper's tenure, so the script now runs those too.
+
 ## Speed
 
 A seed costs about 95 ms of one core. On ten cores it first cost 230 ms, because the heap is so small that the

@@ -7,6 +7,8 @@
 //
 //	disk            the shared log
 //	diskIdentity    whether the disk has forgotten anything
+//	heldMarks       the marks that outlast the process
+//	beat            the one periodic timer
 //	liveness        which peers are up, and slow
 //	framer          the messages for each peer
 //	localIndex      what readers see

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Closing ahead costs an entry a tick, and closing on demand one for each read and write. But the ranges that
+	// Closing ahead costs a mark a tick, and closing on demand one for each read and write. But the ranges that
 	// a node leads share each tick's frames and syncs, so once they have aheadAloneReads of those
 	// a second together, aheadSharedReads are enough for one more.
 	aheadAloneReads  = float64(time.Second / tickInterval)
@@ -39,7 +39,7 @@ const (
 )
 
 // leadControl chooses a range's lead: none if it is seldom read, and otherwise the time until it
-// next closes and a margin for the entry to reach every replica and follower. The margin is as short as lets nearly
+// next closes and a margin for the mark to reach every replica and follower. The margin is as short as lets nearly
 // all readers find their stamp closed. Only a leader updates it.
 type leadControl struct {
 	// These count events that fade over about a second, as of updatedAt.

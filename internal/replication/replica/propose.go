@@ -29,7 +29,7 @@ const (
 	// maxEntryBytes bounds an entry of more than one write.
 	maxEntryBytes = 256 << 10
 	// maxLoggedBytes bounds the writes that a node has proposed and not applied, beyond one
-	// entry for each range. The others wait outside the log, where entries that close pass them.
+	// entry for each range. The others wait outside the log, where they hold up no mark.
 	maxLoggedBytes = 1 << 20
 	// appliedPerMillisecond is about how many bytes of readings a core applies in that time.
 	appliedPerMillisecond = 48 << 10

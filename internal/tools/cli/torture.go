@@ -44,7 +44,7 @@ func newTortureCommand() *cobra.Command {
 	flags := command.Flags()
 	store = addStoreFlags(command)
 	flags.StringSliceVar(&config.Scenarios, "scenario", nil, "run only these `names`: "+strings.Join(torture.Scenarios(), ", "))
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long each of minority, repair and random runs, or a running cluster is recorded")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long each of minority, hubs, standing, repair and random runs, or a running cluster is recorded")
 	flags.IntVar(&config.Nodes, "nodes", 5, "the size of their clusters")
 	flags.StringVar(&config.NextProgram, "upgrade-to", "", "the `program` of the next release, for the scenario upgrade (default: this one)")
 	flags.StringVar(&config.Bucket, "bucket", "", "move the clusters' history to this s3://bucket/prefix, and leave it there")
