@@ -10,6 +10,7 @@
 | 25 files as Excel, Grafana, InfluxDB, pandas and loggers save them | None was saved wrongly. But a workbook was told to name its encoding, and JSON, `21.5 °C` and `1.71E+12` to name a column |
 | 2,000 files of one row | They took 14 s, with a login for each |
 | 24 messages as devices send them, through Mosquitto | JSON with a byte-order mark or a final NUL was refused |
+| `shoal mqtt --table` with a table that does not hold readings | **Every message was acknowledged and refused**, and so lost but for the log of refused lines. The command now stops, as it did for a missing table |
 | The console in Chromium | A token that was pasted with a space was wrong. A failed login on a link to data threw an error |
 | The demo on four busy cores, with a node killed | It printed `pause of range :` for a node's event |
 

@@ -281,6 +281,13 @@ func TestNothingIsAcknowledgedThatNoTableTakes(t *testing.T) {
 		if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), `no table named "power"`) {
 			t.Fatal(err)
 		}
+		r.rows("CREATE TABLE power (ts timestamptz, value float8)")
+		r.mustStart()
+		r.await("SELECT count(*)::text FROM shoal.refused_lines", "2")
+		if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), "LIKE readings") {
+			t.Fatal(err)
+		}
+		r.rows("DROP TABLE power")
 		r.rows("CREATE TABLE power (LIKE readings INCLUDING ALL)")
 		r.mustStart()
 		r.await("SELECT value::text FROM power", "1")

@@ -78,6 +78,9 @@ func (p *poster) save(ctx context.Context, b *batch) error {
 			if strings.HasPrefix(bad.Reason, fmt.Sprintf("no table is named %q", p.table)) {
 				return fmt.Errorf("the cluster has no table named %q", p.table)
 			}
+			if why, ofTable := strings.CutPrefix(bad.Reason, fmt.Sprintf("table %q ", p.table)); ofTable && (strings.HasPrefix(why, "does not hold readings") || strings.HasSuffix(why, "takes no readings")) {
+				return fmt.Errorf("the table %q takes no readings; create one with (LIKE readings INCLUDING ALL)", p.table)
+			}
 			p.note(bad.Reason)
 		}
 		p.counts.Saved, p.counts.Rejected, p.counts.Refused = p.counts.Saved+int64(r.Saved), p.counts.Rejected+int64(r.Rejected), p.counts.Refused+int64(r.Malformed+r.Refused)
