@@ -8,7 +8,7 @@
 | Extreme values, the same way | An infinite date or time was malformed |
 | Postgres.js, beside PostgreSQL 15 | Its first `SELECT *` after `ADD COLUMN` failed. It prepares anew only if the error comes before `BindComplete`. Shoal finds out at `Execute`, so it now takes that reply back if it is still unsent |
 | 25 files as Excel, Grafana, InfluxDB, pandas and loggers save them | None was saved wrongly. But a workbook was told to name its encoding, and JSON, `21.5 °C` and `1.71E+12` to name a column |
-| 2,000 files of one row | They took 14 s, with a login for each |
+| 2,000 files of one row | They took 14 s, with a login for each, and now take 2.8 |
 | 24 messages as devices send them, through Mosquitto | JSON with a byte-order mark or a final NUL was refused |
 | `shoal mqtt --table` with a table that does not hold readings | **Every message was acknowledged and refused**, and so lost but for the log of refused lines. The command now stops, as it did for a missing table |
 | The console in Chromium | A token that was pasted with a space was wrong. A failed login on a link to data threw an error |
