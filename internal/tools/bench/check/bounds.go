@@ -150,7 +150,7 @@ func (t *tally) add(count int64, device int, openOrders int64) {
 
 func (t *table) checkRow(group int, least, most *tally) error {
 	switch present := t.rowOf[group] != 0; {
-	case !present && (least.count > 0 && !t.full() || t.count() == 1 && t.ungrouped()):
+	case !present && (least.count > 0 && !t.full() || t.count() == 1 && t.neverEmpty()):
 		return fmt.Errorf("is missing; it has at least %d readings", least.count)
 	case !present:
 		return nil

@@ -233,6 +233,26 @@ func TestAStaleOrPrematureAnswerIsCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyTheNewestOfNoReadingsMayHaveNoRow(t *testing.T) {
+	s := newStore(t, 60, false, upTo(acked))
+	newest := []workload.Column{workload.ColumnLastTime, workload.ColumnLastValue}
+	for name, c := range map[string]struct {
+		columns []workload.Column
+		edge    fleet.Time
+		right   bool
+	}{
+		"the newest of none": {newest, acked, true},
+		"the newest of some": {newest, origin, false},
+		"the count of none":  {[]workload.Column{workload.ColumnCount}, acked, false},
+	} {
+		q := &Question{Kind: &workload.Query{Scope: workload.ScopeDevice, Columns: c.columns}, Devices: fleet.Span{End: 1},
+			EarliestEdge: c.edge, LatestEdge: c.edge, Until: fleet.Never, Sent: sent, Replied: replied}
+		if bounds, values := s.verdicts(q, nil); (bounds == nil) != c.right || (values == nil) != c.right {
+			t.Errorf("%s: bounds: %v; values: %v", name, bounds, values)
+		}
+	}
+}
+
 func TestDamagedResultRowsAreCaught(t *testing.T) {
 	s := newStore(t, 60, true, upTo(acked))
 	for _, q := range s.questions() {

@@ -219,9 +219,8 @@ func (s *search) firstMismatch(block int) int {
 
 func (s *search) matches(group int) bool {
 	sum := &s.sums[group]
-	exists := sum.count > 0 || s.ungrouped()
 	if s.rowOf[group] == 0 {
-		return !exists || s.full() && s.compare(s.row(s.rows), s.expectedRow(group), true) <= 0
+		return sum.count == 0 && !s.neverEmpty() || s.full() && s.compare(s.row(s.rows), s.expectedRow(group), true) <= 0
 	}
 	for i, got := range s.row(int(s.rowOf[group])) {
 		if column := s.columns[i]; !column.IsKey() {
@@ -230,7 +229,7 @@ func (s *search) matches(group int) bool {
 			}
 		}
 	}
-	return exists
+	return sum.count > 0 || s.ungrouped()
 }
 
 // expectedRow is valid until the next call.

@@ -65,8 +65,15 @@ func (t *table) row(number int) []float64 {
 // full reports whether the query's limit may have cut off rows.
 func (t *table) full() bool { return t.q.Kind.Limit > 0 && t.rows == t.q.Kind.Limit }
 
-// ungrouped reports whether the answer has its one row even without readings.
+// ungrouped reports whether the answer can have its one row even without readings.
 func (t *table) ungrouped() bool { return !slices.ContainsFunc(t.columns, workload.Column.IsKey) }
+
+// neverEmpty reports whether it must. The newest reading alone can be asked for with no aggregate.
+func (t *table) neverEmpty() bool {
+	return t.ungrouped() && slices.ContainsFunc(t.columns, func(c workload.Column) bool {
+		return c != workload.ColumnLastTime && c != workload.ColumnLastValue
+	})
+}
 
 // names returns the names that a column may hold, or nil if it holds no names.
 func (t *table) names(column workload.Column) []string {
