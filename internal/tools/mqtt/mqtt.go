@@ -135,7 +135,7 @@ func (s *subscriber) serve(ctx context.Context, c *connection) error {
 		}
 		if b != nil {
 			if err := s.poster.save(saving, b); err != nil {
-				return fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved", err)
+				return fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
 			}
 			c.acknowledge(b.packetIDs)
 		}

@@ -294,6 +294,25 @@ func TestNothingIsAcknowledgedThatNoTableTakes(t *testing.T) {
 	})
 }
 
+func TestNothingIsAcknowledgedToATableOfAnotherType(t *testing.T) {
+	for table, value := range map[string]string{"text_readings": "1", "lone": `"on"`} {
+		t.Run(table, func(t *testing.T) {
+			r := newRig(t, "json", "+/+/+")
+			r.rows("CREATE TABLE text_lone (taken int)")
+			r.rows("CREATE TABLE lone (LIKE readings INCLUDING ALL)")
+			r.config.Table, r.config.ClientID = table, "mine"
+			r.mustStart().Send("p/l/d", `{"ts": 1710324000, "state": `+value+`}`)
+			r.await("SELECT count(*)::text FROM shoal.refused_lines", "1")
+			if counts, err := r.stop(); !strings.Contains(fmt.Sprint(err), "--table") || !strings.Contains(fmt.Sprint(err), "--client-id mine") {
+				t.Fatalf("got %+v, %v", counts, err)
+			}
+			r.config.Table = "readings"
+			r.mustStart()
+			r.await(everything, "p/l/d state 0 "+strings.ReplaceAll(value, `"`, "'"))
+		})
+	}
+}
+
 func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 	r := newRig(t, "json", "+/+/+")
 	dir := t.TempDir()

@@ -81,6 +81,13 @@ func (p *poster) save(ctx context.Context, b *batch) error {
 			if why, ofTable := strings.CutPrefix(bad.Reason, fmt.Sprintf("table %q ", p.table)); ofTable && (strings.HasPrefix(why, "does not hold readings") || strings.HasSuffix(why, "takes no readings")) {
 				return fmt.Errorf("the table %q takes no readings; create one with (LIKE readings INCLUDING ALL)", p.table)
 			}
+			if strings.HasSuffix(bad.Reason, fmt.Sprintf("table %q holds text", p.table)) {
+				return fmt.Errorf("the table %q takes no numbers; give --table one of numbers, whose companion gets the strings", p.table)
+			}
+			// A stray string must not stop a table's numbers.
+			if p.counts.Saved+int64(r.Saved) == 0 && strings.HasSuffix(bad.Reason, fmt.Sprintf("table %q has no companion for text", p.table)) {
+				return fmt.Errorf("the table %q takes no strings; give --table one that has a companion for text", p.table)
+			}
 			p.note(bad.Reason)
 		}
 		p.counts.Saved, p.counts.Rejected, p.counts.Refused = p.counts.Saved+int64(r.Saved), p.counts.Rejected+int64(r.Rejected), p.counts.Refused+int64(r.Malformed+r.Refused)
