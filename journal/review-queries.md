@@ -35,3 +35,29 @@ Four kinds took 3 to 7 ms because they read every reading, and now use summaries
 | The time of each device's peak, by `DISTINCT ON` | 11 |
 
 `sum(value * value)` could come from the variance. I left it, since whole numbers would then stop adding up exactly.
+
+## Charts of bursts that are days apart
+
+A line's chart pays for each empty bucket if its devices' readings in memory are bursts that lie days apart. This is **not fixed**, and `aa28e93` has it too.
+[attempts/sparse-charts.patch](attempts/sparse-charts.patch), on `8df783bc`, removes most of the cost. It came too late for the release.
+
+The index takes its step from the rate within a burst, so a bucket page holds a single bucket. Once a column has any page, which here is from the fourth query on, `hasParts` guesses that shorter pages
+can stand in for every missing bucket page. Each bucket then lists its parts, finds none, and passes over all the slots. `addParts` took 94% of the profile.
+With the patch, a search that finds no parts skips as many of the next missing pages as have had none, and those are read in one pass.
+
+One node held 90,000 readings: 300 devices over 50 days, each with three sensors of 100 readings 1 ms apart. The three programs ran in turn, three times, on three busy cores.
+These are the least and the most of 21 queries, in ms.
+
+| Chart | `aa28e93` | `8df783bc` | With the patch |
+| --- | --- | --- | --- |
+| 7 days by the minute | 387 to 545 | 341 to 460 | 8 to 19 |
+| 11 days by the minute | 650 to 851 | 533 to 785 | 10 to 25 |
+| 30 days by the hour | 37 to 49 | 23 to 41 | 2 to 6 |
+| 30 days by the day | 3 to 6 | 2 to 5 | 1 to 3 |
+
+The patch still lists each empty bucket and counts its miss. Over 850 repeats the 11-day chart slowed to 30 to 40 ms, probably because pages of empty buckets get built and break up the runs.
+Longer bucket pages for sparse tiles might remove both costs. I did not try that.
+
+With the patch, the tests of `series`, `TestRandomHistories` and the index's tests of exactness pass. So does a new one, which compares random windows of bursts with the model and reaches the new branch.
+A run of all the random histories was stopped after two minutes on busy cores, with no result. The timed queries were compared only by their numbers of rows.
+Not tested: the cost to dense, live charts, where a skipped page may have had parts; the speed of bursts that are archived or sealed; the race detector; the SQL suites; and faults.
