@@ -114,6 +114,93 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check of release 0.4.0
+
+A model that wrote none of the product's code made these runs, on one 32-core machine. **The clusters kept their folders on tmpfs.** The standard runs are unchanged, and every run that was begun is listed.
+In the two full checks each run had cores of its own: six, or two if it was starved or a script.
+
+### What it adds to the promises
+
+| # | Promise | Checked by |
+| --- | --- | --- |
+| 75 | With the default periods of sealing, merging, flattening and idleness, hours of plain use stay exact | `soak`: live gateways that drop out and replay, corrections, a table that expires into a roll-up, backups, restarts and lost disks, beside an exact model |
+| 76 | A write or definition behind a lock is refused within 2 s too | `first`, `new`, `shoal torture` |
+| 77 | Local days, shifts, roundings and lists that are answered from summaries are PostgreSQL's | `spell`: random queries of ten dense weeks around a change of the clocks |
+| 78 | Deleted readings stay gone when one leader merges and another flattens | `fuzz`, which found that bug and which I did not write. My `thrash` does not show it |
+| 79 | A kill during a start ends no young snapshot | `restarted`, `marks` |
+
+Only their authors' tests check that a write to a renamed table or column is refused, that a clone with its memory deletes nothing, and that a restore outlasts a lost reply.
+**One promise became weaker:** a large write first waits for any node that holds it, before its 2 s count. That was added after the simulation saw a refusal at 2.02 s.
+
+### At `8df783bc`, the last change to a node
+
+The seed was 80559, and 71903 for `first`, `new` and `fuzz`. **No run showed a violation. One was inconclusive.**
+
+| Run | Result |
+| --- | --- |
+| `veltra`: the full load on six nodes and 14 cores, under 20 faults | Passed: 3.8 million answers, 161 million readings audited, and the replicas agreed |
+| `hubs` | **Inconclusive**: it had no violation in 279,587 writes, but one fault did not count, as its range's voters may have changed. It was not run again |
+| `first`, `later`, `bench`, `new`, `sealed`, and all of `shoal torture` | Passed. A second `first` did not start, as its folder existed |
+| The four starved runs | Passed, with no late reply |
+| Six upgrades, two from each release | All whole |
+| `years` twice, once with a bucket; `cycles` twice; `late`, `rollups`, `access`, `differ`, `spell`, `sockets`, `fuzz` | Passed |
+| The cases of the known bugs | 118 of 119 were right, and one could not tell |
+| `soak` with default periods, 4103 and 4106, on shared cores | Passed: 151 and 136 minutes, 277,000 answers, 17 restores and 16 lost disks. They began on `0dd6ed94` and `297199a1`, and spent their last half hour on this commit |
+| At `251a6149`, which changes only the benchmark and the MQTT subscriber: 75 s of both under faults, and 45 s of the fault that `hubs` had missed | Passed |
+
+`veltra` is not judged on speed. Its worst second had a p99 of 8 to 108 ms under a kill, a pause or a lost disk, and **three of those nine faults passed 100 ms**. At `02fbb176` one lost disk gave 757 ms, just after all disks had stalled.
+
+Not repeated at this commit: `marks`, `reboots`, `restarted`, `standing`, passed clients, 136 nodes and `idle`.
+Not checked at all: real disks, power cuts, separate machines, Amazon's S3, and a rolling upgrade between two builds.
+
+### At `02fbb176`
+
+The seed was 62417. **No run had a wrong answer or a lost write. Three failed.**
+
+| Run | Result |
+| --- | --- |
+| `first` | **Failed**: one refusal took 2.92 s. By the logs it was an `INSERT` behind the lock of a `DROP` that a partition had ended. Fixed in `7c75cb59` |
+| `hubs` | **Failed**: one small scan had no reply in 5 s, of which it queued for 3. Its 18 nodes saturate six cores, which is a known issue. That cause is not proved, and nothing was changed |
+| 136 nodes | **Failed** to recover within a minute after two hubs were killed. Connections that other nodes had passed to those broke, as the promises say, and the checker's probe drops only one such connection in each pass. It was not run again |
+| `veltra`, on 16 cores, under 18 faults | Passed: 3.8 million answers, 163 million readings audited, and the replicas agreed |
+| `later`, `bench`, `new`, `marks`, `reboots`, `restarted`, `sealed`, `standing`, passed clients, and all of `shoal torture` | Passed |
+| The four starved runs | Passed. Four late replies were not judged |
+| Nine upgrades; `reopen`; `years`, begun on 0.3.0 | All whole |
+| `years` three times, `cycles` twice, `late`, `rollups`, `access`, `differ`, `spell`, `soak`, `idle`, `manylines`, `schemas`, `bodies`, `sockets`, `restarts`, `fulldisk`, drains | Passed. One restore of 21 ended on a refused connection, under faults |
+| The cases of the known bugs | 118 of 119 were right. One could not tell, as at 0.3.0 |
+
+**These runs missed bugs that this commit had, and that others found.** Deleted readings could come back after a change of leaders (`44089667`), and a restore could drop readings that a retention only hid (`42c8a3f8`).
+I wrote `thrash` for the first, and it passed three times without the fix. The earlier runs also missed a write that went to a renamed table (`5686993f`), an empty `CREATE TABLE AS` (`9f338184`), and a restore that dropped a roll-up (`82eb475d`).
+Fresh fuzzers that combine features found more than this check's repeated runs did.
+
+### As changes landed
+
+All these shared their cores.
+
+| Code | Run, and its seed | Result |
+| --- | --- | --- |
+| `0dd6ed94` | `years` and `cycles`, 4101; `soak` with short periods, 4102 and 4104 | Passed |
+| `e48ba33d` | `idle`, 4105; `fulldisk`; `DROP` beside an outage | The first two passed. One `DROP` of 18 was refused **late**, after 2.06 s, at a load of 50 |
+| `297199a1` | Four kinds of clone; `years` with a bucket, 4107 | Passed |
+| `83e0193f` | `soak` with the race detector, 4108 | No race. **Failed** by my mistake: the writer fell behind a retention of 40 s, so its readings were rightly rejected |
+| `c56ed0f6` | `differ`, 4109 | **Failed**: a covariance of values near 10¹⁵⁰ overflowed, where PostgreSQL's and 0.3.0's did not. Fixed in `3a704d5d` |
+| The same | `years`, 4109; `spell`, 4110 | Passed |
+| `3a13b29d`; `2cad8f54` | `spell`, 4111, `access` and `sockets`; `spell` and `cycles`, 4112 | Passed |
+| `2bf1b9a0`; `859acc3c` | `thrash`, 4113 to 4115; 4116 | Passed |
+
+### Changed and removed tests
+
+| Test | Finding |
+| --- | --- |
+| `TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` | Looser: voters may serve 27 of about 450 reads, where it was 10. They serve exactly 27. Its limits on time and snapshots stand |
+| `TestAdoptions` | Looser: any fault restarts a bulk step's 2 s. Over 300 seeds, 12 of the 21 steps that took over 1.4 s were still timed from their arrival |
+| `TestAWriteBehindALockHasOneDeadlineForAllItsOutages` | Its write outwaits a lock of 1.3 s, where it was 3 s, as the product now does. The limit of 2 s covers more cases |
+| The benchmark's checker | It accepts no row for the newest of no readings, and still refuses that if there is one |
+| Counts of hubs and copies, the lead's bounds, the balancer's uneven hosts, marks after a restart, gossip, whole nodes' power cuts, pacing | As strict, or stricter |
+
+Of the 106 tests that have gone since 0.3.0, I traced twelve to their commits. Each lost its mechanism or has a successor, though I compared most successors only by name.
+The storage package's random histories all start unmigrated, so they never begin as a new cluster does.
+
 ## The check of beats, idle sensors and adoption
 
 A model that wrote none of the product's code made these runs, on one 32-core machine whose shared cores other work kept at a load of 25 to 170. **The clusters kept their folders on tmpfs**, except in the rolling upgrades.
@@ -141,7 +228,7 @@ The standard runs are unchanged. Every run that was begun is listed.
 | **A wrong status.** After a restart of `shoal mqtt`, a Sparkplug metric with no quality stayed `STALE` for ever. A flapping edge node had 74 of 766 values rejected as late. Stored statuses were late too, and a birth made a false conflict | Fixed in `76886a50`. A kill of the command still loses the value in flight, as the manual says |
 | With `--pass-clients`, draining a hub failed up to 172 queries that were sent to other nodes | The promises say so. `shoal local` sets it only from 128 nodes |
 | Backups outlasted the checker's limit, and their leases kept 37,000 files on a node, where the cluster had 800 live ones. Two reads had no reply for 45 s | `sealed` passed at `48c7de42`, which reads distant chunks ahead. That this was the cause is not proved |
-| On full disks a large `INSERT ... SELECT` gets `40003`, and not `53100`. One restore of 43 ended with a bare `conn closed` under faults | Not fixed, as far as I know |
+| On full disks a large `INSERT ... SELECT` gets `40003`, and not `53100`. One restore of 43 ended with a bare `conn closed` under faults | Fixed later, in `ac7ff149` and `297199a1` |
 
 **These checks missed three faults, which others found.** None was released. Increments went to the wrong columns after two restarts, which lost readings (`711c7b16`). A folder of an unreleased build lost its segments' names at its second start (`48c7de42`).
 A roll-up remembered unsealed readings (`b23a04c4`). The first was present in every passing run at `75a6ecf6`. It needs two saves and two starts with no new name or split between them, which my loads probably never gave.
@@ -162,7 +249,7 @@ All these shared their cores, at a load of up to 110, much of it from my own run
 | `80dc49ee` | `first`, 90533 | Passed: 260,164 writes |
 | With marks kept through a start that is killed | 90 s of restarts and kills of all nodes, 90533 | Passed. It is not known to fail without that change |
 
-**A `DROP` can still be refused late.** Both of those were retries, and probably waited for the lock that a failed attempt had left. It is a [known issue](../docs/reference/known-issues.md).
+**A `DROP` could still be refused late.** Both of those were retries, and probably waited for the lock that a failed attempt had left. That was fixed in `cff28cb7`.
 
 Not repeated after `75a6ecf6`: `veltra`, `later`, `bench`, the starved runs and the tests on two cores. `standing` was not repeated after it failed.
 Not checked at all: power cuts, separate machines, over 136 nodes, Amazon's S3, and the default periods of sealing and idleness over hours.
