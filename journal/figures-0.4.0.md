@@ -11,6 +11,7 @@ A run counts as starved if the machine's cores waited over 100 s in all for the 
 | Repair | `02fbb17` | No |
 | `control-room`, `ragged`, a fifth, the flood | `bc9fd41` | Yes |
 | `calm`, `round-flushes`, `backlogs` | `a042765` | Yes |
+| `costly-queries`, `cpu-shortage` | `8df783b` | Yes |
 | `bench-cold year`: one run over two lines, on 16 cores | `11f2719` | No |
 | All others | Earlier ones of this release | No |
 
