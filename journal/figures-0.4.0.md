@@ -12,6 +12,7 @@ A run counts as starved if the machine's cores waited over 100 s in all for the 
 | `control-room`, `ragged`, a fifth, the flood | `bc9fd41` | Yes |
 | `calm`, `round-flushes`, `backlogs` | `a042765` | Yes |
 | `costly-queries`, `cpu-shortage` | `8df783b` | Yes |
+| `veltra`, and the most queries. 0.3.0 failed the first step of those, probably for its short warm-up | `251a614`, the last change of code | Yes |
 | `bench-cold year`: one run over two lines, on 16 cores | `11f2719` | No |
 | All others | Earlier ones of this release | No |
 
@@ -24,7 +25,7 @@ The check took every answer without keys for an aggregate, which always has one.
 
 **A fifth of the load costs more than single runs had said.** One on eight cores had 1.9. On 32, it takes 2.6 to 2.9.
 
-**Memory is still above 0.3.0's.** These are GiB, with two minutes loaded:
+**Memory is below 0.3.0's under `veltra`, but not under other loads.** These are GiB, with two minutes loaded:
 
 | | 0.3.0 | `bc9fd41` |
 | --- | --- | --- |
