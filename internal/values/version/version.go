@@ -9,6 +9,9 @@ import "fmt"
 // Cluster numbers what nodes may send each other and store. Each release that adds to that has the next number.
 type Cluster uint32
 
+// V6 is the version that release 0.5.0 adds.
+const V6 Cluster = 6
+
 // Program describes one build of the program.
 type Program struct {
 	// Release has a section in CHANGELOG.md.
@@ -18,7 +21,7 @@ type Program struct {
 }
 
 // Own returns the program that is running.
-func Own() Program { return Program{Release: "0.4.0", Oldest: 5, Newest: 5} }
+func Own() Program { return Program{Release: "0.5.0", Oldest: 5, Newest: 6} }
 
 // String is for messages. The releases up to 0.3.0 do not name themselves.
 func (p Program) String() string {
