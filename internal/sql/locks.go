@@ -77,7 +77,7 @@ func (t *transaction) checkUnread(removed []*catalog.Table) error {
 	if i < 0 || t.snapshot.Catalog == nil {
 		return nil
 	}
-	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a REPEATABLE READ transaction cannot drop, rename or truncate table %q, which it has read", removed[i].Name)
+	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a REPEATABLE READ transaction cannot drop, rename or truncate table %q or its columns once it has read that", removed[i].Name)
 	err.Hint = "That would destroy rows which its snapshot does not show. Use READ COMMITTED, and LOCK TABLE before reading it."
 	return err
 }

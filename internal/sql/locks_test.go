@@ -279,3 +279,49 @@ func TestCreateTableAsRunsOnceBesideAClaimOnItsName(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryLockHoldsUntilTheLastStepOfItsCommit(t *testing.T) {
+	for _, lock := range []string{
+		"ALTER TABLE t RENAME TO busy; ALTER TABLE busy RENAME TO t", "SAVEPOINT s; TRUNCATE t; ROLLBACK TO s", "SAVEPOINT s; LOCK t; ROLLBACK TO s",
+		"ALTER TABLE t RENAME v TO w", "ALTER TABLE t RENAME v TO w; ALTER TABLE t RENAME w TO v", "ALTER TABLE t DROP v",
+	} {
+		for _, also := range []string{"SELECT", "DROP TABLE work_orders", "LOCK equipment", "ALTER TABLE t ADD more int", aReading} {
+			c := sqltest.New(t)
+			s := c.Session(t)
+			s.Must("CREATE TABLE t (id int PRIMARY KEY, v int)")
+			s.Must("BEGIN; " + lock + "; " + also + "; INSERT INTO t VALUES (1)")
+			c.BeforeWrite = func() error {
+				if c.Catalog().LockHolder(c.Catalog().Tables["t"].ID) == 0 {
+					t.Errorf("after %s; %s, the table was free before the commit's last step", lock, also)
+				}
+				return nil
+			}
+			s.Must("COMMIT")
+			c.BeforeWrite = nil
+			expect(t, c.Session(t), "INSERT INTO t VALUES (2); SELECT sum(id) FROM t", "3")
+		}
+	}
+}
+
+// barrierCounter counts the tables whose barriers are raised.
+type barrierCounter struct {
+	*sqltest.Cluster
+	raised int
+}
+
+func (c *barrierCounter) Barrier(ctx context.Context, tables []*catalog.Table) error {
+	c.raised += len(tables)
+	return c.Cluster.Barrier(ctx, tables)
+}
+
+func TestRenamingOrDroppingAColumnEndsTheWritesUnderWay(t *testing.T) {
+	for change, want := range map[string]int{"RENAME v TO w": 1, "DROP v": 1, "DROP v, ADD v bigint": 1, "ADD w int": 0} {
+		c := &barrierCounter{Cluster: sqltest.New(t)}
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c})
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (id int PRIMARY KEY, v int)")
+		if s.Must("ALTER TABLE t " + change); c.raised != want {
+			t.Errorf("%s raised %d barriers, want %d", change, c.raised, want)
+		}
+	}
+}

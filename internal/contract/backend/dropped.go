@@ -41,7 +41,7 @@ func CheckNames(named, c *catalog.Catalog, tables ...catalog.TableID) error {
 		case old == nil || now == nil:
 		case old.Name != now.Name:
 			return errLocked("table %q was renamed while it was being written", old.Name)
-		case !slices.EqualFunc(old.Columns, now.Columns[:min(len(old.Columns), len(now.Columns))], func(a, b catalog.Column) bool { return a.Name == b.Name }):
+		case !now.KeepsColumnsOf(old):
 			return errLocked("a column of table %q was dropped or renamed while it was being written", old.Name)
 		}
 	}
@@ -53,6 +53,23 @@ type namedKey struct{}
 // NamedIn returns the context of writes whose client named their tables in a stored catalog.
 func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
 	return context.WithValue(ctx, namedKey{}, c)
+}
+
+type holderKey struct{}
+
+// Holding returns the context of changes to readings that pass the locks of one pending transaction, which is their own.
+func Holding(ctx context.Context, holder uint64) context.Context {
+	if holder == 0 {
+		return ctx
+	}
+	return context.WithValue(ctx, holderKey{}, holder)
+}
+
+// AdmitReadings is AdmitWrite for any change to readings or rejected readings. No barrier stops those, so they
+// are checked again once they are visible.
+func AdmitReadings(ctx context.Context, c *catalog.Catalog, tables ...catalog.TableID) error {
+	holder, _ := ctx.Value(holderKey{}).(uint64)
+	return AdmitWrite(ctx, c, holder, tables...)
 }
 
 // AdmitWrite is CheckTables and CheckNames, and also fails if a transaction other than holder, which may be 0, has locked one

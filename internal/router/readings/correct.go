@@ -36,7 +36,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 		return err
 	}
 	defer w.admission.EndWrite()
-	s := readingStream{writer: w}
+	s := readingStream{writer: w, tables: []catalog.TableID{table}}
 	err := errFlattened
 	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
 		err = s.delete(ctx, snapshot, table, doomed)
@@ -50,8 +50,8 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, s.large), s.highest); err != nil {
 		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
 	}
-	if err := s.oldest.check(w.asker.NewestCatalog(), s.highest, s.highest); err != nil {
-		return ask.Unknown("the readings are deleted, but not all are known to have left the roll-ups", err)
+	if err := s.confirm(ctx); err != nil {
+		return ask.Unknown("the readings are deleted, but a copy of their table or a roll-up may still have them", err)
 	}
 	return nil
 }
@@ -90,7 +90,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	if err := work.checkSize(); err != nil {
 		return err
 	}
-	if err := backend.AdmitWrite(ctx, w.asker.NewestCatalog(), 0, table); err != nil {
+	if err := s.checkLocks(ctx); err != nil {
 		return err
 	}
 	for _, sensor := range work.Sensors {

@@ -51,6 +51,9 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		for j := range readings[i] {
 			readings[i][j].Table = keptIn
 		}
+		if err := backend.AdmitReadings(ctx, s.writer.asker.NewestCatalog(), keptIn); err != nil {
+			return nil, err
+		}
 		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
 		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
 		var err error
@@ -141,12 +144,16 @@ func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 // RemoveRejected deletes the rows of rejected readings, as backend.Corrector describes.
 func (w *Writer) RemoveRejected(ctx context.Context, since topology.Stamp, readings []backend.Reading) error {
 	large := len(readings) > largeReadings
-	s := readingStream{writer: w, large: large, bulk: large}
+	s := readingStream{writer: w, large: large, bulk: large, tables: backend.TablesOf(nil, readings)}
 	ctx = deadline.WithArrival(ctx, w.scheduler, large)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	for wave, rest := asSaved.firstChunks(readings); len(wave) > 0; wave, rest = asSaved.firstChunks(rest) {
-		if err := s.log(ctx, &unrejects{appends{readings: wave}, since}, since, spanOf(wave)); err != nil {
-			return err
+		err := s.checkLocks(ctx)
+		if err == nil {
+			err = s.log(ctx, &unrejects{appends{readings: wave}, since}, since, spanOf(wave))
+		}
+		if err != nil {
+			return s.explain(err)
 		}
 	}
 	return s.Finish(ctx)

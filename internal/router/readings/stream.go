@@ -97,12 +97,22 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
-	// No barrier stops readings, so those that a lock has overtaken are not acknowledged.
-	newest := s.writer.asker.NewestCatalog()
-	if err := cmp.Or(backend.AdmitWrite(ctx, newest, 0, s.tables...), backend.AdmitWrite(ctx, newest, 0, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest)); err != nil {
+	if err := s.confirm(ctx); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
+}
+
+// confirm fails if a lock or a roll-up's freezing may have overtaken the stream's changes, which are visible.
+// Nothing stops such changes, so they must not be acknowledged.
+func (s *readingStream) confirm(ctx context.Context) error {
+	newest := s.writer.asker.NewestCatalog()
+	return cmp.Or(backend.AdmitReadings(ctx, newest, s.tables...), backend.AdmitReadings(ctx, newest, s.rejectedInto...), s.oldest.check(newest, s.highest, s.highest))
+}
+
+// checkLocks fails unless the stream may change its tables.
+func (s *readingStream) checkLocks(ctx context.Context) error {
+	return backend.AdmitReadings(ctx, s.writer.asker.NewestCatalog(), s.tables...)
 }
 
 // admit runs the work on a batch once it is its turn.
@@ -118,7 +128,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	}
 	s.since = cmp.Or(s.since, snapshot.Stamp)
 	s.tables = backend.TablesOf(s.tables, readings)
-	if err := backend.AdmitWrite(ctx, w.asker.NewestCatalog(), 0, s.tables...); err != nil {
+	if err := s.checkLocks(ctx); err != nil {
 		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)

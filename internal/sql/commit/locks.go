@@ -14,8 +14,8 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// A statement that drops or truncates a table locks it in the catalog until its transaction ends. The lock admits no other's
-// write, and a barrier ends those that are under way. So none is acknowledged and then destroyed. Queries never wait.
+// A statement that drops, truncates or renames a table or a column locks the table in the catalog until its transaction ends. The lock admits
+// no other's write, and a barrier ends those that are under way. So none is acknowledged and then destroyed. Queries never wait.
 
 const (
 	// A write waits for another transaction's locks until its request is lockWait old, and a definition, which has more steps,

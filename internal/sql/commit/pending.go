@@ -41,7 +41,7 @@ func (p *Pending) Holder() uint64 {
 	return p.key
 }
 
-// named lists the tables that stay locked until the commit, whether or not it removes them.
+// named lists the tables that LOCK TABLE has named.
 func (p *Pending) named() []catalog.TableID {
 	if p == nil {
 		return nil
@@ -49,7 +49,7 @@ func (p *Pending) named() []catalog.TableID {
 	return p.explicit
 }
 
-// Name keeps a table that is locked so until the commit.
+// Name says that LOCK TABLE has named a table.
 func (p *Pending) Name(table *catalog.Table) {
 	if p.Holds(table) {
 		p.explicit = append(p.explicit, table.ID)

@@ -53,10 +53,10 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.draft, v.truncated = v.draft.Renumbered(ids), slices.Sorted(maps.Values(ids))
+	v.draft = v.draft.Renumbered(ids)
 	added := slices.DeleteFunc(slices.Clone(v.Writes.Mutations()), func(m backend.Mutation) bool { return ids[m.Table] == 0 })
 	v.Writes.discard(func(id catalog.TableID) bool { return ids[id] != 0 })
-	for _, id := range v.truncated {
+	for _, id := range slices.Sorted(maps.Values(ids)) {
 		stored := v.Base.TableByID(id)
 		err := v.session.ListRows(ctx, snapshot, stored, func(id RowID, excess int) {
 			v.Writes.SetRow(id, backend.Mutation{Old: []types.Value{}, Seen: snapshot.Stamp, StoredExcess: excess})

@@ -22,7 +22,8 @@ import (
 // they go in an order in which nothing is destroyed until all that may replace it is stored:
 //
 //  1. The commit becomes pending in the catalog. Its new tables get ids but no names, and no other
-//     definition can come in the way of its own. The tables that it will destroy are locked already.
+//     definition can come in the way of its own. The tables that it will destroy are locked already,
+//     and every lock lasts until the last step.
 //  2. Its rows are checked and held.
 //  3. Whatever its writes need of the definitions is stored, and then its readings.
 //  4. Its rows are committed, all at once.
@@ -40,8 +41,6 @@ type saver struct {
 	defined bool
 	// fresh lists the pending tables. Nobody else can see what is written to them.
 	fresh []catalog.TableID
-	// truncated lists the tables whose rows it deletes.
-	truncated []catalog.TableID
 	// saved names the parts that others can see already, and inDoubt says that they may see one more.
 	saved      []string
 	inDoubt    bool
@@ -93,13 +92,21 @@ func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) e
 
 // begin takes the first step. If the transaction has nothing but definitions, that stores them.
 func (v *saver) begin(ctx context.Context) error {
-	if v.draft = v.Draft(); v.Catalog == nil || len(v.draft.Removed())+len(v.Pending.named()) == 0 {
-		// Its locks were taken under savepoints that it has rolled back to.
+	if v.Pending != nil && len(v.Pending.locked) == 0 {
+		// The statement that asked for its locks has failed.
 		v.abandon(ctx, backend.Forever)
 	}
 	if v.Catalog == nil {
-		return nil
+		if v.Pending == nil {
+			return nil
+		}
+		// It has rolled back its definitions, but its writes may rest on their locks.
+		v.Base = v.session.NewestCatalog()
+		v.Catalog = v.Base
+	} else {
+		v.defined = v.Pending != nil || v.Writes.Empty() || len(v.Draft().Subjects()) > 0
 	}
+	v.draft = v.Draft()
 	if err := cmp.Or(v.discardWrites(), v.checkDropped(), v.deleteEmptied(ctx)); err != nil {
 		return err
 	}
@@ -113,10 +120,9 @@ func (v *saver) begin(ctx context.Context) error {
 		if err == nil {
 			v.forgetPending()
 		}
-		v.defined = true
 		return err
 	}
-	if v.Pending == nil && len(v.draft.Subjects()) == 0 {
+	if v.Pending == nil && !v.defined {
 		return nil
 	}
 	var ids map[catalog.TableID]catalog.TableID
@@ -127,13 +133,13 @@ func (v *saver) begin(ctx context.Context) error {
 			return err
 		}
 		return v.record(v.Work, c, func(p *catalog.Pending) {
-			p.Changes, p.Subjects, p.Locked = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects()), slices.Concat(v.truncated, v.Pending.explicit)
+			p.Changes, p.Subjects = numbered.Changes(), slices.Concat(p.Subjects, numbered.Subjects())
 		})
 	})
 	if err != nil {
 		return unseen(err)
 	}
-	v.draft, v.fresh, v.defined, v.Pending.recorded = v.draft.Renumbered(ids), slices.Collect(maps.Values(ids)), true, true
+	v.draft, v.fresh, v.Pending.recorded = v.draft.Renumbered(ids), slices.Collect(maps.Values(ids)), true
 	v.Writes.renumber(ids)
 	return nil
 }
@@ -296,7 +302,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.Writes.Readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.Writer.WriteReadings(ctx, v.Writes.Readings, backend.WriteOptions{})
+	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{})
 	if v.Pending == nil || v.visible(backend.TablesOf(nil, v.Writes.Readings)) {
 		err = v.note("readings", err)
 	} else {

@@ -230,7 +230,7 @@ func (c *Cluster) WriteReadings(ctx context.Context, readings []backend.Reading,
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(ctx, c.Catalog(), 0, backend.TablesOf(nil, readings)...); err != nil {
+	if err := backend.AdmitReadings(ctx, c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {

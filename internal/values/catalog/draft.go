@@ -71,14 +71,20 @@ const settingsSubject, usersSubject Subject = "the cluster's settings", "the use
 
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
-// Removed lists the stored tables that the draft drops, replaces or renames, by name.
+// Removed lists the stored tables that the draft drops, replaces or renames, in whole or in one of their columns, by name.
+// Those are the ones that it must lock.
 func (d Draft) Removed() (tables []*Table) {
 	for _, name := range slices.Sorted(maps.Keys(d.Base.Tables)) {
-		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID) {
+		if old, next := d.Base.Tables[name], d.Edited.Tables[name]; old.ID < FirstPrivateID && (next == nil || next.ID != old.ID || !next.KeepsColumnsOf(old)) {
 			tables = append(tables, old)
 		}
 	}
 	return tables
+}
+
+// KeepsColumnsOf reports whether no column of an earlier version of the table has been renamed or dropped.
+func (t *Table) KeepsColumnsOf(old *Table) bool {
+	return slices.EqualFunc(old.Columns, t.Columns[:min(len(old.Columns), len(t.Columns))], func(a, b Column) bool { return a.Name == b.Name })
 }
 
 // Subjects lists what the draft changes, and what its views and sequences rely on. Two drafts that share
