@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,8 +20,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-func exportPages(view *View, from int64, pageBytes int) (pages []*export.Page, _ error) {
-	for cursor := (export.Cursor{Table: readingsTable, Stamp: view.stamp, From: from, Span: view.span}); !cursor.Done(); {
+func exportPages(view *View, cursor export.Cursor, pageBytes int) (pages []*export.Page, _ error) {
+	for cursor.Table, cursor.Stamp, cursor.Span = readingsTable, view.stamp, view.span; !cursor.Done(); {
 		rest, err := view.source.Open(Read{Span: cursor.Span, Stamp: view.stamp})
 		if err != nil {
 			return nil, err
@@ -36,24 +37,18 @@ func exportPages(view *View, from int64, pageBytes int) (pages []*export.Page, _
 	return pages, nil
 }
 
-// verifyAdoption restores a view's export into a new store, with every step repeated, and compares that with the model.
-func (w *world) verifyAdoption(view *View) error {
-	pages, err := exportPages(view, w.cutoff, 1<<(8+view.stamp%11))
-	if errors.Is(err, ErrRetired) || errors.Is(err, ErrTooOld) {
-		return nil // Only the open view can still read that stamp.
-	} else if err != nil {
-		return err
-	}
+const restoredAt topology.Stamp = 10
+
+// restorePages gives a store's export to a new one, with every step repeated. The caller closes that.
+func restorePages(t testing.TB, source *Store, pages []*export.Page) *Range {
 	folder := must(segment.OpenFolder(vfs.NewMem(), "segments"))
 	store := must(Open(Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: folder}))
-	defer store.Close()
 	r := store.Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	r.sealed = &sealed.State{Spans: keyspace.Runs{r.span}}
-	const stamp topology.Stamp = 10
 	adopt := func(a command.Adoption) {
-		a.Table, a.Deadline = readingsTable, stamp
-		if result := apply(r, stamp, a.Encode(nil)); result.Status != command.Done {
-			w.t.Fatalf("an adoption gives %+v", result)
+		a.Table, a.Deadline = readingsTable, restoredAt
+		if result := apply(r, restoredAt, a.Encode(nil)); result.Status != command.Done {
+			t.Fatalf("an adoption gives %+v", result)
 		}
 	}
 	var batch export.Batch
@@ -61,17 +56,17 @@ func (w *world) verifyAdoption(view *View) error {
 		batch.Add(page)
 	}
 	for _, step := range batch.Steps() {
-		check(w.t, step(view.store.options.Segments, view.store.segments(nil), func(f export.File) error {
+		check(t, step(source.options.Segments, source.segments(nil), func(f export.File) error {
 			before := len(r.sealed.Entries)
 			for range 2 {
-				file, frames := segment.File{Ref: segment.Ref{ID: f.ID.Sibling(), Bytes: f.Bytes}, Deadline: stamp}, make([]byte, f.Bytes)
-				check(w.t, f.Source.ReadFrames(f.Ref, frames, 0))
+				file, frames := segment.File{Ref: segment.Ref{ID: f.ID.Sibling(), Bytes: f.Bytes}, Deadline: restoredAt}, make([]byte, f.Bytes)
+				check(t, f.Source.ReadFrames(f.Ref, frames, 0))
 				file.Relabel(frames, 0)
-				check(w.t, folder.Fetch(file, segment.Memory(frames), func(int) error { return nil }))
+				check(t, folder.Fetch(file, segment.Memory(frames), func(int) error { return nil }))
 				adopt(command.Adoption{Entries: []sealed.Entry{{File: file, Span: f.Span, Window: f.Window}}})
 			}
 			if len(r.sealed.Entries) != before+1 {
-				w.t.Fatalf("a file that came twice has made %d entries", len(r.sealed.Entries)-before)
+				t.Fatalf("a file that came twice has made %d entries", len(r.sealed.Entries)-before)
 			}
 			return nil
 		}))
@@ -80,15 +75,28 @@ func (w *world) verifyAdoption(view *View) error {
 		adopt(command.Adoption{Sensors: sensors})
 		adopt(command.Adoption{Sensors: sensors})
 	}
+	return r
+}
 
-	before, after := openAt(r, stamp-1), openAt(r, stamp)
+// verifyAdoption restores a view's export into a new store, and compares that with the model.
+func (w *world) verifyAdoption(view *View) error {
+	pages, err := exportPages(view, export.Cursor{From: w.cutoff}, 1<<(8+view.stamp%11))
+	if errors.Is(err, ErrRetired) || errors.Is(err, ErrTooOld) {
+		return nil // Only the open view can still read that stamp.
+	} else if err != nil {
+		return err
+	}
+	r := restorePages(w.t, view.store, pages)
+	store := r.store
+	defer store.Close()
+	before, after := openAt(r, restoredAt-1), openAt(r, restoredAt)
 	defer before.Close()
 	defer after.Close()
 	if count := must(countReadings(before)); count != 0 {
 		w.t.Fatalf("a snapshot from before an adoption has %d readings", count)
 	}
 	times, values, stored := map[sensorID][]int64{}, map[sensorID][]float64{}, 0
-	for _, page := range must(exportPages(after, math.MinInt64, math.MaxInt)) {
+	for _, page := range must(exportPages(after, export.Cursor{From: math.MinInt64}, math.MaxInt)) {
 		check(w.t, page.Each(store.segments(nil), func(s *export.Sensor, ownTimes []int64, ownValues []float64) error {
 			id := sensorID{readingsTable, s.Device, s.Name}
 			times[id], values[id] = append(times[id], ownTimes...), append(values[id], ownValues...)

@@ -1,16 +1,15 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"math"
-	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
-	"shoal/internal/storage/rows"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -54,7 +53,7 @@ func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose fun
 	if err == nil {
 		r.reclaimed, err = next, f.flush()
 	}
-	return err
+	return cmp.Or(err, f.unread)
 }
 
 // searchMark says how far a group has been searched.
@@ -72,6 +71,8 @@ type reclaimFinder struct {
 	propose func([]byte) error
 	// found says that the current group has something to free, and waiting that it has a later deletion.
 	found, waiting bool
+	// unread is why some sensor's dictionaries have been left for the next run.
+	unread error
 
 	next            command.Reclamation
 	items, rowBytes int
@@ -119,7 +120,12 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 		return nil
 	}
 	named := command.Reclaimed{Device: b.group.Line.Device(b.layout.Names[device]), Sensor: sensor, Changed: c.Changed}
-	unused, err := b.unusedDictionaries(b.group.SensorPrefix(table, b.layout.Names[device], sensor), c, newest)
+	unused, unread := b.unusedDictionaries(table, sensor, int32(device-b.first), c, newest)
+	if unread != nil {
+		// History that is out of reach must not hold up the other sensors.
+		f.found, f.unread = true, unread
+	}
+	var err error
 	for ; err == nil && len(unused) > reclaimItems; unused = unused[reclaimItems:] {
 		named.Dictionaries = unused[:reclaimItems]
 		err = f.add(b, table, named, rowBytes)
@@ -129,44 +135,6 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 		err = f.add(b, table, named, rowBytes)
 	}
 	return err
-}
-
-// unusedDictionaries returns the first codes of those that only deleted readings use, but never the
-// newest's. newest holds the time of each layer's newest reading.
-func (b *batch) unusedDictionaries(prefix []byte, c *corrections.Row, newest []int64) (codes []int64, _ error) {
-	var found []group.Dictionary
-	err := b.view.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
-		var chain rows.Chain
-		if err := chain.Decode(encoded); err != nil || chain.Empty() {
-			return true, err
-		}
-		var d group.Dictionary
-		err := d.Decode(key, chain.At(noStamp))
-		found = append(found, group.Dictionary{First: d.First, LastUse: d.LastUse})
-		return true, err
-	})
-	if err != nil || len(found) < 2 {
-		return nil, err
-	}
-	// A further layer may have used any dictionary for any time up to its last use.
-	liveFrom := int64(math.MaxInt64)
-	for layer := 1; layer < len(newest); layer++ {
-		if until := c.Dead(layer, noStamp).Leading(); until < newest[layer] {
-			liveFrom = min(liveFrom, until+1)
-		}
-	}
-	if until := c.Dead(0, noStamp).Leading(); c.Flattened != 0 && until < c.MovedThrough {
-		liveFrom = min(liveFrom, until+1)
-	}
-	// Layer 0 has otherwise used each only from the last use of the one before.
-	dead, from := c.Dead(0, noStamp), int64(corrections.Earliest)
-	for _, d := range slices.Backward(found[1:]) {
-		if w, covered := dead.Covering(from); covered && w.To >= min(d.LastUse, newest[0]) && d.LastUse < liveFrom {
-			codes = append(codes, d.First)
-		}
-		from = d.LastUse
-	}
-	return codes, nil
 }
 
 func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Reclaimed, rowBytes int) error {
