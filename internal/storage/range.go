@@ -193,7 +193,7 @@ func (r *Range) applyKind(stamp topology.Stamp, kind command.Kind, encoded []byt
 		return r.appender.applyDeletion(stamp, encoded)
 	case command.Reclaim:
 		return r.appender.applyReclamation(stamp, encoded)
-	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten, command.Archive:
+	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten, command.Archive, command.GiveUp:
 		return r.appender.applySealing(stamp, encoded)
 	case command.Adopt:
 		return r.appender.applyAdoption(stamp, encoded)

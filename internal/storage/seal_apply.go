@@ -33,6 +33,9 @@ func (a *appender) applySealing(stamp topology.Stamp, encoded []byte) (command.R
 	for _, o := range c.Omitted {
 		r.noteOmitted(o, stamp)
 	}
+	if c.Kind == command.GiveUp {
+		a.dropSealed(c.Retired)
+	}
 	// Readers must find the segments before any block goes.
 	r.sealed = next
 	r.publish()

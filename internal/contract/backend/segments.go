@@ -22,11 +22,15 @@ type SegmentStatus struct {
 	// Object is its address if it lies in a bucket, and Missing says that it is not there. Failure says why the bucket that it is in, or due for, cannot be used.
 	Object, Failure string
 	Missing         bool
+	// Unknown makes it stand for whatever segments Span has, since no leader has said which those are.
+	Unknown bool
 }
 
 // Problem says what is wrong with the segment, or is empty.
 func (s SegmentStatus) Problem() string {
 	switch {
+	case s.Unknown:
+		return "unknown, since no leader answers"
 	case s.Missing:
 		return "missing from the bucket"
 	case s.Object != "":

@@ -163,7 +163,8 @@ func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
 // giveUpLost ends once a survey finds nothing more to give up.
 func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, done *Plan) error {
 	noted := map[segment.Ref]bool{}
-	return untilSettled(ctx, func() error {
+	var refusal error
+	err := untilSettled(ctx, func() error {
 		found, err := s.survey(ctx, lostNodes)
 		if err != nil {
 			return err
@@ -171,6 +172,9 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		lost, err := s.findLost(ctx, found, makePlan(lostNodes, found))
 		if len(lost) == 0 {
 			return err
+		}
+		if refusal = s.files.CheckGiveUp(); refusal != nil {
+			return nil
 		}
 		ids := map[segment.Ref]bool{}
 		for _, e := range lost {
@@ -186,4 +190,5 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 			return err
 		}))
 	})
+	return errors.Join(err, refusal)
 }

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/segment"
+	"shoal/internal/system/fault"
 	"shoal/internal/values/topology"
 )
 
@@ -123,4 +124,51 @@ func TestSegmentsThatARevivedReplicaMissedAreSetAside(t *testing.T) {
 	if slices.Sort(aside); !slices.Equal(aside, slices.Sorted(slices.Values(names))) {
 		t.Errorf("of %v, %v is set aside", names, aside)
 	}
+}
+
+func TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain(t *testing.T) {
+	t.Parallel()
+	// Readings that are so close together stay in memory after their seal.
+	const each = 20_000
+	write := func(day string) string {
+		return fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', d, 's', timestamptz '%s' + n * interval '10 ms', n + sin(n) FROM (VALUES ('goes on'), ('stops')) v(d), generate_series(1, %d) n", day, each)
+	}
+	c := nodetest.Start(t, 3, nodetest.SealSoon)
+	seal := func(statement, year string) {
+		c.Await(0, "", statement)
+		c.SealHistory(0, "readings", "marker", year+"-06-01")
+	}
+	expect := func(want int) {
+		t.Helper()
+		for slot := range 3 {
+			var count int
+			c.SetFaults(slot, fault.Plan{OwnReplicas: true})
+			connection := c.Connect(slot)
+			c.Eventually(func(ctx context.Context) error {
+				return connection.QueryRow(ctx, countAll+" AND ts < '2024-02-01'").Scan(&count)
+			})
+			if count != want {
+				t.Fatalf("node %d counts %d readings, and not %d", slot+1, count, want)
+			}
+		}
+	}
+	c.Await(0, "", "ALTER TABLE readings SET (late_readings = 'store')")
+	seal(write("2024-01-01"), "2024")
+	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'goes on', 's', '2024-01-01 00:04', 0.5)")
+	c.Crash(0, 1, 2)
+	for slot := range 3 {
+		c.LoseSegments(slot)
+		c.Restart(slot)
+	}
+	c.AwaitReplication()
+	sendOrder(t, c, 1, recovery.Order{Apply: true})
+	expect(0)
+	c.Await(0, "", write("2024-01-01"))
+	expect(2 * each)
+	seal(write("2025-01-01"), "2025")
+	c.Crash(0, 1, 2)
+	for slot := range 3 {
+		c.Restart(slot)
+	}
+	expect(2 * each)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
 	"shoal/internal/values/topology"
 )
@@ -83,21 +84,35 @@ func (s *Service) Shed(ctx context.Context) (bytes int64, err error) {
 // Relieved reports whether a draining node may be removed. It fails while waiting will not bring that about.
 func (s *Service) Relieved(ctx context.Context, node topology.NodeID) (bool, error) {
 	if m, _ := find(s.knownMembers(), node); !m.Up {
-		count, err := s.askCensus(ctx, true)
-		if count.Lost > 0 {
-			return false, fmt.Errorf("node %d may have the last copy of %d segments; start it, or give them up with shoal recover", node, count.Lost)
-		}
-		return err == nil, nil
+		return s.canSpare(ctx, node)
 	}
 	brief, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if needed, err := transport.CallValue[int](brief, s.config.Transport, node, kindNeeded, struct{}{}); err == nil && needed == 0 {
 		return true, nil
 	}
-	if count, _ := s.askCensus(ctx, false); count.Unplaced > 0 {
-		return false, fmt.Errorf("no other node has room for %d copies of segments; add a node, or free some disk first", count.Unplaced)
+	count, _ := s.askCensus(ctx, false) // The drain asks again.
+	return false, count.checkRoom()
+}
+
+// canSpare is Relieved for a node that cannot say what it has. The others must have all that reads need, with no copy still being made.
+func (s *Service) canSpare(ctx context.Context, node topology.NodeID) (bool, error) {
+	files, err := s.List(ctx, false)
+	if err != nil {
+		return false, err
 	}
-	return false, nil
+	if lost := len(slices.DeleteFunc(files, func(f backend.SegmentStatus) bool { return f.Object != "" || len(f.Holders) > 0 })); lost > 0 {
+		return false, fmt.Errorf("node %d may have the last copy of %d segments; start it, or give them up with shoal recover", node, lost)
+	}
+	count, err := s.askCensus(ctx, true)
+	return err == nil && count.All+count.Unplaced == 0, count.checkRoom()
+}
+
+func (count summary) checkRoom() error {
+	if count.Unplaced > 0 {
+		return fmt.Errorf("no other node has room for %d copies of segments; add a node, or free some disk first", count.Unplaced)
+	}
+	return nil
 }
 
 // Ready fails until the node has had all the files of its bins since its start. One that is new may have taken the place of a
@@ -109,7 +124,7 @@ func (s *Service) Ready(ctx context.Context, isNew bool) error {
 	// Censuses follow each other soon during a repair, however often the node is asked.
 	count, err := s.askCensus(ctx, !s.counted.Load())
 	if s.counted.Store(err == nil); isNew {
-		count.Own = count.All
+		count.Own = count.All + count.Unplaced
 	}
 	if err == nil && count.Own > 0 {
 		err = fmt.Errorf("%d copies of segments are still being made", count.Own)

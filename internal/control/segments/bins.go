@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // A file has wantedCopies, and a cluster has binsPerNode for each node.
@@ -36,6 +37,9 @@ type Member struct {
 }
 
 func (m Member) takes() bool { return m.Up && !m.Going && !m.Full }
+
+// isOld reports whether the node runs release 0.4.0.
+func (m Member) isOld() bool { return m.ID != 0 && m.Program.Newest < version.V6 }
 
 // find needs the members in order of id.
 func find(members []Member, id topology.NodeID) (Member, bool) {

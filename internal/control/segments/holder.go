@@ -10,7 +10,6 @@ import (
 
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
-	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -163,22 +162,6 @@ func (s *Service) copies(within time.Duration) (all []Copy) {
 		all = append(all, Copy{held, cmp.Or(spans[held.ID], keyspace.Everything)})
 	}
 	return all
-}
-
-// scrub reads every copy again and again, until ctx ends.
-func (s *Service) scrub(ctx context.Context) {
-	const bytesPerSecond, rest = 16 << 20, time.Hour
-	for wait.Tick(ctx, rest) {
-		for _, held := range s.config.Folder.List() {
-			err := s.config.Folder.Scrub(held.Ref, func(bytes int) error {
-				wait.Tick(ctx, time.Duration(bytes)*time.Second/bytesPerSecond)
-				return ctx.Err()
-			})
-			if errors.Is(err, segment.ErrDamaged) {
-				s.config.Log.Warn("a copy of a segment is damaged, and will be fetched again", "error", err)
-			}
-		}
-	}
 }
 
 // countNeeded counts the node's copies that no census has found to be of no use.

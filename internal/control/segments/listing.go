@@ -11,45 +11,20 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
-	"shoal/internal/storage"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/wire"
 )
-
-// LiveEntries returns those of a replica's data, which may be the meta range's.
-func LiveEntries(data any) []sealed.Entry {
-	r, ok := data.(*storage.Range)
-	if !ok {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(r.Sealed().Copy().Entries), func(e sealed.Entry) bool { return e.Retired != 0 })
-}
-
-// serveEntries answers for the ranges that the node leads, or holds with no leader.
-func (s *Service) serveEntries(ctx context.Context, _ struct{}) ([][]byte, error) {
-	var all [][]byte
-	if s.replicas.Host == nil {
-		return nil, nil
-	}
-	status, err := s.replicas.Host.Status(ctx)
-	for _, r := range status.Ranges {
-		if leader, _ := find(s.knownMembers(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
-			all = append(all, sealed.AppendEntries(nil, LiveEntries(r.Data)))
-		}
-	}
-	return all, err
-}
 
 func (s *Service) serveCopies(context.Context, struct{}) ([][]byte, error) {
 	report := Report{Node: s.config.Node}
 	for _, held := range s.config.Folder.List() {
 		report.Copies = append(report.Copies, Copy{Copy: held})
 	}
-	return [][]byte{report.encode()}, nil
+	return [][]byte{report.encode()}, s.checkDisk()
 }
 
 func (s *Service) serveTrouble(context.Context, struct{}) ([]archiveTrouble, error) {
@@ -57,10 +32,10 @@ func (s *Service) serveTrouble(context.Context, struct{}) ([]archiveTrouble, err
 }
 
 // gather gives one node's answer at a time to take, and leaves out those that are slow.
-func gather[Item any](ctx context.Context, s *Service, kind transport.Kind, take func(topology.NodeID, Item)) {
+func gather[Item any](ctx context.Context, s *Service, members []Member, kind transport.Kind, take func(topology.NodeID, Item)) {
 	const patience = 2 * time.Second
 	var mu sync.Mutex
-	eachUp(ctx, s.knownMembers(), func(ctx context.Context, node topology.NodeID) {
+	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		items, _ := transport.CallValue[[]Item](ctx, s.config.Transport, node, kind|transport.Bulk, struct{}{})
@@ -78,7 +53,7 @@ func (s *Service) gatherTrouble(ctx context.Context) (missing map[segment.ID]boo
 		return nil, ""
 	}
 	missing = map[segment.ID]bool{}
-	gather(ctx, s, kindTrouble, func(node topology.NodeID, trouble archiveTrouble) {
+	gather(ctx, s, s.knownMembers(), kindTrouble, func(node topology.NodeID, trouble archiveTrouble) {
 		for _, id := range trouble.Missing {
 			missing[id] = true
 		}
@@ -89,22 +64,25 @@ func (s *Service) gatherTrouble(ctx context.Context) (missing map[segment.ID]boo
 	return missing, failure
 }
 
-// List returns the segments that reads may need, or only those with a problem, with their copies on the nodes that answer. It needs no majority.
+// List returns the segments that reads may need, with their copies on the nodes that answer. It fails unless every range's leader answers.
+// If it is to return only those with a problem, it needs no majority, and adds a row for the keys that have no such answer.
 func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentStatus, error) {
-	s.noteMembers()
+	// Names come first, as a file has its copies by the time that it is named.
+	names, unknown := s.gatherNames(ctx)
+	if len(unknown) > 0 && !onlyWeak {
+		return nil, cmp.Or[error](context.Cause(ctx), sqlstate.Errorf(sqlstate.Unavailable,
+			"the segments of %s cannot be listed, since no leader answers for those keys; shoal.weak_segments has what is known", unknown[0]))
+	}
 	files, c, copies := map[segment.Ref]backend.SegmentStatus{}, s.config.Meta.Catalog(), newTally(0)
 	missing, failure := s.gatherTrouble(ctx)
-	var lists [][]byte
 	var report Report
-	// Names come first, as a file has its copies by the time that it is named.
-	gather(ctx, s, kindEntries, func(_ topology.NodeID, list []byte) { lists = append(lists, list) })
-	gather(ctx, s, kindCopies, func(_ topology.NodeID, encoded []byte) {
+	gather(ctx, s, s.knownMembers(), kindCopies, func(_ topology.NodeID, encoded []byte) {
 		if report.decode(encoded) == nil {
 			copies.add(&report)
 		}
 	})
-	for _, list := range lists {
-		for _, e := range sealed.ReadEntries(new(wire.NewReader(list))) {
+	for _, n := range names {
+		for _, e := range n.entries() {
 			file := Describe(e)
 			if e.Bin.IsArchive() {
 				address, _ := s.archiveAddress(ctx, e.Bin) // Only the object's name is shown then.
@@ -124,9 +102,13 @@ func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentSta
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(files), func(a, b backend.SegmentStatus) int {
+	all := slices.SortedFunc(maps.Values(files), func(a, b backend.SegmentStatus) int {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Span.Start, b.Span.Start), cmp.Compare(a.From, b.From), cmp.Compare(a.ID, b.ID))
-	}), context.Cause(ctx)
+	})
+	for _, span := range unknown {
+		all = append(all, backend.SegmentStatus{Span: span, Unknown: true})
+	}
+	return all, context.Cause(ctx)
 }
 
 // Describe says what an entry names, and nothing of its copies.

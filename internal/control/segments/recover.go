@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/version"
 )
 
 // This file has a node's own steps in an operator's recovery.
@@ -64,8 +64,19 @@ func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
 	return some, err
 }
 
+// CheckGiveUp fails while the cluster may have replicas that would go on showing what is given up.
+func (s *Service) CheckGiveUp() error {
+	if s.config.Meta.Catalog().ClusterVersion < version.V6 {
+		return errors.New("history that has no copy can be given up only once the upgrade is complete; run `shoal upgrade finalize`, and then recover again")
+	}
+	return nil
+}
+
 // GiveUp has the ranges that the node leads go on without some files. What it has left of them is set aside.
 func (s *Service) GiveUp(ctx context.Context, lost map[segment.Ref]bool) error {
+	if err := s.CheckGiveUp(); err != nil {
+		return err
+	}
 	for ref := range lost {
 		if err := s.config.Folder.SetAside(ref.ID); err != nil {
 			return err
@@ -78,7 +89,7 @@ func (s *Service) GiveUp(ctx context.Context, lost map[segment.Ref]bool) error {
 		}
 		stamp, err := s.replicas.Stamp(ctx)
 		if err == nil {
-			err = s.propose(ctx, r.ID, stamp, &command.Sealing{Kind: command.Replace, Span: r.Span, Retired: gone})
+			err = r.data.GiveUp(ctx, gone, stamp, func(c []byte) error { return s.proposeEncoded(ctx, r.ID, stamp, r.Span, c) })
 		}
 		if err != nil {
 			return err

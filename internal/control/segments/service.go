@@ -41,6 +41,8 @@ const (
 	kindTrouble
 	kindSite
 	kindWrite
+	// Release 0.4.0 knows none of the rest.
+	kindNames
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -56,8 +58,6 @@ type Tuning struct {
 	IdleAge time.Duration
 	// CensusEvery is the longest time between two.
 	CensusEvery time.Duration
-	// ReplaceAfter is how long a node is dead before its bins go to others.
-	ReplaceAfter time.Duration
 	// KeepRetired, if set, is how long a replaced file stays named, in place of as long as a snapshot may be in use.
 	KeepRetired time.Duration
 	// KeepUnnamed is how long a node with room keeps a file that nothing names, and Lifetime how long a small new one can still be named.
@@ -68,7 +68,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute, IdleAge: 6 * time.Hour,
-		CensusEvery: 5 * time.Minute, ReplaceAfter: 10 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
+		CensusEvery: 5 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
 	}
 }
 
@@ -76,7 +76,7 @@ func DefaultTuning() Tuning {
 func HurriedTuning() Tuning {
 	return Tuning{
 		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10, FlattenAge: 2 * time.Second, IdleAge: 3 * time.Second,
-		CensusEvery: 6 * time.Second, ReplaceAfter: 5 * time.Second, Lifetime: 10 * time.Second,
+		CensusEvery: 6 * time.Second, Lifetime: 10 * time.Second,
 	}
 }
 
@@ -93,6 +93,9 @@ type Config struct {
 	Tuning    Tuning
 	// Room returns how many more bytes of segments the disk should take.
 	Room func() int64
+	// Fail stops the node, and Failure says why it has stopped, or is nil.
+	Fail    func(error)
+	Failure func() error
 	// Site returns a text that differs in any copy of the node's folder or machine, and may outlast a restart of the process.
 	// It is given the cluster's time, and changes unless it is called often by that.
 	Site func(now int64) string
@@ -106,6 +109,8 @@ type Replicas struct {
 	Host *replica.Host
 	// Stamp reads the clock.
 	Stamp func(context.Context) (topology.Stamp, error)
+	// Ranges lists the cluster's.
+	Ranges func(context.Context) ([]backend.RangeStatus, error)
 	// Kept returns how long a snapshot may be in use.
 	Kept func() time.Duration
 }
@@ -177,12 +182,13 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindCopies, s.serveCopies)
 	transport.ServeValues(t, kindTrouble, s.serveTrouble)
 	transport.ServeValues(t, kindSite, s.serveSite)
+	transport.ServeValues(t, kindNames, s.serveNames)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
@@ -216,7 +222,7 @@ func (s *Service) noteMembers() []Member {
 	for _, m := range s.config.Members() {
 		if m.State != backend.NodeRemoved {
 			recorded, _ := s.config.Meta.View().Node(m.ID)
-			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead && m.DownFor >= s.config.Tuning.ReplaceAfter
+			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead
 			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull})
 		}
 	}

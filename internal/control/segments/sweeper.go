@@ -203,6 +203,6 @@ func (s *Service) archiveTrouble() (trouble archiveTrouble) {
 // UnclaimedBytes implements backend.Admin.
 func (s *Service) UnclaimedBytes(ctx context.Context) map[int]int64 {
 	bytes := map[int]int64{}
-	gather(ctx, s, kindTrouble, func(_ topology.NodeID, trouble archiveTrouble) { maps.Copy(bytes, trouble.Unclaimed) })
+	gather(ctx, s, s.knownMembers(), kindTrouble, func(_ topology.NodeID, trouble archiveTrouble) { maps.Copy(bytes, trouble.Unclaimed) })
 	return bytes
 }

@@ -19,10 +19,13 @@ import (
 
 // report answers a census.
 func (s *Service) report(ctx context.Context, stamp topology.Stamp) ([]byte, error) {
+	if err := s.checkDisk(); err != nil {
+		return nil, err
+	}
 	if !s.fence.report(stamp) {
 		return nil, errOutdated
 	}
-	report, ranges := Report{Node: s.config.Node, Copies: s.copies(callTimeout / 20), Room: s.config.Room()}, s.ledRanges(ctx)
+	report, ranges := Report{Node: s.config.Node, Room: s.config.Room()}, s.ledRanges(ctx)
 	s.reportedBytes.Store(s.Bytes())
 	var fencing sync.WaitGroup
 	var mu sync.Mutex
@@ -51,6 +54,8 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) ([]byte, err
 		})
 	}
 	fencing.Wait()
+	// Copies come last, as a file has them by the time that it is named.
+	report.Copies = s.copies(callTimeout / 20)
 	return report.encode(), nil
 }
 

@@ -70,7 +70,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.startRouting(meter)
 	n.segments.Serve(segments.Replicas{
-		Host: n.host,
+		Host: n.host, Ranges: n.balancer.Ranges,
 		Stamp: func(ctx context.Context) (topology.Stamp, error) {
 			snapshot, err := n.router.Snapshot(ctx)
 			return snapshot.Stamp, err

@@ -12,11 +12,20 @@ type segmentRow struct {
 	table string
 }
 
+func (r segmentRow) time(micros int64) types.Value {
+	if r.Unknown {
+		return types.Null()
+	}
+	return types.NewTimestamp(micros)
+}
+
 func listSegments(s Session, onlyWeak bool) (rows []segmentRow, _ error) {
 	all, err := s.Admin().Segments(s.Context(), onlyWeak)
 	for _, segment := range all {
 		if table := s.Catalog().TableByID(segment.Table); table != nil {
 			rows = append(rows, segmentRow{segment, table.Name})
+		} else if segment.Unknown {
+			rows = append(rows, segmentRow{SegmentStatus: segment})
 		}
 	}
 	return rows, err
@@ -25,12 +34,12 @@ func listSegments(s Session, onlyWeak bool) (rows []segmentRow, _ error) {
 func segments(onlyWeak bool) *View {
 	type row = segmentRow
 	return newView(catalog.ReadRole, func(s Session) ([]row, error) { return listSegments(s, onlyWeak) },
-		text("segment_id", func(r row) string { return r.ID }),
-		text("table_name", func(r row) string { return r.table }),
+		optional("segment_id", func(r row) string { return r.ID }),
+		optional("table_name", func(r row) string { return r.table }),
 		text("start_key", func(r row) string { return r.Span.Start.String() }),
 		text("end_key", func(r row) string { return r.Span.End.String() }),
-		field[row]{"first_ts", types.Timestamptz, func(r row) types.Value { return types.NewTimestamp(r.From) }},
-		field[row]{"last_ts", types.Timestamptz, func(r row) types.Value { return types.NewTimestamp(r.To) }},
+		field[row]{"first_ts", types.Timestamptz, func(r row) types.Value { return r.time(r.From) }},
+		field[row]{"last_ts", types.Timestamptz, func(r row) types.Value { return r.time(r.To) }},
 		count("bytes", func(r row) int64 { return r.Bytes }),
 		nodeList("holders", func(r row) []topology.NodeID { return r.Holders }),
 		optional("object", func(r row) string { return r.Object }),

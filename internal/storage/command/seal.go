@@ -27,6 +27,10 @@ const (
 // Archive retires entries as Replace does, and adds each again in the bin that Added gives it, which is an archive's. That has no deadline.
 const Archive Kind = 31
 
+// GiveUp is a Replace of entries whose files are lost. Memory then repeats none of their readings but a sensor's last sealed one.
+// It needs cluster version 6.
+const GiveUp Kind = 50
+
 // NewArchive returns the command that moves one of a span's entries to a bin.
 func NewArchive(span keys.Span, e sealed.Entry, bin segment.Bin) *Sealing {
 	moved := e

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -50,43 +52,113 @@ type Copy struct {
 
 // Folder is the segments that a node holds. It is a Source. Any goroutine may use it.
 type Folder struct {
-	disk   vfs.FS
-	dir    string
-	drafts atomic.Uint64
-	bytes  atomic.Int64
-	open   openFiles
+	disk  vfs.FS
+	dir   string
+	bytes atomic.Int64
+	open  openFiles
 
 	// changing is held while a name changes on disk, and mu only while copies is used.
 	changing sync.Mutex
 	mu       sync.Mutex
 	copies   map[ID]Copy
+	// detours has the names of the copies whose own names have damaged inodes. Nothing can replace or delete those.
+	detours map[ID]string
 }
 
-// OpenFolder makes a folder if there is none, and deletes its drafts. It leaves alone what is not a segment.
+// detourMark is added to a name until it can be used.
+const detourMark = "+"
+
+// OpenFolder makes a folder if there is none, and deletes its drafts. It leaves alone what is not a segment, or has a damaged inode.
 func OpenFolder(disk vfs.FS, dir string) (*Folder, error) {
 	if err := errors.Join(disk.MkdirAll(dir, 0o700), durable.SyncDir(disk, disk.PathDir(dir))); err != nil {
 		return nil, err
 	}
 	names, err := disk.List(dir)
-	f := &Folder{disk: disk, dir: dir, copies: map[ID]Copy{}}
-	for i := 0; i < len(names) && err == nil; i++ {
-		path := disk.PathJoin(dir, names[i])
-		if file, ok := parseName(names[i]); ok {
-			var info vfs.FileInfo
-			if info, err = disk.Stat(path); err == nil {
-				file.Bytes = info.Size()
-				f.copies[file.ID] = Copy{File: file}
-				f.bytes.Add(file.Bytes)
-			}
-		} else if strings.HasSuffix(path, draftSuffix) {
-			err = disk.Remove(path)
-		}
+	f := &Folder{disk: disk, dir: dir, copies: map[ID]Copy{}, detours: map[ID]string{}}
+	// A detour comes before the name that it stands for.
+	slices.Sort(names)
+	for i := len(names) - 1; i >= 0 && err == nil; i-- {
+		err = f.load(names[i])
 	}
 	// A name that an earlier process gave and did not sync must not count as held until it is.
 	return f, errors.Join(err, durable.SyncDir(disk, dir))
 }
 
-func (f *Folder) path(file File) string { return f.disk.PathJoin(f.dir, file.name()) }
+func (f *Folder) load(name string) error {
+	file, isSegment := parseName(strings.TrimRight(name, detourMark))
+	if !isSegment && !strings.HasSuffix(name, draftSuffix) {
+		return nil
+	}
+	info, err := f.stat(name)
+	switch _, repeated := f.copies[file.ID]; {
+	case errors.Is(err, ErrDamaged):
+		return nil
+	case err != nil:
+		return err
+	case !isSegment || repeated:
+		return f.disk.Remove(f.disk.PathJoin(f.dir, name))
+	}
+	file.Bytes = info.Size()
+	f.note(file, name)
+	return nil
+}
+
+func (f *Folder) stat(name string) (vfs.FileInfo, error) {
+	path := f.disk.PathJoin(f.dir, name)
+	return durable.Insist(f.disk, path, ErrDamaged, func() (vfs.FileInfo, error) { return f.disk.Stat(path) })
+}
+
+// note lists a sound copy, in place of any other.
+func (f *Folder) note(file File, name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bytes.Add(file.Bytes - f.copies[file.ID].Bytes)
+	f.copies[file.ID] = Copy{File: file}
+	if delete(f.detours, file.ID); name != file.name() {
+		f.detours[file.ID] = name
+	}
+}
+
+func (f *Folder) nameOf(file File) string {
+	f.mu.Lock()
+	detour := f.detours[file.ID]
+	f.mu.Unlock()
+	return cmp.Or(detour, file.name())
+}
+
+func (f *Folder) path(file File) string { return f.disk.PathJoin(f.dir, f.nameOf(file)) }
+
+// Check fails if the disk does as a whole. Otherwise it stops listing the copies whose files are gone.
+func (f *Folder) Check() error {
+	if err := durable.ReadBack(f.disk, f.draftPath()); durable.IsFailing(err) {
+		return err
+	}
+	f.changing.Lock()
+	defer f.changing.Unlock()
+	names, err := f.disk.List(f.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	slices.Sort(names)
+	for _, c := range f.List() {
+		if _, found := slices.BinarySearch(names, f.nameOf(c.File)); !found {
+			f.forget(c.ID)
+		}
+	}
+	return nil
+}
+
+// forget needs changing.
+func (f *Folder) forget(id ID) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bytes.Add(-f.copies[id].Bytes)
+	delete(f.copies, id)
+	delete(f.detours, id)
+}
+
+// draftPath never repeats, since an earlier draft may have a damaged inode.
+func (f *Folder) draftPath() string { return f.disk.PathJoin(f.dir, rand.Text()+draftSuffix) }
 
 // List returns the copies, in no order. Each is synced.
 func (f *Folder) List() []Copy {
@@ -139,7 +211,7 @@ type Draft struct {
 func (f *Folder) NewDraft() (*Draft, error) {
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
 	const syncBytes = 1 << 20
-	path := f.disk.PathJoin(f.dir, fmt.Sprint(f.drafts.Add(1), draftSuffix))
+	path := f.draftPath()
 	file, err := f.disk.Create(path, reserve.Spare)
 	if err != nil {
 		return nil, err
@@ -170,19 +242,21 @@ func (d *Draft) Keep(file File) error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
 	old, replaces := f.Find(file.ID)
-	if err := f.disk.Rename(d.path, f.path(file)); err != nil {
-		return errors.Join(err, f.disk.Remove(d.path))
+	name, oldName := file.name(), f.nameOf(old.File)
+	err := f.disk.Rename(d.path, f.disk.PathJoin(f.dir, name))
+	for err != nil {
+		if _, cause := f.stat(name); !errors.Is(cause, ErrDamaged) {
+			return errors.Join(err, f.disk.Remove(d.path))
+		}
+		name, replaces = name+detourMark, replaces && name != oldName
+		err = f.disk.Rename(d.path, f.disk.PathJoin(f.dir, name))
 	}
 	f.open.closeAll()
 	if err := durable.SyncDir(f.disk, f.dir); err != nil {
 		return err
 	}
-	f.mu.Lock()
-	f.copies[file.ID] = Copy{File: file}
-	f.mu.Unlock()
-	f.bytes.Add(file.Bytes - old.Bytes)
-	if replaces && old.name() != file.name() {
-		return f.disk.Remove(f.path(old.File))
+	if f.note(file, name); replaces && oldName != name {
+		return f.disk.Remove(f.disk.PathJoin(f.dir, oldName))
 	}
 	return nil
 }
@@ -248,16 +322,14 @@ func (f *Folder) SetAside(id ID) error {
 func (f *Folder) Remove(id ID) error {
 	f.changing.Lock()
 	defer f.changing.Unlock()
-	f.mu.Lock()
-	c, found := f.copies[id]
-	delete(f.copies, id)
-	f.mu.Unlock()
+	c, found := f.Find(id)
 	if !found {
 		return nil
 	}
 	defer f.open.closeAll()
-	f.bytes.Add(-c.Bytes)
-	if err := f.disk.Remove(f.path(c.File)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	path := f.path(c.File)
+	f.forget(id)
+	if err := f.disk.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return durable.SyncDir(f.disk, f.dir)

@@ -112,3 +112,62 @@ func TestAFileStaysOpenOnlyUntilItIsScrubbedOrReplaced(t *testing.T) {
 		t.Errorf("the scrub of a file that is gone gives %v", err)
 	}
 }
+
+func TestACopyWithADamagedInodeIsFetchedUnderAnotherName(t *testing.T) {
+	source, info, file := someSegment(t)
+	sound := vfs.NewMem()
+	check(t, openFolder(t, sound, "segments").Fetch(file, source, unpacedBytes))
+	disk := damagedInode{sound, "segments/" + file.name()}
+	folder := openFolder(t, disk, "segments")
+	if held := folder.List(); len(held) > 0 {
+		t.Fatalf("the folder lists %v", held)
+	}
+	check(t, folder.Fetch(file, source, unpacedBytes))
+	for _, disk := range []vfs.FS{disk, sound} {
+		folder = openFolder(t, disk, "segments")
+		check(t, folder.Check())
+		check(t, folder.Scrub(info.Ref, unpacedBytes))
+	}
+	check(t, folder.Remove(file.ID))
+	if names, _ := sound.List("segments"); len(names) > 0 || folder.Bytes() != 0 {
+		t.Errorf("%v is left, with %d bytes", names, folder.Bytes())
+	}
+}
+
+// damagedInode refuses whatever needs the inode at a path, as ext4 does.
+type damagedInode struct {
+	vfs.FS
+	path string
+}
+
+func (d damagedInode) Stat(path string) (vfs.FileInfo, error) {
+	if path == d.path {
+		return nil, syscall.EBADMSG
+	}
+	return d.FS.Stat(path)
+}
+
+func (d damagedInode) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if path == d.path {
+		return nil, syscall.EBADMSG
+	}
+	return d.FS.Open(path, options...)
+}
+
+func (d damagedInode) Rename(from, to string) error {
+	if to == d.path {
+		return syscall.EBADMSG
+	}
+	return d.FS.Rename(from, to)
+}
+
+func TestACheckFindsThatACopyHasBeenDeleted(t *testing.T) {
+	source, _, file := someSegment(t)
+	disk := vfs.NewMem()
+	folder := openFolder(t, disk, "segments")
+	check(t, folder.Fetch(file, source, unpacedBytes))
+	check(t, disk.Remove("segments/"+file.name()))
+	if check(t, folder.Check()); len(folder.List()) > 0 {
+		t.Error("the folder still lists it")
+	}
+}

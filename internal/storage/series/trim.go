@@ -79,6 +79,29 @@ func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim) 
 	return trims
 }
 
+// SealedTrims returns trims that leave each slot only the last of its sealed readings. c must have nothing unpublished.
+func (c *Column) SealedTrims() map[Slot]Trim {
+	s, trims := c.Snapshot(), map[Slot]Trim{}
+	for slot := range Slot(len(c.newest)) {
+		sealed, blocks := c.sealed.of(slot), s.blocksOf(slot)
+		if sealed == never {
+			continue
+		}
+		trims[slot] = Trim{Through: s.archivedOf(slot), Stays: true}
+		for i := 0; i < len(blocks) && blocks[i].First <= sealed; i++ {
+			b := s.block(&blocks[i])
+			last := b.Through(sealed) - 1
+			trims[slot] = Trim{Through: b.Time(last), Stays: true, Value: b.Value(last)}
+		}
+	}
+	for i, slot := range c.log.slots {
+		if p := c.log.points[i]; p.time <= c.sealed.of(slot) {
+			trims[slot] = Trim{Through: p.time, Stays: true, Value: p.value}
+		}
+	}
+	return trims
+}
+
 // Idleness counts the slots that are wholly sealed and have had no reading from a time on, and about the bytes that trimming them frees.
 func (s Snapshot) Idleness(since int64) (idle, bytes int) {
 	if !slices.ContainsFunc(s.sealed, func(time int64) bool { return time != never && time < since }) {

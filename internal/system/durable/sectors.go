@@ -80,7 +80,7 @@ func Insist[T any](disk vfs.FS, path string, damage error, read func() (T, error
 	for tries, began := 1, time.Now(); tries < sectorTries && (tries < slowTries || time.Since(began) < slowLimit); tries++ {
 		time.Sleep(sectorPause)
 		if away == nil {
-			away = readBack(disk, disk.PathDir(path))
+			away = ReadBack(disk, disk.PathJoin(disk.PathDir(path), "probe-"+rand.Text()))
 		}
 		if result, err = read(); !isMediumError(err) {
 			return result, err
@@ -93,9 +93,9 @@ func Insist[T any](disk vfs.FS, path string, damage error, read func() (T, error
 	return result, fmt.Errorf("%w: %w", damage, err)
 }
 
-// readBack writes a new file in a folder, and reads it from the disk.
-func readBack(disk vfs.FS, dir string) error {
-	path, data := disk.PathJoin(dir, "probe-"+rand.Text()), []byte(rand.Text())
+// ReadBack tests a disk. It writes a new file, reads it from the disk, and deletes it.
+func ReadBack(disk vfs.FS, path string) error {
+	data := []byte(rand.Text())
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

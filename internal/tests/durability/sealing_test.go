@@ -157,7 +157,12 @@ func (w *world) mergeSegments() {
 	if err != nil || len(steps) == 0 {
 		return
 	}
-	if replace, err := data.WriteMerged(p.ctx, pick(steps...), unused, p); err == nil && w.proposeSealing(p, local, replace) {
+	replace, err := data.WriteMerged(p.ctx, pick(steps...), unused, p)
+	if err != nil {
+		return
+	}
+	// With files in the place of the lost ones, giving those up must change no answer.
+	if replace.Kind = pick(command.Replace, command.Replace, command.GiveUp); w.proposeSealing(p, local, replace) {
 		w.count("merges of segments")
 	}
 }

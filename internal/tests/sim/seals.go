@@ -209,8 +209,13 @@ func (s *sealer) merge() {
 	if len(inputs) == 0 {
 		return
 	}
+	// With a file in the place of the lost one, giving it up must lose nothing.
+	kind := command.Replace
+	if len(inputs) == 1 {
+		kind = command.GiveUp
+	}
 	if added, ok := s.write(func(device, sensor int) []reading { return s.readingsIn(inputs, device, sensor) }); ok {
-		s.propose(0, command.Sealing{Kind: command.Replace, Span: s.data.span, Retired: inputs, Added: added})
+		s.propose(0, command.Sealing{Kind: kind, Span: s.data.span, Retired: inputs, Added: added})
 	}
 }
 

@@ -19,7 +19,7 @@ const SegmentsDir = "node/segments"
 func SealSoon(config *node.Config) {
 	config.Segments = segments.Tuning{
 		Step: 20 * time.Millisecond, SealAge: time.Second, SealBytes: 16 << 10,
-		CensusEvery: 600 * time.Millisecond, ReplaceAfter: time.Second, Lifetime: 3 * time.Second,
+		CensusEvery: 600 * time.Millisecond, Lifetime: 3 * time.Second,
 	}
 }
 

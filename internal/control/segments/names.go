@@ -1,0 +1,119 @@
+package segments
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/storage"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// LiveEntries returns those of a replica's data, which may be the meta range's.
+func LiveEntries(data any) []sealed.Entry {
+	r, ok := data.(*storage.Range)
+	if !ok {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.Sealed().Copy().Entries), func(e sealed.Entry) bool { return e.Retired != 0 })
+}
+
+// naming is a replica's word on the segments that its range needs.
+type naming struct {
+	Range topology.Range
+	// Current says that it leads a majority. Any other may be far behind.
+	Current bool
+	Entries []byte
+}
+
+func (n naming) entries() []sealed.Entry { return sealed.ReadEntries(new(wire.NewReader(n.Entries))) }
+
+// serveNames answers for the ranges that the node leads, or holds with no leader.
+func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ error) {
+	if s.replicas.Host == nil {
+		return nil, nil
+	}
+	status, err := s.replicas.Host.Status(ctx)
+	for _, r := range status.Ranges {
+		if leader, _ := find(s.knownMembers(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
+			current := hasMajority(r.Range, func(node topology.NodeID) bool {
+				return slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Node == node && m.Live })
+			})
+			all = append(all, naming{*r.Range, current, sealed.AppendEntries(nil, LiveEntries(r.Data))})
+		}
+	}
+	return all, err
+}
+
+// hasMajority reports whether most of a range's voters pass a test, in each half of a joint configuration.
+func hasMajority(r *topology.Range, passes func(topology.NodeID) bool) bool {
+	for _, other := range [...]topology.Role{topology.IncomingVoter, topology.OutgoingVoter} {
+		lead := 0
+		for _, m := range r.Replicas {
+			switch {
+			case !m.Role.Votes() || m.Role == other:
+			case passes(m.Node):
+				lead++
+			default:
+				lead--
+			}
+		}
+		if lead <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// serveEntries is serveNames for release 0.4.0.
+func (s *Service) serveEntries(ctx context.Context, _ struct{}) (lists [][]byte, _ error) {
+	all, err := s.serveNames(ctx, struct{}{})
+	for _, n := range all {
+		lists = append(lists, n.Entries)
+	}
+	return lists, err
+}
+
+// gatherNames returns what the ranges name, and the keys for which no leader has answered. It outwaits a split or an election.
+func (s *Service) gatherNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
+	const patience, pause = time.Second, 100 * time.Millisecond
+	for began := time.Now(); ; {
+		members := s.noteMembers()
+		all, unknown = s.gatherOldNames(ctx, members), keyspace.Runs{keyspace.Everything}
+		gather(ctx, s, slices.DeleteFunc(slices.Clone(members), Member.isOld), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
+		for _, n := range all {
+			if n.Current && n.Range.ID != topology.MetaRange {
+				unknown = unknown.Intersect(keyspace.Runs{{End: n.Range.Span.Start}, {Start: n.Range.Span.End, End: keys.Max}})
+			}
+		}
+		// Only devices have readings.
+		unknown = unknown.Intersect(keyspace.Runs{keys.Prefix()})
+		if len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
+			return all, unknown
+		}
+	}
+}
+
+// gatherOldNames asks the nodes of release 0.4.0. They do not say for which ranges they answer, so a survey must.
+func (s *Service) gatherOldNames(ctx context.Context, members []Member) (all []naming) {
+	named := map[topology.NodeID][]sealed.Entry{}
+	gather(ctx, s, slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.isOld() }), kindEntries, func(node topology.NodeID, list []byte) {
+		named[node] = append(named[node], naming{Entries: list}.entries()...)
+	})
+	if len(named) == 0 {
+		return nil
+	}
+	ranges, _ := s.replicas.Ranges(ctx) // Their keys then stay unknown.
+	for _, r := range ranges {
+		if entries, answered := named[r.Leader]; answered {
+			all = append(all, naming{*r.Range, true, sealed.AppendEntries(nil, (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries)})
+		}
+	}
+	return all
+}
