@@ -99,13 +99,15 @@ func (b *batch) deleteLostEnds(ctx context.Context, table catalog.TableID, lost 
 // dropSealed replaces the groups that some entries have readings of with ones that repeat no more of those tables' segments than they must.
 func (a *appender) dropSealed(entries []sealed.Entry) {
 	r := a.r
+	defer a.archiver.Flush()
 	for i, e := range r.groups {
 		span, trims := r.groups.SpanOf(i, r.span), map[*series.Column]map[series.Slot]series.Trim{}
 		for _, t := range e.Current().Tables() {
 			if slices.ContainsFunc(entries, func(lost sealed.Entry) bool { return lost.Table == t.ID && lost.Span.Overlaps(span) }) {
-				for _, column := range t.Columns {
+				for k, column := range t.Columns {
 					a.pacer.Step()
-					trims[column] = column.SealedTrims()
+					a.archiver.Point(r.sealed, e.Line, e.Current(), t.ID, t.Sensors[k])
+					trims[column] = a.writer.SealedTrims(column, r.horizon, &a.archiver)
 				}
 			}
 		}

@@ -79,8 +79,11 @@ func (c *Column) Idle(since int64, oldest topology.Stamp) (trims map[Slot]Trim) 
 	return trims
 }
 
-// SealedTrims returns trims that leave each slot only the last of its sealed readings. c must have nothing unpublished.
-func (c *Column) SealedTrims() map[Slot]Trim {
+// SealedTrims returns trims that leave each slot only the last of its sealed readings. No reader will be below oldest.
+// c must have nothing unpublished.
+func (w *Writer) SealedTrims(c *Column, oldest topology.Stamp, archive Archive) map[Slot]Trim {
+	// A trim keeps the stamps of the tile's readings, and not those of the log's.
+	c.install(w.fold(&c.shared.Load().tile, c.log, c.phase, c.sealed, oldest, archive), log{}, 1)
 	s, trims := c.Snapshot(), map[Slot]Trim{}
 	for slot := range Slot(len(c.newest)) {
 		sealed, blocks := c.sealed.of(slot), s.blocksOf(slot)
@@ -92,11 +95,6 @@ func (c *Column) SealedTrims() map[Slot]Trim {
 			b := s.block(&blocks[i])
 			last := b.Through(sealed) - 1
 			trims[slot] = Trim{Through: b.Time(last), Stays: true, Value: b.Value(last)}
-		}
-	}
-	for i, slot := range c.log.slots {
-		if p := c.log.points[i]; p.time <= c.sealed.of(slot) {
-			trims[slot] = Trim{Through: p.time, Stays: true, Value: p.value}
 		}
 	}
 	return trims
