@@ -146,7 +146,7 @@ func TestALimitedUserChangesOnlyTheirPlants(t *testing.T) {
 	expect(t, contractor, [2]string{"COMMIT", denied})
 	for _, credentials := range []string{token, basic("contractor", "secret")} {
 		got := send(t, "POST", cluster.HTTPURL(0)+"/write", "readings,plant=p2,line=l,device=e s=1 1\nreadings,plant=p3,line=l,device=e s=1 1", "Authorization", credentials)
-		if got.status != 403 || !strings.Contains(got.body, `1 readings saved`) || !strings.Contains(got.body, `plant \"p2\"`) {
+		if got.status != 403 || !strings.Contains(got.body, `1 readings saved`) || !strings.Contains(got.body, `plant "p2"`) {
 			t.Errorf("the post got %d %s", got.status, got.body)
 		}
 		for _, got := range []reply{

@@ -47,6 +47,7 @@ const (
 type Config struct {
 	// Around, if set, wraps the handler of all requests.
 	Around  func(http.Handler) http.Handler
+	Cluster string
 	Node    topology.NodeID
 	Reader  backend.Reader
 	Saver   *ingest.Saver
@@ -94,6 +95,7 @@ func NewServer(config Config) *Server {
 	})
 	mux.HandleFunc("GET /ready", a.serveReady)
 	mux.Handle("POST /refused", a.require(catalog.IngestRole, a.serveRefused))
+	mux.Handle("GET /destination", a.require(catalog.IngestRole, a.serveDestination))
 	mux.Handle("/query", a.require(catalog.AnyRole, serveInfluxQuery))
 	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
@@ -258,12 +260,16 @@ func beginReply(w http.ResponseWriter, status int) {
 	w.WriteHeader(status)
 }
 
-func writeJSON(w http.ResponseWriter, status int, body any) {
+func beginBody(w http.ResponseWriter, status int, contentType string) {
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
-	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	beginReply(w, status)
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	beginBody(w, status, "application/json")
 	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has gone.
 }

@@ -38,14 +38,16 @@ type bodyReader struct {
 type sentBody struct {
 	io.Reader
 	task *cpu.Task
-	// failed tells a failure of the network, which is worth a retry, from bad data.
+	// failed tells a failure of the network, which is worth a retry, from bad data. It stays set, since gzip reports one only after the text before it.
 	failed bool
+	ended  bool
 }
 
 func (s *sentBody) Read(into []byte) (int, error) {
 	s.task.Pause()
 	n, err := s.Reader.Read(into)
-	s.failed = err != nil && !errors.Is(err, io.EOF)
+	s.ended = errors.Is(err, io.EOF)
+	s.failed = s.failed || err != nil && !s.ended
 	return n, err
 }
 
@@ -104,7 +106,7 @@ func (b *bodyReader) Read(into []byte) (int, error) {
 	}
 	if err == nil && b.text == &b.gzip {
 		err = b.sent.task.Yield()
-		b.sent.failed = err != nil
+		b.sent.failed = b.sent.failed || err != nil
 	}
 	return n, err
 }
@@ -113,7 +115,7 @@ func (b *bodyReader) readText(into []byte) (int, error) {
 	if b.aside.text != nil {
 		n, err := b.aside.text.Read(into)
 		if !errors.Is(err, io.EOF) {
-			b.sent.failed = err != nil
+			b.sent.failed = b.sent.failed || err != nil
 			return n, err
 		}
 		b.aside.text = nil

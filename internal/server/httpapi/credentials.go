@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -81,18 +82,26 @@ func (c caller) stillWrites(now *catalog.Catalog) bool {
 	return user != nil && user.ID == checked.Users[c.Name].ID && user.Role.Has(catalog.IngestRole) && user.Plants.Covers(c.Plants)
 }
 
-// refuseForNow answers a request that would succeed with other credentials or in smaller parts. Telegraf's InfluxDB 1 output
-// drops its batch on any 4xx whose body is JSON, and keeps it otherwise.
+// refuseForNow answers a request that would succeed with other credentials or in smaller parts.
 func refuseForNow(w http.ResponseWriter, r *http.Request, status int, message string) {
 	if r.ContentLength != 0 {
 		// The reply would otherwise wait for the body.
 		w.Header().Set("Connection", "close")
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(refusalTimeout)) // Fails only if the client has gone.
 	}
-	if r.URL.Path != "/write" {
+	if !wroteToKeep(w, r, status, message) {
 		writeError(w, status, message)
-		return
+	}
+}
+
+// wroteToKeep answers a post to /write in plain text, and no other request. Telegraf's InfluxDB 1 output keeps its batch
+// at any body that is not JSON, and drops it at a 4xx whose body is.
+func wroteToKeep(w http.ResponseWriter, r *http.Request, status int, message string) bool {
+	if r.URL.Path != "/write" {
+		return false
 	}
 	w.Header().Set("X-Influxdb-Error", message)
-	http.Error(w, message, status)
+	beginBody(w, status, "text/plain; charset=utf-8")
+	_, _ = io.WriteString(w, message+"\n") // Fails only if the client has gone.
+	return true
 }

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 func TestATokenMapsItsSendersOwnTags(t *testing.T) {
@@ -33,7 +36,7 @@ func TestATokenMapsItsSendersOwnTags(t *testing.T) {
 		"readings,machine=m3 rpm=900")
 	post(400, `tag \"machine\" is missing`, "temperature,site=bonn value=1", "temperature value=1")
 	post(400, "is repeated", "temperature,machine=a,machine=b value=1")
-	post(403, `plant \"paris\"`, "temperature,site=paris,machine=m1 value=1")
+	post(403, `plant "paris"`, "temperature,site=paris,machine=m1 value=1")
 	expect(t, admin, [][2]string{
 		{"SELECT plant, line, device, sensor, value FROM readings ORDER BY 1, 2, 3, 4", "berlin a/7 m1 pressure.inlet,plant=old 2; berlin main/1 m3 rpm 900; " +
 			"bonn main/1 m1 temperature 21.5; bonn main/1 m2 temperature,unit=C 22; bonn main/1 m2 temperature.max,unit=C 30"},
@@ -44,4 +47,40 @@ func TestATokenMapsItsSendersOwnTags(t *testing.T) {
 	post(204, "", "cpu,host=gw1 idle=97")
 	expect(t, admin, [][2]string{{"SELECT device, sensor FROM hosts", "gw1 cpu.idle"}, {"SELECT shoal.map_tags('berlin')", "t"}}...)
 	post(400, "no table is named", "cpu,host=gw1 idle=97")
+}
+
+func TestATagMapFollowsItsTableAndKeepsItsSensors(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('berlin', 'ingest')")
+	queryText(t, admin, "CREATE TABLE ovens (LIKE readings INCLUDING ALL)")
+	for _, statement := range []string{
+		"SELECT shoal.map_tags('berlin', 'p', 'l', '{machine}', 'ovens')",
+		"ALTER TABLE ovens RENAME TO kilns",
+		"BEGIN; ALTER TABLE kilns RENAME TO never; ROLLBACK",
+		"BEGIN; ALTER TABLE kilns RENAME TO furnaces; CREATE TABLE kilns (LIKE readings INCLUDING ALL); INSERT INTO kilns VALUES ('p', 'l', 'd', 's', now(), 1); COMMIT",
+	} {
+		queryText(t, admin, statement)
+		if got := send(t, "POST", cluster.HTTPURL(1)+"/write", "temp,machine=m value=1\novens,machine=m rpm=2\nkilns,machine=m rpm=3", "Authorization", token); got.status != 204 {
+			t.Errorf("after %s: got %d %s", statement, got.status, got.body)
+		}
+	}
+	expect(t, admin, [][2]string{{"SELECT sensor, count(*) FROM furnaces GROUP BY 1 ORDER BY 1", "kilns.rpm 4; rpm 4; temp 4"}, {"SELECT table_name FROM shoal.tag_maps", "furnaces"}}...)
+}
+
+func TestAMappedTableKeepsItsNameUntilTheUpgradeIsFinal(t *testing.T) {
+	cluster := sqltest.New(t)
+	if err := cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.ClusterVersion = version.V6 - 1
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	admin := cluster.Session(t)
+	admin.Must("CREATE TABLE ovens (LIKE readings INCLUDING ALL)")
+	admin.Must("SELECT shoal.create_token('berlin', 'ingest')")
+	admin.Must("SELECT shoal.map_tags('berlin', 'p', 'l', 'd', 'ovens')")
+	if _, err := admin.Run("ALTER TABLE ovens RENAME TO kilns"); err == nil || !strings.Contains(err.Error(), "shoal upgrade finalize") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -24,12 +24,14 @@ const (
 	headBytes = 128 << 10
 	// maxPooledBytes is the largest body whose buffers are kept for reuse.
 	maxPooledBytes = 4 << 20
-	// bodyTimeout bounds how long a slow sender can hold its share of memory.
+	// bodyTimeout bounds how long a slow sender can hold its share of memory, for each part of its body.
 	bodyTimeout = 2 * time.Minute
 	// rejectedHeader counts, in a 204, the readings that were kept apart because they came marked as bad.
 	rejectedHeader = "X-Shoal-Rejected"
 	// savedHeader counts the others, for a request that has this header too.
 	savedHeader = "X-Shoal-Saved"
+	// deferredHeader asks for the numbers of the deferred lines.
+	deferredHeader = "X-Shoal-Deferred"
 )
 
 // decoding is a body's text, and the memory to decode it.
@@ -51,7 +53,7 @@ type post struct {
 	begun bool
 }
 
-// partialWrite is the body of a 400 for a request whose good lines were saved.
+// partialWrite is the body of the reply to a request whose good lines were saved.
 type partialWrite struct {
 	failure
 	ingest.Outcome
@@ -59,25 +61,22 @@ type partialWrite struct {
 
 func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	started := time.Now()
-	_ = http.NewResponseController(w).SetReadDeadline(started.Add(bodyTimeout))
+	allowSending(w)
 	p := a.posts.Get().(*post)
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
 	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants, Tags: from.Tags}, Sender: from.Name, Client: r.RemoteAddr}
+	p.Itemized = r.Header.Get(deferredHeader) != "" && !isInflux1(r)
 	status := http.StatusNoContent
 	var trace waits.Trace
 	trace.Add(waits.Clock, from.Waited)
-	failed := a.write(r.WithContext(waits.With(r.Context(), &trace)), p)
+	failed := a.write(w, r.WithContext(waits.With(r.Context(), &trace)), p)
 	switch {
 	case failed != nil:
 		status = failed.status
 		refusePost(w, r, status, failed.Error()+"; "+p.fate(status))
 	case !p.AsSent():
-		if status = http.StatusBadRequest; p.Forbidden {
-			status = http.StatusForbidden
-			a.audit(r, audit.Denied, from.Name)
-		}
-		writeJSON(w, status, partialWrite{newFailure(status, p.Describe()), p.Outcome})
+		status = a.answerInPart(w, r, p)
 	default:
 		// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
 		if p.Rejected > 0 {
@@ -89,11 +88,32 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		beginReply(w, status)
 	}
 	seen := monitor.Statement{Source: monitor.Source{Shape: "POST /write", User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
-	if seen.Elapsed = seen.Duration + from.Waited; status == http.StatusServiceUnavailable {
+	if seen.Elapsed = seen.Duration + from.Waited; failed != nil && status == http.StatusServiceUnavailable {
 		seen.Err = failed.error
 	}
 	a.Monitor.ObserveWrite(status, p.RefusedLines, seen)
 }
+
+// answerInPart answers a post whose good lines are saved. A gateway is told to keep one that has deferred lines,
+// unless every further try would store its lines with no timestamp once more.
+func (a *api) answerInPart(w http.ResponseWriter, r *http.Request, p *post) (status int) {
+	message := p.Describe()
+	switch status = http.StatusBadRequest; {
+	case p.Forbidden:
+		status = http.StatusForbidden
+		a.audit(r, audit.Denied, p.from.Name)
+	case p.Deferred > 0 && (p.Untimed == 0 || p.Saved+p.Rejected == 0):
+		status, message = http.StatusServiceUnavailable, message+"; "+safeToResend
+	case p.Deferred > 0:
+		message += "; " + p.fate(status)
+	}
+	if status == http.StatusBadRequest || !wroteToKeep(w, r, status, message) {
+		writeJSON(w, status, partialWrite{newFailure(status, message), p.Outcome})
+	}
+	return status
+}
+
+const safeToResend = "sending the whole request again is safe"
 
 // fate says what a post that has failed leaves behind, and what would come of sending it again.
 func (p *post) fate(status int) string {
@@ -105,7 +125,7 @@ func (p *post) fate(status int) string {
 	case status != http.StatusServiceUnavailable:
 		return "the lines before that were saved"
 	}
-	return "sending the whole request again is safe"
+	return safeToResend
 }
 
 func refusePost(w http.ResponseWriter, r *http.Request, status int, message string) {
@@ -120,7 +140,7 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 	}
 }
 
-func (a *api) write(r *http.Request, p *post) *statusError {
+func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
 	if p.Precision, err = lineproto.ParsePrecision(r.URL.Query().Get("precision")); err != nil {
 		return &statusError{http.StatusBadRequest, err}
@@ -138,12 +158,12 @@ func (a *api) write(r *http.Request, p *post) *statusError {
 	case ended:
 		return a.save(r.Context(), p, &p.head.decoder, p.head.text)
 	}
-	return a.writeLarge(r, p)
+	return a.writeLarge(w, r, p)
 }
 
 // writeLarge keeps the rest of a body out of memory until the node has room for it. One that is over
 // MaxBodyBytes is saved in parts of that size.
-func (a *api) writeLarge(r *http.Request, p *post) *statusError {
+func (a *api) writeLarge(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	defer a.dropAside(&p.body)
 	ctx := r.Context()
 	if failed := a.awaitTurn(ctx, p, guessReadings(r)); failed != nil {
@@ -157,6 +177,10 @@ func (a *api) writeLarge(r *http.Request, p *post) *statusError {
 		}
 	}()
 	for d.text = append(d.text[:0], p.head.text...); ; {
+		// The wait for a turn, and for the part before, was not the sender's doing.
+		if !p.body.sent.ended {
+			allowSending(w)
+		}
 		ended, failed := p.body.fill(&d.text, MaxBodyBytes+1)
 		if failed != nil {
 			return failed
@@ -174,6 +198,10 @@ func (a *api) writeLarge(r *http.Request, p *post) *statusError {
 		p.Continue(whole)
 		d.text = d.text[:copy(d.text, d.text[len(whole):])]
 	}
+}
+
+func allowSending(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // Fails only if the client has gone.
 }
 
 // guessReadings estimates the readings of a large body that has not been read, or of its first piece.

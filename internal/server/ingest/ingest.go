@@ -1,5 +1,5 @@
 // Package ingest saves line protocol as readings, and accounts for every line: each of its readings is saved,
-// or kept as rejected, or else the line is recorded as refused. It knows nothing of HTTP.
+// or kept as rejected, or else the line is malformed, or is deferred for its sender to send again. It knows nothing of HTTP.
 //
 // Any goroutine may use a Saver. A Post belongs to one.
 package ingest
@@ -54,6 +54,8 @@ type Post struct {
 	Turn backend.Turn
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
+	// Itemized says that the sender wants the numbers of the deferred lines, and will keep those itself.
+	Itemized bool
 	Outcome
 	// linesBefore counts the lines of earlier parts.
 	linesBefore int

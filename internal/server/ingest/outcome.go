@@ -17,6 +17,11 @@ type Outcome struct {
 	// Refused counts the readings that no node had the memory for, and Malformed counts lines.
 	Refused   int `json:"refused,omitempty"`
 	Malformed int `json:"malformed"`
+	// Deferred counts the lines that can still be saved, once there is the memory, the table or the right for them.
+	// DeferredLines has their numbers if the post is Itemized, and DeferredFor says what one of them waits for.
+	Deferred      int    `json:"deferred,omitempty"`
+	DeferredLines []int  `json:"deferred_lines,omitempty"`
+	DeferredFor   string `json:"deferred_for,omitempty"`
 	// Lines holds the first few that went wrong, in order. One that its sender marked as bad has not.
 	Lines []lineproto.BadLine `json:"lines"`
 	// Untimed counts the lines with no timestamp. They would get another time if they were sent again.
@@ -32,12 +37,16 @@ type Outcome struct {
 }
 
 // AsSent reports whether all was saved, but for readings that their sender marked as bad.
-func (o *Outcome) AsSent() bool { return o.Malformed == 0 && !o.unforeseen }
+func (o *Outcome) AsSent() bool { return o.Malformed == 0 && o.Deferred == 0 && !o.unforeseen }
 
 // Describe explains an outcome that is not AsSent.
 func (o *Outcome) Describe() string {
 	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
 		o.Saved, o.Rejected, cmp.Or(strings.Join(o.keptIn, " or "), "rejected_readings"), o.Malformed, o.Lines[0].Line, o.Lines[0].Reason)
+	if o.Deferred > 0 {
+		// InfluxDB's clients take the words "partial write" for a reason not to try again.
+		message = fmt.Sprintf("%d lines cannot be saved yet (%s)%s", o.Deferred, o.DeferredFor, strings.TrimPrefix(message, "partial write"))
+	}
 	if o.Refused > 0 {
 		message += fmt.Sprintf("; %d readings of new sensors or layers were refused for want of memory", o.Refused)
 	}
@@ -47,7 +56,7 @@ func (o *Outcome) Describe() string {
 	return message
 }
 
-// count adds a piece that has been written, and appends its lines that are refused for good, up to a limit.
+// count adds a piece that has been written, and appends its lines that are to be recorded as refused, up to a limit.
 func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, refused []lineproto.BadLine) []lineproto.BadLine {
 	p.Saved += len(piece.Readings) + piece.InParts - piece.Statuses
 	slices.SortFunc(rejections, func(a, b backend.Rejection) int {
@@ -71,8 +80,8 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 				p.keptIn = append(p.keptIn, name)
 			}
 		} else if p.Refused++; r.Line != lost {
-			p.RefusedLines, lost = p.RefusedLines+1, r.Line
-			if len(refused) < lineproto.MaxBadLines {
+			p.deferLine(r.Line, r.Explain())
+			if lost = r.Line; len(refused) < lineproto.MaxBadLines && !p.Itemized {
 				refused = append(refused, lineproto.BadLine{Line: int(r.Line), Reason: r.Explain()})
 			}
 		}
@@ -82,10 +91,23 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 	}
 	p.Malformed, p.RefusedLines = p.Malformed+piece.Malformed, p.RefusedLines+piece.Malformed
 	p.Forbidden = p.Forbidden || piece.Forbidden
-	for _, bad := range piece.FirstMalformed {
+	for _, line := range piece.Deferred {
+		p.deferLine(line, piece.FirstDeferred[0].Reason)
+	}
+	for _, bad := range slices.Concat(piece.FirstMalformed, piece.FirstDeferred) {
 		p.list(bad.Line, func() string { return bad.Reason })
 	}
+	if !p.Itemized {
+		refused = append(refused, piece.FirstDeferred...)
+	}
 	return append(refused, piece.FirstMalformed...)
+}
+
+func (p *Post) deferLine(line int32, reason string) {
+	p.Deferred, p.RefusedLines, p.DeferredFor = p.Deferred+1, p.RefusedLines+1, cmp.Or(p.DeferredFor, reason)
+	if p.Itemized {
+		p.DeferredLines = append(p.DeferredLines, p.linesBefore+int(line))
+	}
 }
 
 // rank puts a line's statuses after its readings.

@@ -18,7 +18,7 @@ const (
 	recordWait = 250 * time.Millisecond
 )
 
-// recordRefused keeps the text of refused lines, since their sender will drop them.
+// recordRefused keeps the text of refused lines, since their sender may drop them.
 func (s *Saver) recordRefused(ctx context.Context, p *Post, text []byte, refused []lineproto.BadLine) {
 	if len(refused) == 0 {
 		return

@@ -23,6 +23,8 @@ const (
 	maxReasonBytes = 300
 	// maxTags is more than a sensor's name has room for.
 	maxTags = 1000
+	// maxStatuses has room for a source's Quality beside its gateway's quality. Each makes a reading for every field.
+	maxStatuses = 2
 	// mostNamesRoom bounds what one name that is kept for long holds on to.
 	mostNamesRoom = 32 << 10
 	// MaxBadLines is how many malformed lines a Batch lists.
@@ -47,8 +49,11 @@ type Batch struct {
 	// Malformed counts the bad lines, and FirstMalformed lists the first ones.
 	Malformed      int
 	FirstMalformed []BadLine
-	// Forbidden says that a line was of a plant which the Rules do not allow.
-	Forbidden bool
+	// Deferred has the numbers of the lines that are sound, but wait for their table or for the right to their plant.
+	// FirstDeferred lists the first ones, and Forbidden says that one is of the second kind.
+	Deferred      []int32
+	FirstDeferred []BadLine
+	Forbidden     bool
 	// Last says that no piece of the body follows.
 	Last bool
 }
@@ -59,7 +64,7 @@ type Rules struct {
 	Precision Precision
 	// Now is the time of a line that has none, in Unix microseconds.
 	Now int64
-	// Plants are those that the sender may write. A line of any other is malformed.
+	// Plants are those that the sender may write. A line of any other is deferred.
 	Plants catalog.Plants
 	// Tags is nil unless the sender has its own.
 	Tags *catalog.TagMap
@@ -86,6 +91,8 @@ type Decoder struct {
 	entry scanner
 	table *catalog.Table
 	tags  []tag
+	// missing stands in for a table that does not exist, so that its line is still judged.
+	missing catalog.Table
 	// device is its device's key, and otherTags are those that join its sensors' names.
 	device    keys.Key
 	sensor    []byte
@@ -97,8 +104,8 @@ type Decoder struct {
 	statuses []*backend.Detail
 	// intoText says that its table holds text, and markedBad that its quality is bad.
 	intoText, markedBad bool
-	// unkept says why one of its fields is left out.
-	unkept error
+	// unkept says why one of its fields is left out, and forbidden why its plant may not be written.
+	unkept, forbidden error
 	// numbers lists its values that are no strings, and numbersMatter says that one of those has decided more
 	// than its own reading's value. fieldsEnd is where its last field ends.
 	numbers       []numberToken
@@ -184,22 +191,32 @@ func (d *Decoder) decodeFirstEntry(text []byte, number int) (length, lines int) 
 			return start + d.entry.at, 1 + d.entry.breaks
 		}
 		d.entry.forget()
-		d.reportMalformed(number, err)
+		if errors.As(err, new(deferral)) {
+			d.batch.Deferred, d.batch.FirstDeferred = append(d.batch.Deferred, int32(number)), listed(d.batch.FirstDeferred, number, err)
+		} else {
+			d.reportMalformed(number, err)
+		}
 	}
 	length, _ = EntryLength(text)
 	return length, bytes.Count(text[:length], []byte("\n"))
 }
 
+// deferral is why a line cannot be saved until an admin has changed something.
+type deferral struct{ error }
+
 func (d *Decoder) reportMalformed(line int, err error) {
-	d.batch.Malformed++
-	if len(d.batch.FirstMalformed) == MaxBadLines {
-		return
+	d.batch.Malformed, d.batch.FirstMalformed = d.batch.Malformed+1, listed(d.batch.FirstMalformed, line, err)
+}
+
+func listed(first []BadLine, line int, err error) []BadLine {
+	if len(first) == MaxBadLines {
+		return first
 	}
 	reason := err.Error()
 	if len(reason) > maxReasonBytes {
 		reason = strings.ToValidUTF8(reason[:maxReasonBytes], "") + "..."
 	}
-	d.batch.FirstMalformed = append(d.batch.FirstMalformed, BadLine{Line: line, Reason: reason})
+	return append(first, BadLine{Line: line, Reason: reason})
 }
 
 // decodeEntry appends one entry's readings, or none of them. Its first repeated tokens are
@@ -214,7 +231,9 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	if err := d.decodeTags(); err != nil {
 		return err
 	}
-	if err := d.readTags(); err != nil {
+	if err := d.readTags(); err != nil && d.table == &d.missing {
+		return fmt.Errorf("%w, and %w", err, errNoTable(d.table.Name))
+	} else if err != nil {
 		return err
 	}
 	first, nameBytes := len(d.batch.Readings), d.nameBytes
@@ -223,6 +242,13 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	err := d.decodeFields()
 	if err == nil {
 		time, timed, err = d.readTime(&d.entry.cursor)
+	}
+	switch {
+	case err != nil:
+	case d.forbidden != nil:
+		err, d.batch.Forbidden = deferral{d.forbidden}, true
+	case d.table == &d.missing:
+		err = deferral{errNoTable(d.table.Name)}
 	}
 	if err != nil {
 		d.batch.Readings = d.batch.Readings[:first]
@@ -270,8 +296,11 @@ func (d *Decoder) finishEntry(first, line int, time int64, timed bool) {
 
 func (d *Decoder) decodeTable() error {
 	name, err := d.entry.measurement()
-	if d.measurement = nil; d.rules.Tags != nil && string(name) != d.rules.Tags.Table {
-		d.measurement, name = name[:min(len(name), maxTokenBytes)], []byte(d.rules.Tags.Table)
+	if d.measurement = nil; d.rules.Tags != nil {
+		if string(name) != d.rules.Tags.Measurement() {
+			d.measurement = name[:min(len(name), maxTokenBytes)]
+		}
+		name = []byte(d.rules.Tags.Table)
 	}
 	if err != nil || d.table != nil && d.table.Name == string(name) {
 		return err
@@ -280,8 +309,11 @@ func (d *Decoder) decodeTable() error {
 	switch {
 	case table == nil && (name[0] == '{' || name[0] == '['):
 		return errors.New("this looks like JSON; post line protocol, or publish it to a broker for shoal mqtt")
+	case table == nil && len(name) > catalog.MaxNameBytes:
+		return fmt.Errorf("the measurement %.80q is too long to name a table", name)
 	case table == nil:
-		return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)
+		d.missing.Name, d.table, d.intoText = string(name), &d.missing, false
+		return nil
 	case table.Source != 0:
 		return fmt.Errorf("table %q belongs to a roll-up, and takes no readings", name)
 	case table.Kind != catalog.SeriesTable:
@@ -289,6 +321,10 @@ func (d *Decoder) decodeTable() error {
 	}
 	d.table, d.intoText = table, table.HoldsText()
 	return nil
+}
+
+func errNoTable(name string) error {
+	return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)
 }
 
 func (d *Decoder) decodeTags() error {
@@ -311,7 +347,7 @@ func (d *Decoder) decodeTags() error {
 // readTags finds the line's device, and the parts of its sensors' names.
 func (d *Decoder) readTags() error {
 	var named [otherTag][]byte
-	d.otherTags, d.statuses, d.markedBad, d.unkept = d.otherTags[:0], d.statuses[:0], false, nil
+	d.otherTags, d.statuses, d.markedBad, d.unkept, d.forbidden = d.otherTags[:0], d.statuses[:0], false, nil, nil
 	for i := range d.tags {
 		switch t := &d.tags[i]; {
 		case t.role == otherTag:
@@ -344,8 +380,8 @@ func (d *Decoder) readTags() error {
 			return err
 		}
 		if plants := d.rules.Plants; plants != nil && !plants.Allows(string(named[plantTag])) {
-			d.batch.Forbidden = true
-			return plants.Check(string(named[plantTag]))
+			d.forbidden = plants.Check(string(named[plantTag]))
+			return nil
 		}
 		d.device = keys.Key(d.keep(d.scratch))
 	}
@@ -368,6 +404,9 @@ func (d *Decoder) sortOtherTags() error {
 		d.statuses, d.markedBad = append(d.statuses, judged.detail), d.markedBad || judged.bad
 		return true
 	})
+	if len(d.statuses) > maxStatuses {
+		return fmt.Errorf(`tag "quality" is repeated, in %d spellings`, len(d.statuses))
+	}
 	return nil
 }
 
@@ -383,10 +422,24 @@ func (d *Decoder) appendSensorName(name, field []byte) []byte {
 		name = append(append(append(name, d.sensor...), '.'), field...)
 	}
 	for _, t := range d.otherTags {
-		name = append(append(name, ','), t.key...)
-		name = append(append(name, '='), t.value...)
+		name = t.appendTo(append(name, ','))
 	}
 	return name
+}
+
+var keyEscapes = strings.NewReplacer(",", `\,`, "=", `\=`)
+
+// appendTo spells a tag so that it reads as no other, nor as several. It has backslashes only where it otherwise would.
+func (t tag) appendTo(name []byte) []byte {
+	// A token that is cut here is still too long.
+	key, value := t.key[:min(len(t.key), maxTokenBytes)], t.value[:min(len(t.value), maxTokenBytes)]
+	if bytes.ContainsAny(key, ",=") {
+		key = []byte(keyEscapes.Replace(string(key)))
+	}
+	if comma := bytes.IndexByte(value, ','); comma >= 0 && bytes.IndexByte(value[comma:], '=') >= 0 {
+		value = bytes.ReplaceAll(value, []byte(","), []byte(`\,`))
+	}
+	return append(append(append(name, key...), '='), value...)
 }
 
 func (d *Decoder) keep(name []byte) string {

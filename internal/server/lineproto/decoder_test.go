@@ -38,6 +38,8 @@ func TestLinesBecomeReadings(t *testing.T) {
 	for body, want := range map[string][]string{
 		tags + ",sensor=vibration value=0.42 1767607200000001999":    {"1 /p/l/d vibration +2 0.42"},
 		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":              {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
+		tags + `,a=x\,b\=y,c=x\,y,d\=e=f v=1`:                        {`1 /p/l/d v,a=x\,b=y,c=x,y,d\=e=f +0 1`},
+		tags + " a=100000000000000000000u,b=-100000000000000000000i": {"1 /p/l/d a +0 1e+20", "1 /p/l/d b +0 -1e+20"},
 		tags + ",host=gw1,sensor=s value=1,raw=2":                    {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
 		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                        {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},
 		"\ufeff# note\r\n\r\n" + tags + " v=1\r\n":                   {"3 /p/l/d v +0 1"},
@@ -61,6 +63,11 @@ func TestLinesBecomeReadings(t *testing.T) {
 func TestBadLineCostsOnlyItself(t *testing.T) {
 	for line, cause := range map[string]string{
 		tags + " v=1 1767607200":                            "precision=s",
+		tags + " v=1 29460120":                              "precision=m",
+		tags + " v=1 491002":                                "precision=h",
+		tags + " v=1_0":                                     "finite number",
+		tags + " v=0x1p4":                                   "finite number",
+		tags + ",quality=a,Quality=a,QUALITY=a v=1":         `"quality" is repeated`,
 		tags + " v=1 1767607200000":                         "precision=ms",
 		tags + " v=1 99999999999999999999":                  "64-bit",
 		tags + " a=1,v=NaN":                                 "NaN",
@@ -72,7 +79,7 @@ func TestBadLineCostsOnlyItself(t *testing.T) {
 		tags + ` n="` + strings.Repeat("long ", 9000):       "closing quote",
 		tags + " " + strings.Repeat("s", 2000) + "=1":       "the limit is 1024",
 		"readings,plant=p,line=l v=1":                       `"device" is missing`,
-		"cpu,plant=p,line=l,device=d v=1":                   `no table is named "cpu"`,
+		"cpu,host=a v=1":                                    `no table is named "cpu"`,
 		"equipment,plant=p,line=l,device=d v=1":             "does not hold readings",
 		tags:                                                "column",
 		tags + " v=1 1767607200000000000 and a second time": "after timestamp",
@@ -104,6 +111,29 @@ func TestAnOpenQuoteBesideAnotherFaultCostsOnlyItsLine(t *testing.T) {
 		if batch := decode(start + "note=\"\n" + good + "\n\"\n" + good); batch.Malformed != 1 || len(batch.Readings) != 1 || batch.Readings[0].Line != 4 {
 			t.Errorf("%.60q left %v, and %v", start, batch.Readings, batch.FirstMalformed)
 		}
+	}
+}
+
+func TestALaterLinesQuoteClosesNoString(t *testing.T) {
+	for _, last := range []string{` code=" 42"`, ` code=" "`, ` code=",x=1"`, ` code=",x=1" 5`, `,size=5" v=1`, `,size=5",b=c v=1`} {
+		if batch := decode(tags + ` note="cut off` + "\n" + good + "\n" + tags + last + "\n"); batch.Malformed != 1 || len(batch.Readings) != 2 {
+			t.Errorf("%s left %d readings, and %v", last, len(batch.Readings), batch.FirstMalformed)
+		}
+	}
+}
+
+func TestAnIntegerOfAnyLengthKeepsItsDigits(t *testing.T) {
+	batch := decode(tags + " a=1,b=100000000000000000001u")
+	if len(batch.Readings) != 2 || batch.Readings[1].Detail.Text != "100000000000000000001" {
+		t.Errorf("got %+v", batch)
+	}
+}
+
+func TestATemplateMayUseTheTagSensor(t *testing.T) {
+	rules := Rules{Tables: testCatalog(), Precision: 1, Now: testNow, Tags: &catalog.TagMap{Names: [3]catalog.Template{"p", "{sensor}", "{sensor|unknown}"}, Table: "readings"}}
+	batch := new(Decoder).Decode([]byte("temp,sensor=t17 value=1"), rules)
+	if len(batch.Readings) != 1 || fmt.Sprintf("%s %s", batch.Readings[0].Device, batch.Readings[0].Sensor) != "/p/t17/t17 temp" {
+		t.Errorf("got %+v", batch)
 	}
 }
 

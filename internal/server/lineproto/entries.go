@@ -1,6 +1,9 @@
 package lineproto
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
 
 // EntryLength measures the first entry of a text. One that breaks the syntax is only its first line, so that an
 // unclosed quote does not swallow others. whole is false if more text could continue the entry.
@@ -22,15 +25,26 @@ func entryStart(text []byte) (start int, isEntry bool) {
 	return start, start < len(text) && text[start] != '\n' && text[start] != '#'
 }
 
+var errOpenQuote = errors.New("a string is not closed")
+
+// skip moves past an entry. A string that a later line's quote has closed leaves the rest of that line
+// behind it, with a quote outside any string, or a field where the timestamp belongs.
 func (s *scanner) skip() error {
 	_, err := s.measurement()
 	for _, next := range [...]func() ([]byte, []byte, error){s.tag, s.field} {
 		for key := s.text; key != nil && err == nil; {
-			key, _, err = next()
+			var value []byte
+			if key, value, err = next(); s.breaks > 0 && bytes.IndexByte(value, '"') > 0 {
+				return errOpenQuote
+			}
 		}
 	}
-	if err == nil {
-		_, err = s.timestamp()
+	if err != nil {
+		return err
+	}
+	digits, err := s.timestamp()
+	if s.breaks > 0 && bytes.ContainsAny(digits, `"=`) {
+		return errOpenQuote
 	}
 	return err
 }

@@ -1,10 +1,12 @@
 package lineproto
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"math/big"
 	"math/bits"
 	"strings"
 
@@ -111,7 +113,8 @@ func parseNumber(text []byte) (number float64, rejected *backend.Detail, _ error
 	switch whole := digitsOf(digits); {
 	case whole >= 0 && len(digits) > 0 && len(digits) <= mostDigits:
 		return float64(whole), nil, nil
-	case len(text) > maxTokenBytes:
+	// The library would take Go's spellings, such as 1_0 and 0x1p4.
+	case len(text) > maxTokenBytes || bytes.ContainsAny(text, "_xX"):
 		return 0, nil, errNoValue
 	case !strings.ContainsRune("-.0123456789", rune(text[0])):
 		kind, digits = lineprotocol.Bool, text
@@ -124,7 +127,12 @@ func parseNumber(text []byte) (number float64, rejected *backend.Detail, _ error
 	exact := true
 	switch {
 	case errors.Is(err, lineprotocol.ErrValueOutOfRange):
-		return 0, nil, err
+		whole, isWhole := new(big.Int).SetString(string(digits), 10)
+		if !isWhole || kind == lineprotocol.Float {
+			return 0, nil, err
+		}
+		nearest, accuracy := whole.Float64()
+		number, exact = nearest, accuracy == big.Exact
 	case err != nil:
 		return 0, nil, errNoValue
 	case kind == lineprotocol.Float:
@@ -139,9 +147,9 @@ func parseNumber(text []byte) (number float64, rejected *backend.Detail, _ error
 		number = 1
 	}
 	if !exact {
-		rejected = inexact(string(digits), backend.IntegerTooLong)
+		return 0, inexact(string(digits), backend.IntegerTooLong), nil
 	}
-	return number, rejected, nil
+	return number, nil, nil
 }
 
 func trimIntegerMark(number []byte) []byte {

@@ -1,6 +1,7 @@
 package lineproto
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -60,6 +61,9 @@ func TestLinesThatShareAFormDecodeAsTheyDoAlone(t *testing.T) {
 			}
 			if alone.Malformed > 0 && len(want.FirstMalformed) < MaxBadLines {
 				want.FirstMalformed = append(want.FirstMalformed, BadLine{number, alone.FirstMalformed[0].Reason})
+			}
+			for _, waiting := range alone.FirstDeferred {
+				want.Deferred, want.FirstDeferred = append(want.Deferred, int32(number)), listed(want.FirstDeferred, number, errors.New(waiting.Reason))
 			}
 			want.Statuses, want.Untimed, want.Malformed = want.Statuses+alone.Statuses, want.Untimed+alone.Untimed, want.Malformed+alone.Malformed
 			want.Forbidden, want.Last = want.Forbidden || alone.Forbidden, true

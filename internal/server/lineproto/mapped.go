@@ -7,6 +7,7 @@ import (
 
 // mapTags gives a line the names that its token's TagMap makes of it, and leaves the tags that were used for them out of its sensors' names.
 func (d *Decoder) mapTags(named *[otherTag][]byte) error {
+	sensor := named[sensorTag]
 	for role, template := range d.rules.Tags.Names {
 		name := d.mapped[role][:0]
 		for part := range template.Parts() {
@@ -15,6 +16,8 @@ func (d *Decoder) mapTags(named *[otherTag][]byte) error {
 				// A name that is cut here is still too long.
 				value := d.otherTags[at].value
 				name, d.otherTags[at].role = append(name, value[:min(len(value), maxTokenBytes)]...), tagRole(role)
+			case part.Tag == roleKeys[sensorTag] && sensor != nil:
+				name, named[sensorTag] = append(name, sensor[:min(len(sensor), maxTokenBytes)]...), nil
 			case part.Text == "":
 				return fmt.Errorf("tag %q is missing, from which this token takes the %s", part.Tag, roleKeys[role])
 			default:

@@ -40,7 +40,7 @@ func (t deviceTotals) needsParts() bool {
 
 // Pieces is Decode in bounded memory, as the task's work. Most bodies are one piece. Of a larger one,
 // each device's readings come in the order of their times, and together if they are few enough. So saving
-// the pieces in turn equals saving the whole. Each has all the malformed lines, and is valid until
+// the pieces in turn equals saving the whole. Each has all the malformed and deferred lines, and is valid until
 // the next. The task is paused meanwhile. If its context ends, so do the pieces, with none being Last.
 func (d *Decoder) Pieces(task *cpu.Task, body []byte, rules Rules) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
@@ -74,7 +74,7 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, rules Rules) iter.Seq[*Bat
 				piece = d.batch
 			}
 			piece.Malformed, piece.FirstMalformed, piece.Untimed, piece.Last = totals.Malformed, totals.FirstMalformed, totals.Untimed, len(entries) == 0
-			piece.Forbidden = totals.Forbidden
+			piece.Deferred, piece.FirstDeferred, piece.Forbidden = totals.Deferred, totals.FirstDeferred, totals.Forbidden
 			if !yield(&piece) || piece.Last {
 				return
 			}

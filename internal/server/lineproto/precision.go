@@ -70,7 +70,7 @@ func (t *timestamps) parse(text []byte) (micros int64, _ error) {
 		return 0, fmt.Errorf("timestamp %.80q is not a 64-bit whole number", text)
 	}
 	if !t.isRecent(count) {
-		for _, name := range [...]string{"s", "ms", "us", "ns"} {
+		for _, name := range [...]string{"h", "m", "s", "ms", "us", "ns"} {
 			if other, _ := ParsePrecision(name); newTimestamps(other, t.now).isRecent(count) {
 				return 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
 			}

@@ -15,7 +15,7 @@ import (
 type postReply struct{ Status, Saved, Rejected, Refused int }
 
 func postLines(ctx context.Context, c *nodetest.Cluster, body string) (reply postReply, _ error) {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.HTTPURL(0)+"/write?precision=s", strings.NewReader(body))
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.HTTPURL(0)+"/api/v2/write?precision=s", strings.NewReader(body))
 	request.SetBasicAuth(c.Keys.Admin.User, c.Keys.Admin.Password)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
@@ -27,8 +27,8 @@ func postLines(ctx context.Context, c *nodetest.Cluster, body string) (reply pos
 	return reply, nil
 }
 
-// A gateway sends a post that got 503 again and again, and nothing else meanwhile.
-func TestANodeWithNoRoomAnswersEveryPostForGood(t *testing.T) {
+// A gateway drops a post that got 400. It sends one that got 503 again, which would double its saved lines that have no timestamp.
+func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 	const limit, known = 512 << 20, "readings,plant=p,line=l,device=known"
 	c := nodetest.Start(t, 1)
 	// It may take a few tries for the node to find that it is full.
@@ -48,7 +48,7 @@ func TestANodeWithNoRoomAnswersEveryPostForGood(t *testing.T) {
 	defer runtime.KeepAlive(ballast)
 	runtime.GC()
 	go c.Node(0).Memory().Run(t.Context(), func() int64 { return limit })
-	await(func(try int) string { return fmt.Sprintf("readings,plant=p,line=l,device=d%d s=1", try) }, postReply{http.StatusBadRequest, 0, 0, 1})
+	await(func(try int) string { return fmt.Sprintf("readings,plant=p,line=l,device=d%d s=1", try) }, postReply{http.StatusServiceUnavailable, 0, 0, 1})
 
 	await(func(int) string {
 		return known + " s=2\n" + known + ",quality=Bad s=3\n" +
@@ -61,5 +61,5 @@ func TestANodeWithNoRoomAnswersEveryPostForGood(t *testing.T) {
 	for i := range 1200 {
 		fmt.Fprintf(&texts, "%s t=\"%d%s\",new=\"x\" %d\n", known, i, strings.Repeat("x", 4000), 1000000001+i)
 	}
-	await(func(int) string { return texts.String() }, postReply{http.StatusBadRequest, 1200, 0, 1200})
+	await(func(int) string { return texts.String() }, postReply{http.StatusServiceUnavailable, 1200, 0, 1200})
 }

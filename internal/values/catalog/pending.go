@@ -20,6 +20,7 @@ type Definition struct {
 
 // Apply makes the changes in an editable catalog, whatever it has under their names.
 func (ch Changes) Apply(c *Catalog, now int64) {
+	ch.moveTagMaps(c)
 	// A table that is renamed keeps its id, and so its retention.
 	stored, kept := ch.storedIDs(c), map[TableID]bool{}
 	for _, next := range ch.Relations {
