@@ -8,8 +8,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/spool"
@@ -47,7 +45,7 @@ func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError
 
 // aside is text that has been read ahead of its turn: first what is in the file, and then what that did not take.
 type aside struct {
-	file    vfs.File
+	file    *spool.File
 	written int64
 	text    io.Reader
 }
@@ -112,7 +110,7 @@ func readFull(text io.Reader, into []byte) (count int, err error) {
 
 func (a *api) dropAside(b *bodyReader) {
 	if b.aside.file != nil {
-		_ = b.aside.file.Close() // Nothing in it is needed any more.
+		b.aside.file.Close()
 	}
 	a.asideBytes.Add(-b.aside.written)
 	b.aside = aside{}

@@ -114,3 +114,26 @@ func TestAPostThatQueuesIsSavedWholeWhateverTheDiskTakes(t *testing.T) {
 		t.Error("a post that was cut short was not refused")
 	}
 }
+
+// zeroingFS gives zeros for a part of each read, as a disk does that has lost a write.
+type zeroingFS struct{ vfs.FS }
+
+func (z zeroingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := z.FS.Create(name, category)
+	return zeroingFile{file}, err
+}
+
+type zeroingFile struct{ vfs.File }
+
+func (z zeroingFile) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := z.File.ReadAt(into, offset)
+	clear(into[n/2 : n])
+	return n, err
+}
+
+func TestAPostThatItsDiskSpoilsIsLeftWithItsSender(t *testing.T) {
+	post, _ := queueingPosts(t, spool.Disk{FS: zeroingFS{vfs.NewMem()}})
+	if got := post(longPost()); got.status != http.StatusServiceUnavailable {
+		t.Errorf("got %d %.200s", got.status, got.body)
+	}
+}

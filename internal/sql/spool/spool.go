@@ -9,14 +9,11 @@ import (
 	"bufio"
 	"cmp"
 	"container/heap"
-	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"iter"
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
@@ -28,18 +25,10 @@ import (
 // RunBytes is the memory that each added batch takes in the merge.
 const RunBytes = 8 << 10
 
-// Disk is where spools are kept. The zero Disk keeps them in memory.
-type Disk struct {
-	FS  vfs.FS
-	Dir string
-	// Full, if set, reports whether the disk should be given no more.
-	Full func() bool
-}
-
 // Spool is one statement's readings.
 type Spool struct {
 	disk Disk
-	file vfs.File
+	file *File
 	// ends holds where each run ends.
 	ends []int64
 	// large holds a segment that does not fit its run's window.
@@ -55,27 +44,8 @@ func (d Disk) Open() (*Spool, error) {
 	return &Spool{disk: d, file: file}, nil
 }
 
-// HasRoom reports whether the disk may be given more.
-func (d Disk) HasRoom() bool { return d.Full == nil || !d.Full() }
-
-// Create makes a file that has no name, so that not even a crash leaves it behind.
-func (d Disk) Create() (vfs.File, error) {
-	if d.FS == nil {
-		d.FS = vfs.NewMem()
-	}
-	path := d.FS.PathJoin(d.Dir, "spool-"+rand.Text())
-	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, explain(err)
-	}
-	if err := d.FS.Remove(path); err != nil {
-		return nil, explain(errors.Join(err, file.Close()))
-	}
-	return file, nil
-}
-
 // Close frees the spool's space.
-func (s *Spool) Close() { _ = s.file.Close() } // Nothing in it is needed any more.
+func (s *Spool) Close() { s.file.Close() }
 
 func explain(cause error) error {
 	return sqlstate.Errorf(pgerrcode.IOError, "cannot keep the statement's readings in a temporary file: %v", cause)
