@@ -1,97 +1,123 @@
 package sql
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/audit"
-	"shoal/internal/sql/bind"
-	"shoal/internal/values/catalog"
+	"shoal/internal/sql/define"
 	"shoal/internal/values/sqlstate"
 )
 
-// auditOfDefinition returns the action of a statement with a tag from define.Tag.
-func auditOfDefinition(tag string) audit.Action {
-	switch {
+// Audit implements system.Session.
+func (x *execution) Audit(action audit.Action) error { return x.auditAs(action, x.auditText) }
+
+// auditDefinition is Audit for a statement that has a define.Tag.
+func (x *execution) auditDefinition(tree *pg.Node) error {
+	options := slices.Concat(tree.GetCreateRoleStmt().GetOptions(), tree.GetAlterRoleStmt().GetOptions())
+	password := slices.IndexFunc(options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "password" })
+	switch tag := define.Tag(tree); {
+	case password >= 0:
+		return x.auditAs(audit.User, func() string { return x.source.Text[:options[password].GetDefElem().Location] + activity.PasswordWord })
 	case strings.HasSuffix(tag, " ROLE"):
-		return audit.User
+		return x.Audit(audit.User)
 	case tag == "ALTER SYSTEM":
-		return audit.Setting
+		return x.Audit(audit.Setting)
 	}
-	return audit.Definition
+	return x.Audit(audit.Definition)
 }
 
-// auditOfQuery returns the action of a query or a change, or "" if it is an everyday one.
-func auditOfQuery(bound *bind.Statement) audit.Action {
-	switch name := bound.AdminCall; {
-	case name == "backfill", name == "free_expired", name == "resume_rollups", bound.Change != nil && bound.Change.Kind == bind.Delete && bound.Change.Table.Kind == catalog.SeriesTable:
-		return audit.Correction
-	case strings.HasSuffix(name, "_token"), strings.HasSuffix(name, "_accounts"), name == "limit_to_plants", name == "map_tags":
-		return audit.User
-	case name == "export", name == "outline", name == "read_segment", name == "keep_segments", name == "write_segment", name == "adopt":
-	case strings.HasSuffix(name, "_policy"):
-		return audit.Definition
-	case name != "":
-		return audit.Cluster
+// auditAs gives the statement one entry for each of its actions.
+func (x *execution) auditAs(action audit.Action, text func() string) error {
+	if slices.ContainsFunc(x.audited, func(e audit.Entry) bool { return e.Action == action }) {
+		return nil
 	}
-	return ""
+	entry, err := x.session.announce(x.ctx, action, text())
+	x.audited = append(x.audited, entry)
+	return err
 }
 
-// audit logs a statement that has ended, once, if it changes the cluster or was denied.
-func (x *execution) audit(err error) {
+func (s *Session) auditEntry(action audit.Action, text string, err error) audit.Entry {
+	return audit.Entry{Action: action, Name: s.user, Client: s.address, Text: text, Err: err}
+}
+
+func (s *Session) announce(ctx context.Context, action audit.Action, text string) (audit.Entry, error) {
+	s.Pause()
+	return s.engine.config.Audit.Announce(ctx, s.auditEntry(action, text, nil))
+}
+
+// auditFailure gives entries the error that their changes ended with, if any.
+func (s *Session) auditFailure(ctx context.Context, err error, entries ...audit.Entry) {
+	if err != nil && len(entries) > 0 {
+		s.Pause()
+		s.engine.config.Audit.Fail(ctx, err, entries...)
+	}
+}
+
+// auditOutcome logs how a statement has ended.
+func (x *execution) auditOutcome(err error) {
 	if errors.Is(err, ErrAbandoned) {
 		err = nil
 	}
-	denied := err != nil && sqlstate.Is(err, pgerrcode.InsufficientPrivilege)
-	if x.audited == "" && !denied && !x.overwrites {
-		return
-	}
 	s := x.session
-	s.Pause()
-	entry := audit.Entry{Action: cmp.Or(x.audited, audit.Correction), Name: s.user, Client: s.address, Text: verifiers.ReplaceAllString(x.auditText(), "..."), Err: err}
-	if denied {
-		entry.Action = audit.Denied
+	s.auditFailure(x.ctx, err, x.audited...)
+	s.transaction.audited = s.transaction.audited || len(x.audited) > 0 && err == nil && s.transaction.HasWork()
+	// Anyone can be denied as often as they like, and a program may overwrite readings with every write.
+	if isDenial(err) {
+		// It may have been denied before it was parsed.
+		x.config().Audit.Attempt(s.auditEntry(audit.Denied, activity.WithoutSecrets(x.ownText()), err))
+	} else if x.overwrites {
+		x.config().Audit.Attempt(s.auditEntry(audit.Correction, activity.WithoutHashes(x.ownText()), err))
 	}
-	// Anyone can be denied, or change their own password, as often as they like. So can a writer overwrite readings.
-	unbounded := denied || !x.role.Writes() || x.audited == ""
-	if x.audited, x.overwrites = "", false; unbounded {
-		x.config().Audit.Attempt(entry)
-		return
-	}
-	s.transaction.audited = s.transaction.audited || err == nil && s.transaction.HasWork()
-	x.config().Audit.Change(x.ctx, entry)
+	x.audited, x.overwrites = nil, false
 }
 
-// verifiers matches those of SCRAM, which a restore of users has.
-var verifiers = regexp.MustCompile(`SCRAM-SHA-256\$[0-9A-Za-z+/=:$]*`)
+func isDenial(err error) bool { return err != nil && sqlstate.Is(err, pgerrcode.InsufficientPrivilege) }
 
-// auditText returns the statement with its parameters, up to any password.
+const mostAuditedBytes, mostAuditedParameters = 4 << 10, 20
+
+func (x *execution) ownText() string {
+	return strings.TrimSpace(x.source.Text[:min(len(x.source.Text), mostAuditedBytes)])
+}
+
+// auditText returns a statement that sets no password, with its parameters.
 func (x *execution) auditText() string {
-	const mostBytes, mostParameters = 4 << 10, 20
-	text := strings.TrimSpace(x.source.Text[:min(len(x.source.Text), mostBytes)])
-	if len(x.parameters) == 0 && x.audited == audit.User || x.audited == "" {
-		return activity.WithoutPassword(text)
-	}
-	for i, value := range x.parameters[:min(len(x.parameters), mostParameters)] {
-		if value.Footprint() <= mostBytes {
+	text := x.ownText()
+	for i, value := range x.parameters[:min(len(x.parameters), mostAuditedParameters)] {
+		if value.Footprint() <= mostAuditedBytes {
 			text += fmt.Sprintf(" -- $%d = %s", i+1, value)
 		}
 	}
-	return text
+	return activity.WithoutHashes(text)
 }
 
-// auditEnd logs what becomes of a transaction whose statements are in the log.
-func (s *Session) auditEnd(ctx context.Context, action audit.Action, err error) {
+// auditedCommit runs save, with an entry if the transaction's statements have any.
+func (s *Session) auditedCommit(ctx context.Context, save func() error) (err error) {
 	if t := &s.transaction; t.audited {
 		t.audited = false
-		s.Pause()
-		s.engine.config.Audit.Change(ctx, audit.Entry{Action: action, Name: s.user, Client: s.address, Err: err})
+		var entry audit.Entry
+		entry, err = s.announce(ctx, audit.Commit, "")
+		defer func() { s.auditFailure(ctx, err, entry) }()
+	}
+	if err == nil {
+		err = save()
+	}
+	if isDenial(err) && s.running == nil {
+		s.engine.config.Audit.Attempt(s.auditEntry(audit.Denied, "COMMIT", err))
+	}
+	return err
+}
+
+func (s *Session) auditRollback() {
+	if t := &s.transaction; t.audited {
+		t.audited = false
+		s.engine.config.Audit.Note(s.auditEntry(audit.Rollback, "", nil))
 	}
 }

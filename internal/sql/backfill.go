@@ -118,6 +118,7 @@ func (x *execution) runNested(text string, inKeyOrder bool, take func(row []type
 		return withoutPosition(err)
 	}
 	_, err := inner.run(p, nil)
+	x.audited = append(x.audited, inner.audited...)
 	return withoutPosition(err)
 }
 

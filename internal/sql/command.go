@@ -25,7 +25,10 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 		s.User = x.session.user
 	}
 	tag = define.Tag(tree)
-	if err := cmp.Or(x.authorize(s.Role()), x.checkWritable(tag)); err != nil {
+	if err := x.authorize(s.Role()); err != nil {
+		return "", err
+	}
+	if err := cmp.Or(x.auditDefinition(tree), x.checkWritable(tag)); err != nil {
 		return "", err
 	}
 	return tag, x.applyDefinition(s, x.editCatalog)

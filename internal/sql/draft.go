@@ -3,15 +3,10 @@ package sql
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
-	"time"
-
-	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/commit"
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -22,34 +17,21 @@ const (
 	privateVersion = math.MaxUint64
 )
 
-// changesExpiry reports whether the transaction has given a table or its companions another retention, or has made or dropped one.
-func (t *transaction) changesExpiry(name string) bool {
-	type expiry struct {
-		period time.Duration
-		// series tells a table of readings from an earlier one of its name.
-		series catalog.TableID
+// Committed implements system.Session.
+func (x *execution) Committed() *catalog.Catalog {
+	if t := &x.session.transaction; t.Catalog != nil {
+		return t.Base
 	}
-	periods := func(c *catalog.Catalog) map[string]expiry {
-		found := map[string]expiry{}
-		if table := pgcatalog.FindTable(c, name); table != nil {
-			for _, member := range c.Family(table) {
-				found[member.Name] = expiry{c.Retention(member.ID).Period, cmp.Or(c.Owner(member), member).ID}
-			}
-		}
-		return found
-	}
-	return t.Catalog != nil && !maps.Equal(periods(t.Base), periods(t.Catalog))
+	return x.catalog
 }
 
-// CheckFreeable implements system.Session.
-func (x *execution) CheckFreeable(table string) error {
-	if x.session.transaction.changesExpiry(table) {
-		err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "shoal.free_expired acts at once, and this transaction has yet to commit its change of %q or its retention", table)
-		err.Hint = "Commit the change, and then call the function by itself."
-		return err
-	}
-	return x.checkWritable("shoal.free_expired")
+// ChangeDraft implements system.Session.
+func (x *execution) ChangeDraft(edit func(*catalog.Catalog) error) error {
+	return x.editPrivately(edit)
 }
+
+// CheckWritable implements system.Session.
+func (x *execution) CheckWritable(command string) error { return x.checkWritable(command) }
 
 // errNeedsBarrier refuses to remove a table of rows at once.
 var errNeedsBarrier = errors.New("the edit needs a barrier")
@@ -90,7 +72,7 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 		return err
 	}
 	draft := catalog.Draft{Base: x.catalog, Edited: private}
-	if err := t.checkUnread(draft.Removed()); err != nil {
+	if err := cmp.Or(t.checkUnread(draft.Removed()), t.checkChoicesKept(private)); err != nil {
 		return err
 	}
 	if len(slices.DeleteFunc(draft.Removed(), t.Pending.Holds)) > 0 {

@@ -52,9 +52,10 @@ type execution struct {
 	// awaitFetch is set for a query that is opened, until its first fetch.
 	awaitFetch func(struct{}) bool
 	// role has all the rights that the statement has needed, and plants the limits with which it began.
-	role    catalog.Role
-	plants  catalog.Plants
-	audited audit.Action
+	role   catalog.Role
+	plants catalog.Plants
+	// audited has its entries in the audit log.
+	audited []audit.Entry
 	// overwrites says that it may correct readings, as a program may do with every write.
 	overwrites bool
 
@@ -164,16 +165,12 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.returnUnused()
 	t.sink = x.sink
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
-		if t.audited {
-			// Its entry comes before that of the commit.
-			x.audit(nil)
-		}
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
 	x.writes = x.writes || unsaved && !t.HasWork()
 	err = x.withCause(err)
 	x.observe(p, err)
-	x.audit(err)
+	x.auditOutcome(err)
 	if err != nil {
 		return x.plants.Redact(err)
 	}
@@ -322,10 +319,9 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
 	}
-	if x.snapshot.Catalog != nil && x.session.transaction.snapshot.Catalog != nil {
+	if x.mayMissRevocation(s) {
 		x.session.refreshRights(x.ctx)
 	}
-	x.audited = cmp.Or(s.audited, x.audited)
 	x.first = x.first || !x.session.transaction.queried
 	x.session.join(x.snapshot, s.readsTime)
 	if err := x.authorize(s.role); err != nil {
@@ -342,6 +338,11 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	x.source, x.longInsert, x.parameters = p.source, p.rows, args
+	if s.audited != "" {
+		if err := x.Audit(s.audited); err != nil {
+			return "", err
+		}
+	}
 	if p.rows != nil {
 		return s.run(x)
 	}

@@ -25,3 +25,24 @@ func TestNothingIsFreedByARetentionThatTheTransactionHasReplaced(t *testing.T) {
 		{"SELECT count(*) FROM readings", "", "1"},
 	})
 }
+
+func TestNothingIsFreedByARollupThatTheTransactionHasChanged(t *testing.T) {
+	const (
+		query     = " WITH (timescaledb.continuous) AS SELECT device, time_bucket('1 day', ts), count(*) AS n FROM readings GROUP BY 1, 2; "
+		freeDaily = "SELECT count(shoal.free_expired('daily'))"
+	)
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '10 days', 1)", "", ""},
+		{"ALTER TABLE readings SET (retention = '3 days', backfill = on)", "", ""},
+		{"CREATE MATERIALIZED VIEW daily" + query + "SELECT shoal.free_expired('readings')", "", "25001"},
+		{"ALTER TABLE readings RESET (retention); SELECT shoal.backfill('readings', 'true')", "", "25001"},
+		{"CREATE MATERIALIZED VIEW daily" + query + "ALTER MATERIALIZED VIEW daily SET (retention = '5 days')", "", ""},
+		{"ALTER MATERIALIZED VIEW daily SET (retention = '5 years'); " + freeDaily, "", "25001"},
+		{"SELECT remove_retention_policy('daily'); " + freeDaily, "", "25001"},
+		{"DROP MATERIALIZED VIEW daily; CREATE MATERIALIZED VIEW daily" + query + "ALTER MATERIALIZED VIEW daily SET (retention = '5 days'); " + freeDaily, "", "25001"},
+		{"ALTER MATERIALIZED VIEW daily RENAME TO kept; " + freeDaily, "", "25001"},
+		{"ALTER MATERIALIZED VIEW daily SET (retention = '5 years')", "", ""},
+		{"CREATE TABLE other (n int); " + freeDaily, "", "1"},
+		{"SELECT sum(n) FROM daily", "", "1"},
+	})
+}

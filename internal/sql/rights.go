@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/auth"
+	"shoal/internal/sql/bind"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -30,6 +31,14 @@ type rights struct {
 
 func (s *Session) rightsIn(c *catalog.Catalog) rights {
 	return rights{c, s.role(c), c.PlantsOf(s.user, s.isToken)}
+}
+
+// mayMissRevocation reports whether the statement's snapshot is an old one, or it needs a right and has no snapshot.
+func (x *execution) mayMissRevocation(s *statement) bool {
+	if x.snapshot.Catalog == nil {
+		return s.needs == bind.NeedsNothing && s.role != catalog.AnyRole
+	}
+	return x.session.transaction.snapshot.Catalog != nil
 }
 
 // authorize checks the session's rights in the newest catalog at hand.
@@ -97,14 +106,6 @@ func (s *Session) confirmCommit(ctx context.Context) error {
 		return errNarrowed(s.user)
 	}
 	return nil
-}
-
-// ChangeAccount implements system.Session.
-func (x *execution) ChangeAccount(name string, edit func(*catalog.Catalog) error) error {
-	if x.catalog.Version == privateVersion && x.catalog.Users[name] != nil && x.catalog.Tokens[name] == nil {
-		return x.editCatalog(edit)
-	}
-	return x.ChangeCatalog(edit)
 }
 
 // confirmRole fails if the session lacks a role, or if the node cannot find out.

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/sql/system"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -134,5 +135,24 @@ func TestCopyThatIsKeptOpenEndsWithItsRole(t *testing.T) {
 		input := readerAfter{func() { admin.Must("REVOKE write FROM planner; SELECT pg_sleep(0.03)") }, strings.NewReader(line)}
 		expectCode(t, planner.Session.Run(t.Context(), "COPY "+table+" FROM STDIN", &sqltest.Sink{Input: input}), pgerrcode.InsufficientPrivilege)
 		expect(t, admin, "SELECT count(*) FROM "+strings.Fields(table)[0], "0")
+	}
+}
+
+func TestRevocationHoldsForTheNextQueryOfTheClustersViews(t *testing.T) {
+	for _, view := range []string{"refused_lines", "ranges", "events", "segments"} {
+		_, admin, planner := plannerOnLaggingNode(t)
+		planner.Must("TABLE shoal." + view)
+		admin.Must("REVOKE admin FROM planner")
+		admin.Must("SELECT shoal.limit_to_plants('planner', ARRAY['p'])")
+		if _, err := planner.Run("TABLE shoal." + view); !sqlstate.Is(err, pgerrcode.InsufficientPrivilege) {
+			t.Errorf("%s gave %v", view, err)
+		}
+	}
+	for view := range system.Columns() {
+		_, admin, planner := plannerOnLaggingNode(t)
+		admin.Must("DROP USER planner")
+		if _, err := planner.Run("TABLE shoal." + view); !sqlstate.Is(err, pgerrcode.InvalidAuthorizationSpecification) {
+			t.Errorf("%s gave a dropped user %v", view, err)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
@@ -57,7 +58,7 @@ func (x *execution) Notice(message string) { x.notice("%s", message) }
 func (x *execution) Define(text string) error {
 	tree, err := parse.One(text)
 	if err == nil {
-		err = x.checkWritable(define.Tag(tree))
+		err = cmp.Or(x.Audit(audit.Definition), x.checkWritable(define.Tag(tree)))
 	}
 	if err != nil {
 		return err

@@ -205,10 +205,11 @@ func TestClockReads(t *testing.T) {
 	c := sqltest.New(t)
 	s := c.Session(t)
 	for text, want := range map[string]int64{
-		"BEGIN; SET application_name = 'x'; SELECT 1; TABLE shoal.nodes; COMMIT": 0,
-		"SELECT (SELECT count(*) FROM equipment), count(*) FROM readings":        1,
-		"UPDATE equipment SET model = 'm'":                                       1,
-		"TABLE equipment; TABLE readings":                                        2,
+		"BEGIN; SET application_name = 'x'; SELECT 1; COMMIT": 0,
+		"TABLE shoal.nodes": 1,
+		"SELECT (SELECT count(*) FROM equipment), count(*) FROM readings": 1,
+		"UPDATE equipment SET model = 'm'":                                1,
+		"TABLE equipment; TABLE readings":                                 2,
 	} {
 		c.Snapshots.Store(0)
 		s.Must(text)

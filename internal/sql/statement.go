@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,7 +34,7 @@ type statement struct {
 	// columns is nil if there is no result.
 	columns []Column
 	role    catalog.Role
-	// audited is empty unless each run goes into the audit log.
+	// audited is empty unless each run starts with an entry in the audit log. Definitions and functions make their own.
 	audited audit.Action
 	needs   bind.Needs
 	// readsTime makes the statement read the clock, since the node's own idea of the time may lag.
@@ -100,7 +99,7 @@ const maxObservedShape = 2000
 
 func observedShape(source *parse.Statement) string {
 	shape := source.Redacted()
-	return strings.Clone(activity.WithoutPassword(strings.ToValidUTF8(shape[:min(len(shape), maxObservedShape)], "")))
+	return strings.Clone(activity.WithoutSecrets(strings.ToValidUTF8(shape[:min(len(shape), maxObservedShape)], "")))
 }
 
 // planner builds a statement.
@@ -152,7 +151,6 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planLock(node.LockStmt)
 	case *pg.Node_CreateTableAsStmt:
 		if define.Tag(tree) == "" {
-			p.audited = audit.Definition
 			return p.planCreateAs(node.CreateTableAsStmt)
 		}
 		p.planDefinition(tree)
@@ -177,7 +175,7 @@ func (p *planner) plan(tree *pg.Node) error {
 }
 
 func (p *planner) planDefinition(tree *pg.Node) {
-	p.needs, p.mayHoldSecret, p.audited = bind.NeedsData, true, auditOfDefinition(define.Tag(tree))
+	p.needs, p.mayHoldSecret = bind.NeedsData, true
 	p.run = func(x *execution) (string, error) { return x.define(tree) }
 }
 
@@ -192,7 +190,10 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.relations, p.holdsQuery, p.audited = bound.Relations, true, cmp.Or(p.audited, auditOfQuery(bound))
+	p.relations, p.holdsQuery = bound.Relations, true
+	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
+		p.audited = audit.Correction
+	}
 	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)

@@ -10,7 +10,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
@@ -127,7 +126,7 @@ func (x *execution) checkWritable(command string) error {
 }
 
 func (s *Session) rollback() {
-	s.auditEnd(context.Background(), audit.Rollback, nil)
+	s.auditRollback()
 	if s.transaction.open {
 		before := s.transaction.settingsBefore
 		s.settings = sessionSettings{before, before}
@@ -142,11 +141,12 @@ func (s *Session) commit(ctx context.Context) error {
 		if backend.TimesheetOf(ctx) == nil {
 			ctx = backend.Afresh(ctx)
 		}
-		err := s.confirmCommit(ctx)
-		if err == nil {
-			err = s.save(ctx)
-		}
-		s.auditEnd(ctx, audit.Commit, err)
+		err := s.auditedCommit(ctx, func() error {
+			if err := s.confirmCommit(ctx); err != nil {
+				return err
+			}
+			return s.save(ctx)
+		})
 		if err != nil {
 			s.rollback()
 			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)

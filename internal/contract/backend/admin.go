@@ -176,6 +176,9 @@ const (
 	EventSlowSync     = "slow_sync"
 )
 
+// EventLoginFailed is the one kind of audited event whose User is only a claim.
+const EventLoginFailed = "login_failed"
+
 // Observer shows where load has been.
 type Observer interface {
 	// Activity gathers what the nodes that answer remember from since on.

@@ -1,22 +1,31 @@
 package meta
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/version"
 )
 
 const (
 	// MaxEvents is how many of the newest events a log keeps, unless it has a retention.
 	MaxEvents = 10_000
-	// maxLogBytes bounds every log, since each is in the meta range's snapshots.
-	maxLogBytes = 8 << 20
+	// maxLogBytes bounds a log, since each is in the meta range's snapshots. From version 6, an audit
+	// log has that much for each author, and maxAuditBytes in all.
+	maxLogBytes, maxAuditBytes = 8 << 20, 32 << 20
+	// trimBytes is how much of an author's events go at once, since that copies the log.
+	trimBytes = 256 << 10
 )
 
 // eventLog is the newest events of one backend.Log, and about their size.
 type eventLog struct {
 	events []backend.Event
-	bytes  int
+	// bytes is the sum of byAuthor, which has no zeros.
+	bytes    int
+	byAuthor map[string]int
 }
 
 func sizeOf(e *backend.Event) int {
@@ -24,13 +33,25 @@ func sizeOf(e *backend.Event) int {
 	return fixedBytes + len(e.User) + len(e.Client) + len(e.Text) + len(e.Reason) + len(e.Span.Start) + len(e.Span.End)
 }
 
+// authorOf returns whose room an event takes. Anyone can fail to log in under any name.
+func authorOf(e *backend.Event) string {
+	if e.Kind == backend.EventLoginFailed {
+		return ""
+	}
+	return e.User
+}
+
 // record adds events to their logs.
 func (s *state) record(events []backend.Event) {
 	for _, event := range events {
 		log := s.logs[event.Log]
-		log.events, log.bytes = append(log.events, event), log.bytes+sizeOf(&event)
-		for log.bytes > maxLogBytes || !event.Log.IsAudit() && len(log.events) > MaxEvents {
-			log.dropOldest()
+		log.add(event)
+		if event.Log.IsAudit() && s.view.Catalog.ClusterVersion >= version.V6 {
+			log.boundAuthors(authorOf(&event))
+		} else {
+			for log.bytes > maxLogBytes || !event.Log.IsAudit() && len(log.events) > MaxEvents {
+				log.dropOldest()
+			}
 		}
 		s.logs[event.Log] = log
 	}
@@ -47,4 +68,49 @@ func (s *state) expire(now time.Time) {
 	}
 }
 
-func (l *eventLog) dropOldest() { l.events, l.bytes = l.events[1:], l.bytes-sizeOf(&l.events[0]) }
+func (l *eventLog) add(e backend.Event) {
+	if l.byAuthor == nil {
+		l.byAuthor = map[string]int{}
+	}
+	l.events = append(l.events, e)
+	l.count(authorOf(&e), sizeOf(&e))
+}
+
+func (l *eventLog) count(author string, bytes int) {
+	l.bytes += bytes
+	if l.byAuthor[author] += bytes; l.byAuthor[author] == 0 {
+		delete(l.byAuthor, author)
+	}
+}
+
+func (l *eventLog) dropOldest() {
+	l.count(authorOf(&l.events[0]), -sizeOf(&l.events[0]))
+	l.events = l.events[1:]
+}
+
+// boundAuthors follows an event of the given author.
+func (l *eventLog) boundAuthors(newest string) {
+	if l.byAuthor[newest] > maxLogBytes {
+		l.trim(newest, maxLogBytes-trimBytes)
+	}
+	for l.bytes > maxAuditBytes {
+		largest := slices.MaxFunc(slices.Collect(maps.Keys(l.byAuthor)), func(a, b string) int {
+			return cmp.Or(cmp.Compare(l.byAuthor[a], l.byAuthor[b]), cmp.Compare(a, b))
+		})
+		held := l.byAuthor[largest]
+		l.trim(largest, max(held-trimBytes, held/2))
+	}
+}
+
+// trim drops an author's oldest events, until they take at most that many bytes.
+func (l *eventLog) trim(author string, bytes int) {
+	kept := make([]backend.Event, 0, len(l.events))
+	for _, e := range l.events {
+		if authorOf(&e) == author && l.byAuthor[author] > bytes {
+			l.count(author, -sizeOf(&e))
+		} else {
+			kept = append(kept, e)
+		}
+	}
+	l.events = kept
+}

@@ -1,11 +1,16 @@
 package meta
 
 import (
+	"encoding/json"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 func TestEachLogIsBoundedByItself(t *testing.T) {
@@ -24,5 +29,34 @@ func TestEachLogIsBoundedByItself(t *testing.T) {
 	}
 	if changes, attempts := restored.currentEvents(backend.AuditedChanges), restored.currentEvents(backend.AuditedAttempts); len(changes) != 1 || changes[0].Text != "recent" || len(attempts) != 7 {
 		t.Errorf("%d changes and %d attempts are kept", len(changes), len(attempts))
+	}
+}
+
+func TestNoFloodPushesOutTheEntriesOfOthers(t *testing.T) {
+	for _, active := range []version.Cluster{version.V6 - 1, version.V6} {
+		s := newState()
+		s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: active}))})
+		add := func(user, kind string, count int) {
+			event := backend.Event{Log: backend.AuditedChanges, At: time.Unix(1e9, 0), User: user, Kind: kind, Text: strings.Repeat("x", 64<<10)}
+			s.run(command{Events: slices.Repeat([]backend.Event{event}, count)})
+		}
+		add("admin", "user", 50)
+		add("admin", backend.EventLoginFailed, 300)
+		for writer := range 6 {
+			add(fmt.Sprint("writer", writer), "truncate", 300)
+		}
+		events := s.currentEvents(backend.AuditedChanges)
+		if restored := must(restore(s.capture())); !slices.Equal(restored.currentEvents(backend.AuditedChanges), events) {
+			t.Errorf("at version %d, a restart changes the log", active)
+		}
+		// Until the upgrade is finalized, a replica must drop what one of the older release does.
+		want, most := 0, maxLogBytes
+		if active == version.V6 {
+			want, most = 50, maxAuditBytes
+		}
+		kept := slices.DeleteFunc(slices.Clone(events), func(e backend.Event) bool { return e.Kind != "user" })
+		if bytes := s.logs[backend.AuditedChanges].bytes; len(kept) != want || bytes > most {
+			t.Errorf("at version %d, the log has %d bytes, and %d of the admin's entries", active, bytes, len(kept))
+		}
 	}
 }

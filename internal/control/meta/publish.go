@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -33,9 +34,21 @@ func (c *Client) Record(events ...backend.Event) {
 		if event.At.IsZero() {
 			event.At = c.now()
 		}
-		c.unrecorded = keepLast(append(c.unrecorded, event), MaxEvents)
+		c.unrecorded[event.Log] = keepLast(append(c.unrecorded[event.Log], event), MaxEvents)
 	}
 	c.signalPending()
+}
+
+// Store adds an event to its log at once. Nothing depends on whether it got there after a failure, so no error says that this is unknown.
+func (c *Client) Store(ctx context.Context, event backend.Event) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	began := time.Now()
+	_, err := c.run(ctx, command{Events: []backend.Event{event}})
+	if errors.Is(err, errUnknown) {
+		return c.unanswered(ctx, began)
+	}
+	return err
 }
 
 // now dates an event, for which this machine's clock is better than nothing.
@@ -74,9 +87,9 @@ func (c *Client) takeBatch() bool {
 	if len(c.unpublished)+len(c.unrecorded) == 0 {
 		return false
 	}
-	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: c.unrecorded}
+	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: slices.Concat(slices.Collect(maps.Values(c.unrecorded))...)}
 	clear(c.unpublished)
-	c.unrecorded = nil
+	clear(c.unrecorded)
 	return true
 }
 

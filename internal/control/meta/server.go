@@ -93,6 +93,13 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 			return reply{Declined: true}, nil
 		}
 		return reply{Outcome: result}, err
+	case r.Events && r.Log == backend.AuditedChanges:
+		// Once it has applied a command of its own, the replica has every entry that was stored before.
+		_, err := log.Append(ctx, encodeCommand(command{}))
+		if errors.Is(err, ErrRefused) {
+			return reply{Declined: true}, nil
+		}
+		return reply{Events: local.currentEvents(r.Log)}, err
 	case r.Events:
 		return reply{Events: local.currentEvents(r.Log)}, nil
 	}

@@ -165,7 +165,7 @@ func (s *scanner) blameReplica(err error, at held) bool {
 	case errors.Is(err, errBehind), errors.Is(err, storage.ErrRetired), errors.Is(err, scan.ErrHistoryMissing):
 		s.refuse(span, nil)
 	case errors.Is(err, storage.ErrTooOld):
-		s.refuse(span, sqlstate.Errorf(sqlstate.SnapshotTooOld, "the snapshot is too old to read %s", span))
+		s.refuse(span, sqlstate.Errorf(sqlstate.SnapshotTooOld, "the snapshot is too old for a range that the query reads"))
 	case errors.Is(err, backend.ErrSnapshotLost), protocol.IsInternal(coded), strings.HasPrefix(coded.Code, systemClass):
 		s.refuse(span, coded)
 	default:

@@ -43,7 +43,7 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 		b.since, b.began = map[command.RequestID]time.Duration{}, now
 	}
 	if now-b.began > blockedLimit {
-		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change rows in %s", blocked[0].span)
+		return sqlstate.Errorf(sqlstate.Conflict, "gave up waiting for other transactions that change the same rows")
 	}
 	finished, pause := false, minPoll
 	for _, met := range blocked {

@@ -1,11 +1,13 @@
 package httpapi_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"shoal/internal/server/node/nodetest"
 )
@@ -82,4 +84,44 @@ func TestTheAuditLogHasOverwritesAndEndsATransactionWithItsCommit(t *testing.T) 
 	expect(t, admin, [2]string{"DROP TABLE a", ""})
 	awaitText(t, admin, "SELECT concat_ws(' ', action, left(statement, 3)) FROM shoal.audit_log WHERE action <> 'login'",
 		"definition CRE; definition ALT; commit; "+strings.Repeat("correction INS; ", 10)+"definition DRO")
+}
+
+const changesAudited = "SELECT concat_ws(' ', action, statement, error) FROM shoal.audit_log WHERE action NOT LIKE 'login%'"
+
+func TestTheAuditLogKeepsNoSecretAndHidesNothingElse(t *testing.T) {
+	admin := nodetest.Start(t, 1).Connect(0)
+	if admin.PgConn().ExecParams(t.Context(), "CREATE USER planner PASSWORD $1", [][]byte{[]byte("never-shown")}, []uint32{pgtype.TextOID}, nil, nil).Read().Err == nil {
+		t.Fatal("a password was taken as a parameter")
+	}
+	expect(t, admin, [][2]string{
+		{"CREATE USER password_bot ENCRYPTED PASSWORD 'never-shown'", ""},
+		{"SELECT 1; DROP USER IF EXISTS password_bot, other", ""},
+		{changesAudited, "user CREATE USER planner PASSWORD 22023; user CREATE USER password_bot PASSWORD; user DROP USER IF EXISTS password_bot, other"},
+	}...)
+	accounts := queryText(t, admin, "SELECT shoal.export_accounts()")
+	if _, err := admin.Exec(t.Context(), "SELECT shoal.import_accounts($1)", accounts); err != nil {
+		t.Fatal(err)
+	}
+	shown := queryText(t, admin, "SELECT query, shoal.import_accounts('"+accounts+"') FROM pg_stat_activity") + queryText(t, admin, changesAudited)
+	if secret := regexp.MustCompile(`SCRAM|[0-9a-f]{64}`); !secret.MatchString(accounts) || secret.MatchString(shown) {
+		t.Errorf("a hash is shown: %s", shown)
+	}
+}
+
+func TestEveryCallThatChangesTheClusterIsAudited(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	expect(t, admin, [][2]string{
+		{"CREATE USER planner PASSWORD 'secret'; CREATE TABLE notes (note text); PREPARE echo AS SELECT $1::text IS NULL", ""},
+		{"SELECT shoal.create_token('a', 'admin') IS NULL, shoal.outline(NULL) IS NULL", "f t"},
+		{"SELECT shoal.create_token('b', 'admin') IS NULL, shoal.split('p') IS NULL", "f f"},
+		{"EXECUTE echo(shoal.create_token('c', 'admin'))", "f"},
+		{"INSERT INTO notes VALUES " + strings.Repeat("('a note'), ", 20_000) + "(shoal.create_token('d', 'admin'))", ""},
+		{"SELECT action, left(statement, 6) FROM shoal.audit_log WHERE action IN ('user', 'cluster')", "user CREATE; user SELECT; user SELECT; cluster SELECT; user EXECUT; user INSERT"},
+	}...)
+	planner := logIn(t, cluster, "planner")
+	for range 12 {
+		expect(t, planner, [2]string{"ALTER USER planner PASSWORD 'secret'", ""})
+	}
+	expect(t, admin, [2]string{"SELECT count(*) FROM shoal.audit_log WHERE action = 'user' AND user_name = 'planner'", "12"})
 }

@@ -74,14 +74,23 @@ func (s countingStream) Write(ctx context.Context, readings []backend.Reading) (
 // recordNow adds this node's events to the cluster's logs, and waits for that while ctx lasts.
 func (n *Node) recordNow(ctx context.Context, events ...backend.Event) {
 	for i := range events {
-		events[i].Node = n.ID()
-		if e := &events[i]; e.Log == backend.AuditedChanges {
-			// Nobody can push it out of this log.
-			n.log.Info("audit", "action", e.Kind, "user", e.User, "client", e.Client, "error", e.Reason)
-		}
+		n.sign(&events[i])
 	}
 	n.meta.Record(events...)
 	if ctx.Err() == nil {
 		_ = n.meta.Flush(ctx) // It is tried again in the background.
+	}
+}
+
+// storeEvent adds one of this node's events to its log, or fails within the request's time.
+func (n *Node) storeEvent(ctx context.Context, event backend.Event) error {
+	n.sign(&event)
+	return n.router.Within(ctx, func(timely context.Context) error { return n.meta.Store(timely, event) })
+}
+
+// sign makes an event this node's. A change goes to its own log too, out of which nobody can push it.
+func (n *Node) sign(e *backend.Event) {
+	if e.Node = n.ID(); e.Log == backend.AuditedChanges {
+		n.log.Info("audit", "action", e.Kind, "user", e.User, "client", e.Client, "error", e.Reason)
 	}
 }

@@ -112,26 +112,13 @@ func (e *Entry) describe() Session {
 	defer e.mu.Unlock()
 	s := Session{
 		PID: e.pid, Node: e.registry.config.Node, Caller: e.caller, State: e.state, Address: e.address,
-		Running: e.running > 0, Query: WithoutPassword(strings.ToValidUTF8(e.query, "")), MemoryBytes: e.Memory.Bytes(),
+		Running: e.running > 0, Query: WithoutSecrets(strings.ToValidUTF8(e.query, "")), MemoryBytes: e.Memory.Bytes(),
 		Age: time.Since(e.started), TransactionAge: time.Since(e.transactionStart), QueryAge: time.Since(e.queryStart), ChangeAge: time.Since(e.changed),
 	}
 	if e.client != nil {
 		s.Wait, _ = e.client.Waiting()
 	}
 	return s
-}
-
-// PasswordWord ends a text that WithoutPassword has cut.
-const PasswordWord = "PASSWORD"
-
-// WithoutPassword cuts a statement short at PASSWORD, because a mistyped one is no literal.
-func WithoutPassword(text string) string {
-	for i := range len(text) - len(PasswordWord) {
-		if strings.EqualFold(text[i:i+len(PasswordWord)], PasswordWord) {
-			return text[:i] + PasswordWord
-		}
-	}
-	return text
 }
 
 // Signal asks a session to stop.

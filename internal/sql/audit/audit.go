@@ -1,10 +1,12 @@
 // Package audit keeps who logged in and who changed the cluster, for shoal.audit_log.
 //
-// Changes and attempts are in separate logs, so that no flood of logins can push out a change.
+// A change is announced before it is made, so none that takes effect lacks its entry. If it then fails, the entry
+// is recorded again with the error. Changes and attempts are in separate logs, so that no flood of logins can push out a change.
 // Any goroutine may use a Log. A nil one keeps nothing.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Action is the text of shoal.audit_log.action.
@@ -21,7 +24,7 @@ type Action string
 // The actions.
 const (
 	Login       Action = "login"
-	LoginFailed Action = "login_failed"
+	LoginFailed Action = backend.EventLoginFailed
 	// Denied is a request that its sender lacked the rights for.
 	Denied     Action = "denied"
 	User       Action = "user"
@@ -39,7 +42,7 @@ const (
 
 const (
 	maxTextBytes, maxNameBytes = 2 << 10, 64
-	// recordWait bounds how long a change's reply waits for its entry.
+	// recordWait bounds how long the reply of a failed change waits for its entry to say so.
 	recordWait = 250 * time.Millisecond
 	// In each period, a node keeps maxRepeats attempts of one kind from one name and host, and maxAttempts in all of each action.
 	period                  = time.Hour
@@ -52,6 +55,8 @@ const (
 type Log struct {
 	// Record adds events to the cluster's logs. It goes on trying after its context has ended.
 	Record func(ctx context.Context, events ...backend.Event)
+	// Store adds one, and fails unless that is known to be on a majority.
+	Store func(ctx context.Context, event backend.Event) error
 	// Now returns cluster time in Unix microseconds, or 0 if the node has none yet.
 	Now func() int64
 
@@ -78,17 +83,69 @@ type Entry struct {
 	Err                error
 	// EachRequest marks a login that its protocol repeats with every request. One in a period is enough.
 	EachRequest bool
+
+	// at is set once it has been announced.
+	at time.Time
 }
 
-// Change keeps an entry. Unless the change failed, it waits a little for that, so that what is acknowledged is in the log.
-func (l *Log) Change(ctx context.Context, e Entry) {
+// Announce stores the entry of a change that is about to be made, and returns it for Fail. After an error, which says
+// that nothing was changed, the entry may be stored all the same.
+func (l *Log) Announce(ctx context.Context, e Entry) (Entry, error) {
+	if l == nil {
+		return e, nil
+	}
+	e.at = l.now()
+	return e, l.Store(ctx, l.event(backend.AuditedChanges, e))
+}
+
+// Fail gives announced entries an error. It waits a little for that, unless the request may have used up its time.
+func (l *Log) Fail(ctx context.Context, err error, announced ...Entry) {
+	if l == nil {
+		return
+	}
 	wait := recordWait
-	if e.Err != nil || e.Action == Rollback {
+	switch sqlstate.From(err).Code {
+	case sqlstate.Unavailable, sqlstate.Overloaded, sqlstate.OutcomeUnknown, sqlstate.Conflict, sqlstate.Canceled:
 		wait = 0
 	}
-	if l != nil {
-		l.record(context.WithoutCancel(ctx), wait, l.event(backend.AuditedChanges, e))
+	var events []backend.Event
+	for _, e := range announced {
+		e.Err = err
+		events = append(events, l.event(backend.AuditedChanges, e))
 	}
+	l.record(context.WithoutCancel(ctx), wait, events...)
+}
+
+// Note keeps among the changes, in the background, something that changes nothing.
+func (l *Log) Note(e Entry) {
+	if l != nil {
+		l.record(context.Background(), 0, l.event(backend.AuditedChanges, e))
+	}
+}
+
+// Outcomes returns a log of changes without the announcements of those that have failed.
+func Outcomes(changes []backend.Event) []backend.Event {
+	type identity struct {
+		at                 int64
+		node               topology.NodeID
+		client, kind, text string
+	}
+	identify := func(e *backend.Event) identity { return identity{e.At.UnixMicro(), e.Node, e.Client, e.Kind, e.Text} }
+	failed := map[identity]int{}
+	for i := range changes {
+		if changes[i].Reason != "" {
+			failed[identify(&changes[i])]++
+		}
+	}
+	var outcomes []backend.Event
+	for _, e := range changes {
+		if id := identify(&e); e.Reason == "" && failed[id] > 0 {
+			failed[id]--
+		} else {
+			outcomes = append(outcomes, e)
+		}
+	}
+	return outcomes
 }
 
 // Attempt keeps a login or a denial in the background, unless the node has lately had many like it.
@@ -130,11 +187,14 @@ func (l *Log) event(log backend.Log, e Entry) backend.Event {
 	if e.Err != nil {
 		event.Reason = sqlstate.From(e.Err).Code
 	}
-	if now := l.Now(); now != 0 {
-		event.At = time.UnixMicro(now).UTC()
+	if event.At = e.at; e.at.IsZero() {
+		event.At = l.now()
 	}
 	return event
 }
+
+// now dates an entry, for which this machine's clock is better than nothing.
+func (l *Log) now() time.Time { return time.UnixMicro(cmp.Or(l.Now(), time.Now().UnixMicro())).UTC() }
 
 func (l *Log) record(ctx context.Context, wait time.Duration, events ...backend.Event) {
 	ctx, cancel := context.WithTimeout(ctx, wait)

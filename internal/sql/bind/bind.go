@@ -51,10 +51,8 @@ type Statement struct {
 	// Result is nil if the statement returns no rows.
 	Result []catalog.Column
 	// Role is the weakest that may run the statement.
-	// AdminCall is the last function of the schema shoal that it calls, if any.
-	AdminCall string
-	Role      catalog.Role
-	Needs     Needs
+	Role  catalog.Role
+	Needs Needs
 	// ReadsTime is set if the result may depend on the present time.
 	ReadsTime bool
 	// Relations names the tables and views that the statement itself names.

@@ -80,11 +80,9 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	case schema == system.Schema:
 		f, err = system.ResolveFunction(name, typesOf(args), argNames)
 		b.require(catalog.AdminRole, NeedsData)
-		b.statement.AdminCall = name
 	case isSchema(schema) && system.IsPolicy(name):
 		f, err = system.ResolvePolicy(name, typesOf(args), argNames)
 		b.require(catalog.AdminRole, NeedsData)
-		b.statement.AdminCall = name
 	case isSchema(schema):
 		f, err = builtin.Resolve(name, typesOf(args), argNames...)
 	default:

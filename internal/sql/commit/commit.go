@@ -53,6 +53,8 @@ type Definitions struct {
 	Edits         int
 	// Emptied has the stored id of each table of rows that TRUNCATE gave a private one, under that.
 	Emptied map[catalog.TableID]catalog.TableID
+	// ChosenAhead lists the tables whose readings were written under the transaction's own choice of late_readings.
+	ChosenAhead []catalog.TableID
 }
 
 // Draft returns the difference between the two catalogs.

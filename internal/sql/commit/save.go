@@ -168,7 +168,7 @@ func (v *saver) visible(tables []catalog.TableID) bool {
 func (v *saver) saveWrites(ctx context.Context) error {
 	var needed catalog.Changes
 	if v.Pending != nil {
-		needed = v.draft.Needed(v.widened(), len(v.Writes.Readings) > 0)
+		needed = v.draft.Needed(v.widened(), v.ChosenAhead, len(v.Writes.Readings) > 0)
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
@@ -286,7 +286,7 @@ func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 		needed.Apply(c, v.Schema.Now())
 		return nil
 	})
-	return v.note("new columns or longer limits", err)
+	return v.note("new columns or options", err)
 }
 
 // note records the outcome of a step that others can see, and returns its error.

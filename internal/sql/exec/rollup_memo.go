@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
@@ -56,6 +57,8 @@ type rollupMemo struct {
 // readLive returns the parts of the readings in a window.
 func (s *rollupScan) readLive(window scan.Window) error {
 	memo, canRemember := s.x.replica.batch.(scan.Memo)
+	// Every transaction numbers its own views alike until it commits.
+	canRemember = canRemember && s.node.View < catalog.FirstPrivateID
 	// The live plan knows when a condition on the names may fail.
 	if !canRemember || len(s.node.States) > mostRememberedStates || s.chooseSensors(slices.Clone(s.x.replica.batch.Sensors(s.node.Source))) != nil {
 		return s.runLive(window)

@@ -79,22 +79,49 @@ func limitToPlants(s Session, args []types.Value) (types.Value, error) {
 	if err := keys.CheckNames(plants...); err != nil {
 		return types.Null(), err
 	}
-	return types.NewBool(true), s.ChangeAccount(name, func(c *catalog.Catalog) error {
-		user, token := c.Users[name], c.Tokens[name]
-		switch {
-		case user == nil && token == nil:
-			return sqlstate.Errorf(pgerrcode.UndefinedObject, "no user or token is named %q", name)
-		case plants != nil && (user != nil && user.Role == catalog.AdminRole || token != nil && token.Role == catalog.AdminRole):
-			return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "%q is an admin, who could lift any limit", name)
+	l, own := limit{name, plants}, s.Catalog()
+	if !changesUser(s, name) {
+		return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error { return l.apply(c.Users[name], c.Tokens[name]) })
+	}
+	// The user is limited by the commit that makes or changes it. No token is part of a transaction.
+	trial := own.Clone()
+	err := l.apply(trial.Users[name], trial.Tokens[name])
+	if err == nil && own.Users[name] != nil {
+		err = s.ChangeDraft(func(c *catalog.Catalog) error { return l.apply(c.Users[name], nil) })
+	}
+	if err != nil {
+		return types.Null(), err
+	}
+	// The token may be newer than the statement's snapshot.
+	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		if c.Tokens[name] == nil {
+			return nil
 		}
-		if user != nil {
-			user.Plants = plants
-		}
-		if token != nil {
-			token.Plants = plants
-		}
-		return nil
+		return l.apply(nil, c.Tokens[name])
 	})
+}
+
+// limit is the plants to which the accounts of a name are limited.
+type limit struct {
+	name   string
+	plants catalog.Plants
+}
+
+// apply limits a user and a token, either of which may be nil.
+func (l limit) apply(user *catalog.User, token *catalog.Token) error {
+	switch {
+	case user == nil && token == nil:
+		return sqlstate.Errorf(pgerrcode.UndefinedObject, "no user or token is named %q", l.name)
+	case l.plants != nil && (user != nil && user.Role == catalog.AdminRole || token != nil && token.Role == catalog.AdminRole):
+		return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "%q is an admin, who could lift any limit", l.name)
+	}
+	if user != nil {
+		user.Plants = l.plants
+	}
+	if token != nil {
+		token.Plants = l.plants
+	}
+	return nil
 }
 
 func createToken(s Session, args []types.Value) (types.Value, error) {

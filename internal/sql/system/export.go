@@ -71,6 +71,11 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 	if err := all.check(); err != nil {
 		return invalid("%v", err)
 	}
+	for name := range all.Users {
+		if changesUser(s, name) {
+			return types.Null(), errUncommitted("import_accounts", fmt.Sprintf("the user %q", name))
+		}
+	}
 	var kept []types.Value
 	err := s.ChangeCatalog(func(c *catalog.Catalog) error {
 		kept = nil

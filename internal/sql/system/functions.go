@@ -3,6 +3,7 @@ package system
 import (
 	"math"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -78,6 +79,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 			overload(f.result, f.args...)
 		}
 	}
+	called := name
 	name = Schema + "." + name
 	_, chosen, err := builtin.Choose(name, overloads, args)
 	if err != nil {
@@ -88,10 +90,28 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 		if err := session.ConfirmAdmin(); err != nil {
 			return types.Null(), err
 		}
+		if action := auditOf(called); action != "" {
+			if err := session.Audit(action); err != nil {
+				return types.Null(), err
+			}
+		}
 		return run(session, args)
 	})
 	f.Strict = !takesNull
 	return f, nil
+}
+
+// auditOf returns the action of a function, or "" for the many steps of a backup or a restore.
+func auditOf(function string) audit.Action {
+	switch function {
+	case "backfill", "free_expired", "resume_rollups":
+		return audit.Correction
+	case "create_token", "drop_token", "export_accounts", "import_accounts", "limit_to_plants", "map_tags":
+		return audit.User
+	case "export", "export_lines", "outline", "read_segment", "keep_segments", "write_segment", "adopt":
+		return ""
+	}
+	return audit.Cluster
 }
 
 func split(s Session, args []types.Value) (types.Value, error) {
@@ -119,6 +139,9 @@ func drain(s Session, args []types.Value) (types.Value, error) {
 }
 
 func backfill(s Session, args []types.Value) (types.Value, error) {
+	if err := checkCommitted(s, "backfill", args[0].Text()); err != nil {
+		return types.Null(), err
+	}
 	moved, err := s.MoveRejected(args[0].Text(), args[1].Text())
 	return types.NewInt(moved), err
 }

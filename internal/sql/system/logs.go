@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/audit"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -50,14 +51,16 @@ func eventTime() field[event] {
 	return field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }}
 }
 
-func listAudited(s Session) (all []event, _ error) {
-	for _, log := range [...]backend.Log{backend.AuditedChanges, backend.AuditedAttempts} {
-		events, err := s.Admin().Events(s.Context(), log)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, events...)
+func listAudited(s Session) ([]event, error) {
+	changes, err := s.Admin().Events(s.Context(), backend.AuditedChanges)
+	if err != nil {
+		return nil, err
 	}
+	attempts, err := s.Admin().Events(s.Context(), backend.AuditedAttempts)
+	if err != nil {
+		return nil, err
+	}
+	all := append(audit.Outcomes(changes), attempts...)
 	cutoff := time.UnixMicro(s.Clock()).Add(-s.Catalog().Settings.AuditPeriod())
 	slices.SortStableFunc(all, func(a, b event) int { return a.At.Compare(b.At) })
 	return slices.DeleteFunc(all, func(e event) bool { return e.At.Before(cutoff) }), nil

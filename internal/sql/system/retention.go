@@ -6,7 +6,6 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -17,7 +16,7 @@ import (
 // delete them. It returns the table's new freed cutoff.
 func freeExpired(s Session, args []types.Value) (types.Value, error) {
 	name, freed := args[0].Text(), catalog.NoCutoff
-	if err := s.CheckFreeable(name); err != nil {
+	if err := cmp.Or(checkCommitted(s, "free_expired", name), s.CheckWritable("shoal.free_expired")); err != nil {
 		return types.Null(), err
 	}
 	now, err := s.SafeNow()
@@ -25,8 +24,7 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 		return types.Null(), err
 	}
 	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
-		frozen, _ := FindRollup(c, name)
-		table := cmp.Or(frozen, pgcatalog.FindTable(c, name))
+		table := findStored(c, name)
 		if table == nil {
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
 		}

@@ -2,7 +2,7 @@
 // which operators see and change the cluster.
 //
 // It holds no state. What its functions do takes effect at once, whatever becomes
-// of the transaction that calls them.
+// of the transaction that calls them. So they refuse to act on what that has yet to commit.
 package system
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -26,23 +27,27 @@ const Schema = "shoal"
 type Session interface {
 	BackupSource
 	Context() context.Context
+	// Catalog has the transaction's own definitions, and Committed is the same without them.
 	Catalog() *catalog.Catalog
+	Committed() *catalog.Catalog
 	Admin() backend.Admin
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)
 	// LastCorrections is that of backend.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
-	// CheckFreeable fails unless the transaction may free a table's readings at once, by its committed definition.
-	CheckFreeable(table string) error
+	// CheckWritable fails in a transaction that may not write.
+	CheckWritable(command string) error
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
 	// ConfirmAdmin fails unless the caller has the role admin at this moment.
 	ConfirmAdmin() error
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
-	// ChangeAccount is ChangeCatalog, except that a change to a user is part of a transaction that has definitions.
-	ChangeAccount(name string, edit func(*catalog.Catalog) error) error
+	// ChangeDraft adds a change to the transaction's own definitions.
+	ChangeDraft(edit func(*catalog.Catalog) error) error
+	// Audit puts the statement in the audit log, unless it is there with that action. If this fails, it must change nothing.
+	Audit(action audit.Action) error
 	// Sessions is the way to the cluster's sessions, and Caller who asks for them.
 	Sessions() *activity.Registry
 	Caller() (caller activity.Caller, isAdmin bool)

@@ -275,8 +275,9 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 }
 
 // Needed returns the part of the draft that a transaction's writes cannot be stored without: the new
-// columns of the tables in widened and, if it has readings, whatever lets more of those in. That destroys nothing.
-func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
+// columns of the tables in widened, the late_readings of those in chosen and, if it has readings, the limits that let more of those in.
+// That destroys nothing.
+func (d Draft) Needed(widened, chosen []TableID, hasReadings bool) (needed Changes) {
 	needed.Relations = map[string]Definition{}
 	for _, next := range d.Changes().Relations {
 		old := d.stored(next.Table)
@@ -292,7 +293,10 @@ func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
 		if lengthens {
 			part.Retention = next.Retention
 		}
-		if widens || lengthens {
+		if slices.Contains(chosen, old.ID) {
+			part.Table.StoresLate = next.Table.StoresLate
+		}
+		if widens || lengthens || part.Table.StoresLate != old.StoresLate {
 			needed.Relations[old.Name] = part
 		}
 	}

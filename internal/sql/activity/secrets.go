@@ -1,0 +1,26 @@
+package activity
+
+import (
+	"regexp"
+	"strings"
+)
+
+// PasswordWord ends a text that was cut before a password.
+const PasswordWord = "PASSWORD"
+
+// hashes matches the SCRAM verifiers and the hashes of tokens that an import of accounts has.
+var hashes = regexp.MustCompile(`SCRAM-SHA-256\$[0-9A-Za-z+/=:$]*|("Hash"\s*:\s*")[0-9a-f]+`)
+
+// WithoutHashes leaves the hashes of secrets out of a text.
+func WithoutHashes(text string) string { return hashes.ReplaceAllString(text, "${1}...") }
+
+// WithoutSecrets is for a text that may not parse. It also cuts that short at PASSWORD, because a mistyped one is no literal.
+func WithoutSecrets(text string) string {
+	text = WithoutHashes(text)
+	for i := range len(text) - len(PasswordWord) {
+		if strings.EqualFold(text[i:i+len(PasswordWord)], PasswordWord) {
+			return text[:i] + PasswordWord
+		}
+	}
+	return text
+}

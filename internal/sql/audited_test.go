@@ -1,0 +1,43 @@
+package sql_test
+
+import (
+	"context"
+	"testing"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql"
+	"shoal/internal/sql/audit"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
+)
+
+func TestNothingChangesUnlessItsEntryIsStored(t *testing.T) {
+	for _, test := range [][2]string{
+		{"", "TRUNCATE equipment"}, {"", "DROP TABLE equipment"}, {"", "DELETE FROM readings"}, {"", "CREATE USER planner PASSWORD 'secret'"},
+		{"", "SELECT shoal.create_token('gateway', 'admin')"}, {"", "SELECT add_retention_policy('readings', '1 day')"}, {"", "CREATE TABLE notes AS SELECT 1 AS n"},
+		{"BEGIN; CREATE TABLE notes (n int)", "COMMIT"},
+	} {
+		c := sqltest.New(t)
+		var outage error
+		var logged []backend.Event
+		record := func(_ context.Context, events ...backend.Event) { logged = append(logged, events...) }
+		// An entry may be stored although its node never hears so.
+		log := &audit.Log{Now: c.Now, Record: record, Store: func(ctx context.Context, event backend.Event) error {
+			record(ctx, event)
+			return outage
+		}}
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Audit: log})
+		session := c.Session(t)
+		session.Must(test[0])
+		outage = sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+		c.BeforeWrite = func() error {
+			t.Errorf("%s wrote with no entry", test[1])
+			return nil
+		}
+		_, err := session.Run(test[1])
+		expectCode(t, err, sqlstate.Unavailable)
+		if shown := audit.Outcomes(logged); len(shown) != len(logged)-1 || shown[len(shown)-1].Reason != sqlstate.Unavailable {
+			t.Errorf("%s left the entries %+v", test[1], shown)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package sql_test
+
+import (
+	"fmt"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+)
+
+func TestALimitToPlantsReachesEveryAccountOfItsName(t *testing.T) {
+	const limits = "SELECT concat((SELECT plants FROM shoal.users WHERE name = 'supplier'), '/', (SELECT plants FROM shoal.tokens WHERE name = 'supplier'))"
+	limit := func(plant string) string { return "SELECT shoal.limit_to_plants('supplier', ARRAY['" + plant + "'])" }
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE USER supplier PASSWORD 'secret'; SELECT shoal.create_token('supplier', 'ingest'); " + limit("a"), "", "t"},
+		{limits, "", "{a}/{a}"},
+		// Only a user that the transaction has changed waits for its commit.
+		{"BEGIN; CREATE TABLE other (n int); " + limit("b") + "; ROLLBACK", "", ""},
+		{limits, "", "{b}/{b}"},
+		{"BEGIN; GRANT write TO supplier; " + limit("c") + "; COMMIT", "", ""},
+		{limits, "", "{c}/{c}"},
+		{"DROP USER supplier; CREATE USER supplier PASSWORD 'secret'; " + limit("d"), "", "t"},
+		{limits, "", "{d}/{d}"},
+		{"CREATE TABLE kept AS SELECT shoal.export_accounts() AS accounts", "", ""},
+		{"DROP USER supplier; SELECT shoal.import_accounts(accounts) FROM kept", "", "25001"},
+		{"DROP USER supplier; " + limit("e"), "", "t"},
+		{limits, "", "/{e}"},
+	})
+}
+
+func TestReadingsGoByTheirTransactionsChoiceOfLateReadings(t *testing.T) {
+	const (
+		store, reject = "ALTER TABLE readings SET (late_readings = 'store'); ", "ALTER TABLE readings SET (late_readings = 'reject'); "
+		stored        = "SELECT string_agg(value::text, ' ' ORDER BY ts) FROM readings"
+	)
+	insert := func(day, value int) string {
+		return fmt.Sprintf("INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-%02d', %d)", day, value)
+	}
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{insert(20, 0), "", ""},
+		{store + insert(20, 20) + " ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value; " + insert(1, 1), "", ""},
+		{stored, "", "1 20"},
+		{insert(2, 2) + "; " + reject, "", ""},
+		{insert(3, 3) + "; " + store, "", ""},
+		{reject + insert(4, 4), "", ""},
+		{store + insert(5, 5) + "; " + reject, "", "25001"},
+		{insert(6, 6) + "; " + store + insert(7, 7), "", "25001"},
+		{"BEGIN; SAVEPOINT s; " + store + insert(8, 8) + "; ROLLBACK TO s; " + insert(9, 9) + "; " + store + "COMMIT", "", ""},
+		{stored, "", "1 2 20"},
+		{"SELECT string_agg(value::text, ' ' ORDER BY ts) FROM rejected_readings", "", "3 4 9"},
+	})
+}
+
+func TestAnUncommittedRollupShowsNoBucketsOfAnother(t *testing.T) {
+	cluster := nodetest.Start(t, 1, nodetest.SealSoon)
+	cluster.SealHistory(0, "readings", "d", "2024-01-01")
+	cluster.SealHistory(0, "readings", "d", "2024-01-03")
+	connection := cluster.Connect(0)
+	for _, least := range []int{10, 10, 10, 9000} {
+		runKeptSteps(t, connection, []keptStep{
+			{fmt.Sprintf("BEGIN; CREATE MATERIALIZED VIEW above WITH (timescaledb.continuous) AS SELECT device, time_bucket('1 hour', ts), count(*) AS n FROM readings WHERE value > %d GROUP BY 1, 2", least), "", ""},
+			{fmt.Sprintf("SELECT (SELECT sum(n) FROM above) - (SELECT count(*) FROM readings WHERE value > %d)", least), "", "0"},
+			{"ROLLBACK", "", ""},
+		})
+	}
+}
