@@ -7,7 +7,7 @@ A Sparkplug node's stored history was all late, since its birth had come first.
 
 ## The design
 
-`shoal mqtt` is a client of both sides, and keeps nothing on disk. It turns messages into line protocol, so quality, rejections, tokens and limits are the server's and exist once.
+`shoal mqtt` is a client of both sides, and keeps no readings on disk. It turns messages into line protocol, so quality, rejections, tokens and limits are the server's and exist once.
 One post is in flight while the next is decoded. That keeps the broker's whole order, and makes the acknowledgements, which MQTT wants in order, a slice of ids.
 A reading is named by its sensor and time, so a message that comes again is harmless.
 

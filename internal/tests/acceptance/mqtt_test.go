@@ -36,7 +36,7 @@ func TestNoMessageIsLostOrDoubledWhenTheSubscriberOrANodeIsKilled(t *testing.T) 
 	const devices, step = 7, 2000
 	dir, broker := t.TempDir(), mqtttest.Start(t)
 	c := startCluster(t, dir, 3)
-	flags := []string{"--cluster", dir, "--broker", broker.Address, "--topic", "plants/{plant}/{line}/{device}"}
+	flags := []string{"--cluster", dir, "--state-dir", t.TempDir(), "--broker", broker.Address, "--topic", "plants/{plant}/{line}/{device}"}
 	subscriber, publisher, s := subscribe(t, flags...), broker.Connect(nil), c.connect(t, 2)
 
 	var stopping atomic.Bool

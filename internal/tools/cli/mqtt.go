@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -51,7 +52,9 @@ read is in shoal.refused_lines.`,
 	}
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of JSON's times that name none, such as Europe/Berlin")
-	flags.StringVar(&f.ClientID, "client-id", "", "name of the session in which the broker keeps messages (default made from the topics and the other flags)")
+	flags.StringVar(&f.ClientID, "client-id", "", "name of the session in which the broker keeps messages (default the last one with these topics)")
+	flags.StringVar(&f.StateDir, "state-dir", "", "`folder` in which to remember the session and Sparkplug's metrics (default ~/.local/state/shoal/mqtt)")
+	flags.BoolVar(&f.AllowsQoS0, "allow-qos-0", false, "go on if the broker grants only QoS 0, with which messages can be lost")
 	flags.StringVar(&f.HostID, "host-id", "shoal", "the primary host's id, as Sparkplug's edge nodes know it")
 	flags.StringVar(&f.user, "broker-user", "", "user at the broker")
 	flags.StringVar(&f.password, "broker-password", "", "that user's password; better given as SHOAL_BROKER_PASSWORD")
@@ -85,9 +88,16 @@ func (f *mqttFlags) run(command *cobra.Command, _ []string) (err error) {
 		return err
 	}
 	f.Precision, f.Log = time.Duration(precision), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	f.StateDir = cmp.Or(f.StateDir, defaultStateDir())
 	counts, err := mqtt.Run(command.Context(), f.Config)
 	fmt.Fprintf(command.OutOrStdout(), "%d messages, %d missed; %d readings saved, %d rejected; %d refused\n", counts.Messages, counts.Missed, counts.Saved, counts.Rejected, counts.Refused)
 	return err
+}
+
+// defaultStateDir follows systemd's StateDirectory, and else the XDG base directories. With no home, it is under the working directory.
+func defaultStateDir() string {
+	ofService, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	return filepath.Join(cmp.Or(ofService, os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state")), "shoal", "mqtt")
 }
 
 func (f *mqttFlags) parseBroker() (err error) {

@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -28,8 +28,10 @@ type refusal struct{ error }
 // protocol is one version of MQTT, spoken on one connection.
 type protocol interface {
 	// greet opens the session. From then on it queues the messages, and calls the connection's end after the last.
-	greet(ctx context.Context, c *connection, config *Config) error
-	subscribe(filters []string) error
+	greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error)
+	// subscribe returns the QoS that the broker has granted each filter.
+	subscribe(filters []string) ([]byte, error)
+	unsubscribe(filters []string) error
 	// publish need not report a failure, since the connection has then failed too.
 	publish(p *paho.Publish)
 	// goodbye asks the broker to close the connection, and to publish its will.
@@ -45,10 +47,11 @@ type connection struct {
 	protocol
 	socket *socket
 	queue  *queue
-	// host is nil unless the format is Sparkplug.
-	host  *sparkplugHost
-	lost  chan error
-	ended chan struct{}
+	// presence is nil unless the format is Sparkplug.
+	presence     *presence
+	isSubscribed atomic.Bool
+	lost         chan error
+	ended        chan struct{}
 }
 
 // socket buffers reads, and stops them while the queue is full. Paho locks it around each packet that it writes.
@@ -103,45 +106,61 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{protocol: p, queue: newQueue(), lost: make(chan error, 2), ended: make(chan struct{})}
+	c := &connection{protocol: p, queue: newQueue(&s.intake, s.session.Settled), lost: make(chan error, 2), ended: make(chan struct{})}
 	c.socket = &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 256<<10), queue: c.queue, closed: make(chan struct{})}
-	switch s.Format {
-	case "json":
-		c.queue.format = &jsonFormat{Config: &s.Config, topics: s.topics}
-	case "line":
-		c.queue.format = &lineFormat{topics: s.topics, precision: s.Precision}
-	default:
-		c.host = newSparkplugHost(&s.Config, c.publish)
-		c.queue.format = c.host
+	if s.host != nil {
+		c.presence = newPresence(c, &s.Config)
+		s.host.connect(c.publish)
 	}
-	if err := c.greet(ctx, c, &s.Config); err != nil {
-		_ = c.socket.Close()
+	hasSession, err := c.greet(ctx, c, &s.Config)
+	if err != nil {
+		if _ = c.socket.Close(); c.queue.close(false) {
+			c.queue.forgetSession()
+		}
 		return nil, err
 	}
+	outdated := s.session.outdatedFilters(s.topics)
+	if s.poster.reconnect(hasSession); !hasSession {
+		c.queue.forgetSession()
+		s.session.unsettle()
+		outdated = nil
+	}
 	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
-	go s.subscribe(c)
+	go func() {
+		if err := s.subscribe(c, outdated); err != nil {
+			c.lose(err)
+			_ = c.socket.Close()
+		}
+	}()
 	return c, nil
 }
 
-func (s *subscriber) subscribe(c *connection) {
-	filters := s.topics.filters
-	// A broker may send a message once for each filter that it fits.
-	if c.host != nil && !slices.ContainsFunc(filters, func(filter string) bool {
-		_, fits := wildLevels(strings.Split(filter, "/"), strings.Split(c.host.stateTopic, "/"))
-		return fits
-	}) {
-		filters = append(slices.Clone(filters), c.host.stateTopic)
+func (s *subscriber) subscribe(c *connection, outdated []string) error {
+	filters := s.topics.subscribed
+	if c.presence != nil {
+		filters = disjoint(append(slices.Clone(filters), c.presence.topic))
 	}
-	if err := c.subscribe(filters); err != nil {
-		c.lose(err)
-		_ = c.socket.Close()
-		return
+	granted, err := c.subscribe(filters)
+	if err == nil && len(outdated) > 0 {
+		err = c.unsubscribe(outdated)
 	}
-	if c.host != nil {
-		c.host.announce()
+	switch {
+	case err != nil:
+		return err
+	case c.presence != nil:
+		c.presence.update()
+		go c.presence.keepTrue()
+	case slices.Contains(granted, 0) && !s.AllowsQoS0:
+		const problem = "the broker grants only QoS 0, so it keeps no message while this command is away"
+		if !s.hasWorked.Load() {
+			return refusal{errors.New(problem + "; let it grant QoS 1, or give --allow-qos-0")}
+		}
+		s.Log.Error(problem)
 	}
 	s.hasWorked.Store(true)
+	c.isSubscribed.Store(true)
 	s.Log.Info("subscribed", "broker", s.Broker.Redacted(), "mqtt", c.version(), "client_id", s.ClientID, "topics", filters)
+	return nil
 }
 
 func (c *connection) lose(cause error) {
@@ -158,7 +177,7 @@ func (c *connection) breakOff(cause error) {
 
 // end follows the connection's last message.
 func (c *connection) end() {
-	c.queue.close()
+	c.queue.close(true)
 	close(c.ended)
 }
 
@@ -174,6 +193,26 @@ func (c *connection) failure() error {
 
 // acknowledge tells the broker, in one write, that some messages are saved. If that fails, it sends them again.
 func (c *connection) acknowledge(packetIDs []uint16) {
+	if len(packetIDs) > 0 {
+		c.queue.noteAcknowledged(packetIDs)
+		c.writeAcks(packetIDs...)
+	}
+}
+
+// receive takes a message from Paho.
+func (c *connection) receive(m *message) {
+	if c.presence != nil && m.packetID != 0 {
+		// Sparkplug's session ends with its connection, so the broker never sends it again. It would only drop those behind a full window.
+		c.writeAcks(m.packetID)
+		m.packetID = 0
+	}
+	if c.presence != nil {
+		c.presence.hear(m)
+	}
+	c.queue.add(m)
+}
+
+func (c *connection) writeAcks(packetIDs ...uint16) {
 	var acks []byte
 	for _, id := range packetIDs {
 		acks = append(acks, packets.PUBACK<<4, 2, byte(id>>8), byte(id))
@@ -185,11 +224,11 @@ func (c *connection) acknowledge(packetIDs []uint16) {
 
 // leave takes no more messages. Sparkplug's edge nodes first get a moment to start storing theirs.
 func (c *connection) leave() {
-	if c.host != nil {
-		c.host.resign()
+	if c.presence != nil {
+		c.presence.resign()
 		time.Sleep(retryPause)
 	}
-	c.queue.close()
+	c.queue.close(false)
 }
 
 // close ends the connection once the broker has read all acknowledgements, which closing with unread messages would not ensure.

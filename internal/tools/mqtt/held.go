@@ -13,14 +13,11 @@ type hold struct {
 }
 
 type heldNode struct {
-	// metrics has the lines of each since bornAt, oldest first. lastHistory is then, or when the last historical value came.
-	metrics             map[deviceMetric][]timedLine
-	bornAt, lastHistory time.Time
-}
-
-type deviceMetric struct {
-	device *edgeDevice
-	name   string
+	// lines has those of each sensor, oldest first. lastHistory is when the last birth or historical value came.
+	lines              map[*edgeSensor][]timedLine
+	since, lastHistory time.Time
+	// birthDue is how long the values whose aliases are in doubt wait.
+	birthDue time.Time
 }
 
 type timedLine struct {
@@ -28,44 +25,65 @@ type timedLine struct {
 	nanos int64
 }
 
-func (h *hold) noteBirth(node *edgeNode) {
+func (h *hold) holdBack(node *edgeNode) *heldNode {
 	if h.holding[node] == nil {
-		h.holding[node] = &heldNode{metrics: map[deviceMetric][]timedLine{}, bornAt: time.Now()}
+		h.holding[node] = &heldNode{lines: map[*edgeSensor][]timedLine{}, since: time.Now()}
 	}
-	h.holding[node].lastHistory = time.Now()
+	return h.holding[node]
 }
 
 // add takes out.lines with the start of a metric's line appended, and ends that with a time. It passes the line on, or holds it.
-func (h *hold) add(out *batch, node *edgeNode, of deviceMetric, lines []byte, nanos int64, isHistorical bool) {
+func (h *hold) add(out *batch, of *edgeSensor, lines []byte, nanos int64, isHistorical bool) {
 	lines = appendTime(lines, nanos)
-	switch held := h.holding[node]; {
+	switch held := h.holding[of.device.node]; {
 	case held == nil:
 		out.lines = lines
 	case isHistorical:
 		// The history of a further outage is newer than some that are held.
-		for waiting := held.metrics[of]; len(waiting) > 0 && waiting[0].nanos <= nanos; waiting = waiting[1:] {
-			lines, h.heldBytes, held.metrics[of] = append(lines, waiting[0].text...), h.heldBytes-len(waiting[0].text), waiting[1:]
+		for waiting := held.lines[of]; len(waiting) > 0 && waiting[0].nanos <= nanos; waiting = waiting[1:] {
+			lines, h.heldBytes, held.lines[of] = append(lines, waiting[0].text...), h.heldBytes-len(waiting[0].text), waiting[1:]
 		}
 		out.lines, held.lastHistory = lines, time.Now()
 	default:
 		line := timedLine{string(lines[len(out.lines):]), nanos}
-		out.lines, h.heldBytes, held.metrics[of] = lines[:len(out.lines)], h.heldBytes+len(line.text), append(held.metrics[of], line)
+		out.lines, h.heldBytes, held.lines[of] = lines[:len(out.lines)], h.heldBytes+len(line.text), append(held.lines[of], line)
 	}
 }
 
-// release returns the lines that need wait no longer, or all of them.
-func (h *hold) release(all bool) (lines []byte) {
-	all = all || h.heldBytes > holdBytes
-	for node, held := range h.holding {
-		if all || time.Since(held.lastHistory) > historyPause || time.Since(held.bornAt) > holdAtMost {
-			for _, waiting := range held.metrics {
-				for _, line := range waiting {
-					lines = append(lines, line.text...)
-				}
-			}
-			delete(h.holding, node)
+func (held *heldNode) awaitsBirth(node *edgeNode) bool {
+	for _, device := range node.devices {
+		if len(device.doubtful) > 0 {
+			return time.Now().Before(held.birthDue)
 		}
 	}
-	h.heldBytes -= len(lines)
-	return lines
+	return false
+}
+
+// release passes on the lines that need wait no longer, or all of them. A device that has not followed its node's birth by then is stale.
+func (h *sparkplugHost) release(out func() *batch, all bool) {
+	all = all || h.heldBytes > holdBytes
+	for node, held := range h.holding {
+		switch {
+		case all || time.Since(held.since) > holdAtMost && len(held.lines) > 0:
+		case held.awaitsBirth(node):
+			if !node.isBorn {
+				h.requestBirth(node)
+			}
+			continue
+		case time.Since(held.lastHistory) <= historyPause:
+			continue
+		}
+		for _, device := range node.devices {
+			if h.giveUpOnBirth(out(), device); device.unbornSince != 0 {
+				h.bury(out(), device)
+			}
+		}
+		for _, waiting := range held.lines {
+			b := out()
+			for _, line := range waiting {
+				b.lines, h.heldBytes = append(b.lines, line.text...), h.heldBytes-len(line.text)
+			}
+		}
+		delete(h.holding, node)
+	}
 }

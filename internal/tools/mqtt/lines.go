@@ -7,29 +7,27 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
-	"shoal/internal/server/ingest"
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/naming"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/quality"
 )
 
 var errRetained = errors.New("the message is retained and has no timestamp, so its time is not known")
 
-// refuse keeps what cannot be read of a message. Past what a node would record, it only counts.
-func (b *batch) refuse(m *message, text []byte, cause error) {
-	b.counts.Refused++
-	b.record(m, text, cause)
-}
-
-func (b *batch) record(m *message, text []byte, cause error) {
-	if len(b.refused) < lineproto.MaxBadLines {
-		r := ingest.Refusal{Reason: fmt.Sprintf("%.200s: %.500v", m.topic, cause), Text: lineproto.Storable(text, ingest.KeptLineBytes)}
-		b.refused, b.refusedBytes = append(b.refused, r), b.refusedBytes+len(r.Reason)+len(r.Text)
-	}
-}
-
-// checkName fails for a name that line protocol cannot spell.
+// checkName fails for a name that line protocol cannot spell, or that is too long.
 func checkName(name string) error {
+	// A byte that is not UTF-8 is stored as four.
+	if len(name) > keys.MaxNameBytes/4 && len(lineproto.Storable([]byte(name), 2*keys.MaxNameBytes)) > keys.MaxNameBytes {
+		return fmt.Errorf("the name that starts %.32q is over the limit of %d bytes", name, keys.MaxNameBytes)
+	}
+	return checkSpelling(name)
+}
+
+func checkSpelling(name string) error {
 	if strings.HasSuffix(name, `\`) || name == "" || strings.ContainsFunc(name, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		return fmt.Errorf("the name %.100q is empty, has a line break or ends in a backslash", name)
 	}
@@ -48,7 +46,9 @@ func appendEscaped(dst []byte, text, special string) []byte {
 
 func appendName(dst []byte, name string) []byte { return appendEscaped(dst, name, ", =") }
 
+// appendString cuts a text to what the cluster would keep of it, and a little more, so that it is still rejected as too long.
 func appendString(dst []byte, text string) []byte {
+	text = text[:min(len(text), backend.MaxTextBytes+utf8.UTFMax)]
 	return append(appendEscaped(append(dst, '"'), text, `"\`), '"')
 }
 
@@ -69,6 +69,11 @@ func appendKey(dst []byte, table string, names *[4]string) (_ []byte, err error)
 		}
 	}
 	return dst, err
+}
+
+// appendStatus continues the start of a line that names no sensor with a status that has no reading.
+func appendStatus(line []byte, sensor, status string) []byte {
+	return appendString(append(appendTag(line, "sensor", quality.Sensor(sensor)), " value="...), status)
 }
 
 func appendTime(dst []byte, nanos int64) []byte {
@@ -99,6 +104,9 @@ func (f *lineFormat) decode(m *message, out *batch) {
 }
 
 func (f *lineFormat) appendEntry(out *batch, m *message, entry []byte, names *[4]string) error {
+	if err := out.checkRoom(); err != nil {
+		return err
+	}
 	start, keyEnd := len(out.lines), 0
 	for keyEnd < len(entry) && (entry[keyEnd] != ' ' || entry[keyEnd-1] == '\\') {
 		keyEnd++

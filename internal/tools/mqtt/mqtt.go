@@ -1,17 +1,17 @@
 // Package mqtt subscribes to a broker, and saves its messages in a cluster as line protocol.
 //
 // Its invariants:
-//  1. Messages are saved in the order that the broker sent them, as only one post is in flight.
+//  1. Messages are saved in the order that the broker sent them, as only one post is in flight, and deferred lines lead each post.
 //  2. A message is acknowledged only once its readings are saved or rejected, and what cannot be read is recorded as refused.
 //  3. Every line has a timestamp before it is posted, so a post can be sent again to any node.
-//  4. All that one connection received is saved before the next connection is made.
+//  4. All that one connection received is saved or deferred before the next connection is made.
 //
 // Paho's goroutine decodes messages into a queue, and Run's goroutine saves them from it.
 package mqtt
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/server/ingest"
 	"shoal/internal/values/types"
 )
 
@@ -37,8 +38,12 @@ type Config struct {
 	// Broker has the scheme mqtt or mqtts, and may have a user and a password.
 	Broker    *url.URL
 	BrokerTLS *tls.Config
-	// ClientID names the session that the broker keeps. If it is empty, the topics and the format do.
+	// ClientID names the session that the broker keeps. If it is empty, that is the last one with these topics.
 	ClientID string
+	// StateDir is the folder for what outlasts a run. If it is empty, nothing does.
+	StateDir string
+	// AllowsQoS0 lets the broker grant a subscription for which it keeps no messages.
+	AllowsQoS0 bool
 	// Topics are filters, which may have placeholders as in "plants/{plant}/{line}/{device}".
 	Topics []string
 	// Format is json, line or sparkplug.
@@ -73,14 +78,18 @@ type message struct {
 	payload []byte
 	// retained says that it was published some time before the subscription.
 	retained bool
+	// packetID is 0 if it needs no acknowledgement. isResent says that the broker may have sent it before.
+	packetID uint16
+	isResent bool
 	// arrived is in Unix nanoseconds. It is a whole microsecond, and later for each message.
 	arrived int64
 }
 
 type subscriber struct {
 	Config
-	topics *topics
-	poster *poster
+	intake
+	poster  *poster
+	session *session
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
 }
@@ -94,13 +103,18 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 	if s.topics, err = parseTopics(&config); err != nil {
 		return Counts{}, err
 	}
-	if s.ClientID == "" {
-		s.ClientID = fmt.Sprintf("shoal-%.8x", sha256.Sum256(fmt.Append(nil, s.Format, s.Topics, s.Table, s.Names, s.HostID)))
+	destination, err := s.poster.check(ctx)
+	if err == nil {
+		s.session, err = openSession(&s.Config, s.topics, destination.Cluster)
 	}
-	if err = s.poster.check(ctx); ctx.Err() != nil {
+	if err == nil {
+		defer s.session.close()
+		err = s.begin(ctx, destination)
+	}
+	if ctx.Err() != nil {
 		return Counts{}, nil
 	}
-	for lastFailure := ""; err == nil && ctx.Err() == nil; pause(ctx) {
+	for lastFailure := ""; err == nil && ctx.Err() == nil; pause(ctx, retryPause) {
 		c, failure := s.connect(ctx)
 		if failure == nil {
 			if err = s.serve(ctx, c); err != nil || ctx.Err() != nil {
@@ -116,7 +130,38 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 		}
 		lastFailure = failure.Error()
 	}
+	if err == nil && s.poster.waitsFor != "" {
+		err = fmt.Errorf("stopped before all was saved: %s", s.poster.waitsFor)
+	}
+	if err != nil && s.session != nil && s.host == nil {
+		err = fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
+	}
 	return s.poster.counts, err
+}
+
+// begin takes up where the last run ended.
+func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) error {
+	s.ClientID = s.session.ClientID
+	s.topics.addFormer(s.session.FormerTopics)
+	switch s.Format {
+	case "json":
+		s.format = &jsonFormat{Config: &s.Config, topics: s.topics}
+	case "line":
+		s.format = &lineFormat{topics: s.topics, precision: s.Precision}
+	default:
+		// Once the host is online, edge nodes hand over what they have stored.
+		if !destination.TakesNumbers {
+			return fmt.Errorf("the cluster has no table named %q that takes numbers; give --table, or create one with (LIKE readings INCLUDING ALL)", s.Table)
+		}
+		s.host = newSparkplugHost(&s.Config, nil)
+		s.format, s.host.maxFuture = s.host, destination.MaxFuture
+		var stale batch
+		s.host.recall(s.session, s.topics, &stale)
+		s.session.write(s.host.roster(true, true))
+		_, err := s.poster.save(ctx, &stale)
+		return err
+	}
+	return nil
 }
 
 // serve saves all that a connection brings.
@@ -129,23 +174,32 @@ func (s *subscriber) serve(ctx context.Context, c *connection) error {
 		c.leave()
 	})()
 	for {
-		b, open := c.queue.take(saving)
+		wasSubscribed := c.isSubscribed.Load()
+		b, open := new(batch), true
+		if s.poster.hasRoom() {
+			b, open = c.queue.take(saving)
+		}
+		s.session.write(c.queue.roster(s.poster.waitsFor == ""))
 		if b == nil && !open {
 			return nil
 		}
-		if b != nil {
-			if err := s.poster.save(saving, b); err != nil {
-				return fmt.Errorf("%w; the broker will send again what has QoS 1 and was not saved, to --client-id %s", err, s.ClientID)
-			}
-			c.acknowledge(b.packetIDs)
+		b = cmp.Or(b, new(batch))
+		saved, err := s.poster.save(saving, b)
+		if err != nil {
+			return err
+		}
+		c.acknowledge(saved)
+		// Retained messages follow a subscription at once.
+		if wasSubscribed && !b.hasRetained && s.poster.hasRoom() {
+			s.session.settle(s.topics.subscribed)
 		}
 		s.poster.report()
 	}
 }
 
-func pause(ctx context.Context) {
+func pause(ctx context.Context, length time.Duration) {
 	select {
 	case <-ctx.Done():
-	case <-time.After(retryPause):
+	case <-time.After(length):
 	}
 }

@@ -37,7 +37,7 @@ type rig struct {
 func newRig(t *testing.T, format string, topics ...string) *rig {
 	t.Parallel()
 	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3)}
-	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada",
+	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada", StateDir: t.TempDir(),
 		Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
 	return r
 }
@@ -188,7 +188,7 @@ func TestStatusesAndChannelsAreNotTakenForGoodReadings(t *testing.T) {
 	}
 	r.await(everything, "p/l/d T 0 bad:0", "p/l/d T 1 bad:1", "p/l/d T.quality 0 'BadNotConnected'", "p/l/d T.quality 1 '2156527616'",
 		"p/l/d U 0 bad:2", "p/l/d U 1 3", "p/l/d U.quality 0 'Bad'", "p/l/d U.status 1 'running'", "p/l/d V 0 4", "p/l/d W 0 5")
-	r.awaitRefused(`two elements of an array have "temp"`)
+	r.awaitRefused(`or "device" | {"ch": 1, "temp": 20}`, `or "device" | {"ch": 2, "temp": 20}`)
 }
 
 func TestWhatCannotBeReadIsKeptAndCostsOnlyItself(t *testing.T) {
@@ -363,8 +363,9 @@ func FuzzFormats(f *testing.F) {
 		for _, each := range []format{&jsonFormat{config, topics}, &lineFormat{topics, 1}, host} {
 			var out batch
 			each.decode(&message{topic: topic, payload: []byte(payload), arrived: 1}, &out)
+			host.release(func() *batch { return &out }, true)
 			// No message may run on into the next.
-			if lines := append(out.lines, host.release(true)...); lineproto.WholeEntries(append(lines, "m a=\"\n"...)) < len(lines) {
+			if lines := out.lines; lineproto.WholeEntries(append(lines, "m a=\"\n"...)) < len(lines) {
 				t.Errorf("%q is not whole", lines)
 			}
 		}

@@ -28,7 +28,7 @@ const (
 )
 
 // The data types that matter. Those from int8Type to int64Type are signed.
-const int8Type, int64Type, booleanType, lastPlainType = 1, 4, 11, 15
+const int8Type, int64Type, booleanType, lastPlainType, templateType = 1, 4, 11, 15, 19
 
 // maxUnpacked bounds the size of a payload that came compressed.
 const maxUnpacked = 32 << 20
@@ -86,13 +86,21 @@ type metric struct {
 	quality                           int32
 	hasAlias, hasQuality              bool
 	isHistorical, isTransient, isNull bool
+	// isDamaged says that it could not be read. Its value then has all its bytes.
+	isDamaged bool
+}
+
+func parseMetric(data []byte) (m metric) {
+	if m.parse(data) != nil {
+		return metric{isDamaged: true, value: field{bytes: data}}
+	}
+	return m
 }
 
 // parse reads a payload, and keeps parts of data.
 func (p *payload) parse(data []byte, mayBePacked bool) error {
 	var isPacked bool
 	var body []byte
-	var metricErr error
 	*p = payload{metrics: p.metrics[:0]}
 	err := eachField(data, func(f field) {
 		switch f.id {
@@ -105,11 +113,10 @@ func (p *payload) parse(data []byte, mayBePacked bool) error {
 		case payloadBody:
 			body = f.bytes
 		case payloadMetric:
-			p.metrics = append(p.metrics, metric{})
-			metricErr = cmp.Or(metricErr, p.metrics[len(p.metrics)-1].parse(f.bytes))
+			p.metrics = append(p.metrics, parseMetric(f.bytes))
 		}
 	})
-	if err = cmp.Or(err, metricErr); err != nil || !isPacked || !mayBePacked {
+	if err != nil || !isPacked || !mayBePacked {
 		return err
 	}
 	var packed io.Reader
@@ -178,17 +185,38 @@ func (m *metric) parse(data []byte) error {
 // members returns the metrics of a template's instance, and none of a definition.
 func (m *metric) members() (members []metric, _ error) {
 	var isDefinition bool
-	var memberErr error
 	err := eachField(m.value.bytes, func(f field) {
 		if isDefinition = isDefinition || f.id == templateIsDefinition && f.number != 0; f.id == templateMetric {
-			members = append(members, metric{})
-			memberErr = cmp.Or(memberErr, members[len(members)-1].parse(f.bytes))
+			members = append(members, parseMetric(f.bytes))
 		}
 	})
 	if isDefinition {
 		members = nil
 	}
-	return members, cmp.Or(err, memberErr)
+	return members, err
+}
+
+// float returns 0 unless the value is a float or a double.
+func (m *metric) float() float64 {
+	switch m.value.id {
+	case metricFloat:
+		return float64(math.Float32frombits(uint32(m.value.number)))
+	case metricDouble:
+		return math.Float64frombits(m.value.number)
+	}
+	return 0
+}
+
+// status returns the text of a metric's quality, if it has one.
+func (m *metric) status() string {
+	switch {
+	case !m.hasQuality:
+		return ""
+	case m.quality == 0:
+		// A table may take 0 for OPC UA's good.
+		return "0 (Bad)"
+	}
+	return strconv.Itoa(int(m.quality))
 }
 
 // appendValue appends a metric's value as line protocol has it. A negative integer comes as the unsigned one of the same bits.
@@ -202,11 +230,12 @@ func (m *metric) appendValue(dst []byte, dataType uint64) ([]byte, error) {
 		}
 		unused := 64 - 8<<(dataType-int8Type)
 		return append(strconv.AppendInt(dst, int64(number<<unused)>>unused, 10), 'i'), nil
-	case metricFloat:
-		// The shortest digits are those that the sender meant: 21.3, and not 21.299999237.
-		return strconv.AppendFloat(dst, float64(math.Float32frombits(uint32(number))), 'g', -1, 32), nil
-	case metricDouble:
-		return strconv.AppendFloat(dst, math.Float64frombits(number), 'g', -1, 64), nil
+	case metricFloat, metricDouble:
+		// The shortest digits are those that the sender meant: 21.3, and not 21.299999237. But they would round a large counter.
+		if m.value.id == metricFloat && math.Abs(m.float()) < 1<<24 {
+			return strconv.AppendFloat(dst, m.float(), 'g', -1, 32), nil
+		}
+		return strconv.AppendFloat(dst, m.float(), 'g', -1, 64), nil
 	case metricBool:
 		return strconv.AppendBool(dst, number != 0), nil
 	case metricString:

@@ -4,44 +4,41 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"shoal/internal/server/ingest"
 )
 
 const (
-	// batchBytes is where a batch ends, unless one message is larger.
-	batchBytes = 4 << 20
 	// queueBytes is how much may wait to be saved before the broker is no longer read.
 	queueBytes = 128 << 20
 	// tick is the longest that take waits.
 	tick = 250 * time.Millisecond
 )
 
-// batch is what some consecutive messages hold.
-type batch struct {
-	lines     []byte
-	refused   []ingest.Refusal
-	packetIDs []uint16
-	// counts has the messages, and those that were missed. refusedBytes is the size of refused.
-	counts       Counts
-	refusedBytes int
+// intake is what the queues of successive connections share. Only the newest uses it, under its lock.
+type intake struct {
+	topics *topics
+	format format
+	// host is nil unless the format is Sparkplug.
+	host    *sparkplugHost
+	repeats repeats
+	// lastArrival is that of the last message.
+	lastArrival int64
 }
-
-func (b *batch) size() int { return len(b.lines) + b.refusedBytes + 2*len(b.packetIDs) }
 
 // queue holds the batches of one connection. Any goroutine may use it.
 type queue struct {
-	mu      sync.Mutex
+	mu sync.Mutex
+	*intake
 	batches []*batch
 	closed  bool
-	// format is used under mu. lastArrival is that of the last message.
-	format      format
-	lastArrival int64
+	// settled has the filters whose retained messages the session has had.
+	settled []string
 	// added and taken each hold a signal that the queue has changed so.
 	added, taken chan struct{}
 }
 
-func newQueue() *queue { return &queue{added: make(chan struct{}, 1), taken: make(chan struct{}, 1)} }
+func newQueue(shared *intake, settled []string) *queue {
+	return &queue{intake: shared, settled: settled, added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+}
 
 func signal(changed chan struct{}) {
 	select {
@@ -57,8 +54,8 @@ func (q *queue) lastLocked() *batch {
 	return q.batches[len(q.batches)-1]
 }
 
-// add decodes a message. Its packet's id is 0 if it needs no acknowledgement. A closed queue leaves it to be sent again.
-func (q *queue) add(m *message, packetID uint16) {
+// add decodes a message. A closed queue leaves it to be sent again.
+func (q *queue) add(m *message) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed {
@@ -67,18 +64,67 @@ func (q *queue) add(m *message, packetID uint16) {
 	q.lastArrival = max(q.lastArrival+1000, time.Now().UnixMicro()*1000)
 	m.arrived = q.lastArrival
 	b := q.lastLocked()
-	q.format.decode(m, b)
-	if b.counts.Messages++; packetID != 0 {
-		b.packetIDs = append(b.packetIDs, packetID)
+	from := len(b.lines)
+	switch {
+	case m.packetID != 0 && q.repeats.has(m):
+	case m.retained && !m.isResent && fitsAny(q.settled, m.topic):
+		// In MQTT 3.1.1, they come again whenever the subscription is renewed.
+	case !q.topics.isUnwanted(m.topic):
+		q.format.decode(m, b)
+		b.counts.Messages++
+	}
+	if b.hasRetained = b.hasRetained || m.retained; m.packetID != 0 {
+		b.deliveries = append(b.deliveries, delivery{span{from, len(b.lines)}, m.packetID, true})
 	}
 	signal(q.added)
 }
 
-func (q *queue) close() {
+// forgetSession takes every further message for a new one.
+func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.repeats, q.settled = repeats{}, nil
+}
+
+func (q *queue) noteAcknowledged(packetIDs []uint16) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.repeats.acknowledge(packetIDs)
+}
+
+// close reports whether any batch is left. isLost says that nobody asked for the connection to end.
+func (q *queue) close(isLost bool) (hasBatches bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.closed && q.host != nil {
+		q.host.disconnect(q.lastLocked, isLost)
+	}
 	q.closed = true
 	signal(q.added)
+	return len(q.batches) > 0
+}
+
+// roster returns the files that must be written before the batch that was last taken is posted. allSaved is said of those before it.
+func (q *queue) roster(allSaved bool) map[string][]byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.host == nil {
+		return nil
+	}
+	return q.host.roster(allSaved, len(q.batches) == 0)
+}
+
+// size returns how much waits, beside the room that is set apart for births and deaths.
+func (q *queue) size() (bytes int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, b := range q.batches {
+		bytes += b.size()
+	}
+	if !q.closed && q.host != nil {
+		bytes += q.host.heldBytes - q.host.birthBytes
+	}
+	return bytes
 }
 
 // take returns the oldest batch, or nil if none comes within a tick. It reports whether more may be added.
@@ -90,10 +136,8 @@ func (q *queue) take(ctx context.Context) (_ *batch, open bool) {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if host, holds := q.format.(*sparkplugHost); holds {
-		if lines := host.release(q.closed); lines != nil {
-			q.lastLocked().lines = append(q.lastLocked().lines, lines...)
-		}
+	if q.host != nil && !q.closed {
+		q.host.tend(q.lastLocked)
 	}
 	if len(q.batches) == 0 {
 		return nil, !q.closed
@@ -108,13 +152,7 @@ func (q *queue) take(ctx context.Context) (_ *batch, open bool) {
 
 // awaitRoom returns once the queue has room, or done is closed.
 func (q *queue) awaitRoom(done <-chan struct{}) {
-	for {
-		q.mu.Lock()
-		isFull := len(q.batches) > queueBytes/batchBytes
-		q.mu.Unlock()
-		if !isFull {
-			return
-		}
+	for q.size() > queueBytes {
 		select {
 		case <-q.taken:
 		case <-done:

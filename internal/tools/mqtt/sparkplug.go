@@ -6,107 +6,118 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/eclipse/paho.golang/paho"
-	"github.com/tidwall/gjson"
-
-	"shoal/internal/values/quality"
 )
 
 const (
 	namespace = "spBv1.0"
 	// rebirthEvery is how often one edge node may be asked for its births.
 	rebirthEvery = 5 * time.Second
+	// callAfter is how long edge nodes have to be born by themselves on a new connection, before the quiet ones are asked.
+	callAfter = 2 * time.Second
 )
 
-// sparkplugHost is the primary host of some edge nodes, for one connection.
+// sparkplugHost is the primary host of some edge nodes. It outlasts connections.
 type sparkplugHost struct {
 	*Config
-	publish    func(*paho.Publish)
-	stateTopic string
-	// since is in its STATE messages and its will, in Unix milliseconds. isOnline says which it has published.
-	since    int64
-	isOnline atomic.Bool
+	publish func(*paho.Publish)
+	// maxFuture is the cluster's. callAt is when the quiet nodes are to be asked for births, or zero.
+	maxFuture time.Duration
+	callAt    time.Time
 
 	nodes map[[2]string]*edgeNode
+	// birthBytes is about what a birth and a death of them all make. If that took the host offline, they would be born and die for ever.
+	birthBytes int
 	hold
-	payload payload
+	payload    payload
+	lastRoster []byte
 }
 
 type edgeNode struct {
-	isBorn        bool
-	bdSeq, next   uint64
-	lastRequested time.Time
+	group, id string
+	// isBorn says that no message has been missed since its birth, whose number is bdSeq. next is the sequence number that is due, if hasNext.
+	isBorn, hasNext bool
+	bdSeq, next     uint64
+	lastRequested   time.Time
 	// devices has the node's own metrics under "".
 	devices map[string]*edgeDevice
-	// heardAt is the time of its last message, which is by its own clock.
-	heardAt int64
+	// heardAt is the time of its last message, which is by its own clock. markedAt is that of the newest status which the host has made up.
+	heardAt, markedAt int64
+	// isStale says that all its sensors are, and isDead that it has said so itself.
+	isStale, isDead bool
+	rosterState
 }
 
 type edgeDevice struct {
+	node *edgeNode
 	// key starts each of its lines, unless keyErr says why none can.
 	key     []byte
 	keyErr  error
 	aliases map[uint64]string
-	// types has the data type of each metric that its birth named.
-	types map[string]uint64
-	// isAlive says that this connection has ended their status STALE, and markedAt is the time of the last such change.
-	isAlive  bool
-	markedAt int64
-}
-
-// mark returns the time for the statuses of a birth or a death. It is no whole millisecond, so that they belong to no value.
-func (d *edgeDevice) mark(node *edgeNode, isAlive bool) int64 {
-	d.isAlive, d.markedAt = isAlive, max(d.markedAt, node.heardAt)+int64(time.Microsecond)
-	return d.markedAt
+	sensors map[string]*edgeSensor
+	// isDead says that a death has come, and no birth since.
+	isDead bool
+	// unbornSince is 0 unless its node has been born again, and it has not. It is then the time of the node's last message before that.
+	unbornSince int64
+	doubts
 }
 
 func newSparkplugHost(config *Config, publish func(*paho.Publish)) *sparkplugHost {
-	return &sparkplugHost{Config: config, publish: publish, stateTopic: namespace + "/STATE/" + config.HostID, since: time.Now().UnixMilli(),
-		nodes: map[[2]string]*edgeNode{}, hold: hold{holding: map[*edgeNode]*heldNode{}}}
+	return &sparkplugHost{Config: config, publish: publish, nodes: map[[2]string]*edgeNode{}, hold: hold{holding: map[*edgeNode]*heldNode{}}}
 }
 
-func (h *sparkplugHost) state(online bool) []byte {
-	return fmt.Appendf(nil, `{"online":%t,"timestamp":%d}`, online, h.since)
-}
-
-func (h *sparkplugHost) announce() { h.publishState(true) }
-
-func (h *sparkplugHost) resign() { h.publishState(false) }
-
-func (h *sparkplugHost) publishState(online bool) {
-	h.isOnline.Store(online)
-	h.publish(&paho.Publish{Topic: h.stateTopic, Payload: h.state(online), QoS: 1, Retain: true})
-}
-
-func (h *sparkplugHost) decode(m *message, out *batch) {
-	levels := append(strings.Split(m.topic, "/"), "")
-	if m.topic == h.stateTopic && !m.retained && h.isOnline.Load() && !gjson.GetBytes(m.payload, "online").Bool() {
-		// The will of an earlier connection has come late.
-		go h.announce()
+func (h *sparkplugHost) connect(publish func(*paho.Publish)) {
+	h.publish, h.callAt = publish, time.Now().Add(callAfter)
+	for _, node := range h.nodes {
+		node.lastRequested = time.Time{}
 	}
-	if len(levels) > 2 && (levels[1] == "STATE" || levels[2] == "NCMD" || levels[2] == "DCMD") || levels[0] == "STATE" {
-		return
+}
+
+// disconnect marks all sensors as stale, since a death would go unseen.
+func (h *sparkplugHost) disconnect(out func() *batch, isLost bool) {
+	for _, node := range h.nodes {
+		if node.isStale {
+			continue
+		} else if isLost {
+			out().record(&message{topic: node.topic("NDATA")}, nil, errors.New("a gap: the connection to the broker was lost, and with it any messages that were under way"))
+		}
+		h.buryNode(out(), node)
+		node.doubt(mayHaveMissedBirth)
 	}
-	err := errors.New("the topic is not one of Sparkplug B")
-	if len(levels) >= 5 && levels[0] == namespace && strings.Contains(" NBIRTH NDATA NDEATH ", " "+levels[2]+" ") == (len(levels) == 5) && len(levels) <= 6 {
-		if err = h.payload.parse(m.payload, true); err == nil {
-			err = h.take(m, out, levels[1], levels[2], levels[3], levels[4])
+	h.release(out, true)
+}
+
+// tend does what falls due with time.
+func (h *sparkplugHost) tend(out func() *batch) {
+	h.release(out, false)
+	if !h.callAt.IsZero() && time.Now().After(h.callAt) {
+		h.callAt = time.Time{}
+		for _, node := range h.nodes {
+			if !node.isBorn && !node.isDead && node.lastRequested.IsZero() {
+				h.requestBirth(node)
+			}
 		}
 	}
-	if err != nil {
-		out.refuse(m, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
+}
+
+func (n *edgeNode) topic(kind string) string {
+	return strings.Join([]string{namespace, n.group, kind, n.id}, "/")
+}
+
+func (h *sparkplugHost) requestBirth(node *edgeNode) {
+	if time.Since(node.lastRequested) > rebirthEvery {
+		node.lastRequested = time.Now()
+		go h.publish(&paho.Publish{Topic: node.topic("NCMD"), Payload: rebirthRequest(uint64(time.Now().UnixMilli()))})
 	}
 }
 
-func (h *sparkplugHost) take(m *message, out *batch, group, kind, nodeID, deviceID string) error {
-	p, node := &h.payload, h.nodes[[2]string{group, nodeID}]
+func (h *sparkplugHost) device(group, nodeID, deviceID string) *edgeDevice {
+	node := h.nodes[[2]string{group, nodeID}]
 	if node == nil {
-		node = &edgeNode{devices: map[string]*edgeDevice{}}
+		node = &edgeNode{group: group, id: nodeID, devices: map[string]*edgeDevice{}}
 		h.nodes[[2]string{group, nodeID}] = node
 	}
 	device := node.devices[deviceID]
@@ -115,57 +126,119 @@ func (h *sparkplugHost) take(m *message, out *batch, group, kind, nodeID, device
 		if plant := h.Names[plantName]; plant != "" {
 			names[plantName], names[lineName] = plant, group+"/"+nodeID
 		}
-		device = &edgeDevice{}
+		device = &edgeDevice{node: node, sensors: map[string]*edgeSensor{}}
 		device.key, device.keyErr = appendKey(nil, h.Table, &names)
 		node.devices[deviceID] = device
 	}
-	isKnown := true
-	if kind != "NDEATH" {
-		// A will says nothing of when the node died, and what it stores starts at its last message.
-		node.heardAt = max(node.heardAt, p.sentAt(m.arrived))
+	return device
+}
+
+func (h *sparkplugHost) decode(m *message, out *batch) {
+	levels := append(strings.Split(m.topic, "/"), "")
+	if len(levels) > 2 && (levels[1] == "STATE" || levels[2] == "NCMD" || levels[2] == "DCMD") || levels[0] == "STATE" {
+		return
 	}
+	err := errors.New("the topic is not one of Sparkplug B")
+	if len(levels) >= 5 && levels[0] == namespace && strings.Contains(" NBIRTH NDATA NDEATH ", " "+levels[2]+" ") == (len(levels) == 5) && len(levels) <= 6 {
+		if err = h.payload.parse(m.payload, true); err == nil {
+			err = h.take(&metricContext{message: m, out: out, device: h.device(levels[1], levels[3], levels[4])}, levels[2])
+		}
+	}
+	if err != nil {
+		out.refuse(m, base64.StdEncoding.AppendEncode(nil, m.payload[:min(len(m.payload), 4096)]), err)
+	}
+}
+
+func (h *sparkplugHost) take(c *metricContext, kind string) error {
+	p, node := &h.payload, c.device.node
 	switch kind {
 	case "NDEATH":
-		// A will can come after the node's next birth.
-		if node.isBorn && p.birthNumber() == node.bdSeq {
-			for _, each := range node.devices {
-				h.bury(out, node, each)
-			}
-			node.isBorn = false
-		}
+		h.takeNodeDeath(c)
 		return nil
 	case "NBIRTH":
-		// Aliases hold only until the next birth.
+		// Its devices and their aliases last only until its next birth.
 		for _, each := range node.devices {
-			each.aliases = nil
+			each.aliases, each.unbornSince = nil, cmp.Or(each.unbornSince, node.heardAt)
 		}
-		node.isBorn, node.bdSeq, node.next = true, p.birthNumber(), p.seq
-		fallthrough
-	case "DBIRTH":
-		h.noteBirth(node)
-		device.aliases, device.types = map[uint64]string{}, map[string]uint64{}
-		fallthrough
-	case "NDATA", "DDATA":
-		c := metricContext{message: m, out: out, node: node, device: device, isBirth: strings.HasSuffix(kind, "BIRTH")}
-		if c.isBirth && !device.isAlive {
-			c.aliveAt = device.mark(node, true)
-		}
-		isKnown = h.takeMetrics(&c, "", &metric{millis: p.millis}, p.metrics, 0) && device.aliases != nil
-	case "DDEATH":
-		h.bury(out, node, device)
+		node.isBorn, node.isDead, node.bdSeq = !c.retained, false, p.birthNumber()
+	case "DBIRTH", "NDATA", "DDATA", "DDEATH":
+		h.checkSequence(c)
 	default:
 		return fmt.Errorf("Sparkplug B has no message %q", kind) //nolint:staticcheck // It is a name.
 	}
-	if node.isBorn && p.hasSeq && p.seq != node.next {
-		missed := (p.seq - node.next) % 256
-		out.counts.Missed, isKnown = out.counts.Missed+int64(missed), false
-		out.record(m, nil, fmt.Errorf("a gap: %d messages of the edge node are missing before the one with the sequence number %d", missed, p.seq))
+	node.heardAt, node.isStale = max(node.heardAt, h.sentAt(c.arrived)), false
+	node.next, node.hasNext = (p.seq+1)%256, p.hasSeq && !c.retained
+	isKnown := true
+	switch kind {
+	case "NBIRTH", "DBIRTH":
+		isKnown = h.takeBirth(c)
+	case "DDEATH":
+		h.takeDeath(c, c.device)
+	default:
+		isKnown = h.takeMetrics(c, "", &metric{millis: p.millis}, p.metrics, 0) && c.device.aliases != nil
 	}
-	if node.next = (p.seq + 1) % 256; (!isKnown || !node.isBorn) && time.Since(node.lastRequested) > rebirthEvery {
-		node.lastRequested = time.Now()
-		go h.publish(&paho.Publish{Topic: strings.Join([]string{namespace, group, "NCMD", nodeID}, "/"), Payload: rebirthRequest(uint64(time.Now().UnixMilli()))})
+	if !isKnown || !node.isBorn {
+		h.requestBirth(node)
 	}
 	return nil
+}
+
+func (h *sparkplugHost) checkSequence(c *metricContext) {
+	p, node := &h.payload, c.device.node
+	if !node.hasNext || !p.hasSeq || p.seq == node.next {
+		return
+	}
+	missed := (p.seq - node.next) % 256
+	c.out.counts.Missed += int64(missed)
+	c.out.record(c.message, nil, fmt.Errorf("a gap: %d messages of the edge node are missing before the one with the sequence number %d", missed, p.seq))
+	// A node's birth starts the numbers again from its own 0, and anything may have happened while the host was away.
+	const longGap = 32
+	if p.seq < node.next && p.seq > 0 && missed >= longGap || node.isStale {
+		node.doubt(seemsReborn)
+	} else {
+		node.doubt(mayHaveMissedBirth)
+	}
+}
+
+func (h *sparkplugHost) takeBirth(c *metricContext) (isKnown bool) {
+	p, device := &h.payload, c.device
+	h.confirmAliases(c.out, device, p.metrics)
+	h.holdBack(device.node).lastHistory = time.Now()
+	for _, s := range device.sensors {
+		s.InBirth = false
+	}
+	c.isBirth, device.aliases, device.unbornSince, device.node.hasChanged = true, map[uint64]string{}, 0, true
+	device.isDead = device.isDead && c.retained
+	isKnown = h.takeMetrics(c, "", &metric{millis: p.millis}, p.metrics, 0)
+	for _, s := range device.sensors {
+		if !s.InBirth {
+			h.markStale(c.out, s, device.node.heardAt)
+		}
+	}
+	return isKnown
+}
+
+func (h *sparkplugHost) takeNodeDeath(c *metricContext) {
+	node := c.device.node
+	// A will can come after the node's next birth.
+	if node.isBorn && h.payload.birthNumber() != node.bdSeq {
+		return
+	} else if !node.isBorn && !node.isDead {
+		h.requestBirth(node)
+	}
+	for _, device := range node.devices {
+		h.takeDeath(c, device)
+	}
+	node.isBorn, node.hasNext, node.isStale, node.isDead = false, false, true, true
+}
+
+// takeDeath dates it by the node's last message. A will says nothing of when the node died, and what that stores starts there.
+func (h *sparkplugHost) takeDeath(c *metricContext, device *edgeDevice) {
+	if len(device.sensors) == 0 && !device.isDead && !device.node.isBorn {
+		c.out.record(c.message, nil, errors.New("a death whose birth is not known: no metric could be marked as STALE"))
+	}
+	h.bury(c.out, device)
+	device.aliases, device.isDead = nil, true
 }
 
 // birthNumber returns the bdSeq, which pairs a death with its birth.
@@ -178,128 +251,21 @@ func (p *payload) birthNumber() uint64 {
 	return 0
 }
 
-// sentAt returns the newest of a payload's times, unless it has none or that lies well in the future.
-func (p *payload) sentAt(arrived int64) int64 {
-	newest := p.millis
-	for i := range p.metrics {
-		newest = max(newest, p.metrics[i].millis)
+// sentAt returns the newest of the payload's times that the cluster would take, or else that of its arrival.
+func (h *sparkplugHost) sentAt(arrived int64) int64 {
+	newest := h.timely(nanosOf(h.payload.millis), arrived)
+	for i := range h.payload.metrics {
+		newest = max(newest, h.timely(nanosOf(h.payload.metrics[i].millis), arrived))
 	}
-	if newest == 0 || nanosOf(newest) > arrived+int64(time.Minute) {
-		return arrived
+	return cmp.Or(newest, arrived)
+}
+
+// timely returns a time, or 0 if the cluster would reject it as future.
+func (h *sparkplugHost) timely(nanos, arrived int64) int64 {
+	if nanos-arrived > int64(h.maxFuture) {
+		return 0
 	}
-	return nanosOf(newest)
+	return nanos
 }
 
 func nanosOf(millis uint64) int64 { return int64(min(millis, math.MaxInt64/1_000_000) * 1e6) }
-
-// metricContext is where some metrics come from, and where they go.
-type metricContext struct {
-	*message
-	out     *batch
-	node    *edgeNode
-	device  *edgeDevice
-	isBirth bool
-	// aliveAt is 0 unless the birth may follow a death, which an earlier connection may have seen.
-	aliveAt int64
-}
-
-// takeMetrics adds the metrics of a payload or, under a prefix, the members of a template. It reports whether births have named them all.
-func (h *sparkplugHost) takeMetrics(c *metricContext, prefix string, outer *metric, metrics []metric, depth int) (areKnown bool) {
-	areKnown = true
-	for i := range metrics {
-		m, name := &metrics[i], c.device.aliases[metrics[i].alias]
-		if len(m.name) > 0 {
-			name = prefix + string(m.name)
-		} else if !m.hasAlias {
-			name = ""
-		}
-		if c.isBirth && name != "" {
-			if c.device.types[name] = m.dataType; m.hasAlias {
-				c.device.aliases[m.alias] = name
-			}
-		}
-		dataType, isKnown := c.device.types[name]
-		areKnown, m.millis, m.isHistorical = areKnown && isKnown, cmp.Or(m.millis, outer.millis), m.isHistorical || outer.isHistorical
-		var err error
-		switch {
-		case name == "":
-			err = fmt.Errorf("no birth has named the alias %d", m.alias)
-		case m.isTransient || isControl(name):
-		case m.value.id == metricTemplate && depth < maxDepth:
-			var members []metric
-			if members, err = m.members(); err == nil {
-				areKnown = h.takeMetrics(c, name+"/", m, members, depth+1) && areKnown
-			}
-		default:
-			err = h.takeValue(c, name, m, cmp.Or(m.dataType, dataType))
-		}
-		if err != nil {
-			value, valueErr := m.appendValue(nil, math.MaxUint64)
-			if valueErr != nil {
-				value = base64.StdEncoding.AppendEncode(nil, m.value.bytes[:min(len(m.value.bytes), 4096)])
-			}
-			c.out.refuse(c.message, fmt.Appendf(nil, "%s at %d ms: %s", cmp.Or(name, fmt.Sprint("alias ", m.alias)), m.millis, value), err)
-		}
-	}
-	return areKnown
-}
-
-func isControl(name string) bool {
-	return name == "bdSeq" || strings.HasPrefix(name, "Node Control/") || strings.HasPrefix(name, "Device Control/")
-}
-
-// takeValue adds a metric's reading. Of one that has no value, it adds only the quality.
-func (h *sparkplugHost) takeValue(c *metricContext, name string, m *metric, dataType uint64) error {
-	var status string
-	switch {
-	case m.hasQuality && m.quality == 0:
-		// A table may take 0 for OPC UA's good.
-		status = "0 (Bad)"
-	case m.hasQuality:
-		status = strconv.Itoa(int(m.quality))
-	}
-	hasValue := !m.isNull && m.value.id != 0
-	err := cmp.Or(c.device.keyErr, checkName(name))
-	if m.millis == 0 && c.retained {
-		err = errRetained
-	}
-	if err == nil && c.aliveAt != 0 && dataType <= lastPlainType {
-		// The value may be older than the death, which it must still end.
-		h.addStatus(c.out, c.node, deviceMetric{c.device, name}, cmp.Or(status, "192"), c.aliveAt)
-	}
-	if err != nil || !hasValue && status == "" {
-		return err
-	}
-	line := append(c.out.lines, c.device.key...)
-	if hasValue {
-		line = appendTag(appendTag(line, "sensor", name), "quality", status)
-		line, err = m.appendValue(append(line, " value="...), dataType)
-	} else {
-		line = appendStatus(line, name, status)
-	}
-	if err == nil {
-		h.add(c.out, c.node, deviceMetric{c.device, name}, line, cmp.Or(nanosOf(m.millis), c.arrived), m.isHistorical)
-	}
-	return err
-}
-
-func appendStatus(line []byte, name, status string) []byte {
-	return appendString(append(appendTag(line, "sensor", quality.Sensor(name)), " value="...), status)
-}
-
-func (h *sparkplugHost) addStatus(out *batch, node *edgeNode, of deviceMetric, status string, nanos int64) {
-	h.add(out, node, of, appendStatus(append(out.lines, of.device.key...), of.name, status), nanos, false)
-}
-
-// bury marks the metrics of a device that has died as stale.
-func (h *sparkplugHost) bury(out *batch, node *edgeNode, device *edgeDevice) {
-	if device.aliases = nil; !device.isAlive {
-		return
-	}
-	diedAt := device.mark(node, false)
-	for name, dataType := range device.types {
-		if !isControl(name) && dataType <= lastPlainType && cmp.Or(device.keyErr, checkName(name)) == nil {
-			h.addStatus(out, node, deviceMetric{device, name}, "STALE", diedAt)
-		}
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -119,8 +120,9 @@ func TestABirthWaitsForTheHistoryThatFollowsIt(t *testing.T) {
 		held.lastHistory = held.lastHistory.Add(-2 * historyPause)
 	}
 	const alive = `readings,plant=g,line=n,device=n,sensor=a.quality value="192" 1710324060000001000` + "\n"
-	if later := host.release(false); string(later) != alive+line(60)+line(61) || host.heldBytes != 0 {
-		t.Errorf("later: %s", later)
+	later := new(batch)
+	if host.release(func() *batch { return later }, false); string(later.lines) != alive+line(60)+line(61) || host.heldBytes != 0 {
+		t.Errorf("later: %s", later.lines)
 	}
 }
 
@@ -150,4 +152,11 @@ func TestAFlappingEdgeNodeLosesNothing(t *testing.T) {
 	life(r.mustStart(), 4)
 	r.await(statuses, "192 STALE 192 STALE 192 STALE 192 STALE")
 	r.await("SELECT count(*) || ' ' || (SELECT count(*) FROM rejected_readings) + (SELECT count(*) FROM rejected_text_readings) FROM readings", "24 0")
+}
+
+func TestALargeFloatKeepsItsDigits(t *testing.T) {
+	m := metric{value: field{id: metricFloat, number: uint64(math.Float32bits(123456792))}}
+	if got, _ := m.appendValue(nil, 9); string(got) != "1.23456792e+08" {
+		t.Errorf("got %s", got)
+	}
 }

@@ -21,6 +21,8 @@ type topics struct {
 	// written holds the levels of each filter, with its placeholders.
 	filters []string
 	written [][]string
+	// wanted has the first filters, which are those of this run. subscribed covers them, and no two of its own overlap.
+	wanted, subscribed []string
 	// patterns holds that of each filter, or nil if it has no placeholders.
 	patterns []*naming.Pattern
 	defaults [4]string
@@ -59,7 +61,20 @@ func parseTopics(config *Config) (*topics, error) {
 		t.filters, t.patterns = append(t.filters, filter), append(t.patterns, pattern)
 		t.written = append(t.written, strings.Split(topic, "/"))
 	}
+	t.wanted, t.subscribed = slices.Clip(t.filters), disjoint(t.filters)
 	return t, nil
+}
+
+// addFormer adds topics that the session once had, since the broker may still hold their messages.
+func (t *topics) addFormer(written []string) {
+	if former, err := parseTopics(&Config{Topics: written}); err == nil {
+		t.filters, t.written, t.patterns = append(t.filters, former.filters...), append(t.written, former.written...), append(t.patterns, former.patterns...)
+	}
+}
+
+// isUnwanted reports whether a topic's messages come only because two filters were widened into one.
+func (t *topics) isUnwanted(topic string) bool {
+	return len(t.subscribed) < len(t.wanted) && !fitsAny(t.wanted, topic) && fitsAny(t.subscribed, topic)
 }
 
 // topicNames holds the names of a topic's readings. Those that the topic does not give are the defaults, and may be empty.
@@ -70,6 +85,8 @@ type topicNames struct {
 	byWildcards bool
 	// spare joins the levels under wildcards that give no name. They name a value that has no other.
 	spare string
+	// clock is its sender's.
+	clock *localClock
 }
 
 func (t *topics) names(topic string) *topicNames {
@@ -78,7 +95,7 @@ func (t *topics) names(topic string) *topicNames {
 	} else if len(t.known) == knownTopics {
 		clear(t.known)
 	}
-	found, names, levels := new(topicNames), [4]string{}, strings.Split(topic, "/")
+	found, names, levels := &topicNames{clock: new(localClock)}, [4]string{}, strings.Split(topic, "/")
 	for i, filter := range t.filters {
 		open, fits := wildLevels(strings.Split(filter, "/"), levels)
 		if !fits {
@@ -125,19 +142,4 @@ func spareLevels(written, topic []string) string {
 		}
 	}
 	return strings.Join(spare, "/")
-}
-
-// wildLevels returns the levels of a topic that stand under a filter's wildcards, if it fits the filter.
-func wildLevels(filter, topic []string) (open []string, fits bool) {
-	for i, level := range filter {
-		switch {
-		case level == "#":
-			return append(open, topic[i:]...), true
-		case i == len(topic) || level != "+" && level != topic[i]:
-			return nil, false
-		case level == "+":
-			open = append(open, topic[i])
-		}
-	}
-	return open, len(filter) == len(topic)
 }

@@ -3,8 +3,10 @@ package mqtt
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 	"net/url"
+	"slices"
 
 	"github.com/eclipse/paho.golang/paho"
 	paho3 "github.com/eclipse/paho.mqtt.golang"
@@ -18,20 +20,25 @@ type version3 struct {
 	c      *connection
 }
 
+// forgetful is a store for Paho, which would keep each message until it has acknowledged that itself. No client outlives its connection.
+type forgetful struct{ paho3.Store }
+
+func (forgetful) Put(string, packets.ControlPacket) {}
+
 func (*version3) version() string { return "3.1.1" }
 
-func (v *version3) greet(ctx context.Context, c *connection, config *Config) error {
+func (v *version3) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
 	const level = 4
-	options := paho3.NewClientOptions().SetProtocolVersion(level).SetClientID(config.ClientID).SetCleanSession(c.host != nil).
-		SetAutoReconnect(false).SetAutoAckDisabled(true).
+	options := paho3.NewClientOptions().SetProtocolVersion(level).SetClientID(config.ClientID).SetCleanSession(c.presence != nil).
+		SetAutoReconnect(false).SetAutoAckDisabled(true).SetStore(forgetful{paho3.NewMemoryStore()}).
 		SetCustomOpenConnectionFn(func(*url.URL, paho3.ClientOptions) (net.Conn, error) { return c.socket, nil }).
 		SetDefaultPublishHandler(func(_ paho3.Client, m paho3.Message) {
-			c.queue.add(&message{topic: m.Topic(), payload: m.Payload(), retained: m.Retained()}, m.MessageID())
+			c.receive(&message{topic: m.Topic(), payload: m.Payload(), retained: m.Retained(), packetID: m.MessageID(), isResent: m.Duplicate()})
 		}).
 		SetConnectionLostHandler(func(_ paho3.Client, err error) { c.breakOff(err) })
 	options.Servers, options.KeepAlive = []*url.URL{config.Broker}, keepAliveSecs
-	if c.host != nil {
-		options.SetBinaryWill(c.host.stateTopic, c.host.state(false), 1, true)
+	if c.presence != nil {
+		options.SetBinaryWill(c.presence.topic, c.presence.state(false), 1, true)
 	}
 	v.c, v.client = c, paho3.NewClient(options)
 	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
@@ -43,14 +50,14 @@ func (v *version3) greet(ctx context.Context, c *connection, config *Config) err
 			<-c.socket.closed
 			c.end()
 		}()
-		return nil
+		return reply.SessionPresent(), nil
 	case packets.ErrRefusedIDRejected, packets.ErrRefusedBadUsernameOrPassword, packets.ErrRefusedNotAuthorised:
-		return refusal{fmt.Errorf("the broker refuses the connection: %w", reply.Error())}
+		return false, refusal{fmt.Errorf("the broker refuses the connection: %w", reply.Error())}
 	}
-	return fmt.Errorf("%w; %w", reply.Error(), errNoSession)
+	return false, fmt.Errorf("%w; %w", reply.Error(), errNoSession)
 }
 
-func (v *version3) subscribe(filters []string) error {
+func (v *version3) subscribe(filters []string) ([]byte, error) {
 	const failure = 0x80
 	wanted := map[string]byte{}
 	for _, filter := range filters {
@@ -58,14 +65,18 @@ func (v *version3) subscribe(filters []string) error {
 	}
 	reply, _ := v.client.SubscribeMultiple(wanted, nil).(*paho3.SubscribeToken)
 	if err := v.await(reply); err != nil {
-		return err
+		return nil, err
 	}
 	for filter, granted := range reply.Result() {
 		if granted == failure {
-			return refusal{fmt.Errorf("the broker refuses the subscription to %q", filter)}
+			return nil, refusal{fmt.Errorf("the broker refuses the subscription to %q", filter)}
 		}
 	}
-	return nil
+	return slices.Collect(maps.Values(reply.Result())), nil
+}
+
+func (v *version3) unsubscribe(filters []string) error {
+	return v.await(v.client.Unsubscribe(filters...))
 }
 
 func (v *version3) await(reply paho3.Token) error {
@@ -82,7 +93,7 @@ func (v *version3) publish(p *paho.Publish) {
 }
 
 func (v *version3) goodbye() error {
-	if v.c.host != nil {
+	if v.c.presence != nil {
 		// A DISCONNECT would discard the will.
 		return v.c.socket.Close()
 	}

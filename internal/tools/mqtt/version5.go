@@ -30,11 +30,11 @@ func (unacknowledged) Ack(*packets.Publish) error { return nil }
 
 func (*version5) version() string { return "5" }
 
-func (v *version5) greet(ctx context.Context, c *connection, config *Config) error {
+func (v *version5) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
 	v.socket, v.client = c.socket, paho.NewClient(paho.ClientConfig{
 		Conn: c.socket, Session: unacknowledged{state.NewInMemory()},
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(got paho.PublishReceived) (bool, error) {
-			c.queue.add(&message{topic: got.Packet.Topic, payload: got.Packet.Payload, retained: got.Packet.Retain}, got.Packet.PacketID)
+			c.receive(&message{topic: got.Packet.Topic, payload: got.Packet.Payload, retained: got.Packet.Retain, packetID: got.Packet.PacketID, isResent: got.Packet.Duplicate()})
 			return true, nil
 		}},
 		OnClientError:      c.breakOff,
@@ -44,25 +44,25 @@ func (v *version5) greet(ctx context.Context, c *connection, config *Config) err
 	password, hasPassword := user.Password()
 	request := &paho.Connect{ClientID: config.ClientID, KeepAlive: keepAliveSecs, Username: user.Username(), UsernameFlag: user != nil, Password: []byte(password), PasswordFlag: hasPassword,
 		Properties: &paho.ConnectProperties{SessionExpiryInterval: new(uint32(sessionSecs)), ReceiveMaximum: new(uint16(window))}}
-	if c.host != nil {
+	if c.presence != nil {
 		// Sparkplug forbids a session that outlives its connection.
 		request.CleanStart, request.Properties.SessionExpiryInterval = true, nil
-		request.WillMessage = &paho.WillMessage{Topic: c.host.stateTopic, Payload: c.host.state(false), QoS: 1, Retain: true}
+		request.WillMessage = &paho.WillMessage{Topic: c.presence.topic, Payload: c.presence.state(false), QoS: 1, Retain: true}
 	}
 	reply, err := v.client.Connect(ctx, request)
 	if err != nil && reply != nil && reply.ReasonCode > packets.ConnackUnsupportedProtocolVersion {
-		return refusal{fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())}
+		return false, refusal{fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())}
 	} else if err != nil {
-		return fmt.Errorf("%w; %w", err, errNoSession)
+		return false, fmt.Errorf("%w; %w", err, errNoSession)
 	}
 	go func() {
 		<-v.client.Done()
 		c.end()
 	}()
-	return nil
+	return reply.SessionPresent, nil
 }
 
-func (v *version5) subscribe(filters []string) error {
+func (v *version5) subscribe(filters []string) ([]byte, error) {
 	request := &paho.Subscribe{}
 	for _, filter := range filters {
 		// Retained messages come only with a subscription that is new.
@@ -70,9 +70,19 @@ func (v *version5) subscribe(filters []string) error {
 	}
 	reply, err := v.client.Subscribe(context.Background(), request)
 	if err != nil && reply != nil {
-		return refusal{fmt.Errorf("the broker refuses the subscription to %q: %w", filters, err)}
+		return nil, refusal{fmt.Errorf("the broker refuses the subscription to %q: %w", filters, err)}
+	} else if err != nil {
+		return nil, err
 	}
-	return err
+	return reply.Reasons, nil
+}
+
+func (v *version5) unsubscribe(filters []string) error {
+	// A broker may refuse for want of the right to a filter, and then sends nothing for it either.
+	if reply, err := v.client.Unsubscribe(context.Background(), &paho.Unsubscribe{Topics: filters}); reply == nil {
+		return err
+	}
+	return nil
 }
 
 func (v *version5) publish(p *paho.Publish) { _, _ = v.client.Publish(context.Background(), p) }

@@ -9,13 +9,17 @@ import (
 
 // Old returns the address of a front for the broker that speaks only MQTT 3.1.1. It gives a client of MQTT 5 an answer, which may be empty, and hangs up.
 func (b *Broker) Old(answer string) string {
+	return b.front(func(client net.Conn) { b.relayOld(client, answer) })
+}
+
+func (b *Broker) front(serve func(client net.Conn)) (address string) {
 	host, _, _ := net.SplitHostPort(b.Address)
 	listener, err := net.Listen("tcp", host+":0")
 	b.check(err)
 	b.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			go b.relayOld(client, answer)
+			go serve(client)
 		}
 	}()
 	return listener.Addr().String()

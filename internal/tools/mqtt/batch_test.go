@@ -1,0 +1,37 @@
+package mqtt
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+)
+
+func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
+	for reply, want := range map[string][]uint16{
+		`{"refused": 1, "deferred": 1, "deferred_lines": [2], "deferred_for": "out of memory", "lines": []}`: {1},
+		// A node that is yet to be upgraded does not say which line it was.
+		`{"message": "out of memory", "refused": 1, "lines": []}`: nil,
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, reply) }))
+		defer node.Close()
+		p := newPoster(&Config{Cluster: Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
+		// The third has the id of the second, as when a broker has gone through them all.
+		saved, err := p.save(t.Context(), &batch{lines: []byte("t a=1 1\nt b=1 1\nt a=1 2\n"), deliveries: []delivery{{span{0, 8}, 1, true}, {span{8, 16}, 2, true}, {span{16, 24}, 2, true}}})
+		if err != nil || !slices.Equal(saved, want) || p.waitsFor != "out of memory" {
+			t.Errorf("%s: got %v and %v", reply, saved, err)
+		}
+	}
+}
+
+func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
+	var r repeats
+	for _, isResent := range []bool{false, false, true} {
+		if r.has(&message{payload: []byte("1"), packetID: 1, isResent: isResent}) {
+			t.Error("a new message was taken for a repeat")
+		}
+		r.acknowledge([]uint16{1})
+	}
+}

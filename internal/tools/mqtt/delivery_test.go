@@ -1,0 +1,143 @@
+package mqtt
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/eclipse/paho.golang/paho"
+
+	"shoal/internal/tools/mqtt/mqtttest"
+)
+
+func sample(second int) string { return fmt.Sprintf(`{"ts": %d, "a": %d}`, 1710324000+second, second) }
+
+func (r *rig) mustStop() {
+	r.t.Helper()
+	if _, err := r.stop(); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestAForbiddenPlantsMessagesStayAtTheBrokerWhileOthersPass(t *testing.T) {
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
+		client := r.mustStart()
+		client.Send("q/l/d", sample(1))
+		// These are more than a broker of 3.1.1 has in flight.
+		for range 50 {
+			client.Send("p/l/d", `{"note": "two\nlines", "parts": 1}`)
+		}
+		client.Send("q/l/d", sample(2))
+		const counts = "SELECT plant || count(*) FROM readings GROUP BY plant ORDER BY 1"
+		r.await(counts, "p50")
+		if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), `plant "q"`) {
+			t.Fatalf("got %v", err)
+		}
+		r.mustStart().Send("q/l/d", sample(3))
+		r.rows("SELECT shoal.limit_to_plants('broker', NULL)::text")
+		r.await(counts, "p50", "q3")
+	})
+}
+
+func TestLinesWaitForATableThatIsMissingForAWhile(t *testing.T) {
+	r := newRig(t, "line", "+/+/+")
+	link := r.broker.Link(r.broker.Address)
+	r.config.Broker.Host = link.Address
+	client := r.mustStart()
+	client.Send("p/l/d", "power a=1\nreadings a=1")
+	r.await("SELECT count(*)::text FROM readings", "1")
+	link.Cut()
+	client.Send("p/l/d", "power a=2\nreadings a=2")
+	r.await("SELECT sum(value)::text FROM readings", "3")
+	r.rows("CREATE TABLE power (LIKE readings INCLUDING ALL)")
+	r.await("SELECT value::text FROM power ORDER BY ts", "1", "2")
+	r.mustStop()
+	r.mustStart().Send("p/l/d", "power a=3")
+	r.await("SELECT value::text FROM power ORDER BY ts", "1", "2", "3")
+}
+
+func TestAMessageWhoseAcknowledgementIsLostIsStoredOnce(t *testing.T) {
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		link := r.broker.Link(r.config.Broker.Host)
+		r.config.Broker.Host = link.Address
+		client := r.mustStart()
+		link.Mute()
+		for range 10 {
+			client.Send("p/l/d", `{"parts": 1}`)
+		}
+		r.await("SELECT sum(value)::text FROM readings HAVING count(*) > 0", "10")
+		link.Cut()
+		client.Send("p/l/d", `{"parts": 1}`)
+		client.Send("p/l/d", `{"parts": 100}`)
+		r.await("SELECT sum(value)::text FROM readings", "111")
+	})
+}
+
+func TestARetainedMessageIsTakenOnce(t *testing.T) {
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		client := r.mustStart()
+		if _, err := client.Publish(t.Context(), &paho.Publish{Topic: "p/l/kept", Payload: []byte(sample(0)), QoS: 1, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+		for i := 1; i <= 2; i++ {
+			client.Send("p/l/d", sample(i))
+			r.await("SELECT count(*)::text FROM readings", fmt.Sprint(i+1))
+		}
+		r.rows("DELETE FROM readings")
+		r.mustStop()
+		r.mustStart().Send("p/l/d", sample(3))
+		r.await(everything, "p/l/d a 3 3")
+	})
+}
+
+func TestATopicThatFitsSeveralFiltersIsSavedOnce(t *testing.T) {
+	r := newRig(t, "json", "a/{plant}/{line}/{device}", "a/{plant}/{line}/{device}/{sensor}", "b/{plant}/{line}/{device}/x/+", "b/{plant}/{line}/{device}/+/y")
+	client := r.mustStart()
+	for _, topic := range []string{"a/p/l/d", "b/p/l/e/x/y", "b/p/l/neither/z/z", "a/p/l/f/s"} {
+		client.Send(topic, `{"parts": 1}`)
+	}
+	r.await(everything, "p/l/d parts now 1", "p/l/e parts now 1", "p/l/f s.parts now 1")
+	r.awaitRefused()
+}
+
+func TestTheBrokersQueueOutlastsAChangeOfFlags(t *testing.T) {
+	inEachVersion(t, "json", "a/{plant}/{line}/{device}", func(t *testing.T, r *rig) {
+		r.config.Table, r.config.Topics = "wrong", append(r.config.Topics, "gone/+/+/+")
+		client := r.mustStart()
+		r.mustStop()
+		client.Send("a/p/l/d", sample(1))
+		client.Send("gone/p/l/d", sample(2))
+		r.config.Table, r.config.Topics = "readings", []string{"b/+/+/+", "a/#"}
+		r.mustStart()
+		// A subscriber with topics of its own has a session of its own.
+		r.config.Topics = []string{"c/+/+/+"}
+		r.mustStart()
+		for _, first := range []string{"gone", "a", "b", "c"} {
+			client.Send(first+"/q/l/"+first, `{"n": 1}`)
+		}
+		r.await(everything, "p/l/d a 1 1", "p/l/d a 2 2", "q/l/a n now 1", "q/l/b n now 1", "q/l/c n now 1")
+	})
+}
+
+func TestASubscriptionOfQoS0IsRefusedUnlessItIsAllowed(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	lossy := mqtttest.Start(t, "max_qos 0")
+	for _, r.config.Broker.Host = range []string{lossy.Address, lossy.Old("")} {
+		if err := r.start(); !strings.Contains(fmt.Sprint(err), "only QoS 0") {
+			t.Fatalf("got %v", err)
+		}
+	}
+	r.config.AllowsQoS0 = true
+	r.mustStart()
+}
+
+func TestAMessageThatFitsNoPostStopsNoOther(t *testing.T) {
+	r := newRig(t, "line", "+/+/+")
+	client := r.mustStart()
+	// Its lines must be sorted before they are parted.
+	client.Send("p/l/d", "readings a=3 1710324003000000000\nreadings image=\""+strings.Repeat("A", 65<<20)+"\" 1710324002000000000\nreadings a=1 1710324001000000000")
+	client.Send("p/l/d", "readings a=4 1710324004000000000")
+	r.await(everything, "p/l/d a 1 1", "p/l/d a 3 3", "p/l/d a 4 4")
+	r.awaitRefused("too large")
+}

@@ -1,0 +1,169 @@
+package mqtt
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"shoal/internal/server/ingest"
+)
+
+// hasRoom reports whether further messages can be saved beside those that wait.
+func (p *poster) hasRoom() bool { return len(p.waiting.lines) < batchBytes }
+
+// reconnect notes that no acknowledgement is owed until the broker sends its message again, which it does only if it has the session.
+func (p *poster) reconnect(hasSession bool) {
+	if !hasSession {
+		p.waiting.deliveries = nil
+	}
+	for i := range p.waiting.deliveries {
+		p.waiting.deliveries[i].isOwed = false
+	}
+}
+
+// saving is one try at a batch.
+type saving struct {
+	*poster
+	*batch
+	// deferred has the entries that are left, and cause says why. notes has what is to be recorded as refused.
+	deferred []span
+	cause    string
+	notes    batch
+	// wrongTable is set if --table cannot be right.
+	wrongTable error
+}
+
+// save posts a batch behind the lines that wait, and returns the ids of the messages of which nothing is left.
+func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
+	if waiting := min(len(p.waiting.lines), batchBytes); waiting > 0 {
+		// The more there is to read again, the longer the node is spared.
+		pause(ctx, retryPause*time.Duration(waiting)/batchBytes)
+	}
+	s := saving{poster: p, notes: batch{refused: b.refused, counts: b.counts}, batch: p.waiting.followedBy(b)}
+	if err := s.post(ctx, s.lines, nil); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(s.deferred, func(a, b span) int { return a.from - b.from })
+	if s.cause != "" && p.waitsFor == "" {
+		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
+		s.notes.record(&message{topic: "not saved yet"}, bytes.TrimSpace(s.text(s.deferred[0])), errors.New(s.cause))
+	}
+	if len(b.refused) > 0 {
+		p.note(b.refused[0].Reason)
+	}
+	if err := cmp.Or(p.record(ctx, s.notes.refused, int(s.notes.counts.Refused)), s.wrongTable); err != nil {
+		return nil, err
+	}
+	p.counts.Messages, p.counts.Missed, p.counts.Refused = p.counts.Messages+b.counts.Messages, p.counts.Missed+b.counts.Missed, p.counts.Refused+s.notes.counts.Refused
+	saved, p.waiting = s.without(s.deferred)
+	p.waitsFor = s.cause
+	return saved, nil
+}
+
+// post sends the text of some entries, which are nil if they are all of the batch's.
+func (s *saving) post(ctx context.Context, text []byte, entries []span) (err error) {
+	if len(text) == 0 {
+		return nil
+	}
+	r := &reply{status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("the limit is %d MiB", postBytes>>20)}
+	if len(text) <= postBytes {
+		if r, err = s.request(ctx, http.MethodPost, writePath, text, false); err != nil {
+			return err
+		}
+	}
+	if entries == nil && r.status != http.StatusNoContent {
+		entries = s.entries()
+	}
+	if s.isKept {
+		s.wrongTable = cmp.Or(s.wrongTable, s.checkTable(r))
+	}
+	switch {
+	case r.status == http.StatusRequestEntityTooLarge && len(entries) == 1:
+		s.notes.refuse(&message{topic: "a line is too large to post"}, text, errors.New(r.Message))
+	case r.status == http.StatusRequestEntityTooLarge:
+		return s.postHalves(ctx, entries)
+	case r.hidesDeferred(), len(r.DeferredLines) < r.Deferred:
+		s.deferred, s.cause = append(s.deferred, entries...), r.Message
+	default:
+		s.count(r)
+		s.noteDeferred(r, entries)
+	}
+	return nil
+}
+
+// postHalves sends the older entries first, since a node sorts only within a post.
+func (s *saving) postHalves(ctx context.Context, entries []span) error {
+	slices.SortStableFunc(entries, func(a, b span) int { return cmp.Compare(s.timeOf(a), s.timeOf(b)) })
+	for half := range slices.Chunk(entries, (len(entries)+1)/2) {
+		var text []byte
+		for i := 0; i < len(half) && len(text) <= postBytes; i++ {
+			text = append(text, s.text(half[i])...)
+		}
+		if err := s.post(ctx, text, half); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *saving) noteDeferred(r *reply, entries []span) {
+	slices.Sort(r.DeferredLines)
+	number := 1
+	for _, entry := range entries {
+		if _, isDeferred := slices.BinarySearch(r.DeferredLines, number); isDeferred {
+			s.deferred, s.cause = append(s.deferred, entry), r.DeferredFor
+		}
+		number += bytes.Count(s.text(entry), []byte("\n"))
+	}
+}
+
+func (p *poster) count(r *reply) {
+	for _, bad := range r.Lines {
+		if !slices.Contains(r.DeferredLines, bad.Line) {
+			p.note(bad.Reason)
+		}
+	}
+	// A line that waits for memory may have known sensors too, which every try would count again.
+	if p.counts.Refused += int64(r.Malformed); r.Refused == 0 {
+		p.counts.Saved, p.counts.Rejected = p.counts.Saved+int64(r.Saved), p.counts.Rejected+int64(r.Rejected)
+	}
+}
+
+// checkTable fails if a reply shows that --table is a wrong setting. One that has taken readings and is missing may come back.
+func (p *poster) checkTable(r *reply) error {
+	hasSaved := p.counts.Saved+int64(r.Saved) > 0
+	for _, bad := range r.Lines {
+		switch why, ofTable := strings.CutPrefix(bad.Reason, fmt.Sprintf("table %q ", p.table)); {
+		case !hasSaved && strings.HasPrefix(bad.Reason, fmt.Sprintf("no table is named %q", p.table)):
+			return fmt.Errorf("the cluster has no table named %q", p.table)
+		case ofTable && (strings.HasPrefix(why, "does not hold readings") || strings.HasSuffix(why, "takes no readings")):
+			return fmt.Errorf("the table %q takes no readings; create one with (LIKE readings INCLUDING ALL)", p.table)
+		case strings.HasSuffix(bad.Reason, fmt.Sprintf("table %q holds text", p.table)):
+			return fmt.Errorf("the table %q takes no numbers; give --table one of numbers, whose companion gets the strings", p.table)
+		// A stray string must not stop a table's numbers.
+		case !hasSaved && strings.HasSuffix(bad.Reason, fmt.Sprintf("table %q has no companion for text", p.table)):
+			return fmt.Errorf("the table %q takes no strings; give --table one that has a companion for text", p.table)
+		}
+	}
+	return nil
+}
+
+// record adds to the cluster's refused lines the first of some refusals.
+func (p *poster) record(ctx context.Context, first []ingest.Refusal, count int) error {
+	if len(first) == 0 {
+		return nil
+	}
+	body, _ := json.Marshal(ingest.Refusals{Count: count, First: first})
+	r, err := p.request(ctx, http.MethodPost, "/refused", body, false)
+	if half := len(first) / 2; err == nil && r.status == http.StatusRequestEntityTooLarge && half > 0 {
+		return cmp.Or(p.record(ctx, first[:half], half), p.record(ctx, first[half:], count-half))
+	}
+	return err
+}

@@ -1,0 +1,187 @@
+package mqtt
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
+)
+
+const sessionFile, stateVersion = "session", 1
+
+// session is what a subscriber remembers of its session at one broker, in a folder that it locks. No reading is kept there.
+// It belongs to Run's goroutine.
+type session struct {
+	ClientID string
+	// Flags is the id that the flags of its last run would give a new session. It is empty if --client-id has always named it.
+	Flags   string
+	Cluster string
+	// HostID is empty unless the format is Sparkplug.
+	HostID               string
+	Topics, FormerTopics []string
+	// Filters has all that the broker may have for it. Settled has those that it surely has, and whose retained messages have come.
+	Filters, Settled []string
+
+	dir string
+	// lock is nil if nothing can be remembered.
+	lock      *os.File
+	log       *slog.Logger
+	hasWarned bool
+	// isSameCluster says that the last run wrote to this one.
+	isSameCluster bool
+}
+
+func digest(parts ...any) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, parts...)))
+}
+
+// openSession finds the session that a run goes on with, or makes one.
+func openSession(config *Config, t *topics, cluster string) (*session, error) {
+	parent, flags := filepath.Join(config.StateDir, digest(config.Broker.Host)), "shoal-"+digest(config.Format, config.Topics, config.Table, config.Names, config.HostID)
+	wanted := session{ClientID: config.ClientID, Cluster: cluster, Filters: t.wanted}
+	if config.Format == "sparkplug" {
+		wanted.HostID = config.HostID
+	}
+	if config.StateDir == "" {
+		wanted.ClientID = cmp.Or(wanted.ClientID, flags)
+		return &wanted, nil
+	}
+	if wanted.ClientID == "" {
+		wanted.Flags = flags
+		if err := wanted.chooseID(parent); err != nil {
+			return nil, err
+		}
+	}
+	s := &session{dir: filepath.Join(parent, digest(wanted.ClientID)), log: config.Log}
+	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire()))
+	s.read(sessionFile, s)
+	s.isSameCluster = s.sharesCluster(&wanted)
+	s.FormerTopics = slices.DeleteFunc(append(s.Topics, s.FormerTopics...), func(topic string) bool { return slices.Contains(config.Topics, topic) })
+	s.Filters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Filters, t.wanted, t.subscribed))))
+	s.ClientID, s.Flags, s.Cluster, s.HostID, s.Topics = wanted.ClientID, cmp.Or(wanted.Flags, s.Flags), cluster, wanted.HostID, config.Topics
+	s.store()
+	return s, nil
+}
+
+// chooseID takes the id that the same flags had last, or else that of a subscriber which has stopped and had some of the same topics.
+func (s *session) chooseID(parent string) error {
+	var taken, heirless []string
+	folders, _ := os.ReadDir(parent) // A failure shows when the session's own folder is made.
+	for _, folder := range folders {
+		other := session{dir: filepath.Join(parent, folder.Name())}
+		if other.read(sessionFile, &other); other.Flags == s.Flags {
+			s.ClientID = other.ClientID
+			return nil
+		}
+		taken = append(taken, other.ClientID)
+		sharesTopics := slices.ContainsFunc(s.Filters, func(filter string) bool { return fitsAny(other.Filters, filter) })
+		if other.Flags != "" && other.HostID == s.HostID && s.sharesCluster(&other) && sharesTopics && other.acquire() == nil {
+			heirless = append(heirless, other.ClientID)
+			other.close()
+		}
+	}
+	switch len(heirless) {
+	case 0:
+		for s.ClientID = s.Flags; slices.Contains(taken, s.ClientID); {
+			s.ClientID = "shoal-" + digest(s.ClientID)
+		}
+	case 1:
+		s.ClientID = heirless[0]
+	default:
+		return fmt.Errorf("the broker may hold messages of these topics for each of %q; let each save them with its own flags, and then name one with --client-id", heirless)
+	}
+	return nil
+}
+
+func (s *session) sharesCluster(other *session) bool {
+	return s.Cluster == other.Cluster || s.Cluster == "" || other.Cluster == ""
+}
+
+func (s *session) acquire() error {
+	lock, err := os.Open(s.dir)
+	if err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("another subscriber has the same --client-id: %w", err), lock.Close())
+	}
+	s.lock = lock
+	return nil
+}
+
+func (s *session) close() {
+	if s.lock != nil {
+		// A process that is being started shares the open file, so closing alone might not end the lock.
+		_, _ = syscall.Flock(int(s.lock.Fd()), syscall.LOCK_UN), s.lock.Close()
+	}
+}
+
+// outdatedFilters returns those that the broker may have, and should not.
+func (s *session) outdatedFilters(t *topics) []string {
+	return slices.DeleteFunc(slices.Clone(s.Filters), func(filter string) bool { return slices.Contains(t.subscribed, filter) })
+}
+
+// settle notes that the broker has just these filters, and has sent their retained messages.
+func (s *session) settle(filters []string) {
+	if !slices.Equal(s.Settled, filters) || !slices.Equal(s.Filters, filters) {
+		s.Filters, s.Settled = filters, filters
+		s.store()
+	}
+}
+
+// unsettle notes that the broker has lost the session.
+func (s *session) unsettle() {
+	if s.Settled != nil {
+		s.Settled = nil
+		s.store()
+	}
+}
+
+func (s *session) file(name string) durable.File {
+	return durable.File{FS: vfs.Default, Path: filepath.Join(s.dir, name), Version: stateVersion}
+}
+
+// read reports whether a file is there and sound. One that is not only leaves the subscriber as on its first run.
+func (s *session) read(name string, into any) bool {
+	contents, err := s.file(name).Read()
+	return err == nil && json.Unmarshal(contents, into) == nil
+}
+
+func (s *session) store() {
+	if s.lock != nil {
+		contents, _ := json.Marshal(s)
+		s.warn(s.file(sessionFile).Write(contents))
+	}
+}
+
+// write replaces some files. They change with every post, so it does not wait for the disk.
+func (s *session) write(files map[string][]byte) {
+	if s.lock == nil {
+		return
+	}
+	for name, contents := range files {
+		file := s.file(name)
+		err := os.WriteFile(file.Path+".new", file.Encode(contents), 0o600)
+		if err == nil {
+			err = os.Rename(file.Path+".new", file.Path)
+		}
+		s.warn(err)
+	}
+}
+
+func (s *session) warn(err error) {
+	if err != nil && !s.hasWarned {
+		s.hasWarned = true
+		s.log.Warn("the next run will not know this one's session; give --state-dir", "error", err)
+	}
+}
