@@ -80,7 +80,7 @@ func restorePages(t testing.TB, source *Store, pages []*export.Page) *Range {
 
 // verifyAdoption restores a view's export into a new store, and compares that with the model.
 func (w *world) verifyAdoption(view *View) error {
-	pages, err := exportPages(view, export.Cursor{From: w.cutoff}, 1<<(8+view.stamp%11))
+	pages, err := exportPages(view, export.Cursor{From: w.cutoff, Extended: true}, 1<<(8+view.stamp%11))
 	if errors.Is(err, ErrRetired) || errors.Is(err, ErrTooOld) {
 		return nil // Only the open view can still read that stamp.
 	} else if err != nil {

@@ -141,7 +141,7 @@ func (f *flattener) addBatch(ctx context.Context, b *batch) error {
 	return nil
 }
 
-// addSensor passes over one whose deleted readings are not yet gone from the segments of layer 0, as its tombstones must stay.
+// addSensor passes over one whose deleted readings are not yet gone from the segments of layer 0, or not yet barred, as its tombstones must stay.
 func (f *flattener) addSensor(b *batch, sensor int, device int32) error {
 	name, key, slot := b.Sensors(f.Table)[sensor], b.group.Line.Device(b.Devices()[device]), b.slot(device)
 	row, _, err := b.layerCorrections(target{table: f.Table, sensor: name}, slot)
@@ -151,6 +151,9 @@ func (f *flattener) addSensor(b *batch, sensor int, device int32) error {
 	deletions := appendDeletions(nil, key, row.Row, 0, noStamp)
 	if slices.ContainsFunc(f.own, func(e sealed.Entry) bool { return mayHold(&e, deletions) }) {
 		return nil
+	}
+	if old, err := b.oldDeletions(row.Row, f.Table, name, device, scan.Window{From: f.page.From, To: math.MaxInt64}); len(old) > 0 || err != nil {
+		return err
 	}
 	layers, err := b.correctedSensor(f.Table, sensor, device, corrections.EveryTime)
 	named := command.Flattened{Device: key, Sensor: name, Deleted: row.Deleted, Through: slices.Repeat([]int64{math.MinInt64}, len(row.Layers))}

@@ -56,6 +56,8 @@ type Range struct {
 	merged atomic.Pointer[mergeBasis]
 	// reclaimed belongs to the caller of Reclaim.
 	reclaimed map[*group.Group]searchMark
+	// barredOld belongs to the caller of BarOldDeletions, and says that none is left.
+	barredOld bool
 
 	// The rest belongs to the applier.
 
@@ -197,6 +199,8 @@ func (r *Range) applyKind(stamp topology.Stamp, kind command.Kind, encoded []byt
 		return r.appender.applySealing(stamp, encoded)
 	case command.Adopt:
 		return r.appender.applyAdoption(stamp, encoded)
+	case command.Bar:
+		return r.appender.applyBarring(stamp, encoded)
 	case command.Evict:
 		return r.appender.applyEviction(encoded)
 	case command.Reject, command.Unreject:

@@ -57,7 +57,7 @@ func TestADeletionAfterARestoreFreesNoTextThatIsInUse(t *testing.T) {
 			apply(original, 2, command.EncodeBackfill(nil, command.Terms{Since: 1, Checked: 1, Whole: true}, texts(epoch+second, 30), nil))
 		}
 		view := openAt(original, 2)
-		r := restorePages(t, view.store, must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true}, exportPageBytes)))
+		r := restorePages(t, view.store, must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true, Extended: seed%3 == 0}, exportPageBytes)))
 		view.Close()
 
 		last := epoch + int64(count-1)*5*second

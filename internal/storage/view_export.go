@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/export"
 	"shoal/internal/storage/group"
@@ -21,21 +22,41 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// A page of an export takes nothing more once it has exportPageBytes, and one sensor's unsealed readings may take maxUnsealedBytes.
-const exportPageBytes, maxUnsealedBytes = 2 << 20, 40 << 20
+// A page of an export takes nothing more once it has exportPageBytes, but one sensor's unsealed readings may take unsealedPages times that.
+const exportPageBytes, unsealedPages = 2 << 20, 20
 
 // ExportLines appends a cursor for each of the view's lines that may have readings of a cursor's table.
 func (v *View) ExportLines(c export.Cursor, dst []byte) ([]byte, error) {
 	c.Span = keys.Span{}
 	v.Narrow(scan.TableScope{Table: c.Table, Cutoff: c.From})
 	err := v.Batches(func(b scan.Batch) error {
-		if line := keys.Prefix(b.Line()); line != c.Span && len(b.Sensors(c.Table)) > 0 {
+		line := keys.Prefix(b.Line())
+		if line == c.Span {
+			return nil
+		}
+		names, err := b.(*batch).exportedNames(c.Table)
+		if len(names) > 0 {
 			c.Span = line
 			dst = c.Append(dst)
 		}
-		return nil
+		return err
 	})
 	return dst, cmp.Or(err, v.checkKept(c.Table))
+}
+
+// exportedNames returns those of the batch's sensors, and of any that have left only their corrections, in order.
+func (b *batch) exportedNames(table catalog.TableID) ([]string, error) {
+	names := b.Sensors(table)
+	if !slices.Contains(b.view.contents.tables, keyspace.LayerTable(table)) {
+		return names, nil
+	}
+	names = slices.Clone(names)
+	err := b.eachCorrected(table, func(_ int, sensor string, _ []byte) error {
+		names = append(names, sensor)
+		return nil
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
 }
 
 // checkKept fails if a table has been dropped.
@@ -68,7 +89,8 @@ func (v *View) export(c export.Cursor, limit int, dst []byte) ([]byte, error) {
 	err := v.Batches(func(visited scan.Batch) error { return x.addBatch(visited.(*batch)) })
 	covered := v.span.Intersect(keys.Span{End: x.next.Span.Start.Next()})
 	if err == nil {
-		x.next.Span.Start, x.next.Sensor, x.next.Continues, covered = v.span.End, "", false, v.span
+		x.next.MoveTo(v.span.End, "")
+		covered = v.span
 	} else if !errors.Is(err, errPageFull) {
 		return nil, err
 	}
@@ -97,26 +119,34 @@ func (v *View) partsOf(table catalog.TableID, span keys.Span) (parts []segment.P
 }
 
 func (x *exporter) addBatch(b *batch) error {
-	c, names := &x.next, b.Sensors(x.next.Table)
+	c := &x.next
+	names, err := b.exportedNames(c.Table)
+	if err != nil {
+		return err
+	}
 	devices, newest := make([]int32, len(b.Devices())), make([][]scan.Summary, len(names))
 	for i := range devices {
 		devices[i] = int32(i)
 	}
 	for _, device := range devices {
 		if key := b.group.Line.Device(b.Devices()[device]); key != c.Span.Start {
-			c.Span.Start, c.Sensor, c.Continues = key, "", false
+			c.MoveTo(key, "")
 		}
-		for sensor, _ := slices.BinarySearch(names, c.Sensor); sensor < len(names); sensor++ {
-			if c.Sensor, c.Continues = names[sensor], c.Continues && c.Sensor == names[sensor]; len(x.sensors) >= x.limit {
+		for i, _ := slices.BinarySearch(names, c.Sensor); i < len(names); i++ {
+			if c.MoveTo(c.Span.Start, names[i]); len(x.sensors) >= x.limit {
 				return errPageFull
 			}
-			if newest[sensor] == nil {
-				newest[sensor] = make([]scan.Summary, len(devices))
-				if err := b.Summarize(c.Table, sensor, devices, x.window(), scan.NeedLast, newest[sensor]); err != nil {
+			sensor, hasColumn := slices.BinarySearch(b.Sensors(c.Table), c.Sensor)
+			if hasColumn && newest[i] == nil {
+				newest[i] = make([]scan.Summary, len(devices))
+				if err := b.Summarize(c.Table, sensor, devices, x.window(), scan.NeedLast, newest[i]); err != nil {
 					return err
 				}
 			}
-			if err := cmp.Or(x.addSensor(b, sensor, device, newest[sensor][device].Count > 0), b.view.task.Yield()); err != nil {
+			if err = x.addBarred(b, device); err == nil && hasColumn && newest[i][device].Count > 0 {
+				err = x.addSensor(b, sensor, device)
+			}
+			if err := cmp.Or(err, b.view.task.Yield()); err != nil {
 				return err
 			}
 		}
@@ -128,25 +158,43 @@ func (x *exporter) window() scan.Window {
 	return scan.Window{From: max(x.next.From, corrections.Earliest), To: math.MaxInt64 - 1}
 }
 
-func (x *exporter) addSensor(b *batch, sensor int, device int32, hasReadings bool) (err error) {
-	if !hasReadings {
+func (x *exporter) addBarred(b *batch, device int32) error {
+	c := &x.next
+	if !c.Extended || c.Continues || c.Midway {
 		return nil
 	}
+	row, _, err := b.layerCorrections(target{table: c.Table, sensor: c.Sensor}, b.slot(device))
+	if row == nil {
+		return err
+	}
+	old, err := b.oldDeletions(row.Row, c.Table, c.Sensor, device, x.window())
+	stretches := slices.DeleteFunc(append(old, row.BarredAt(b.view.stamp)...).Joined(), func(w scan.Window) bool { return w.To < c.From })
+	if len(stretches) > 0 {
+		x.sensors = export.AppendBarred(x.sensors, command.BarredSensor{Device: c.Span.Start, Name: c.Sensor, Stretches: stretches})
+	}
+	return err
+}
+
+func (x *exporter) addSensor(b *batch, sensor int, device int32) (err error) {
 	c := &x.next
 	s := export.Sensor{Device: c.Span.Start, Name: c.Sensor}
-	if !c.Continues {
+	if !c.Continues && !c.Midway {
 		c.Code = math.MaxInt64
 		err = x.addLayers(b, sensor, device, &s)
 	}
-	if err == nil && c.Text {
+	if err == nil && c.Midway {
+		err = x.addReadings(b, sensor, device, &s)
+	}
+	if err == nil && c.Text && !c.Midway {
 		err = x.addTexts(b, device, &s)
 	}
-	if x.sensors = s.Append(x.sensors); err == nil && c.Continues {
+	if x.sensors = s.Append(x.sensors); err == nil && (c.Continues || c.Midway) {
 		return errPageFull
 	}
 	return err
 }
 
+// addLayers adds the sensor's unsealed readings too. If those are too many, it stops the cursor midway, before the first of them.
 func (x *exporter) addLayers(b *batch, sensor int, device int32, s *export.Sensor) error {
 	table, slot := x.next.Table, b.slot(device)
 	row, _, err := b.layerCorrections(target{b.group.Line, b.layout, table, s.Name}, slot)
@@ -161,6 +209,7 @@ func (x *exporter) addLayers(b *batch, sensor int, device int32, s *export.Senso
 	} else if layers == nil {
 		layers = []layer{{table: table, sensor: sensor}}
 	}
+	most, allSealed := unsealedPages*min(x.limit, exportPageBytes), int64(math.MaxInt64)
 	for _, l := range layers {
 		column := b.layout.Table(l.table).Columns[l.sensor].Snapshot()
 		through := min(column.Sealed(slot), column.VisibleThrough(slot, b.view.stamp))
@@ -171,16 +220,38 @@ func (x *exporter) addLayers(b *batch, sensor int, device int32, s *export.Senso
 		rest := x.window()
 		rest.From = max(rest.From, through+1)
 		err := b.readLayers([]layer{l}, device, rest, false, func(times []int64, values []float64) bool {
-			s.Unsealed = export.AppendReadings(s.Unsealed, &x.encoder, times, values)
-			return len(s.Unsealed) <= maxUnsealedBytes
+			s.Unsealed, allSealed = export.AppendReadings(s.Unsealed, &x.encoder, times, values), min(allSealed, times[0]-1)
+			return len(s.Unsealed) <= most
 		})
 		if err != nil {
 			return err
-		} else if len(s.Unsealed) > maxUnsealedBytes {
-			return sqlstate.Errorf(sqlstate.Overloaded, "the sensor %q of %s has too many readings that are not yet sealed; try again", s.Name, s.Device)
 		}
 	}
+	if len(s.Unsealed) <= most {
+		return nil
+	} else if !x.next.Extended {
+		return sqlstate.Errorf(sqlstate.Overloaded, "the sensor %q of %s has too many readings that are not yet sealed; try again", s.Name, s.Device)
+	}
+	for i := range s.Layers {
+		s.Layers[i].Through = min(s.Layers[i].Through, allSealed)
+	}
+	s.Unsealed, x.next.Midway, x.next.Time = nil, true, allSealed+1
 	return nil
+}
+
+// addReadings adds those from the cursor's time on, until the page is full. It takes sealed ones too, as seals go on between pages.
+func (x *exporter) addReadings(b *batch, sensor int, device int32, s *export.Sensor) error {
+	c := &x.next
+	c.Midway = false
+	return b.Readings(c.Table, sensor, device, scan.Window{From: c.Time, To: x.window().To}, false, func(times []int64, values []float64) bool {
+		if len(times) == 0 {
+			return true
+		}
+		if c.Midway, c.Time = len(x.sensors)+len(s.Unsealed) >= x.limit, times[0]; !c.Midway {
+			s.Unsealed = export.AppendReadings(s.Unsealed, &x.encoder, times, values)
+		}
+		return !c.Midway
+	})
 }
 
 // addTexts adds the sensor's dictionaries below the cursor's code, newest first, until the page is full.
@@ -198,7 +269,10 @@ func (x *exporter) addTexts(b *batch, device int32, s *export.Sensor) error {
 		}
 		var d group.Dictionary
 		err := d.Decode(key, chain.At(noStamp))
-		s.Texts, c.Code, size = append(s.Texts, export.Texts{First: d.First, List: d.Texts}), d.First, size+len(encoded)
+		if !c.Extended {
+			d.LastUse = math.MaxInt64
+		}
+		s.Texts, c.Code, size = append(s.Texts, export.Texts{First: d.First, List: d.Texts, LastUse: d.LastUse}), d.First, size+len(encoded)
 		return err == nil, err
 	})
 }

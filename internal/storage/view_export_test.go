@@ -10,7 +10,7 @@ import (
 
 // verifyExport compares the first page of a view's export with the model.
 func (w *world) verifyExport(view *View) error {
-	encoded, err := view.export(export.Cursor{Table: readingsTable, Stamp: view.stamp, From: w.cutoff, Span: view.span}, 1<<(view.stamp%20), nil)
+	encoded, err := view.export(export.Cursor{Table: readingsTable, Stamp: view.stamp, From: w.cutoff, Span: view.span, Extended: true}, 1<<(view.stamp%20), nil)
 	if err != nil {
 		return err
 	}
@@ -25,7 +25,10 @@ func (w *world) verifyExport(view *View) error {
 	for id := range w.model.readings {
 		wantTimes, wantValues := w.model.window(id, &view.pin, w.unexpired())
 		before := keys.Span{Start: view.span.Start, End: next.Span.Start}
-		if !before.Contains(id.device) && (id.device != next.Span.Start || id.sensor >= next.Sensor) {
+		if next.Midway && id.device == next.Span.Start && id.sensor == next.Sensor {
+			count, _ := slices.BinarySearch(wantTimes, next.Time)
+			wantTimes, wantValues = wantTimes[:count], wantValues[:count]
+		} else if !before.Contains(id.device) && (id.device != next.Span.Start || id.sensor >= next.Sensor) {
 			wantTimes, wantValues = nil, nil
 		}
 		if !slices.Equal(times[id], wantTimes) || !sameBits(values[id], wantValues) {

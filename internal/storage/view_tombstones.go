@@ -61,6 +61,9 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 		err.Hint = "Delete whole stretches of its time, or let a retention expire them."
 		return nil, err
 	}
+	if len(windows) == 1 && len(tombstones) > 1 {
+		barWhole(tombstones)
+	}
 	return tombstones, nil
 }
 
@@ -117,12 +120,4 @@ func (f *tombstoneFinder) spare(time int64) {
 		f.found = append(f.found, f.next)
 	}
 	f.next.Window, f.next.Barred = scan.Window{From: time + 1, To: time}, 0
-}
-
-func (b *batch) Barred(table catalog.TableID, sensor int, device int32) ([]scan.Window, error) {
-	row, _, err := b.layerCorrections(target{table: table, sensor: b.Sensors(table)[sensor]}, b.slot(device))
-	if row == nil {
-		return nil, err
-	}
-	return row.Barred, nil
 }

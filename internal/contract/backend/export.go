@@ -18,7 +18,7 @@ type Exporter interface {
 	ReadSegment(ctx context.Context, ref []byte, offset int64) ([]byte, error)
 	// WriteSegment adds the next frames to an upload, and returns that.
 	WriteSegment(ctx context.Context, upload, frames []byte) ([]byte, error)
-	// Adopt logs a command.Adoption for a table that is being restored.
+	// Adopt logs a command.Adoption or a command.Barring for a table that is being restored.
 	Adopt(ctx context.Context, table catalog.TableID, adoption []byte) error
 	// Snapshot is that of Reader.
 	Snapshot(ctx context.Context) (Snapshot, error)

@@ -75,8 +75,8 @@ type Batch interface {
 	// Tombstones returns those that delete one device's readings of a sensor in some windows, which
 	// are in order. Times before cutoff are neither read nor deleted.
 	Tombstones(table catalog.TableID, sensor int, device int32, windows []Window, cutoff int64) ([]Tombstone, error)
-	// Barred returns the stretches of readings that a DELETE has taken from one device's sensor, in order.
-	Barred(table catalog.TableID, sensor int, device int32) ([]Window, error)
+	// Barred returns the stretches of readings that a DELETE has taken from one device's sensor, in order. It may leave out those outside a window.
+	Barred(table catalog.TableID, sensor int, device int32, window Window) ([]Window, error)
 	// LastCorrections raises each table's entry to the stamp of its last deletion or backfill in
 	// the batch or near it. That may be above the view's.
 	LastCorrections(into map[catalog.TableID]topology.Stamp) error

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
@@ -14,12 +15,21 @@ import (
 
 // Adopt logs a step of a restore, above a stamp that was read after it arrived. It is safe to repeat.
 func (w *Writer) Adopt(ctx context.Context, floor topology.Stamp, a *command.Adoption) error {
+	return w.restore(ctx, floor, adoptions{a}, a.Span(), len(a.Sensors) > 0)
+}
+
+// Bar is Adopt for the last steps of a table's restore.
+func (w *Writer) Bar(ctx context.Context, floor topology.Stamp, b *command.Barring) error {
+	return w.restore(ctx, floor, barrings{b}, b.Span(), true)
+}
+
+func (w *Writer) restore(ctx context.Context, floor topology.Stamp, step ask.Commands, span keys.Span, shows bool) error {
 	if err := w.admission.BeginWrite(); err != nil {
 		return err
 	}
 	defer w.admission.EndWrite()
 	s := readingStream{writer: w, large: true, bulk: true}
-	if err := s.log(deadline.WithArrival(ctx, w.scheduler, true), adoptions{a}, floor, a.Span()); err != nil || len(a.Sensors) == 0 {
+	if err := s.log(deadline.WithArrival(ctx, w.scheduler, true), step, floor, span); err != nil || !shows {
 		return err
 	}
 	return w.asker.AwaitVisible(deadline.WithArrival(ctx, w.scheduler, true), s.highest)
@@ -48,4 +58,20 @@ func (adoptions) Applied(span keys.Span, result *command.Result, _ topology.Stam
 	default:
 		return sqlstate.Errorf(sqlstate.Overloaded, "a step of the restore has reached %s too late", span)
 	}
+}
+
+// barrings is the commands of one Bar.
+type barrings struct{ whole *command.Barring }
+
+func (b barrings) First(from keys.Key) keys.Key {
+	return b.whole.Within(keys.Span{Start: from, End: keys.Max}).Span().Start
+}
+
+func (b barrings) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	part := b.whole.Within(within)
+	return part.Encode(dst), within, len(part.Sensors)
+}
+
+func (barrings) Applied(span keys.Span, result *command.Result, stamp topology.Stamp) error {
+	return adoptions{}.Applied(span, result, stamp)
 }

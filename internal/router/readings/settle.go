@@ -204,7 +204,7 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		}
 		older, _ = slices.BinarySearch(times, newest[0].LastTime)
 		c.out = appendVerdict(c.out, c.position, older, beforeNewest)
-		stretches, err := batch.Barred(named.Table, sensor, device)
+		stretches, err := batch.Barred(named.Table, sensor, device, scan.Window{From: times[0], To: times[len(times)-1]})
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -95,19 +96,39 @@ func (x exporter) WriteSegment(ctx context.Context, encoded, frames []byte) ([]b
 }
 
 func (x exporter) Adopt(ctx context.Context, table catalog.TableID, encoded []byte) error {
+	if b, err := command.DecodeBarring(encoded); err == nil && !b.Span().Empty() && keys.Prefix().Covers(b.Span()) {
+		b.Table = table
+		return x.bar(ctx, b)
+	}
 	a, err := command.DecodeAdoption(encoded)
 	if err != nil || a.Span().Empty() || !keys.Prefix().Covers(a.Span()) || slices.ContainsFunc(a.Entries, func(e sealed.Entry) bool { return e.Bin.IsArchive() || e.Span.Empty() }) {
 		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "that is no step of a restore")
 	}
-	now, err := x.router.Snapshot(ctx)
+	now, err := x.restoring(ctx, table)
 	if err != nil {
 		return err
 	}
-	if !slices.Contains(now.Catalog.Restoring, table) || now.Catalog.TableByID(table) == nil {
-		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the table is no longer being restored, or has been dropped or truncated")
-	}
 	a.Table, a.Deadline = table, now.Stamp+topology.Stamp(time.Minute/clock.Tick)
 	return x.router.Adopt(ctx, now.Stamp, a)
+}
+
+func (x exporter) bar(ctx context.Context, b *command.Barring) error {
+	now, err := x.restoring(ctx, b.Table)
+	if err != nil {
+		return err
+	} else if now.Catalog.ClusterVersion < version.V6 {
+		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "deleted stretches can be restored only after `shoal upgrade finalize`")
+	}
+	return x.router.Bar(ctx, now.Stamp, b)
+}
+
+// restoring returns a new snapshot, unless a table's restore has ended by then.
+func (x exporter) restoring(ctx context.Context, table catalog.TableID) (backend.Snapshot, error) {
+	now, err := x.router.Snapshot(ctx)
+	if err == nil && (!slices.Contains(now.Catalog.Restoring, table) || now.Catalog.TableByID(table) == nil) {
+		err = sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the table is no longer being restored, or has been dropped or truncated")
+	}
+	return now, err
 }
 
 func (x exporter) Snapshot(ctx context.Context) (backend.Snapshot, error) {

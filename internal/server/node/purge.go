@@ -8,6 +8,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // purger frees the rows and the memory that deleted readings take, once no snapshot that is still promised
@@ -44,6 +45,9 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			data, propose := r.Data.(*storage.Range), func(encoded []byte) error {
 				task.Pause()
 				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
+			}
+			if through != 0 && p.node.meta.Catalog().ClusterVersion >= version.V6 {
+				note(data.BarOldDeletions(task, through, propose))
 			}
 			note(data.Reclaim(task, through, propose))
 			note(data.ExpireStages(through, propose))

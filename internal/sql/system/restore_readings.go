@@ -9,11 +9,17 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // beginRestore returns the table's id, so that no later step reaches another of the same name.
+// It acts at once, except that a table which its transaction has made is closed by the commit.
 func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
-	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
+	change := s.ChangeCatalog
+	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID && s.Catalog().ClusterVersion >= version.V6 {
+		change = s.EditDraft
+	}
+	err = change(func(c *catalog.Catalog) error {
 		table := c.Tables[args[0].Text()]
 		if table == nil || table.Kind != catalog.SeriesTable {
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings is named %q", args[0].Text())

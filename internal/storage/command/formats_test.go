@@ -18,7 +18,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Constants(t, "flagMoves", "Append", "Done", "hasCount", "Undecided"),
 		wiretest.Encoded((*Adoption).Encode), wiretest.Encoded((*Change).Encode), wiretest.Encoded((*Deletion).Encode),
 		wiretest.Encoded((*Eviction).Encode), wiretest.Encoded((*Reclamation).Encode), wiretest.Encoded((*Sealing).Encode),
-		wiretest.Encoded((*Staging).Encode),
+		wiretest.Encoded((*Staging).Encode), wiretest.Encoded((*Barring).Encode),
 		wiretest.Bytes("write", EncodeWrite(nil, terms, readings)),
 		wiretest.Bytes("backfill", EncodeBackfill(nil, terms, readings, readings)),
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),

@@ -78,6 +78,16 @@ func (d DeadTimes) NextLive(rest *scan.Window, backward bool) (live scan.Window,
 	return live, live.From <= live.To
 }
 
+// Without returns the times of d that others does not have.
+func (d DeadTimes) Without(others DeadTimes) (left DeadTimes) {
+	for _, rest := range d {
+		for w, found := others.NextLive(&rest, false); found; w, found = others.NextLive(&rest, false) {
+			left = append(left, w)
+		}
+	}
+	return left
+}
+
 // Touches reports whether any time of a window is dead.
 func (d DeadTimes) Touches(w scan.Window) bool {
 	i := d.firstReaching(w.From)

@@ -47,7 +47,9 @@ func (b *Batch) Add(p *Page) {
 	if len(b.pages) == 0 {
 		b.sensors = map[sensorID]placedSensor{}
 	} else if len(p.Sensors) > 0 && p.Sensors[0].Layers == nil {
-		b.last().Texts, p.Sensors = append(b.last().Texts, p.Sensors[0].Texts...), p.Sensors[1:]
+		last, more := b.last(), &p.Sensors[0]
+		last.Unsealed, last.Texts, p.Sensors = append(last.Unsealed, more.Unsealed...), append(last.Texts, more.Texts...), p.Sensors[1:]
+		addPiece(&last.Outline, segment.Piece{Summary: &more.Outline})
 	}
 	for i, s := range p.Sensors {
 		b.sensors[sensorID{s.Device, s.Name}] = placedSensor{&p.Sensors[i], p}
@@ -206,8 +208,7 @@ func (b *Batch) Sensors() iter.Seq[[]command.AdoptedSensor] {
 func (s *Sensor) pieces(mostBytes int) iter.Seq2[command.AdoptedSensor, int] {
 	return func(yield func(command.AdoptedSensor, int) bool) {
 		piece, size := command.AdoptedSensor{Device: s.Device, Name: s.Name, Window: corrections.NoTimes}, 0
-		lastUse := int64(math.MaxInt64)
-		for _, t := range s.Texts {
+		for i, t := range s.Texts {
 			if size >= mostBytes {
 				if !yield(piece, size) {
 					return
@@ -215,7 +216,10 @@ func (s *Sensor) pieces(mostBytes int) iter.Seq2[command.AdoptedSensor, int] {
 				piece.Dictionaries, size = nil, 0
 			}
 			// Only the newest, which comes first, is used again.
-			piece.Dictionaries, lastUse = append(piece.Dictionaries, command.AdoptedTexts{First: t.First, Texts: t.List, LastUse: lastUse}), s.Outline.LastTime
+			if t.LastUse = min(t.LastUse, s.Outline.LastTime); i == 0 {
+				t.LastUse = math.MaxInt64
+			}
+			piece.Dictionaries = append(piece.Dictionaries, command.AdoptedTexts{First: t.First, Texts: t.List, LastUse: t.LastUse})
 			for _, text := range t.List {
 				size += 1 + len(text)
 			}

@@ -6,8 +6,12 @@
 package export
 
 import (
+	"math"
+	"slices"
+
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -28,20 +32,43 @@ type Cursor struct {
 	Sensor    string
 	Continues bool
 	Code      int64
+	// Extended asks for the pages of backup format 5. Only those stop among a sensor's readings. They then set Midway,
+	// and all its readings from Time on remain.
+	Extended, Midway bool
+	Time             int64
 }
+
+// extendedMark starts an Extended cursor. It is no number, so release 0.4.0 refuses the cursor rather than ignore a part.
+const extendedMark = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
 
 // Done reports whether nothing remains.
 func (c Cursor) Done() bool { return c.Span.Empty() }
 
+// MoveTo goes on to the start of a sensor, unless the cursor is at that sensor.
+func (c *Cursor) MoveTo(device keys.Key, sensor string) {
+	if device != c.Span.Start || sensor != c.Sensor {
+		c.Span.Start, c.Sensor, c.Continues, c.Midway = device, sensor, false, false
+	}
+}
+
 // Append encodes the cursor.
 func (c Cursor) Append(dst []byte) []byte {
+	if c.Extended {
+		dst = wire.AppendInt(wire.AppendBool(append(dst, extendedMark...), c.Midway), c.Time)
+	}
 	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, c.Table), c.Text), c.Stamp), c.From), c.Span)
 	return wire.AppendInt(wire.AppendBool(wire.AppendBytes(dst, c.Sensor), c.Continues), c.Code)
 }
 
 // ReadCursor undoes Cursor.Append.
-func ReadCursor(in *wire.Reader) Cursor {
-	return Cursor{catalog.TableID(in.Uint()), in.Bool(), topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(in), in.Text(), in.Bool(), in.Int()}
+func ReadCursor(in *wire.Reader) (c Cursor) {
+	if ahead := *in; string(ahead.Take(len(extendedMark))) == extendedMark {
+		*in = ahead
+		c.Extended, c.Midway, c.Time = true, in.Bool(), in.Int()
+	}
+	c.Table, c.Text, c.Stamp, c.From = catalog.TableID(in.Uint()), in.Bool(), topology.Stamp(in.Uint()), in.Int()
+	c.Span, c.Sensor, c.Continues, c.Code = keys.ReadSpan(in), in.Text(), in.Bool(), in.Int()
+	return c
 }
 
 // Page is some sensors in a row.
@@ -51,9 +78,11 @@ type Page struct {
 	// Segments have layer 0, and Layered the further layers.
 	Segments, Layered []segment.Part
 	Sensors           []Sensor
+	// Barred has the deleted stretches of the page's sensors, and of those among them that have no reading left.
+	Barred []command.BarredSensor
 }
 
-// Sensor is all the readings of one. With no Layers it is only more of the texts of the one before it.
+// Sensor is all the readings of one. With no Layers it is only more of the one before it: later readings, or older texts.
 type Sensor struct {
 	Device keys.Key
 	Name   string
@@ -77,6 +106,8 @@ type Layer struct {
 type Texts struct {
 	First int64
 	List  []string
+	// LastUse is at or after the time of every reading with one of the codes.
+	LastUse int64
 }
 
 // AppendHead encodes all of a page but its sensors, which may follow.
@@ -97,7 +128,35 @@ func (p *Page) Append(dst []byte) []byte {
 	for i := range p.Sensors {
 		dst = p.Sensors[i].Append(dst)
 	}
+	for _, s := range p.Barred {
+		dst = AppendBarred(dst, s)
+	}
 	return dst
+}
+
+// A note stands among a page's sensors. It starts with an empty device, and one of these.
+const (
+	barredNote byte = iota + 1
+	lastUsesNote
+)
+
+// AppendBarred appends one of a page's Barred.
+func AppendBarred(dst []byte, s command.BarredSensor) []byte {
+	return s.Append(append(wire.AppendBytes(dst, ""), barredNote))
+}
+
+func (p *Page) readNote(in *wire.Reader) {
+	switch kind := in.Byte(); {
+	case kind == barredNote:
+		p.Barred = append(p.Barred, command.ReadBarredSensor(in))
+	case kind == lastUsesNote && len(p.Sensors) > 0:
+		texts := p.Sensors[len(p.Sensors)-1].Texts
+		for i := range texts {
+			texts[i].LastUse = in.Int()
+		}
+	default:
+		in.Fail()
+	}
 }
 
 // AppendOutline encodes what tells whether the sensor has changed.
@@ -127,6 +186,12 @@ func (s *Sensor) Append(dst []byte) []byte {
 			dst = wire.AppendBytes(dst, text)
 		}
 	}
+	if slices.ContainsFunc(s.Texts, func(t Texts) bool { return t.LastUse != math.MaxInt64 }) {
+		dst = append(wire.AppendBytes(dst, ""), lastUsesNote)
+		for _, t := range s.Texts {
+			dst = wire.AppendInt(dst, t.LastUse)
+		}
+	}
 	return dst
 }
 
@@ -154,13 +219,17 @@ func ReadPage(encoded []byte) (*Page, error) {
 	}
 	p := &Page{From: in.Int(), Segments: readList(in, readPart), Layered: readList(in, readPart)}
 	for in.Len() > 0 {
-		s := Sensor{Device: keys.Key(in.Text()), Name: in.Text()}
-		s.Outline.Count, s.Corrected = in.Int(), topology.Stamp(in.Uint())
+		s := Sensor{Device: keys.Key(in.Text())}
+		if s.Device == "" {
+			p.readNote(in)
+			continue
+		}
+		s.Name, s.Outline.Count, s.Corrected = in.Text(), in.Int(), topology.Stamp(in.Uint())
 		times, o := readWindow(in), &s.Outline
 		o.FirstTime, o.LastTime, o.First, o.Last, o.Min, o.Max = times.From, times.To, in.Float(), in.Float(), in.Float(), in.Float()
 		s.Layers = readList(in, func(in *wire.Reader) Layer { return Layer{in.Int(), readList(in, readWindow)} })
-		s.Unsealed = in.Bytes()
-		s.Texts = readList(in, func(in *wire.Reader) Texts { return Texts{in.Int(), readList(in, (*wire.Reader).Text)} })
+		s.Unsealed = slices.Clip(in.Bytes())
+		s.Texts = readList(in, func(in *wire.Reader) Texts { return Texts{in.Int(), readList(in, (*wire.Reader).Text), math.MaxInt64} })
 		p.Sensors = append(p.Sensors, s)
 	}
 	return p, in.Err()

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,8 @@ type bucket struct {
 	name, prefix string
 	stall        time.Duration
 	answered     atomic.Bool
+	// doubted has the names of the objects that a request may yet delete.
+	doubted sync.Map
 }
 
 // SplitAddress returns the parts of s3://bucket/prefix.
@@ -103,6 +106,11 @@ func mayPass(reply minio.ErrorResponse) bool {
 	status := reply.StatusCode
 	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
 		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
+}
+
+// isRefusal reports whether a request is sure to have no effect. A proxy may answer with a server's error for one that is still on its way.
+func isRefusal(reply minio.ErrorResponse) bool {
+	return reply.Code == "SlowDown" || reply.StatusCode >= http.StatusMultipleChoices && reply.StatusCode < http.StatusInternalServerError
 }
 
 // watched remembers a failure to read what is being put.
@@ -233,7 +241,13 @@ func (b *bucket) List(ctx context.Context, dir string) (all []Info, _ error) {
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	err := b.retry(ctx, name, func(key string) error { return b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{}) })
+	err := b.retry(ctx, name, func(key string) error {
+		err := b.client.RemoveObject(ctx, b.name, key, minio.RemoveObjectOptions{})
+		if err != nil && !isRefusal(minio.ToErrorResponse(err)) {
+			b.doubted.Store(name, true)
+		}
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

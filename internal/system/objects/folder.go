@@ -10,6 +10,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,6 +66,18 @@ func (f folder) Put(ctx context.Context, name string, data io.ReaderAt, size int
 		return errors.Join(err, os.Remove(draft.Name()))
 	}
 	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+// Sync also covers the names of those dirs, and its own.
+func (f folder) Sync(dirs ...string) error {
+	for _, dir := range append(slices.Clip(dirs), ".", "..") {
+		err := durable.SyncDir(vfs.Default, filepath.Join(string(f), dir))
+		// No Put can have made the folder in a parent that is closed to it.
+		if closed := dir == ".." && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)); err != nil && !closed && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f folder) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {

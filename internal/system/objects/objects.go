@@ -72,3 +72,21 @@ func Read(ctx context.Context, s Store, name string) ([]byte, error) {
 	defer body.Close()
 	return io.ReadAll(body)
 }
+
+// Doubted returns the objects for which a Delete has sent a request that got no clear answer. That may yet delete a new object of the same name.
+func Doubted(s Store) (names []string) {
+	if b, isBucket := s.(*bucket); isBucket {
+		for name := range b.doubted.Range {
+			names = append(names, name.(string))
+		}
+	}
+	return names
+}
+
+// Sync makes the objects under some dirs durable, also those that a Put has left which failed or was killed.
+func Sync(s Store, dirs ...string) error {
+	if lazy, ok := s.(interface{ Sync(dirs ...string) error }); ok {
+		return lazy.Sync(dirs...)
+	}
+	return nil
+}

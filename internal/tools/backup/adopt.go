@@ -2,6 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,43 +32,44 @@ type adopter struct {
 	progress     func(bytes int64)
 }
 
-// adoptSeries restores the parts that have segments. Their tables take no other write until all of that has succeeded.
-func (o Options) adoptSeries(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, progress func(bytes int64)) error {
+// adoptSeries restores the parts that have segments, into closed tables. It returns what the cluster's version cannot take.
+func (o Options) adoptSeries(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables, progress func(bytes int64)) (omitted []error, _ error) {
 	a := adopter{store: store, streams: newStreams(target, o.Streams), progress: progress, diskPatience: 5 * time.Second}
 	defer a.streams.close()
 	if slices.ContainsFunc(manifest.Definitions, isArchiveAfter) {
 		a.diskPatience = 15 * time.Minute
 	}
-	parts, ids := map[string][]Part{}, map[string]int64{}
+	parts := map[string][]Part{}
 	for _, part := range manifest.Parts {
 		if part.hasSegments() {
 			parts[part.Table] = append(parts[part.Table], part)
 		}
-	}
-	for table := range parts {
-		var id int64
-		// A paused node could close the table to writes long after the restore had succeeded without it.
-		if err := target.RetryUnlessSilent(ctx, 0, func(c *pgx.Conn) error { return c.QueryRow(ctx, "SELECT shoal.begin_restore($1)", table).Scan(&id) }); err != nil {
-			return err
-		}
-		ids[table] = id
 	}
 	// The next batches keep the streams busy while one sends its sensors.
 	const batchesAtOnce = 3
 	batches, running := errgroup.WithContext(ctx)
 	batches.SetLimit(batchesAtOnce)
 	steps := make(chan struct{}, max(1, o.Streams))
-	for table, id := range ids {
-		err := a.eachBatch(running, parts[table], func(b *export.Batch) { batches.Go(func() error { return a.adoptBatch(running, id, b, steps) }) })
+	corrected := map[string][]Part{}
+	for table, own := range parts {
+		var err error
+		corrected[table], err = a.eachBatch(running, own, func(b *export.Batch) {
+			batches.Go(func() error { return a.adoptBatch(running, closed[table], b, steps) })
+		})
 		batches.Go(func() error { return err })
 	}
-	err := batches.Wait()
-	for _, id := range ids {
-		if err == nil {
-			err = a.exec(ctx, "SELECT shoal.end_restore($1)", id)
+	if err := batches.Wait(); err != nil {
+		return nil, err
+	}
+	// A range adopts nothing into a table that has corrections, so these come last.
+	for _, table := range slices.Sorted(maps.Keys(corrected)) {
+		if err := a.bar(ctx, closed[table], corrected[table], manifest.Extended); errors.Is(err, errNotFinalized) {
+			omitted = append(omitted, fmt.Errorf("the stretches that were deleted from %s, which late readings can now fill: %w", client.Quote(table), err))
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return err
+	return omitted, nil
 }
 
 func (a adopter) exec(ctx context.Context, statement string, args ...any) error {
@@ -76,10 +80,12 @@ func (a adopter) exec(ctx context.Context, statement string, args ...any) error 
 }
 
 // eachBatch takes one table's parts. Neighbouring lines may share their segments, and so go together.
-func (a adopter) eachBatch(ctx context.Context, parts []Part, visit func(*export.Batch)) error {
+// It returns those from which something was deleted.
+func (a adopter) eachBatch(ctx context.Context, parts []Part, visit func(*export.Batch)) (corrected []Part, _ error) {
 	const batchBytes = 64 << 20
 	batch, size := new(export.Batch), 0
 	for _, part := range parts {
+		hasDeletions := false
 		err := part.eachRecord(ctx, a.store, func(record []byte) error {
 			page, err := export.ReadPage(slices.Clone(record))
 			if err != nil {
@@ -89,17 +95,20 @@ func (a adopter) eachBatch(ctx context.Context, parts []Part, visit func(*export
 				visit(batch)
 				batch, size = new(export.Batch), 0
 			}
+			hasDeletions = hasDeletions || page.HasDeletions()
 			batch.Add(page)
 			size += len(record) + len(page.Sensors)*sensorBytes
 			return ctx.Err()
 		})
 		if err != nil {
-			return err
+			return nil, err
+		} else if hasDeletions {
+			corrected = append(corrected, part)
 		}
 		a.progress(part.Bytes)
 	}
 	visit(batch)
-	return nil
+	return corrected, nil
 }
 
 // sensorBytes is about what a decoded sensor takes.

@@ -123,6 +123,8 @@ type destination struct {
 	cluster string
 	// present has the size of each object, by its name.
 	present sync.Map
+	// doubted has the last parts of the names that a pruning's requests may yet delete.
+	doubted []string
 	// segments has one of the ids that were present at the start, for each origin.
 	segments map[segment.Origin]segment.ID
 	added    atomic.Int64
@@ -145,13 +147,21 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 	if d.lock, err = lockForBackup(ctx, d.store); err != nil {
 		return nil, err
 	}
-	listed, err := listData(ctx, d.store)
+	// A lock that lapses in between must not hide a deletion.
+	d.doubted, _, err = d.lock.others(ctx, deletingKind)
+	var listed []objects.Info
+	if err == nil {
+		listed, err = listData(ctx, d.store)
+	}
 	if err != nil {
 		d.lock.release()
 		return nil, err
 	}
 	d.segments = map[segment.Origin]segment.ID{}
 	for _, info := range listed {
+		if slices.Contains(d.doubted, path.Base(info.Name)) {
+			continue
+		}
 		d.present.Store(info.Name, info.Bytes)
 		if id, err := hex.DecodeString(path.Base(info.Name)); err == nil && len(id) == len(segment.ID{}) {
 			d.segments[segment.ID(id).Origin()] = segment.ID(id)
@@ -218,6 +228,11 @@ func (d *destination) put(ctx context.Context, name string, data io.ReaderAt, si
 	if d.has(name, size) {
 		return nil
 	}
+	if slices.Contains(d.doubted, path.Base(name)) {
+		if err := d.lock.outwait(ctx, deletingKind+path.Base(name)); err != nil {
+			return fmt.Errorf("waiting until no request of a pruning can still delete %s: %w", name, err)
+		}
+	}
 	if err := d.store.Put(ctx, name, data, size); err != nil {
 		return err
 	}
@@ -230,6 +245,9 @@ func (d *destination) put(ctx context.Context, name string, data io.ReaderAt, si
 func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 	text, err := json.MarshalIndent(manifest, "", " ")
 	if err != nil {
+		return err
+	}
+	if err := objects.Sync(d.store, partsDir, segmentsDir); err != nil {
 		return err
 	}
 	text = durable.File{Version: format}.Encode(text)

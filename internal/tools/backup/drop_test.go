@@ -42,7 +42,7 @@ func TestARestoreDestroysNoWriteThatFollowsItsCheck(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			_, dropped := replaceSchema(t.Context(), restorer, new(Manifest), false)
+			_, dropped := (&schemaMaker{manifest: new(Manifest)}).replaceSchema(t.Context(), restorer)
 			var count int
 			err = writer.QueryRow(t.Context(), "SELECT count(*) FROM "+table).Scan(&count)
 			if written != (before == 0) || written != (dropped != nil) || written && count != 1 {

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	format = 4
+	format = 5
 	// maxRecordBytes is above any record that a backup writes.
 	maxRecordBytes = 256 << 20
 )
@@ -45,6 +45,8 @@ type Manifest struct {
 	Cluster string `json:"cluster,omitempty"`
 	// Accounts is the result of shoal.export_accounts(), or empty if the backup has no users.
 	Accounts string `json:"accounts,omitempty"`
+	// Extended says that the pages list the stretches that were deleted. Those of release 0.4.0 have only tombstones.
+	Extended bool `json:"extended,omitempty"`
 	// Added, after a backup, is how many bytes its destination did not have yet.
 	Added int64 `json:"-"`
 	// KeptAccounts, after a restore, lists the users and tokens that the cluster already had, with other secrets.
@@ -214,11 +216,13 @@ func (p Part) eachRecord(ctx context.Context, store objects.Store, visit func(re
 	var record []byte
 	for {
 		length, err := binary.ReadUvarint(in)
-		if errors.Is(err, io.EOF) {
+		switch {
+		case err == io.EOF: //nolint:errorlint // A download that has failed may wrap it.
 			return nil
-		}
-		if err != nil || length > maxRecordBytes {
-			return errors.Join(fmt.Errorf("%s is malformed", p.File), err)
+		case err != nil:
+			return fmt.Errorf("reading %s: %w", p.File, err)
+		case length > maxRecordBytes:
+			return fmt.Errorf("%s is malformed", p.File)
 		}
 		record = append(record[:0], make([]byte, length)...)
 		if _, err := io.ReadFull(in, record); err != nil {

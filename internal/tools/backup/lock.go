@@ -21,6 +21,8 @@ import (
 const (
 	locksDir                = "locks"
 	backupKind, pruningKind = "backup-", "prune-"
+	// A pruning leaves a lock of deletingKind for each object that one of its requests may yet delete.
+	deletingKind = "deleting-"
 	// A lock is put again each lockRenewal. Its holder trusts it for lockTrust after that, and others for lockLife by the store's clock.
 	lockRenewal, lockTrust, lockLife = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
 )
@@ -29,8 +31,9 @@ type lock struct {
 	store objects.Store
 	name  string
 	// until is in Unix nanoseconds, by the wall clock, which also runs while a machine sleeps. Once passed, it stays.
-	until   atomic.Int64
-	release func()
+	until atomic.Int64
+	// abandon leaves it to lapse.
+	abandon, release func()
 }
 
 func takeLock(ctx context.Context, store objects.Store, kind string) (*lock, error) {
@@ -54,9 +57,12 @@ func takeLock(ctx context.Context, store objects.Store, kind string) (*lock, err
 			_ = renew(renewing) // whileHeld tells if it has failed for too long.
 		}
 	})
-	l.release = func() {
+	l.abandon = func() {
 		stop()
 		running.Wait()
+	}
+	l.release = func() {
+		l.abandon()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRenewal)
 		defer cancel()
 		_ = store.Delete(ctx, l.name) // It also ends by itself.
@@ -79,36 +85,57 @@ func (l *lock) whileHeld(ctx context.Context, step func(context.Context) error) 
 	return errors.Join(errLockLost, ctx.Err())
 }
 
-// others reports whether a lock of some kind is held, and lists all that have lapsed.
-func (l *lock) others(ctx context.Context, kind string) (held bool, lapsed []string, _ error) {
+// others lists what follows a kind in the names of the locks that are held, and the whole names of all that have lapsed.
+func (l *lock) others(ctx context.Context, kind string) (held, lapsed []string, _ error) {
 	all, err := l.store.List(ctx, locksDir)
 	own := slices.IndexFunc(all, func(info objects.Info) bool { return info.Name == l.name })
 	if own < 0 {
-		return false, nil, errors.Join(errLockLost, err)
+		return nil, nil, errors.Join(errLockLost, err)
 	}
 	for _, info := range all {
 		if all[own].Modified.Sub(info.Modified) > lockLife {
 			lapsed = append(lapsed, info.Name)
-		} else if strings.HasPrefix(path.Base(info.Name), kind) {
-			held = true
+		} else if rest, ofKind := strings.CutPrefix(path.Base(info.Name), kind); ofKind {
+			held = append(held, rest)
 		}
 	}
 	return held, lapsed, nil
 }
 
-// lockForBackup waits for any pruning to end.
-func lockForBackup(ctx context.Context, store objects.Store) (*lock, error) {
-	l, err := takeLock(ctx, store, backupKind)
-	for err == nil {
-		var pruning bool
-		if pruning, _, err = l.others(ctx, pruningKind); err != nil {
-			l.release()
-		} else if !pruning {
-			return l, nil
+// outwait returns once no lock of some kind is held.
+func (l *lock) outwait(ctx context.Context, kind string) error {
+	for {
+		if held, _, err := l.others(ctx, kind); len(held) == 0 {
+			return err
 		}
 		wait.Sleep(ctx, time.Second)
 	}
-	return nil, err
+}
+
+// lockForBackup waits for any pruning to end.
+func lockForBackup(ctx context.Context, store objects.Store) (*lock, error) {
+	l, err := takeLock(ctx, store, backupKind)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.outwait(ctx, pruningKind); err != nil {
+		l.release()
+		return nil, err
+	}
+	return l, nil
+}
+
+// endPruning releases the lock, once each deletion that is in doubt has one of its own.
+func (l *lock) endPruning(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRenewal)
+	defer cancel()
+	for _, name := range objects.Doubted(l.store) {
+		if ownNames.MatchString(path.Base(name)) && objects.Write(ctx, l.store, path.Join(locksDir, deletingKind+path.Base(name)), nil) != nil {
+			l.abandon()
+			return
+		}
+	}
+	l.release()
 }
 
 // lockForPruning also returns the locks that have lapsed.
@@ -118,7 +145,7 @@ func lockForPruning(ctx context.Context, store objects.Store) (*lock, []string, 
 		return nil, nil, err
 	}
 	running, lapsed, err := l.others(ctx, backupKind)
-	if running {
+	if len(running) > 0 {
 		err = fmt.Errorf("a backup to %s is running, or was killed under %v ago; prune later", store, lockLife)
 	}
 	if err != nil {

@@ -27,7 +27,7 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 	if err != nil {
 		return done, err
 	}
-	defer held.release()
+	defer held.endPruning(ctx)
 	names, _, err := listManifests(ctx, store)
 	if err != nil {
 		return done, err

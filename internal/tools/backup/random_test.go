@@ -243,6 +243,7 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			if len(m.done) < steps/4 {
 				t.Fatalf("only %d steps were taken", len(m.done))
 			}
+			history := startHistory(t, m.Rand, m.connection)
 			manifest, restored := copyCluster(t, source)
 			mustRun(t, restored, manifest.Withheld...)
 
@@ -262,6 +263,7 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 					t.Fatalf("%s gives\n%s\nand gave\n%s\nafter\n%s", query, got, want, strings.Join(m.done, ";\n"))
 				}
 			}
+			history.goOn(restored)
 		})
 	}
 }

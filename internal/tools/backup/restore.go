@@ -38,7 +38,8 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		return nil, err
 	}
 	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
-	if err = options.loadParts(ctx, target, store, manifest); err == nil {
+	unloaded, err := options.loadParts(ctx, target, store, manifest, schema.closed)
+	if omitted = append(omitted, unloaded...); err == nil {
 		err = checkCounts(ctx, target, manifest, options.Streams)
 	}
 	if err != nil {
@@ -47,10 +48,13 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
 	err = target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) (err error) {
+		if _, err := connection.Exec(ctx, "SET statement_timeout = 0"); err != nil {
+			return err
+		}
 		if err := putBackMaxFuture(ctx, connection, schema.maxFuture); err != nil {
 			return err
 		}
-		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), define(ctx, connection, manifest.Definitions, client.Sequence)); err != nil {
+		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), restoreCounters(ctx, connection, manifest, schema.counters)); err != nil {
 			return err
 		}
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
@@ -64,7 +68,10 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 			}
 		}
 		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
-		return define(ctx, connection, settings, client.Setting)
+		if err := define(ctx, connection, settings, client.Setting); err != nil {
+			return err
+		}
+		return schema.closed.open(ctx, connection)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedy, err)
@@ -75,10 +82,29 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	return manifest, err
 }
 
+// restoreCounters sets the backup's sequences, but leaves none behind where the cluster had that of the same column.
+func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter) error {
+	if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
+		return err
+	}
+	counters, err := readCounters(ctx, connection)
+	for _, c := range counters {
+		restored := slices.ContainsFunc(manifest.Definitions, func(d client.Definition) bool { return isTable(d) && d.Name == c.table })
+		for _, old := range had {
+			if err == nil && restored && old.table == c.table && old.column == c.column && (old.value > c.value || old.value == c.value && old.used) {
+				if _, err = connection.Exec(ctx, old.statement()); client.Code(err) == pgerrcode.NumericValueOutOfRange {
+					err = nil // That was a column of a wider type.
+				}
+			}
+		}
+	}
+	return err
+}
+
 func isArchiveAfter(d client.Definition) bool { return strings.HasSuffix(d.Name, ".archive_after") }
 
-// loadParts tells Progress of the bytes that are done.
-func (o Options) loadParts(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest) error {
+// loadParts tells Progress of the bytes that are done. It returns what the cluster's version cannot take.
+func (o Options) loadParts(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables) ([]error, error) {
 	var mu sync.Mutex
 	var done int64
 	_, _, all := manifest.Totals()
@@ -89,11 +115,12 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 			o.Progress(int(min(done, all)), int(all))
 		}
 	}
-	if err := o.adoptSeries(ctx, target, store, manifest, progress); err != nil {
-		return err
+	omitted, err := o.adoptSeries(ctx, target, store, manifest, closed, progress)
+	if err != nil {
+		return nil, err
 	}
 	others := slices.DeleteFunc(slices.Clone(manifest.Parts), Part.hasSegments)
-	return Options{Streams: o.Streams}.each(ctx, len(others), func(ctx context.Context, i int) error {
+	return omitted, Options{Streams: o.Streams}.each(ctx, len(others), func(ctx context.Context, i int) error {
 		part := others[i]
 		defer progress(part.Bytes)
 		if part.Series {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/tools/backup/legacy"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 // schemaMaker does all that comes before a restore's data.
@@ -25,6 +26,11 @@ type schemaMaker struct {
 	// omitted is the result of replaceSchema, and maxFuture that of swapMaxFuture.
 	omitted   []error
 	maxFuture string
+	closed    closedTables
+	// counters has the cluster's sequences as of found.
+	counters map[string]counter
+	// closesAtOnce says that the cluster can close a table in the transaction that makes it.
+	closesAtOnce bool
 }
 
 // try starts again from whatever an earlier one has left.
@@ -33,6 +39,9 @@ func (s *schemaMaker) try(ctx context.Context, connection *pgx.Conn) error {
 	if err != nil {
 		return err
 	} else if s.found == nil {
+		if s.counters, err = readCounters(ctx, connection); err != nil {
+			return err
+		}
 		s.found = existing
 		return s.make(ctx, connection)
 	}
@@ -57,7 +66,13 @@ func (s *schemaMaker) dropOwnViews(ctx context.Context, connection *pgx.Conn, ex
 }
 
 func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error) {
-	if s.omitted, err = replaceSchema(ctx, connection, s.manifest, s.isPartial); err != nil {
+	if s.closesAtOnce, err = hasVersion(ctx, connection, version.V6); err != nil {
+		return err
+	}
+	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
+		return err
+	}
+	if s.closed, err = closeTables(ctx, connection, s.manifest); err != nil {
 		return err
 	}
 	// History that was in a bucket may not fit on the disks.
@@ -75,23 +90,23 @@ func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error
 
 // replaceSchema gives an empty cluster the backup's tables and views in place of its own, or only of those with the same names. It returns
 // the views and defaults that the cluster refused or that may have changed, which keep no data from being loaded.
-func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest, isPartial bool) (omitted []error, err error) {
+func (s *schemaMaker) replaceSchema(ctx context.Context, connection *pgx.Conn) (omitted []error, err error) {
 	existing, err := client.Definitions(ctx, connection)
 	if err != nil {
 		return nil, err
 	}
-	if isPartial {
-		return nil, replaceTables(ctx, connection, manifest, existing)
+	if s.isPartial {
+		return nil, s.replaceTables(ctx, connection, existing)
 	}
 	if err := dropAll(ctx, connection, existing, nil, "", func() error { return nil }); err != nil {
 		return nil, err
 	}
-	for _, d := range inCreationOrder(manifest.Definitions) {
+	for _, d := range inCreationOrder(s.manifest.Definitions) {
 		var refused []error
 		if d.Kind == client.View {
-			refused, err = createView(ctx, connection, d, manifest)
+			refused, err = createView(ctx, connection, d, s.manifest)
 		} else {
-			d.Statement = withSequenceNames(d, manifest.Definitions)
+			d.Statement = s.statement(d, s.manifest.Definitions)
 			refused, err = createTable(ctx, connection, d)
 		}
 		if err != nil {
@@ -100,6 +115,14 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 		omitted = append(omitted, refused...)
 	}
 	return omitted, nil
+}
+
+// statement returns what makes a definition. Its sequences get the names that some definitions have for them, or else free ones.
+func (s *schemaMaker) statement(d client.Definition, sequences []client.Definition) string {
+	if s.closesAtOnce {
+		return withSequenceNames(d, sequences) + s.manifest.closing(d)
+	}
+	return withSequenceNames(d, sequences)
 }
 
 // dropAll drops the tables among some definitions, but for those that are kept, unless there is a view or any data. It calls then in the same transaction.

@@ -78,7 +78,8 @@ func belongsTo(d client.Definition, table string) bool {
 }
 
 // replaceTables is replaceSchema for a narrowed manifest. The cluster's views of those tables are made again, or else nothing changes.
-func replaceTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest, before []client.Definition) error {
+func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, before []client.Definition) error {
+	manifest := s.manifest
 	var names []string
 	for _, d := range manifest.Definitions {
 		if isTable(d) {
@@ -94,14 +95,21 @@ func replaceTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
 		return d.Kind != client.RowTable || !slices.Contains(manifest.Definitions, d)
 	})
+	columns, err := columnsOf(ctx, connection, replaced)
+	if err != nil {
+		return err
+	}
 	return dropAll(ctx, connection, replaced, kept, " CASCADE", func() error {
 		left, err := client.Definitions(ctx, connection)
 		if err != nil {
 			return err
 		}
+		isLeft := func(name string) bool {
+			return slices.ContainsFunc(left, func(d client.Definition) bool { return d.Name == name })
+		}
 		needed := slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) })
 		for _, d := range before {
-			if slices.ContainsFunc(left, func(other client.Definition) bool { return other.Name == d.Name }) {
+			if isLeft(d.Name) {
 				continue
 			} else if d.Kind == client.Rollup {
 				return fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first", client.Quote(d.Name))
@@ -109,8 +117,14 @@ func replaceTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 				needed = append(needed, slices.DeleteFunc(slices.Clone(before), func(other client.Definition) bool { return !belongsTo(other, d.Name) })...)
 			}
 		}
+		// A table that was renamed keeps the names of its sequences.
+		sequences := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
 		for _, d := range needed {
-			if _, err := connection.Exec(ctx, withSequenceNames(d, manifest.Definitions)); err != nil {
+			_, err := connection.Exec(ctx, s.statement(d, sequences))
+			if err == nil && d.Kind == client.View {
+				err = checkMeaning(ctx, connection, d, columns)
+			}
+			if err != nil {
 				return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
 			}
 		}

@@ -91,11 +91,12 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	defer file.Close() // Its bytes are no longer needed.
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		rows.discard()
-		if manifest = (Manifest{Cluster: dest.cluster}); !o.NoUsers {
-			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
-		}
-		if err == nil {
+		manifest = Manifest{Cluster: dest.cluster}
+		if manifest.Extended, err = canExtend(ctx, connection); err == nil {
 			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
+		}
+		if err == nil && !o.NoUsers {
+			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}
 		if err == nil {
 			err = o.exportLines(ctx, links, connection, &spool{File: file}, lines)
@@ -208,7 +209,7 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manif
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
 		case client.SeriesTable, client.TextTable, client.FrozenTable:
-			found, err := findLines(ctx, connection, definition.Name)
+			found, err := findLines(ctx, connection, definition.Name, manifest.Extended)
 			if err != nil {
 				return nil, err
 			}
@@ -255,6 +256,11 @@ type counter struct {
 	setBacks      int64
 }
 
+// statement returns what puts the sequence there.
+func (c counter) statement() string {
+	return fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(c.table)), literal(c.column), c.value, c.used)
+}
+
 func readCounters(ctx context.Context, connection *pgx.Conn) (map[string]counter, error) {
 	var name string
 	var c counter
@@ -288,7 +294,7 @@ func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest,
 		case old.table == c.table && old.column == c.column && old.value > c.value:
 			c = old
 		}
-		manifest.Definitions[i].Statement = fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(c.table)), literal(c.column), c.value, c.used)
+		manifest.Definitions[i].Statement = c.statement()
 	}
 	return nil
 }

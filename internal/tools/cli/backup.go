@@ -128,6 +128,10 @@ func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bo
 		command.PrintErrf("the backup is of an earlier release, which does not show the counters of the sequences %q; once restored, each goes on after "+
 			"the highest value in its column, so it may give out the numbers of deleted rows again unless setval moves it on\n", names)
 	}
+	if !manifest.Extended {
+		command.PrintErrln("the backup comes from nodes of an earlier release, which do not list every stretch that a DELETE has removed; " +
+			"once it is restored, a table that stores late readings may take deleted ones again")
+	}
 	for _, statement := range manifest.Withheld {
 		fmt.Fprintf(out, "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
 	}

@@ -159,6 +159,7 @@ func (d Draft) Changes() Changes {
 		next := Definition{Table: d.Edited.Tables[name], View: d.Edited.Views[name]}
 		if next.Table != nil {
 			next.Retention = d.Edited.Retention(next.Table.ID)
+			next.Restoring = d.stored(next.Table) == nil && slices.Contains(d.Edited.Restoring, next.Table.ID)
 		}
 		changes.Relations[name] = next
 	}
@@ -265,6 +266,10 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 		visit(&table.Rejected)
 		visit(&table.Text)
 		visit(&table.Source)
+	}
+	c.Restoring = slices.Clone(c.Restoring)
+	for i := range c.Restoring {
+		visit(&c.Restoring[i])
 	}
 	for _, view := range c.Views {
 		visit(&view.ID)

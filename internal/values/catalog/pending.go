@@ -16,6 +16,8 @@ type Definition struct {
 	Table     *Table    `json:",omitempty"`
 	Retention Retention `json:",omitzero"`
 	View      *View     `json:",omitempty"`
+	// Restoring has a new table start in Catalog.Restoring. It needs cluster version 6.
+	Restoring bool `json:",omitzero"`
 }
 
 // Apply makes the changes in an editable catalog, whatever it has under their names.
@@ -28,6 +30,9 @@ func (ch Changes) Apply(c *Catalog, now int64) {
 			continue
 		}
 		kept[next.Table.ID] = true
+		if next.Restoring {
+			c.Restoring = append(slices.Clip(c.Restoring), next.Table.ID)
+		}
 		// The freed cutoff of a table that exists may have risen meanwhile.
 		switch r := c.Retention(next.Table.ID); {
 		case !stored[next.Table.ID] && r.Freed == NoCutoff:

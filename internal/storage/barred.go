@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
+	"shoal/internal/storage/keyspace"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// A DELETE bars its stretches to late readings. An old deletion, which is one of a release up to 0.3.0, has left only
+// its tombstones. Those stand for its stretches, and no flattening drops them until a Bar has listed them.
+
+// applyBarring carries out a command.Bar.
+func (a *appender) applyBarring(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	c, err := command.DecodeBarring(encoded)
+	switch {
+	case err != nil:
+		return command.Result{}, err
+	case !a.r.span.Covers(c.Span()):
+		return status(command.OutOfSpan), nil
+	case !a.r.noteTable(c.Table):
+		return status(command.Done), nil
+	}
+	defer a.end()
+	for _, named := range c.Sensors {
+		if !a.seek([]byte(named.Device)) {
+			continue
+		}
+		s, err := a.loadCorrections(c.Table, named.Name)
+		if err != nil {
+			return command.Result{}, err
+		}
+		if s.Bar(named.Stretches, stamp) {
+			a.saveCorrections(s, stamp)
+		}
+	}
+	return status(command.Done), nil
+}
+
+// barWhole makes the tombstones of one run of readings bar all of it, however its layers share it.
+func barWhole(run []scan.Tombstone) {
+	first := slices.MinFunc(run, func(a, b scan.Tombstone) int { return cmp.Compare(a.FirstDeleted(), b.FirstDeleted()) }).FirstDeleted()
+	for i := range run {
+		run[i].Barred = run[i].To - first + 1
+	}
+}
+
+func (b *batch) Barred(table catalog.TableID, sensor int, device int32, window scan.Window) ([]scan.Window, error) {
+	name := b.Sensors(table)[sensor]
+	row, _, err := b.layerCorrections(target{table: table, sensor: name}, b.slot(device))
+	if row == nil {
+		return nil, err
+	}
+	old, err := b.oldDeletions(row.Row, table, name, device, window)
+	if len(old) == 0 {
+		return row.Barred, err
+	}
+	return append(old, row.Barred...).Joined(), err
+}
+
+// oldDeletions returns those of a sensor that touch a window, and that its row does not yet list as barred.
+func (b *batch) oldDeletions(row *corrections.Row, table catalog.TableID, name string, device int32, window scan.Window) (corrections.DeadTimes, error) {
+	return corrections.Deletions(row.Unbarred(b.view.stamp, window), func(ends scan.Window, visit func([]int64) bool) error {
+		sensor, found := slices.BinarySearch(b.Sensors(table), name)
+		if !found {
+			return nil
+		}
+		return b.Readings(table, sensor, device, ends, false, func(times []int64, _ []float64) bool { return visit(times) })
+	})
+}
+
+// BarOldDeletions hands propose the commands that list them as barred. The range must have applied all up to a stamp.
+// It is meant for the leader. Any one goroutine may call it, and calling it again is cheap.
+func (r *Range) BarOldDeletions(ctx context.Context, applied topology.Stamp, propose func(command []byte) error) error {
+	if r.barredOld {
+		return nil
+	}
+	v, err := r.Open(Read{Span: r.span, Stamp: max(applied, r.oldestReadable()), Task: cpu.From(ctx)})
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	found := false
+	err = v.Batches(func(visited scan.Batch) (err error) {
+		for _, layers := range v.contents.tables {
+			if table := keyspace.LayerOwner(layers); table != layers && err == nil {
+				var sensors []command.BarredSensor
+				sensors, err = visited.(*batch).allOldDeletions(ctx, table)
+				for c := range command.Barrings(table, sensors) {
+					if found = true; err == nil {
+						err = propose(c.Encode(nil))
+					}
+				}
+			}
+		}
+		return err
+	})
+	// A command may come to nothing, so only a search that finds no work is final.
+	r.barredOld = err == nil && !found
+	return err
+}
+
+func (b *batch) allOldDeletions(ctx context.Context, table catalog.TableID) (all []command.BarredSensor, err error) {
+	unexpired := scan.Window{From: b.view.store.expired.Load().Of(table), To: math.MaxInt64}
+	err = b.eachCorrected(table, func(device int, sensor string, encoded []byte) error {
+		row, err := corrections.Decode(encoded)
+		if err != nil {
+			return err
+		}
+		old, err := b.oldDeletions(row, table, sensor, int32(device-b.first), unexpired)
+		all = append(all, command.BarredSensor{Device: b.group.Line.Device(b.layout.Names[device]), Name: sensor, Stretches: old})
+		return cmp.Or(err, cpu.Yield(ctx))
+	})
+	return all, err
+}

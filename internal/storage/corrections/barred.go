@@ -1,0 +1,80 @@
+package corrections
+
+import (
+	"cmp"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/topology"
+)
+
+// Bar adds some stretches to Barred, and reports whether any of their times was new.
+func (c *Row) Bar(stretches []scan.Window, stamp topology.Stamp) bool {
+	joined := slices.Concat(c.Barred, stretches).Joined()
+	if slices.Equal(joined, c.Barred) {
+		return false
+	}
+	last := joined[len(joined)-1].To
+	if c.Barred, c.Latest = joined, max(c.Latest, last); c.Deleted == 0 {
+		// As after a flattening, no tombstone goes with them.
+		c.Flattened, c.MovedThrough = cmp.Or(c.Flattened, stamp), max(c.MovedThrough, last)
+	}
+	return true
+}
+
+// BarredAt returns Barred, less the times that only deletions after a stamp can have put there.
+func (c *Row) BarredAt(stamp topology.Stamp) DeadTimes {
+	if c.Deleted <= stamp {
+		return c.Barred
+	}
+	var earlier, later DeadTimes
+	if c.Flattened != 0 {
+		earlier = DeadTimes{{From: Earliest, To: c.MovedThrough}}
+	}
+	for _, t := range slices.Concat(c.Layers...) {
+		if t.Stamp <= stamp {
+			earlier = append(earlier, t.Window)
+		} else {
+			later = append(later, t.Window)
+		}
+	}
+	return c.Barred.Without(later.Joined().Without(earlier.Joined()))
+}
+
+// Unbarred returns the tombstones as of a stamp that touch a window, and whose last reading is not barred.
+// Each is an overwrite's, or from a release up to 0.3.0.
+func (c *Row) Unbarred(stamp topology.Stamp, window scan.Window) (found []scan.Window) {
+	for _, tombstones := range c.Layers {
+		for _, t := range tombstones {
+			if t.Stamp <= stamp && t.From <= window.To && window.From <= t.To && !c.Barred.Touches(scan.Window{From: t.To, To: t.To}) {
+				found = append(found, t.Window)
+			}
+		}
+	}
+	return found
+}
+
+// LiveTimes visits those of a sensor's readings in a window that are not deleted, oldest first, while visit returns true.
+type LiveTimes func(window scan.Window, visit func(times []int64) bool) error
+
+// Deletions returns those of a sensor's tombstones that no overwrite has left. That would have put another reading in the place of the last.
+func Deletions(tombstones []scan.Window, read LiveTimes) (found DeadTimes, err error) {
+	slices.SortFunc(tombstones, func(a, b scan.Window) int { return cmp.Compare(a.To, b.To) })
+	for len(tombstones) > 0 && err == nil {
+		// A pass ends where tombstones are sparse, and the next seeks past that.
+		dense := true
+		err = read(scan.Window{From: tombstones[0].To, To: tombstones[len(tombstones)-1].To}, func(times []int64) bool {
+			for dense = len(times) == 0; len(times) > 0 && len(tombstones) > 0 && tombstones[0].To <= times[len(times)-1]; dense = true {
+				if _, replaced := slices.BinarySearch(times, tombstones[0].To); !replaced {
+					found = append(found, tombstones[0])
+				}
+				tombstones = tombstones[1:]
+			}
+			return dense
+		})
+		if dense {
+			found, tombstones = append(found, tombstones...), nil
+		}
+	}
+	return found.Joined(), err
+}

@@ -1,0 +1,79 @@
+package backup_test
+
+import (
+	"strings"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/backup"
+	"shoal/internal/tools/client"
+)
+
+func restoreInto(t *testing.T, c *nodetest.Cluster, dir string, tables ...string) error {
+	_, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: tables})
+	return err
+}
+
+func mustRestore(t *testing.T, c *nodetest.Cluster, dir string, tables ...string) {
+	t.Helper()
+	if err := restoreInto(t, c, dir, tables...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestATableWithASerialIsRestoredBesideItsOldSelfOrInItsPlace(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	const add = "INSERT INTO notes DEFAULT VALUES"
+	mustRun(t, connection, "CREATE TABLE notes (id serial PRIMARY KEY)", add)
+	dir := backUp(t, c)
+	for _, story := range [][2]string{{"ALTER TABLE notes RENAME TO damaged", "{1,2}"}, {"DELETE FROM notes", "{1,3}"}} {
+		mustRun(t, connection, story[0])
+		mustRestore(t, c, dir, "notes")
+		mustRun(t, connection, add)
+		if got := valueOf(t, connection, "SELECT array_agg(id ORDER BY id) FROM notes"); got != story[1] {
+			t.Errorf("after %s, the ids are %s", story[0], got)
+		}
+	}
+}
+
+func TestRestoringATableChangesTheMeaningOfNoView(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	const create = "CREATE TABLE limits (low int, warn int, high int)"
+	mustRun(t, connection, create, "INSERT INTO limits VALUES (1, 50, 100)")
+	dir := backUp(t, c)
+	for query, kept := range map[string]bool{
+		"SELECT low, high FROM limits":                                    true,
+		"SELECT * FROM limits":                                            false,
+		"SELECT a, b FROM limits AS l (a, b)":                             false,
+		"SELECT 1, (SELECT warn FROM limits) FROM (SELECT 100 AS warn) w": false,
+	} {
+		mustRun(t, connection, "DROP TABLE limits CASCADE", create, "ALTER TABLE limits DROP warn", "CREATE VIEW alarms (below, above) AS "+query)
+		if err := restoreInto(t, c, dir, "limits"); kept && (err != nil || valueOf(t, connection, "SELECT above FROM alarms") != "100") ||
+			!kept && (err == nil || !strings.Contains(err.Error(), `"alarms"`) || answer(t, connection, "SELECT warn FROM limits") != "error 42703") {
+			t.Errorf("beside %s, the restore gave %v", query, err)
+		}
+	}
+}
+
+func TestARestoredTableTakesNoWriteBeforeItIsCountedAndHasItsOptions(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)"
+	mustRun(t, connection, insert)
+	dir := backUp(t, c)
+	mustRun(t, connection, "DROP TABLE readings")
+	_, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"readings"}, Progress: func(int, int) {
+		if got := answer(t, connection, insert); got != "error 58000" {
+			t.Errorf("a write during the restore gave %q", got)
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustRun(t, connection, insert, "INSERT INTO text_readings VALUES ('p', 'l', 'd', 's', now(), 'on')")
+}

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+)
+
+type column struct {
+	name   string
+	typeID uint32
+}
+
+func listColumns(ctx context.Context, connection *pgx.Conn, table string) (all []column, _ error) {
+	described, err := connection.PgConn().Prepare(ctx, "", "TABLE "+client.Table(table), nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, field := range described.Fields {
+		all = append(all, column{field.Name, field.DataTypeOID})
+	}
+	return all, nil
+}
+
+// columnsOf returns those of the tables among some of the cluster's definitions.
+func columnsOf(ctx context.Context, connection *pgx.Conn, definitions []client.Definition) (all map[string][]column, err error) {
+	all = map[string][]column{}
+	for _, d := range definitions {
+		if isTable(d) && err == nil {
+			all[d.Name], err = listColumns(ctx, connection, d.Name)
+		}
+	}
+	return all, err
+}
+
+// viewText is what a view's meaning depends on.
+type viewText struct {
+	tables, names []string
+	// seen has how many columns it sees of some tables. It sees all those of the others.
+	seen map[string]int
+	// positional says that it uses columns without naming them.
+	positional bool
+}
+
+func readView(statement string) (viewText, error) {
+	v := viewText{seen: map[string]int{}}
+	parsed, err := pg.Parse(statement)
+	if err != nil {
+		return v, err
+	}
+	err = protorange.Range(parsed.ProtoReflect(), func(path protopath.Values) error {
+		message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message)
+		if !isMessage {
+			return nil
+		}
+		switch node := message.Interface().(type) {
+		case *pg.RangeVar:
+			v.tables, v.positional = append(v.tables, node.Relname), v.positional || len(node.GetAlias().GetColnames()) > 0
+		case *pg.JoinExpr:
+			v.positional = v.positional || node.IsNatural || len(node.GetAlias().GetColnames()) > 0
+		case *pg.A_Star:
+			v.positional = true
+		case *pg.String:
+			v.names = append(v.names, node.Sval)
+		case *pg.DefElem:
+			if node.Defnamespace == catalog.SeenColumnsOption {
+				v.seen[node.Defname] = int(node.Arg.GetInteger().GetIval())
+			}
+		}
+		return nil
+	})
+	return v, err
+}
+
+// checkMeaning fails if a view's text may mean something else than it did over the columns that some tables had.
+func checkMeaning(ctx context.Context, connection *pgx.Conn, view client.Definition, had map[string][]column) error {
+	v, err := readView(view.Statement)
+	for _, table := range v.tables {
+		old, replaced := had[table]
+		if !replaced {
+			continue
+		}
+		next, err := listColumns(ctx, connection, table)
+		if err != nil {
+			return err
+		}
+		if seen, limited := v.seen[table]; limited {
+			old, next = old[:min(seen, len(old))], next[:min(seen, len(next))]
+		}
+		namesOddOne := slices.ContainsFunc(slices.Concat(old, next), func(c column) bool {
+			return slices.Contains(v.names, c.name) && slices.Contains(old, c) != slices.Contains(next, c)
+		})
+		if namesOddOne || v.positional && !slices.Equal(old, next) {
+			return fmt.Errorf("it could show something else, as the backup's %s has other columns; drop the view first, or rename that table", client.Quote(table))
+		}
+	}
+	return err
+}
