@@ -69,6 +69,3 @@ func (x *execution) ExportedSnapshot() (backend.Snapshot, error) {
 
 // ClusterID implements system.BackupSource.
 func (x *execution) ClusterID() string { return x.config().Cluster }
-
-// EditDraft implements system.Session.
-func (x *execution) EditDraft(edit func(*catalog.Catalog) error) error { return x.editPrivately(edit) }

@@ -3,7 +3,6 @@ package sql
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
@@ -40,33 +39,12 @@ func (e *Engine) RaiseSequence(ctx context.Context, table string, column catalog
 // sessionAround returns an admin's session that reads as if some spans were empty.
 func (e *Engine) sessionAround(unreadable []keys.Span) (*Session, error) {
 	config := e.config
-	reading := NewEngine(Config{Reader: readerAround{config.Reader, unreadable}, Writer: config.Writer, Schema: config.Schema, CPU: config.CPU, Memory: config.Memory})
+	reading := NewEngine(Config{Reader: backend.ReadAround(config.Reader, unreadable...), Writer: config.Writer, Schema: config.Schema, CPU: config.CPU, Memory: config.Memory})
 	s, err := reading.newSession(config.Schema.Catalog(), "", func(*catalog.Catalog) catalog.Role { return catalog.AdminRole })
 	if err == nil {
 		s.enlist()
 	}
 	return s, err
-}
-
-// readerAround reads as if some spans were empty.
-type readerAround struct {
-	backend.Reader
-	skipped []keys.Span
-}
-
-func (r readerAround) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
-	narrowed := *read
-	for _, skipped := range r.skipped {
-		var rest []keys.Span
-		for _, span := range narrowed.Spans {
-			rest = append(rest, span.Intersect(keys.Span{Start: keys.Min, End: skipped.Start}), span.Intersect(keys.Span{Start: skipped.End, End: keys.Max}))
-		}
-		narrowed.Spans = slices.DeleteFunc(rest, keys.Span.Empty)
-	}
-	if len(narrowed.Spans) == 0 {
-		return backend.ReadStats{}, nil
-	}
-	return r.Reader.Read(ctx, &narrowed, consume)
 }
 
 // numberSink takes a result of one integer, and NULL as 0. Its statements copy nothing.

@@ -46,6 +46,9 @@ func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64)
 	return err
 }
 
+// Expired returns the time before which a table's readings can no longer be read here.
+func (s *Store) Expired(table catalog.TableID) int64 { return s.expired.Load().Of(table) }
+
 // noteExpired is raiseExpired for an applier. Its range's next save stores the time, as every save does.
 func (s *Store) noteExpired(table catalog.TableID, time int64) {
 	if time > s.expired.Load().Of(table) {

@@ -101,8 +101,19 @@ type revival struct {
 	replica.Recover
 }
 
-// Serve makes a node take orders, and its part in those that other nodes take.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service) {
+// spans returns the keys that the revival is for.
+func (r revival) spans(host *replica.Host) (spans []keys.Span) {
+	for _, piece := range r.Pieces {
+		spans = append(spans, piece.Span)
+	}
+	if local := host.LookupID(r.Range); spans == nil && local != nil && r.Range != topology.MetaRange {
+		return []keys.Span{local.Range.Span}
+	}
+	return spans
+}
+
+// Serve makes a node take orders, and its part in those that other nodes take. It calls revived with the keys of each range that restarts from this node.
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, revived func(keys.Span)) {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
@@ -114,9 +125,14 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 		return true, files.GiveUp(ctx, lost)
 	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
+		spans := r.spans(host)
 		err := host.Change(ctx, r.Range, r.Recover)
 		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
 			return false, nil
+		}
+		// One that has failed may yet take effect.
+		for _, span := range spans {
+			revived(span)
 		}
 		return true, err
 	})

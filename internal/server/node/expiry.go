@@ -23,6 +23,7 @@ type expirer struct {
 	reached map[catalog.TableID]int64
 	// forgotten holds how far the led ranges have carried out their cutoffs.
 	forgotten map[rangeTable]forgetting
+	frozen    frozenHere
 	// room is how many more bytes of rejected readings may be deleted in this sweep.
 	room int64
 }
@@ -60,6 +61,12 @@ func newExpirer(node topology.NodeID) *expirer {
 func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeStatus) error {
 	err := n.advanceFreed(ctx)
 	current := n.meta.Catalog()
+	if !n.revived.any() {
+		err = errors.Join(err, e.frozen.follow(current, ranges, func() (topology.Stamp, error) {
+			snapshot, err := n.router.Snapshot(ctx)
+			return snapshot.Stamp, err
+		}))
+	}
 	kept, _ := n.keptSnapshots()
 	e.room = math.MaxInt64
 	if len(current.Retentions) > 0 {
@@ -116,7 +123,7 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 	for id, r := range retentions {
 		next, isWaiting := e.waiting[id]
 		reached, hasReached := e.reached[id]
-		newest := dueCutoff{current.Deletable(id), now.Add(stagger(r.Period, e.node))}
+		newest := dueCutoff{e.frozen.deletable(current, id), now.Add(stagger(r.Period, e.node))}
 		switch {
 		case !isWaiting && newest.cutoff != catalog.NoCutoff && (!hasReached || newest.cutoff > reached),
 			// A shorter retention does not queue behind a step of the longer one.

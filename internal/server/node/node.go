@@ -58,6 +58,7 @@ type Node struct {
 	keys     *pki.Keys
 	folder   *folder
 	identity identity
+	revived  revivedSpans
 
 	peerPort, sqlPort, httpPort *port
 

@@ -78,7 +78,7 @@ func (n *Node) start(ctx context.Context) error {
 		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
 	})
 	n.startEngine()
-	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments)
+	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n.revived.add)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {

@@ -30,6 +30,8 @@ type frozenState struct {
 	values []float64
 	// starts has where each device's begin, and then their end.
 	starts []int
+	// wide has the states that were frozen in halves, by their positions.
+	wide map[int]int64
 }
 
 func (f *frozenState) add(times []int64, values []float64) bool {
@@ -79,7 +81,7 @@ func (s *rollupScan) readSensor(sensor int32) error {
 func (s *rollupScan) readState(f *frozenState, state string, sensor int32) error {
 	r, name := s.x.replica, state+s.names.vectors[0].Strings[sensor]
 	position, found := slices.BinarySearch(r.batch.Sensors(s.table), name)
-	f.times, f.values, f.starts = f.times[:0], f.values[:0], append(f.starts[:0], 0)
+	f.times, f.values, f.starts, f.wide = f.times[:0], f.values[:0], append(f.starts[:0], 0), nil
 	for _, device := range s.devices {
 		first := len(f.times)
 		if found {
@@ -89,15 +91,47 @@ func (s *rollupScan) readState(f *frozenState, state string, sensor int32) error
 				return err
 			}
 		}
-		if i := slices.IndexFunc(f.values[first:], plan.IsFailedState); i >= 0 {
-			err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow or a value that its functions do not take",
-				s.node.Devices.Table, name, r.key(device), types.Format(types.Timestamptz, types.NewTimestamp(f.times[first+i]), nil))
-			err.Hint = "To leave those readings out, delete that device's rows with that time from " + catalog.FrozenPrefix + s.node.Devices.Table + "."
-			return err
+		if slices.ContainsFunc(f.values[first:], plan.IsFailedState) {
+			if err := s.readHalves(f, name, device, first); err != nil {
+				return err
+			}
 		}
 		f.starts = append(f.starts, len(f.times))
 	}
 	return nil
+}
+
+// readHalves finds the wide states of a device, whose readings start at a position. It fails if one has none.
+func (s *rollupScan) readHalves(f *frozenState, name string, device int32, first int) error {
+	r := s.x.replica
+	var halves [2]frozenState
+	for i, prefix := range [...]string{plan.UpperHalf, plan.LowerHalf} {
+		if position, found := slices.BinarySearch(r.batch.Sensors(s.table), prefix+name); found {
+			if err := r.batch.Readings(s.table, position, device, s.frozenWindow(), false, halves[i].add); err != nil {
+				return err
+			}
+		}
+	}
+	if f.wide == nil {
+		f.wide = map[int]int64{}
+	}
+	for i := first; i < len(f.values); i++ {
+		for k := 0; k < len(halves) && plan.IsFailedState(f.values[i]); k++ {
+			at, found := slices.BinarySearch(halves[k].times, f.times[i])
+			if !found {
+				return s.errFailedState(name, device, f.times[i])
+			}
+			f.wide[i] = f.wide[i]<<32 | int64(halves[k].values[at])
+		}
+	}
+	return nil
+}
+
+func (s *rollupScan) errFailedState(name string, device int32, time int64) error {
+	err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow or a value that its functions do not take",
+		s.node.Devices.Table, name, s.x.replica.key(device), types.Format(types.Timestamptz, types.NewTimestamp(time), nil))
+	err.Hint = "To leave those readings out, delete that device's rows with that time from " + catalog.FrozenPrefix + s.node.Devices.Table + "."
+	return err
 }
 
 // pushFrozen takes the position of one of the scan's devices.
@@ -131,7 +165,7 @@ func (f *frozenState) appendTo(v *types.Vector, position int, times []int64) {
 	case whole && v.Kind == types.KindFloat:
 		v.Floats = append(v.Floats, values[:len(times)]...)
 		return
-	case whole && v.Kind == types.KindInt:
+	case whole && v.Kind == types.KindInt && f.wide == nil:
 		for _, value := range values[:len(times)] {
 			v.Ints = append(v.Ints, int64(value))
 		}
@@ -146,6 +180,8 @@ func (f *frozenState) appendTo(v *types.Vector, position int, times []int64) {
 			v.Append(types.Null())
 		case v.Kind == types.KindFloat:
 			v.Append(types.NewFloat(values[0]))
+		case plan.IsFailedState(values[0]):
+			v.Append(types.NewInteger(v.Kind, f.wide[end-len(values)]))
 		case v.Kind == types.KindTimestamp:
 			v.Append(types.NewTimestamp(time + int64(values[0])))
 		default:

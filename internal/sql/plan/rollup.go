@@ -54,11 +54,15 @@ func (r *Rollup) Parts(readings Node, names []string, newColumn func(types.Type)
 // failedState is the NaN that is frozen in place of a state whose computation raised an error.
 const failedState = 0x7ff8_0000_fa11_ed00
 
-// FailedState returns the value that makes every read of a frozen state fail.
+// FailedState returns the value that makes every read of a frozen state fail, unless that has halves.
 func FailedState() float64 { return math.Float64frombits(failedState) }
 
 // IsFailedState reports whether a frozen value is FailedState.
 func IsFailedState(value float64) bool { return math.Float64bits(value) == failedState }
+
+// A time or an integer that no double precision can stand for is frozen as FailedState too. Its upper and its lower
+// 32 bits then lie beside that, under its name with these before it.
+const UpperHalf, LowerHalf = "upper:", "lower:"
 
 // RollupScan is the current batch's parts of a roll-up: the frozen ones, and those of the later readings.
 type RollupScan struct {

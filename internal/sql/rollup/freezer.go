@@ -2,6 +2,7 @@
 //
 // A step commits its end in the catalog, stores the parts below that, and commits that end as the frozen time.
 // Those readings can no longer change, so any attempt at a step stores the same parts, and two may run at once.
+// Before a step begins, no part lies at or after its start. It ends only once each of its parts is stored.
 package rollup
 
 import (
@@ -79,18 +80,23 @@ type step struct {
 	grid   builtin.Buckets
 	env    builtin.Env
 	stored int
+	// givenUp is the time below which the roll-up's own retention had freed its parts, at the last snapshot.
+	givenUp int64
+	// mends is set in a Mend. counted then has how many readings the stored parts of the current devices have.
+	mends   bool
+	counted map[partID]float64
 }
 
 func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err error) {
-	if s.rollup, err = bind.Rollup(c, view); err != nil {
-		return false, err
-	}
-	if err := s.findGrid(); err != nil {
+	if err := s.prepare(c, view); err != nil {
 		return false, err
 	}
 	if s.Next == s.Before {
 		next, err := s.chooseEnd(c.Retention(s.Source))
 		if err != nil || next <= s.Before {
+			return false, err
+		}
+		if err := s.clearStrays(); err != nil {
 			return false, err
 		}
 		if err := s.commit(s.Before, next); err != nil {
@@ -100,16 +106,28 @@ func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err erro
 	if earlier := s.last[s.rollup.Frozen.ID]; earlier.Freeze == s.Freeze {
 		s.below = earlier.below
 	}
-	// A step that skips empty times has more buckets than it was meant to.
-	_, buckets := s.advance(s.Before, s.Next, mostBuckets)
-	if err := s.storeAll(max(1, chunkStates/(buckets*len(s.rollup.Names)))); err != nil {
+	if err := s.storeParts(); err != nil {
 		return false, err
 	}
-	s.buckets = min(max(min(buckets, s.buckets)*stepStates/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
 	return true, s.commit(s.Next, s.Next)
 }
 
-func (s *step) findGrid() error {
+// storeParts also sizes the next step.
+func (s *step) storeParts() error {
+	// A step that skips empty times has more buckets than it was meant to.
+	_, buckets := s.advance(s.Before, s.Next, mostBuckets)
+	if err := s.storeAll(max(1, chunkStates/(buckets*len(s.rollup.Names)))); err != nil {
+		return err
+	}
+	s.buckets = min(max(min(buckets, s.buckets)*stepStates/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
+	return nil
+}
+
+// prepare binds the roll-up, and finds its buckets.
+func (s *step) prepare(c *catalog.Catalog, view *catalog.View) (err error) {
+	if s.rollup, err = bind.Rollup(c, view); err != nil {
+		return err
+	}
 	q, bucket := s.newQuery(), s.rollup.Bucket
 	args := plan.Map(bucket.Args, func(arg plan.Expr) plan.Expr {
 		return plan.Substitute(arg, map[plan.ColumnID]plan.Expr{q.time.ID: plan.Const{Type: q.time.Type}})
@@ -127,6 +145,11 @@ func (s *step) chooseEnd(source catalog.Retention) (int64, error) {
 	if source.Freed-end > source.Period.Microseconds()/waitShare {
 		end = source.Freed
 	}
+	return s.limitEnd(end)
+}
+
+// limitEnd returns how far one step goes towards a time.
+func (s *step) limitEnd(end int64) (int64, error) {
 	if limit, _ := s.advance(s.Before, end, s.buckets); limit == end {
 		return end, nil
 	}
@@ -161,7 +184,7 @@ func (s *step) commit(before, next int64) error {
 }
 
 func (s *step) checkNeeded(c *catalog.Catalog) error {
-	if id := s.rollup.Frozen.ID; c.TableByID(id) == nil || c.Freeze(id, s.Source) != s.Freeze {
+	if id := s.rollup.Frozen.ID; c.TableByID(id) == nil || !s.mends && c.Freeze(id, s.Source) != s.Freeze {
 		return errSuperseded
 	}
 	return nil
@@ -175,6 +198,7 @@ func (s *step) snapshot() (backend.Snapshot, error) {
 	}
 	stored := snapshot.Catalog
 	snapshot.Catalog = new(*stored)
-	snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{s.Source: {Freed: max(s.Before, stored.Retention(s.rollup.Frozen.ID).Freed)}}
+	s.givenUp = stored.Retention(s.rollup.Frozen.ID).Freed
+	snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{s.Source: {Freed: max(s.Before, s.givenUp)}, s.rollup.Frozen.ID: {Freed: s.givenUp}}
 	return snapshot, s.checkNeeded(stored)
 }

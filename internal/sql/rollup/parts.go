@@ -1,7 +1,7 @@
 package rollup
 
 import (
-	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -52,6 +52,11 @@ func (s *step) storeDevices(sensors [][]types.Value) error {
 	q, first, last := s.newQuery(), sensors[0], sensors[len(sensors)-1]
 	where := plan.Conjoin(q.named(first[:catalog.DeviceColumn]),
 		q.compare(catalog.DeviceColumn, plan.GreaterOrEqual, first[catalog.DeviceColumn]), q.compare(catalog.DeviceColumn, plan.LessOrEqual, last[catalog.DeviceColumn]))
+	if s.mends {
+		if err := s.findCounted(where); err != nil {
+			return err
+		}
+	}
 	states, err := s.appendStates(nil, where, s.Before, s.Next, s.rollup.Names)
 	if isDueToValues(err) || sqlstate.Is(err, sqlstate.PastLimit) {
 		err = nil
@@ -111,8 +116,7 @@ func (s *step) appendStates(dst []backend.Reading, where plan.Expr, from, end in
 			for _, part := range parts[:count] {
 				if value := part[catalog.ValueColumn+i]; !value.IsNull() {
 					state.Time = max(from, part[catalog.TimeColumn].Int())
-					state.Value = frozenValue(value, state.Time)
-					dst = append(dst, state)
+					dst = appendFrozen(dst, state, value)
 				}
 			}
 		}
@@ -120,35 +124,24 @@ func (s *step) appendStates(dst []backend.Reading, where plan.Expr, from, end in
 	return dst, err
 }
 
-func frozenValue(state types.Value, time int64) float64 {
+// appendFrozen appends the readings that stand for a state, given its own without a value.
+func appendFrozen(dst []backend.Reading, r backend.Reading, state types.Value) []backend.Reading {
 	if state.Kind() == types.KindFloat {
-		return state.Float()
+		if r.Value = state.Float(); plan.IsFailedState(r.Value) {
+			r.Value = math.NaN()
+		}
+		return append(dst, r)
 	}
 	n, fits := state.Int(), true
 	if state.Kind() == types.KindTimestamp {
-		n, fits = types.SubtractInts(n, time)
+		n, fits = types.SubtractInts(n, r.Time)
 	}
-	if exact := int64(1) << 53; !fits || n > exact || n < -exact {
-		return plan.FailedState()
+	if r.Value = float64(n); fits && n <= 1<<53 && n >= -1<<53 {
+		return append(dst, r)
 	}
-	return float64(n)
-}
-
-// store ignores what is late or in conflict: an earlier attempt has stored it, perhaps with other last digits.
-func (s *step) store(states []backend.Reading) error {
-	if len(states) == 0 {
-		return nil
-	}
-	snapshot, err := s.snapshot()
-	if err != nil {
-		return err
-	}
-	s.stored += len(states)
-	rejections, err := s.Writer.WriteReadings(s.ctx, states, backend.WriteOptions{Snapshot: &snapshot})
-	for _, r := range rejections {
-		if r.Reason != backend.RejectedLate && r.Reason != backend.RejectedConflict {
-			return fmt.Errorf("a part was not stored: %s", r.Explain())
-		}
-	}
-	return err
+	upper, lower := r, r
+	upper.Sensor, upper.Value = plan.UpperHalf+r.Sensor, float64(state.Int()>>32)
+	lower.Sensor, lower.Value = plan.LowerHalf+r.Sensor, float64(uint32(state.Int()))
+	r.Value = plan.FailedState()
+	return append(dst, r, upper, lower)
 }

@@ -21,6 +21,14 @@ func (s *step) newQuery() *query {
 	return &query{&plan.Scan{Table: s.rollup.Source, Columns: columns}, columns[catalog.TimeColumn], columns[catalog.ValueColumn].ID}
 }
 
+// newPartsQuery is newQuery over the frozen table, whose columns have the same ids.
+func (s *step) newPartsQuery() *query {
+	q := s.newQuery()
+	q.scan = &plan.Scan{Table: s.rollup.Frozen, Columns: slices.Clone(q.scan.Columns)}
+	q.scan.Columns[catalog.ValueColumn].Type = types.Float8
+	return q
+}
+
 func (q *query) newColumn(t types.Type) plan.Column {
 	q.lastID++
 	return plan.Column{ID: q.lastID, Type: t}

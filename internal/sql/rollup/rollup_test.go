@@ -1,12 +1,14 @@
 package rollup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/rollup"
 	"shoal/internal/sql/sqltest"
@@ -43,9 +45,19 @@ func (p *plant) giveUp(table string, hours float64) {
 	}
 }
 
+// overwriting takes an overwrite for a repeat, as a cluster for tests tells neither from a late reading.
+type overwriting struct{ backend.Writer }
+
+func (w overwriting) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
+	if len(readings) > 0 && readings[0].Overwrites() {
+		return nil, nil
+	}
+	return w.Writer.WriteReadings(ctx, readings, options)
+}
+
 // freeze takes all the steps that are due, as a node would that has just become the leader.
 func (p *plant) freeze() (err error) {
-	freezer := rollup.Freezer{Reader: p.cluster, Writer: p.cluster, Schema: p.cluster}
+	freezer := rollup.Freezer{Reader: p.cluster, Writer: overwriting{p.cluster}, Schema: p.cluster}
 	for taken := true; taken && err == nil; {
 		taken, err = freezer.Step(p.t.Context(), p.cluster.Catalog().FrozenTable("v"))
 	}

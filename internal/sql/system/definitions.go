@@ -51,7 +51,9 @@ func definitions() *View {
 		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
 		if snapshot, err := s.ExportedSnapshot(); err == nil {
-			hidden = snapshot.Cutoff
+			if hidden = snapshot.Cutoff; isWithinCommit(snapshot.Catalog) {
+				return nil, sqlstate.Errorf(sqlstate.Unavailable, "the snapshot may have the rows of a commit whose definitions are still to come; try again")
+			}
 		}
 		return listDefinitions(s.Catalog(), hidden), nil
 	},
@@ -62,6 +64,13 @@ func definitions() *View {
 	)
 	view.ShowsCatalog = true
 	return view
+}
+
+// isWithinCommit reports whether some transaction is storing its rows, and will store definitions after them.
+func isWithinCommit(c *catalog.Catalog) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.Pending)), func(p *catalog.Pending) bool {
+		return len(p.Changes.Relations)+len(p.Changes.Users) > 0 || p.Changes.Settings != nil
+	})
 }
 
 func listDefinitions(c *catalog.Catalog, hidden func(catalog.TableID) int64) (list []definition) {

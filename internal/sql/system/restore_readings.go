@@ -17,7 +17,7 @@ import (
 func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	change := s.ChangeCatalog
 	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID && s.Catalog().ClusterVersion >= version.V6 {
-		change = s.EditDraft
+		change = s.ChangeDraft
 	}
 	err = change(func(c *catalog.Catalog) error {
 		table := c.Tables[args[0].Text()]

@@ -55,8 +55,6 @@ type Session interface {
 	Clock() int64
 	// Define runs a statement that changes the catalog, as a part of the caller's.
 	Define(text string) error
-	// EditDraft changes the catalog as a part of the caller's transaction.
-	EditDraft(edit func(*catalog.Catalog) error) error
 	Notice(message string)
 	Warn(message string)
 }

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/replication/replica"
+	"shoal/internal/sql/rollup"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// Any replica may become a range's only one in a recovery. So a node frees no reading before its own replicas have
+// the frozen parts, and a range that restarts from it freezes again what it had missed.
+
+// mendPatience is for how long a mending may keep failing before the readings are freed without it.
+const mendPatience = time.Hour
+
+// revivedSpans holds those whose roll-ups have yet to be mended, with the times of their revivals.
+type revivedSpans struct{ all sync.Map }
+
+func (r *revivedSpans) add(span keys.Span) { r.all.Store(span, time.Now()) }
+
+func (r *revivedSpans) any() bool {
+	for range r.all.Range {
+		return true
+	}
+	return false
+}
+
+func (n *Node) mendRollups(ctx context.Context) {
+	for wait.Tick(ctx, freezeInterval) {
+		for key, since := range n.revived.all.Range {
+			span := key.(keys.Span)
+			if err := n.mendSpan(ctx, span); err != nil && time.Since(since.(time.Time)) < mendPatience {
+				n.log.Info("mending the roll-ups of a recovered range is put off", "span", span, "error", err)
+				continue
+			} else if err != nil {
+				n.meta.Record(backend.Event{Kind: "recover", Node: n.ID(), Span: span, Reason: fmt.Sprintf("buckets that it had missed could not be frozen again: %v", err)})
+			}
+			n.revived.all.CompareAndDelete(key, since)
+		}
+	}
+}
+
+func (n *Node) mendSpan(ctx context.Context, span keys.Span) (err error) {
+	task := n.config.scheduler.Background(ctx)
+	defer task.Pause()
+	reader := backend.ReadAround(n.router, keys.Span{Start: keys.Min, End: span.Start}, keys.Span{Start: span.End, End: keys.Max})
+	freezer := rollup.Freezer{Reader: reader, Writer: n.router, Schema: n.meta}
+	for _, frozen := range n.meta.Catalog().FrozenTables(0) {
+		if failed := freezer.Mend(task, frozen, n.store.Expired(frozen.Source)); failed != nil {
+			err = errors.Join(err, fmt.Errorf("the roll-up %q: %w", frozen.RollupName(), failed))
+		}
+	}
+	return err
+}
+
+// frozenHere follows how far a node's own replicas have the frozen parts.
+type frozenHere struct {
+	// reached is a catalog of whose parts they have all, or nil.
+	reached *catalog.Catalog
+	// awaited is the next, or nil. Its parts were stored at or below stamp.
+	awaited *catalog.Catalog
+	stamp   topology.Stamp
+}
+
+// follow takes the newest catalog and the node's replicas. now reads the clock.
+func (f *frozenHere) follow(current *catalog.Catalog, ranges []replica.RangeStatus, now func() (topology.Stamp, error)) (err error) {
+	if f.awaited != nil && !slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return r.Range.ID != topology.MetaRange && r.Closed < f.stamp }) {
+		f.reached, f.awaited = f.awaited, nil
+	}
+	if f.awaited == nil && len(current.Freezes) > 0 && (f.reached == nil || !maps.Equal(current.Freezes, f.reached.Freezes)) {
+		if f.stamp, err = now(); err == nil {
+			f.awaited = current
+		}
+	}
+	return err
+}
+
+// deletable is Catalog.Deletable for this node.
+func (f *frozenHere) deletable(current *catalog.Catalog, table catalog.TableID) int64 {
+	before := current.Deletable(table)
+	for id, state := range current.Freezes {
+		if state.Source != table || current.TableByID(id) == nil {
+			continue
+		} else if f.reached == nil || f.reached.Freezes[id].Source == 0 {
+			return catalog.NoCutoff
+		}
+		before = min(before, f.reached.Freezes[id].Before)
+	}
+	return before
+}

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"testing"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
+	c := catalog.New().Clone()
+	const source, stored = 100, 50
+	frozen := c.AddFrozen("daily", source)
+	c.SetRetention(source, catalog.Retention{Freed: 900})
+	c.SetFreeze(frozen.ID, catalog.Freeze{Source: source, Before: 700, Next: 700})
+	var f frozenHere
+	for _, step := range []struct {
+		closed topology.Stamp
+		want   int64
+	}{{0, catalog.NoCutoff}, {stored - 1, catalog.NoCutoff}, {stored, 700}} {
+		ranges := []replica.RangeStatus{{Range: &topology.Range{ID: topology.MetaRange + 1}, Closed: step.closed}}
+		err := f.follow(c, ranges, func() (topology.Stamp, error) { return stored, nil })
+		if got := f.deletable(c, source); err != nil || got != step.want {
+			t.Errorf("with a replica at %d, readings before %d may go: %v", step.closed, got, err)
+		}
+	}
+}
