@@ -29,7 +29,7 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		result = r.appendReadings(encoded)
 	} else if kind == command.Delete {
 		result = r.deleteCorrected(encoded)
-	} else if kind >= command.Cut && kind <= command.Uncut {
+	} else if kind >= command.Cut && kind <= command.Uncut || kind == command.GiveUp {
 		result = r.applySealing(encoded)
 	} else if kind == command.Adopt {
 		result = r.applyAdoption(encoded)
