@@ -22,25 +22,31 @@ func (o offset) fit(wall int64, sent, received time.Duration) offset {
 
 // keeperClock is what is known of one keeper's wall clock. Its answers put it between lowest
 // and highest, as they do offset.
-type keeperClock struct{ offset, lowest, highest offset }
+type keeperClock struct {
+	offset, lowest, highest offset
+	heardAt                 time.Duration
+}
+
+// sampleLifetime is how long an answer speaks for its keeper's clock, which may since have been put right.
+const sampleLifetime = majorityTimeout
 
 func (k keeperClock) fit(wall int64, sent, received time.Duration) keeperClock {
 	// Each bound moves as far as a step may have moved the clock.
 	next := k.offset.fit(wall, sent, received)
 	lowest, highest, moved := offset(wall-received.Microseconds()), offset(wall-sent.Microseconds()), next.distance(k.offset)
 	if k.offset == 0 {
-		return keeperClock{next, lowest, highest}
+		return keeperClock{next, lowest, highest, received}
 	}
-	return keeperClock{next, max(k.lowest-moved, lowest), min(k.highest+moved, highest)}
+	return keeperClock{next, max(k.lowest-moved, lowest), min(k.highest+moved, highest), received}
 }
 
 func (k keeperClock) doubt() offset { return k.highest - k.lowest }
 
-// sharpen returns the known offsets. A keeper that has only answered slowly is taken to agree, as far as
+// sharpen returns the offsets that were heard lately. A keeper that has only answered slowly is taken to agree, as far as
 // its answers allow, with the better known keeper that is nearest to their middle. So it seconds
 // a wrong clock only where no other fits as well, and by less than its own round trip.
-func sharpen(keepers [MaxKeepers]keeperClock, into []offset) []offset {
-	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return k.offset == 0 })
+func sharpen(keepers [MaxKeepers]keeperClock, now time.Duration, into []offset) []offset {
+	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return k.offset == 0 || now-k.heardAt > sampleLifetime })
 	slices.SortStableFunc(known, func(a, b keeperClock) int { return cmp.Compare(a.doubt(), b.doubt()) })
 	for _, k := range known {
 		if middle := k.lowest + k.doubt()/2; len(into) > 0 {
@@ -108,7 +114,7 @@ func (w *wallClock) sampleKeeper(set Set, keeper int, m message, received time.D
 	if m.otherWall != 0 {
 		w.referee = w.referee.fit(m.otherWall, m.sentAt, received)
 	}
-	known := sharpen(w.keepers, make([]offset, 0, MaxKeepers))
+	known := sharpen(w.keepers, received, make([]offset, 0, MaxKeepers))
 	if len(known) < set.majority() {
 		return
 	}

@@ -35,3 +35,20 @@ func TestASlowKeeperDoesNotSecondAWrongWallClock(t *testing.T) {
 		}
 	}
 }
+
+func TestASilentKeeperDoesNotSecondAWrongWallClock(t *testing.T) {
+	const step = 20 * 24 * time.Hour
+	w := newWorld(t, 8, 4, 1, 2, 3)
+	w.readSteadily(200 * time.Millisecond)
+	w.node(1).wallError = step
+	w.readSteadily(300 * time.Millisecond)
+	w.node(1).cutOff, w.node(1).wallError = true, 0
+	w.run(sampleLifetime)
+	w.node(2).wallError = step
+	w.readSteadily(300 * time.Millisecond)
+	for _, n := range w.nodes[1:] {
+		if reading, truth := w.mustRead(n.id), epochMicros+w.now.Microseconds(); max(reading.Wall, reading.SafeWall) > truth+1000 {
+			t.Errorf("node %d has %+v at %d", n.id, reading, truth)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 		return err
 	}
 	draft := catalog.Draft{Base: x.catalog, Edited: private}
-	if err := cmp.Or(t.checkUnread(draft.Removed()), t.checkChoicesKept(private)); err != nil {
+	if err := cmp.Or(t.checkUnread(draft.Removed()), t.checkChoicesKept(private), t.checkNoneExpire(private, x.Clock())); err != nil {
 		return err
 	}
 	if len(slices.DeleteFunc(draft.Removed(), t.Pending.Holds)) > 0 {

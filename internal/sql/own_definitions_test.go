@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql/sqltest"
 )
 
 func TestALimitToPlantsReachesEveryAccountOfItsName(t *testing.T) {
@@ -61,5 +62,40 @@ func TestAnUncommittedRollupShowsNoBucketsOfAnother(t *testing.T) {
 			{fmt.Sprintf("SELECT (SELECT sum(n) FROM above) - (SELECT count(*) FROM readings WHERE value > %d)", least), "", "0"},
 			{"ROLLBACK", "", ""},
 		})
+	}
+}
+
+func TestARetentionThatFollowsALoadRejectsNoneOfIt(t *testing.T) {
+	const load = "INSERT INTO t SELECT 'p', 'l', 'd', 's', now() - n * interval '1 day', n FROM generate_series(1, 20) n; "
+	keep := func(days int) string { return fmt.Sprintf("ALTER TABLE t SET (retention = '%d days'); ", days) }
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE TABLE t (LIKE readings INCLUDING ALL); " + load + keep(10), "", "25001"},
+		{"CREATE TABLE t (LIKE readings INCLUDING ALL); " + load + keep(30), "", ""},
+		{"TRUNCATE t; " + load + keep(10), "", "25001"},
+		{"TRUNCATE t; " + keep(10), "", ""},
+		{keep(30) + load + keep(10), "", "25001"},
+		{keep(30), "", ""},
+		{load + keep(10), "", ""},
+		{keep(30) + "SELECT count(*) FROM t", "", "20"},
+	})
+}
+
+func TestAStatementThatFailsSetsNoRetention(t *testing.T) {
+	const retentions = "SELECT string_agg(retention, ', ' ORDER BY table_name) FROM shoal.retention WHERE table_name IN ('a', 'b')"
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE TABLE a (LIKE readings INCLUDING ALL); CREATE TABLE b (LIKE readings INCLUDING ALL) WITH (retention = '20 days')", "", ""},
+		{"SELECT add_retention_policy(name, interval '10 days') FROM (VALUES ('a'), ('b')) v (name)", "", "42710"},
+		{"SELECT remove_retention_policy('b') + add_retention_policy('b', interval '30 days')", "", "0"},
+		{retentions, "", "0, 30d"},
+	})
+}
+
+func TestABucketThatATransactionSetsIsUsed(t *testing.T) {
+	c := sqltest.New(t)
+	for _, address := range []string{"s3://first/shoal", "s3://second/shoal"} {
+		c.Session(t).Must("BEGIN; ALTER SYSTEM SET shoal.archive = '" + address + "'; COMMIT")
+		if places := c.Catalog().Archives; len(places) == 0 || places[len(places)-1].Address != address {
+			t.Errorf("%s is not the last of %+v", address, places)
+		}
 	}
 }

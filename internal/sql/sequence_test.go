@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -142,4 +143,13 @@ func TestAStatementGivesNoValuesBackOverASetval(t *testing.T) {
 		s.Must("INSERT INTO t SELECT FROM generate_series(1, 8)")
 		expect(t, s, "SELECT nextval('t_id_seq')", want)
 	}
+}
+
+func TestASetvalInDoubtSaysSo(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE notes (id serial)")
+	c.BeforeWrite = func() error { return sqlstate.Errorf(sqlstate.OutcomeUnknown, "no answer") }
+	_, err := s.Run("SELECT setval('notes_id_seq', 5)")
+	expectCode(t, err, sqlstate.OutcomeUnknown)
 }

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
@@ -36,6 +37,23 @@ func (s Snapshot) Cutoff(table catalog.TableID) int64 {
 		return catalog.NoCutoff
 	}
 	return s.Catalog.Retention(table).Cutoff(s.Now)
+}
+
+// CheckKeeping fails if a table of some readings has given up the present, as after a long spell of clocks that were ahead.
+// It could neither save them nor keep them as rejected.
+func (s Snapshot) CheckKeeping(readings []Reading) error {
+	for id, r := range s.Catalog.Retentions {
+		if r.Freed <= s.Now {
+			continue
+		}
+		for _, written := range TablesOf(nil, readings) {
+			if table := s.Catalog.TableByID(written); table != nil && (id == written || id == table.Rejected) {
+				return sqlstate.Errorf(sqlstate.Unavailable, "table %q was freed up to %s while the cluster's clocks were ahead, and can keep nothing before then; truncate it",
+					s.Catalog.TableByID(id).Name, time.UnixMicro(r.Freed).UTC().Format(time.RFC3339))
+			}
+		}
+	}
+	return nil
 }
 
 // SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.

@@ -143,7 +143,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 }
 
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
-	if err := s.oldest.check(snapshot.Catalog, s.highest, snapshot.Stamp); err != nil {
+	if err := cmp.Or(s.oldest.check(snapshot.Catalog, s.highest, snapshot.Stamp), snapshot.CheckKeeping(readings)); err != nil {
 		return nil, err
 	}
 	readings, rejected := setAside(readings, snapshot)

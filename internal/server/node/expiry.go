@@ -83,11 +83,11 @@ func (n *Node) advanceFreed(ctx context.Context) error {
 		return nil
 	}
 	snapshot, err := n.router.Snapshot(ctx)
-	if err != nil || len(dueRetentions(snapshot.Catalog, snapshot.SafeNow)) == 0 {
+	if err != nil || len(dueRetentions(snapshot.Catalog, snapshot.Now, snapshot.SafeNow)) == 0 {
 		return err
 	}
 	return n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		for id, next := range dueRetentions(c, snapshot.SafeNow) {
+		for id, next := range dueRetentions(c, snapshot.Now, snapshot.SafeNow) {
 			if next.Inherited {
 				c.Adopt(c.TableByID(id), snapshot.SafeNow)
 			} else {
@@ -98,13 +98,22 @@ func (n *Node) advanceFreed(ctx context.Context) error {
 	})
 }
 
+// leastLeap is the shortest gap in the sweeps that pauses freeing. After a restart, nothing tells a jump of the clocks from an outage.
+const leastLeap = 10 * time.Minute
+
 // dueRetentions returns those that are inherited, and the next state of those whose freed cutoff
-// can take a step.
-func dueRetentions(c *catalog.Catalog, now int64) map[catalog.TableID]catalog.Retention {
+// can take a step or must pause. It frees by the safe time.
+func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]catalog.Retention {
 	due := map[catalog.TableID]catalog.Retention{}
 	for id, r := range c.Retentions {
-		switch freeable := r.Freeable(now); {
+		switch freeable, leap := r.Freeable(safe), r.Unswept(safe)-storage.ExpiryStep(r.Period); {
 		case r.Inherited:
+			due[id] = r
+		case leap > leastLeap:
+			due[id] = r.PausedAfter(leap, safe)
+		case r.UndoUntil > now+(catalog.UndoPeriod+leastLeap).Microseconds():
+			// The clocks have been put back.
+			r.UndoUntil = now + catalog.UndoPeriod.Microseconds()
 			due[id] = r
 		case freeable > r.Freed && storage.ExpiryPoint(freeable, r.Period) > r.Freed:
 			r.Freed = storage.ExpiryPoint(freeable, r.Period)

@@ -142,3 +142,31 @@ func TestRejectedReadingsExpireAsFastAsTheDiskHasRoom(t *testing.T) {
 		t.Errorf("it took %d sweeps", sweeps)
 	}
 }
+
+func TestAJumpOfAllClocksFreesNothingForADay(t *testing.T) {
+	const day, table = int64(24 * time.Hour / time.Microsecond), 1
+	start, c := 20_000*day, &catalog.Catalog{}
+	c.SetRetention(table, catalog.Retention{Period: 30 * 24 * time.Hour, Freed: catalog.NoCutoff})
+	// sweep returns for how many whole days before its end readings are kept.
+	sweep := func(from, to int64) int64 {
+		for now := from; now <= to; now += time.Minute.Microseconds() {
+			for id, next := range dueRetentions(c, now, now) {
+				c.SetRetention(id, next)
+			}
+		}
+		return (to - c.Retention(table).Freed) / day
+	}
+	for _, step := range []struct {
+		name           string
+		from, to, kept int64
+	}{
+		{"in steady time", 0, 2 * day, 30},
+		{"a year ahead", 367 * day, 367*day + day/2, 395},
+		{"once the clocks are right again", 3 * day, 5 * day, 30},
+		{"a day after a true outage", 100 * day, 101*day + day/24, 30},
+	} {
+		if kept := sweep(start+step.from, start+step.to); kept != step.kept {
+			t.Errorf("%s, %d days are kept, want %d", step.name, kept, step.kept)
+		}
+	}
+}

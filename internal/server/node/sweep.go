@@ -30,7 +30,7 @@ func (n *Node) sweep(ctx context.Context) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.settleLapsed(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+				deleted.run(ctx, status.Ranges), n.settleLapsed(ctx), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))
@@ -39,6 +39,17 @@ func (n *Node) sweep(ctx context.Context) {
 			n.log.Info("cleaning up is put off", "error", err)
 		}
 	}
+}
+
+// useArchive has the meta range's leader send segments to the bucket that the setting names, if they go elsewhere.
+func (n *Node) useArchive(ctx context.Context) error {
+	if !n.meta.Catalog().ArchiveIsUnused() || !n.leads(topology.MetaRange) {
+		return nil
+	}
+	return n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.SetArchive(c.Settings.Archive)
+		return nil
+	})
 }
 
 // finishAbandoned tidies up after the commits, recorded in the led ranges, whose coordinators stopped.

@@ -105,7 +105,7 @@ func (c *counter) change(ctx context.Context, w backend.Writer, sets bool, to fu
 			return nil
 		case lost:
 			c.stored = conflict.Conflicts[0].Newest
-		case sqlstate.Is(err, sqlstate.OutcomeUnknown):
+		case !sets && sqlstate.Is(err, sqlstate.OutcomeUnknown):
 			// At worst some values are skipped. The statement has written nothing.
 			return sqlstate.Errorf(sqlstate.Conflict, "could not change the sequence %q: %v", c.sequence.Name, err)
 		default:

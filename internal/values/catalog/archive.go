@@ -47,6 +47,11 @@ func (c *Catalog) SetArchive(address string) {
 	}
 }
 
+// ArchiveIsUnused reports whether the setting names a place that segments do not go to, as a transaction of release 0.4.0 left it.
+func (c *Catalog) ArchiveIsUnused() bool {
+	return c.Settings.Archive != "" && (len(c.Archives) == 0 || c.Archives[len(c.Archives)-1].Address != c.Settings.Archive)
+}
+
 // LeaveArchive moves the segments to a new place beside the present one, which there must be.
 func (c *Catalog) LeaveArchive() { c.addArchive(c.Archives[len(c.Archives)-1].Address, LeftArchive) }
 

@@ -53,6 +53,7 @@ func (ch Changes) Apply(c *Catalog, now int64) {
 	}
 	if ch.Settings != nil {
 		c.Settings = *ch.Settings
+		c.SetArchive(c.Settings.Archive)
 	}
 	c.Events = slices.Concat(c.Events, ch.Events)
 }

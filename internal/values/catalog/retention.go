@@ -71,6 +71,26 @@ func (r Retention) WithPeriod(period time.Duration, now int64) Retention {
 	return r
 }
 
+// Unswept returns for how long freeing could have gone on, and has not. It is at most 0 if that has not begun, or is paused.
+func (r Retention) Unswept(now int64) time.Duration {
+	kept, swept := r.keptPeriod(now), r.UndoUntil
+	if r.Freed != NoCutoff {
+		swept = max(swept, r.Freed+kept.Microseconds())
+	}
+	if kept == 0 || swept == 0 {
+		return 0
+	}
+	return time.UnixMicro(now).Sub(time.UnixMicro(swept))
+}
+
+// PausedAfter returns r with nothing more freed for a while, after a leap of time that wrong clocks may have caused.
+// The pause is short beside the period, since a true leap must not fill the disks.
+func (r Retention) PausedAfter(leap time.Duration, now int64) Retention {
+	const share = 4
+	r.Previous, r.UndoUntil = 0, now+min(leap, UndoPeriod, r.Period/share).Microseconds()
+	return r
+}
+
 // FreedUpToCutoff returns r with all that it hides given up for good.
 func (r Retention) FreedUpToCutoff(now int64) Retention {
 	return Retention{Period: r.Period, Freed: r.Cutoff(now)}

@@ -39,8 +39,30 @@ func (t *transaction) checkChoicesKept(next *catalog.Catalog) error {
 	return nil
 }
 
+// checkNoneExpire refuses a catalog under which the commit would reject readings that had not expired when they were written.
+// A new table has its last retention from the start, and a stored one the longer of that and its stored one.
+func (t *transaction) checkNoneExpire(next *catalog.Catalog, now int64) error {
+	if t.Catalog == nil {
+		return nil
+	}
+	for _, id := range t.Writes.Tables {
+		written, cutoff := t.Catalog.Retention(id).Cutoff(now), next.Retention(id).Cutoff(now)
+		if id < catalog.FirstPrivateID {
+			cutoff = min(cutoff, t.Base.Retention(id).Cutoff(now))
+		}
+		if cutoff > written && slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return r.Table == id && written <= r.Time && r.Time < cutoff }) {
+			return errCommitReadings("this transaction has written readings of %q that would have expired before they are saved", next.TableByID(id).Name)
+		}
+	}
+	return nil
+}
+
 func errTwoChoices(table *catalog.Table) error {
-	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "this transaction has already written readings of %q under another choice of late_readings", table.Name)
+	return errCommitReadings("this transaction has already written readings of %q under another choice of late_readings", table.Name)
+}
+
+func errCommitReadings(format string, args ...any) error {
+	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, format, args...)
 	err.Hint = "Commit those readings first."
 	return err
 }
