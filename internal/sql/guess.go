@@ -46,7 +46,8 @@ func (x *execution) guess(p *Prepared) bool {
 // runGuessed runs a statement for which guess was true. After backend.ErrWrongGuess, the client
 // has been told nothing and the statement can start again.
 func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err error) {
-	started := x.session.transaction.started
+	t := &x.session.transaction
+	started, queried, named := t.started, t.queried, t.named
 	if !p.described {
 		x.unsentColumns = p.statement.columns
 	}
@@ -61,7 +62,8 @@ func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err
 		err = cmp.Or(x.confirm(), err)
 	}
 	if errors.Is(err, backend.ErrWrongGuess) {
-		x.snapshot, x.unsentColumns, x.session.transaction.started = backend.Snapshot{}, nil, started
+		x.snapshot, x.unsentColumns, x.role, x.plants = backend.Snapshot{}, nil, 0, nil
+		t.started, t.queried, t.named = started, queried, named
 	}
 	return tag, err
 }

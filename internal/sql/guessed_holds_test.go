@@ -49,3 +49,33 @@ func TestALongResultHoldsASnapshotThatBeganAsAGuess(t *testing.T) {
 		t.Errorf("after %d guesses the query ended with %v, and holding its snapshot was %v", hub.guesses, err, held)
 	}
 }
+
+// staleHub is a node that guesses from a catalog which has heard of no change.
+type staleHub struct{ laggingSchema }
+
+func (h staleHub) Guess(context.Context) (backend.Snapshot, bool) {
+	return backend.Snapshot{Now: h.Now(), Catalog: h.own, Guess: new(backend.Guess)}, true
+}
+
+func (staleHub) Confirm(context.Context, *backend.Snapshot) error { return backend.ErrWrongGuess }
+
+func (h staleHub) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	if read.Snapshot.Unconfirmed() {
+		return backend.ReadStats{}, backend.ErrWrongGuess
+	}
+	return h.Cluster.Read(ctx, read, consume)
+}
+
+func TestAWrongGuessLeavesNoOldLimitToPlants(t *testing.T) {
+	for plants, want := range map[string]string{"ARRAY['a']": "1", "ARRAY['a', 'b', 'c']": "3", "NULL": "4"} {
+		c := sqltest.New(t)
+		admin := c.Session(t)
+		admin.Must("INSERT INTO equipment SELECT unnest(ARRAY['a', 'b', 'c', 'd']), 'l', 'd'")
+		admin.Must("CREATE USER planner PASSWORD 'secret'; SELECT shoal.limit_to_plants('planner', ARRAY['a', 'b'])")
+		hub := staleHub{laggingSchema{c, c.Catalog()}}
+		c.Engine = sql.NewEngine(sql.Config{Reader: hub, Guesser: hub, Writer: c, Schema: hub, Admin: c})
+		planner := c.SessionOf(t, "planner")
+		admin.Must("SELECT shoal.limit_to_plants('planner', " + plants + ")")
+		expect(t, planner, "SELECT count(*) FROM equipment", want)
+	}
+}

@@ -156,3 +156,31 @@ func TestRevocationHoldsForTheNextQueryOfTheClustersViews(t *testing.T) {
 		}
 	}
 }
+
+func TestHasTablePrivilegeSaysWhatAStatementMeets(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must("CREATE TABLE sites (plant text); CREATE USER gateway PASSWORD 'secret' IN ROLE ingest; CREATE USER writer PASSWORD 'secret' IN ROLE write; " +
+		"CREATE USER supplier PASSWORD 'secret' IN ROLE write; SELECT shoal.limit_to_plants('supplier', ARRAY['p'])")
+	for _, user := range []string{"gateway", "writer", "supplier", sqltest.Admin} {
+		session := c.SessionOf(t, user)
+		for _, table := range []string{"readings", "rejected_readings", "equipment", "sites"} {
+			for privilege, statement := range map[string]string{"SELECT": "TABLE %s", "INSERT": "INSERT INTO %s (plant) VALUES ('p')", "DELETE": "DELETE FROM %s", "TRUNCATE": "TRUNCATE %s"} {
+				_, err := session.Run(fmt.Sprintf(statement, table))
+				expect(t, session, fmt.Sprintf("SELECT has_table_privilege('%s', '%s')::text, has_table_privilege('%[1]s'::regclass::oid, '%[2]s')::text", table, privilege),
+					fmt.Sprintf("%t|%[1]t", !sqlstate.Is(err, pgerrcode.InsufficientPrivilege)))
+			}
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Each read is judged by itself.
+func TestALimitedUserReadsAViewWithABranchForEachPlant(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must("CREATE VIEW both_plants AS SELECT device FROM equipment WHERE plant = 'a' UNION ALL SELECT device FROM equipment WHERE plant = 'b'; " +
+		"CREATE USER supplier PASSWORD 'secret'; SELECT shoal.limit_to_plants('supplier', ARRAY['a'])")
+	_, err := c.SessionOf(t, "supplier").Run("TABLE both_plants")
+	if sqlstate.Is(err, pgerrcode.InsufficientPrivilege) {
+		t.Skipf("known issue: %v", err)
+	}
+	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %v", err)
+}

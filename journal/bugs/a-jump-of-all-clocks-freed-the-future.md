@@ -8,7 +8,7 @@
 
 **Fix.** The freed cutoff already says when the last sweep was. If that seems over ten minutes overdue, freeing pauses for the least of that leap, a day and a quarter of the retention, through the fields that an undo uses. A table whose cutoff lies ahead all the same refuses writes, so that senders keep them.
 
-**What lost.** Comparing wall time with the node's timer tells a jump from an outage, but not after a restart with a wrong hardware clock.
+**What lost.** The first fix missed a table that had yet to be swept, as the case's was. A new or truncated table now records its time. Comparing wall time with the node's timer tells a jump from an outage, but not after a restart with a wrong hardware clock.
 
 **Tests.** `TestAJumpOfAllClocksFreesNothingForADay`, `TestATableThatHasFreedThePresentTakesNoReadings`.
 

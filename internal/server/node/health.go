@@ -140,13 +140,15 @@ func (n *Node) checkCertificate() error {
 // watchCertificate takes new certificates from the keys folder, and warns of those that expire.
 func (n *Node) watchCertificate(ctx context.Context) {
 	const lookEvery = 2 * time.Second
+	// Files that are refused may become valid, or readable, without changing.
+	var refusal error
 	for nextNotice, asked := time.Now(), false; ; {
-		if asked || n.keys.HaveChanged() {
-			if err := n.keys.Reload(); err != nil {
-				n.log.Warn("the keys folder has changed, but the old certificates stay in use", "error", err)
-			} else {
+		if changed := asked || n.keys.HaveChanged(); changed || refusal != nil {
+			if refusal = n.keys.Reload(); refusal == nil {
 				n.log.Info("reloaded the certificates", "first_expiry", n.keys.Expiry().At)
 				nextNotice = time.Now()
+			} else if changed {
+				n.log.Warn("the keys folder has changed, but the old certificates stay in use", "error", refusal)
 			}
 		}
 		switch life, err := n.certificateLife(), n.checkCertificate(); {

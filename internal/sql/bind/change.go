@@ -88,12 +88,10 @@ func (b *binder) target(node *pg.RangeVar, onlyAdds bool) *catalog.Table {
 	switch {
 	case table.Source != 0 && onlyAdds:
 		b.refuse(node.Location, "adding to the frozen parts of the roll-up %q", table.RollupName())
-	case table.Kind == catalog.GlobalTable:
-		b.require(catalog.WriteRole|catalog.EveryPlant, NeedsData)
-	case onlyAdds && (table.Kind == catalog.SeriesTable || b.catalog.Owner(table) != nil):
-		b.require(catalog.IngestRole, NeedsData)
+	case onlyAdds:
+		b.require(b.catalog.RoleFor(catalog.Insert, table), NeedsData)
 	default:
-		b.require(catalog.WriteRole, NeedsData)
+		b.require(b.catalog.RoleFor(catalog.Update, table), NeedsData)
 	}
 	return table
 }

@@ -177,11 +177,7 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 }
 
 func (b *binder) scan(table *catalog.Table) relation {
-	b.require(catalog.ReadRole, NeedsData)
-	if table.Kind == catalog.GlobalTable && slices.ContainsFunc(table.Columns, func(c catalog.Column) bool { return strings.EqualFold(c.Name, "plant") }) {
-		// Its rows are of plants, and its keys cannot keep them apart.
-		b.require(catalog.EveryPlant, NeedsData)
-	}
+	b.require(b.catalog.RoleFor(catalog.Select, table), NeedsData)
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
 	for _, c := range node.Columns {

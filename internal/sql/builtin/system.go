@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -191,30 +190,12 @@ func catalogFunctions() []*definition {
 			return optional(types.NewText(env.catalogObjects().Name(reference, oid)), err == nil), nil
 		}).needingSession(Stable))
 	}
-	for _, name := range []string{"has_table_privilege", "has_schema_privilege", "has_database_privilege"} {
-		for _, object := range []string{"text", "oid"} {
-			all = append(all, env2(name+"("+object+", text) bool", hasPrivilege).needingSession(Stable))
-		}
+	for _, object := range []string{"text", "oid"} {
+		signature := "_privilege(" + object + ", text) bool"
+		all = append(all, env2("has_table"+signature, hasTablePrivilege).needingSession(Stable),
+			env2("has_schema"+signature, hasPrivilege).needingSession(Stable), env2("has_database"+signature, hasPrivilege).needingSession(Stable))
 	}
 	return all
-}
-
-// hasPrivilege ignores the object, because a role applies to all of them.
-func hasPrivilege(env *Env, _ types.Value, privileges string) (bool, error) {
-	user := env.Session.Catalog().Users[env.Session.User()]
-	for _, privilege := range splitList(upper(privileges)) {
-		needed := catalog.AdminRole
-		switch strings.TrimSpace(privilege) {
-		case "SELECT", "USAGE", "CONNECT":
-			needed = catalog.ReadRole
-		case "INSERT", "UPDATE", "DELETE":
-			needed = catalog.WriteRole
-		}
-		if user != nil && user.Role.Has(needed) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // castReference converts to or from a type such as regclass.

@@ -68,7 +68,9 @@ func (e *editor) setFirstOptions(table *catalog.Table, options []*pg.Node) error
 	}
 	// A new table has no readings for a longer retention to bring back.
 	for _, member := range e.catalog.Family(table) {
-		e.catalog.SetRetention(member.ID, catalog.Retention{Period: e.catalog.Retention(member.ID).Period, Freed: catalog.NoCutoff})
+		if period := e.catalog.Retention(member.ID).Period; period != 0 {
+			e.catalog.SetRetention(member.ID, catalog.NewRetention(period, e.Now()))
+		}
 	}
 	return nil
 }

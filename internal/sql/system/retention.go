@@ -66,7 +66,7 @@ func retentions() *View {
 		cutoff("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
 		cutoff("freed_before", func(r tableRetention) int64 { return r.Freed }),
 		cutoff("undo_until", func(r tableRetention) int64 {
-			if r.now >= r.UndoUntil {
+			if r.now >= r.UndoUntil || r.Previous == r.Period {
 				return catalog.NoCutoff
 			}
 			return r.UndoUntil

@@ -86,6 +86,9 @@ func (c *Catalog) Empty(table *Table) {
 		owner.Rejected = id
 	}
 	retention := c.Retention(old)
+	if retention.Period != 0 && retention.Freed != NoCutoff && retention.UndoUntil <= retention.Freed+retention.Period.Microseconds() && !retention.Inherited {
+		retention = NewRetention(retention.Period, retention.Freed+retention.Period.Microseconds())
+	}
 	retention.Freed = NoCutoff
 	delete(c.Retentions, old)
 	c.SetRetention(id, retention)

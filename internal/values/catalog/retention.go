@@ -33,6 +33,11 @@ type Retention struct {
 	Inherited bool `json:",omitempty"`
 }
 
+// NewRetention returns that of a table which is made at the given time. It has nothing to undo, and records that time for Unswept.
+func NewRetention(period time.Duration, now int64) Retention {
+	return Retention{Period: period, Freed: NoCutoff, Previous: period, UndoUntil: now}
+}
+
 // Cutoff returns the time below which readings are hidden.
 func (r Retention) Cutoff(now int64) int64 { return r.cutoffFor(r.Period, now) }
 

@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+)
+
+// Privilege is something that a statement does to a table, under its name in PostgreSQL.
+type Privilege string
+
+// The privileges that others than an admin can have.
+const (
+	Select   Privilege = "SELECT"
+	Insert   Privilege = "INSERT"
+	Update   Privilege = "UPDATE"
+	Delete   Privilege = "DELETE"
+	Truncate Privilege = "TRUNCATE"
+)
+
+// RoleFor returns the rights that a privilege on a table takes.
+func (c *Catalog) RoleFor(p Privilege, table *Table) Role {
+	isSmall, isSeries := table.Kind == GlobalTable, table.Kind == SeriesTable
+	switch {
+	case p == Select && isSmall && slices.ContainsFunc(table.Columns, func(c Column) bool { return strings.EqualFold(c.Name, "plant") }):
+		// Its rows are of plants, and its keys cannot keep them apart.
+		return ReadRole | EveryPlant
+	case p == Select:
+		return ReadRole
+	case !slices.Contains([]Privilege{Insert, Update, Delete, Truncate}, p), isSeries && (p == Delete || p == Truncate):
+		return AdminRole
+	case isSmall || p == Truncate:
+		return WriteRole | EveryPlant
+	case p == Insert && (isSeries || c.Owner(table) != nil):
+		return IngestRole
+	}
+	return WriteRole
+}
