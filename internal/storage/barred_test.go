@@ -29,8 +29,8 @@ func barredAt(r *Range, stamp topology.Stamp) (stretches []scan.Window) {
 }
 
 // unbarredDeletion is that of a release up to 0.3.0, or of an overwrite.
-func unbarredDeletion(r *Range, stamp topology.Stamp, window scan.Window) []byte {
-	d := tombstonesOf(r, sensorA, stamp, math.MinInt64, window)
+func unbarredDeletion(r *Range, id sensorID, stamp topology.Stamp, window scan.Window) []byte {
+	d := tombstonesOf(r, id, stamp, math.MinInt64, window)
 	d.Sensors[0].Tombstones[0].Barred = 0
 	return d.Encode(nil)
 }
@@ -38,8 +38,8 @@ func unbarredDeletion(r *Range, stamp topology.Stamp, window scan.Window) []byte
 func TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	appendReadings(r, 1, steady(deviceA, epoch, 100))
-	apply(r, 2, unbarredDeletion(r, 1, nthReadings(40, 49)))
-	terms := command.Terms{Since: 2, Checked: 2, Whole: true, Deletion: unbarredDeletion(r, 2, nthReadings(70, 71))}
+	apply(r, 2, unbarredDeletion(r, sensorA, 1, nthReadings(40, 49)))
+	terms := command.Terms{Since: 2, Checked: 2, Whole: true, Deletion: unbarredDeletion(r, sensorA, 2, nthReadings(70, 71))}
 	apply(r, 3, command.EncodeBackfill(nil, terms, steady(deviceA, nthReadings(70, 71).From, 2), nil))
 	want := []scan.Window{{From: nthReadings(39, 49).From + 1, To: nthReadings(39, 49).To}}
 	if got := barredAt(r, 3); !slices.Equal(got, want) {
@@ -89,4 +89,35 @@ func TestASensorsUnsealedReadingsGoOnOverSeveralPages(t *testing.T) {
 	restored := restorePages(t, r.store, pages)
 	defer restored.store.Close()
 	expectTexts(t, restored, restoredAt, deviceA, 0, texts)
+}
+
+func TestAnOldDeletionOutlastsAFlattening(t *testing.T) {
+	w := newWorld(t, 1)
+	defer w.close()
+	r, id := w.nodes[0].ranges[0], sensorID{readingsTable, w.devices[0], "s"}
+	readings := steady(id.device, epoch, 100)
+	w.correct(id, command.EncodeReadings(nil, readings[1:]))
+	w.stamp++
+	w.correct(id, command.EncodeBackfill(nil, command.Terms{Since: w.stamp, Checked: w.stamp}, readings[:1], nil))
+	w.stamp++
+	w.correct(id, unbarredDeletion(r, id, w.stamp, nthReadings(40, 49)))
+	for flattenings := range 2 {
+		for range 3 {
+			w.tend(r)
+		}
+		w.stamp++
+		for _, step := range r.NextFlattens(nthReadings(0, 100).To) {
+			if c := must(r.WriteFlattened(t.Context(), step, w.stamp, folderOutput{w.sealing.folder, w.stamp + 40})); c != nil {
+				w.proposeSealing(c)
+			}
+		}
+		if got := barredAt(r, w.stamp); len(got) != 1 || w.sealing.done[command.Flatten] != flattenings {
+			t.Fatalf("after %d flattenings, %v are barred", w.sealing.done[command.Flatten], got)
+		}
+		check(t, r.BarOldDeletions(t.Context(), w.stamp, func(encoded []byte) error {
+			w.stamp++
+			w.correct(id, encoded)
+			return nil
+		}))
+	}
 }

@@ -12,4 +12,4 @@
 
 **Tests.** `TestARevivedRangeFreezesAgainWhatItHadMissed`, `TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts`.
 
-**Cost.** Freeing a table with roll-ups starts 5 s later, and waits on a node while any of its replicas is behind or has no majority. The duty to mend is in memory, so a restart of that node within those seconds loses it. Where a table has several roll-ups and a bucket was partly freed, its rest is not mended, since it could be counted twice.
+**Cost.** Freeing a table with roll-ups starts 5 s later, and waits on a node while any of its replicas is behind or has no majority. A small file keeps the duty to mend through a restart, from cluster version 6 on. Where a table has several roll-ups and a bucket was partly freed, its rest is not mended, since it could be counted twice.

@@ -11,6 +11,6 @@ A flattening passes over a sensor with such tombstones, until the leader has lis
 
 **Not chosen.** Deriving the stretches when a row is decoded would make replicas of two releases store different rows, and would bar the gap before each overwritten reading.
 
-**Tests.** `TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot`.
+**Tests.** `TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot`, `TestAnOldDeletionOutlastsAFlattening`.
 
 **Cost.** A tombstone reaches back to the reading before, so that gap is barred too. A late write beside overwritten readings looks those up. Tombstones that 0.4.0 has flattened are gone for good.

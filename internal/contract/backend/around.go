@@ -29,4 +29,3 @@ func (r readerAround) Read(ctx context.Context, read *Read, consume func([]byte)
 	}
 	return r.Reader.Read(ctx, &narrowed, consume)
 }
-

@@ -112,7 +112,7 @@ func (r revival) spans(host *replica.Host) (spans []keys.Span) {
 	return spans
 }
 
-// Serve makes a node take orders, and its part in those that other nodes take. It calls revived with the keys of each range that restarts from this node.
+// Serve makes a node take orders, and its part in those that other nodes take. It calls revived with the keys of each range that restarts from this node, before and after.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, revived func(keys.Span)) {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files}
 	transport.ServeValues(t, kindOrder, s.obey)
@@ -125,14 +125,13 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 		return true, files.GiveUp(ctx, lost)
 	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
-		spans := r.spans(host)
+		for _, span := range r.spans(host) {
+			revived(span)
+			defer revived(span)
+		}
 		err := host.Change(ctx, r.Range, r.Recover)
 		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
 			return false, nil
-		}
-		// One that has failed may yet take effect.
-		for _, span := range spans {
-			revived(span)
 		}
 		return true, err
 	})

@@ -23,5 +23,7 @@ func TestARevivedRangeFreezesAgainWhatItHadMissed(t *testing.T) {
 	c.Crash(0, 1)
 	c.Restart(2)
 	c.recover(3, 1, 2)
+	c.Crash(2)
+	c.Restart(2)
 	c.Await(3, "2400 4800", "SELECT sum(count) || ' ' || sum(sum) FROM yearly")
 }

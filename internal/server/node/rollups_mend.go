@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -16,6 +15,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // Any replica may become a range's only one in a recovery. So a node frees no reading before its own replicas have
@@ -24,30 +24,31 @@ import (
 // mendPatience is for how long a mending may keep failing before the readings are freed without it.
 const mendPatience = time.Hour
 
-// revivedSpans holds those whose roll-ups have yet to be mended, with the times of their revivals.
-type revivedSpans struct{ all sync.Map }
-
-func (r *revivedSpans) add(span keys.Span) { r.all.Store(span, time.Now()) }
-
-func (r *revivedSpans) any() bool {
-	for range r.all.Range {
-		return true
-	}
-	return false
-}
-
 func (n *Node) mendRollups(ctx context.Context) {
 	for wait.Tick(ctx, freezeInterval) {
-		for key, since := range n.revived.all.Range {
-			span := key.(keys.Span)
-			if err := n.mendSpan(ctx, span); err != nil && time.Since(since.(time.Time)) < mendPatience {
+		for span, since := range n.revived.list() {
+			if err := n.mendSpan(ctx, span); err != nil && time.Since(since) < mendPatience {
 				n.log.Info("mending the roll-ups of a recovered range is put off", "span", span, "error", err)
+				wait.Sleep(ctx, freezeInterval)
 				continue
 			} else if err != nil {
 				n.meta.Record(backend.Event{Kind: "recover", Node: n.ID(), Span: span, Reason: fmt.Sprintf("buckets that it had missed could not be frozen again: %v", err)})
 			}
-			n.revived.all.CompareAndDelete(key, since)
+			if err := n.revived.remove(span, since); err != nil {
+				n.log.Warn("the roll-ups of a recovered range may be mended once more", "error", err)
+			}
 		}
+	}
+}
+
+// noteRevival has a span's roll-ups mended, if there are any.
+func (n *Node) noteRevival(span keys.Span) {
+	c := n.meta.Catalog()
+	if len(c.Freezes) == 0 {
+		return
+	}
+	if err := n.revived.add(span, c.ClusterVersion >= version.V6); err != nil {
+		n.log.Warn("a restart now would leave the roll-ups of a recovered range without the buckets that it had missed", "error", err)
 	}
 }
 

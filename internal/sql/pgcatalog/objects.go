@@ -93,7 +93,14 @@ func NewObjects(session Session) *Objects {
 	return o
 }
 
-func userOID(id catalog.TableID) int64 { return firstUserOID + int64(id)*oidsPerTable }
+func userOID(id catalog.TableID) int64 {
+	// A transaction's own relations get OIDs above all stored ones, which still fit in 31 bits.
+	const firstPrivate = 1 << 29
+	if id >= catalog.FirstPrivateID {
+		id = id - catalog.FirstPrivateID + firstPrivate
+	}
+	return firstUserOID + int64(id)*oidsPerTable
+}
 
 func (o *Objects) addTable(definition *catalog.Table) {
 	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind, comments: definition.Comments}

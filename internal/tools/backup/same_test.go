@@ -270,3 +270,11 @@ func TestVectorsThatAnEarlierBackupDefinesAsArraysAreRestored(t *testing.T) {
 	expectSame(t, original, restored, "SELECT late::text, small::text, l, s, i FROM firsts ORDER BY l")
 	expectSame(t, original, restored, "SELECT statement FROM shoal.definitions WHERE name = 'vectors'")
 }
+
+func TestTheOIDOfAnUncommittedTableIsRestoredAsItWasSaved(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	original := source.Connect(0)
+	mustRun(t, original, "CREATE TABLE t AS SELECT oid FROM pg_class")
+	_, restored := copyCluster(t, source)
+	expectSame(t, original, restored, "SELECT max(oid::int8) FROM t")
+}

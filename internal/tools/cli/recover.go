@@ -125,7 +125,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		printRevival(out, survivor)
 	}
 	if slices.ContainsFunc(plan.Revive, func(c recovery.Copy) bool { return c.Range.ID != topology.MetaRange && !c.Current }) {
-		fmt.Fprintln(out, "If a restarted range has missed frozen buckets of a roll-up, it freezes them again from its readings. Keep its node running until they are back.")
+		fmt.Fprintln(out, "If a restarted range has missed frozen buckets of a roll-up, it freezes them again from its readings.")
 	}
 	for _, lost := range plan.LostHistory {
 		fmt.Fprintf(out, "Segment %s has no whole copy, and is given up: %s.\n", lost.ID, lost)
