@@ -12,4 +12,4 @@
 
 **Test.** `TestAForbiddenPlantsMessagesStayAtTheBrokerWhileOthersPass`, `TestLinesWaitForATableThatIsMissingForAWhile`, `TestNoMessageIsAcknowledgedThatAFullNodeRefused`.
 
-**Cost.** While lines wait, acknowledgements are out of the order that MQTT asks for. Mosquitto takes that, and no other broker was tried. The log's counts leave out posts that met full memory.
+**Cost.** While lines wait, acknowledgements are out of the order that MQTT asks for. Mosquitto, NATS, RabbitMQ and Aedes each sent again just the messages that had waited. The log's counts leave out posts that met full memory.

@@ -180,7 +180,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		default:
 			a.audit(r, audit.Login, identity.Name)
 			identity.Client = r.RemoteAddr
-			conn.admitted, arrival.Taken, arrival.Waited = admission{request, judge.Catalog, taken, identity}, time.Now(), time.Since(arrived)
+			conn.admitted, arrival.Waited = admission{request, judge.Catalog, taken, identity}, time.Since(arrived)
 			serve(w, r, caller{identity, arrival, current})
 		}
 	})

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -11,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/httpapi"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
@@ -76,5 +79,22 @@ func TestAGatewayThatKeepsPostingIsRefusedOnceItsTokenIsDropped(t *testing.T) {
 	}
 	if saved := queryText(t, admin, "SELECT count(*) FROM readings"); saved != "11" {
 		t.Errorf("%s readings were saved", saved)
+	}
+}
+
+func TestAPostWhoseLoginIsSlowEndsWithItsToken(t *testing.T) {
+	node, log := sqltest.New(t), slog.New(slog.DiscardHandler)
+	admin := node.Session(t)
+	token := admin.Must("SELECT shoal.create_token('gateway', 'write')").String()
+	slow := &audit.Log{Record: func(context.Context, ...backend.Event) {}, Now: sync.OnceValue(func() int64 {
+		time.Sleep(110 * time.Millisecond)
+		admin.Must("SELECT shoal.drop_token('gateway')")
+		return 0
+	})}
+	server := httpapi.NewServer(httpapi.Config{Reader: node, Saver: &ingest.Saver{Writer: node}, Schema: node, Audit: slow, Monitor: monitor.New(log), Log: log})
+	request, got := httptest.NewRequestWithContext(t.Context(), "POST", "/write", strings.NewReader(tags+" s=1")), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Token "+token)
+	if server.Handler.ServeHTTP(got, request); got.Code != http.StatusUnauthorized {
+		t.Errorf("got %d %s", got.Code, got.Body)
 	}
 }

@@ -65,7 +65,8 @@ func TestATagMapFollowsItsTableAndKeepsItsSensors(t *testing.T) {
 			t.Errorf("after %s: got %d %s", statement, got.status, got.body)
 		}
 	}
-	expect(t, admin, [][2]string{{"SELECT sensor, count(*) FROM furnaces GROUP BY 1 ORDER BY 1", "kilns.rpm 4; rpm 4; temp 4"}, {"SELECT table_name FROM shoal.tag_maps", "furnaces"}}...)
+	expect(t, admin, [][2]string{{"SELECT sensor, count(*) FROM furnaces GROUP BY 1 ORDER BY 1", "kilns.rpm 4; rpm 4; temp 4"}, {"SELECT table_name FROM shoal.tag_maps", "furnaces"},
+		{"BEGIN; ALTER TABLE kilns RENAME TO old; CREATE TABLE kilns (LIKE readings INCLUDING ALL); SELECT shoal.map_tags('berlin', 'p', 'l', 'd', 'kilns')", "acts at once"}}...)
 }
 
 func TestAMappedTableKeepsItsNameUntilTheUpgradeIsFinal(t *testing.T) {

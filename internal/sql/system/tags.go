@@ -29,6 +29,11 @@ func mapTags(s Session, args []types.Value) (types.Value, error) {
 	if len(args) > 1+catalog.DeviceKeyLength {
 		tags.Table = strings.Clone(args[len(args)-1].Text())
 	}
+	if tags != nil {
+		if err := checkCommitted(s, "map_tags", `"`+strings.ReplaceAll(tags.Table, `"`, `""`)+`"`); err != nil {
+			return types.Value{}, err
+		}
+	}
 	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
 		token := c.Tokens[args[0].Text()]
 		switch {

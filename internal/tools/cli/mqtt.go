@@ -54,7 +54,7 @@ read is in shoal.refused_lines.`,
 	flags.StringVar(&f.zone, "time-zone", "", "zone of JSON's times that name none, such as Europe/Berlin")
 	flags.StringVar(&f.ClientID, "client-id", "", "name of the session in which the broker keeps messages (default the last one with these topics)")
 	flags.StringVar(&f.StateDir, "state-dir", "", "`folder` in which to remember the session and Sparkplug's metrics (default ~/.local/state/shoal/mqtt)")
-	flags.BoolVar(&f.AllowsQoS0, "allow-qos-0", false, "go on if the broker grants only QoS 0, with which messages can be lost")
+	flags.BoolVar(&f.AllowsQoS0, "allow-qos-0", false, "go on if the broker grants only QoS 0 or keeps no session, with which messages can be lost")
 	flags.StringVar(&f.HostID, "host-id", "shoal", "the primary host's id, as Sparkplug's edge nodes know it")
 	flags.StringVar(&f.user, "broker-user", "", "user at the broker")
 	flags.StringVar(&f.password, "broker-password", "", "that user's password; better given as SHOAL_BROKER_PASSWORD")
@@ -113,10 +113,14 @@ func (f *mqttFlags) parseBroker() (err error) {
 	if f.brokerCA+f.certificate != "" && (f.Broker.Scheme == "mqtt" || f.Broker.Scheme == "tcp") {
 		return errors.New("certificates are for a --broker that starts with mqtts://")
 	}
-	if f.BrokerTLS, err = trusting(f.brokerCA); err == nil && f.certificate != "" {
-		f.BrokerTLS.Certificates = make([]tls.Certificate, 1)
-		f.BrokerTLS.Certificates[0], err = tls.LoadX509KeyPair(f.certificate, cmp.Or(f.key, f.certificate))
+	f.BrokerTLS = func() (config *tls.Config, err error) {
+		if config, err = trusting(f.brokerCA); err == nil && f.certificate != "" {
+			config.Certificates = make([]tls.Certificate, 1)
+			config.Certificates[0], err = tls.LoadX509KeyPair(f.certificate, cmp.Or(f.key, f.certificate))
+		}
+		return config, err
 	}
+	_, err = f.BrokerTLS()
 	return err
 }
 
@@ -137,7 +141,8 @@ func (f *mqttFlags) parseCluster() (err error) {
 	if len(f.Cluster.URLs) == 0 || slices.ContainsFunc(f.Cluster.URLs, isOther) {
 		return errors.New("name the cluster with --cluster DIR, or its nodes' HTTP ports with --url https://HOST:7401 and --token")
 	}
-	f.Cluster.TLS, err = trusting(f.ca)
+	f.Cluster.TLS = func() (*tls.Config, error) { return trusting(f.ca) }
+	_, err = f.Cluster.TLS()
 	return err
 }
 

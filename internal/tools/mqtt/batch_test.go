@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -29,9 +30,42 @@ func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
 func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
 	var r repeats
 	for _, isResent := range []bool{false, false, true} {
-		if r.has(&message{payload: []byte("1"), packetID: 1, isResent: isResent}) {
+		if r.connection++; r.judge(&message{payload: []byte("1"), packetID: 1, isResent: isResent}) != isNew {
 			t.Error("a new message was taken for a repeat")
 		}
 		r.acknowledge([]uint16{1})
+	}
+}
+
+func TestAMessageThatIsResentOnOneConnectionIsSavedAndAcknowledgedOnce(t *testing.T) {
+	config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
+	topics, _ := parseTopics(config)
+	q := newQueue(&intake{topics: topics, format: &jsonFormat{config, topics}}, nil)
+	send := func(isResent bool) {
+		q.add(&message{topic: "p/l/d", payload: []byte(`{"parts": 1}`), packetID: 1, isResent: isResent})
+	}
+	for range 3 {
+		send(false)
+		send(true)
+		b, _ := q.take(t.Context())
+		saved, _ := b.without(nil)
+		if len(saved) != 1 || len(b.entries()) != 1 {
+			t.Fatalf("%v are acknowledged for %s", saved, b.lines)
+		}
+		// This copy crosses the acknowledgement.
+		q.noteAcknowledged(saved)
+		send(true)
+	}
+}
+
+func TestEachConnectionTrustsTheNewestAuthority(t *testing.T) {
+	node := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	defer node.Close()
+	trusted := new(tls.Config)
+	p := newPoster(&Config{Cluster: Cluster{URLs: []string{node.URL}, TLS: func() (*tls.Config, error) { return trusted, nil }}})
+	_, before := p.check(t.Context())
+	trusted = node.Client().Transport.(*http.Transport).TLSClientConfig
+	if _, after := p.check(t.Context()); !isUnverified(before) || after != nil {
+		t.Errorf("got %v, and then %v", before, after)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -41,6 +40,8 @@ type protocol interface {
 
 // errNoSession means that the broker was reached, and may speak another version.
 var errNoSession = errors.New("the broker must speak MQTT 5 or 3.1.1, and mqtts:// is for one with TLS")
+
+var errSessionLost = errors.New("a gap: the broker has lost the session, and any messages that it held")
 
 // connection is one to the broker, and all that it has brought.
 type connection struct {
@@ -81,7 +82,7 @@ func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
 	case "mqtt", "tcp":
 		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(s.Broker.Hostname(), cmp.Or(s.Broker.Port(), "1883")))
 	case "mqtts", "ssl", "tls":
-		conn, err := (&tls.Dialer{Config: s.BrokerTLS}).DialContext(ctx, "tcp", net.JoinHostPort(s.Broker.Hostname(), cmp.Or(s.Broker.Port(), "8883")))
+		conn, err := s.BrokerTLS.dial(ctx, new(net.Dialer), net.JoinHostPort(s.Broker.Hostname(), cmp.Or(s.Broker.Port(), "8883")))
 		if isUnverified(err) {
 			err = refusal{fmt.Errorf("%w; give --broker-ca", err)}
 		}
@@ -94,7 +95,13 @@ func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
 func (s *subscriber) connect(ctx context.Context) (*connection, error) {
 	c, err := s.connectBy(ctx, new(version5))
 	if errors.Is(err, errNoSession) {
-		return s.connectBy(ctx, new(version3))
+		var oldErr error
+		if c, oldErr = s.connectBy(ctx, new(version3)); oldErr == nil || !isAlert(err) {
+			err = oldErr
+		}
+	}
+	if isAlert(err) {
+		err = refusal{fmt.Errorf("the broker refuses the connection; check --broker-cert: %w", err)}
 	}
 	return c, err
 }
@@ -121,6 +128,10 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	}
 	outdated := s.session.outdatedFilters(s.topics)
 	if s.poster.reconnect(hasSession); !hasSession {
+		if s.host == nil && s.session.Settled != nil {
+			s.Log.Warn(errSessionLost.Error(), "client_id", s.ClientID)
+			c.queue.record(s.ClientID, errSessionLost)
+		}
 		c.queue.forgetSession()
 		s.session.unsettle()
 		outdated = nil

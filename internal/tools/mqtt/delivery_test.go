@@ -141,3 +141,22 @@ func TestAMessageThatFitsNoPostStopsNoOther(t *testing.T) {
 	r.await(everything, "p/l/d a 1 1", "p/l/d a 3 3", "p/l/d a 4 4")
 	r.awaitRefused("too large")
 }
+
+func TestASessionThatTheBrokerDoesNotKeepIsReported(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	// This accepts a session of MQTT 5, for 0 s.
+	r.config.Broker.Host = r.broker.Answering("\x20\x08\x00\x00\x05\x11\x00\x00\x00\x00")
+	if err := r.start(); !strings.Contains(fmt.Sprint(err), "keeps no session") {
+		t.Fatalf("got %v", err)
+	}
+	r.broker = mqtttest.Start(t, "persistence false")
+	r.config.Broker.Host = r.broker.Address
+	client := r.mustStart()
+	for i := 1; i <= 2; i++ {
+		client.Send("p/l/d", sample(i))
+		r.await("SELECT count(*)::text FROM readings", fmt.Sprint(i))
+	}
+	r.broker.Stop()
+	r.broker.Restart()
+	r.awaitRefused("the broker has lost the session")
+}

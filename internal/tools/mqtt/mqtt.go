@@ -12,7 +12,6 @@ package mqtt
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,12 +36,12 @@ const (
 type Config struct {
 	// Broker has the scheme mqtt or mqtts, and may have a user and a password.
 	Broker    *url.URL
-	BrokerTLS *tls.Config
+	BrokerTLS TLS
 	// ClientID names the session that the broker keeps. If it is empty, that is the last one with these topics.
 	ClientID string
 	// StateDir is the folder for what outlasts a run. If it is empty, nothing does.
 	StateDir string
-	// AllowsQoS0 lets the broker grant a subscription for which it keeps no messages.
+	// AllowsQoS0 lets the broker keep no messages, as it does for QoS 0 or a session of 0 s.
 	AllowsQoS0 bool
 	// Topics are filters, which may have placeholders as in "plants/{plant}/{line}/{device}".
 	Topics []string

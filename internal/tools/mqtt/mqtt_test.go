@@ -329,12 +329,17 @@ func TestASettingThatCannotWorkEndsTheCommand(t *testing.T) {
 	trusted := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "broker"}
 	trusted.RootCAs.AppendCertsFromPEM(text)
 	secure := mqtttest.Start(t, "certfile "+certificate, "keyfile "+certificate+".key", "password_file "+passwords)
+	mutual := mqtttest.Start(t, "certfile "+certificate, "keyfile "+certificate+".key", "cafile "+certificate, "require_certificate true")
 	right := r.config
-	right.Broker, right.BrokerTLS = &url.URL{Scheme: "mqtts", Host: secure.Address, User: url.UserPassword("shoal", "secret")}, trusted
+	right.Broker, right.BrokerTLS = &url.URL{Scheme: "mqtts", Host: secure.Address, User: url.UserPassword("shoal", "secret")}, func() (*tls.Config, error) { return trusted, nil }
 	for cause, spoil := range map[string]func(c *Config){
 		"<nil>":       func(*Config) {},
 		"401":         func(c *Config) { c.Cluster.Token = "wrong" },
 		"--broker-ca": func(c *Config) { c.BrokerTLS = nil },
+		"--broker-cert": func(c *Config) {
+			// With TLS 1.3 the broker's alert can be lost to a reset, and the command then tries again.
+			c.Broker, c.BrokerTLS = &url.URL{Scheme: "mqtts", Host: mutual.Address}, right.BrokerTLS
+		},
 		"refuses the connection": func(c *Config) {
 			c.Broker = &url.URL{Scheme: "mqtts", Host: secure.Address, User: url.UserPassword("shoal", "wrong")}
 		},

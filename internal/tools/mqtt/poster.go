@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -37,7 +35,7 @@ type Cluster struct {
 	// URLs may have a user and a password in place of Token.
 	URLs  []string
 	Token string
-	TLS   *tls.Config
+	TLS   TLS
 }
 
 // poster saves batches, through one node until that fails.
@@ -61,7 +59,10 @@ type poster struct {
 }
 
 func newPoster(config *Config) *poster {
-	transport := &http.Transport{TLSClientConfig: config.Cluster.TLS, DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext}
+	dialer := &net.Dialer{Timeout: 2 * time.Second}
+	transport := &http.Transport{DialContext: dialer.DialContext, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		return config.Cluster.TLS.dial(ctx, &net.Dialer{Timeout: silenceTimeout}, address)
+	}}
 	return &poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", reportedAt: time.Now()}
 }
 
@@ -86,8 +87,6 @@ func (r *reply) hidesDeferred() bool {
 	return r.Deferred == 0 && (r.Refused > 0 || r.status == http.StatusForbidden ||
 		slices.ContainsFunc(r.Lines, func(bad lineproto.BadLine) bool { return strings.HasPrefix(bad.Reason, "no table is named") }))
 }
-
-func isUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
 
 // check fails if the cluster does not take the credentials. It waits for a node that can tell.
 func (p *poster) check(ctx context.Context) (ingest.Destination, error) {

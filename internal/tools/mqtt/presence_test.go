@@ -41,7 +41,7 @@ func TestTheHostResignsBeforeItsQueueIsFull(t *testing.T) {
 	}
 	r.mustStart()
 	awaitState(true)
-	const metrics, messages = 100, 180
+	const metrics, messages = 100, 210
 	long := strings.Repeat("x", 1000)
 	var names, values []string
 	for i := range metrics {

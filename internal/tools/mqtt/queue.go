@@ -37,6 +37,7 @@ type queue struct {
 }
 
 func newQueue(shared *intake, settled []string) *queue {
+	shared.repeats.connection++
 	return &queue{intake: shared, settled: settled, added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
 }
 
@@ -63,10 +64,17 @@ func (q *queue) add(m *message) {
 	}
 	q.lastArrival = max(q.lastArrival+1000, time.Now().UnixMicro()*1000)
 	m.arrived = q.lastArrival
+	novelty := isNew
+	if m.packetID != 0 {
+		novelty = q.repeats.judge(m)
+	}
+	if novelty == isCopy {
+		return
+	}
 	b := q.lastLocked()
 	from := len(b.lines)
 	switch {
-	case m.packetID != 0 && q.repeats.has(m):
+	case novelty == isRepeat:
 	case m.retained && !m.isResent && fitsAny(q.settled, m.topic):
 		// In MQTT 3.1.1, they come again whenever the subscription is renewed.
 	case !q.topics.isUnwanted(m.topic):
@@ -84,6 +92,13 @@ func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.repeats, q.settled = repeats{}, nil
+}
+
+// record adds a note to the refused lines.
+func (q *queue) record(subject string, problem error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.lastLocked().record(&message{topic: subject}, nil, problem)
 }
 
 func (q *queue) noteAcknowledged(packetIDs []uint16) {

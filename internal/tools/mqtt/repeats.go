@@ -3,7 +3,11 @@ package mqtt
 import (
 	"hash/maphash"
 	"math"
+	"time"
 )
+
+// crossingTime is how long after an acknowledgement a copy may arrive that the broker sent before it.
+const crossingTime = time.Minute
 
 // repeats knows the messages that a broker sends again because it got no acknowledgement. One with no timestamp would get a second time.
 //
@@ -12,39 +16,57 @@ import (
 type repeats struct {
 	seed maphash.Seed
 	last map[uint16]receipt
-	// count is of the messages so far. reusesIDs says that the broker does not use up the ids before it starts again.
-	count     int
-	reusesIDs bool
+	// count is of the messages so far, and connection of the connections. reusesIDs says that the broker does not use up the ids before it starts again.
+	count, connection int
+	reusesIDs         bool
 }
 
 type receipt struct {
-	hash           uint64
-	number         int
-	isAcknowledged bool
+	hash               uint64
+	number, connection int
+	// acknowledgedAt is zero until then.
+	acknowledgedAt time.Time
 }
 
-// has reports whether a message has come before, and otherwise notes it.
-func (r *repeats) has(m *message) bool {
+// novelty says what to do with a message.
+type novelty uint8
+
+const (
+	isNew novelty = iota
+	// isRepeat needs only an acknowledgement.
+	isRepeat
+	// isCopy has or will get one on this connection. A second could meet another message under the same id.
+	isCopy
+)
+
+// judge tells whether a message has come before, and notes it.
+func (r *repeats) judge(m *message) novelty {
 	if r.last == nil {
 		r.seed, r.last = maphash.MakeSeed(), map[uint16]receipt{}
 	}
 	hash := maphash.Comparable(r.seed, [2]uint64{maphash.String(r.seed, m.topic), maphash.Bytes(r.seed, m.payload)})
 	last, isKnown := r.last[m.packetID]
-	isRecent := isKnown && r.count-last.number < math.MaxUint16/2
-	if isKnown && m.isResent && last.hash == hash && (!last.isAcknowledged || isRecent && !r.reusesIDs) {
-		r.last[m.packetID] = receipt{hash, last.number, false}
-		return true
+	isRecent, isOwed := isKnown && r.count-last.number < math.MaxUint16/2, isKnown && last.acknowledgedAt.IsZero()
+	switch {
+	case !isKnown || !m.isResent || last.hash != hash:
+	case last.connection == r.connection && (isOwed || time.Since(last.acknowledgedAt) < crossingTime):
+		return isCopy
+	case isOwed || isRecent && !r.reusesIDs:
+		r.last[m.packetID] = receipt{hash: hash, number: last.number, connection: r.connection}
+		return isRepeat
 	}
-	if r.count, r.reusesIDs = r.count+1, r.reusesIDs || isRecent; !isKnown || last.isAcknowledged {
-		r.last[m.packetID] = receipt{hash, r.count, false}
+	if r.count, r.reusesIDs = r.count+1, r.reusesIDs || isRecent; !isOwed {
+		r.last[m.packetID] = receipt{hash: hash, number: r.count, connection: r.connection}
 	}
-	return false
+	return isNew
 }
 
 func (r *repeats) acknowledge(packetIDs []uint16) {
+	now := time.Now()
 	for _, id := range packetIDs {
 		if last, isKnown := r.last[id]; isKnown {
-			r.last[id] = receipt{last.hash, last.number, true}
+			last.acknowledgedAt = now
+			r.last[id] = last
 		}
 	}
 }

@@ -65,7 +65,9 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 	s := &session{dir: filepath.Join(parent, digest(wanted.ClientID)), log: config.Log}
 	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire()))
 	s.read(sessionFile, s)
-	s.isSameCluster = s.sharesCluster(&wanted)
+	if s.isSameCluster = s.sharesCluster(&wanted); !s.isSameCluster {
+		s.Settled = nil
+	}
 	s.FormerTopics = slices.DeleteFunc(append(s.Topics, s.FormerTopics...), func(topic string) bool { return slices.Contains(config.Topics, topic) })
 	s.Filters = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Filters, t.wanted, t.subscribed))))
 	s.ClientID, s.Flags, s.Cluster, s.HostID, s.Topics = wanted.ClientID, cmp.Or(wanted.Flags, s.Flags), cluster, wanted.HostID, config.Topics

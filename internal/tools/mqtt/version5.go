@@ -2,7 +2,10 @@ package mqtt
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
@@ -20,6 +23,7 @@ const (
 type version5 struct {
 	client *paho.Client
 	socket *socket
+	log    *slog.Logger
 }
 
 // unacknowledged is Paho's session, but leaves acknowledgements to the connection. Paho's own way of doing so searches
@@ -31,7 +35,7 @@ func (unacknowledged) Ack(*packets.Publish) error { return nil }
 func (*version5) version() string { return "5" }
 
 func (v *version5) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
-	v.socket, v.client = c.socket, paho.NewClient(paho.ClientConfig{
+	v.socket, v.log, v.client = c.socket, config.Log, paho.NewClient(paho.ClientConfig{
 		Conn: c.socket, Session: unacknowledged{state.NewInMemory()},
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(got paho.PublishReceived) (bool, error) {
 			c.receive(&message{topic: got.Packet.Topic, payload: got.Packet.Payload, retained: got.Packet.Retain, packetID: got.Packet.PacketID, isResent: got.Packet.Duplicate()})
@@ -54,6 +58,14 @@ func (v *version5) greet(ctx context.Context, c *connection, config *Config) (ha
 		return false, refusal{fmt.Errorf("the broker refuses the connection: %s", (&packets.Connack{ReasonCode: reply.ReasonCode}).Reason())}
 	} else if err != nil {
 		return false, fmt.Errorf("%w; %w", err, errNoSession)
+	}
+	if granted := reply.Properties; c.presence == nil && granted != nil && granted.SessionExpiryInterval != nil {
+		switch secs := *granted.SessionExpiryInterval; {
+		case secs == 0 && !config.AllowsQoS0:
+			return false, refusal{errors.New("the broker keeps no session, and so no message while this command is away; let it, or give --allow-qos-0")}
+		case secs < sessionSecs:
+			config.Log.Warn("the broker ends the session, and drops its messages, if this command is away for longer than its limit", "limit", time.Duration(secs)*time.Second)
+		}
 	}
 	go func() {
 		<-v.client.Done()
@@ -85,7 +97,11 @@ func (v *version5) unsubscribe(filters []string) error {
 	return nil
 }
 
-func (v *version5) publish(p *paho.Publish) { _, _ = v.client.Publish(context.Background(), p) }
+func (v *version5) publish(p *paho.Publish) {
+	if reply, err := v.client.Publish(context.Background(), p); err != nil && reply != nil {
+		v.log.Error("the broker refuses a message of the host", "topic", p.Topic, "error", err)
+	}
+}
 
 func (v *version5) goodbye() error {
 	_, err := (&packets.Disconnect{ReasonCode: packets.DisconnectDisconnectWithWillMessage, Properties: &packets.Properties{}}).WriteTo(v.socket)

@@ -12,6 +12,15 @@ func (b *Broker) Old(answer string) string {
 	return b.front(func(client net.Conn) { b.relayOld(client, answer) })
 }
 
+// Answering returns the address of a front that gives each client an answer, and nothing more.
+func (b *Broker) Answering(answer string) string {
+	return b.front(func(client net.Conn) {
+		defer client.Close()
+		_, _ = io.WriteString(client, answer)
+		_, _ = io.Copy(io.Discard, client)
+	})
+}
+
 func (b *Broker) front(serve func(client net.Conn)) (address string) {
 	host, _, _ := net.SplitHostPort(b.Address)
 	listener, err := net.Listen("tcp", host+":0")

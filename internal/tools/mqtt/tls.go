@@ -1,0 +1,29 @@
+package mqtt
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+)
+
+// TLS returns the settings for one new connection, so that certificates can be renewed. If it is nil, they are the defaults.
+type TLS func() (*tls.Config, error)
+
+func (load TLS) dial(ctx context.Context, dialer *net.Dialer, address string) (_ net.Conn, err error) {
+	secure := &tls.Dialer{NetDialer: dialer}
+	if load != nil {
+		if secure.Config, err = load(); err != nil {
+			return nil, err
+		}
+	}
+	return secure.DialContext(ctx, "tcp", address)
+}
+
+func isUnverified(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
+
+// isAlert reports whether the other side has turned the handshake down.
+func isAlert(err error) bool {
+	failed, isNetworks := errors.AsType[*net.OpError](err)
+	return isNetworks && failed.Op == "remote error"
+}
