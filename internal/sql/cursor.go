@@ -135,10 +135,16 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 		return err
 	}
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
+	x.session.Pause()
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own
 	c.settle = func() { own.settleSequences(task) }
-	env := own.queryEnv(query)
+	env, err := own.queryEnv(query)
+	if task.Pause(); err != nil {
+		c.cancel()
+		c.kept.Release()
+		return err
+	}
 	env.InParts = true
 	c.next, c.stop = iter.Pull(func(yield func([][]types.Value) bool) {
 		c.err = compiled.Run(own.ctx, env, func(rows [][]types.Value) error {

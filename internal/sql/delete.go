@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgerrcode"
@@ -18,29 +20,66 @@ func errInTransaction(what string) error {
 	return err
 }
 
+// maxDeleteRounds is how often a DELETE starts again for the devices whose doomed readings others overwrite.
+const maxDeleteRounds = 50
+
+// deletion is what a DELETE of readings has been sent for so far.
+type deletion struct {
+	span    keys.Span
+	sensors int
+	// corrected has the devices that its last round left alone. It is nil before the first.
+	corrected map[keys.Key]bool
+}
+
 // deleteReadings removes the readings that the statement's snapshot shows and its query matches.
+// For a device that has one of those overwritten first, it starts again with a later snapshot.
 func (c *change) deleteReadings(x *execution) error {
 	if !x.aloneWithReadings() {
 		return errInTransaction("DELETE on a table of readings")
 	}
-	if err := c.checkRollupsFollow(x); err != nil {
-		return err
+	var d deletion
+	heldBytes := x.session.transaction.heldBytes
+	err := c.deleteMatches(x, &d)
+	for range maxDeleteRounds {
+		left, again := errors.AsType[backend.CorrectedError](err)
+		if !again {
+			break
+		}
+		d.corrected = left.Devices
+		x.dropKept()
+		if err = cmp.Or(x.session.charge(heldBytes-x.session.transaction.heldBytes), x.renewSnapshot(c.uses)); err == nil {
+			err = c.deleteMatches(x, &d)
+		}
+		if err != nil && x.rows > 0 && !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+			err = sqlstate.Partly("the readings of some devices were deleted", err)
+		}
 	}
-	doomed := load.Erasures{Statement: loading{x.session}}
-	if err := x.query(c.query, doomed.Add); err != nil || len(doomed.List) == 0 {
-		return err
-	}
-	doomed.Sort()
-	x.rows = doomed.Readings
-	x.session.recent = sharedSnapshot{}
-	err := x.config().Writer.DeleteReadings(backend.NamedIn(x.ctx, x.snapshot.Catalog), x.snapshot, c.Table.ID, doomed.List)
-	if extent := "deleted"; err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+	if extent := "deleted"; d.sensors > 0 && (err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)) {
 		if err != nil {
 			extent = "deleted up to"
 		}
-		span := keys.Span{Start: doomed.List[0].Device, End: doomed.List[len(doomed.List)-1].Device.Next()}
-		x.config().Record(backend.Event{Kind: "delete", Span: span,
-			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows, len(doomed.List), c.Table.Name)})
+		x.config().Record(backend.Event{Kind: "delete", Span: d.span,
+			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows, d.sensors, c.Table.Name)})
+	}
+	return err
+}
+
+// deleteMatches is one round of deleteReadings.
+func (c *change) deleteMatches(x *execution, d *deletion) error {
+	if err := c.checkRollupsFollow(x); err != nil {
+		return err
+	}
+	doomed := load.Erasures{Statement: loading{x.session}, Only: d.corrected}
+	if err := x.query(c.query, doomed.Add); err != nil || len(doomed.List) == 0 {
+		return err
+	}
+	if doomed.Sort(); d.corrected == nil {
+		d.span, d.sensors = keys.Span{Start: doomed.List[0].Device, End: doomed.List[len(doomed.List)-1].Device.Next()}, len(doomed.List)
+	}
+	x.session.recent = sharedSnapshot{}
+	err := x.config().Writer.DeleteReadings(backend.NamedIn(x.ctx, x.snapshot.Catalog), x.snapshot, c.Table.ID, doomed.List)
+	if left, _ := errors.AsType[backend.CorrectedError](err); err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		x.rows += doomed.ReadingsExcept(left.Devices)
 	}
 	return err
 }

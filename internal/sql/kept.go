@@ -71,8 +71,11 @@ func (x *execution) startKept(position int, whole bool) *keptResult {
 	x.kept[position] = k
 	// Another of the statement's queries is under way, whose Env must stay as it is.
 	outer := x.runEnv
-	env := *x.queryEnv(p)
-	x.runEnv = outer
+	_, k.failure = x.queryEnv(p)
+	env := x.runEnv
+	if x.runEnv = outer; k.failure != nil {
+		return k
+	}
 	if whole || !p.changesSession {
 		x.computeKept(k, p, &env, func(struct{}) bool { return true })
 		return k

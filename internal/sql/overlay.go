@@ -16,21 +16,26 @@ type overlays struct {
 }
 
 // ownChanges returns what the transaction did to a table before the statement.
-func (x *execution) ownChanges(table *catalog.Table) (_ exec.Changes, touched bool) {
+func (x *execution) ownChanges(table *catalog.Table) (_ exec.Changes, err error) {
 	o := x.overlays
 	if o == nil {
 		o = &overlays{writes: x.session.transaction.Writes}
 	}
 	if !slices.Contains(o.writes.Tables, table.ID) {
-		return exec.Changes{}, false
+		return exec.Changes{}, nil
 	}
 	changes, known := o.byTable[table.ID]
 	if !known {
-		changes = o.writes.Changes(table)
+		own := x.snapshot
+		if own.Catalog = x.catalog; table.Kind != catalog.SeriesTable {
+			changes = o.writes.Changes(table)
+		} else if changes, err = o.writes.ReadingChanges(x.ctx, x.config().Writer, own, table.ID); err != nil {
+			return changes, err
+		}
 		if o.byTable == nil {
 			o.byTable = map[catalog.TableID]exec.Changes{}
 		}
 		o.byTable[table.ID] = changes
 	}
-	return changes, true
+	return changes, nil
 }

@@ -33,7 +33,10 @@ func (x *execution) answer(p *program) error {
 	if err != nil {
 		return err
 	}
-	env := x.queryEnv(p)
+	env, err := x.queryEnv(p)
+	if err != nil {
+		return err
+	}
 	if err := x.pauseIfOpened(); err != nil {
 		return err
 	}

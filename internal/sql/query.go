@@ -77,7 +77,11 @@ func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 		return err
 	}
 	defer x.holdForCalls(p)()
-	return compiled.Run(x.ctx, x.queryEnv(p), emit)
+	env, err := x.queryEnv(p)
+	if err != nil {
+		return err
+	}
+	return compiled.Run(x.ctx, env, emit)
 }
 
 // queryStored runs a program over the snapshot alone.
@@ -105,7 +109,7 @@ func (x *execution) storedEnv(args []types.Value) *exec.Env {
 }
 
 // queryEnv adds to storedEnv the rows that the session supplies.
-func (x *execution) queryEnv(p *program) *exec.Env {
+func (x *execution) queryEnv(p *program) (*exec.Env, error) {
 	env := x.storedEnv(x.args)
 	env.KeepsTurn = x.proposing
 	if p.virtual {
@@ -118,8 +122,11 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 	}
 	for _, table := range p.tables {
 		x.noteRead(table.ID)
-		changes, touched := x.ownChanges(table)
-		if !touched {
+		changes, err := x.ownChanges(table)
+		if err != nil {
+			return nil, err
+		}
+		if len(changes.Added)+len(changes.Removed) == 0 {
 			continue
 		}
 		if env.Changes == nil {
@@ -127,7 +134,7 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		}
 		env.Changes[table.ID] = changes
 	}
-	return env
+	return env, nil
 }
 
 // noteRead says that the transaction may have copied some of a table's rows.
@@ -189,7 +196,11 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 		if err != nil {
 			return "", err
 		}
-		lines, err := compiled.Explain(x.ctx, x.queryEnv(query), analyze && change == nil)
+		env, err := x.queryEnv(query)
+		if err != nil {
+			return "", err
+		}
+		lines, err := compiled.Explain(x.ctx, env, analyze && change == nil)
 		if err == nil && change != nil {
 			title := string(change.Kind) + " on " + change.Table.Name
 			if analyze {

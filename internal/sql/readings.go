@@ -7,6 +7,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/load"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -21,9 +22,12 @@ func (x *execution) newLoader(table *catalog.Table, config load.Config) *load.Lo
 // loading is a session as a load.Statement.
 type loading struct{ *Session }
 
-func (l loading) Charge(bytes int) error             { return l.charge(bytes) }
-func (l loading) AddReading(reading backend.Reading) { l.transaction.Writes.AddReading(reading) }
-func (l loading) Readings() []backend.Reading        { return l.transaction.Writes.Readings }
+func (l loading) Charge(bytes int) error      { return l.charge(bytes) }
+func (l loading) Readings() []backend.Reading { return l.transaction.Writes.Readings }
+
+func (l loading) AddReading(reading backend.Reading, since topology.Stamp) {
+	l.transaction.Writes.AddReading(reading, since)
+}
 
 // SetRounded says what was rounded in the parameters of the statements that run until the next call.
 func (s *Session) SetRounded(rounded load.RoundedIntegers) { s.rounded = rounded }

@@ -58,11 +58,6 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 	if err := a.findHeld(); err != nil {
 		return result, err
 	}
-	if a.envelope.Deletion != nil {
-		if err := a.makeWay(stamp); err != nil {
-			return result, err
-		}
-	}
 	return a.add(stamp)
 }
 
@@ -84,9 +79,12 @@ func (a *appender) begin(encoded []byte) (inSpan bool, _ error) {
 	return true, nil
 }
 
-// add adds the current Write's readings, but for those of held devices.
+// add carries out the current Write, but for held devices.
 func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) {
 	r, e := a.r, &a.envelope
+	if err := a.makeWay(stamp); err != nil {
+		return result, err
+	}
 	result.Overtaken = a.overtaken
 	r.appends++
 	r.memoryChange = r.store.nextChange()

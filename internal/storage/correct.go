@@ -78,11 +78,20 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	outdated := false
 	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
 		outdated = outdated || len(named.Tombstones) > 0 && named.Tombstones[0].Flattened != s.Flattened
+		if d.Checked != 0 && s.Backfilled > d.Checked && s.mayHaveLost(named, d.Checked) {
+			a.hold(named.Device)
+		}
 	})
 	if err != nil || outdated {
 		return status(command.Conflicted), err
 	}
-	return status(command.Done), a.delete(d, stamp)
+	var result command.Result
+	for i, named := range d.Sensors {
+		if a.held[named.Device] {
+			result.Held = append(result.Held, i)
+		}
+	}
+	return result, a.delete(d, stamp)
 }
 
 // delete leaves held devices alone.
@@ -96,22 +105,22 @@ func (a *appender) delete(d *command.Deletion, stamp topology.Stamp) error {
 	})
 }
 
-// makeWay carries out the current Write's Deletion, or holds the devices of the sensors that have changed since it was worked out.
+// makeWay deletes the readings that the current Write replaces.
 func (a *appender) makeWay(stamp topology.Stamp) error {
-	d, err := command.DecodeDeletion(a.envelope.Deletion)
-	if err != nil {
-		return err
-	}
-	defer a.leaveGroup()
-	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
-		if s.Changed > a.envelope.Checked || len(s.Layers) >= a.maxLayers() {
-			a.hold(named.Device)
+	return a.eachDeletion(a.envelope.Replaced, func(d *command.Deletion) error { return a.delete(d, stamp) })
+}
+
+func (a *appender) eachDeletion(deletes [][]byte, visit func(*command.Deletion) error) error {
+	for _, encoded := range deletes {
+		d, err := command.DecodeDeletion(encoded)
+		if err == nil {
+			err = visit(d)
 		}
-	})
-	if err != nil {
-		return err
+		if a.leaveGroup(); err != nil {
+			return err
+		}
 	}
-	return a.delete(d, stamp)
+	return nil
 }
 
 // eachNamed passes over the sensors that have expired meanwhile, or whose table has been dropped.

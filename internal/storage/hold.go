@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/group"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // A whole Write adds nothing to a device if something since its Terms stands in the way of a reading that
@@ -26,7 +28,32 @@ func (a *appender) findHeld() error {
 	if err := a.holdWhere(e.Late, false, a.isLateRunHeld); err != nil {
 		return err
 	}
-	return a.holdWhere(e.Append, true, a.isRunHeld)
+	if err := a.holdWhere(e.Append, true, a.isRunHeld); err != nil {
+		return err
+	}
+	err := a.holdNamed(e.Replaced, func(s correctedSensor, _ command.SensorTombstones) bool {
+		return s.Changed > e.Checked || len(s.Layers) >= a.maxLayers()
+	})
+	if err != nil {
+		return err
+	}
+	return a.holdNamed(e.Kept, func(s correctedSensor, named command.SensorTombstones) bool { return s.mayHaveLost(named, e.Checked) })
+}
+
+func (a *appender) holdNamed(deletes [][]byte, isHeld func(correctedSensor, command.SensorTombstones) bool) error {
+	return a.eachDeletion(deletes, func(d *command.Deletion) error {
+		return a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+			if isHeld(s, named) {
+				a.hold(named.Device)
+			}
+		})
+	})
+}
+
+// mayHaveLost reports whether a reading in one of the named windows may have been deleted or overwritten after a stamp.
+func (s correctedSensor) mayHaveLost(named command.SensorTombstones, since topology.Stamp) bool {
+	dead := s.DeletedSince(since)
+	return slices.ContainsFunc(named.Tombstones, func(t scan.Tombstone) bool { return dead.Touches(t.Window) })
 }
 
 func (a *appender) holdWhere(body []byte, appends bool, isHeld func() (bool, error)) error {
@@ -110,6 +137,9 @@ func (a *appender) isOvertaken(s correctedSensor, within scan.Window) bool {
 	dead := s.DeletedSince(a.envelope.Since)
 	overtaken := len(dead) > 0 && slices.ContainsFunc(a.runs.Times, func(time int64) bool {
 		_, deleted := dead.Covering(time)
+		if deleted && a.envelope.PassesOverwrites {
+			_, deleted = s.Barred.Covering(time)
+		}
 		return deleted && time >= within.From && time <= within.To
 	})
 	a.overtaken = a.overtaken || overtaken

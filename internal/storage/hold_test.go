@@ -207,20 +207,17 @@ func delayAndRepeatWrites(t *testing.T, step topology.Stamp) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Replicas do not all know which times were deleted so long after a backfill began.
 func TestALongBackfillIsSavedBesideADeletionOfOtherTimes(t *testing.T) {
-	overtaken := func(stamp topology.Stamp) bool {
+	for _, stamp := range []topology.Stamp{2 + command.DeletionMemory, 3 + command.DeletionMemory} {
 		r := newWhole(t, vfs.NewMem())
 		appendReadings(r, 1, readingsAt(0, 1, 60, 100, 101))
 		r.Apply(stamp, deletionOf(t, r, 1, 100, 100))
-		got := apply(r, stamp+1, command.EncodeBackfill(nil, command.Terms{Since: 2, Checked: stamp, Whole: true}, readingsAt(0, 50), nil))
-		return got.Overtaken || len(got.Held) > 0
+		terms := command.Terms{Since: 2, Checked: stamp, Whole: true, PassesOverwrites: true}
+		if got := apply(r, stamp+1, command.EncodeBackfill(nil, terms, readingsAt(0, 100), nil)); !got.Overtaken {
+			t.Errorf("at stamp %d, a backfill of the deleted time got %+v", stamp, got)
+		}
+		if got := apply(r, stamp+2, command.EncodeBackfill(nil, terms, readingsAt(0, 50), nil)); len(got.Held) > 0 {
+			t.Errorf("at stamp %d, a backfill of another time got %+v", stamp, got)
+		}
 	}
-	if overtaken(2 + command.DeletionMemory) {
-		t.Fatal("a short backfill was held too")
-	}
-	if overtaken(3 + command.DeletionMemory) {
-		t.Skip("expected to fail: the backfill was held")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

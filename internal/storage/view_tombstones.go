@@ -30,24 +30,20 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 	} else if row != nil {
 		flattened = row.Flattened
 	}
+	stretches, err := b.stretches(layers, device, hull, windows)
+	if err != nil {
+		return nil, err
+	}
 	for i, l := range layers {
 		one := layers[i : i+1]
 		before, err := b.lastBefore(one, device, hull.From)
 		if err != nil {
 			return nil, err
 		}
-		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Flattened: flattened, Window: scan.Window{From: before + 1, To: before}}}
-		if len(windows) > 1 {
-			err = b.readLayers(one, device, hull, false, finder.add)
-		} else if last, failed := b.summarizeLayers(one, device, hull, scan.NeedEnds); last.Count > 0 && failed == nil {
-			finder.add([]int64{last.FirstTime, last.LastTime}, nil)
-		} else {
-			err = failed
-		}
-		if err != nil {
+		finder := tombstoneFinder{windows: windows, stretches: stretches, next: scan.Tombstone{Layer: l.number, Flattened: flattened, Window: scan.Window{From: before + 1, To: before}}}
+		if err := b.show(&finder, one, device, hull); err != nil {
 			return nil, err
 		}
-		finder.spare(hull.To)
 		tombstones = append(tombstones, finder.found...)
 		dead := append(make(corrections.DeadTimes, 0, len(l.dead)+len(finder.found)), l.dead...)
 		for _, t := range finder.found {
@@ -65,6 +61,29 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 		barWhole(tombstones)
 	}
 	return tombstones, nil
+}
+
+// stretches returns the runs that a sensor's readings in some windows make when its layers are read together, or nil if it has only one.
+func (b *batch) stretches(layers []layer, device int32, hull scan.Window, windows []scan.Window) ([]scan.Tombstone, error) {
+	if len(layers) < 2 {
+		return nil, nil
+	}
+	finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Window: scan.Window{From: corrections.Earliest, To: math.MinInt64}}}
+	err := b.show(&finder, layers, device, hull)
+	return finder.found, err
+}
+
+// show takes a finder through the readings of some layers in the hull of its windows.
+func (b *batch) show(finder *tombstoneFinder, layers []layer, device int32, hull scan.Window) error {
+	defer finder.spare(hull.To)
+	if len(finder.windows) > 1 {
+		return b.readLayers(layers, device, hull, false, finder.add)
+	}
+	ends, err := b.summarizeLayers(layers, device, hull, scan.NeedEnds)
+	if ends.Count > 0 && err == nil {
+		finder.add([]int64{ends.FirstTime, ends.LastTime}, nil)
+	}
+	return err
 }
 
 // lastBefore returns the time of a layer's last live reading before a time, or math.MinInt64. It counts
@@ -93,8 +112,10 @@ func (b *batch) lastBefore(one []layer, device int32, time int64) (int64, error)
 // those that lie in the windows, from just after the reading before the run.
 type tombstoneFinder struct {
 	windows []scan.Window
-	next    scan.Tombstone
-	found   []scan.Tombstone
+	// stretches, if there are any, are the runs of all the sensor's layers. A tombstone keeps to one, and bars it from its start.
+	stretches []scan.Tombstone
+	next      scan.Tombstone
+	found     []scan.Tombstone
 }
 
 func (f *tombstoneFinder) add(times []int64, _ []float64) bool {
@@ -102,9 +123,15 @@ func (f *tombstoneFinder) add(times []int64, _ []float64) bool {
 		for f.windows[0].To < time {
 			f.windows = f.windows[1:]
 		}
+		for len(f.stretches) > 0 && f.stretches[0].To < time {
+			f.stretches = f.stretches[1:]
+			f.spare(f.next.To)
+		}
 		switch {
 		case time < f.windows[0].From:
 			f.spare(time)
+		case len(f.stretches) > 0:
+			f.next.To, f.next.Barred = time, time-f.stretches[0].FirstDeleted()+1
 		case f.next.Barred == 0:
 			f.next.To, f.next.Barred = time, 1
 		default:

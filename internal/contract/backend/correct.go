@@ -6,6 +6,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -14,17 +15,30 @@ import (
 type Corrector interface {
 	// DeleteReadings removes what a snapshot shows of a series table in some windows, and nothing
 	// that was written after it. doomed is in the order of its devices. Each device loses its
-	// readings at one stamp, and all have once the call returns no error.
+	// readings at one stamp, and all have once the call returns no error. It may return a CorrectedError.
 	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure) error
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
-	// time is vacant. Unless since is 0, the readings are from a snapshot with that stamp, and undo no deletion after it.
-	BackfillReadings(since topology.Stamp) ReadingStream
+	// time is vacant.
+	BackfillReadings(options WriteOptions) ReadingStream
+	// ForeseeReadings returns those of some readings that a write would add to what a snapshot shows, or put in the place
+	// of others. It saves nothing, and reorders the list. The snapshot's catalog may be a transaction's own.
+	ForeseeReadings(ctx context.Context, snapshot Snapshot, readings []Reading) ([]Reading, error)
 	// RemoveRejected deletes those rows of tables of rejected readings that have not changed after a stamp. It reorders the list.
 	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading) error
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.
 	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)
 }
+
+// CorrectedError says that a deletion is complete but for some devices, which it has left alone
+// because doomed readings of theirs were overwritten after its snapshot.
+type CorrectedError struct{ Devices map[keys.Key]bool }
+
+var errCorrected = sqlstate.Errorf(sqlstate.OutcomeUnknown, "some devices keep their readings, which were corrected meanwhile; running the statement again is safe")
+
+func (CorrectedError) Error() string { return errCorrected.Error() }
+
+func (CorrectedError) Unwrap() error { return errCorrected }
 
 // Erasure is times of one sensor.
 type Erasure struct {

@@ -3,14 +3,22 @@ package backend
 import (
 	"context"
 	"time"
+
+	"shoal/internal/values/topology"
 )
 
 // WriteOptions is what a caller has done ahead of a write of readings. The zero value is nothing.
 type WriteOptions struct {
 	// Snapshot was taken after the request arrived, and only a moment ago. That spares the write a read of the clock.
 	Snapshot *Snapshot
+	// Since, unless it is 0, is the stamp at which the request began, or read what it writes. It undoes no DELETE after that.
+	Since topology.Stamp
+	// Charge, if it is set, is asked before WriteTogether holds that many bytes of one device at once.
+	Charge func(bytes int) error
 	// Turn spares the first batch its wait for room.
 	Turn Turn
+	// FromRejected says that the readings are kept as rejected already. Those that cannot be saved are only reported.
+	FromRejected bool
 	// WithStatuses says that each reading which has a status comes with it, under the same Line.
 	WithStatuses bool
 }

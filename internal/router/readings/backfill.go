@@ -8,9 +8,9 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // backfillTries is how many rounds in a row may save nothing, because the sensors have no layer left.
@@ -21,65 +21,99 @@ const backfillBytes = 3 * chunkBytes / 2
 
 // BackfillReadings starts a load of old readings, as backend.Corrector describes. It keeps its
 // caller's deadline until it has had a large batch.
-func (w *Writer) BackfillReadings(since topology.Stamp) backend.ReadingStream {
-	return &readingStream{writer: w, backfills: true, since: since}
+func (w *Writer) BackfillReadings(options backend.WriteOptions) backend.ReadingStream {
+	return &readingStream{writer: w, options: options, since: options.Since, backfills: true}
 }
 
 // backfill saves sorted readings wherever their times are vacant, and appends the others to
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
+// Otherwise nothing that the round found of that device counts, and the next starts with all its readings.
 func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
-	tries, heldRounds := 0, 0
-	for first := true; len(sorted) > 0 && tries < backfillTries; first = false {
-		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: s.since, Checked: max(snapshot.Stamp, s.highest, s.checked), Whole: true}}
-		if !s.backfills {
-			// Unless a command may yet be applied unseen, the round might as well be a new request.
-			if wave.tables = snapshot.Catalog; !s.doubtful {
-				wave.terms.Since = wave.terms.Checked
-			}
-		}
-		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
-		if err == nil && first && s.options.WithStatuses {
-			rejected, err = s.checkRepeats(ctx, snapshot.Catalog, sorted, verdicts, rejected)
-		}
+	// begun has the devices of which an earlier round has settled some readings.
+	begun := map[keys.Key]bool{}
+	for tries, heldRounds := 0, 0; len(sorted) > 0 && tries < backfillTries; {
+		round, err := s.planRound(ctx, snapshot, sorted, begun)
 		if err != nil {
 			return nil, err
 		}
-		var rest []backend.Reading
-		inTurn(wave.task, func() { rest, rejected = wave.sortOut(sorted, verdicts, rejected) })
-		staged, err := s.backfillLongDevices(ctx, &wave)
+		planned := len(round.late) + len(round.ahead)
+		rest, err := s.sendRound(ctx, snapshot, round, heldRounds > 0)
 		if err != nil {
 			return nil, err
-		}
-		inTurn(wave.task, func() { rest = append(rest, wave.limit()...) })
-		if err := s.locateOverwritten(ctx, snapshot, &wave); err != nil {
-			return nil, err
-		}
-		sent := len(wave.late) + len(wave.ahead)
-		if sent > 0 {
-			j := s.job(&wave, wave.terms.Checked)
-			j.Urgent = j.Urgent || heldRounds > 0
-			if err := s.do(ctx, j, wave.span()); err != nil {
-				return nil, err
-			}
 		}
 		switch {
-		case len(wave.skipped)+len(wave.held) < staged+sent:
+		case len(rest)+len(round.skipped)+round.heldReadings < planned:
 			tries, heldRounds = 0, 0
-		case len(wave.held) == 0:
+		case len(round.held) == 0:
 			tries++
 		default:
 			if heldRounds++; heldRounds == maxHeldRounds {
 				return nil, errHeld
 			}
 		}
-		sorted = append(append(rest, wave.skipped...), wave.held...)
+		rejected = append(rejected, slices.DeleteFunc(round.rejected, func(r rejectedReading) bool { return round.held[r.Device] })...)
+		rest = slices.DeleteFunc(append(rest, round.skipped...), func(r backend.Reading) bool { return round.held[r.Device] })
+		for i := range rest {
+			begun[rest[i].Device] = true
+		}
+		for device := range round.held {
+			rest = append(rest, readingsIn(sorted, keys.Point(device))...)
+		}
+		sorted = rest
 		slices.SortFunc(sorted, compareForAppend)
 	}
 	for _, r := range sorted {
 		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
 	}
 	return rejected, nil
+}
+
+// planRound checks some sorted readings against the stored ones, and works out what becomes of each if that check stands.
+func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, begun map[keys.Key]bool) (*backfills, error) {
+	checked := max(snapshot.Stamp, s.highest, s.checked)
+	b := &backfills{
+		task: cpu.From(ctx), terms: command.Terms{Since: checked, Checked: checked, Whole: true},
+		upgraded: snapshot.Catalog.ClusterVersion >= version.V6, held: map[keys.Key]bool{},
+	}
+	verdicts, err := s.checkVacant(ctx, b.terms, sorted)
+	if err == nil && s.options.WithStatuses {
+		b.rejected, err = s.checkRepeats(ctx, snapshot.Catalog, sorted, verdicts)
+		// Such a device's statuses may have gone ahead.
+		b.rejected = slices.DeleteFunc(b.rejected, func(r rejectedReading) bool { return begun[r.Device] })
+	}
+	if err != nil {
+		return nil, err
+	}
+	inTurn(b.task, func() { b.decide(rules{tables: snapshot.Catalog, backfills: s.backfills}, sorted, verdicts) })
+	// Only a command that may have been applied unseen must also give way to overwrites, which may have been of its own readings.
+	if s.doubtful || b.mayRefill {
+		b.terms.Since, b.terms.PassesOverwrites = s.since, b.upgraded && !s.doubtful
+	}
+	return b, nil
+}
+
+// sendRound gets a round's commands applied, and returns the readings that it had no room for.
+func (s *readingStream) sendRound(ctx context.Context, snapshot backend.Snapshot, b *backfills, urgent bool) (rest []backend.Reading, err error) {
+	var long []longDevice
+	inTurn(b.task, func() {
+		if long = b.takeLong(); !b.upgraded {
+			rest, err = b.keepToOneTable(long)
+		}
+		rest = append(rest, b.limit()...)
+	})
+	if err == nil {
+		err = s.locateOverwritten(ctx, snapshot, b, rest)
+	}
+	for i := 0; i < len(long) && err == nil; i++ {
+		err = s.backfillTogether(ctx, b, long[i])
+	}
+	if err != nil || len(b.late)+len(b.ahead) == 0 {
+		return rest, err
+	}
+	j := s.job(b, b.terms.Checked)
+	j.Urgent = j.Urgent || urgent
+	return rest, s.do(ctx, j, b.span())
 }
 
 // checkVacant is compare for a backfill. It first sends only the two ends of each sensor's readings. Mostly
@@ -132,55 +166,15 @@ func sameSensor(a, b *backend.Reading) bool {
 type backfills struct {
 	task  *cpu.Task
 	terms command.Terms
-	// tables is nil in an admin's backfill. Otherwise it says which take late readings.
-	tables *catalog.Catalog
-	// lastStores is what it says of lastTable.
-	lastTable  catalog.TableID
-	lastStores bool
-	// upserts says that some reading may overwrite.
-	upserts bool
-	// overwriting holds those of late that take the place of others, all in one table, and doomed has the tombstones of those.
-	overwriting []backend.Reading
-	doomed      []command.SensorTombstones
-	// late holds the readings that are older than their sensor's newest, and ahead the others.
-	late, ahead   []backend.Reading
-	skipped, held []backend.Reading
-}
-
-// sortOut takes the readings whose times are vacant, and appends those in conflict to rejected. It returns
-// those that must wait for the next round. The late ones, which are nearly all, are gathered in place.
-func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, rejected []rejectedReading) (rest []backend.Reading, _ []rejectedReading) {
-	late := 0
-	b.upserts = slices.ContainsFunc(sorted, func(r backend.Reading) bool { return r.Overwrites() })
-	for i := range sorted {
-		// Gathering never overwrites the reading before this one with another.
-		switch r, v := &sorted[i], verdicts[i]; {
-		case v == sameValue, b.superseded(sorted[i:]):
-		case v == otherValue && b.overwrites(r):
-			if len(b.overwriting) > 0 && b.overwriting[0].Table != r.Table {
-				rest = append(rest, *r)
-			} else {
-				b.overwriting, sorted[late] = append(b.overwriting, *r), *r
-				late++
-			}
-		case v == otherValue:
-			rejected = append(rejected, rejectedReading{*r, backend.RejectedConflict})
-		case v != vacant && !b.takesLate(r, v):
-			rejected = append(rejected, lateReading(*r, v))
-		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r) && !b.overwrites(r):
-			// The next round compares it with the one before.
-			rest = append(rest, *r)
-		case v == vacant:
-			b.ahead = append(b.ahead, *r)
-		default:
-			if late != i {
-				sorted[late] = *r
-			}
-			late++
-		}
-	}
-	b.late = sorted[:late]
-	return rest, rejected
+	// upgraded says that the cluster is at version.V6.
+	upgraded bool
+	fates
+	// replaced has the tombstones of the readings that are overwritten.
+	replaced claims
+	skipped  []backend.Reading
+	// held has the devices that were left alone, and heldReadings counts what was sent of them.
+	held         map[keys.Key]bool
+	heldReadings int
 }
 
 // limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
@@ -236,12 +230,15 @@ func (b *backfills) First(from keys.Key) keys.Key {
 
 func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	covered := keys.Span{Start: within.Start}
+	var replaced, kept claims
 	for next, size := within.Start, 0; next < within.End && size < commandBytes; next = b.First(covered.End) {
-		size += chunkSize(readingsIn(b.late, keys.Point(next))) + chunkSize(readingsIn(b.ahead, keys.Point(next)))
+		device := keys.Point(next)
+		size += chunkSize(readingsIn(b.late, device)) + chunkSize(readingsIn(b.ahead, device)) + b.kept.of(next).size()
+		replaced, kept = append(replaced, b.replaced.of(next)...), append(kept, b.kept.of(next)...)
 		covered.End = next.Next()
 	}
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.termsFor(covered), late, ahead) })
+	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.termsWith(replaced, kept), late, ahead) })
 	return dst, covered, len(late) + len(ahead)
 }
 
@@ -260,7 +257,8 @@ func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topolog
 		b.skipped = append(b.skipped, at(position))
 	}
 	for _, position := range result.Held {
-		b.held = append(b.held, at(position))
+		b.held[at(position).Device] = true
 	}
+	b.heldReadings += len(result.Held)
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -37,9 +38,9 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	}
 	defer w.admission.EndWrite()
 	s := readingStream{writer: w, tables: []catalog.TableID{table}}
-	err := errFlattened
+	err, corrected := errFlattened, map[keys.Key]bool{}
 	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {
-		err = s.delete(ctx, snapshot, table, doomed)
+		err = s.delete(ctx, snapshot, table, doomed, corrected)
 	}
 	switch {
 	case err != nil && (s.highest != 0 || s.doubtful):
@@ -53,13 +54,21 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := s.confirm(ctx); err != nil {
 		return ask.Unknown("the readings are deleted, but a copy of their table or a roll-up may still have them", err)
 	}
-	return nil
+	switch {
+	case len(corrected) == 0:
+		return nil
+	case s.doubtful:
+		// An unseen copy of the command may have come first, so the caller could not count what a new attempt leaves.
+		return errors.Unwrap(backend.CorrectedError{})
+	}
+	return backend.CorrectedError{Devices: corrected}
 }
 
 // errFlattened means that tombstones were worked out for layers that have been merged since.
 var errFlattened error = sqlstate.Errorf(sqlstate.Overloaded, "the history of these sensors is being rearranged; try again")
 
-func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
+// delete makes one attempt, and adds to corrected the devices that it leaves alone.
+func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, corrected map[keys.Key]bool) error {
 	w := s.writer
 	// By then most replicas have seen the flattening that the last try met.
 	if s.highest != 0 {
@@ -67,7 +76,10 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 			return err
 		}
 	}
-	work, all := deletions{command.Deletion{Table: table}}, 0
+	work, all := deletions{command.Deletion{Table: table}, corrected}, 0
+	if snapshot.Catalog.ClusterVersion >= version.V6 {
+		work.Checked = snapshot.Stamp
+	}
 	for _, e := range doomed {
 		all += len(e.Windows)
 	}
@@ -206,7 +218,10 @@ func tombstonesIn(sorted []command.SensorTombstones, span keys.Span) []command.S
 }
 
 // deletions is the commands of one DeleteReadings. A device's tombstones all go in one.
-type deletions struct{ command.Deletion }
+type deletions struct {
+	command.Deletion
+	corrected map[keys.Key]bool
+}
 
 func sensorBytes(s *command.SensorTombstones) int {
 	return len(s.Device) + len(s.Sensor) + tombstoneBytes*len(s.Tombstones)
@@ -238,7 +253,7 @@ func (d *deletions) First(from keys.Key) keys.Key {
 }
 
 func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within)}
+	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within), Checked: d.Checked}
 	for i, size := 0, 0; i < len(part.Sensors); i++ {
 		if size >= commandBytes/4 && part.Sensors[i].Device != part.Sensors[i-1].Device {
 			part.Sensors = part.Sensors[:i]
@@ -249,9 +264,13 @@ func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 	return part.Encode(dst), tombstoneSpan(part.Sensors), len(part.Sensors)
 }
 
-func (*deletions) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+func (d *deletions) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	if result.Status == command.Conflicted {
 		return errFlattened
+	}
+	sent := tombstonesIn(d.Sensors, covered)
+	for _, position := range result.Held {
+		d.corrected[sent[position].Device] = true
 	}
 	return nil
 }

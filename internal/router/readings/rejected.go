@@ -43,9 +43,11 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 	rejections := make([]backend.Rejection, 0, len(rejected))
 	for i, k := range kinds {
 		keptIn := snapshot.Catalog.TableByID(k.table).Rejected
-		if keptIn == 0 {
-			// A roll-up's frozen table keeps none.
-			rejections = append(rejections, slices.Repeat([]backend.Rejection{{Reason: k.reason}}, len(readings[i]))...)
+		if keptIn == 0 || s.options.FromRejected {
+			// A roll-up's frozen table keeps none, and a row that is stored again could undo its deletion.
+			for _, r := range readings[i] {
+				rejections = append(rejections, backend.Rejection{Line: r.Line, Reason: k.reason, KeptIn: keptIn})
+			}
 			continue
 		}
 		for j := range readings[i] {

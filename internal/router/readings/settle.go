@@ -43,13 +43,10 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 	slices.SortFunc(skipped, compareForAppend)
 	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
 	for i, v := range verdicts {
-		switch v {
-		case vacant:
-			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedLate})
-		case otherValue:
-			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedConflict})
-		case sameValue:
+		if v == sameValue {
 			repeats = append(repeats, skipped[i])
+		} else {
+			rejected = append(rejected, v.reject(skipped[i]))
 		}
 	}
 	return repeats, rejected, err

@@ -23,7 +23,7 @@ const largeReadings = 10_000
 
 // WriteReadings saves readings, as backend.Writer describes.
 func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
-	stream := readingStream{writer: w, options: options, large: len(readings) > largeReadings}
+	stream := readingStream{writer: w, options: options, since: options.Since, large: len(readings) > largeReadings}
 	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
@@ -37,7 +37,7 @@ func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading, 
 
 // StreamReadings starts a bulk load, as backend.Writer describes.
 func (w *Writer) StreamReadings(options backend.WriteOptions) backend.ReadingStream {
-	return &readingStream{writer: w, options: options, large: true, bulk: true}
+	return &readingStream{writer: w, options: options, since: options.Since, large: true, bulk: true}
 }
 
 // readingStream saves batches of readings one after another.
@@ -56,7 +56,7 @@ type readingStream struct {
 	checked topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
 	doubtful bool
-	// since is the Since of every batch's writes. It is the first batch's stamp, unless the readings are from an earlier one.
+	// since is the stamp after which no DELETE is undone. It is the first batch's, unless the request began at an earlier one.
 	since topology.Stamp
 	// repeats is set while readings that have been revealed are written again.
 	repeats bool
@@ -149,10 +149,7 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	readings, rejected := setAside(readings, snapshot)
 	s.oldest.noteReadings(readings)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
-	small, terms := weighsUnder(readings, commandBytes), command.Terms{Since: s.since, Whole: true}
-	if s.storesLate(snapshot.Catalog) {
-		terms.Checked = command.Unchecked
-	}
+	small, terms := weighsUnder(readings, commandBytes), s.appendTerms(snapshot.Catalog)
 	if s.backfills || terms.Checked != 0 && (!small || needChecking(readings, snapshot.Now)) {
 		if rejected, err = s.backfill(ctx, snapshot, readings, rejected); err != nil {
 			return nil, err

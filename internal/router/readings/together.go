@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
+	"unique"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
@@ -44,7 +46,7 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 					s.oldest.noteReadings(sorted)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 					timely = timely && len(rejected) == 0
-					return s.stage(ctx, st, snapshot.Stamp, command.Terms{Since: s.since, Whole: true}, sorted)
+					return s.stage(ctx, st, snapshot.Stamp, s.appendTerms(snapshot.Catalog), sorted)
 				})
 			}
 			if err != nil {
@@ -55,6 +57,9 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 	})
 	if err != nil || outcome == command.Done && timely {
 		return nil, s.explain(err)
+	}
+	if outcome == command.Held {
+		return s.writeGathered(ctx, batches)
 	}
 	s.repeats = true
 	defer func() { s.repeats = false }()
@@ -69,6 +74,37 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 		all = append(all, rejections...)
 	}
 	return all, nil
+}
+
+// writeGathered writes a device's batches as one. It has late readings, and those are checked all at once.
+func (s *readingStream) writeGathered(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) ([]backend.Rejection, error) {
+	var all []backend.Reading
+	var size staging
+	for batch, err := range batches {
+		if err == nil {
+			err = size.count(batch)
+		}
+		if err == nil && s.options.Charge != nil {
+			err = s.options.Charge(int(size.Weight))
+		}
+		if err != nil {
+			return nil, s.explain(err)
+		}
+		for _, r := range batch {
+			all = append(all, detach(r))
+		}
+	}
+	return s.Write(ctx, all)
+}
+
+// detach returns a reading that outlasts its batch's memory.
+func detach(r backend.Reading) backend.Reading {
+	r.Device, r.Sensor = unique.Make(r.Device).Value(), unique.Make(r.Sensor).Value()
+	if r.Detail != nil {
+		r.Detail = new(*r.Detail)
+		r.Detail.Text, r.Detail.Why = unique.Make(r.Detail.Text).Value(), strings.Clone(r.Detail.Why)
+	}
+	return r
 }
 
 // saveLongDevices saves the readings of each device that must appear together and are several
@@ -119,7 +155,7 @@ func (s *readingStream) together(ctx context.Context, stageAll func(*staging) er
 	return command.Expired, deadline.OutOfTime()
 }
 
-// reveal has the staged chunks applied. Only a backfill's can be Held.
+// reveal has the staged chunks applied. Only those with a Checked can be Held.
 func (s *readingStream) reveal(ctx context.Context, st *staging) (command.Status, error) {
 	work := oneCommand{device: st.Device, encoded: st.Encode(nil)}
 	err := s.log(ctx, &work, st.floor, keys.Point(st.Device))
@@ -148,18 +184,18 @@ func (s *readingStream) stage(ctx context.Context, st *staging, floor topology.S
 	err := st.count(sorted)
 	for len(sorted) > 0 && err == nil {
 		length, _ := asSaved.measure(sorted)
-		err = s.stageChunk(ctx, st, floor, sorted[:length], func(readings []backend.Reading) []byte { return command.EncodeWrite(nil, terms, readings) })
+		err = s.stageChunk(ctx, st, floor, sorted[0].Device, length, func() []byte { return command.EncodeWrite(nil, terms, sorted[:length]) })
 		sorted = sorted[length:]
 	}
 	return err
 }
 
 // stageChunk saves nothing, so the stream takes no note of it.
-func (s *readingStream) stageChunk(ctx context.Context, st *staging, floor topology.Stamp, readings []backend.Reading, encode func([]backend.Reading) []byte) error {
-	st.Device, st.floor = readings[0].Device, floor
-	chunk, work := st.Staging, oneCommand{device: st.Device, readings: len(readings)}
+func (s *readingStream) stageChunk(ctx context.Context, st *staging, floor topology.Stamp, device keys.Key, readings int, encode func() []byte) error {
+	st.Device, st.floor = device, floor
+	chunk, work := st.Staging, oneCommand{device: st.Device, readings: readings}
 	inTurn(cpu.From(ctx), func() {
-		chunk.Write = encode(readings)
+		chunk.Write = encode()
 		work.encoded = chunk.Encode(nil)
 	})
 	st.Number++

@@ -9,30 +9,63 @@ import (
 	"shoal/internal/values/keys"
 )
 
-// backfillLongDevices is saveLongDevices for a round of a backfill. It takes those devices out of the
-// round. Where it has not saved all of one's readings, they count as skipped or held, and are checked again.
-func (s *readingStream) backfillLongDevices(ctx context.Context, b *backfills) (taken int, _ error) {
-	if fitsOneChunk(b.late) && len(b.ahead) == 0 || len(b.overwriting) > 0 {
-		return 0, nil
+// longDevice is a round's readings of one device, which must appear together and are too much for one command.
+type longDevice struct {
+	device      keys.Key
+	late, ahead []backend.Reading
+}
+
+// takeLong takes such devices out of the round's own commands.
+func (b *backfills) takeLong() (long []longDevice) {
+	if fitsOneChunk(b.late) && len(b.ahead)+len(b.kept) == 0 {
+		return nil
 	}
 	for next := b.First(keys.Min); next < keys.Max; next = b.First(next.Next()) {
 		late, ahead := readingsIn(b.late, keys.Point(next)), readingsIn(b.ahead, keys.Point(next))
-		if len(late)+len(ahead) > backend.AtomicReadings || fitOneCommand(late, ahead) {
-			continue
+		if len(late)+len(ahead) <= backend.AtomicReadings && (!fitOneCommand(late, ahead) || b.kept.of(next).size() > claimBytes) {
+			long = append(long, longDevice{next, slices.Clone(late), slices.Clone(ahead)})
+			b.drop(func(r backend.Reading) bool { return r.Device == next })
 		}
-		outcome, err := s.together(ctx, func(st *staging) error { return s.stageBackfill(ctx, st, b.terms, late, ahead) })
-		if err != nil {
-			return 0, err
-		}
-		if taken += len(late) + len(ahead); outcome == command.Held {
-			b.held = append(append(b.held, late...), ahead...)
-		} else if outcome != command.Done {
-			b.skipped = append(append(b.skipped, late...), ahead...)
-		}
-		ofDevice := func(r backend.Reading) bool { return r.Device == next }
-		b.late, b.ahead = slices.DeleteFunc(slices.Clone(b.late), ofDevice), slices.DeleteFunc(b.ahead, ofDevice)
 	}
-	return taken, nil
+	return long
+}
+
+func (b *backfills) drop(dropped func(backend.Reading) bool) {
+	b.late, b.ahead = slices.DeleteFunc(b.late, dropped), slices.DeleteFunc(b.ahead, dropped)
+}
+
+// backfillTogether is saveLongDevices for a device of a round. Unless it saves all the readings, they count as skipped or held.
+func (s *readingStream) backfillTogether(ctx context.Context, b *backfills, long longDevice) error {
+	outcome, err := s.together(ctx, func(st *staging) error {
+		if err := s.stageClaims(ctx, st, b, long.device); err != nil {
+			return err
+		}
+		return s.stageBackfill(ctx, st, b.terms, long.late, long.ahead)
+	})
+	if outcome == command.Held {
+		b.held[long.device] = true
+		b.heldReadings += len(long.late) + len(long.ahead)
+	} else if outcome != command.Done {
+		b.skipped = append(append(b.skipped, long.late...), long.ahead...)
+	}
+	return err
+}
+
+// stageClaims stages a device's claims, as Writes with no readings.
+func (s *readingStream) stageClaims(ctx context.Context, st *staging, b *backfills, device keys.Key) error {
+	var writes []command.Terms
+	for part := range b.replaced.of(device).parts {
+		writes = append(writes, b.termsWith(part, nil))
+	}
+	for part := range b.kept.of(device).parts {
+		writes = append(writes, b.termsWith(nil, part))
+	}
+	for _, terms := range writes {
+		if err := s.stageChunk(ctx, st, terms.Checked, device, 0, func() []byte { return command.EncodeWrite(nil, terms, nil) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // fitOneCommand reports whether backfills.limit keeps all of one device's readings.
@@ -58,7 +91,7 @@ func (s *readingStream) stageBackfill(ctx context.Context, st *staging, terms co
 		if st.Continues = done > 0 && sameSensor(&late[done-1], &rest[0]); st.Continues {
 			length = min(length, sensorLength(rest))
 		}
-		err := s.stageChunk(ctx, st, terms.Checked, rest[:length], func(readings []backend.Reading) []byte { return command.EncodeBackfill(nil, terms, readings, nil) })
+		err := s.stageChunk(ctx, st, terms.Checked, rest[0].Device, length, func() []byte { return command.EncodeBackfill(nil, terms, rest[:length], nil) })
 		if err != nil {
 			return err
 		}

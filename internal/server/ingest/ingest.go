@@ -68,7 +68,7 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 	ctx = backend.NamedIn(ctx, p.Snapshot.Catalog)
 	var stream backend.ReadingStream
 	var refused []lineproto.BadLine
-	untimedBefore, options := p.Untimed, backend.WriteOptions{Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
 	for piece := range decoder.Pieces(p.Task, text, p.Rules) {
 		var rejections []backend.Rejection
 		if stream == nil && (!piece.Last || piece.Parts != nil) {

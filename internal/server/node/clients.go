@@ -6,7 +6,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance"
 	"shoal/internal/system/monitor"
-	"shoal/internal/values/topology"
 )
 
 // ownAdmin adds to the list of nodes what this one lacks, which the others learn by gossip.
@@ -54,8 +53,8 @@ func (w countingWriter) StreamReadings(options backend.WriteOptions) backend.Rea
 	return countingStream{w.Writer.StreamReadings(options), w.monitor}
 }
 
-func (w countingWriter) BackfillReadings(since topology.Stamp) backend.ReadingStream {
-	return countingStream{w.Writer.BackfillReadings(since), w.monitor}
+func (w countingWriter) BackfillReadings(options backend.WriteOptions) backend.ReadingStream {
+	return countingStream{w.Writer.BackfillReadings(options), w.monitor}
 }
 
 type countingStream struct {

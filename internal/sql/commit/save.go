@@ -15,7 +15,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/types"
 )
 
 // saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
@@ -247,9 +246,7 @@ func (v *saver) rejectedRows() map[RowID]bool {
 	}
 	for _, r := range v.Writes.Readings {
 		if series := c.TableByID(r.Table); series != nil && lines[r.Line] {
-			plant, line, device := r.Device.Names()
-			row := []types.Value{types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum()}
-			rows[Identify(c.TableByID(series.Rejected), row)] = true
+			rows[Identify(c.TableByID(series.Rejected), rowOf(&r))] = true
 		}
 	}
 	return rows
@@ -302,7 +299,7 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 	if len(v.Writes.Readings) == 0 {
 		return nil
 	}
-	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{})
+	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{Since: v.Writes.since})
 	if v.Pending == nil || v.visible(backend.TablesOf(nil, v.Writes.Readings)) {
 		err = v.note("readings", err)
 	} else {

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -9,6 +10,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -42,6 +44,8 @@ type WriteSet struct {
 	// replaced counts the changes that are not their row's last.
 	replaced int
 	Readings []backend.Reading
+	// since is the snapshot's stamp in the statement that added the first of Readings.
+	since topology.Stamp
 	// Tables lists the tables that are written to.
 	Tables []catalog.TableID
 }
@@ -103,8 +107,11 @@ func (w *WriteSet) AddRow(id RowID, m backend.Mutation) {
 	w.touch(id.Table)
 }
 
-// AddReading numbers a reading, and adds it.
-func (w *WriteSet) AddReading(reading backend.Reading) {
+// AddReading numbers a reading, and adds it. since is the stamp of its statement's snapshot.
+func (w *WriteSet) AddReading(reading backend.Reading, since topology.Stamp) {
+	if len(w.Readings) == 0 {
+		w.since = since
+	}
 	reading.Line = int32(len(w.Readings) + 1)
 	w.Readings = cpu.Append(w.Readings, reading)
 	w.touch(reading.Table)
@@ -179,32 +186,29 @@ func (w *WriteSet) RowChanges(table *catalog.Table, id RowID) (changes exec.Chan
 	return changes
 }
 
-// Changes returns what has been done to one table. A reading hides its own stored repeat.
+// Changes returns what has been done to one table of rows.
 func (w *WriteSet) Changes(table *catalog.Table) (changes exec.Changes) {
 	for _, m := range w.Mutations() {
 		if m.Table == table.ID {
 			changes = withMutation(changes, table, &m)
 		}
 	}
-	if table.Kind != catalog.SeriesTable {
-		return changes
+	return changes
+}
+
+// ReadingChanges returns what a commit would do to a table of readings, if that were as a snapshot shows it.
+func (w *WriteSet) ReadingChanges(ctx context.Context, store backend.Corrector, snapshot backend.Snapshot, table catalog.TableID) (exec.Changes, error) {
+	own := slices.DeleteFunc(slices.Clone(w.Readings), func(r backend.Reading) bool { return r.Table != table })
+	saved, err := store.ForeseeReadings(ctx, snapshot, own)
+	slices.SortFunc(saved, func(a, b backend.Reading) int { return cmp.Compare(a.Line, b.Line) })
+	rows := make([][]types.Value, len(saved))
+	for i := range saved {
+		rows[i] = rowOf(&saved[i])
 	}
-	var rows [][]types.Value
-	positions := map[backend.Reading]int{}
-	for _, r := range w.Readings {
-		key := backend.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}
-		position, seen := positions[key]
-		if r.Table != table.ID || seen && !r.Overwrites() {
-			continue
-		}
-		if !seen {
-			position, positions[key], rows = len(rows), len(rows), append(rows, nil)
-		}
-		plant, line, device := r.Device.Names()
-		rows[position] = []types.Value{
-			types.NewText(plant), types.NewText(line), types.NewText(device),
-			types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum(),
-		}
-	}
-	return exec.Changes{Added: rows, Removed: rows}
+	return exec.Changes{Added: rows, Removed: rows}, err
+}
+
+func rowOf(r *backend.Reading) []types.Value {
+	plant, line, device := r.Device.Names()
+	return []types.Value{types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum()}
 }

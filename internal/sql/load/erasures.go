@@ -23,21 +23,27 @@ type sensorNames [catalog.TimeColumn]types.Value
 // Erasures collects the rows of a DELETE's query, and counts their readings.
 type Erasures struct {
 	Statement Statement
-	List      []backend.Erasure
-	Readings  int64
+	// Only has the devices whose rows count, unless it is nil.
+	Only map[keys.Key]bool
+	List []backend.Erasure
+	// readings counts those of each device.
+	readings  map[keys.Key]int64
 	positions map[sensorNames]int
 }
 
 // Add takes rows that each have a sensor, a window and a count.
 func (e *Erasures) Add(rows [][]types.Value) error {
 	if e.positions == nil {
-		e.positions = map[sensorNames]int{}
+		e.positions, e.readings = map[sensorNames]int{}, map[keys.Key]int64{}
 	}
 	for _, row := range rows {
 		names, bytes := sensorNames(row), windowBytes
 		position, known := e.positions[names]
 		if !known {
 			added := backend.Erasure{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
+			if e.Only != nil && !e.Only[added.Device] {
+				continue
+			}
 			position, e.List, bytes = len(e.List), append(e.List, added), bytes+erasureBytes+len(added.Device)+len(added.Sensor)
 			e.positions[names] = position
 		}
@@ -51,7 +57,7 @@ func (e *Erasures) Add(rows [][]types.Value) error {
 		}
 		times := row[catalog.TimeColumn:]
 		e.List[position].Windows = append(e.List[position].Windows, scan.Window{From: times[0].Int(), To: times[1].Int()})
-		e.Readings += times[2].Int()
+		e.readings[e.List[position].Device] += times[2].Int()
 	}
 	return nil
 }
@@ -63,6 +69,16 @@ func (e *Erasures) Sort() {
 		windows := e.List[i].Windows
 		slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
 		e.List[i].Windows = slices.Compact(windows)
-		e.Readings -= int64(len(windows) - len(e.List[i].Windows))
+		e.readings[e.List[i].Device] -= int64(len(windows) - len(e.List[i].Windows))
 	}
+}
+
+// ReadingsExcept counts the readings of all devices but some. It follows Sort.
+func (e *Erasures) ReadingsExcept(devices map[keys.Key]bool) (total int64) {
+	for device, count := range e.readings {
+		if !devices[device] {
+			total += count
+		}
+	}
+	return total
 }

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -35,7 +36,7 @@ type Statement interface {
 	// Pause gives up the statement's core.
 	Pause()
 	// AddReading leaves a reading to the commit, and Readings returns all such, which may be renumbered.
-	AddReading(backend.Reading)
+	AddReading(reading backend.Reading, since topology.Stamp)
 	Readings() []backend.Reading
 }
 
@@ -179,7 +180,7 @@ func (l *Loader) Add(reading backend.Reading) error {
 		}
 	}
 	if !l.Alone {
-		l.Statement.AddReading(reading)
+		l.Statement.AddReading(reading, l.Snapshot.Stamp)
 		return nil
 	}
 	l.batchText += textBytes
@@ -267,7 +268,7 @@ func (l *Loader) Finish(failure error, noun string) error {
 		failure = cmp.Or(failure, l.stream.Finish(l.ctx))
 	case len(l.batch) > 0:
 		var result batchResult
-		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{Turn: l.turn})
+		result.rejections, result.err = l.Writer.WriteReadings(l.ctx, l.batch, backend.WriteOptions{Since: l.Snapshot.Stamp, Turn: l.turn})
 		failure = l.count(len(l.batch), result)
 	}
 	l.turn.Leave()

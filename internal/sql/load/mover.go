@@ -202,7 +202,7 @@ func (m *mover) awaitMoved() error {
 
 func (m *mover) move(ctx context.Context, batch []backend.Reading) error {
 	writer, since := m.loader.Writer, m.loader.Snapshot.Stamp
-	stream := writer.BackfillReadings(since)
+	stream := writer.BackfillReadings(backend.WriteOptions{Since: since, FromRejected: true})
 	rejections, err := stream.Write(ctx, slices.Clone(batch))
 	if err == nil {
 		err = stream.Finish(ctx)

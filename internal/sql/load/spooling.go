@@ -14,10 +14,11 @@ import (
 func (l *Loader) streams() bool { return l.Backfills || l.spool != nil }
 
 func (l *Loader) openStream() backend.ReadingStream {
+	options := backend.WriteOptions{Since: l.Snapshot.Stamp, Charge: l.chargeDevice}
 	if l.Backfills {
-		return l.Writer.BackfillReadings(0)
+		return l.Writer.BackfillReadings(options)
 	}
-	return l.Writer.StreamReadings(backend.WriteOptions{})
+	return l.Writer.StreamReadings(options)
 }
 
 func (l *Loader) yield() error { return cpu.Yield(l.ctx) }
@@ -77,7 +78,7 @@ func (l *Loader) saveDevice(segments []spool.Segment) (err error) {
 	case !whole:
 	case size <= batchTextBytes:
 		err = l.makeRoom(count, size)
-	case l.Backfills:
+	case l.Backfills, l.Overwrites && l.Table.StoresLate:
 		err = l.makeLongBatch(size)
 	default:
 		return l.saveTogether(segments, count)
@@ -115,6 +116,11 @@ func (l *Loader) makeLongBatch(size int) error {
 	}
 	clear(l.saving[:cap(l.saving)])
 	clear(l.batch[:cap(l.batch)])
+	return l.chargeDevice(size)
+}
+
+// chargeDevice gets the memory to hold one device's readings at once.
+func (l *Loader) chargeDevice(size int) error {
 	more := max(size-l.chargedText, 0)
 	l.chargedText += more
 	err := l.Statement.Charge(more)
@@ -122,7 +128,7 @@ func (l *Loader) makeLongBatch(size int) error {
 		return nil
 	}
 	refusal := *sqlstate.From(err)
-	refusal.Hint = "A backfill holds all of one device's texts at once. Send them in several statements."
+	refusal.Hint = "A backfill, a correction or a write of late readings holds all of one device's texts at once. Send them in several statements."
 	return &refusal
 }
 
@@ -145,7 +151,7 @@ func (l *Loader) JoinTransaction() error {
 		}
 	}
 	for _, reading := range l.batch {
-		l.Statement.AddReading(reading)
+		l.Statement.AddReading(reading, l.Snapshot.Stamp)
 	}
 	l.batch = l.batch[:0]
 	return nil
@@ -168,7 +174,7 @@ func (l *Loader) unspool() error {
 			readings, err = segments[i].AppendTo(readings[:0])
 			for _, reading := range readings {
 				places = cpu.Append(places, uint64(reading.Line)<<32|uint64(first+len(places)))
-				l.Statement.AddReading(reading)
+				l.Statement.AddReading(reading, l.Snapshot.Stamp)
 			}
 		}
 		if err != nil {

@@ -248,7 +248,7 @@ func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableI
 }
 
 // BackfillReadings implements backend.Corrector, but rejects late readings as any write does.
-func (c *Cluster) BackfillReadings(topology.Stamp) backend.ReadingStream { return stream{c} }
+func (c *Cluster) BackfillReadings(backend.WriteOptions) backend.ReadingStream { return stream{c} }
 
 type stream struct{ cluster *Cluster }
 

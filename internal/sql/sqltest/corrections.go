@@ -5,8 +5,11 @@ import (
 	"errors"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/router/readings"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -30,4 +33,15 @@ func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings
 		_, err = c.Save(ctx, removals)
 	}
 	return err
+}
+
+// ForeseeReadings implements backend.Corrector.
+func (c *Cluster) ForeseeReadings(_ context.Context, snapshot backend.Snapshot, sent []backend.Reading) (saved []backend.Reading, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err = c.store.Read(snapshot.Stamp, []keys.Span{keys.Prefix()}, func(views []scan.View) (err error) {
+		saved, err = readings.Foresee(snapshot, sent, views)
+		return err
+	})
+	return saved, err
 }

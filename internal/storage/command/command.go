@@ -74,8 +74,9 @@ const wholeWrite = 0x80 | byte(Write)
 // shortAppend is the kind byte of an Append whose runs say only what is new. Releases up to 0.3.0 wrote none.
 const shortAppend = 0x80 | byte(Append)
 
-// overwrite is that of a whole Write that has a Deletion.
-const overwrite = 29
+// overwrite is that of a whole Write that has Replaced for one table, and correction that of one whose Terms say any more.
+// checkedDelete is that of a Delete with a Checked. The last two need version.V6.
+const overwrite, correction, checkedDelete = 29, 60, 61
 
 // Unreject deletes the rows of the rejected readings that it lists as a Reject does, unless they have changed after Since or are locked.
 const Unreject Kind = 30
@@ -88,11 +89,13 @@ func KindOf(command []byte) (Kind, error) {
 	if command[0] != formatVersion {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
-	if command[1] == wholeWrite || command[1] == shortAppend {
+	switch command[1] {
+	case wholeWrite, shortAppend:
 		return Kind(command[1] &^ 0x80), nil
-	}
-	if command[1] == overwrite {
+	case overwrite, correction:
 		return Write, nil
+	case checkedDelete:
+		return Delete, nil
 	}
 	kind := Kind(command[1])
 	if (kind < Append || kind > Fence) && kind != Barrier && kind != Archive && kind != GiveUp && kind != Adopt && kind != Bar && kind != Evict && kind != Unreject && (kind < Cut || kind > Flatten) {
@@ -149,6 +152,7 @@ type Result struct {
 	// Refused holds those of the readings that were taken out before the command was logged.
 	Refused []int
 	// Held holds those of all the readings of the devices that a whole Write has left alone. They are not in Skipped.
+	// For a Delete, it holds those of such devices' sensors.
 	Held []int
 	// Overtaken says of some of those what the Status of that name does.
 	Overtaken bool

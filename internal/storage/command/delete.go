@@ -13,6 +13,9 @@ type Deletion struct {
 	Table catalog.TableID
 	// Sensors are in the order of their devices.
 	Sensors []SensorTombstones
+	// Checked, unless it is 0, is when the tombstones were worked out. A device is left alone if one
+	// of their readings may have been overwritten since, as its new value would outlive them.
+	Checked topology.Stamp
 }
 
 // SensorTombstones is what a Delete removes of one sensor.
@@ -24,7 +27,12 @@ type SensorTombstones struct {
 
 // Encode appends a Delete command to dst.
 func (d *Deletion) Encode(dst []byte) []byte {
-	dst = wire.AppendUint(append(dst, formatVersion, byte(Delete)), d.Table)
+	if d.Checked == 0 {
+		dst = append(dst, formatVersion, byte(Delete))
+	} else {
+		dst = wire.AppendUint(append(dst, formatVersion, checkedDelete), d.Checked)
+	}
+	dst = wire.AppendUint(dst, d.Table)
 	for i := range d.Sensors {
 		dst = d.Sensors[i].Append(dst)
 	}
@@ -34,7 +42,11 @@ func (d *Deletion) Encode(dst []byte) []byte {
 // DecodeDeletion reads what Deletion.Encode wrote. The result shares no memory with it.
 func DecodeDeletion(command []byte) (*Deletion, error) {
 	in := wire.NewReader(command[2:])
-	d := &Deletion{Table: catalog.TableID(in.Uint())}
+	d := &Deletion{}
+	if command[1] == checkedDelete {
+		d.Checked = topology.Stamp(in.Uint())
+	}
+	d.Table = catalog.TableID(in.Uint())
 	for in.Len() > 0 {
 		d.Sensors = append(d.Sensors, ReadSensorTombstones(&in))
 	}

@@ -9,6 +9,8 @@ import (
 
 func TestFormatsAreAsPinned(t *testing.T) {
 	terms, readings := *wiretest.Sample[Terms](), *wiretest.Sample[[]backend.Reading]()
+	overwrite := Terms{Since: terms.Since, Checked: terms.Checked, Whole: true, Replaced: [][]byte{{0x26}}}
+	deletion := *wiretest.Sample[Deletion]()
 	var results []byte
 	result := wiretest.Sample[Result]()
 	for result.Status = range Outdated + 1 {
@@ -16,11 +18,14 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	}
 	wiretest.Pin(t,
 		wiretest.Constants(t, "flagMoves", "Append", "Done", "hasCount", "Undecided"),
-		wiretest.Encoded((*Adoption).Encode), wiretest.Encoded((*Change).Encode), wiretest.Encoded((*Deletion).Encode),
+		wiretest.Encoded((*Adoption).Encode), wiretest.Encoded((*Change).Encode),
+		wiretest.Bytes("command.Deletion", (&Deletion{Table: deletion.Table, Sensors: deletion.Sensors}).Encode(nil)),
+		wiretest.Bytes("checked delete", deletion.Encode(nil)),
 		wiretest.Encoded((*Eviction).Encode), wiretest.Encoded((*Reclamation).Encode), wiretest.Encoded((*Sealing).Encode),
 		wiretest.Encoded((*Staging).Encode), wiretest.Encoded((*Barring).Encode),
-		wiretest.Bytes("write", EncodeWrite(nil, terms, readings)),
-		wiretest.Bytes("backfill", EncodeBackfill(nil, terms, readings, readings)),
+		wiretest.Bytes("write", EncodeWrite(nil, overwrite, readings)),
+		wiretest.Bytes("backfill", EncodeBackfill(nil, overwrite, readings, readings)),
+		wiretest.Bytes("correction", EncodeBackfill(nil, terms, readings, readings)),
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
 		wiretest.Bytes("results", results),

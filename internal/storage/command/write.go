@@ -27,8 +27,45 @@ type Terms struct {
 	// Whole says that what comes after those stamps holds back all of a device's readings, or none.
 	// Without it, as in the logs of earlier releases, only the readings concerned are skipped.
 	Whole bool
-	// Deletion, if set, is a Delete that was worked out at Checked. It frees the times of some of the late readings.
-	Deletion []byte
+	// Replaced has Deletes that were worked out at Checked. They free the times of some of the late readings.
+	Replaced [][]byte
+	// Kept has Deletes that are never applied. Their windows hold the stored readings that the writer found
+	// at Checked, and left as they were. A device is held if one of those may have gone since.
+	Kept [][]byte
+	// PassesOverwrites says that Since concerns only the times that a DELETE has barred.
+	PassesOverwrites bool
+}
+
+// kind returns the earliest kind byte that can say all the terms.
+func (t *Terms) kind() byte {
+	switch {
+	case len(t.Replaced) > 1 || len(t.Kept) > 0 || t.PassesOverwrites:
+		return correction
+	case len(t.Replaced) == 1:
+		return overwrite
+	case t.Whole:
+		return wholeWrite
+	}
+	return byte(Write)
+}
+
+func appendDeletes(dst []byte, deletes [][]byte) []byte {
+	dst = wire.AppendUint(dst, len(deletes))
+	for _, encoded := range deletes {
+		dst = wire.AppendBytes(dst, encoded)
+	}
+	return dst
+}
+
+func readDeletes(in *wire.Reader, count int) (deletes [][]byte) {
+	for range count {
+		encoded := in.Bytes()
+		if len(encoded) < 2 {
+			in.Fail()
+		}
+		deletes = append(deletes, encoded)
+	}
+	return deletes
 }
 
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
@@ -43,16 +80,13 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 	var texts textList
 	texts.add(late)
 	texts.add(ahead)
-	kind := byte(Write)
-	if terms.Whole {
-		kind = wholeWrite
-	}
-	if terms.Deletion != nil {
-		kind = overwrite
-	}
+	kind := terms.kind()
 	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, kind), terms.Since), terms.Checked)
-	if kind == overwrite {
-		dst = wire.AppendBytes(dst, terms.Deletion)
+	switch kind {
+	case overwrite:
+		dst = wire.AppendBytes(dst, terms.Replaced[0])
+	case correction:
+		dst = appendDeletes(appendDeletes(wire.AppendBool(dst, terms.PassesOverwrites), terms.Replaced), terms.Kept)
 	}
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
@@ -123,10 +157,11 @@ func (e *Envelope) Reset(command []byte) error {
 	}
 	in := wire.NewReader(command[2:])
 	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] != byte(Write)
-	if command[1] == overwrite {
-		if e.Deletion = in.Bytes(); len(e.Deletion) < 2 {
-			in.Fail()
-		}
+	switch command[1] {
+	case overwrite:
+		e.Replaced = readDeletes(&in, 1)
+	case correction:
+		e.PassesOverwrites, e.Replaced, e.Kept = in.Bool(), readDeletes(&in, in.Count()), readDeletes(&in, in.Count())
 	}
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/router"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -30,6 +31,8 @@ type correctedSensor struct {
 type correctedReading struct {
 	reading
 	deleted topology.Stamp
+	// barred says that a DELETE has removed it, and not an overwrite.
+	barred bool
 }
 
 func (r *correctedReading) shownAt(stamp topology.Stamp) bool {
@@ -70,14 +73,9 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 	}
 	position := 0
 	held, overtaken := r.heldDevices(envelope)
-	if result.Overtaken = overtaken; envelope.Deletion != nil {
-		deletion, _ := command.DecodeDeletion(envelope.Deletion) // The router has just made it.
-		for _, named := range deletion.Sensors {
-			s := &r.contents[deviceNumber(named.Device)].corrected
-			held[named.Device] = held[named.Device] || max(s.deleted, s.filled) > envelope.Checked
-		}
-		deletion.Sensors = slices.DeleteFunc(deletion.Sensors, func(named command.SensorTombstones) bool { return held[named.Device] })
-		r.deleteCorrected(deletion.Encode(nil))
+	result.Overtaken = overtaken
+	for _, encoded := range envelope.Replaced {
+		r.addTombstones(sensorsOf(encoded), held)
 	}
 	for i, body := range bodies {
 		isLate := i == 0 && len(envelope.Late) > 0
@@ -114,7 +112,7 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
 			ever, left := s.newest()
 			deleted := slices.ContainsFunc(runs.Times, func(time int64) bool {
-				return (i == 0 && e.Since < e.Checked || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since)
+				return (i == 0 && e.Since < e.Checked || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since) && (!e.PassesOverwrites || s.isBarred(time))
 			})
 			overtaken = overtaken || deleted
 			filled := s.filled > e.Checked && (s.deleted > e.Checked || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return slices.Contains(runs.Times, r.time) }))
@@ -123,24 +121,74 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 			}
 		}
 	}
+	for _, named := range sensorsOf(e.Replaced...) {
+		s := r.correctedOf(named.Device)
+		held[named.Device] = held[named.Device] || max(s.deleted, s.filled) > e.Checked
+	}
+	for _, named := range sensorsOf(e.Kept...) {
+		held[named.Device] = held[named.Device] || r.correctedOf(named.Device).mayHaveLost(named, e.Checked)
+	}
 	return held, overtaken
 }
 
-func (r *storedRange) deleteCorrected(encoded []byte) command.Result {
+func (r *storedRange) correctedOf(device keys.Key) *correctedSensor {
+	return &r.contents[deviceNumber(device)].corrected
+}
+
+// sensorsOf decodes some Deletes that a router has just made.
+func sensorsOf(deletes ...[]byte) (all []command.SensorTombstones) {
+	for _, encoded := range deletes {
+		deletion, _ := command.DecodeDeletion(encoded)
+		all = append(all, deletion.Sensors...)
+	}
+	return all
+}
+
+func (s *correctedSensor) mayHaveLost(named command.SensorTombstones, since topology.Stamp) bool {
+	return slices.ContainsFunc(s.readings, func(r correctedReading) bool {
+		return s.deletedSince(r.time, since) && slices.ContainsFunc(named.Tombstones, func(t scan.Tombstone) bool { return t.From <= r.time && r.time <= t.To })
+	})
+}
+
+func (s *correctedSensor) isBarred(time int64) bool {
+	return slices.ContainsFunc(s.readings, func(r correctedReading) bool { return r.time == time && r.barred })
+}
+
+func (r *storedRange) deleteCorrected(encoded []byte) (result command.Result) {
 	deletion, err := command.DecodeDeletion(encoded)
 	if err != nil || slices.ContainsFunc(deletion.Sensors, func(s command.SensorTombstones) bool { return !r.span.Contains(s.Device) }) {
 		return command.Result{Status: command.OutOfSpan}
 	}
-	for _, named := range deletion.Sensors {
-		s := &r.contents[deviceNumber(named.Device)].corrected
+	held := map[keys.Key]bool{}
+	for i, named := range deletion.Sensors {
+		if s := r.correctedOf(named.Device); deletion.Checked != 0 && s.filled > deletion.Checked && s.mayHaveLost(named, deletion.Checked) {
+			held[named.Device], result.Held = true, append(result.Held, i)
+		}
+	}
+	r.addTombstones(deletion.Sensors, held)
+	return result
+}
+
+func (r *storedRange) addTombstones(sensors []command.SensorTombstones, held map[keys.Key]bool) {
+	for _, named := range sensors {
+		s := r.correctedOf(named.Device)
 		s.readings = slices.Clone(s.readings)
 		for _, t := range named.Tombstones {
-			if doomed := &s.readings[t.Layer]; doomed.deleted == 0 {
-				doomed.deleted, s.deleted = r.last, r.last
+			if doomed := &s.readings[t.Layer]; doomed.deleted == 0 && !held[named.Device] {
+				doomed.deleted, doomed.barred, s.deleted = r.last, t.Barred > 0, r.last
 			}
 		}
 	}
-	return command.Result{}
+}
+
+func (b *batch) Barred(catalog.TableID, int, int32, scan.Window) ([]scan.Window, error) {
+	var barred corrections.DeadTimes
+	for _, r := range b.contents[b.device].corrected.readings {
+		if r.barred {
+			barred = append(barred, scan.Window{From: r.time, To: r.time})
+		}
+	}
+	return barred.Joined(), nil
 }
 
 // correctedReadings returns what the view shows of the batch's sensor in a window, oldest first.
@@ -165,7 +213,7 @@ func (b *batch) Summarize(_ catalog.TableID, _ int, _ []int32, window scan.Windo
 func (b *batch) Tombstones(_ catalog.TableID, _ int, _ int32, windows []scan.Window, _ int64) (found []scan.Tombstone, _ error) {
 	for layer, r := range b.contents[b.device].corrected.readings {
 		if r.shownAt(b.read.Stamp) && slices.ContainsFunc(windows, func(w scan.Window) bool { return w.From <= r.time && r.time <= w.To }) {
-			found = append(found, scan.Tombstone{Layer: layer, Window: scan.Window{From: r.time, To: r.time}})
+			found = append(found, scan.Tombstone{Layer: layer, Barred: 1, Window: scan.Window{From: r.time, To: r.time}})
 		}
 	}
 	return found, nil
@@ -206,7 +254,11 @@ type corrector struct {
 func (c *simulation) startCorrecting() {
 	c.catalog.Tables["corrected"].StoresLate = c.setup.storesLate
 	client := &corrector{simulation: c, states: make([][deviceCount]sensorState, 1), settled: 1}
-	c.keepDoing(c.setup.writePause, client.correct)
+	if c.setup.rivals {
+		c.keepDoing(c.setup.writePause, client.contend)
+	} else {
+		c.keepDoing(c.setup.writePause, client.correct)
+	}
 	c.keepDoing(c.setup.readPause, client.check)
 }
 
@@ -237,6 +289,13 @@ func (c *corrector) correct() {
 		doomed = append(doomed, backend.Erasure{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{window}})
 	}
 	c.states = append(c.states, next)
+	if c.insist(kind, doomed, readings) {
+		c.settled = len(c.states)
+	}
+}
+
+// insist repeats a change, and reports whether that was acknowledged before the run's end.
+func (c *corrector) insist(kind string, doomed []backend.Erasure, readings []backend.Reading) bool {
 	for !c.windingDown {
 		s := c.anyServer()
 		err := c.call(s, func(ctx context.Context, r *router.Router) error {
@@ -244,11 +303,11 @@ func (c *corrector) correct() {
 		})
 		c.logf("%s %v through node %d: %v", kind, doomed, s.node.id, err)
 		if c.judge(err) == acknowledged {
-			c.settled = len(c.states)
 			c.report.Corrections++
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, doomed []backend.Erasure, readings []backend.Reading) (err error) {
@@ -261,7 +320,7 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed)
 		}
 	case "backfills":
-		stream := r.BackfillReadings(0)
+		stream := r.BackfillReadings(backend.WriteOptions{})
 		rejections, err = stream.Write(ctx, readings)
 		if err == nil {
 			err = stream.Finish(ctx)

@@ -11,3 +11,7 @@ func TestStoredLateReadings(t *testing.T) { runCorrections(t, true) }
 func runCorrections(t *testing.T, storesLate bool) {
 	playSeeds(t, 2, func(c *simulation) { c.setup.corrections, c.setup.storesLate = true, storesLate }, func(r Report) int { return r.Corrections })
 }
+
+func TestRivalCorrectionsEndAsInSomeOrder(t *testing.T) {
+	playSeeds(t, 2, func(c *simulation) { c.setup.corrections, c.setup.storesLate, c.setup.rivals = true, true, true }, func(r Report) int { return r.Corrections })
+}

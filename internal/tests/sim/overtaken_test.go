@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/router"
 	"shoal/internal/router/protocol"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -40,6 +41,9 @@ func (s *scene) mustAmend(kind string, from, to int64) {
 func (s *scene) overtake(kind string, lost bool, meanwhile func()) (err error) {
 	s.place(1, 1, 2, 3)
 	s.mustAmend("writes", 1, 3)
+	if kind == "deletes" {
+		s.mustAmend("writes", 5, 6)
+	}
 	s.mustAmend("writes", 100, 100)
 	if kind == "writes" {
 		s.mustAmend("deletes", 100, 100)
@@ -131,7 +135,7 @@ func TestALaterBatchBringsNoDeletedReadingsBack(t *testing.T) {
 						if stream == nil && kind == "writes" {
 							stream = r.StreamReadings(backend.WriteOptions{})
 						} else if stream == nil {
-							stream = r.BackfillReadings(0)
+							stream = r.BackfillReadings(backend.WriteOptions{})
 						}
 						_, err := stream.Write(ctx, []backend.Reading{{Table: correctedTable, Device: deviceKey(1), Sensor: sensorNames()[0], Time: time}})
 						return cmp.Or(err, stream.Finish(ctx))
@@ -149,6 +153,26 @@ func TestALaterBatchBringsNoDeletedReadingsBack(t *testing.T) {
 					s.failf("the overtaken batch got %v", err)
 				}
 				s.expectAmended(want)
+			}, func(s *setup) { s.keepers = 1 })
+		})
+	}
+}
+
+func TestNoChangeOfReadingsIsAcknowledgedBehindALock(t *testing.T) {
+	for _, kind := range []string{"writes", "backfills", "deletes"} {
+		t.Run(kind, func(t *testing.T) {
+			stage(t, 4, func(s *scene) {
+				err := s.overtake(kind, false, func() {
+					lock := func(next *catalog.Catalog) {
+						next.SetPending(lockHolder, &catalog.Pending{Locked: []catalog.TableID{correctedTable}})
+					}
+					if err := s.editCatalog(s.node(1).server, lock); err != nil {
+						s.failf("the lock got %v", err)
+					}
+				})
+				if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+					s.failf("the paused request got %v", err)
+				}
 			}, func(s *setup) { s.keepers = 1 })
 		})
 	}

@@ -100,6 +100,8 @@ type setup struct {
 	hubs bool
 	// corrections adds a client that deletes and backfills, and with storesLate also writes late readings and overwrites. No seed draws them.
 	corrections, storesLate bool
+	// rivals has that client send two changes of one device at once.
+	rivals bool
 	// locks adds a client that locks the table of rows. No seed draws it.
 	locks bool
 	// seals puts history in segments, and adds clients that seal, merge and delete those. restores adds one that has files adopted.

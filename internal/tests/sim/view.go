@@ -103,11 +103,6 @@ func (b *batch) Readings(table catalog.TableID, sensor int, _ int32, window scan
 	return err
 }
 
-// Barred leaves it to the client to send no late reading for a time that it has deleted.
-func (*batch) Barred(catalog.TableID, int, int32, scan.Window) ([]scan.Window, error) {
-	return nil, nil
-}
-
 // visible returns all of a sensor's readings, or else just the newest.
 func (b *batch) visible(sensor int, all bool) ([]reading, error) {
 	held := b.contents[b.device].sensors[sensor]

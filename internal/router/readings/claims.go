@@ -1,0 +1,158 @@
+package readings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+)
+
+// claimBytes is about how much of a device's claims one command takes.
+const claimBytes = 1 << 20
+
+// claim is some stored readings of a sensor that a write replaces or relies on. Its device is held if they change first.
+type claim struct {
+	table catalog.TableID
+	command.SensorTombstones
+}
+
+// claims are in the order of their devices.
+type claims []claim
+
+func (c claims) of(device keys.Key) claims {
+	c = c[sort.Search(len(c), func(i int) bool { return c[i].Device >= device }):]
+	return c[:sort.Search(len(c), func(i int) bool { return c[i].Device > device })]
+}
+
+func (c claims) size() (size int) {
+	for i := range c {
+		size += sensorBytes(&c[i].SensorTombstones)
+	}
+	return size
+}
+
+// including adds the time of a reading that follows all the earlier ones. Each sensor has one window.
+func (c claims) including(r *backend.Reading) claims {
+	if n := len(c) - 1; n >= 0 && c[n].Sensor == r.Sensor && c[n].Device == r.Device && c[n].table == r.Table {
+		c[n].Tombstones[0].To = r.Time
+		return c
+	}
+	window := scan.Tombstone{Window: scan.Window{From: r.Time, To: r.Time}}
+	return append(c, claim{r.Table, command.SensorTombstones{Device: r.Device, Sensor: r.Sensor, Tombstones: []scan.Tombstone{window}}})
+}
+
+// parts yields the claims, about claimBytes at a time.
+func (c claims) parts(yield func(claims) bool) {
+	for len(c) > 0 {
+		count := 0
+		for size := 0; count < len(c) && size < claimBytes; count++ {
+			size += c[count : count+1].size()
+		}
+		if !yield(c[:count]) {
+			return
+		}
+		c = c[count:]
+	}
+}
+
+// deletes returns a Delete command for each table.
+func (c claims) deletes() (encoded [][]byte) {
+	var all []command.Deletion
+	for _, one := range c {
+		i := slices.IndexFunc(all, func(d command.Deletion) bool { return d.Table == one.table })
+		if i < 0 {
+			i, all = len(all), append(all, command.Deletion{Table: one.table})
+		}
+		all[i].Sensors = append(all[i].Sensors, one.SensorTombstones)
+	}
+	for i := range all {
+		encoded = append(encoded, all[i].Encode(nil))
+	}
+	return encoded
+}
+
+// termsWith returns the terms of a command that makes some claims.
+func (b *backfills) termsWith(replaced, kept claims) command.Terms {
+	if !b.upgraded {
+		// A sensor with no tombstones loses nothing, and any correction of it holds its device.
+		for _, one := range kept {
+			one.Tombstones = nil
+			replaced = append(replaced, one)
+		}
+		kept = nil
+	}
+	terms := b.terms
+	terms.Replaced, terms.Kept = replaced.deletes(), kept.deletes()
+	return terms
+}
+
+var errNotUpgraded = sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
+	"until shoal upgrade finalize has run, a request can correct a device's readings in only one table, and only up to %d MiB of them", chunkBytes>>20)
+
+// keepToOneTable fits a round to a cluster below version.V6, where only an overwrite has claims, all in one
+// table, and is never staged. It holds the devices of other tables, and returns their readings.
+func (b *backfills) keepToOneTable(long []longDevice) (rest []backend.Reading, _ error) {
+	tables := map[keys.Key]catalog.TableID{}
+	for _, r := range b.overwriting {
+		if cmp.Or(tables[r.Device], r.Table) != r.Table {
+			return nil, errNotUpgraded
+		}
+		if tables[r.Device] = r.Table; r.Table != b.overwriting[0].Table {
+			b.held[r.Device] = true
+		}
+	}
+	if slices.ContainsFunc(long, func(l longDevice) bool { return tables[l.device] != 0 }) {
+		return nil, errNotUpgraded
+	}
+	b.kept = slices.DeleteFunc(b.kept, func(c claim) bool { return c.table != tables[c.Device] })
+	b.drop(func(r backend.Reading) bool {
+		if b.held[r.Device] {
+			rest = append(rest, r)
+		}
+		return b.held[r.Device]
+	})
+	return rest, nil
+}
+
+// locateOverwritten finds the tombstones for a round's overwrites, except those among unsent, which it sorts.
+func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.Snapshot, b *backfills, unsent []backend.Reading) error {
+	slices.SortFunc(unsent, compareForAppend)
+	snapshot.Stamp = b.terms.Checked
+	for _, table := range backend.TablesOf(nil, b.overwriting) {
+		var doomed []backend.Erasure
+		for _, r := range b.overwriting {
+			if _, waits := slices.BinarySearchFunc(unsent, r, compareForAppend); waits || r.Table != table {
+				continue
+			}
+			if n := len(doomed); n == 0 || doomed[n-1].Device != r.Device || doomed[n-1].Sensor != r.Sensor {
+				doomed = append(doomed, backend.Erasure{Device: r.Device, Sensor: r.Sensor})
+			}
+			last := &doomed[len(doomed)-1]
+			last.Windows = append(last.Windows, scan.Window{From: r.Time, To: r.Time})
+		}
+		if len(doomed) == 0 {
+			continue
+		}
+		found, err := s.writer.locate(ctx, snapshot, table, doomed)
+		if err != nil {
+			return err
+		}
+		for _, sensor := range found {
+			for i := range sensor.Tombstones {
+				sensor.Tombstones[i].Barred = 0
+			}
+			b.replaced = append(b.replaced, claim{table, sensor})
+		}
+	}
+	slices.SortStableFunc(b.replaced, func(x, y claim) int { return cmp.Compare(x.Device, y.Device) })
+	return nil
+}

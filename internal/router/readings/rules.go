@@ -1,0 +1,139 @@
+package readings
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/router/deadline"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+)
+
+// rules decide what becomes of a reading, given the stored ones. They serve both a write and the queries of its transaction.
+type rules struct {
+	tables *catalog.Catalog
+	// backfills is set in an admin's backfill, which fills any vacant time.
+	backfills bool
+}
+
+// fates is what becomes of some sorted readings. A repeat is in none of its lists.
+type fates struct {
+	// late holds those to save that are not newer than their sensor's newest, and ahead the others.
+	late, ahead []backend.Reading
+	// overwriting holds those of late that take the place of others.
+	overwriting []backend.Reading
+	rejected    []rejectedReading
+	// kept has the stored readings that repeats and conflicts have met, for the devices that are changed at one stamp.
+	kept claims
+	// mayRefill says that a DELETE may have freed one of the times to save.
+	mayRefill bool
+}
+
+// decide adds the fates of some sorted readings.
+func (f *fates) decide(by rules, sorted []backend.Reading, verdicts []verdict) {
+	var table catalog.TableID
+	var stores bool
+	for len(sorted) > 0 {
+		length, saved, kept := deviceLength(sorted), len(f.late)+len(f.ahead), len(f.kept)
+		for start, end := 0, 1; start < length; start, end = end, end+1 {
+			first := &sorted[start]
+			for end < length && sorted[end].Time == first.Time && sameSensor(&sorted[end], first) {
+				end++
+			}
+			if first.Table != table {
+				table, stores = first.Table, storesLate(by.tables, first.Table)
+			}
+			f.decideTime(sorted[start:end], verdicts[start:end], stores, by.backfills)
+		}
+		if saved = len(f.late) + len(f.ahead) - saved; saved == 0 || saved > backend.AtomicReadings {
+			f.kept = f.kept[:kept]
+		}
+		sorted, verdicts = sorted[length:], verdicts[length:]
+	}
+}
+
+// decideTime takes a request's readings for one time of a sensor. The last that overwrites counts, or else the first.
+// Those after it are compared with what the time then holds.
+func (f *fates) decideTime(rivals []backend.Reading, verdicts []verdict, storesLate, backfills bool) {
+	overwrites := false
+	for i := len(rivals) - 1; i >= 0 && storesLate && !overwrites; i-- {
+		if overwrites = rivals[i].Overwrites(); overwrites {
+			rivals, verdicts = rivals[i:], verdicts[i:]
+		}
+	}
+	first, saved := &rivals[0], true
+	switch v := verdicts[0]; {
+	case v == vacant:
+		f.ahead, f.mayRefill = append(f.ahead, *first), true
+	case v == otherValue && overwrites:
+		f.late, f.overwriting = append(f.late, *first), append(f.overwriting, *first)
+	case v == otherValue, v == sameValue:
+		f.kept, saved = f.kept.including(first), false
+	case backfills, overwrites, storesLate && v != barred:
+		f.late, f.mayRefill = append(f.late, *first), f.mayRefill || v == barred
+	default:
+		saved = false
+	}
+	for i, v := range verdicts {
+		switch r := &rivals[i]; {
+		case saved && !haveSameValue(first, r):
+			f.rejected = append(f.rejected, otherValue.reject(*r))
+		case !saved && v != sameValue:
+			f.rejected = append(f.rejected, v.reject(*r))
+		}
+	}
+}
+
+func haveSameValue(a, b *backend.Reading) bool {
+	if text, isText := a.Text(); isText {
+		return text == b.Detail.Text
+	}
+	return math.Float64bits(a.Value) == math.Float64bits(b.Value)
+}
+
+// reject gives the reason for a reading that is neither saved nor a repeat.
+func (v verdict) reject(r backend.Reading) rejectedReading {
+	if v == otherValue {
+		return rejectedReading{r, backend.RejectedConflict}
+	}
+	if v == barred {
+		backend.Reject(&r, backend.RejectedLate, "the sensor's readings of that time were deleted; use a backfill or ON CONFLICT DO UPDATE to put others there")
+	}
+	return rejectedReading{r, backend.RejectedLate}
+}
+
+// ForeseeReadings goes as far as a write's first check, as backend.Corrector describes.
+func (w *Writer) ForeseeReadings(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) ([]backend.Reading, error) {
+	s := readingStream{writer: w}
+	ctx = deadline.WithArrival(ctx, w.scheduler, len(readings) > largeReadings)
+	return foresee(snapshot, readings, func(terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
+		return s.checkVacant(ctx, terms, sorted)
+	})
+}
+
+// Foresee is ForeseeReadings for views that hold all the readings' devices.
+func Foresee(snapshot backend.Snapshot, readings []backend.Reading, views []scan.View) ([]backend.Reading, error) {
+	return foresee(snapshot, readings, func(terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
+		verdicts := make([]verdict, len(sorted))
+		result, err := Compare(command.EncodeWrite(nil, terms, sorted), views, nil)
+		return verdicts, cmp.Or(err, readVerdicts(result, verdicts))
+	})
+}
+
+func foresee(snapshot backend.Snapshot, readings []backend.Reading, check func(command.Terms, []backend.Reading) ([]verdict, error)) (_ []backend.Reading, err error) {
+	sorted, _ := setAside(readings, snapshot)
+	sortForAppend(sorted)
+	verdicts := make([]verdict, len(sorted))
+	if slices.ContainsFunc(sorted, func(r backend.Reading) bool { return r.Table < catalog.FirstPrivateID }) {
+		if verdicts, err = check(command.Terms{Checked: snapshot.Stamp}, sorted); err != nil {
+			return nil, err
+		}
+	}
+	var f fates
+	f.decide(rules{tables: snapshot.Catalog}, sorted, verdicts)
+	return append(f.late, f.ahead...), nil
+}
