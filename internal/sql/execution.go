@@ -84,6 +84,8 @@ type execution struct {
 	lastFetched map[string]int64
 	// changedCounters has those that the statement has begun to change.
 	changedCounters map[uint64]bool
+	// counterLocked is set once a lock has kept it from one.
+	counterLocked bool
 
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column
@@ -330,7 +332,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if s.usesTables && x.snapshot.Catalog != nil {
 		// The table that has taken such a one's name lacks the transaction's own writes.
 		t, stored := &x.session.transaction, x.snapshot.Catalog
-		if err := cmp.Or(backend.CheckTables(stored, t.Writes.Tables...), backend.CheckNames(t.named, stored, t.Writes.Tables...)); err != nil {
+		if err := cmp.Or(backend.CheckTables(stored, t.Writes.Tables...), backend.CheckNames(t.named, stored, t.Writes.Tables...), t.checkCounters(stored)); err != nil {
 			return "", err
 		}
 		t.named = stored

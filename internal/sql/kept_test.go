@@ -17,7 +17,6 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 )
 
 // keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.
@@ -178,8 +177,8 @@ type batchWatcher struct {
 	batches map[keys.Key]int
 }
 
-func (w batchWatcher) BackfillReadings(since topology.Stamp) backend.ReadingStream {
-	w.ReadingStream = w.Cluster.BackfillReadings(since)
+func (w batchWatcher) BackfillReadings(options backend.WriteOptions) backend.ReadingStream {
+	w.ReadingStream = w.Cluster.BackfillReadings(options)
 	return w
 }
 

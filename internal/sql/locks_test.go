@@ -325,3 +325,19 @@ func TestRenamingOrDroppingAColumnEndsTheWritesUnderWay(t *testing.T) {
 		}
 	}
 }
+
+func TestASequenceGivesOutNoValueAcrossItsRestart(t *testing.T) {
+	c := sqltest.New(t)
+	s, earlier, repeatable := c.Session(t), c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id serial); SELECT setval('t_id_seq', 50)")
+	earlier.Must("BEGIN; SELECT nextval('t_id_seq')")
+	repeatable.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE equipment")
+	s.Must("BEGIN; TRUNCATE t RESTART IDENTITY; INSERT INTO t DEFAULT VALUES")
+	expectToWait(t, c.Session(t), "SELECT setval('t_id_seq', 70)")
+	whileWaiting(t, c, "SELECT nextval('t_id_seq'); INSERT INTO t VALUES (lastval())", func() { s.Must("COMMIT") })
+	_, err := earlier.Run("INSERT INTO t VALUES (51)")
+	expectCode(t, err, sqlstate.Conflict)
+	_, err = repeatable.Run("SELECT setval('t_id_seq', 1000)")
+	expectCode(t, err, sqlstate.Conflict)
+	expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
+}

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
@@ -41,7 +42,7 @@ func (x *execution) allotment(function, name string) (*sequence.Allotment, error
 	}
 	owner, err := x.sequenceOwner(name)
 	if err == nil {
-		err = cmp.Or(x.authorize(catalog.WriteRole), x.checkWritable(function))
+		err = cmp.Or(x.authorize(catalog.WriteRole), x.checkWritable(function), x.admitCounter(owner.Sequence))
 	}
 	if err != nil {
 		return nil, err
@@ -51,6 +52,40 @@ func (x *execution) allotment(function, name string) (*sequence.Allotment, error
 	}
 	x.allotments[name] = x.session.engine.counters.Allot(x.config().Writer, owner)
 	return x.allotments[name], nil
+}
+
+// admitCounter fails if another transaction has locked a sequence's table, or has replaced it since the statement's snapshot.
+// That may give the sequence another counter.
+func (x *execution) admitCounter(s *catalog.Sequence) error {
+	t, stored := &x.session.transaction, x.session.newestCatalog()
+	if own := x.snapshot.Catalog; own != nil && own.Version > stored.Version {
+		stored = own
+	}
+	for table, column := range x.catalog.SequenceOwners() {
+		if column.Sequence.ID != s.ID || table.ID >= catalog.FirstPrivateID {
+			continue
+		}
+		if err := backend.AdmitWrite(x.ctx, stored, t.Pending.Holder(), table.ID); err != nil {
+			x.counterLocked = true
+			return err
+		}
+		if !slices.ContainsFunc(t.counters, func(used *catalog.Sequence) bool { return used.ID == s.ID }) {
+			t.counters = append(t.counters, s)
+		}
+	}
+	return nil
+}
+
+// checkCounters fails if a stored catalog has restarted a sequence that the transaction has used, and so gives its values out again.
+func (t *transaction) checkCounters(stored *catalog.Catalog) error {
+	for _, used := range t.counters {
+		if now := stored.SequenceOwner(used.Name); now != nil && now.Sequence.LastingID() == used.LastingID() && now.Sequence.ID != used.ID {
+			err := sqlstate.Errorf(sqlstate.Conflict, "sequence %q was restarted after the transaction had used it", used.Name)
+			err.Hint = sqlstate.RetryHint
+			return err
+		}
+	}
+	return nil
 }
 
 // listedRows returns the length of an INSERT's VALUES list, or 0.

@@ -51,6 +51,8 @@ type transaction struct {
 	rigid bool
 	// read lists the stored tables that its statements have read.
 	read []catalog.TableID
+	// counters lists the sequences of stored tables that it has drawn from or set.
+	counters []*catalog.Sequence
 	// sink is that of its last statement.
 	sink Sink
 	commit.Work

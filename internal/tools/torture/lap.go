@@ -92,7 +92,7 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_probes " + likeReadings,
 		"CREATE TABLE torture_archive " + likeReadings,
 		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
-		"CREATE TABLE torture_late " + likeReadings + " WITH (late_readings = 'store')",
+		"CREATE TABLE torture_late " + likeReadings + storingLate,
 		fmt.Sprintf("CREATE TABLE torture_fleeting %s WITH (retention = '%g seconds')", likeReadings, fleetingRetention.Seconds()),
 		createRollup,
 		"CREATE TABLE torture_kinds (plant text, line text, device text, kind text, PRIMARY KEY (plant, line, device))",
@@ -166,6 +166,7 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofQuality) })
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofOverlap) })
 	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofRetention, (*story).ofLateCommit) })
+	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofRivals, (*story).ofLock) })
 	start(1, time.Second, l.fillLogs)
 	start(2, 200*time.Millisecond, l.writeWanderer)
 	start(1, 100*time.Millisecond, l.readWanderer)

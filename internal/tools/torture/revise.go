@@ -304,5 +304,5 @@ func (r *revision) overwrite(ctx context.Context) {
 			readings = append(readings, model.Reading{Position: position, Value: r.drawValue()})
 		}
 	}
-	r.carryOut(ctx, "overwrites", readings, r.statement(ctx, r.batch(readings).insert+" ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value"))
+	r.carryOut(ctx, "overwrites", readings, r.statement(ctx, r.batch(readings).insert+overwriting))
 }
