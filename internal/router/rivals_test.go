@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 
@@ -209,6 +210,11 @@ func TestADeleteTakesTheReadingsThatAreCorrectedWhileItRuns(t *testing.T) {
 		r.expect(want[1])
 		r.reset()
 	}
+	run(t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'other', 'a', 'epoch', 5)", correction("b", 5))
+	r.meanwhile = []string{correction("b", 0)}
+	_, err := r.session.Run("DELETE FROM readings WHERE value = (SELECT max(value) FROM readings)")
+	r.expectCode(err, sqlstate.OutcomeUnknown)
+	r.expect("a=0 b=0 t=0")
 }
 
 func TestMovingRejectedReadingsObeysOthersLocks(t *testing.T) {
@@ -234,4 +240,16 @@ func TestAMoveBringsNoDeletedRejectedReadingBack(t *testing.T) {
 	r.beforeBackfill = []string{"DELETE FROM rejected_readings"}
 	r.session.Must("SELECT shoal.backfill('rejected_readings', 'true')")
 	expect(t, r.rival, "SELECT count(*) FROM rejected_readings", "[0]")
+}
+
+func TestAnyNaNRepeatsAnother(t *testing.T) {
+	r := newRivalry(t)
+	for _, late := range []string{"store", "reject"} {
+		run(t, r.rival, "ALTER TABLE readings SET (late_readings = '"+late+"')")
+		for _, bits := range []uint64{0x7ff8 << 48, 0xfff8 << 48} {
+			_, err := r.rival.Exec(t.Context(), "INSERT INTO readings VALUES ('p', 'l', 'd', $1, 'epoch', $2), ('p', 'l', 'd', $1, 'epoch', 'NaN')", late, math.Float64frombits(bits))
+			r.expectCode(err, "")
+		}
+	}
+	r.expect("a=0 b=0 reject=NaN store=NaN t=0")
 }

@@ -9,6 +9,8 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/load"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 )
@@ -42,7 +44,7 @@ func (c *change) deleteReadings(x *execution) error {
 	err := c.deleteMatches(x, &d)
 	for range maxDeleteRounds {
 		left, again := errors.AsType[backend.CorrectedError](err)
-		if !again {
+		if !again || x.rows > 0 && c.consultsReadings() {
 			break
 		}
 		d.corrected = left.Devices
@@ -62,6 +64,17 @@ func (c *change) deleteReadings(x *execution) error {
 			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows, d.sensors, c.Table.Name)})
 	}
 	return err
+}
+
+// consultsReadings reports whether a DELETE's condition reads any. What it has deleted could then make it match others.
+func (c *change) consultsReadings() bool {
+	scans := 0
+	plan.Visitor{Node: func(n plan.Node) {
+		if scan, ok := n.(*plan.Scan); ok && scan.Table.Kind == catalog.SeriesTable {
+			scans++
+		}
+	}}.WalkNode(c.query.logical)
+	return scans > 1
 }
 
 // deleteMatches is one round of deleteReadings.

@@ -86,7 +86,7 @@ func (t *transaction) checkUnread(removed []*catalog.Table) error {
 // shareMode is PostgreSQL's number for the weakest mode of LOCK TABLE that keeps writers out.
 const shareMode = 5
 
-// planLock plans a LOCK TABLE, which takes the locks that a TRUNCATE would.
+// planLock plans a LOCK TABLE, which takes the locks that a TRUNCATE of the tables and their companions would.
 func (p *planner) planLock(node *pg.LockStmt) error {
 	if node.Mode < shareMode || node.Nowait {
 		return sqlstate.NotSupported("LOCK TABLE with NOWAIT, or in a mode that lets others write,")
@@ -104,8 +104,14 @@ func (x *execution) lockAsFor(u *truncation) (err error) {
 	case t.snapshot.Catalog != nil:
 		return sqlstate.NotSupported("LOCK TABLE above READ COMMITTED")
 	}
-	before := t.Definitions
-	if err := u.run(x, "LOCK TABLE"); err != nil {
+	before, whole := t.Definitions, *u
+	whole.readings = nil
+	for _, name := range u.readings {
+		for _, member := range x.catalog.Family(x.catalog.Tables[name]) {
+			whole.readings = append(whole.readings, member.Name)
+		}
+	}
+	if err := whole.run(x, "LOCK TABLE"); err != nil {
 		return err
 	}
 	t.Definitions = before

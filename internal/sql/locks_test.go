@@ -341,3 +341,15 @@ func TestASequenceGivesOutNoValueAcrossItsRestart(t *testing.T) {
 	expectCode(t, err, sqlstate.Conflict)
 	expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
 }
+
+func TestALockOnReadingsCoversTheirCompanions(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	const aText = "INSERT INTO text_readings VALUES ('p', 'l', 'd', 's', now(), 'on')"
+	s.Must("BEGIN; LOCK readings")
+	for _, write := range []string{aText, "DELETE FROM rejected_readings", "DELETE FROM rejected_text_readings"} {
+		expectToWait(t, other, write)
+	}
+	s.Must(aText + "; COMMIT")
+	expect(t, other, "SELECT count(*) FROM text_readings", "1")
+}

@@ -70,8 +70,11 @@ func (x *execution) Define(text string) error {
 func (c *change) checkRollupsFollow(x *execution) error {
 	cutoff := x.snapshot.Cutoff(c.Table.ID)
 	for i := 0; cutoff != catalog.NoCutoff && i < len(c.Hidden); i++ {
+		// A longer retention would show again the buckets that the roll-up's own only hides.
+		shown := x.snapshot
+		x.snapshot = unhide(shown, x.catalog.FrozenTable(c.Hidden[i].Rollup).ID)
 		earliest, err := x.queryRow(c.Hidden[i].Query)
-		if err != nil {
+		if x.snapshot = shown; err != nil {
 			return err
 		}
 		if earliest != nil && earliest[0].Int() < cutoff {

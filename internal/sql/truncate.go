@@ -9,6 +9,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -64,13 +65,32 @@ func (u *truncation) run(x *execution, command string) error {
 		return err
 	}
 	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}
+	before := plan.Map(u.readings, func(name string) *catalog.Table { return x.catalog.Tables[name] })
 	err := x.editCatalog(func(c *catalog.Catalog) error {
 		clear(stored)
 		maps.Copy(stored, t.Emptied)
 		return u.edit(c, stored)
 	})
-	if err == nil && t.Catalog != nil {
+	if err != nil {
+		return err
+	}
+	if t.Catalog != nil {
 		t.Emptied = stored
+	}
+	if u.cascades || len(before) == 0 || t.snapshot.Catalog == nil {
+		return nil
+	}
+	return x.checkFrozenSince(before)
+}
+
+// checkFrozenSince refuses to empty, without CASCADE, the buckets that a roll-up has frozen since the transaction's snapshot.
+// It follows the locking of the tables, which stops the freezing.
+func (x *execution) checkFrozenSince(emptied []*catalog.Table) error {
+	newest, err := x.config().Reader.Snapshot(x.ctx)
+	for i := 0; i < len(emptied) && err == nil; i++ {
+		if stored := newest.Catalog.TableByID(emptied[i].ID); stored != nil {
+			err = define.Truncate(newest.Catalog.Clone(), stored.Name, false)
+		}
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"maps"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/builtin"
@@ -17,10 +18,7 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 	if err != nil {
 		return err
 	}
-	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
-		snapshot.Catalog = new(*snapshot.Catalog)
-		snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}
-	}
+	snapshot = unhide(snapshot, id)
 	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: snapshot, Memory: &s.entry.Memory}
 	return query.Run(ctx, &env, func(rows [][]types.Value) error {
 		for _, row := range rows {
@@ -30,4 +28,14 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 		}
 		return nil
 	})
+}
+
+// unhide returns a snapshot that shows all of a table that has not been freed.
+func unhide(snapshot backend.Snapshot, id catalog.TableID) backend.Snapshot {
+	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
+		snapshot.Catalog = new(*snapshot.Catalog)
+		snapshot.Catalog.Retentions = maps.Clone(snapshot.Catalog.Retentions)
+		snapshot.Catalog.Retentions[id] = catalog.Retention{Freed: retention.Freed}
+	}
+	return snapshot
 }

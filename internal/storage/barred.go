@@ -45,14 +45,6 @@ func (a *appender) applyBarring(stamp topology.Stamp, encoded []byte) (command.R
 	return status(command.Done), nil
 }
 
-// barWhole makes the tombstones of one run of readings bar all of it, however its layers share it.
-func barWhole(run []scan.Tombstone) {
-	first := slices.MinFunc(run, func(a, b scan.Tombstone) int { return cmp.Compare(a.FirstDeleted(), b.FirstDeleted()) }).FirstDeleted()
-	for i := range run {
-		run[i].Barred = run[i].To - first + 1
-	}
-}
-
 func (b *batch) Barred(table catalog.TableID, sensor int, device int32, window scan.Window) ([]scan.Window, error) {
 	name := b.Sensors(table)[sensor]
 	row, _, err := b.layerCorrections(target{table: table, sensor: name}, b.slot(device))

@@ -39,7 +39,7 @@ func TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	appendReadings(r, 1, steady(deviceA, epoch, 100))
 	apply(r, 2, unbarredDeletion(r, sensorA, 1, nthReadings(40, 49)))
-	terms := command.Terms{Since: 2, Checked: 2, Whole: true, Deletion: unbarredDeletion(r, sensorA, 2, nthReadings(70, 71))}
+	terms := command.Terms{Since: 2, Checked: 2, Whole: true, Replaced: [][]byte{unbarredDeletion(r, sensorA, 2, nthReadings(70, 71))}}
 	apply(r, 3, command.EncodeBackfill(nil, terms, steady(deviceA, nthReadings(70, 71).From, 2), nil))
 	want := []scan.Window{{From: nthReadings(39, 49).From + 1, To: nthReadings(39, 49).To}}
 	if got := barredAt(r, 3); !slices.Equal(got, want) {

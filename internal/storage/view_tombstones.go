@@ -57,9 +57,6 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 		err.Hint = "Delete whole stretches of its time, or let a retention expire them."
 		return nil, err
 	}
-	if len(windows) == 1 && len(tombstones) > 1 {
-		barWhole(tombstones)
-	}
 	return tombstones, nil
 }
 

@@ -24,6 +24,8 @@ type Ticket struct {
 	Number   uint64
 	// Taken is the request's age at its first attempt.
 	Taken time.Duration
+	// Conflicts counts the attempts that found its rows changed.
+	Conflicts int
 	// Queued means that ranges may be keeping rows for it.
 	Queued bool
 }

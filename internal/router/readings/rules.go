@@ -92,7 +92,12 @@ func haveSameValue(a, b *backend.Reading) bool {
 	if text, isText := a.Text(); isText {
 		return text == b.Detail.Text
 	}
-	return math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	return sameNumber(a.Value, b.Value)
+}
+
+// sameNumber tells 0 from -0, as a query's result does, but no NaN from another.
+func sameNumber(a, b float64) bool {
+	return math.Float64bits(a) == math.Float64bits(b) || math.IsNaN(a) && math.IsNaN(b)
 }
 
 // reject gives the reason for a reading that is neither saved nor a repeat.

@@ -222,7 +222,7 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 				break
 			}
 			if found {
-				same := math.Float64bits(stored[i]) == math.Float64bits(c.runs.Values[next])
+				same := sameNumber(stored[i], c.runs.Values[next])
 				if c.envelope.HoldsText(named.Table) {
 					c.texts, failure = batch.Texts(named.Table, sensor, device, stored[i:i+1], c.texts[:0])
 					if failure != nil {

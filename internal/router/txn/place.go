@@ -22,6 +22,8 @@ const (
 	// queueAfter is how long after its first attempt a commit that has met a rival keeps a place in its rows' queues.
 	// Until then it races for them, which gets more commits through a busy row.
 	queueAfter = 100 * time.Millisecond
+	// largeRaces is how often a large commit loses that race first. Its places hold up many rows, and for long.
+	largeRaces = 3
 	// maxSeniority is the most of a commit's lifetime that its request's age uses up.
 	maxSeniority = 4 * time.Second
 )
@@ -55,7 +57,7 @@ func (c *commit) newID() command.RequestID {
 // keepsPlace reports whether the next command is to take a place in its rows' queues.
 func (c *commit) keepsPlace(ctx context.Context) bool {
 	request := backend.TimesheetOf(ctx)
-	if !c.large && request.Contended.Load() && request.Age()-c.ticket.Taken >= queueAfter {
+	if !c.large && request.Contended.Load() && request.Age()-c.ticket.Taken >= queueAfter || c.large && c.ticket.Conflicts >= largeRaces {
 		c.ticket.Queued = true
 	}
 	return c.ticket.Queued
@@ -64,6 +66,7 @@ func (c *commit) keepsPlace(ctx context.Context) bool {
 // keepOrLeave follows the commit's last attempt. Only a conflict, which the caller may answer with another commit, keeps its places.
 func (c *commit) keepOrLeave(err error) {
 	if conflict, lost := errors.AsType[*backend.ConflictError](err); lost {
+		c.ticket.Conflicts++
 		c.tickets.Store(slices.Min(c.tables), c.ticket)
 		conflict.GiveUp = func() {
 			c.tickets.Delete(slices.Min(c.tables))

@@ -362,7 +362,6 @@ func TestACommitKeepsItsPlaceAcrossAnotherOfItsRequest(t *testing.T) {
 	})
 }
 
-// This is a known issue, so the test is expected to fail. A large commit keeps no place, so its busy row has changed again by each next attempt.
 func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
 	starved := false
 	stage(t, 3, func(s *scene) {
@@ -404,9 +403,8 @@ func TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows(t *testing.T) {
 		}
 	})
 	if starved {
-		t.Skip("expected to fail: it got through only once the writer had stopped")
+		t.Error("it got through only once the writer had stopped")
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 func TestALargeCommitKeepsItsRankAfterAConflict(t *testing.T) {
