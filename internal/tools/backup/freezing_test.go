@@ -68,17 +68,22 @@ func checkFreezing(t *testing.T, random *rand.Rand) {
 	for round := range 5 {
 		n, forgotten := c.Node(0), later()
 		f := &forgottenSteps{n.Router(), n.Router(), n.Meta(), n.Meta().Catalog().Clone(), random}
-		giveUp(f.catalog, forgotten)
+		sameCut, cuts := random.IntN(3) == 0, []time.Time{forgotten}
+		if !sameCut {
+			cuts = append(cuts, forgotten.Add(100*time.Minute))
+		}
 		freezer, err := rollup.Freezer{Reader: f, Writer: f, Schema: f}, error(nil)
-		for taken := true; taken; {
-			taken, err = freezer.Step(t.Context(), f.catalog.FrozenTable("v"))
+		for _, cut := range cuts {
+			giveUp(f.catalog, cut)
+			for taken := err == nil; taken; {
+				taken, err = freezer.Step(t.Context(), f.catalog.FrozenTable("v"))
+			}
 		}
 		if round%2 == 0 {
 			dir := backUp(t, c)
 			c = nodetest.Start(t, 1)
 			mustRestore(t, c, dir)
 		}
-		sameCut := random.IntN(3) == 0
 		if freed = later(); sameCut {
 			freed = forgotten
 		}
