@@ -2,8 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
@@ -22,7 +19,6 @@ import (
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
 	"shoal/internal/tools/naming"
-	"shoal/internal/tools/parquetcsv"
 )
 
 type importFlags struct {
@@ -57,11 +53,15 @@ names the flag that settles it. It exits with 1 if anything was not saved.`,
 	flags.StringToStringVar(&f.Columns, "column", nil, "COLUMN=HEADING, where the file has another name for a column")
 	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC, Europe/Berlin, or +02:00 for two hours east of UTC")
+	// --override-zone loads a file that is wrong about its own zone; that has no gain to measure. It is off because the times of a file that is
+	// right would be moved by hours. Turn it on when a refusal names it and you know the clock. See journal/bugs/import-passed-a-heading-of-another-zone.md.
+	flags.BoolVar(&f.OverrideZone, "override-zone", false, "go by --time-zone even where a heading, a unit or Parquet's time of day names another zone")
 	flags.StringVar(&f.DateOrder, "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
 	flags.StringVar(&f.RepeatedHour, "repeated-hour", "", "first, second or both, for times that the clocks show twice, if the order of the rows does not say")
 	flags.StringVar(&f.Epoch, "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
 	flags.StringVar(&f.Mixed, "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
 	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes the statuses have, in place of the table's quality_codes")
+	flags.StringVar(&f.BlankRows, "blank-rows", "", "keep, as rows of nulls, or skip: what to do with rows that have no value, in a table that holds no readings")
 	flags.IntVar(&f.HeaderLine, "header-line", 0, "line of the header; all above it is left out")
 	// These two load a file that has rows which are no data; that has no gain to measure. They are off because the readings below a second
 	// header or a title may be of other sensors. Turn one on when a refusal names it and the file is one table. See journal/import-one-table.md.
@@ -93,6 +93,7 @@ func (f *importFlags) parse() (err error) {
 	for _, choice := range [][3]string{
 		{"date-order", f.DateOrder, "dmy, mdy, ymd"}, {"repeated-hour", f.RepeatedHour, "first, second, both"}, {"epoch", f.Epoch, "unix, windows"},
 		{"mixed-sensors", f.Mixed, "split, text"}, {"quality-codes", string(f.QualityCodes), "da, ua"}, {"decimal", f.decimal, "point, comma"},
+		{"blank-rows", f.BlankRows, "keep, skip"},
 	} {
 		if choice[1] != "" && !slices.Contains(strings.Split(choice[2], ", "), choice[1]) {
 			return fmt.Errorf("--%s is one of %s, not %q", choice[0], choice[2], choice[1])
@@ -154,6 +155,8 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, rejectedIn)
 	case err == nil && report.Rejected > 0:
 		return fmt.Errorf(someRejected, rejectedIn)
+	case err == nil && report.RejectedStatuses > 0:
+		return fmt.Errorf("%d statuses were not saved beside their readings; they are kept among the rejected text readings, with the reasons", report.RejectedStatuses)
 	case err == nil && report.Malformed > 0:
 		return errors.New("some of the input could not be read; the rest was saved")
 	}
@@ -176,35 +179,12 @@ func importFile(ctx context.Context, loader *importer.Importer, path string) err
 		size = info.Size()
 	}
 	content := bufio.NewReader(file)
-	var text io.Reader = content
-	if start, _ := content.Peek(len(parquetcsv.Magic) + 1); bytes.HasPrefix(start, []byte(parquetcsv.Magic)) && !unicode.IsPrint(rune(start[len(start)-1])) {
-		isBinary, err := loader.BinaryHeadings(ctx)
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		reader, writer := io.Pipe()
-		defer reader.Close()
-		// Its numbers have types, so their mark must not be guessed from its strings.
-		defer func(given byte) { loader.Options.Decimal = given }(loader.Options.Decimal)
-		loader.Options.Decimal = cmp.Or(loader.Options.Decimal, '.')
-		go func(size int64, o importer.Options) {
-			writer.CloseWithError(copyParquet(writer, file, content, size, &o, isBinary))
-		}(size, loader.Options)
-		text, size = reader, -1
+	if importer.IsParquet(content) && size >= 0 {
+		bar := newProgressBar(path, -1, true)
+		defer bar.Close()
+		return loader.LoadParquet(ctx, path, io.NewSectionReader(file, 0, size), bar)
 	}
 	bar := newProgressBar(path, size, true)
 	defer bar.Close()
-	return loader.Load(ctx, path, io.TeeReader(text, bar))
-}
-
-// copyParquet writes a file as CSV. Parquet is read from its end, so a pipe, whose size is -1, is first held in memory.
-func copyParquet(output io.Writer, file io.ReaderAt, content io.Reader, size int64, o *importer.Options, isBinary func(string) bool) error {
-	if size < 0 {
-		all, err := io.ReadAll(content)
-		if err != nil {
-			return err
-		}
-		file, size = bytes.NewReader(all), int64(len(all))
-	}
-	return parquetcsv.Copy(output, file, size, o.Decimal, o.Ignore, isBinary)
+	return loader.Load(ctx, path, io.TeeReader(content, bar))
 }

@@ -30,8 +30,7 @@ import (
 const blockBytes, mostBlocks = 1 << 20, 16
 
 // openText returns a file as UTF-8, and the whole lines of its start.
-func openText(file io.Reader, from encoding.Encoding) (_ io.Reader, sample []byte, err error) {
-	raw := bufio.NewReader(file)
+func openText(raw *bufio.Reader, from encoding.Encoding) (file io.Reader, sample []byte, err error) {
 	if magic, _ := raw.Peek(2); string(magic) != "\x1f\x8b" {
 		file = raw
 	} else if file, err = gzip.NewReader(raw); err != nil {
@@ -41,6 +40,11 @@ func openText(file io.Reader, from encoding.Encoding) (_ io.Reader, sample []byt
 	if sample, _ = text.Peek(blockBytes); bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
 		text = bufio.NewReaderSize(macLines{text}, blockBytes)
 	}
+	return peekSample(text)
+}
+
+// peekSample returns some text again, and the whole lines of its start.
+func peekSample(text *bufio.Reader) (_ io.Reader, sample []byte, err error) {
 	if sample, err = text.Peek(blockBytes); errors.Is(err, io.EOF) {
 		return text, sample, nil
 	}
@@ -157,11 +161,15 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 	now := time.Now().UnixMicro()
 	return im.loadBlocks(ctx, text, lineproto.WholeEntries, mostBlocks, func(b *block) {
 		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.Options.Precision, Now: now})
-		for _, bad := range batch.FirstMalformed {
+		for _, bad := range slices.Concat(batch.FirstMalformed, batch.FirstDeferred) {
 			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
 		}
-		b.Malformed = int64(batch.Malformed)
+		b.Malformed = int64(batch.Malformed + len(batch.Deferred))
 		for _, from := range batch.Readings {
+			if batch.Untimed > 0 && from.Time == now {
+				b.report(b.linesBefore+int(from.Line), ambiguous("the line has no time, and that of the import is not its reading's; add one, or post live readings to /write"))
+				return
+			}
 			plant, line, device := from.Device.Names()
 			to := reading{table: im.definitions[from.Table].Name, sensor: client.Sensor{plant, line, device, from.Sensor}, when: moment{at: from.Time}, number: from.Value}
 			if from.Detail != nil {

@@ -1,5 +1,7 @@
 package importer
 
+import "github.com/cockroachdb/pebble/v2/vfs"
+
 // HoldAtMost makes the importer spool early.
 func (im *Importer) HoldAtMost(bytes int) { im.heldBytes = bytes }
 
@@ -10,3 +12,6 @@ func (im *Importer) Held() (bytes int) {
 	}
 	return bytes
 }
+
+// UseDisk sets where the importer keeps its temporary files.
+func (im *Importer) UseDisk(disk vfs.FS) { im.disk = disk }

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"shoal/internal/tools/parquetcsv"
 )
 
 // maxTitleRows is how far down a file its header may be, and maxUnitRows how many rows of units may follow it.
@@ -24,6 +26,7 @@ var (
 type candidate struct {
 	*row
 	delimiter byte
+	kinds     []parquetcsv.Kind
 	// score counts the columns that it names. Of readings, it is 2 if it names the times, 1 if it only stands above
 	// some, and 0 if it names times that are not there.
 	score int
@@ -62,7 +65,7 @@ func sampleRows(sample string, delimiter byte, fromLine, most int) (rows []*row)
 // headerOfRows chooses the row that names the most of a table's columns.
 func (o *Options) headerOfRows(rows []*row, columns []string) (best *candidate) {
 	for _, r := range rows {
-		c := &candidate{row: r, time: -1, score: count(columns, func(column string) bool { return matches(r.cells, cmp.Or(o.Columns[column], column)) != nil })}
+		c := &candidate{row: r, time: -1, score: o.namedColumns(r, columns)}
 		if c.score > 0 && (o.HeaderLine == 0 || r.line == o.HeaderLine) && (best == nil || byMerit(c, best) > 0) {
 			if best != nil && sharedHeadings(best.cells, c.cells) >= 2 {
 				c.err = errDataAbove(best.line, c.line)
@@ -73,8 +76,18 @@ func (o *Options) headerOfRows(rows []*row, columns []string) (best *candidate) 
 	return best
 }
 
+// namedColumns counts those of a table's columns that a row has headings for.
+func (o *Options) namedColumns(r *row, columns []string) int {
+	return count(columns, func(column string) bool { return matches(r.cells, cmp.Or(o.Columns[column], column)) != nil })
+}
+
 func errDataAbove(line, header int) error {
 	return fmt.Errorf("line %d belongs to another table than the header at line %d; cut the file there, and import each part, or give --header-line %[2]d to leave out all above it", line, header)
+}
+
+// timeHeading returns the heading that the flags give for the times of a table of readings, if any.
+func (o *Options) timeHeading(columns []string) string {
+	return cmp.Or(append([]string{o.Columns[columns[timeColumn]]}, o.TimeColumns...)...)
 }
 
 // headerOfReadings chooses among the rows that stand above the first times. One that names them comes first.

@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"shoal/internal/tools/importer"
@@ -144,4 +145,40 @@ func TestRowNumbersAreNoSensor(t *testing.T) {
 			reading{heading + ",Time,Tag,Value\n" + "1,1710324000,v,1\n2,1710324001,v,0\n", "v=1", nil})
 	}
 	expect(t, "", append(cases, reading{"#,Wann,v\n1,2024-03-13,5\n7,2024-03-14,6\n", "!--column ts=", nil}, reading{"Time,Index\n2024-03-13,5\n2024-03-14,6\n", "Index=5; Index=6", nil})...)
+}
+
+func TestAHeadingsZoneIsCheckedAtEveryTime(t *testing.T) {
+	const july = ";v\n2024-07-01 10:00;1\n"
+	berlin := inZone("Europe/Berlin")
+	overriding := func(o *importer.Options) {
+		berlin(o)
+		o.OverrideZone = true
+	}
+	var cases []reading
+	for _, heading := range []string{
+		"Time (UTC+1)", "UTC Time", "TimestampUTC", "utctime", "time_utc", "Time (EST)", "Time EST", "Time (CST)", "Zeit [MEZ]", "Time (+01:00)", "Time (UTC−2)", "Time (Z)",
+		"Time [America/Chicago]", "Time (America/New_York)", "Time (Etc/GMT+2)", "Time (UTC time)",
+	} {
+		cases = append(cases, reading{heading + july, "!another zone", berlin}, reading{heading + july, "v 08:00=1", overriding})
+	}
+	for _, heading := range []string{"Time (UTC+2)", "Time (CET/CEST)", "Time [Europe/Paris]", "Time (local)", "Time (factory)", "Time (dd/mm/yyyy hh:mm)", "Time (YYYY-MM-DD)", "Time (0-24)"} {
+		cases = append(cases, reading{heading + july, "v 08:00=1", berlin})
+	}
+	expect(t, " HH24:MI", append(cases,
+		reading{"Time (UTC)" + july, "!--time-zone UTC", inZone("Europe/London")},
+		reading{"Time (PDT)" + july, "!--time-zone -07", berlin},
+		reading{"Time (PDT)" + july, "v 17:00=1", inZone("-07")},
+		reading{"Time (CET)" + july, "v 08:00=1", inZone("CET")},
+		reading{"Time (IST)" + july, "v 04:30=1", inZone("Asia/Kolkata")},
+		reading{"Time (CST)" + july, "v 16:00=1", inZone("-06:00")},
+		reading{"Time;v\nUTC;bar\n2024-07-01 10:00;1\n", "!another zone", berlin},
+		reading{"Time (UTC+1);v\n2024-01-01 10:00;1\n2024-07-01 10:00;1\n", "!line 3", berlin},
+		reading{"Time (UTC);v\n2024-01-01 10:00Z;1\n2024-07-01 10:00;1\n", "!line 3", berlin},
+		reading{"Time (UTC+2);v\n2024-10-27 02:30;1\n", "v 00:30=1", berlin},
+	)...)
+	options := importer.Options{Table: "events", Columns: map[string]string{"at": "At (UTC)"}}
+	berlin(&options)
+	if report, err := load(t, start(t, "CREATE TABLE events (at timestamptz, v int)"), "At (UTC)"+july, options); !strings.Contains(fmt.Sprint(err), "another zone") {
+		t.Errorf("a table of rows: %+v, %v", report, err)
+	}
 }

@@ -7,11 +7,11 @@ import (
 	"math"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/snappy"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/spool"
 	"shoal/internal/tools/client"
 )
 
@@ -65,8 +65,11 @@ type series struct {
 	data    []byte
 	// hours holds the readings whose times only their order can settle.
 	hours []*repeatedHour
+	// file is the number of the last that had a reading. Its times are in seen, and its hours start at firstHour.
+	file, firstHour int
+	seen            stretch
 	// last is the time of the last reading. isUnordered says that some reading was older than the one before it.
-	last        moment
+	last        int64
 	isUnordered bool
 	// next is the series that came after it in the file, as it tends to again. That is cheaper to try than the map.
 	next *series
@@ -83,15 +86,13 @@ func (im *Importer) hold(b *block) (err error) {
 			}
 		}
 		s = s.next
-		s.add(r.moment, b.data[r.keyEnd:r.end])
+		s.add(im.files, r.moment, b.data[r.keyEnd:r.end])
 		im.bytes, start = im.bytes+9+r.end-r.keyEnd, r.end
 	}
 	if im.bytes < im.heldBytes {
 		return nil
 	} else if im.bytes = 0; im.spool == nil {
-		if im.spool, err = os.CreateTemp("", "shoal-import-"); err == nil {
-			err = os.Remove(im.spool.Name())
-		}
+		im.spool, err = im.createTemporary()
 	}
 	for _, s := range im.series {
 		if len(s.data) > 0 && err == nil {
@@ -101,24 +102,59 @@ func (im *Importer) hold(b *block) (err error) {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("the input is checked before it is saved, which takes room in the temporary folder; set TMPDIR to one that has it: %w", err)
+		return errNoRoom(err)
 	}
 	return nil
 }
 
-func (s *series) add(when moment, value []byte) {
-	inSameHour := s.last.repeat != 0 && max(when.at-s.last.at, s.last.at-when.at) < when.repeat
-	if s.last.repeat != 0 && !inSameHour {
-		s.hours[len(s.hours)-1].after = when.at
+// createTemporary makes a file with no name, in a folder that no other user can read.
+func (im *Importer) createTemporary() (*spool.File, error) {
+	folder, err := os.MkdirTemp("", "shoal-import-")
+	if err != nil {
+		return nil, err
 	}
-	if when.repeat != 0 && !inSameHour {
-		s.hours = append(s.hours, &repeatedHour{repeat: when.repeat, before: s.last.at, readings: []record{{when.at, string(value)}}})
-	} else if when.repeat != 0 {
-		s.hours[len(s.hours)-1].readings = append(s.hours[len(s.hours)-1].readings, record{when.at, string(value)})
-	} else {
+	defer func() { _ = os.Remove(folder) }() // It is empty by then.
+	return spool.Disk{FS: im.disk, Dir: folder}.Create()
+}
+
+func errNoRoom(cause error) error {
+	return fmt.Errorf("the input is checked before it is saved, which takes room in the temporary folder; set TMPDIR to one that has it: %w", cause)
+}
+
+// unspool returns the records between two offsets of the spool.
+func (im *Importer) unspool(place [2]int64) ([]byte, error) {
+	packed := make([]byte, place[1]-place[0])
+	im.spoolMu.Lock()
+	_, err := im.spool.ReadAt(packed, place[0])
+	im.spoolMu.Unlock()
+	if err != nil {
+		return nil, fmt.Errorf("the temporary file cannot be read back; set TMPDIR to a folder on another disk: %w", err)
+	}
+	return snappy.Decode(nil, packed)
+}
+
+func (s *series) add(file int, when moment, value []byte) {
+	if s.file != file {
+		s.file, s.seen, s.firstHour = file, stretch{}, len(s.hours)
+	}
+	var own *repeatedHour
+	for _, hour := range s.hours[s.firstHour:] {
+		if when.repeat != 0 && hour.has(when.at) {
+			own = hour
+		} else {
+			hour.after.add(when.at)
+		}
+	}
+	switch {
+	case own != nil:
+		own.readings, own.isScattered = append(own.readings, record{when.at, string(value)}), own.after.count > 0
+	case when.repeat != 0:
+		s.hours = append(s.hours, &repeatedHour{repeat: when.repeat, before: s.seen, readings: []record{{when.at, string(value)}}})
+	default:
 		s.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(s.data, uint64(when.at)), uint64(len(value))), value...)
 	}
-	s.last, s.isUnordered = when, s.isUnordered || when.at < s.last.at || when.repeat != 0
+	s.seen.add(when.at)
+	s.last, s.isUnordered = when.at, s.isUnordered || when.at < s.last || when.repeat != 0
 }
 
 func appendRecords(records []record, data []byte) []record {
@@ -131,13 +167,11 @@ func appendRecords(records []record, data []byte) []record {
 }
 
 // visit passes on a series' records in parts, oldest first. Of two with one time, the first in the files comes first.
-func (s *series) visit(spool *os.File, take func([]record) error) error {
+func (im *Importer) visit(s *series, take func([]record) error) error {
 	var records []record
 	for _, place := range s.spooled {
-		packed := make([]byte, place[1]-place[0])
-		_, readErr := spool.ReadAt(packed, place[0])
-		data, err := snappy.Decode(nil, packed)
-		if records, err = appendRecords(records, data), cmp.Or(readErr, err); err == nil && !s.isUnordered {
+		data, err := im.unspool(place)
+		if records = appendRecords(records, data); err == nil && !s.isUnordered {
 			records, err = records[:0], take(records)
 		}
 		if err != nil {
@@ -152,47 +186,4 @@ func (s *series) visit(spool *os.File, take func([]record) error) error {
 		slices.SortStableFunc(records, func(a, b record) int { return cmp.Compare(a.at, b.at) })
 	}
 	return take(records)
-}
-
-// repeatedHour holds a sensor's consecutive readings, in the file's order, from an hour that the clocks showed twice. Their times are the later meanings.
-type repeatedHour struct {
-	repeat   int64
-	readings []record
-	// before and after are the times of the readings on each side in the file, or 0.
-	before, after int64
-}
-
-// settle gives each reading its time. The first hour ends at the one place where the clock turns back by half an hour or more,
-// or between the two readings of an hourly sensor. Where the order does not say, fallback must: first, second or both.
-func (h *repeatedHour) settle(fallback string) error {
-	hour, older, newer := h.readings, h.before, h.after
-	if older > hour[0].at || newer != 0 && newer < hour[0].at {
-		slices.Reverse(hour)
-		older, newer = newer, older
-	}
-	var turns []int
-	for i := 1; i < len(hour); i++ {
-		if hour[i-1].at-hour[i].at >= h.repeat/2 {
-			turns = append(turns, i)
-		}
-	}
-	// A logger's clock and its schedule may be a little apart.
-	jitter, last := h.repeat/20, hour[len(hour)-1].at
-	isAlone := older == 0 && newer == 0
-	isSparse := (older == 0 || hour[0].at-older >= 2*h.repeat-jitter) && (newer == 0 || newer-last >= h.repeat-jitter)
-	if len(hour) == 2 && (last-hour[0].at <= jitter && (isSparse && !isAlone || fallback == "both" && (isAlone || last <= hour[0].at)) || fallback == "both" && isSparse && !isAlone) {
-		turns = []int{1}
-	} else if isAlone && slices.IsSortedFunc(hour, func(a, b record) int { return int(b.at - a.at) }) {
-		// The rows may as well be of one hour, newest first.
-		turns = nil
-	}
-	for i := range hour {
-		if len(turns) == 1 && i < turns[0] || len(turns) != 1 && fallback == "first" {
-			hour[i].at -= h.repeat
-		} else if len(turns) != 1 && fallback != "second" {
-			return fmt.Errorf("a time in the hour that the clocks repeat could be %v or %v; say which with --repeated-hour first or --repeated-hour second, "+
-				"or give --repeated-hour both if each hour has one reading, at the same time", time.UnixMicro(hour[i].at-h.repeat).UTC(), time.UnixMicro(hour[i].at).UTC())
-		}
-	}
-	return nil
 }

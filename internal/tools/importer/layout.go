@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/parquetcsv"
 )
 
 // The positions of a series table's columns after plant, line and device, and what --column calls that of the statuses.
@@ -108,7 +109,7 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 	var withUnits error
 	for _, column := range l.unused(func(int) bool { return true }) {
 		heading, cells := l.headings[column], l.cells(column)
-		hasNumber := slices.ContainsFunc(cells, looksNumeric)
+		hasNumber := slices.ContainsFunc(cells, looksNumeric) || len(cells) > 0 && l.isOfKind(column, parquetcsv.Number)
 		mayIdentify := heading == "" || identifierHeading.MatchString(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
 		isHarmless := chosen != nil || l.numbersRows(column) || l.mostly(column, isSurelyTime) && !allText
 		switch {
@@ -122,9 +123,10 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 			if !isHarmless && areOpen && !mayIdentify && l.mostly(column, numberWithUnit.MatchString) {
 				withUnits = errUnits(heading, cells[0])
 			}
-			l.leftOut[column], l.isSteady[column] = fmt.Sprintf("cells of the column %q", heading), !isHarmless && (!remarkHeading.MatchString(plain(heading)) || l.mostly(column, isSurelyStatus))
+			l.leftOut[column], l.isSteady[column] = cellsOf(heading), !isHarmless && (!remarkHeading.MatchString(plain(heading)) || l.mostly(column, isSurelyStatus))
 		}
 	}
+	l.findStrays()
 	if i := slices.IndexFunc(l.values, func(column int) bool { return slices.Index(l.headings, l.headings[column]) != column }); i >= 0 {
 		err = fmt.Errorf("two columns are headed %q, and would become one sensor", l.headings[l.values[i]])
 	} else if err == nil && len(l.values) == 0 {
@@ -132,6 +134,8 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 	}
 	return err
 }
+
+func cellsOf(heading string) string { return fmt.Sprintf("cells of the column %q", heading) }
 
 // numbersRows reports whether a column numbers the rows, as a logger or a data frame does.
 func (l *layout) numbersRows(column int) bool {
@@ -143,15 +147,17 @@ func (l *layout) numbersRows(column int) bool {
 	last, _ := strconv.Atoi(cells[len(cells)-1])
 	// Numbers that repeat may be those of devices.
 	areDistinct := len(slices.Compact(slices.Sorted(slices.Values(cells)))) == len(cells)
-	return m[1] == "" && (areDistinct || l.headings[column] != "") || areDistinct && max(last-first, first-last) == len(cells)-1 && (column < l.time || len(cells) > maxTitleRows)
+	return m[1] == "" && (areDistinct || l.headings[column] != "") || areDistinct && len(cells) > 1 && max(last-first, first-last) == len(cells)-1 && (column < l.time || len(cells) > maxTitleRows)
 }
 
 // identity returns the names that a row gives. In a wide sheet the sensor's is empty.
 func (l *layout) identity(r *row) client.Sensor {
-	sensor, isExported := l.constants, l.isExported(r)
+	sensor := l.constants
 	for i, column := range l.names {
-		if sensor[i] = cmp.Or(r.cell(column), sensor[i]); column >= 0 && isExported {
-			sensor[i], _ = l.text(r, column)
+		if sensor[i] = cmp.Or(r.cell(column), sensor[i]); column >= 0 && l.headings[column] == l.columns[i].Name {
+			if text, _ := l.text(r, column); text != sensor[i] && l.isExported(r) {
+				sensor[i] = text
+			}
 		}
 	}
 	return sensor

@@ -54,26 +54,46 @@ type decimalMark byte
 type numberReader struct {
 	decimalMark
 	isShown bool
+	witness
+	// delimiter is the file's, or 0 for the strings of Parquet.
+	delimiter byte
 }
 
+// typedNumbers reads the columns of Parquet that have a type of numbers.
+var typedNumbers = numberReader{decimalMark: '.', isShown: true}
+
 // newNumberReader takes the user's mark, or the one that most of the sample's numbers can only be read with.
-func newNumberReader(s *sheet, sample []string) numberReader {
+func newNumberReader(s *sheet, sample []string) (numberReader, error) {
 	points := count(sample, func(cell string) bool { return decimalMark('.').reads(cell) && !decimalMark(',').reads(cell) })
 	commas := count(sample, func(cell string) bool {
 		return strings.Contains(cell, ",") && decimalMark(',').reads(cell) && !decimalMark('.').reads(cell)
 	})
+	r := numberReader{decimalMark: '.', isShown: points > commas, witness: s.witness, delimiter: s.delimiter}
 	switch {
 	case s.Decimal != 0:
-		return numberReader{decimalMark(s.Decimal), true}
-	case commas > points || commas == points && s.delimiter == ';':
-		return numberReader{',', commas > points}
+		r.decimalMark, r.isShown = decimalMark(s.Decimal), true
+	case s.isParquet():
+		r.delimiter = 0
+	case commas > points:
+		r.decimalMark, r.isShown = ',', true
+		return r, r.agreeOnPoint()
+	case commas == points && s.delimiter == ';':
+		r.decimalMark = ','
 	}
-	return numberReader{'.', points > commas}
+	return r, nil
 }
 
-// check fails for a number that the sample did not show how to read. Only 1.234 passes, in a file without semicolons.
+// check fails for a number that the sample did not show how to read. Only 1.234 passes, in a file without semicolons, if no other belies it.
 func (r numberReader) check(cell string) error {
-	if r.isShown || !strings.ContainsAny(cell, ".,") || r.decimalMark == '.' && !strings.Contains(cell, ",") || !looksNumeric(cell) || r.decimalMark == ',' && !decimalMark('.').reads(cell) {
+	switch {
+	case r.isShown || !strings.ContainsAny(cell, ".,") || !looksNumeric(cell):
+		return nil
+	case r.decimalMark == '.' && !strings.Contains(cell, ","):
+		if decimalMark(',').reads(cell) {
+			return r.agreeOnPoint()
+		}
+		return nil
+	case (r.decimalMark == ',' || r.delimiter == 0) && !decimalMark('.').reads(cell):
 		return nil
 	}
 	return ambiguous("the start of the file does not show whether %s has a decimal mark or a thousands mark; say which with --decimal point or --decimal comma", cell)

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/parquetcsv"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/quality"
@@ -31,6 +33,8 @@ type readingsDecoder struct {
 	shared *sync.Map
 	// isBad holds the statuses of the block so far, in the place of a plant.
 	isBad map[cellKey]bool
+	// isText holds what the block has said of each sensor so far.
+	isText map[client.Sensor]bool
 }
 
 type cellKey struct {
@@ -42,14 +46,18 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	d := readingsDecoder{allText: im.has(client.TextTable, s.Table), codes: cmp.Or(s.QualityCodes, client.QualityCodes(im.definitions, s.Table)), shared: new(sync.Map)}
 	d.textTable = map[bool]string{false: catalog.TextPrefix}[d.allText] + s.Table
 	d.hasTextTable = im.has(client.TextTable, d.textTable)
+	s.witness = im.witness()
 	if d.layout, err = newLayout(s, d.allText); err != nil {
 		return err
-	} else if err := d.learn(); err != nil {
+	} else if err := cmp.Or(d.learn(), d.agreeOnUses()); err != nil {
 		return err
+	}
+	if d.endUnits(); s.headEnd > s.header.line {
+		im.note("took the rows below the header, to line %d, for units", s.headEnd)
 	}
 	return im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
-		own.isBad = map[cellKey]bool{}
+		own.isBad, own.isText = map[cellKey]bool{}, map[client.Sensor]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
 }
@@ -65,7 +73,7 @@ func (d *readingsDecoder) learn() error {
 		for _, column := range d.values {
 			name, cell := d.sensorName(key, column), r.cell(column)
 			if isText, known := d.texts[name]; (isText || !known) && !isMissing(cell) {
-				d.texts[name] = isWord(cell)
+				d.texts[name] = isWord(cell) && !d.isExportedFloat(r, column)
 			}
 		}
 		key[sensorColumn] = d.timeText(r)
@@ -74,8 +82,14 @@ func (d *readingsDecoder) learn() error {
 		}
 		times, seen[key] = append(times, key[sensorColumn]), r
 	}
-	d.times, d.numbers = timeReader{Options: d.Options}, newNumberReader(d.sheet, d.cells(d.values...))
-	err := d.times.learn(times)
+	untyped := slices.DeleteFunc(slices.Clone(d.values), func(column int) bool { return d.isOfKind(column, parquetcsv.Number) })
+	d.times = timeReader{Options: d.Options, witness: d.witness}
+	for _, piece := range d.when {
+		d.times.headed = append(d.times.headed, d.headedZones(piece.column)...)
+	}
+	var err error
+	d.numbers, err = newNumberReader(d.sheet, d.cells(untyped...))
+	err = cmp.Or(err, d.times.learn(times))
 	if err == nil && len(d.values) > 1 && d.SensorColumns == nil &&
 		4*count(clashes, func(text string) bool { read, err := d.times.read(text); return err == nil && read.repeat == 0 }) > len(d.sample) {
 		err = fmt.Errorf("many rows share a time, such as %q, so a column may be a device's number or a part of the time; "+
@@ -130,15 +144,22 @@ func cloned(names client.Sensor) client.Sensor {
 func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 	earlier, seen := d.shared.Load(key)
 	if !seen {
-		earlier, _ = d.shared.LoadOrStore(cellKey{key.column, cloned(key.Sensor)}, strings.Clone(text))
+		earlier, seen = d.shared.LoadOrStore(cellKey{key.column, cloned(key.Sensor)}, strings.Clone(text))
 	}
-	if earlier == text {
-		return nil
-	} else if numberWithUnit.MatchString(text) && !identifierHeading.MatchString(d.headings[key.column]) {
-		return errUnits(d.headings[key.column], text)
+	if !seen {
+		return d.agreeOnSteady(key, text)
+	} else if earlier != text {
+		return errUnsteady(d.headings[key.column], earlier.(string), text)
+	}
+	return nil
+}
+
+func errUnsteady(heading, earlier, text string) error {
+	if numberWithUnit.MatchString(text) && !identifierHeading.MatchString(heading) {
+		return errUnits(heading, text)
 	}
 	return ambiguous("the column %[1]q has both %[2]q and %[3]q, which may be different devices or sensors; "+
-		"give --column device=%[1]q, --column sensor=%[1]q, --column quality=%[1]q or --ignore %[1]q, or list it among --sensor-columns", d.headings[key.column], earlier, text)
+		"give --column device=%[1]q, --column sensor=%[1]q, --column quality=%[1]q or --ignore %[1]q, or list it among --sensor-columns", heading, earlier, text)
 }
 
 // takeCell adds the reading in a column, and beside it the statuses that speak of it.
@@ -148,11 +169,12 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 		if key := (cellKey{c.column, client.Sensor{c.status(r)}}); key.Sensor[0] != "" && (c.owner == column || c.owner < 0) {
 			if _, known := d.isBad[key]; !known && err == nil {
 				d.isBad[key], err = c.judge(d.headings[c.column], key.Sensor[0], d.codes)
+				err = cmp.Or(err, d.agreeOnCodes(&c, key.Sensor[0]))
 			}
 			if d.isBad[key] {
 				to.Reject = backend.RejectedBad
 			}
-			if !c.isSensor {
+			if !c.isSensor && !c.isStray {
 				status = strings.TrimPrefix(status+", "+key.Sensor[0], ", ")
 			}
 		}
@@ -169,7 +191,7 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 		to.sensor = names.([4]string)
 	}
 	if err = cmp.Or(err, valueErr); err == nil && present {
-		err = d.add(b, to)
+		err = cmp.Or(d.agreeOnKind(to), d.add(b, to))
 	}
 	if status != "" && (present || to.Reject != "") && !d.allText {
 		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
@@ -178,25 +200,36 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 	return err
 }
 
+// isExportedFloat reports whether a cell is a NaN or an infinity that stands for itself, and not for a gap or a word.
+func (d *readingsDecoder) isExportedFloat(r *row, column int) bool {
+	return isNotFinite(r.cell(column)) && (d.isOfKind(column, parquetcsv.Number) || !d.isParquet() && d.isExported(r))
+}
+
 // readValue fills in a reading's number or text, if the cell has one.
 func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (present bool, err error) {
-	cell, name := r.cell(column), to.sensor[sensorColumn]
+	cell, name, numbers := r.cell(column), to.sensor[sensorColumn], d.numbers
+	if d.isOfKind(column, parquetcsv.Number) {
+		numbers = typedNumbers
+	}
 	switch ofWords := d.texts[name]; {
 	case d.allText || ofWords && (d.Mixed == "text" || !looksNumeric(cell)):
 		to.Text, to.IsText = d.text(r, column)
 		return to.IsText, nil
 	case cell == "":
 		return false, nil
+	case d.isExportedFloat(r, column):
+		to.number, err = strconv.ParseFloat(cell, 64)
+		return true, err
 	case isMissing(cell):
 		b.leftOut[`cells that say "`+cell+`"`]++
 		return false, nil
 	case ofWords && d.Mixed == "":
 		return false, ambiguous("the sensor %q starts with words, and has the number %s; give --mixed-sensors split to save its numbers as numbers, or --mixed-sensors text", name, cell)
 	}
-	switch to.number, err = d.numbers.read(cell); {
-	case d.numbers.check(cell) != nil:
-		err = d.numbers.check(cell)
-	case err == nil && !d.numbers.isExact(cell, to.number):
+	switch to.number, err = numbers.read(cell); {
+	case numbers.check(cell) != nil:
+		err = numbers.check(cell)
+	case err == nil && !numbers.isExact(cell, to.number):
 		to.Detail = backend.Detail{IsText: true, Text: cell, Reject: backend.RejectedInexact}
 	case err != nil && isWord(cell) && (d.Mixed == "split" || to.Reject != ""):
 		to.Text, to.IsText = d.text(r, column)

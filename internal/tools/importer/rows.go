@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +16,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/parquetcsv"
 	"shoal/internal/values/types"
 )
+
+// distantDate matches how COPY writes a date before Christ or after 9999.
+var distantDate = regexp.MustCompile(`^(\d{5,}-\d\d-\d\d|\d{4}-\d\d-\d\d.* BC$)`)
 
 // field makes the values of one column of a table that holds no readings.
 type field struct {
@@ -32,12 +37,13 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 	var fields []*field
 	var names []string
 	unused := slices.Clone(s.headings)
+	s.witness, s.takesNulls = im.witness(), true
 	for _, column := range s.columns {
 		f, err := newField(s, column)
 		if err != nil {
 			return fmt.Errorf("%s: %w", column.Name, err)
 		} else if f.column >= 0 {
-			unused[f.column] = ""
+			unused[f.column], s.takesNulls = "", s.takesNulls && !slices.Contains(im.required, f.name)
 		} else if _, given := s.Constants[f.name]; !given && f.name != s.RowNumber {
 			continue
 		}
@@ -48,12 +54,12 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 	}
 	// The key puts the files in order, and holds what saveRows needs.
 	key := fmt.Sprintf("%s%09d\x00%s\x00COPY %s (%s) FROM STDIN (FORMAT binary)", rowsKind, len(im.series), im.file, client.Table(s.Table), strings.Join(names, ", "))
-	rowNumber, encoded := 0, make([][]byte, len(fields))
+	encoded := make([][]byte, len(fields))
 	return im.loadBlocks(ctx, text, s.wholeRows, 1, func(b *block) {
 		s.readRows(b, func(r *row) (err error) {
-			rowNumber++
+			im.rows++
 			for i, f := range fields {
-				if encoded[i], err = f.encode(s, r, rowNumber); err != nil {
+				if encoded[i], err = f.encode(s, r, im.rows); err != nil {
 					b.report(r.line, fmt.Errorf("%s: %w", f.name, err))
 					return nil
 				}
@@ -80,11 +86,13 @@ func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {
 	}
 	sample := append(s.cells(f.column), f.constant)
 	if f.dataType == types.Timestamp || f.dataType == types.Date || f.dataType == types.Timestamptz {
-		f.times = &timeReader{Options: s.Options, asWritten: f.dataType != types.Timestamptz}
+		f.times = &timeReader{Options: s.Options, witness: s.witness, headed: s.headedZones(f.column), asWritten: f.dataType != types.Timestamptz}
 		return f, f.times.learn(sample)
 	}
-	f.numbers = newNumberReader(s, sample)
-	return f, nil
+	if f.numbers = typedNumbers; f.dataType.Category() == types.NumberCategory && !s.isOfKind(f.column, parquetcsv.Number) {
+		f.numbers, err = newNumberReader(s, sample)
+	}
+	return f, err
 }
 
 // encode returns a cell in COPY's binary format, or nil for NULL.
@@ -94,25 +102,25 @@ func (f *field) encode(s *sheet, r *row, rowNumber int) (_ []byte, err error) {
 	}
 	text, isText := cmp.Or(r.cell(f.column), f.constant), f.dataType.Category() == types.StringCategory
 	present := text != ""
-	if isText && f.column >= 0 {
+	if f.column >= 0 && (isText || f.dataType == types.JSON && present && s.isExported(r)) {
 		text, present = s.text(r, f.column)
 	}
 	var value types.Value
 	switch {
 	case !present:
 		return nil, nil
-	case isMissing(text) && !isText:
+	case isMissing(text) && !isText && !s.isOfKind(f.column, parquetcsv.Number):
 		// COPY writes these two only for values: of a float or a numeric, and of JSON.
 		if value, err = types.ParseText(f.dataType, text, nil); err != nil || text != "NaN" && text != "null" || !s.isExported(r) {
 			return nil, nil //nolint:nilerr // The word means that there is no value.
 		}
-	case f.times != nil && strings.TrimPrefix(text, "-") != "infinity":
+	case f.times != nil && strings.TrimPrefix(text, "-") != "infinity" && (!distantDate.MatchString(text) || !s.isExported(r)):
 		value, err = f.readTime(text)
 	case f.dataType.Category() == types.NumberCategory:
 		value, err = types.ParseText(f.dataType, f.numbers.normalize(text), nil)
 		err = cmp.Or(f.numbers.check(text), err)
 	default:
-		value, err = types.ParseText(f.dataType, text, nil)
+		value, err = types.ParseText(f.dataType, text, s.Zone)
 	}
 	if err != nil {
 		return nil, err

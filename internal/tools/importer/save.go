@@ -26,10 +26,8 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 	// The cluster saves sensors fastest in its own order. Each connection takes a stretch, and so keeps other ranges busy.
 	keys := slices.Sorted(maps.Keys(im.series))
 	for _, key := range keys {
-		for _, hour := range im.series[key].hours {
-			if err := hour.settle(im.Options.RepeatedHour); err != nil {
-				return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
-			}
+		if err := im.series[key].settleHours(im.Options.RepeatedHour); err != nil {
+			return fmt.Errorf("%s: %w", strings.ReplaceAll(key[1:len(key)-1], separator, "/"), err)
 		}
 	}
 	var sending errgroup.Group
@@ -39,7 +37,7 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 			for i, key := range keys {
 				// Rows are saved in order, by one connection.
 				if i*streams/len(keys) == nth && key[:1] != rowsKind || nth == 0 && key[:1] == rowsKind {
-					if err := im.series[key].visit(im.spool, func(records []record) error { return s.gather(ctx, strings.Split(key, separator), records) }); err != nil {
+					if err := im.visit(im.series[key], func(records []record) error { return s.gather(ctx, strings.Split(key, separator), records) }); err != nil {
 						return err
 					}
 				}
@@ -127,6 +125,8 @@ func (s *sender) send(ctx context.Context) error {
 	if rejected += len(s.flawed[0]); s.group[:1] == readingsKind {
 		s.report.Saved, s.report.Rejected, s.report.Repeated = s.report.Saved+int64(s.gathered-s.repeats-rejected), s.report.Rejected+int64(rejected), s.report.Repeated+int64(s.repeats)
 		s.report.RejectedIn[catalog.RejectedPrefix+table] += rejected
+	} else {
+		s.report.RejectedStatuses += int64(rejected)
 	}
 	s.progress(s.gathered)
 	s.sound, s.flawed, s.gathered, s.repeats, s.bytes = nil, [7][]string{}, 0, 0, 0

@@ -1,28 +1,27 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/parquetcsv"
 	"shoal/internal/values/types"
 )
 
 // sheet is a CSV file whose header has been found.
 type sheet struct {
 	*Options
+	witness
 	delimiter byte
 	header    *row
 	columns   []pgconn.FieldDescription
@@ -33,41 +32,34 @@ type sheet struct {
 	sample        []*row
 	headEnd, time int
 	// quotesAll is set if even the headings are all quoted, as such files quote their missing cells too.
-	// isExport is set if the header is the one that COPY writes for the table.
-	quotesAll, isExport bool
+	quotesAll bool
+	// width is the most cells that a row may have, empty ones included. It is the header's, unless all rows of the sample end with more delimiters.
+	width int
+	// exportTypes is set if COPY could have written the header. It has the type that each column is saved as, or 0.
+	exportTypes []types.Type
+	// takesNulls is set if the table could hold a row in which all the file's columns are null.
+	takesNulls bool
+	// kinds is set only for Parquet.
+	kinds []parquetcsv.Kind
 }
 
 // tableColumns asks only once, as a login takes longer than a small file.
 func (im *Importer) tableColumns(ctx context.Context) (_ []pgconn.FieldDescription, err error) {
 	if im.columns == nil {
 		err = im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
-			im.columns, err = client.Columns(ctx, connection, im.Options.Table)
+			if im.columns, err = client.Columns(ctx, connection, im.Options.Table); err == nil && !im.holdsReadings() {
+				rows, _ := connection.Query(ctx, "SELECT attname::text FROM pg_catalog.pg_attribute WHERE attnotnull AND attrelid = $1::text::regclass", client.Table(im.Options.Table))
+				im.required, err = pgx.CollectRows(rows, pgx.RowTo[string])
+			}
 			return err
 		})
 	}
 	return im.columns, err
 }
 
-// BinaryHeadings returns a test of whether a heading is that of one of the table's bytea columns.
-func (im *Importer) BinaryHeadings(ctx context.Context) (func(string) bool, error) {
-	columns, err := im.tableColumns(ctx)
-	given := im.Options.Columns
-	return func(heading string) bool {
-		var headings []string
-		for _, column := range columns {
-			headings = append(headings, cmp.Or(given[column.Name], column.Name))
-		}
-		return slices.ContainsFunc(matches(headings, heading), func(i int) bool { return types.Type(columns[i].DataTypeOID) == types.Bytea })
-	}, err
-}
-
-func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) error {
+// loadSheet loads CSV. If that was made of a Parquet file, it comes with the kinds of its columns.
+func (im *Importer) loadSheet(ctx context.Context, sample string, text io.Reader, kinds []parquetcsv.Kind) error {
 	o := &im.Options
-	if err := checkFormat(sample); err != nil {
-		return err
-	} else if !utf8.ValidString(sample) {
-		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
-	}
 	columns, err := im.tableColumns(ctx)
 	if err != nil {
 		return err
@@ -77,8 +69,8 @@ func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) 
 		names = append(names, column.Name)
 	}
 	choose, load := func(rows []*row) *candidate { return o.headerOfRows(rows, names) }, im.loadRows
-	if im.has(client.SeriesTable, o.Table) || im.has(client.TextTable, o.Table) {
-		timeHeading := cmp.Or(append([]string{o.Columns[names[timeColumn]]}, o.TimeColumns...)...)
+	if im.holdsReadings() {
+		timeHeading := o.timeHeading(names)
 		choose, load, names = func(rows []*row) *candidate { return o.headerOfReadings(rows, timeHeading) }, im.loadReadings, append(names, statusName)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Keys(o.Columns)), slices.Collect(maps.Keys(o.Constants)), []string{o.RowNumber}) {
@@ -86,7 +78,12 @@ func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) 
 			return fmt.Errorf("a flag names the column %q, which the table %s does not have", name, o.Table)
 		}
 	}
-	header := findHeader(sample, o, choose)
+	var header *candidate
+	if kinds == nil {
+		header = findHeader(sample, o, choose)
+	} else {
+		header = o.headerOfParquet(sample, kinds, names, im.holdsReadings())
+	}
 	if header == nil && jsonStart.MatchString(sample) {
 		return errors.New("the file is JSON; convert it to CSV, Parquet or line protocol")
 	} else if header == nil {
@@ -94,15 +91,11 @@ func (im *Importer) loadCSV(ctx context.Context, sample string, text io.Reader) 
 	} else if header.err != nil {
 		return header.err
 	}
-	s := newSheet(sample, header, o, columns)
-	if s.headEnd > header.line {
-		im.note("took the rows below the header, to line %d, for units", s.headEnd)
-	}
-	return load(ctx, s, text)
+	return load(ctx, newSheet(sample, header, o, columns), text)
 }
 
 func newSheet(sample string, header *candidate, o *Options, columns []pgconn.FieldDescription) *sheet {
-	s := &sheet{Options: o, columns: columns, delimiter: header.delimiter, header: header.row, headings: header.cells, headEnd: header.line, time: header.time}
+	s := &sheet{Options: o, columns: columns, delimiter: header.delimiter, kinds: header.kinds, header: header.row, headings: header.cells, headEnd: header.line, time: header.time}
 	if header.data != nil && len(header.data.cells) > len(header.cells) {
 		s.headings, s.time = append([]string{""}, s.headings...), s.time+1
 	}
@@ -114,12 +107,14 @@ func newSheet(sample string, header *candidate, o *Options, columns []pgconn.Fie
 			s.preamble, s.headEnd = append(s.preamble, r), max(s.headEnd, r.line)
 		case r.line > header.line && len(r.cells) <= len(s.headings) && !s.repeatsHeader(r) && (s.time < 0 || slices.ContainsFunc(r.cells, startsWithDigit) || looksLikeTime(r.cell(s.time))):
 			s.sample = append(s.sample, r)
+			if width := len(r.written); width >= len(s.headings) && (s.width == 0 || width < s.width) && (s.time < 0 || startsWithDigit(r.cell(s.time)) || looksLikeTime(r.cell(s.time))) {
+				s.width = width
+			}
 		}
 	}
-	s.quotesAll = count(header.written, func(cell string) bool { _, quoted := unquote(cell); return quoted }) >= len(header.cells)
-	s.isExport = !s.quotesAll && header.line == 1 && slices.EqualFunc(header.written, columns, func(cell string, column pgconn.FieldDescription) bool {
-		return cell == column.Name || cell == client.Quote(column.Name)
-	})
+	s.width = max(s.width, len(s.headings))
+	s.quotesAll = !s.isParquet() && count(header.written, func(cell string) bool { _, quoted := unquote(cell); return quoted }) >= len(header.cells)
+	s.findExport()
 	return s
 }
 
@@ -186,13 +181,6 @@ func (s *sheet) mostly(column int, test func(cell string) bool) bool {
 	return 2*count(cells, test) > len(cells)
 }
 
-// isExported reports whether a row is as COPY writes one, so that all its spaces are data.
-func (s *sheet) isExported(r *row) bool {
-	return s.isExport && where(min(len(r.written), len(s.columns)), func(i int) bool {
-		return r.written[i] != strings.TrimSpace(r.written[i]) && types.Type(s.columns[i].DataTypeOID).Category() != types.StringCategory
-	}) == nil
-}
-
 // text returns a cell as a text, and whether there is one. Quotes keep its spaces.
 func (s *sheet) text(r *row, column int) (_ string, present bool) {
 	if column >= len(r.written) {
@@ -206,11 +194,14 @@ func (s *sheet) text(r *row, column int) (_ string, present bool) {
 }
 
 func (s *sheet) repeatsHeader(r *row) bool {
-	return slices.Equal(r.cells, s.header.cells) || len(r.cells) > 1 && slices.EqualFunc(r.cells, s.header.cells, strings.EqualFold)
+	return !s.isParquet() && (slices.Equal(r.cells, s.header.cells) || len(r.cells) > 1 && slices.EqualFunc(r.cells, s.header.cells, strings.EqualFold))
 }
 
 // isOtherHeader reports whether a row names columns, and is not the sheet's header. A row of readings is asked only if it is no data.
 func (s *sheet) isOtherHeader(r *row) bool {
+	if s.isParquet() {
+		return false
+	}
 	shared := sharedHeadings(r.cells, s.headings)
 	if s.time < 0 {
 		return !s.SingleHeader && shared >= 2 && 2*shared > len(r.cells) && !slices.ContainsFunc(r.cells, startsWithDigit)
@@ -226,11 +217,13 @@ func (s *sheet) readRows(b *block, take func(*row) error) {
 		switch {
 		case b.refusal != nil:
 			return
-		case r.line <= s.headEnd || len(r.cells) == 0 && (s.time >= 0 || !s.isExport || r.written[0] != `""`):
+		case r.line <= s.header.line || r.line <= s.headEnd && err == nil || len(r.cells) == 0 && s.time >= 0:
 			continue
 		case err != nil:
-		case len(r.cells) > len(s.headings):
-			err = fmt.Errorf("the row has %d cells, and the header has %d", len(r.cells), len(s.headings))
+		case len(r.cells) == 0 && !s.keepsBlank(b, r):
+			continue
+		case len(r.cells) > len(s.headings) || len(r.written) > s.width:
+			err = fmt.Errorf("the row has %d cells, and the header has %d", len(r.written), len(s.headings))
 		case len(r.written) == 1 && len(s.header.cells) > 1 && s.time < 0 || s.time < 0 && (s.repeatsHeader(r) || s.isOtherHeader(r)):
 			err = fmt.Errorf("%q is not a row of the table", r.cell(0))
 		default:
@@ -255,104 +248,12 @@ func (s *sheet) leaveOut(b *block, r *row, cause error) {
 	case s.isOtherHeader(r):
 		cause = ambiguous("another header starts here; cut the file there, and import each part, or give --header-line %d to leave out all above it", r.line)
 	case isAmbiguous(cause) || s.SkipBadRows || s.SingleHeader:
+	case s.isParquet():
+		cause = ambiguous("%w; mend the row or give --skip-bad-rows", cause)
 	case startsWithDigit(r.cell(max(s.time, 0))):
 		cause = ambiguous("%w; "+skipAdvice, cause)
 	default:
 		b.footer = cmp.Or(b.footer, fmt.Errorf("line %d: %w; "+skipAdvice, r.line, cause))
 	}
 	b.report(r.line, cause)
-}
-
-// row is one record of CSV. encoding/csv cannot give it: that tells neither which cells were quoted nor what spaces they
-// had, and fails at a cell such as 5" pipe.
-type row struct {
-	// line is the first of the row, and end is its end in the text.
-	line, end int
-	// written holds the cells as the file has them. cells holds them unquoted and trimmed, without the empty ones at the end.
-	written, cells []string
-	// err is set for a line whose quotes make no sense.
-	err error
-}
-
-var errOpenQuote = errors.New("a quote is not closed")
-
-// splitRows yields the rows of some text. Each is valid until the next.
-func splitRows(text string, delimiter byte, linesBefore int) iter.Seq[*row] {
-	return func(yield func(*row) bool) {
-		for r, start := (row{line: linesBefore + 1}), 0; start < len(text); r.line, start = r.line+strings.Count(text[start:r.end], "\n"), r.end {
-			if r.split(text, delimiter); !yield(&r) {
-				return
-			}
-		}
-	}
-}
-
-// split reads the row at r.end. A quote opens a cell only at its start.
-func (r *row) split(text string, delimiter byte) {
-	r.written, r.cells, r.err = r.written[:0], r.cells[:0], nil
-	// Files that were joined keep their byte-order marks.
-	at := len(text) - len(strings.TrimPrefix(text[r.end:], "\ufeff"))
-	for more := true; more; at++ {
-		start, closed := at, -1
-		for at < len(text) && text[at] == ' ' {
-			at++
-		}
-		if r.err == nil && at < len(text) && text[at] == '"' {
-			for closed = at + 1; closed < len(text) && (text[closed] != '"' || strings.HasPrefix(text[closed:], `""`)); closed++ {
-				if text[closed] == '"' {
-					closed++
-				}
-			}
-			if closed == len(text) {
-				r.err, closed = errOpenQuote, -1
-			} else if after := strings.TrimLeft(text[closed+1:], " \r"); after != "" && after[0] != delimiter && after[0] != '\n' {
-				r.err, closed = errors.New("a quoted cell goes on after its closing quote"), -1
-			}
-		}
-		for at = max(at, closed); at < len(text) && text[at] != delimiter && text[at] != '\n'; {
-			at++
-		}
-		written := strings.TrimSuffix(text[start:at], "\r")
-		cell, _ := unquote(written)
-		r.written, r.cells, more = append(r.written, written), append(r.cells, strings.TrimSpace(cell)), at < len(text) && text[at] == delimiter
-	}
-	for r.end = min(at, len(text)); len(r.cells) > 0 && r.cells[len(r.cells)-1] == ""; {
-		r.cells = r.cells[:len(r.cells)-1]
-	}
-}
-
-func unquote(written string) (text string, quoted bool) {
-	if inner := strings.TrimSpace(written); len(inner) >= 2 && inner[0] == '"' && inner[len(inner)-1] == '"' {
-		return strings.ReplaceAll(inner[1:len(inner)-1], `""`, `"`), true
-	}
-	return written, false
-}
-
-// cell returns the cell in a column, which may be past the row's end, or -1.
-func (r *row) cell(column int) string {
-	if column < 0 || column >= len(r.cells) {
-		return ""
-	}
-	return r.cells[column]
-}
-
-// wholeRows returns the length of the whole rows at the start of text. Only a quoted cell can hold a line break.
-func (s *sheet) wholeRows(text []byte) int {
-	text = text[:bytes.LastIndexByte(text, '\n')+1]
-	// Lines before the first with an odd number of quotes cannot end inside a cell.
-	start := 0
-	for line := range bytes.Lines(text) {
-		if bytes.Count(line, []byte(`"`))%2 == 1 {
-			break
-		}
-		start += len(line)
-	}
-	end := start
-	for r := range splitRows(string(text[start:]), s.delimiter, 0) {
-		if errors.Is(r.err, errOpenQuote) && end > 0 {
-			break
-		}
-		end = start + r.end
-	}
-	return end
 }

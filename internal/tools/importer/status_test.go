@@ -78,3 +78,29 @@ T1,2024-03-13T10:03:00Z,-9999,°C,False,False,False,True
 		t.Errorf("got %q, %+v, %v", got, report, err)
 	}
 }
+
+func TestABadStatusOfNoKnownSensorRefusesTheFile(t *testing.T) {
+	const refused = "!does not show of which sensor"
+	var cases []reading
+	for _, header := range []string{"time,Flow (l/s),Flow Quality", "time,Flow Value,Flow Quality", "time,Flow,Quality of Flow", "time,Flow (l/s),Flow Status", "time,Tag,value,Time Quality"} {
+		cases = append(cases, reading{withStatuses(header, "Bad", "Good"), refused, nil}, reading{withStatuses(header, "24", "192"), refused, nil},
+			reading{withStatuses(header, "0"), refused, classic}, reading{withStatuses(header, "192", "0"), "!--", nil})
+	}
+	expect(t, "", append(cases,
+		reading{"time,sensor,value,Sensor Quality\n1710324000,a,1,Bad\n", refused, nil},
+		reading{"time,Quality,a,Quality,b\n1710324000,Bad,1,Good,2\n", refused, nil},
+		reading{"time,Quality,a,Quality,b\n1710324000,Good,1,Bad,2\n", refused, nil},
+		reading{"time,U+,U-,U- Quality\n1710324000,1,2,Bad\n", refused, nil},
+		reading{"time,a,Quality,b,Quality.1\n1710324000,1,Good,2,Bad\n", refused, nil},
+		reading{"time,a,qa,b,b Quality\n1710324000,1,Good,2,Bad\n", refused, func(o *importer.Options) { o.Columns = map[string]string{"quality": "qa"} }},
+		reading{withStatuses("time,Flow (l/s),Flow (l/s) Quality", "Good", "Bad"), "Flow (l/s)=1; Flow (l/s)=bad", nil},
+		reading{withStatuses("time,Flow (l/s),Flow Quality", "Bad"), "Flow (l/s)=bad", func(o *importer.Options) { o.Columns = map[string]string{"quality": "Flow Quality"} }},
+		reading{withStatuses("time,v,Air Quality", "Bad"), "Air Quality='Bad'; v=1", sensors("v", "Air Quality")},
+		reading{withStatuses("time,v,Air Quality", "24", "192", "140"), "Air Quality=24; Air Quality=192; Air Quality=140; v=1; v=1; v=1", nil},
+		reading{withStatuses("time,v,Pump Status", "4"), "Pump Status=4; v=1", nil},
+		reading{withStatuses("time,v,Pump Status", "OK", "Fault"), "Pump Status='OK'; Pump Status='Fault'; v=1; v=1", nil},
+		reading{withStatuses("time,v,Pump Status", "RUN", "Fault"), "Pump Status='RUN'; Pump Status='Fault'; v=1; v=1", classic},
+		reading{"time,a,a Quality,Pump Status\n1710324000,1,192,0\n", "a=1", nil},
+		reading{"time,a,a Quality,b,b Quality\n1710324000,1,Good,2,Bad\n", "a=1", sensors("a")},
+	)...)
+}

@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"shoal/internal/values/types"
 )
 
 // The kinds of heading that a time can have, best first. A weak one also names sensors, as Ts does, so it counts only over times.
@@ -34,7 +32,6 @@ const hourPart, milliPart, zoneHeadings = 3, 6, "tz timezone zeitzone utcoffset 
 var (
 	// aroundTimeWord matches what may stand beside such a word: a unit, a zone, or that the time is the reading's.
 	aroundTimeWord = regexp.MustCompile(`(?i)\(.*\)|\[.*\]|[ ,_]*(utc|gmt) ?([-+][\d:]+)?$|[ _](local|[mun]?s)$|^(local|utc|gmt|unix|log|sample|reading|record|measurement|event|source|system)`)
-	zoneInHeading  = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:utc|gmt)(?: ?[-+] ?\d\d?(?::?\d\d)?)?)(?:$|[^a-z ])`)
 	zoneCell       = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)$`)
 	meridiemCell   = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
 	// dayZero matches the dates that spreadsheets, databases and data frames put before a time of day, and midnight what they put after a date.
@@ -81,14 +78,6 @@ func (l *layout) findTime() error {
 	}, isZone} {
 		if found := l.unused(test); err == nil && found != nil && l.firstTime().clock != "" && l.firstTime().zone == "" {
 			l.addPiece(found[0], " %s")
-		}
-	}
-	// A heading such as "Time (UTC+2)" must fit the user's zone in January or in July.
-	for _, piece := range l.when {
-		if m := zoneInHeading.FindStringSubmatch(l.headings[piece.column]); m != nil && l.Zone != nil && l.firstTime().date != "" && l.firstTime().zone == "" {
-			if zone, _ := ParseZone(m[1]); zone.Offset(0) != l.Zone.Offset(19_737*types.Day) && zone.Offset(0) != l.Zone.Offset(19_919*types.Day) {
-				err = fmt.Errorf("the heading %q names another zone than --time-zone does; give --time-zone %s, or mend the heading", l.headings[piece.column], m[1])
-			}
 		}
 	}
 	if i := slices.IndexFunc(listed, func(column int) bool { return !l.isUsed[column] }); i >= 0 {

@@ -160,15 +160,32 @@ func ParseZone(name string) (*types.Zone, error) {
 	return nil, fmt.Errorf("the time zone %q is neither a name such as Europe/Berlin nor an offset east of UTC such as +02:00", name)
 }
 
+// namedZone is ParseZone for a name in a file, where CET is an abbreviation and has no summer time.
+func namedZone(name string) (*types.Zone, error) {
+	if zoneName.MatchString(name) {
+		return types.LoadZoneOrAbbreviation(name)
+	}
+	return ParseZone(name)
+}
+
+func isSharedAbbreviation(name string) bool {
+	return slices.Contains(sharedAbbreviations, strings.ToUpper(name))
+}
+
 // moment is what a time means, in Unix microseconds. repeat is how much earlier the zone's clocks showed the same time, or 0.
 type moment struct{ at, repeat int64 }
 
 // timeReader reads the times of one column. Each block has a copy.
 type timeReader struct {
 	*Options
+	witness
 	// asWritten ignores any zone.
 	asWritten bool
 	orders    []string
+	// ruledOut has the orders in which some date of the sample is no day.
+	ruledOut []string
+	// headed holds what the file says of the zone of the times that name none.
+	headed []headedZone
 	// numbersAreDates says that 2024031310 is a date and an hour, and no Unix time.
 	numbersAreDates bool
 	// Rows often repeat the time of the one before, and nearly always its date and its zone.
@@ -200,6 +217,11 @@ func (r *timeReader) learn(sample []string) error {
 			for _, order := range plausibleOrders(w.date) {
 				votes[order]++
 				most = max(most, votes[order])
+			}
+			for _, order := range dateOrders {
+				if _, fits := dayOf(w.date, order); !fits && w.date != "" && !slices.Contains(r.ruledOut, order) {
+					r.ruledOut = append(r.ruledOut, order)
+				}
 			}
 			// No custom outweighs that 24-Mar-13 and 24-Mar-14 are consecutive days with the year first.
 			earlier, _ := dayOf(last, "ymd")
@@ -280,6 +302,7 @@ func (r *timeReader) parse(text string) (moment, error) {
 	areShort := max(length, r.lastLength) <= 2*types.Hour && (sameDay || (at-wall-r.lastEnd)%types.Hour != 0)
 	follows := w.zone != lastZone && r.lastLength > 0 && (length == r.lastLength || clock.Int() == r.lastEnd || areShort)
 	r.lastLength, r.lastEnd = length, at-wall
+	read := moment{at: at}
 	switch earlier := wall - zone.Offset(at-types.Day); {
 	case strings.HasPrefix(w.zone, "-") && !r.Offsets && length > 0 && (strings.Count(w.clock, ":") < 2 && !strings.Contains(text, "T") || follows):
 		err = ambiguous("%q is not a time, but may be a span; keep only its start or its end, or give --offsets if it ends with its offset from UTC", text)
@@ -288,9 +311,12 @@ func (r *timeReader) parse(text string) (moment, error) {
 	case err == nil && zone.ToLocal(at) != wall:
 		err = ambiguous("the clocks of %s skip %q; if the file's clock ignores summer time, give its offset, as in --time-zone +01:00", zone.Name(), text)
 	case earlier != at && zone.ToLocal(earlier) == wall:
-		return moment{at, at - earlier}, err
+		read.repeat = at - earlier
 	}
-	return moment{at: at}, err
+	if err == nil && w.zone == "" {
+		return r.underHeadings(text, read)
+	}
+	return read, err
 }
 
 // readDay fails unless the orders that can read a date agree. If they came from the sample, a date that only another can read is ambiguous too.
@@ -304,7 +330,7 @@ func (r *timeReader) readDay(text, date string) (day time.Time, _ error) {
 	}
 	switch {
 	case len(days) > 0 && len(slices.Compact(days)) == 1:
-		return days[0], nil
+		return days[0], r.agreeOnDate(date, days[0])
 	case len(days) > 0:
 		return day, ambiguous("the date in %q can be read in several ways; give %s", text, strings.Join(choices, ", or "))
 	case r.DateOrder == "" && len(plausibleOrders(date)) > 0:
@@ -322,7 +348,7 @@ func (r *timeReader) zoneOf(text, name string, wall int64) (zone *types.Zone, er
 		return r.Zone, nil
 	case name == r.lastZoneName:
 		return r.lastZone, nil
-	case slices.Contains(sharedAbbreviations, upper):
+	case isSharedAbbreviation(name):
 		// The user's zone may have the name in only one season.
 		for then := wall; r.Zone != nil && then > wall-365*types.Day; then -= 91 * types.Day {
 			if r.Zone.Abbreviation(then) == upper {
@@ -330,12 +356,8 @@ func (r *timeReader) zoneOf(text, name string, wall int64) (zone *types.Zone, er
 			}
 		}
 		return nil, ambiguous("the zone of %q has that name in several countries; say which with --time-zone, as in --time-zone America/Chicago", text)
-	case zoneName.MatchString(name):
-		zone, err = types.LoadZoneOrAbbreviation(name)
-	default:
-		zone, err = ParseZone(name)
 	}
-	if err != nil {
+	if zone, err = namedZone(name); err != nil {
 		return nil, fmt.Errorf("%w, as %q is no zone or offset; of a span, keep only the start or the end", errNoTime(text), name)
 	}
 	r.lastZoneName, r.lastZone = name, zone

@@ -20,7 +20,10 @@ func read(t *testing.T, name string) []byte {
 
 func convert(data []byte, ignored ...string) (string, error) {
 	var text strings.Builder
-	err := Copy(&text, bytes.NewReader(data), int64(len(data)), '.', ignored, func(string) bool { return false })
+	file, err := Open(bytes.NewReader(data), int64(len(data)), ignored, func(string) bool { return false })
+	if err == nil {
+		err = file.WriteCSV(&text)
+	}
 	return text.String(), err
 }
 

@@ -1,0 +1,37 @@
+package importer
+
+import "slices"
+
+// endUnits ends the rows of units before the first that may be a reading with no time. That is then refused like any other.
+func (d *readingsDecoder) endUnits() {
+	d.headEnd = d.header.line
+	for i, r := range d.preamble {
+		if r.line > d.header.line && d.mayBeReading(r) {
+			d.preamble = d.preamble[:i]
+			return
+		}
+		d.headEnd = max(d.headEnd, r.line)
+	}
+}
+
+// mayBeReading reports whether a row with no number would have something saved if it had a time, and does not show itself as units.
+func (d *readingsDecoder) mayBeReading(r *row) bool {
+	label := r.cell(d.time)
+	if !isMissing(plain(label)) && (timeUnit.MatchString(label) || unitLabel.MatchString(label) || label == d.headings[d.time]) {
+		return false
+	}
+	if sensor := r.cell(d.names[sensorColumn]); sensor != "" {
+		if _, isKnown := d.texts[sensor]; isKnown || !isMissing(plain(sensor)) {
+			return true
+		}
+	}
+	identity, hasText, isOverNumbers := d.identity(r), false, false
+	for _, column := range d.values {
+		cell := r.cell(column)
+		ofWords, isKnown := d.texts[d.sensorName(identity, column)]
+		isOver := !ofWords && !isMissing(cell) && (isKnown || d.names[sensorColumn] >= 0)
+		hasText = hasText || cell != "" && (ofWords || d.allText) || !isMissing(cell) && (!isOver || d.Mixed == "split")
+		isOverNumbers = isOverNumbers || isOver
+	}
+	return hasText && (!isOverNumbers || !slices.ContainsFunc(r.cells, func(cell string) bool { return !isMissing(cell) && unitCell.MatchString(cell) }))
+}
