@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/router"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
@@ -99,14 +100,19 @@ func (r *rivalry) BackfillReadings(options backend.WriteOptions) backend.Reading
 	return r.Router.BackfillReadings(options)
 }
 
-// overwrite sets some sensors as a cluster of some version does. The rival comes between its first check and its command.
-func (r *rivalry) overwrite(as version.Cluster, values map[string]int) error {
+func (r *rivalry) snapshotAs(as version.Cluster) backend.Snapshot {
 	snapshot, err := r.Snapshot(r.t.Context())
 	if err != nil {
-		return err
+		r.t.Fatal(err)
 	}
 	snapshot.Catalog = snapshot.Catalog.Clone()
 	snapshot.Catalog.ClusterVersion = as
+	return snapshot
+}
+
+// overwrite sets some sensors as a cluster of some version does. The rival comes between its first check and its command.
+func (r *rivalry) overwrite(as version.Cluster, values map[string]int) error {
+	snapshot := r.snapshotAs(as)
 	var readings []backend.Reading
 	for sensor, value := range values {
 		readings = append(readings, backend.Reading{
@@ -114,7 +120,7 @@ func (r *rivalry) overwrite(as version.Cluster, values map[string]int) error {
 			Detail: &backend.Detail{Overwrites: true, IsText: sensor == "t", Text: fmt.Sprint(value)},
 		})
 	}
-	_, err = r.WriteReadings(r.t.Context(), readings, backend.WriteOptions{Snapshot: &snapshot})
+	_, err := r.WriteReadings(r.t.Context(), readings, backend.WriteOptions{Snapshot: &snapshot})
 	return err
 }
 
@@ -215,6 +221,17 @@ func TestADeleteTakesTheReadingsThatAreCorrectedWhileItRuns(t *testing.T) {
 	_, err := r.session.Run("DELETE FROM readings WHERE value = (SELECT max(value) FROM readings)")
 	r.expectCode(err, sqlstate.OutcomeUnknown)
 	r.expect("a=0 b=0 t=0")
+}
+
+func TestBeforeAnUpgradeIsFinalADeleteThatMissesACorrectionSaysSo(t *testing.T) {
+	r := newRivalry(t)
+	for _, step := range []struct{ meanwhile, code string }{{correction("a", 1), sqlstate.OutcomeUnknown}, {correction("b", 1), ""}} {
+		snapshot := r.snapshotAs(version.V6 - 1)
+		r.meanwhile = []string{step.meanwhile}
+		doomed := []backend.Erasure{{Device: keys.Device("p", "l", "d"), Sensor: "a", Windows: []scan.Window{{}}}}
+		r.expectCode(r.DeleteReadings(t.Context(), snapshot, snapshot.Catalog.Tables["readings"].ID, doomed), step.code)
+	}
+	r.expect("b=1 t=0")
 }
 
 func TestMovingRejectedReadingsObeysOthersLocks(t *testing.T) {

@@ -14,4 +14,7 @@ It also keeps no place, and so has to win a race for all its busy rows at once. 
 
 **What lost.** Letting a large commit keep places got every `UPDATE` through, of 20,000 rows too. It was left out: small writers, who now abort a slow large commit after 500 ms, would wait for all its attempts, and they have only 4 s.
 
-**Still open,** as in the last release. The `UPDATE` can starve if its writers spread over many of its rows, or if it is larger. `sim` `TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows` and `sql` `TestATruncationInATransactionGetsPastABusyWriter` are expected to fail.
+**Left open at first.** The `UPDATE` can starve if its writers spread over many of its rows, or if it is larger. `sim` `TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows` and `sql` `TestATruncationInATransactionGetsPastABusyWriter` are expected to fail.
+
+**Later fixed.** A large commit keeps places after three conflicts, and `TestALargeUpdateGetsPastABusyWriterOfOneOfItsRows` is a plain test. Beside four clients that updated random rows, an `UPDATE` of
+20,000 ran 13 times in 15 s, in up to 2.1 s. Before, it ended only when they stopped. They paid for it: 1,010 writes against 6,733, and the slowest took 1.2 s against 0.24 (one run of each).

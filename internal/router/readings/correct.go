@@ -13,6 +13,7 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -84,19 +85,9 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 		all += len(e.Windows)
 	}
 	large := all > largeReadings
-	for len(doomed) > 0 {
-		count, windows := 0, 0
-		for ; count < len(doomed) && windows < locateWindows; count++ {
-			windows += len(doomed[count].Windows)
-		}
-		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, large), snapshot, table, doomed[:count])
-		if err != nil {
-			return err
-		}
-		work.Sensors, doomed = append(work.Sensors, found...), doomed[count:]
-	}
-	if len(work.Sensors) == 0 {
-		return nil
+	var err error
+	if work.Sensors, err = w.locateInParts(ctx, snapshot, table, doomed, large); len(work.Sensors) == 0 {
+		return err
 	}
 	slices.SortStableFunc(work.Sensors, byDevice)
 	if err := work.checkSize(); err != nil {
@@ -111,7 +102,50 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 		}
 	}
 	s.large, s.bulk = large, large
-	return s.log(deadline.WithArrival(ctx, w.scheduler, large), &work, snapshot.Stamp, tombstoneSpan(work.Sensors))
+	ctx = deadline.WithArrival(ctx, w.scheduler, large)
+	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil || work.Checked != 0 {
+		return err
+	}
+	return s.checkEmptied(ctx, snapshot, &work.Deletion)
+}
+
+// checkEmptied fails if a deletion that no range has checked leaves a reading in one of its stretches, as an overwrite that came first does.
+func (s *readingStream) checkEmptied(ctx context.Context, snapshot backend.Snapshot, d *command.Deletion) error {
+	var emptied []backend.Erasure
+	for _, sensor := range d.Sensors {
+		var stretches corrections.DeadTimes
+		for _, t := range sensor.Tombstones {
+			stretches = append(stretches, scan.Window{From: t.FirstDeleted(), To: t.To})
+		}
+		emptied = append(emptied, backend.Erasure{Device: sensor.Device, Sensor: sensor.Sensor, Windows: stretches.Joined()})
+	}
+	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
+		return err
+	}
+	snapshot.Stamp = s.highest
+	left, err := s.writer.locateInParts(ctx, snapshot, d.Table, emptied, s.large)
+	if slices.ContainsFunc(left, func(sensor command.SensorTombstones) bool { return len(sensor.Tombstones) > 0 }) {
+		return errCorrected
+	}
+	return err
+}
+
+var errCorrected = errors.New("some were corrected meanwhile")
+
+// locateInParts is locate for any number of windows.
+func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, large bool) (all []command.SensorTombstones, _ error) {
+	for len(doomed) > 0 {
+		count, windows := 0, 0
+		for ; count < len(doomed) && windows < locateWindows; count++ {
+			windows += len(doomed[count].Windows)
+		}
+		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, large), snapshot, table, doomed[:count])
+		if err != nil {
+			return nil, err
+		}
+		all, doomed = append(all, found...), doomed[count:]
+	}
+	return all, nil
 }
 
 // locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
