@@ -1,0 +1,288 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	outageGrace  = 500 * time.Millisecond
+	refuseWithin = 2100 * time.Millisecond // The promise, and a little for the client.
+)
+
+// number gives NaN, which equals nothing, for NULL and for junk.
+func number(text string) float64 {
+	if v, err := strconv.ParseFloat(text, 64); err == nil {
+		return v
+	}
+	return math.NaN()
+}
+
+func triangle(n float64) float64 { return n * (n + 1) / 2 }
+
+// fold checks one answer by itself and reduces it to a value for each stream. A row is
+// plant, line, device, sensor, count, max, sum and, in a join, the order's id and priority.
+func (h *history) fold(f fleet, r *read, rows [][]string, join bool) {
+	width, want := 7, (r.hi-r.lo)*sensors
+	if join {
+		width, want = 9, 2*want
+	}
+	seen, found := map[int]int64{}, map[[3]int]bool{}
+	for _, row := range rows {
+		if len(row) != width {
+			h.violate("rows", "%v: malformed row %v", r, row)
+			return
+		}
+		d, _ := strconv.Atoi(strings.TrimPrefix(row[2], "d"))
+		sensor, order, n := slices.Index([]string{"s0", "s1"}, row[3]), 0, number(row[4])
+		values := map[int]float64{d: n}
+		if join {
+			order = slices.Index([]string{"1", "2"}, row[7])
+			values[[]int{deviceOrder(d), plantOrder(d)}[max(order, 0)]] = number(row[8])
+		}
+		plant, line, device := f.key(d)
+		id := [3]int{d, sensor, order}
+		if d < r.lo || d >= r.hi || sensor < 0 || order < 0 || found[id] || !slices.Equal(row[:3], []string{plant, line, device}) {
+			h.violate("rows", "%v: repeated or foreign row %v", r, row)
+			return
+		}
+		found[id] = true
+		if n < 1 || number(row[5]) != n || number(row[6]) != triangle(n) {
+			h.violate("prefix", "%v: count, max and sum disagree in %v", r, row)
+			return
+		}
+		for stream, v := range values {
+			if old, ok := seen[stream]; v != math.Trunc(v) || ok && old != int64(v) {
+				h.violate("torn", "%v: row %v disagrees with the rest of stream %d", r, row, stream)
+				return
+			}
+			seen[stream] = int64(v)
+		}
+	}
+	if len(rows) != want { // Every row exists before the first query.
+		h.violate("partial", "%v: %d rows of %d", r, len(rows), want)
+		return
+	}
+	r.seen = seen
+}
+
+// check judges a finished history.
+func (h *history) check() {
+	h.checkOrder()
+	for _, r := range h.reads {
+		if r.total != nil {
+			h.checkTotal(r)
+		}
+	}
+	for _, f := range h.faults {
+		if f.outage != nil {
+			h.checkOutage(f)
+		}
+		if f.gentle || f.minor {
+			h.checkGentle(f)
+		}
+	}
+}
+
+// An event is a read or a write, with the events that the answers place before it.
+type event struct {
+	read          *read // nil for a write
+	stream        int
+	value         int64
+	sent, replied instant
+	before        []*event
+	floor         instant // the latest send time of this event and all before it
+	via           *event  // the event that floor came through; nil if it is this one's own
+	open, done    bool
+}
+
+func (e *event) String() string {
+	if e.read != nil {
+		return e.read.String()
+	}
+	acked := e.replied.String()
+	if e.replied == never {
+		acked = "no reply"
+	}
+	return fmt.Sprintf("write of %d to stream %d [%v, %s]", e.value, e.stream, e.sent, acked)
+}
+
+// checkOrder decides strict serializability exactly. A read that saw a stream's write i comes
+// after it and before write i+1. A serial order that respects real time exists if and only if
+// these edges form no cycle and no path leads from one event to another that replied before
+// the first was sent.
+func (h *history) checkOrder() {
+	var all []*event
+	var writes [streams][]*event
+	for s := range streams {
+		for i, w := range h.writes[s] {
+			e := &event{stream: s, value: w.value, sent: w.sent, replied: w.acked}
+			if i > 0 {
+				e.before = []*event{writes[s][i-1]}
+			}
+			writes[s], all = append(writes[s], e), append(all, e)
+		}
+	}
+	for _, r := range h.reads {
+		if r.seen == nil {
+			continue
+		}
+		e := &event{read: r, sent: r.sent, replied: r.replied}
+		all = append(all, e)
+		for _, s := range slices.Sorted(maps.Keys(r.seen)) {
+			v, ws := r.seen[s], writes[s]
+			next := sort.Search(len(ws), func(i int) bool { return ws[i].value > v })
+			switch {
+			case v > h.latest(s):
+				h.violate("future", "%v saw %d in stream %d, which was never sent", r, v, s)
+			case next > 0 && ws[next-1].value == v:
+				e.before = append(e.before, ws[next-1])
+			case v != 0:
+				h.violate("torn", "%v saw %d in stream %d, which is part of a request", r, v, s)
+			}
+			if next < len(ws) {
+				ws[next].before = append(ws[next].before, e)
+			}
+		}
+	}
+	sort.SliceStable(all, func(i, j int) bool { return all[i].sent < all[j].sent }) // Keeps visit shallow.
+	for _, e := range all {
+		h.visit(e, nil)
+	}
+}
+
+// visit sets e.floor, depth first. The path holds the open events, each one before the last.
+func (h *history) visit(e *event, path []*event) {
+	if e.done {
+		return
+	}
+	e.open, e.floor, path = true, e.sent, append(path, e)
+	for _, p := range e.before {
+		if p.open {
+			h.violate("fork", "no order fits this cycle: %s", chain(path[slices.Index(path, p):]))
+		} else {
+			h.visit(p, path)
+		}
+		if p.floor > e.floor && p.done {
+			e.floor, e.via = p.floor, p
+		}
+	}
+	e.open, e.done = false, true
+	if e.floor <= e.replied {
+		return
+	}
+	var proof []*event
+	for p := e; p != nil; p = p.via {
+		proof = append(proof, p)
+	}
+	kind := map[[2]bool]string{ // By whether the first and the last event are reads.
+		{true, false}: "stale", {false, true}: "future", {false, false}: "order", {true, true}: "backwards",
+	}[[2]bool{proof[len(proof)-1].read != nil, e.read != nil}]
+	h.violate(kind, "the first was sent after the last replied: %s", chain(proof))
+	e.floor, e.via = e.sent, nil // Report it once, not again at all that follows.
+}
+
+// chain prints events that are given last first, leaving out the middle of a long list.
+func chain(events []*event) string {
+	var parts []string
+	for i, e := range slices.Backward(events) {
+		if i < 3 || i >= len(events)-3 {
+			parts = append(parts, e.String())
+		} else if i == 3 {
+			parts = append(parts, "...")
+		}
+	}
+	return strings.Join(parts, " precedes ")
+}
+
+// checkTotal bounds an aggregate over many devices by what was acknowledged and what was sent.
+func (h *history) checkTotal(r *read) {
+	var least, most [2]float64
+	add := func(to *[2]float64, ws []write, beyond func(i int) bool) {
+		if i := sort.Search(len(ws), beyond); i > 0 {
+			to[0] += sensors * float64(ws[i-1].value)
+			to[1] += sensors * triangle(float64(ws[i-1].value))
+		}
+	}
+	for _, ws := range h.writes[r.lo:r.hi] {
+		add(&least, ws, func(i int) bool { return ws[i].acked >= r.sent })
+		add(&most, ws, func(i int) bool { return ws[i].sent > r.replied })
+	}
+	if t := *r.total; !(least[0] <= t[0] && t[0] <= most[0] && least[1] <= t[1] && t[1] <= most[1]) {
+		h.violate("total", "%v: count and sum %v are outside %v to %v", r, t, least, most)
+	}
+}
+
+// checkOutage demands that the surviving nodes refuse, promptly, whatever needs the lost range.
+func (h *history) checkOutage(f *fault) {
+	o, probes := f.outage, 0
+	for _, r := range h.reads {
+		if r.sent <= o.from+outageGrace || r.sent >= o.to || o.device < r.lo || o.device >= r.hi || slices.Contains(f.victims, r.node) {
+			continue
+		}
+		late := min(r.replied, o.to) > r.sent+refuseWithin && r.kind != "backup" // That command retries what is refused.
+		switch {
+		case r.err == "" && r.replied < o.to:
+			h.violate("answered", "%v: device %d had no majority", r, o.device)
+		case r.replied < o.to && r.err != "58000" && r.err != "53000" && (!late || r.err != "timeout"): // Before hang, which -starved only counts.
+			h.violate("unclear", "%v: failed with %q, not with 58000", r, r.err)
+		case late:
+			h.violate("hang", "%v: not refused within %v", r, refuseWithin)
+		case r.replied >= o.to:
+			continue
+		}
+		probes++
+	}
+	for _, r := range h.reads {
+		spared := r.err == "58000" && r.sent > o.from && r.replied < o.to && !slices.Contains(f.victims, r.node) && !o.crossed[[2]int{r.lo, r.hi}]
+		for d := r.lo; d < r.hi; d++ {
+			spared = spared && o.spared[d]
+		}
+		if spared {
+			kind := "bystander"
+			underWay := func(w write) bool { return w.sent < o.from+outageGrace && w.acked > o.from-outageGrace }
+			if strings.HasSuffix(r.kind, "join") && slices.ContainsFunc(h.writes[plantOrder(r.lo)], underWay) {
+				kind = "bystander-join" // Its rows may belong to a commit that only the lost range can tell of.
+			}
+			h.violate(kind, "%v: refused, though its ranges had their majority: %v", r, r.why)
+		}
+	}
+	for _, s := range []int{o.device, deviceOrder(o.device), plantOrder(o.device)} {
+		for _, w := range h.writes[s] {
+			if w.sent > o.from && w.acked < o.to {
+				h.violate("answered", "write to stream %d [%v, %v]: device %d had no majority", s, w.sent, w.acked, o.device)
+			}
+		}
+	}
+	if f.note = fmt.Sprintf("%d queries judged", probes); probes == 0 {
+		f.skipped = fmt.Errorf("no query met the outage")
+	}
+}
+
+// checkGentle demands that no query is told of a lost majority during a drain or a rolling restart,
+// or during another node's fault.
+func (h *history) checkGentle(f *fault) {
+	for _, r := range h.reads {
+		if r.err == "58000" && r.sent > f.start && r.replied < f.end && (f.gentle || !slices.Contains(f.victims, r.node)) {
+			h.violate("unavailable", "%v: refused during %s: %v", r, f.kind, r.why)
+		}
+	}
+}
+
+// checkRaw compares a device's rows (sensor, value), in time order, with all that was written.
+func (h *history) checkRaw(d int, rows [][]string) {
+	n := int(h.latest(d))
+	ok := len(rows) == sensors*n
+	for i := 0; ok && i < len(rows); i++ {
+		ok = len(rows[i]) == 2 && rows[i][0] == fmt.Sprint("s", i/n) && number(rows[i][1]) == float64(i%n+1)
+	}
+	if !ok {
+		h.violate("audit", "device %d: its %d rows are not 1 to %d for each sensor", d, len(rows), n)
+	}
+}

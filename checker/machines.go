@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// machineFaults are no part of "all", so that a seed keeps its choice of faults.
+var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy"}
+
+var sharedFile = regexp.MustCompile(`(?m)/dev/shm/\S+$`)
+
+// reboot kills nodes, and deletes the shared memory that they had mapped.
+func (m *nemesis) reboot(ctx context.Context, f *fault, length time.Duration, victims ...*node) error {
+	var files []string
+	for _, n := range victims {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.process.Pid))
+		files = append(files, sharedFile.FindAllString(string(text), -1)...)
+	}
+	return m.down(f, syscall.SIGKILL, func() error {
+		for _, path := range files {
+			if os.Remove(path) == nil {
+				m.count("fault shared memory lost")
+			}
+		}
+		return waitFor(ctx, length)
+	}, victims...)
+}
+
+// flicker has every disk keep stalling, while nodes are struck, ranges are reshaped, or one machine after another reboots.
+func (m *nemesis) flicker(ctx context.Context, f *fault) (err error) {
+	var disks sync.WaitGroup
+	stop, cancel := context.WithTimeout(ctx, stormTime)
+	defer disks.Wait()
+	defer cancel()
+	for _, n := range m.Nodes {
+		rng := rand.New(rand.NewPCG(m.rng.Uint64(), 0))
+		disks.Go(func() {
+			for sleep(stop, 50*time.Millisecond<<rng.IntN(5)) {
+				if n.planned(func() error { sleep(stop, 100*time.Millisecond<<rng.IntN(4)); return nil }, `{"sync_delay_ms": %d}`, 20<<rng.IntN(5)) == nil {
+					m.count("fault short stall")
+				}
+			}
+		})
+	}
+	for how := m.rng.IntN(3); stop.Err() == nil && err == nil; {
+		switch how {
+		case 0:
+			err = m.hubs(ctx, f)
+		case 1:
+			_ = m.reshape(ctx, f, 0) // Each call that succeeds is counted.
+		case 2:
+			err = m.reboot(ctx, f, 0, m.Nodes[m.rng.IntN(len(m.Nodes))])
+			sleep(stop, 200*time.Millisecond<<m.rng.IntN(4))
+		}
+	}
+	return err
+}
+
+func (m *nemesis) machine(ctx context.Context, f *fault, length time.Duration) error {
+	if f.kind == "flicker" {
+		return m.flicker(ctx, f)
+	}
+	if f.kind == "rebootall" {
+		return m.reboot(ctx, f, length, m.Nodes...)
+	}
+	if f.kind == "zone" {
+		zone := func(n *node) string { return n.Argv[slices.Index(n.Argv, "--zone")+1] }
+		lost := zone(m.Nodes[m.rng.IntN(len(m.Nodes))])
+		victims := slices.DeleteFunc(slices.Clone(m.Nodes), func(n *node) bool { return zone(n) != lost })
+		if len(victims) == len(m.Nodes) {
+			return errors.New("the cluster has no zones")
+		}
+		if f.victims, f.note = ids(victims), "cut off"; m.rng.IntN(2) == 0 {
+			return m.net.cut(bothWays(victims, m.except(victims...), everything), func() error { return waitFor(ctx, 30*time.Second) })
+		}
+		f.note = "rebooted"
+		return m.reboot(ctx, f, 30*time.Second, victims...)
+	}
+	d, _, voters, err := m.aim(ctx)
+	if err != nil {
+		return err
+	}
+	m.focus.Store(&d)
+	defer m.focus.Store(nil)
+	some, rebooted := voters[:1+m.rng.IntN(3)], voters[m.rng.IntN(3):]
+	if f.kind == "reboot" {
+		return m.reboot(ctx, f, length/20, some...)
+	}
+	delay := 300 << m.rng.IntN(4)
+	f.victims, f.note = ids(some), fmt.Sprintf("syncs of %v take %d ms", ids(some), delay)
+	during := func() error {
+		if sleep(ctx, length); f.kind == "stallboot" {
+			return m.reboot(ctx, f, 0, rebooted...)
+		}
+		return waitFor(ctx, length)
+	}
+	for _, n := range some {
+		inner := during
+		during = func() error { return n.planned(inner, `{"sync_delay_ms": %d}`, delay) }
+	}
+	return during()
+}
