@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 
+	"shoal/internal/system/memory"
 	"shoal/internal/values/types"
 )
 
@@ -21,13 +22,15 @@ type Encoder struct {
 	output        io.Writer
 	zone          *types.Zone
 	record, field []byte
+	// held is charged for the longest record so far, and has nothing else.
+	held *memory.Reservation
 	// special marks the bytes for which a field is escaped or quoted.
 	special [256]bool
 }
 
 // NewEncoder returns an Encoder whose output starts with the header, if there is one.
 func NewEncoder(output io.Writer, layout *Layout, zone *types.Zone) (*Encoder, error) {
-	e := &Encoder{Layout: layout, output: output, zone: zone}
+	e := &Encoder{Layout: layout, output: output, zone: zone, held: new(memory.Reservation)}
 	special := []byte{'\r', '\n', e.quote}
 	if e.Format == Text {
 		special = []byte(controls + `\`)
@@ -53,8 +56,7 @@ func NewEncoder(output io.Writer, layout *Layout, zone *types.Zone) (*Encoder, e
 // Write writes one row.
 func (e *Encoder) Write(row []types.Value) error {
 	if e.Format == Binary {
-		e.appendBinary(row)
-		return e.flush()
+		return e.writeBinary(row)
 	}
 	for i, value := range row {
 		e.separate(i)
@@ -63,6 +65,9 @@ func (e *Encoder) Write(row []types.Value) error {
 			continue
 		}
 		e.field = types.AppendText(e.field[:0], e.Columns[i].Type, value, e.zone)
+		if err := e.reserveField(); err != nil {
+			return err
+		}
 		e.appendField(e.field, e.forceQuote[i])
 	}
 	e.record = append(e.record, '\n')
@@ -90,15 +95,28 @@ func (e *Encoder) separate(column int) {
 	}
 }
 
-func (e *Encoder) appendBinary(row []types.Value) {
+// reserveField charges for the record with the field in it, and for the room that it takes to grow.
+func (e *Encoder) reserveField() error {
+	if bytes := 2 * int64(len(e.record)+len(e.field)); bytes > e.held.Bytes() {
+		return e.held.Resize(bytes)
+	}
+	return nil
+}
+
+func (e *Encoder) writeBinary(row []types.Value) error {
 	e.record = binary.BigEndian.AppendUint16(e.record, uint16(len(row)))
 	for i, value := range row {
-		e.record = binary.BigEndian.AppendUint32(e.record, math.MaxUint32)
-		if start := len(e.record); !value.IsNull() {
-			e.record = types.AppendBinary(e.record, e.Columns[i].Type, value)
-			binary.BigEndian.PutUint32(e.record[start-4:], uint32(len(e.record)-start))
+		if value.IsNull() {
+			e.record = binary.BigEndian.AppendUint32(e.record, math.MaxUint32)
+			continue
 		}
+		e.field = types.AppendBinary(e.field[:0], e.Columns[i].Type, value)
+		if err := e.reserveField(); err != nil {
+			return err
+		}
+		e.record = append(binary.BigEndian.AppendUint32(e.record, uint32(len(e.field))), e.field...)
 	}
+	return e.flush()
 }
 
 func (e *Encoder) appendField(field []byte, forceQuote bool) {

@@ -36,12 +36,12 @@ type parquetEncoder struct {
 	columns []catalog.Column
 	zone    *types.Zone
 	writer  *parquet.GenericWriter[any]
-	held    *memory.Reservation
+	memory  parquetMemory
 	// values holds each column's share of the part, and text the bytes of those that have some.
 	values [][]parquet.Value
 	text   []byte
-	// inPart and inGroup count the bytes so far. The most that inGroup has been is charged to held.
-	inPart, inGroup, charged int64
+	// inPart and inGroup count the bytes so far.
+	inPart, inGroup int64
 }
 
 // orderedGroup keeps its fields in the result's order, where a Group sorts them.
@@ -55,7 +55,9 @@ func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 // NewWriter returns the writer of a layout's format. What it keeps in memory is charged to held.
 func NewWriter(output io.Writer, layout *Layout, zone *types.Zone, held *memory.Reservation) (RowWriter, error) {
 	if layout.Format != Parquet {
-		return NewEncoder(output, layout, zone)
+		e, err := NewEncoder(output, layout, zone)
+		e.held = held
+		return e, err
 	}
 	root := orderedGroup{Group: parquet.Group{}}
 	for _, c := range layout.Columns {
@@ -66,7 +68,8 @@ func NewWriter(output io.Writer, layout *Layout, zone *types.Zone, held *memory.
 		return nil, err
 	}
 	writer := parquet.NewGenericWriter[any](output, parquet.NewSchema("result", root), parquet.Compression(&parquet.Snappy), parquet.PageBufferSize(pageBytes))
-	return &parquetEncoder{columns: layout.Columns, zone: zone, writer: writer, held: held, values: make([][]parquet.Value, len(layout.Columns))}, nil
+	return &parquetEncoder{columns: layout.Columns, zone: zone, writer: writer, memory: parquetMemory{held, make([]columnMemory, len(layout.Columns))},
+		values: make([][]parquet.Value, len(layout.Columns))}, nil
 }
 
 func (l *Layout) checkParquet() error {
@@ -99,21 +102,31 @@ func parquetNode(t types.Type) parquet.Node {
 	case types.Timestamp, types.Timestamptz:
 		return parquet.TimestampAdjusted(parquet.Microsecond, t == types.Timestamptz)
 	case types.Bytea:
-		return parquet.Leaf(parquet.ByteArrayType)
+		return parquet.Leaf(shortlyIndexed{parquet.ByteArrayType})
 	}
-	return parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
+	return parquet.Encoded(parquet.Leaf(shortlyIndexed{parquet.String().Type()}), &parquet.RLEDictionary)
 }
 
 func (e *parquetEncoder) Write(row []types.Value) error {
 	for i, value := range row {
-		e.values[i], e.inPart = append(e.values[i], parquet.Value{}), e.inPart+8
+		e.values[i], e.inPart = append(e.values[i], parquet.Value{}), e.inPart+valueBytes
 		written := &e.values[i][len(e.values[i])-1]
 		if value.IsNull() {
 			*written = written.Level(0, 0, i)
 			continue
 		}
-		start := len(e.text)
+		// Only the length of a text is known before it is converted.
+		start, known := len(e.text), 0
+		if t := e.columns[i].Type; t == types.Bytea || t.Category() == types.StringCategory {
+			known = len(value.Text())
+		}
+		if err := e.memory.addValue(i, known); err != nil {
+			return err
+		}
 		converted, err := e.convert(&e.columns[i], value)
+		if err == nil {
+			err = e.memory.addValue(i, len(e.text)-start-known)
+		}
 		if err != nil {
 			return err
 		}
@@ -144,11 +157,11 @@ func (e *parquetEncoder) convert(c *catalog.Column, value types.Value) (parquet.
 	case types.Float8:
 		return parquet.DoubleValue(value.Float()), nil
 	case types.Numeric:
-		rounded, err := value.Numeric().Round(decimalScale, types.HalfAwayFromZero)
-		whole, fraction, _ := strings.Cut(rounded.String(), ".")
+		whole, fraction, _ := strings.Cut(value.Numeric().String(), ".")
 		units, ok := new(big.Int).SetString(whole+(fraction + strings.Repeat("0", decimalScale))[:decimalScale], 10)
-		if err != nil || !ok || len(strings.TrimPrefix(whole, "-")) > decimalDigits-decimalScale {
-			return parquet.Value{}, sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the column %q has %.40s, which Parquet's decimal(%d, %d) cannot hold; cast it to double precision or text",
+		if !ok || len(strings.TrimRight(fraction, "0")) > decimalScale || len(strings.TrimPrefix(whole, "-")) > decimalDigits-decimalScale {
+			return parquet.Value{}, sqlstate.Errorf(pgerrcode.NumericValueOutOfRange,
+				"the column %q has %.40s, which Parquet's decimal(%d, %d) cannot hold; cast it to double precision or text, or round it to %[4]d decimals",
 				c.Name, value.Numeric(), decimalDigits, decimalScale)
 		}
 		if units.Sign() < 0 {
@@ -166,13 +179,11 @@ func (e *parquetEncoder) convert(c *catalog.Column, value types.Value) (parquet.
 
 // passOn gives the part to the row group, and sends that if it is full.
 func (e *parquetEncoder) passOn() error {
-	if e.inGroup, e.inPart = e.inGroup+e.inPart, 0; e.inGroup > e.charged {
-		if err := e.held.Grow(e.inGroup - e.charged); err != nil {
+	e.inGroup, e.inPart = e.inGroup+e.inPart, 0
+	for i, column := range e.writer.ColumnWriters() {
+		if err := e.memory.add(i, valueBytes*int64(len(e.values[i]))); err != nil {
 			return err
 		}
-		e.charged = e.inGroup
-	}
-	for i, column := range e.writer.ColumnWriters() {
 		if _, err := column.WriteRowValues(e.values[i]); err != nil {
 			return err
 		}
@@ -182,6 +193,9 @@ func (e *parquetEncoder) passOn() error {
 		return nil
 	}
 	e.inGroup = 0
+	if err := e.memory.endGroup(); err != nil {
+		return err
+	}
 	return e.writer.Flush()
 }
 
