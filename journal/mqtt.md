@@ -83,3 +83,12 @@ So no subscriber gets 200,000 from one Mosquitto. Reading less often would gain 
 
 Python's `json.dumps` writes `NaN` and `Infinity`, and C writes `nan` and `inf`. A message that is not JSON now has those words replaced outside its strings, and is tried once more.
 NaN becomes `null`, as it is no reading in an import either. An infinity may be a real overflow, so it is recorded as refused. Valid JSON pays nothing.
+
+## What accounting for every message cost
+
+Knowing repeats, deferring lines and following each Sparkplug status were timed together against the code before them, alternately, on 3 cores of a shared machine: `-bench Subscriber -benchtime 1000000x`, with ten readings in a message. In thousands of readings a second:
+
+| | Before | After |
+| --- | --- | --- |
+| JSON | 418, 390, 378 | 391, 403, 347 |
+| Sparkplug | 269, 283, 335 | 255, 254, 294 |

@@ -25,7 +25,7 @@ func TestAFullNodeRefusesNewSensorsKeepsTheKnownAndStartsAgain(t *testing.T) {
 		switch status, body := c.post(t, 0, string(lines)); {
 		case status == http.StatusNoContent && post < mostPosts:
 			saved += perPost + 1
-		case status == http.StatusBadRequest && strings.Contains(body, "out of memory"):
+		case status == http.StatusServiceUnavailable && strings.Contains(body, "out of memory"):
 			check(t, json.Unmarshal([]byte(body), &reply))
 			saved += reply.Saved
 			if reply.Saved == 0 || reply.Saved+reply.Refused != perPost+1 {
