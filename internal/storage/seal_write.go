@@ -32,7 +32,7 @@ const maxSegmentBytes, maxSegmentRuns, leastLineBytes = 512 << 20, 1 << 16, 32 <
 type Output interface {
 	// NewDraft starts a file.
 	NewDraft() (*segment.Draft, error)
-	// Keep ends the draft of a segment that has been verified. It returns once the file's holders have synced it.
+	// Keep ends the draft of a segment that has been verified. It returns once the file is synced.
 	Keep(ctx context.Context, draft *segment.Draft, info segment.Info) (segment.File, error)
 }
 

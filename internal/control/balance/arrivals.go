@@ -48,6 +48,9 @@ func (b *Balancer) serveProgress(ctx context.Context, call progressCall) (uint64
 		b.mu.Unlock()
 	}
 	status, err := b.Host.Status(ctx)
+	if b.CopiedBytes != nil {
+		status.Received += uint64(b.CopiedBytes())
+	}
 	return status.Received, err
 }
 

@@ -72,6 +72,8 @@ type Config struct {
 	DiskBytes func() int64
 	// Relieved, if set, reports whether a draining node holds no segment that is still needed of it. It fails while waiting cannot help.
 	Relieved func(context.Context, topology.NodeID) (bool, error)
+	// CopiedBytes, if set, counts what the node has fetched of segments.
+	CopiedBytes func() int64
 	// Fill returns backend.NodeLoad's Fill and Room, without waiting.
 	Fill func() (float64, backend.Room)
 	Log  *slog.Logger
@@ -364,7 +366,7 @@ func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local 
 	size := sizeOf(status)
 	r.state = policy.Range{
 		Range: status.Range, Leader: status.Leader, Settled: !status.Busy, CaughtUp: true,
-		Sensors: max(size.Sensors, size.Devices), Bytes: size.Bytes,
+		Sensors: max(size.Sensors, size.Devices), Bytes: size.Bytes, SealedBytes: size.sealedBytes,
 		Outline: func() []policy.Run { return outline(status) },
 	}
 	for _, member := range status.Members {

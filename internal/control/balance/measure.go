@@ -37,7 +37,7 @@ func (r *rate) add(measured float64) {
 // replicaUsage is the load of one local replica.
 type replicaUsage struct {
 	span                           keys.Span
-	size                           storage.Size
+	size                           replicaSize
 	read, write, queries, readings rate
 	// These are set for a copy.
 	nextReport time.Duration
@@ -127,12 +127,19 @@ func (u *replicaUsage) next(status replica.RangeStatus, used rangeload.Usage, el
 	return u
 }
 
+// replicaSize is a storage.Size whose Bytes include sealedBytes, since a replica takes its segments wherever it goes.
+type replicaSize struct {
+	storage.Size
+	sealedBytes int64
+}
+
 // sizeOf returns a replica's size. The meta range counts as empty.
-func sizeOf(status replica.RangeStatus) storage.Size {
+func sizeOf(status replica.RangeStatus) (size replicaSize) {
 	if data, ok := status.Data.(*storage.Range); ok {
-		return data.Size()
+		size = replicaSize{data.Size(), data.Sealed().DiskBytes()}
+		size.Bytes += size.sealedBytes
 	}
-	return storage.Size{}
+	return size
 }
 
 func (p *processMeter) measure(elapsed time.Duration) backend.NodeLoad {

@@ -36,6 +36,7 @@ func (s *Service) archiveRanges(ctx context.Context) {
 		if len(s.config.Meta.Catalog().Archives) == 0 {
 			continue
 		}
+		s.archive.RecheckDamage()
 		var failure error
 		for _, r := range s.ledRanges(ctx) {
 			if err := s.archiveRange(ctx, r); err != nil && ctx.Err() == nil {

@@ -115,20 +115,18 @@ func (count summary) checkRoom() error {
 	return nil
 }
 
-// Ready fails until the node has had all the files of its bins since its start. One that is new may have taken the place of a
-// lost one, and the next may then be replaced too, so it waits for all repairs.
+// Ready fails while the node's voters lack history that they can get. A node that is new may have taken the place of a
+// lost one, and the next may then be replaced too, so it also waits for the other nodes' repairs.
 func (s *Service) Ready(ctx context.Context, isNew bool) error {
-	if s.ready.Load() {
-		return nil
+	if err := s.checkOwnHistory(); err != nil || !isNew || s.repaired.Load() {
+		return err
 	}
 	// Censuses follow each other soon during a repair, however often the node is asked.
 	count, err := s.askCensus(ctx, !s.counted.Load())
-	if s.counted.Store(err == nil); isNew {
-		count.Own = count.All + count.Unplaced
+	s.counted.Store(err == nil)
+	if left := count.All + count.Unplaced; left > 0 {
+		err = fmt.Errorf("%d copies of segments have yet to be made", left)
 	}
-	if err == nil && count.Own > 0 {
-		err = fmt.Errorf("%d copies of segments are still being made", count.Own)
-	}
-	s.ready.Store(err == nil)
+	s.repaired.Store(err == nil)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
@@ -20,20 +21,27 @@ type Transfer struct {
 type Orders struct {
 	// Fetch has the files that are short of copies, and Move those that only lie elsewhere.
 	Fetch, Move []Transfer
-	// Unnamed copies are of files that nothing names or ever will. Surplus ones are of files that all of their bin's nodes have sound.
+	// Unnamed copies are of files that nothing names or ever will. Surplus ones are of files that are sound on all the nodes where they belong.
 	Unnamed, Surplus []segment.ID
+}
+
+// Placement is the files that a range needs, and its voters.
+type Placement struct {
+	Voters []topology.NodeID
+	Files  []segment.File
 }
 
 // Findings are those of one census.
 type Findings struct {
 	Orders map[topology.NodeID]*Orders
-	// Short counts the files with fewer sound copies than their bin has nodes, and Unplaced the copies that their nodes have no room for.
+	// Short counts the files that some voter lacks, and Unplaced the copies that their nodes have no room for.
 	Short, Unplaced int
 	// Passing is the size of the files that are retired, or not yet named, and Bytes that of all.
 	Passing, Bytes int64
 	// Lost lists the files that reads need, and of which no node that answered has a sound copy.
 	Lost []segment.File
-	Usage
+	// Settled says that no copy is being made.
+	Settled bool
 	Backups
 	// Whole says that every range has answered.
 	Whole bool
@@ -42,26 +50,28 @@ type Findings struct {
 }
 
 // Judge works out what a census at a stamp calls for. A node that is missing among the reports is taken to hold nothing.
-func Judge(stamp topology.Stamp, bins Bins, reports []Report, backups Backups) Findings {
+func Judge(stamp topology.Stamp, members []Member, placements []Placement, reports []Report, backups Backups) Findings {
 	t := newTally(0)
 	for i := range reports {
 		t.add(&reports[i])
 	}
-	return t.judge(stamp, bins, backups)
+	for _, p := range placements {
+		t.place(p)
+	}
+	return t.judge(stamp, members, backups)
 }
 
 // judge uses up the tally's room.
-func (t *tally) judge(stamp topology.Stamp, bins Bins, backups Backups) Findings {
-	f := Findings{Orders: map[topology.NodeID]*Orders{}, Usage: Usage{Capacity: t.capacity, Settled: true}, tally: t}
+func (t *tally) judge(stamp topology.Stamp, members []Member, backups Backups) Findings {
+	f := Findings{Orders: map[topology.NodeID]*Orders{}, Settled: true, tally: t}
 	f.Backups = Backups{backups.Ended, backups.Began, map[segment.ID]topology.Stamp{}}
 	for node := range t.room {
 		f.Orders[node] = new(Orders)
 	}
 	var files []*holding
 	for i := range t.files {
-		if file := &t.files[i]; t.isAtRest(file, bins.of(file.Bin)) {
+		if file := &t.files[i]; t.isAtRest(file) {
 			f.Bytes += file.Bytes
-			f.addToBin(file.Bin, file.Bytes)
 		} else if file.onDisk || file.lastCopy != 0 {
 			files = append(files, t.holdingOf(file))
 		}
@@ -81,41 +91,57 @@ func (t *tally) judge(stamp topology.Stamp, bins Bins, backups Backups) Findings
 			if h.live && len(h.sound) == 0 && h.file.Deadline <= stamp {
 				f.Lost = append(f.Lost, h.file)
 			}
-			f.keep(h, bins.of(h.file.Bin), h.live)
+			f.keep(h, members, h.live)
 		case h.file.Deadline > stamp:
 			// It is being sealed, and its leader sees to its copies.
 		case heard:
 			at := cmp.Or(backups.UnnamedAt[h.file.ID], backups.Ended)
 			if f.UnnamedAt[h.file.ID] = at; backups.mayList(h.file.Deadline, at) {
-				f.keep(h, bins.of(h.file.Bin), false)
+				f.keep(h, members, false)
 				break
 			}
 			for _, node := range h.all {
 				f.Orders[node].Unnamed = append(f.Orders[node].Unnamed, h.file.ID)
 			}
 		default:
-			f.keep(h, bins.of(h.file.Bin), true)
+			f.keep(h, members, true)
 		}
 	}
 	return f
 }
 
-func (u *Usage) addToBin(bin segment.Bin, bytes int64) {
-	u.BinBytes = append(u.BinBytes, make([]int64, max(0, int(bin)+1-len(u.BinBytes)))...)
-	u.BinBytes[bin] += bytes
+// homes returns the nodes on which a file belongs. Only backups or snapshots need one that has no voters, or else its range is silent.
+// It stays where it is, with other nodes in the place of those that are going.
+func (h *holding) homes(members []Member, live bool) []topology.NodeID {
+	if len(h.voters) > 0 {
+		return h.voters
+	}
+	var staying []Member
+	for _, node := range h.all {
+		if m, _ := find(members, node); !m.Going {
+			m.ID = node
+			staying = append(staying, m)
+		}
+	}
+	count := backend.WantedVoters
+	if !live {
+		count = min(count, len(h.all))
+	}
+	return ids(fill(staying, members, count, uint64(h.file.ID[0])))
 }
 
-// keep has a file's copies be those of its bin. Only one that may be live counts as short of copies.
-func (f *Findings) keep(h *holding, wanted []topology.NodeID, live bool) {
-	if f.addToBin(h.file.Bin, int64(min(len(h.all), 1))*h.file.Bytes); len(h.all) == 0 {
+// keep has a file's copies be those of its homes. Only one that may be live counts as short of copies.
+func (f *Findings) keep(h *holding, members []Member, live bool) {
+	if len(h.all) == 0 {
 		return
 	}
+	wanted := h.homes(members, live)
 	lacking := slices.DeleteFunc(slices.Clone(wanted), func(node topology.NodeID) bool { return slices.Contains(h.sound, node) })
-	// One that will soon be deleted is copied only so that a node outside its bin can give it up.
+	// One that will soon be deleted is copied only so that a node that is going can give it up.
 	if !live && !slices.ContainsFunc(h.all, func(node topology.NodeID) bool { return !slices.Contains(wanted, node) }) {
 		return
 	}
-	short := live && len(h.sound) < max(len(wanted), 1)
+	short := live && len(lacking) > 0
 	if short {
 		f.Short++
 	}
@@ -136,7 +162,7 @@ func (f *Findings) keep(h *holding, wanted []topology.NodeID, live bool) {
 		f.Settled = f.Settled && len(h.sound) == 0
 	}
 	for _, node := range h.all {
-		if len(lacking) == 0 && len(wanted) >= min(len(h.sound), wantedCopies) && len(wanted) > 0 && !slices.Contains(wanted, node) {
+		if len(lacking) == 0 && len(wanted) >= min(len(h.sound), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
 			f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
+const wantedCopies = 3
+
 func someMembers(count int) []Member {
 	members := make([]Member, count)
 	for i := range members {
@@ -22,68 +24,18 @@ func someMembers(count int) []Member {
 	return members
 }
 
-func TestBinsSpanZonesShareFewSetsAndSpreadARepair(t *testing.T) {
-	members := someMembers(12)
-	bins := Bins{}.Tend(members, nil)
-	sets, load := map[string]bool{}, map[topology.NodeID]int{}
-	for _, own := range bins {
-		zones := map[topology.NodeID]bool{}
-		for _, id := range own {
-			zones[(id-1)%3] = true
-			load[id]++
-		}
-		if sets[fmt.Sprint(own)] = true; len(zones) != 3 {
-			t.Fatalf("a bin has the nodes %v", own)
-		}
-	}
-	if loads := slices.Collect(maps.Values(load)); len(sets) > 16 || slices.Min(loads) != slices.Max(loads) {
-		t.Errorf("the bins have %d sets of nodes, and the nodes %v bins", len(sets), loads)
-	}
-	members[0].Up, members[0].Going = false, true
-	sources, targets := map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
-	for bin, own := range bins.Tend(members, nil) {
-		for _, id := range own {
-			switch had := slices.Contains(bins[bin], id); {
-			case id == 1 || !had && !slices.Contains(bins[bin], 1):
-				t.Fatalf("the bin of %v went to %v", bins[bin], own)
-			case !had:
-				targets[id] = true
-			case slices.Contains(bins[bin], 1):
-				sources[id] = true
-			}
-		}
-	}
-	if len(targets) != 3 || len(sources) < 4 {
-		t.Errorf("a lost node's files go from %v to %v", sources, targets)
-	}
-}
-
-func TestAFileIsPlacedOnThreeMachinesWhileThreeWork(t *testing.T) {
-	for _, test := range []struct{ nodes, down, want int }{{1, 0, 1}, {3, 0, 3}, {3, 1, 2}, {3, 2, 0}, {4, 1, 3}, {6, 3, 3}} {
-		members := someMembers(test.nodes)
-		bins := Bins{}.Tend(members, nil)
-		for i := range test.down {
-			members[i].Up = false
-		}
-		_, holders := bins.Place(members, []topology.NodeID{1, 2, 3}[:min(test.nodes, 3)], true, 7)
-		if len(holders) != test.want || len(holders) > 0 && int(holders[0]) <= test.down {
-			t.Errorf("%+v: the holders are %v", test, holders)
-		}
-	}
-}
-
 // simulation runs censuses that overlap each other, seals, expiry and faults. Every step of each may come at any time.
 type simulation struct {
 	t       *testing.T
 	random  *rand.Rand
 	stamp   topology.Stamp
 	members []Member
-	bins    Bins
 	disks   map[topology.NodeID]map[segment.ID]Copy
 	fences  map[topology.NodeID]*fence
 	// named is by range, and silent marks those with no majority.
 	named  [4]map[segment.ID]segment.File
 	silent [4]bool
+	voters [4][]topology.NodeID
 	// faults holds when each file lost copies.
 	faults map[segment.ID][]topology.Stamp
 	later  []func()
@@ -114,14 +66,15 @@ func (s *simulation) isNamed(id segment.ID) bool {
 func (s *simulation) seal() {
 	first := s.random.IntN(len(s.named))
 	last := first + s.random.IntN(len(s.named)-first)
-	bin, holders := s.bins.Place(s.members, []topology.NodeID{1, 2, 3}, true, s.random.Uint64())
-	file := segment.File{Ref: segment.Ref{Bytes: 1, Bin: bin}, Deadline: s.stamp + topology.Stamp(s.random.IntN(200))}
+	// Release 0.4.0 put files on any nodes.
+	holders := ids(fill(nil, s.members, wantedCopies, s.random.Uint64()))
+	file := segment.File{Ref: segment.Ref{Bytes: 1}, Deadline: s.stamp + topology.Stamp(s.random.IntN(200))}
 	binary.BigEndian.PutUint64(file.ID[:], s.random.Uint64())
 	for _, node := range holders {
 		s.disks[node][file.ID] = Copy{segment.Copy{File: file}, spanOf(first, last)}
 	}
 	s.soon(func() {
-		for i := first; i <= last && s.stamp <= file.Deadline && len(holders) > 0; i++ {
+		for i := first; i <= last && s.stamp <= file.Deadline && len(holders) > 1; i++ {
 			s.named[i][file.ID] = file
 		}
 	})
@@ -130,8 +83,8 @@ func (s *simulation) seal() {
 func (s *simulation) census() {
 	stamp, waiting := s.stamp, len(s.members)
 	var reports []Report
-	s.bins = s.bins.Tend(s.members, nil)
-	bins := s.bins
+	var placements []Placement
+	members := slices.Clone(s.members)
 	for _, m := range s.members {
 		s.soon(func() {
 			if s.up(m.ID) && s.fences[m.ID].report(stamp) {
@@ -139,12 +92,13 @@ func (s *simulation) census() {
 				for i, named := range s.named {
 					if !s.silent[i] && (i+int(m.ID))%3 == 0 {
 						report.Spans, report.Named = report.Spans.Union(keyspace.Runs{spanOf(i, i)}), slices.AppendSeq(report.Named, maps.Values(named))
+						placements = append(placements, Placement{s.voters[i], slices.Collect(maps.Values(named))})
 					}
 				}
 				reports = append(reports, report)
 			}
 			if waiting--; waiting == 0 {
-				findings := Judge(stamp, bins, reports, Backups{})
+				findings := Judge(stamp, members, placements, reports, Backups{})
 				for _, report := range reports {
 					s.soon(func() { s.obey(report.Node, stamp, findings.Orders[report.Node]) })
 				}
@@ -193,6 +147,7 @@ func (s *simulation) fault() {
 	switch roll := s.random.IntN(10); {
 	case roll < 5:
 		m.Up, m.Going = s.random.IntN(3) > 0, s.random.IntN(4) == 0
+		s.voters[s.random.IntN(len(s.voters))] = s.anyVoters()
 	case roll < 7:
 		s.silent[s.random.IntN(len(s.silent))] = s.random.IntN(3) == 0
 	default:
@@ -208,6 +163,10 @@ func (s *simulation) fault() {
 	}
 }
 
+func (s *simulation) anyVoters() []topology.NodeID {
+	return ids(fill(nil, someMembers(len(s.members)), wantedCopies, s.random.Uint64()))
+}
+
 func (s *simulation) runOne() {
 	i := s.random.IntN(len(s.later))
 	step := s.later[i]
@@ -216,7 +175,7 @@ func (s *simulation) runOne() {
 	step()
 }
 
-func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing.T) {
+func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileOnItsVoters(t *testing.T) {
 	for seed := range uint64(200) {
 		s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), members: someMembers(4 + int(seed%6))}
 		s.disks, s.fences, s.faults = map[topology.NodeID]map[segment.ID]Copy{}, map[topology.NodeID]*fence{}, map[segment.ID][]topology.Stamp{}
@@ -224,9 +183,8 @@ func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing
 			s.disks[m.ID], s.fences[m.ID] = map[segment.ID]Copy{}, new(fence)
 		}
 		for i := range s.named {
-			s.named[i] = map[segment.ID]segment.File{}
+			s.named[i], s.voters[i] = map[segment.ID]segment.File{}, s.anyVoters()
 		}
-		s.bins = s.bins.Tend(s.members, nil)
 		for range 4000 {
 			s.stamp++
 			switch roll := s.random.IntN(200); {
@@ -250,17 +208,14 @@ func TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin(t *testing
 			}
 		}
 		for node, disk := range s.disks {
-			for id, c := range disk {
-				if !s.isNamed(id) || c.Damaged || !slices.Contains(s.bins.of(c.Bin), node) {
-					t.Fatalf("seed %d: node %d still has %+v", seed, node, c)
+			wanted := map[segment.ID]segment.File{}
+			for i, named := range s.named {
+				if slices.Contains(s.voters[i], node) {
+					maps.Copy(wanted, named)
 				}
 			}
-		}
-		for _, named := range s.named {
-			for id := range named {
-				if count := s.copies(id); count != wantedCopies {
-					t.Fatalf("seed %d: a file has %d copies", seed, count)
-				}
+			if !maps.EqualFunc(disk, wanted, func(c Copy, f segment.File) bool { return c.File == f && !c.Damaged }) {
+				t.Fatalf("seed %d: node %d has %v, and not %v", seed, node, disk, wanted)
 			}
 		}
 	}
@@ -274,11 +229,15 @@ func BenchmarkCensus(b *testing.B) {
 }
 
 func benchmarkCensus(b *testing.B, lines, nodes int) {
-	bins, reports := Bins{}.Tend(someMembers(nodes), nil), make([]Report, nodes)
+	members, placements, reports := someMembers(nodes), make([]Placement, lines), make([]Report, nodes)
+	for i := range placements {
+		placements[i].Voters = ids(fill(nil, members, wantedCopies, uint64(i)))
+	}
 	for i := range lines * 420 {
-		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20, Bin: segment.Bin(rand.N(len(bins)))}, Deadline: topology.Stamp(i) << 14}
+		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 256 << 20}, Deadline: topology.Stamp(i) << 14}
 		reports[i%nodes].Named = append(reports[i%nodes].Named, file)
-		for _, node := range bins[file.Bin] {
+		placements[i%lines].Files = append(placements[i%lines].Files, file)
+		for _, node := range placements[i%lines].Voters {
 			reports[node-1].Copies = append(reports[node-1].Copies, Copy{segment.Copy{File: file}, spanOf(i%lines, i%lines)})
 		}
 	}
@@ -295,6 +254,9 @@ func benchmarkCensus(b *testing.B, lines, nodes int) {
 			_ = report.decode(encoded[i])
 			count.add(&report)
 		}
-		count.judge(1<<40, bins, Backups{})
+		for _, p := range placements {
+			count.place(p)
+		}
+		count.judge(1<<40, members, Backups{})
 	}
 }

@@ -17,6 +17,8 @@ import (
 func (s *Service) watchDisk(ctx context.Context) {
 	const steps = 5
 	for wait.Tick(ctx, steps*s.config.Tuning.Step) {
+		s.measureSpare()
+		s.likely.Clear()
 		// A disk that refuses one call has lost nothing.
 		if s.Bytes() > 0 && s.config.Folder.Check() != nil {
 			if err := s.config.Folder.Check(); durable.IsFailing(err) {

@@ -62,7 +62,7 @@ func (s *Service) fetchPaced(ctx context.Context, t Transfer, pace func(bytes in
 	}
 	task := s.config.CPU.Transfer(ctx)
 	defer task.Pause()
-	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge, patience}, folder}
+	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge, patience, nil}, folder}
 	return folder.Fetch(t.File, sources, func(bytes int) error {
 		pace(bytes)
 		defer task.Pause()
@@ -93,12 +93,15 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	s.mu.Lock()
 	s.unnamedSince, s.toFetch, s.toMove = since, request.Orders.Fetch, request.Orders.Move
 	s.mu.Unlock()
-	select {
-	case s.repairs <- struct{}{}:
-	default:
-	}
+	signal(s.repairs)
 	for i := 0; i < len(due) && err == nil; i++ {
-		err = s.fence.obey(request.Stamp, func() error { return s.config.Folder.Remove(due[i]) })
+		err = s.fence.obey(request.Stamp, func() error {
+			// The node may have got a replica since the census, whose leader then counts on the copy.
+			if i < len(request.Orders.Surplus) && namer(s.ownReplicas(), due[i]) != nil {
+				return nil
+			}
+			return s.config.Folder.Remove(due[i])
+		})
 	}
 	return struct{}{}, err
 }

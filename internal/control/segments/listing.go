@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
@@ -33,10 +32,9 @@ func (s *Service) serveTrouble(context.Context, struct{}) ([]archiveTrouble, err
 
 // gather gives one node's answer at a time to take, and leaves out those that are slow.
 func gather[Item any](ctx context.Context, s *Service, members []Member, kind transport.Kind, take func(topology.NodeID, Item)) {
-	const patience = 2 * time.Second
 	var mu sync.Mutex
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, quickCall)
 		defer cancel()
 		items, _ := transport.CallValue[[]Item](ctx, s.config.Transport, node, kind|transport.Bulk, struct{}{})
 		mu.Lock()
@@ -64,6 +62,19 @@ func (s *Service) gatherTrouble(ctx context.Context) (missing map[segment.ID]boo
 	return missing, failure
 }
 
+func (s *Service) serveSpoiled(context.Context, struct{}) ([]segment.Ref, error) {
+	return s.archive.Damaged(), nil
+}
+
+// gatherSpoiled returns the objects that any node's reads have found damaged.
+func (s *Service) gatherSpoiled(ctx context.Context) map[segment.Ref]bool {
+	spoiled := map[segment.Ref]bool{}
+	if len(s.config.Meta.Catalog().Archives) > 0 {
+		gather(ctx, s, slices.DeleteFunc(slices.Clone(s.knownMembers()), Member.isOld), kindSpoiled, func(_ topology.NodeID, ref segment.Ref) { spoiled[ref] = true })
+	}
+	return spoiled
+}
+
 // List returns the segments that reads may need, with their copies on the nodes that answer. It fails unless every range's leader answers.
 // If it is to return only those with a problem, it needs no majority, and adds a row for the keys that have no such answer.
 func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentStatus, error) {
@@ -75,20 +86,26 @@ func (s *Service) List(ctx context.Context, onlyWeak bool) ([]backend.SegmentSta
 	}
 	files, c, copies := map[segment.Ref]backend.SegmentStatus{}, s.config.Meta.Catalog(), newTally(0)
 	missing, failure := s.gatherTrouble(ctx)
+	spoiled := s.gatherSpoiled(ctx)
 	var report Report
 	gather(ctx, s, s.knownMembers(), kindCopies, func(_ topology.NodeID, encoded []byte) {
 		if report.decode(encoded) == nil {
 			copies.add(&report)
 		}
 	})
+	// What a replica that does not lead says counts only where no leader has answered.
+	names = slices.DeleteFunc(names, func(n naming) bool { return !n.Current && !slices.ContainsFunc(unknown, n.Range.Span.Overlaps) })
+	for _, n := range names {
+		copies.place(n.placement())
+	}
 	for _, n := range names {
 		for _, e := range n.entries() {
 			file := Describe(e)
 			if e.Bin.IsArchive() {
 				address, _ := s.archiveAddress(ctx, e.Bin) // Only the object's name is shown then.
-				file.Object, file.Missing = address+"/"+file.ID, missing[e.ID]
+				file.Object, file.Missing, file.Spoiled = address+"/"+file.ID, missing[e.ID], spoiled[e.Ref]
 			} else {
-				file.Wanted = len(Bins(c.Bins).of(e.Bin))
+				file.Voters = copies.voters[copies.find(e.ID).voters]
 				file.Holders, file.Damaged = copies.holdersOf(e.Ref)
 			}
 			if failure != "" && (e.Bin.IsArchive() || c.Settings.Archive != "" && s.isOld(c.TableByID(file.Table), e)) {

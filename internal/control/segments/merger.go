@@ -66,7 +66,7 @@ func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next seal
 	if err != nil {
 		return err
 	}
-	output := &output{Service: s, r: r, task: task}
+	output := &output{Service: s, task: task}
 	for _, e := range next.Inputs {
 		output.bytes += e.Bytes
 	}
@@ -109,7 +109,7 @@ func (s *Service) flatten(ctx context.Context, task *cpu.Task, r led) (moved boo
 		if err != nil {
 			return moved, errors.Join(failures, err)
 		}
-		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, r: r, task: task, bytes: step.Bytes})
+		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, task: task, bytes: step.Bytes})
 		if task.Pause(); c != nil && err == nil {
 			err = s.proposeNow(ctx, r, c)
 			moved = moved || err == nil
@@ -124,5 +124,5 @@ func (s *Service) proposeNow(ctx context.Context, r led, replace *command.Sealin
 	if err != nil {
 		return err
 	}
-	return s.propose(ctx, r.ID, stamp, replace)
+	return s.name(ctx, r, stamp, replace)
 }

@@ -15,13 +15,17 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// LiveEntries returns those of a replica's data, which may be the meta range's.
-func LiveEntries(data any) []sealed.Entry {
-	r, ok := data.(*storage.Range)
-	if !ok {
-		return nil
+// entriesOf returns those of a replica's data, which may be the meta range's. They must not be changed.
+func entriesOf(data any) []sealed.Entry {
+	if r, ok := data.(*storage.Range); ok {
+		return r.Sealed().Copy().Entries
 	}
-	return slices.DeleteFunc(slices.Clone(r.Sealed().Copy().Entries), func(e sealed.Entry) bool { return e.Retired != 0 })
+	return nil
+}
+
+// LiveEntries returns those of a replica's data that are not retired.
+func LiveEntries(data any) []sealed.Entry {
+	return slices.DeleteFunc(slices.Clone(entriesOf(data)), func(e sealed.Entry) bool { return e.Retired != 0 })
 }
 
 // naming is a replica's word on the segments that its range needs.
@@ -33,6 +37,8 @@ type naming struct {
 }
 
 func (n naming) entries() []sealed.Entry { return sealed.ReadEntries(new(wire.NewReader(n.Entries))) }
+
+func (n naming) placement() Placement { return Placement{votersOf(&n.Range), filesOnDisk(n.entries())} }
 
 // serveNames answers for the ranges that the node leads, or holds with no leader.
 func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ error) {
@@ -51,26 +57,6 @@ func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ e
 	return all, err
 }
 
-// hasMajority reports whether most of a range's voters pass a test, in each half of a joint configuration.
-func hasMajority(r *topology.Range, passes func(topology.NodeID) bool) bool {
-	for _, other := range [...]topology.Role{topology.IncomingVoter, topology.OutgoingVoter} {
-		lead := 0
-		for _, m := range r.Replicas {
-			switch {
-			case !m.Role.Votes() || m.Role == other:
-			case passes(m.Node):
-				lead++
-			default:
-				lead--
-			}
-		}
-		if lead <= 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // serveEntries is serveNames for release 0.4.0.
 func (s *Service) serveEntries(ctx context.Context, _ struct{}) (lists [][]byte, _ error) {
 	all, err := s.serveNames(ctx, struct{}{})
@@ -80,24 +66,27 @@ func (s *Service) serveEntries(ctx context.Context, _ struct{}) (lists [][]byte,
 	return lists, err
 }
 
-// gatherNames returns what the ranges name, and the keys for which no leader has answered. It outwaits a split or an election.
-func (s *Service) gatherNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
+// gatherNames is askNames that outwaits a split or an election.
+func (s *Service) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
 	const patience, pause = time.Second, 100 * time.Millisecond
 	for began := time.Now(); ; {
-		members := s.noteMembers()
-		all, unknown = s.gatherOldNames(ctx, members), keyspace.Runs{keyspace.Everything}
-		gather(ctx, s, slices.DeleteFunc(slices.Clone(members), Member.isOld), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
-		for _, n := range all {
-			if n.Current && n.Range.ID != topology.MetaRange {
-				unknown = unknown.Intersect(keyspace.Runs{{End: n.Range.Span.Start}, {Start: n.Range.Span.End, End: keys.Max}})
-			}
-		}
-		// Only devices have readings.
-		unknown = unknown.Intersect(keyspace.Runs{keys.Prefix()})
-		if len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
+		if all, unknown := s.askNames(ctx); len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
 			return all, unknown
 		}
 	}
+}
+
+// askNames returns what the ranges name, and the devices for which no leader has answered.
+func (s *Service) askNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
+	members := s.noteMembers()
+	all, unknown = s.gatherOldNames(ctx, members), keyspace.Runs{keys.Prefix()}
+	gather(ctx, s, slices.DeleteFunc(slices.Clone(members), Member.isOld), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
+	for _, n := range all {
+		if n.Current && n.Range.ID != topology.MetaRange {
+			unknown = unknown.Intersect(keyspace.Runs{{End: n.Range.Span.Start}, {Start: n.Range.Span.End, End: keys.Max}})
+		}
+	}
+	return all, unknown
 }
 
 // gatherOldNames asks the nodes of release 0.4.0. They do not say for which ranges they answer, so a survey must.

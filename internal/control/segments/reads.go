@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -52,6 +53,8 @@ type holders struct {
 	nodes     []topology.NodeID
 	// hedge is how long a node has before the next is asked, and patience how long they have in all.
 	hedge, patience time.Duration
+	// gave, if set, is told whose answer is taken.
+	gave func(topology.NodeID)
 }
 
 func (h holders) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
@@ -83,7 +86,11 @@ func (h holders) readPiece(ref segment.Ref, frames []byte, offset int64) error {
 					answers <- fmt.Errorf("node %d: %w", node, cmp.Or(err, segment.ErrDamaged))
 					return
 				}
-				copying.Do(func() { copy(frames, got) })
+				copying.Do(func() {
+					if copy(frames, got); h.gave != nil {
+						h.gave(node)
+					}
+				})
 				answers <- nil
 			}
 			pending, err := h.transport.Go(node, kindFrames|transport.Bulk, framesRequest(ref, offset, len(frames)), take)
@@ -133,8 +140,9 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 		return nil
 	}
 	var up, down, others []topology.NodeID
+	likely := s.likelyHolders(ref.ID)
 	for _, m := range s.knownMembers() {
-		switch own := slices.Contains(s.bins().of(ref.Bin), m.ID); {
+		switch own := slices.Contains(likely, m.ID); {
 		case own && m.Up:
 			up = append(up, m.ID)
 		case own:
@@ -143,15 +151,36 @@ func (s *Service) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 			others = append(others, m.ID)
 		}
 	}
-	// A holder that is up may only be overloaded. The bin's nodes may have changed, and not have the file yet.
+	// A holder that is up may only be overloaded. The range may have moved, or its voters not have the file yet.
 	const hedge, patience, briefly = 30 * time.Millisecond, 5 * time.Second, 500 * time.Millisecond
 	ask := func(nodes []topology.NodeID, patience time.Duration) error {
-		return holders{context.Background(), s.config.Transport, s.upFirst(nodes, uint64(ref.ID[0])), hedge, patience}.ReadFrames(ref, frames, offset)
+		return holders{context.Background(), s.config.Transport, s.upFirst(nodes, uint64(ref.ID[0])), hedge, patience, func(node topology.NodeID) {
+			if !slices.Contains(likely, node) {
+				s.likely.Store(ref.ID, []topology.NodeID{node})
+			}
+		}}.ReadFrames(ref, frames, offset)
 	}
-	if err = ask(up, briefly); err == nil || ask(slices.Concat(up, others), patience) == nil || ask(down, briefly) == nil {
+	if ask(up, briefly) == nil {
 		return nil
 	}
-	return fmt.Errorf("no node gives segment %s of bin %d: %w", ref.ID, ref.Bin, err)
+	if err = ask(slices.Concat(up, others), patience); err == nil || ask(down, briefly) == nil {
+		return nil
+	}
+	return fmt.Errorf("no node gives segment %s: %w", ref.ID, err)
+}
+
+// likelyHolders returns the node that last gave a file, or the voters of a range here that names it. A backup reads through nodes that know neither.
+func (s *Service) likelyHolders(id segment.ID) (nodes []topology.NodeID) {
+	if known, found := s.likely.Load(id); found {
+		return known.([]topology.NodeID)
+	}
+	if s.serving.Load() && s.replicas.Readable != nil {
+		if r := namer(s.replicas.Readable(keyspace.Everything, nil), id); r != nil {
+			nodes = votersOf(r)
+		}
+	}
+	s.likely.Store(id, nodes)
+	return nodes
 }
 
 // Holds implements segment.Remote.

@@ -28,8 +28,10 @@ func (s *Service) Held() (map[segment.ID][]int64, error) {
 	return held, nil
 }
 
-// MissingFromArchives returns those of some entries that their buckets say they do not have. A bucket that does not answer lacks none.
+// MissingFromArchives returns those of some entries that their buckets say they do not have, or that a read has found damaged
+// and still are. A bucket that does not answer lacks none.
 func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry) {
+	suspects := s.gatherSpoiled(ctx)
 	listed := map[segment.Bin]map[segment.ID]int64{}
 	for _, e := range entries {
 		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
@@ -38,7 +40,7 @@ func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entr
 			listed[e.Bin] = found.Sizes
 			cancel()
 		}
-		if sizes := listed[e.Bin]; sizes != nil && sizes[e.ID] != e.Bytes {
+		if sizes := listed[e.Bin]; sizes != nil && (sizes[e.ID] != e.Bytes || suspects[e.Ref] && s.archive.IsDamaged(ctx, e.Ref)) {
 			missing = append(missing, e)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // A file that has all its copies moves at a part in moveShare of the rate of repair.
 const moveShare = 4
 
-const burstBytes = 16 << 20
+const burstBytes, fetchesAtOnce = 16 << 20, 4
 
 // pace waits until some more bytes are within the rate of repair.
 func (s *Service) pace(ctx context.Context, bytes int) {
@@ -40,9 +40,8 @@ func (s *Service) nextTransfer() (_ Transfer, weight int) {
 
 // repair fetches what the last census found lacking, until ctx ends.
 func (s *Service) repair(ctx context.Context) {
-	const atOnce = 4
 	var fetching errgroup.Group
-	fetching.SetLimit(atOnce)
+	fetching.SetLimit(fetchesAtOnce)
 	defer func() { _ = fetching.Wait() }() // None fails.
 	var started sync.Map
 	for ctx.Err() == nil {
@@ -59,14 +58,21 @@ func (s *Service) repair(ctx context.Context) {
 		}
 		fetching.Go(func() error {
 			defer started.Delete(next.File.ID)
-			err := s.fetchPaced(ctx, next, func(bytes int) {
-				s.counts.CopiedBytes.Add(int64(bytes))
-				s.pace(ctx, bytes*weight)
-			})
-			if err != nil && ctx.Err() == nil {
+			if err := s.copyOnce(ctx, next, weight); err != nil && ctx.Err() == nil {
 				s.config.Log.Warn("cannot copy a segment yet", "error", err)
 			}
 			return nil
 		})
 	}
+}
+
+// copyOnce fetches a file at a part in weight of the rate of repair, or waits for the call that is doing so.
+func (s *Service) copyOnce(ctx context.Context, t Transfer, weight int) error {
+	_, err, _ := s.copying.Do(t.File.ID.String(), func() (any, error) {
+		return nil, s.fetchPaced(ctx, t, func(bytes int) {
+			s.counts.CopiedBytes.Add(int64(bytes))
+			s.pace(ctx, bytes*weight)
+		})
+	})
+	return err
 }

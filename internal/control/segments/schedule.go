@@ -206,14 +206,7 @@ func (s *Service) dueJobs(all schedule, backlog *Backlog) (due []sealJob) {
 
 // canMigrate reports whether all of a range's voters may be able to vouch for its history.
 func (s *Service) canMigrate(r led) bool {
-	return !r.data.Holed() && s.allUp(r.voters())
-}
-
-func (s *Service) allUp(nodes []topology.NodeID) bool {
-	return !slices.ContainsFunc(nodes, func(node topology.NodeID) bool {
-		m, _ := find(s.knownMembers(), node)
-		return !m.Up
-	})
+	return !r.data.Holed() && s.allUp(votersOf(r.Range))
 }
 
 // sealAge returns how long a range goes between seals, on a node that has some replicas.

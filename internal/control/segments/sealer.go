@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"shoal/internal/clock"
 	"shoal/internal/network/transport"
 	"shoal/internal/storage"
@@ -24,21 +22,10 @@ import (
 )
 
 func (s *Service) note(ctx context.Context, what string, id topology.RangeID, err error) {
-	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoEffect) && (len(s.bins()) > 0 || !errors.Is(err, errNoHolders)) && !errors.Is(err, storage.ErrRetired) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errNoEffect) && !errors.Is(err, storage.ErrRetired) {
 		s.config.Log.Info(what+" is put off", "range", id, "error", err)
 	}
 }
-
-func (r led) voters() (nodes []topology.NodeID) {
-	for _, member := range r.Replicas {
-		if member.Role.Votes() {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	return nodes
-}
-
-var errNoHolders = errors.New("too few nodes can take a segment")
 
 // seal carries out a job. If that fails it gives up the cut, for which replicas would go on keeping stamps and blocks.
 func (s *Service) seal(ctx context.Context, job sealJob) error {
@@ -64,7 +51,7 @@ func (s *Service) freed(table catalog.TableID) int64 {
 
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if _, holders := s.bins().Place(s.knownMembers(), r.voters(), false, 0); holders == nil {
+	if !hasMajority(r.Range, s.isUp) {
 		return errNoHolders
 	}
 	var terms storage.SealTerms
@@ -84,7 +71,7 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	voters := slices.DeleteFunc(r.voters(), func(node topology.NodeID) bool { return node == s.config.Node })
+	voters := slices.DeleteFunc(votersOf(r.Range), func(node topology.NodeID) bool { return node == s.config.Node })
 	votes := make(chan vote, len(voters))
 	for _, node := range voters {
 		go func() {
@@ -93,7 +80,7 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		}()
 	}
 	task, began := s.task(ctx, urgent), time.Now()
-	output := &output{Service: s, r: r, task: task, bytes: bytes}
+	output := &output{Service: s, task: task, bytes: bytes}
 	seal, digest, err := r.data.WriteUnsealed(task, terms, s.unusedThrough(), output)
 	if task.Pause(); err == nil {
 		// Raft makes the voters' memory the same. Their history in Pebble may differ, so all must vouch for that.
@@ -112,7 +99,7 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 	if err != nil {
 		return err
 	}
-	return s.propose(ctx, r.ID, terms.Cut.Stamp, seal)
+	return s.name(ctx, r, terms.Cut.Stamp, seal)
 }
 
 // task takes what clients leave, unless a backlog is outrunning the seals. It then competes as a user does.
@@ -188,44 +175,27 @@ func (s *Service) lifetime(bytes int64) time.Duration {
 // output is the storage.Output of one step, which writes about some bytes.
 type output struct {
 	*Service
-	r     led
 	task  *cpu.Task
 	bytes int64
 }
 
 func (o *output) NewDraft() (*segment.Draft, error) { return o.config.Folder.NewDraft() }
 
-// Keep leaves the node's own copy to the census, if it is not wanted here.
+// Keep makes the node's own copy. The others follow when the file is to be named.
 func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.Info) (segment.File, error) {
 	o.task.Pause()
-	lifetime := o.lifetime(o.bytes)
-	ctx, cancel := context.WithTimeout(ctx, lifetime)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	bin, holders := o.bins().Place(o.knownMembers(), o.r.voters(), info.Window.From > o.config.Meta.Now()-nearFor.Microseconds(), rand.Uint64())
 	stamp, err := o.replicas.Stamp(ctx)
-	if holders == nil || err != nil {
-		return segment.File{}, errors.Join(cmp.Or(err, errNoHolders), draft.Discard())
+	if err != nil {
+		return segment.File{}, errors.Join(err, draft.Discard())
 	}
-	file := segment.File{Ref: info.Ref, Deadline: stamp + topology.Stamp(lifetime/clock.Tick)}
-	file.Bin = bin
-	if err := draft.Keep(file); err != nil {
-		return file, err
-	}
-	copying, ctx := errgroup.WithContext(ctx)
-	for _, node := range holders {
-		copying.Go(func() error {
-			_, err := transport.WhileAnswering(ctx, func(context.Context) bool {
-				m, _ := find(o.knownMembers(), node)
-				return m.Up
-			}, func(ctx context.Context) (struct{}, error) {
-				return transport.CallValue[struct{}](ctx, o.config.Transport, node, kindFetch, Transfer{file, []topology.NodeID{o.config.Node}})
-			})
-			return err
-		})
-	}
-	if err := copying.Wait(); err != nil {
-		// No command has named it, and none will.
-		return file, errors.Join(err, o.config.Folder.Remove(file.ID))
-	}
-	return file, nil
+	file := segment.File{Ref: info.Ref, Deadline: stamp + topology.Stamp(o.lifetime(o.bytes)/clock.Tick)}
+	file.Bin = o.anyBin()
+	return file, draft.Keep(file)
+}
+
+// anyBin matters only to release 0.4.0, which places files by their bins. A cluster may go back to that.
+func (s *Service) anyBin() segment.Bin {
+	return segment.Bin(rand.N(max(1, len(s.config.Meta.Catalog().Bins))))
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"shoal/internal/contract/backend"
@@ -43,6 +44,8 @@ const (
 	kindWrite
 	// Release 0.4.0 knows none of the rest.
 	kindNames
+	kindHolds
+	kindSpoiled
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -109,6 +112,8 @@ type Replicas struct {
 	Host *replica.Host
 	// Stamp reads the clock.
 	Stamp func(context.Context) (topology.Stamp, error)
+	// Readable appends the replicas and read replicas that the node has of a span.
+	Readable func(keys.Span, []*replica.Local) []*replica.Local
 	// Ranges lists the cluster's.
 	Ranges func(context.Context) ([]backend.RangeStatus, error)
 	// Kept returns how long a snapshot may be in use.
@@ -130,23 +135,30 @@ type Service struct {
 	arriving sync.Map
 	// limit paces all the node's copying but that of new files.
 	limit *rate.Limiter
-	// repairs has room for one signal.
-	repairs chan struct{}
+	// copying has a call for each file that it paces.
+	copying singleflight.Group
+	// repairs signals a census's orders, and behind that a replica may lack files.
+	repairs, behind chan struct{}
+	rolls           rangeRolls
+	// likely has the nodes to ask first for each file that has lately been read from others.
+	likely sync.Map
 	// counting is held for a census, and guards when the last one began.
 	counting  sync.Mutex
 	countedAt time.Time
-	// ready says that Ready has returned nil, and counted that its last call had an answer.
-	ready, counted atomic.Bool
+	// repaired says that Ready has seen all repairs end, and counted that its last census had an answer.
+	repaired, counted atomic.Bool
 	// reportedBytes is what the node held at its last report.
 	reportedBytes atomic.Int64
-	// stopped says that Shed has been called.
-	stopped atomic.Bool
-	counts  counts
+	spareBytes    atomic.Int64
+	// serving says that Serve has been called, and stopped that Shed has.
+	serving, stopped atomic.Bool
+	counts           counts
 	// findings is that of the last census that this node took.
 	findings atomic.Pointer[Findings]
 
 	mu              sync.Mutex
 	toFetch, toMove []Transfer
+	setbacks        map[segment.ID]setback
 	unnamedSince    map[segment.ID]time.Time
 	spans           map[segment.ID]keys.Span
 	// catalog is the last that isFreeing saw, and freedAt when one last gave up readings.
@@ -158,7 +170,8 @@ type Service struct {
 
 // New returns a Service that can only read, until Serve is called.
 func New(config Config) *Service {
-	s := &Service{config: config, repairs: make(chan struct{}, 1)}
+	s := &Service{config: config, repairs: make(chan struct{}, 1), behind: make(chan struct{}, 1), setbacks: map[segment.ID]setback{}}
+	s.rolls.all = map[topology.RangeID]*rangeRoll{}
 	config.Archive.Address, config.Archive.Room = s.archiveAddress, config.Room
 	s.archive, s.limit = archive.Open(config.Archive), rate.NewLimiter(1, burstBytes)
 	s.backlog.Store(new(Backlog))
@@ -169,6 +182,7 @@ func New(config Config) *Service {
 // Serve must come before the transport listens.
 func (s *Service) Serve(replicas Replicas) {
 	s.replicas = replicas
+	s.serving.Store(true)
 	t := s.config.Transport
 	t.ServeReusing(kindFrames, s.serveFrames, recycleFrames)
 	t.Serve(kindWrite, s.serveWrite)
@@ -183,16 +197,19 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindTrouble, s.serveTrouble)
 	transport.ServeValues(t, kindSite, s.serveSite)
 	transport.ServeValues(t, kindNames, s.serveNames)
+	transport.ServeValues(t, kindHolds, s.serveHolds)
+	transport.ServeValues(t, kindSpoiled, s.serveSpoiled)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {
 		s.listed.Store(nil)
+		s.rolls.dropOld()
 		s.archive.TrimCache()
 		s.archive.Probe()
 	}
@@ -203,31 +220,12 @@ func (s *Service) Run(ctx context.Context) {
 	running.Wait()
 }
 
-func (s *Service) metaVoters() []topology.NodeID {
-	return led{Range: s.config.Meta.View().Meta}.voters()
-}
-
-func (s *Service) bins() Bins { return s.config.Meta.Catalog().Bins }
-
-// knownMembers lists them only when asked, which most nodes of a large cluster never are.
-func (s *Service) knownMembers() []Member {
-	if members := s.listed.Load(); members != nil {
-		return *members
+// signal wakes whoever waits on a channel with room for one.
+func signal(to chan struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
 	}
-	return s.noteMembers()
-}
-
-func (s *Service) noteMembers() []Member {
-	var members []Member
-	for _, m := range s.config.Members() {
-		if m.State != backend.NodeRemoved {
-			recorded, _ := s.config.Meta.View().Node(m.ID)
-			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead
-			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull})
-		}
-	}
-	s.listed.Store(&members)
-	return members
 }
 
 // followSnapshots keeps through up to date.
@@ -269,8 +267,8 @@ func (s *Service) ledRanges(ctx context.Context) (all []led) {
 	return all
 }
 
-// callTimeout bounds a call that moves no file.
-const callTimeout = 10 * time.Second
+// callTimeout bounds a call that moves no file, and quickCall one that is answered from memory.
+const callTimeout, quickCall = 10 * time.Second, 2 * time.Second
 
 var errNoEffect = errors.New("the range has changed meanwhile")
 
@@ -280,9 +278,13 @@ func (s *Service) propose(ctx context.Context, id topology.RangeID, floor topolo
 }
 
 func (s *Service) proposeEncoded(ctx context.Context, id topology.RangeID, floor topology.Stamp, span keys.Span, c []byte) error {
+	return s.write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c, Span: span})
+}
+
+func (s *Service) write(ctx context.Context, p replica.Proposal) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, encoded, err := s.replicas.Host.Write(ctx, replica.Proposal{Range: id, Floor: floor, Command: c, Span: span})
+	_, encoded, err := s.replicas.Host.Write(ctx, p)
 	if err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (s *Service) followSites(ctx context.Context) {
 // While none has stayed, it waits for those that may only be slow to start.
 func (s *Service) tendSites(ctx context.Context) error {
 	c := s.config.Meta.Catalog()
-	voters, recorded := s.metaVoters(), slices.Collect(maps.Keys(c.ArchiveSites))
+	voters, recorded := votersOf(s.config.Meta.View().Meta), slices.Collect(maps.Keys(c.ArchiveSites))
 	sites := s.askSites(ctx, slices.Concat(voters, recorded))
 	original := anyStayed(c.ArchiveSites, sites)
 	for node, site := range c.ArchiveSites {

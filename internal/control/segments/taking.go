@@ -13,7 +13,6 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/wait"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -77,7 +76,7 @@ func (s *Service) takeCensuses(ctx context.Context) {
 		if found == nil || !found.Settled || isMuch(found.Passing, found.Bytes) || freeing || pressed || !reflect.DeepEqual(members, known) {
 			due = min(due, max(due/hurry, restShare*took))
 		}
-		if time.Since(last) < due && len(s.bins()) > 0 {
+		if time.Since(last) < due {
 			continue
 		}
 		last, known = time.Now(), members
@@ -98,26 +97,6 @@ func (s *Service) callCensuses(ctx context.Context) {
 	}
 }
 
-// tendBins gives the bins to the nodes that there are, by what the last census found.
-func (s *Service) tendBins(ctx context.Context, members []Member) error {
-	var usage Usage
-	if found := s.findings.Load(); found != nil {
-		usage = found.Usage
-	}
-	tended := func(c *catalog.Catalog) Bins {
-		bins := Bins(c.Bins).Tend(members, usage.BinBytes)
-		usage.Settled = usage.Settled && c.Settings.Balancing && slices.EqualFunc(bins[:len(c.Bins)], c.Bins, slices.Equal)
-		return bins.Even(members, usage)
-	}
-	if known := s.config.Meta.Catalog(); slices.EqualFunc(tended(known), known.Bins, slices.Equal) {
-		return nil
-	}
-	return s.config.Meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		c.Bins = tended(c)
-		return nil
-	})
-}
-
 // takeCensus returns once one has ended that began after the call. It asks one node even if that counts as down.
 func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	asked := time.Now()
@@ -128,13 +107,9 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	}
 	s.noteMembers()
 	began, members := time.Now(), slices.Clone(s.knownMembers())
-	if err := s.tendBins(ctx, members); err != nil {
-		return err
-	}
 	for i := range members {
 		members[i].Up = members[i].Up || members[i].ID == asker
 	}
-	bins := s.bins()
 	// Nodes answer only a stamp that is new to them, and the clock moves in steps.
 	stamp, err := s.replicas.Stamp(ctx)
 	for err == nil && !s.fence.isNew(stamp) && wait.Sleep(ctx, 4*clock.Tick) {
@@ -144,11 +119,17 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		return err
 	}
 	reports := s.gatherReports(ctx, members, stamp)
+	names, _ := s.askNames(ctx)
+	for _, n := range names {
+		if n.Current {
+			reports.place(n.placement())
+		}
+	}
 	backups, err := s.findBackups(ctx)
 	if err != nil {
 		return err
 	}
-	findings := reports.judge(stamp, bins, backups)
+	findings := reports.judge(stamp, members, backups)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}

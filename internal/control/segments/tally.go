@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
@@ -19,16 +20,18 @@ type tally struct {
 	// spans has each of those in spanNumbers, and starts with that of all keys.
 	spans       []keys.Span
 	spanNumbers map[keys.Span]int32
+	// voters has the sets of nodes that files belong on, and starts with none.
+	voters [][]topology.NodeID
 	// archived has the files that reads need of a bucket, some more than once.
 	archived []segment.Ref
 	answered keyspace.Runs
-	// room and capacity have an entry for each report.
-	room, capacity map[topology.NodeID]int64
+	// room has an entry for each report.
+	room map[topology.NodeID]int64
 }
 
 type talliedFile struct {
 	segment.File
-	lastCopy int32
+	lastCopy, voters int32
 	// named says that a range has it in any bin, and onDisk that one has it on nodes. live says that reads need it of those.
 	named, onDisk, live bool
 }
@@ -44,8 +47,8 @@ type talliedCopy struct {
 func newTally(files int) *tally {
 	files += files / 16
 	return &tally{
-		files: make([]talliedFile, 0, files), positions: make(map[segment.ID]int32, files), copies: make([]talliedCopy, 1, 1+wantedCopies*files),
-		spans: []keys.Span{keyspace.Everything}, spanNumbers: map[keys.Span]int32{}, room: map[topology.NodeID]int64{}, capacity: map[topology.NodeID]int64{},
+		files: make([]talliedFile, 0, files), positions: make(map[segment.ID]int32, files), copies: make([]talliedCopy, 1, 1+backend.WantedVoters*files),
+		voters: make([][]topology.NodeID, 1), spans: []keys.Span{keyspace.Everything}, spanNumbers: map[keys.Span]int32{}, room: map[topology.NodeID]int64{},
 	}
 }
 
@@ -72,10 +75,9 @@ func (t *tally) add(report *Report) {
 			}
 		}
 	}
-	capacity := report.Room
 	for _, c := range report.Copies {
 		f := t.find(c.ID)
-		if capacity += c.Bytes; !f.onDisk && f.lastCopy == 0 {
+		if !f.onDisk && f.lastCopy == 0 {
 			f.File = c.File
 		}
 		held := talliedCopy{bytes: c.Bytes, node: report.Node, next: f.lastCopy}
@@ -87,7 +89,19 @@ func (t *tally) add(report *Report) {
 		}
 		f.lastCopy, t.copies = int32(len(t.copies)), append(t.copies, held)
 	}
-	t.capacity[report.Node] = capacity
+}
+
+// place notes that some files belong on a range's voters, beside those of any other range that names them.
+func (t *tally) place(p Placement) {
+	joined := map[int32]int32{}
+	for _, file := range p.Files {
+		f := t.find(file.ID)
+		if joined[f.voters] == 0 {
+			joined[f.voters] = int32(len(t.voters))
+			t.voters = append(t.voters, slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.voters[f.voters], p.Voters)))))
+		}
+		f.voters = joined[f.voters]
+	}
 }
 
 func (t *tally) spanNumber(span keys.Span) int32 {
@@ -124,9 +138,9 @@ func (t *tally) holdersOf(ref segment.Ref) (sound, damaged []topology.NodeID) {
 	return sound, damaged
 }
 
-// isAtRest reports whether a file is live, and sound on some nodes and no others.
-func (t *tally) isAtRest(f *talliedFile, wanted []topology.NodeID) bool {
-	count := 0
+// isAtRest reports whether a file is live, and sound on its voters and no others.
+func (t *tally) isAtRest(f *talliedFile) bool {
+	count, wanted := 0, t.voters[f.voters]
 	for c := range t.copiesOf(f) {
 		if count++; c.bytes != f.Bytes || !slices.Contains(wanted, c.node) {
 			return false
@@ -141,10 +155,12 @@ type holding struct {
 	span        keys.Span
 	named, live bool
 	all, sound  []topology.NodeID
+	// voters is empty if no leader has said that it needs the file.
+	voters []topology.NodeID
 }
 
 func (t *tally) holdingOf(f *talliedFile) *holding {
-	h := &holding{file: f.File, span: keyspace.Everything, named: f.onDisk, live: f.live}
+	h := &holding{file: f.File, span: keyspace.Everything, named: f.onDisk, live: f.live, voters: t.voters[f.voters]}
 	for c := range t.copiesOf(f) {
 		if h.all, h.span = append(h.all, c.node), h.span.Intersect(t.spans[c.span]); c.bytes == f.Bytes {
 			h.sound = append(h.sound, c.node)

@@ -12,26 +12,26 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
 	"shoal/internal/storage/export"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
-// A restore's files come through any node, which passes each piece to all their holders. One that fails starts again under a new id.
+// A restore's files come through any node, which passes each piece to their first holders. The voters that adopt them
+// fetch them from there. One that fails starts again under a new id.
 
 // Write adds an upload's next frames, which have passed CheckFrames.
 func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
 	if u.Offset == 0 {
-		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes}}
-		members := s.knownMembers()
-		if u.File.Bin, u.Holders = s.bins().Place(members, s.metaVoters(), false, rand.Uint64()); u.Holders == nil {
-			return u, sqlstate.Errorf(sqlstate.Unavailable, "%v", errNoHolders)
-		}
-		if full := slices.IndexFunc(members, func(m Member) bool { return m.Up && m.Full }); full >= 0 && len(u.Holders) < wantedCopies {
-			return u, errNoRoom(members[full].ID)
+		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes, Bin: s.anyBin()}}
+		var err error
+		if u.Holders, err = s.firstHolders(); err != nil {
+			return u, err
 		}
 	}
 	if u.Offset+int64(len(frames)) == u.File.Bytes {
@@ -59,6 +59,45 @@ func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (ex
 	}
 	u.Offset += int64(len(frames))
 	return u, sending.Wait()
+}
+
+// firstHolders returns every node with room in a cluster so small that all are voters, and otherwise any one.
+func (s *Service) firstHolders() ([]topology.NodeID, error) {
+	members := s.knownMembers()
+	holders := ids(slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.takes() }))
+	switch {
+	case len(holders) == 0:
+		return nil, errNoRoom(s.config.Node)
+	case len(members) > backend.WantedVoters:
+		return holders[rand.N(len(holders)):][:1], nil
+	}
+	return holders, nil
+}
+
+// Deliver takes some uploaded files to the voters of the ranges that are about to adopt them. That may take longer than a write can wait.
+func (s *Service) Deliver(ctx context.Context, entries []sealed.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	ranges, err := s.replicas.Ranges(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		own := (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries
+		if len(own) == 0 {
+			continue
+		}
+		for _, m := range s.membersOf(r.Range) {
+			if m.Up && m.Full {
+				return errNoRoom(m.ID)
+			}
+		}
+		if err := s.Spread(ctx, r.Range, own); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func errNoRoom(node topology.NodeID) error {

@@ -45,6 +45,10 @@ type Config struct {
 	// Tuning is DefaultTuning if it is zero.
 	Tuning Tuning
 
+	// HasHistory reports whether a node is known to have the files that a led range names beside its data. It runs on the
+	// scheduler, must not block, and is asked again while a change of voters waits for it. If it is nil, there are no such files.
+	HasHistory func(*topology.Range, statemachine.Range, topology.NodeID) bool
+
 	// OnChange reports a local replica whose description or leader has changed.
 	// Like the other hooks it may be nil, runs on the scheduler, and must not block.
 	OnChange func(Update)

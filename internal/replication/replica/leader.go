@@ -33,6 +33,8 @@ type leadership struct {
 	opening *opening
 	// administering is set while a change to the range itself is in flight.
 	administering bool
+	// placedAt is the index of the last entry that names new files.
+	placedAt uint64
 
 	// appliedAtRound and lastAtRound are from the last round, which ended at
 	// roundAt-roundInterval. A member that has not reached them since is behind.
@@ -66,6 +68,8 @@ type follower struct {
 	gained, appliedAtLap uint64
 	// partial says that the member has reported a lack of history.
 	partial bool
+	// fetching says that it is a learner, and was last found to lack some files.
+	fetching bool
 	// absent members need a snapshot, and lost ones a new replica id.
 	absent, lost bool
 	// Until probeAt, no answer to a heartbeat has Raft probe the member again.

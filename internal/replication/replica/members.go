@@ -59,11 +59,35 @@ func (r *replica) nextMembers() members {
 		case m.Role == topology.Learner && (r.caughtUp(m) || r.keepsPace(m)):
 			next = r.enterJoint(m.Node, m.replaces)
 		}
-		if next != nil {
+		if next != nil && (!next.joint() || r.keepsHistory(next)) {
 			return next
 		}
 	}
 	return nil
+}
+
+// keepsHistory reports whether a new voter has the range's files, and every majority of the new voters has a member that does.
+// A file that is about to be named was placed for the old ones, so the change waits until it can be counted.
+func (r *replica) keepsHistory(next members) bool {
+	has, lead := r.host.config.HasHistory, 0
+	if has == nil {
+		return true
+	}
+	for _, m := range next {
+		if m.Role != topology.Voter && m.Role != topology.IncomingVoter {
+			continue
+		}
+		f, holds := r.leading.follower(m.ID), has(r.state.desc, r.data, m.Node)
+		switch f.fetching = !holds && m.Role == topology.IncomingVoter; {
+		case f.fetching:
+			return false
+		case holds:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead >= 0 && r.state.index >= r.leading.placedAt
 }
 
 func (h *Host) longDown(node topology.NodeID) bool {

@@ -46,6 +46,9 @@ type Proposal struct {
 	Command []byte
 	// Span, unless it is empty, must lie within the range when the proposal arrives.
 	Span keys.Span
+	// PlacedFor, unless it is nil, describes the voters of which a majority has the files that the command names.
+	// The proposal is refused as Stale if the range has changed since, or is changing.
+	PlacedFor *topology.Range
 	// Urgent says that the writer does nothing else until it is answered. Other writes to a range
 	// that closes ahead leave at the next beat, which gives them the same stamp.
 	Urgent bool
@@ -63,10 +66,11 @@ type Proposal struct {
 
 type proposal struct {
 	write
-	yields   bool
-	reliesOn func([]byte, func(topology.Stamp) bool) bool
-	deadline time.Duration
-	done     func(topology.Stamp, []byte, error)
+	yields    bool
+	placedFor *topology.Range
+	reliesOn  func([]byte, func(topology.Stamp) bool) bool
+	deadline  time.Duration
+	done      func(topology.Stamp, []byte, error)
 }
 
 // pendingEntry is an entry that this node proposed. Only the leader of a term
@@ -109,7 +113,7 @@ func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte
 		h.answer(&proposal{write: w, done: done}, 0, nil, &Refusal{Reason: Overloaded})
 	default:
 		h.postAlways(func() {
-			h.enqueue(&p, proposal{write: w, yields: p.Yields, reliesOn: p.ReliesOn, deadline: h.now + proposalTimeout, done: done})
+			h.enqueue(&p, proposal{write: w, yields: p.Yields, placedFor: p.PlacedFor, reliesOn: p.ReliesOn, deadline: h.now + proposalTimeout, done: done})
 		})
 	}
 }
@@ -229,6 +233,9 @@ func (w *proposer) proposeDue() {
 		r.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
+	if slices.ContainsFunc(proposals, func(p proposal) bool { return p.placedFor != nil }) {
+		l.placedAt = l.proposed
+	}
 	l.floor, r.onBeat = floor, r.host.beat.due
 	l.unreleased = append(l.unreleased, inFlight{first: l.proposed, last: l.proposed, floor: c.writes[0].floor, pinned: pinned, proposedAt: r.host.now})
 }
@@ -266,6 +273,10 @@ func (w *proposer) admit(entry *pendingEntry, p proposal) {
 	r := w.replica
 	if uncertain := r.state.uncertain; p.reliesOn != nil && len(uncertain) > 0 && p.reliesOn(p.command, uncertain.Contains) {
 		r.host.answer(&p, 0, nil, r.refuse(SnapshotLost))
+		return
+	}
+	if l := r.leading; p.placedFor != nil && (p.placedFor.Generation != r.state.desc.Generation || l.administering || l.term != r.state.term) {
+		r.host.answer(&p, 0, nil, r.refuse(Stale))
 		return
 	}
 	entry.proposals, entry.bytes = append(entry.proposals, p), entry.bytes+len(p.command)

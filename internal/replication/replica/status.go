@@ -160,7 +160,7 @@ func (r *replica) status() RangeStatus {
 		seen := MemberStatus{Replica: m.Replica, Live: r.responsive(&m), Ready: true, Complete: r.complete, Leaving: m.leaving || replaced}
 		if m.Node != r.host.node {
 			f := r.leading.follower(m.ID)
-			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.applied > 0 && !f.partial
+			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.applied > 0 && !f.partial && !f.fetching
 		}
 		status.Members = append(status.Members, seen)
 	}

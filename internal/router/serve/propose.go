@@ -73,6 +73,10 @@ func (srv *Server) propose(request *protocol.WriteRequest, encoded []byte, answe
 		answer(&reply)
 		return
 	}
+	if entries := srv.adoptedEntries(encoded); len(entries) > 0 {
+		srv.config.Scheduler.Go(func() { srv.proposeOnceSpread(local, entries, request, encoded, answer) })
+		return
+	}
 	if srv.awaitsSeal(local, encoded) {
 		srv.config.Scheduler.Go(func() { srv.proposeOnceSealed(local.Range.ID, request, encoded, answer) })
 		return
@@ -106,6 +110,9 @@ func (srv *Server) proposeTo(local *replica.Local, request *protocol.WriteReques
 	proposal := replica.Proposal{
 		Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim,
 		Patient: request.Patient, Yields: command.Yields(allowed.command), ReliesOn: command.ReliesOn,
+	}
+	if len(srv.adoptedEntries(encoded)) > 0 {
+		proposal.PlacedFor = local.Range
 	}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -19,6 +20,8 @@ import (
 type Sealer interface {
 	// Behind reports whether a range has as many readings waiting for a seal as it should.
 	Behind(topology.RangeID) bool
+	// Spread returns nil once a majority of a range's voters have the files of some entries.
+	Spread(context.Context, *topology.Range, []sealed.Entry) error
 	// Now returns cluster time.
 	Now() int64
 }
@@ -77,4 +80,21 @@ func errUnsealed(code string, id topology.RangeID) *sqlstate.Error {
 	err := sqlstate.Errorf(code, "range %d takes readings faster than it can seal them; try again", id)
 	err.Hint = "If this lasts, the log of the range's leader says why sealing is put off."
 	return err
+}
+
+// adoptedEntries returns those that a command would add to a range.
+func (srv *Server) adoptedEntries(encoded []byte) []sealed.Entry {
+	if adoption, err := command.DecodeAdoption(encoded); err == nil && srv.config.Sealer != nil {
+		return adoption.Entries
+	}
+	return nil
+}
+
+// proposeOnceSpread keeps a range from naming files that most of its voters lack.
+func (srv *Server) proposeOnceSpread(local *replica.Local, entries []sealed.Entry, request *protocol.WriteRequest, encoded []byte, answer func(*protocol.WriteReply)) {
+	if err := srv.config.Sealer.Spread(context.Background(), local.Range, entries); err != nil {
+		answer(&protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: sqlstate.From(err)})
+		return
+	}
+	srv.proposeTo(local, request, encoded, answer)
 }

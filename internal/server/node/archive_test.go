@@ -408,3 +408,20 @@ func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing
 	}
 	a.Await(1, wholeHistory, readHistory)
 }
+
+func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
+	a := startArchiving(t, nil)
+	store := a.awaitMoved()
+	object := a.awaitObjects(store, 1)[0]
+	if err := objects.Write(t.Context(), store, object.Name, make([]byte, object.Bytes)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.Connect(1).Exec(t.Context(), readHistory); err == nil {
+		t.Fatal("a read of a damaged object was answered")
+	}
+	a.Await(0, "damaged in the bucket", "SELECT problem FROM shoal.weak_segments")
+	if plan := a.recover(); len(plan.LostHistory) != 1 || plan.Failure != "" {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	a.Await(0, "0", readHistory)
+}

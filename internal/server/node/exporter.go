@@ -104,6 +104,11 @@ func (x exporter) Adopt(ctx context.Context, table catalog.TableID, encoded []by
 	if err != nil || a.Span().Empty() || !keys.Prefix().Covers(a.Span()) || slices.ContainsFunc(a.Entries, func(e sealed.Entry) bool { return e.Bin.IsArchive() || e.Span.Empty() }) {
 		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "that is no step of a restore")
 	}
+	cpu.StepAside(ctx)
+	cpu.From(ctx).Pause()
+	if err := x.segments.Deliver(ctx, a.Entries); err != nil {
+		return err
+	}
 	now, err := x.restoring(ctx, table)
 	if err != nil {
 		return err

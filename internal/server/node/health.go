@@ -23,7 +23,7 @@ const (
 )
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
-// work, has every replica that the ranges count on it for, and holds no range that lacks a majority or some readings.
+// work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority or some readings.
 // It may then be sent clients, and the next node may be restarted.
 func (n *Node) Ready(ctx context.Context) error {
 	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
@@ -39,7 +39,10 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := n.checkRebuilt(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
-	if err := n.segments.Ready(ctx, n.isNew); err != nil {
+	if err := n.segments.Ready(ctx, n.isNew || n.identity.Newcomer); err != nil {
+		return err
+	}
+	if err := n.checkZone(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(electionGrace); ; {

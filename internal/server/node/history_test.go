@@ -97,3 +97,20 @@ func TestCopiesOnADeadDiskDoNotCount(t *testing.T) {
 		t.Errorf("the node's readiness is %v", err)
 	}
 }
+
+func TestAZoneIsNotReadyBeforeItHasItsVoters(t *testing.T) {
+	t.Parallel()
+	zones := []string{"a", "a", "b", "c"}
+	c := nodetest.Start(t, 3, func(config *node.Config) { config.Zone, zones = zones[0], zones[1:] })
+	added := c.Node(c.Add())
+	c.Eventually(added.Ready)
+	ranges, err := added.Admin().Ranges(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range ranges {
+		if own, found := r.Range.ReplicaOn(added.ID()); !found || !own.Role.Votes() {
+			t.Errorf("the zone is ready, and range %d has the replicas %v", r.Range.ID, r.Range.Replicas)
+		}
+	}
+}

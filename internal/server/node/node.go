@@ -62,14 +62,15 @@ type Node struct {
 
 	peerPort, sqlPort, httpPort *port
 
-	transport *transport.Transport
-	clock     *clock.System
-	meta      *meta.Client
-	metaStore *meta.Store
-	gossip    *gossip.Gossip
-	directory *directory.Directory
-	store     *storage.Store
-	segments  *segments.Service
+	transport  *transport.Transport
+	clock      *clock.System
+	meta       *meta.Client
+	metaStore  *meta.Store
+	gossip     *gossip.Gossip
+	directory  *directory.Directory
+	store      *storage.Store
+	segments   *segments.Service
+	zoneChecks zoneChecks
 	// isNew says that the node joined at this start.
 	isNew      bool
 	host       *replica.Host

@@ -72,11 +72,11 @@ func (n *Node) fill() (float64, backend.Room) {
 		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
 	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
-		// Moving replicas would move no segment.
-		data := float64(n.store.DiskBytes())
+		spare := n.segments.SpareBytes()
+		data := float64(n.store.DiskBytes() + max(0, n.segments.Bytes()-spare))
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
-		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage)) / 5 * 4
+		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage))/5*4 + spare
 	}
 	return fill, room
 }

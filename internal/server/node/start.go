@@ -71,7 +71,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.startRouting(meter)
 	n.segments.Serve(segments.Replicas{
-		Host: n.host, Ranges: n.balancer.Ranges,
+		Host: n.host, Readable: n.followers.Overlapping, Ranges: n.balancer.Ranges,
 		Stamp: func(ctx context.Context) (topology.Stamp, error) {
 			snapshot, err := n.router.Snapshot(ctx)
 			return snapshot.Stamp, err
@@ -202,11 +202,12 @@ func (n *Node) startReplicas() (err error) {
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
-		OnChange:  n.rangeChanged,
-		OnEntry:   func(entry replica.Entry) { n.followers.Committed(entry) },
-		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
-		OnFailure: n.fail,
-		OnSync:    n.syncs.note,
+		HasHistory: n.segments.HasHistory,
+		OnChange:   n.rangeChanged,
+		OnEntry:    func(entry replica.Entry) { n.followers.Committed(entry) },
+		OnVerdict:  func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
+		OnFailure:  n.fail,
+		OnSync:     n.syncs.note,
 	}
 	if n.host, err = replica.Open(config); err != nil {
 		return err
@@ -255,7 +256,8 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Copies: n.followers.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() }, Relieved: n.segments.Relieved, Fill: n.fill, Log: n.log,
+		Meter: meter, Copies: n.followers.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() },
+		Relieved: n.segments.Relieved, CopiedBytes: n.segments.CopiedBytes, Fill: n.fill, Log: n.log,
 	})
 	n.background(n.healthy, room.run, n.tendReserve)
 }

@@ -48,6 +48,7 @@ type Archive struct {
 	downloads chan struct{}
 	mu        sync.Mutex
 	requests  map[requestKey]*request
+	damaged   map[segment.Ref]stretch
 	// failure is that of the last read.
 	failure atomic.Pointer[readFailure]
 }
@@ -56,7 +57,7 @@ type Archive struct {
 func Open(config Config) *Archive {
 	const mostDownloads = objects.MostConnections
 	life, stop := context.WithCancel(context.Background())
-	return &Archive{config: config, life: life, stop: stop, cache: openCache(config), downloads: make(chan struct{}, mostDownloads), requests: map[requestKey]*request{}}
+	return &Archive{config: config, life: life, stop: stop, cache: openCache(config), downloads: make(chan struct{}, mostDownloads), requests: map[requestKey]*request{}, damaged: map[segment.Ref]stretch{}}
 }
 
 // Close fails the reads that wait for a bucket.

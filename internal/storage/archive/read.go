@@ -163,6 +163,7 @@ func (a *Archive) download(ref segment.Ref, frames []byte, offset int64) (err er
 			a.failure.Store(&readFailure{ref, err})
 		}
 	}
+	a.noteRead(ref, stretch{offset, offset + int64(len(frames))}, err)
 	// One bad object says nothing of the bucket.
 	if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, segment.ErrDamaged) {
 		a.failure.Store(nil)

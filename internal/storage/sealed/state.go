@@ -33,6 +33,9 @@ type Entry struct {
 // Part returns what a reader needs of the entry.
 func (e *Entry) Part() segment.Part { return segment.Part{Ref: e.Ref, Span: e.Span, Window: e.Window} }
 
+// NeedsDisk reports whether the range's voters must have the entry's file.
+func (e *Entry) NeedsDisk() bool { return e.Retired == 0 && !e.Bin.IsArchive() }
+
 // Cut is the start of a seal. The zero Cut is none.
 type Cut struct {
 	Span keys.Span
@@ -59,6 +62,16 @@ func (s *State) Holds(device keys.Key) bool {
 // Covers reports whether that of all a span's devices does.
 func (s *State) Covers(span keys.Span) bool {
 	return s != nil && slices.ContainsFunc(s.Spans, func(own keys.Span) bool { return own.Covers(span) })
+}
+
+// DiskBytes returns about the size of the files that the range's voters must have.
+func (s *State) DiskBytes() (bytes int64) {
+	for i := 0; s != nil && i < len(s.Entries); i++ {
+		if e := &s.Entries[i]; e.NeedsDisk() && (i == 0 || e.ID != s.Entries[i-1].ID) {
+			bytes += e.Bytes
+		}
+	}
+	return bytes
 }
 
 // CanSeal is false while Pebble may have blocks of the cut's span with readings above its stamp, which no segment would get.

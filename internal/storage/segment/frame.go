@@ -61,7 +61,7 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// Bin numbers a set of segments that have the same holders.
+// Bin says where a segment lies: in one of the catalog's archives, or else with its range's voters.
 type Bin uint32
 
 const firstArchiveBin Bin = 1 << 31

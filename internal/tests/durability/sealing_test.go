@@ -190,7 +190,7 @@ func (w *world) takeCensus() {
 		}
 		reports = append(reports, report)
 	}
-	findings := segments.Judge(stamp, nil, reports, segments.Backups{})
+	findings := segments.Judge(stamp, nil, nil, reports, segments.Backups{})
 	for _, p := range running {
 		for _, id := range findings.Orders[p.node.id].Unnamed {
 			w.deleted.Store(id, true)

@@ -144,8 +144,9 @@ func (s *server) open() (err error) {
 		Scheduler: steps{s}, Clock: s.clock,
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
-		OnEntry:   func(entry replica.Entry) { s.followers.Committed(entry) },
-		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
+		HasHistory: hasHistory,
+		OnEntry:    func(entry replica.Entry) { s.followers.Committed(entry) },
+		OnVerdict:  func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
 				c.failf("node %d stops: %v", n.id, err)

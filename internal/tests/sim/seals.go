@@ -17,8 +17,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// The rules of sealing commands, and the census's judgement, are the product's own. Files are a model, with one copy that never
-// fails: package segments has a simulation of their holders. A replica keeps what it has sealed, to compare its files with.
+// The rules of sealing commands, and the census's judgement, are the product's own. Files are a model, whose copies never
+// fail: package segments has a simulation of that. A replica keeps what it has sealed, to compare its files with.
 
 type segmentFile struct {
 	segment.File
@@ -27,6 +27,8 @@ type segmentFile struct {
 	// retired is by device, and like named it is as of the replica that is furthest on.
 	retired        [deviceCount]bool
 	named, deleted bool
+	// holders is nil for an upload, which every node has.
+	holders map[topology.NodeID]bool
 }
 
 func (c *simulation) fileOf(id segment.ID) *segmentFile {
@@ -120,6 +122,10 @@ func (r *storedRange) checkSegments() {
 }
 
 func (c *simulation) startSealing() {
+	c.keepDoing(20*time.Millisecond, func() {
+		c.checkHolders()
+		c.fetchFiles()
+	})
 	for range 2 {
 		c.keepDoing(c.setup.length/40, func() { c.asLeader((*sealer).seal) })
 		c.keepDoing(c.setup.length/20, func() { c.asLeader((*sealer).merge) })
@@ -173,8 +179,12 @@ func (s *sealer) stamp() (stamp topology.Stamp, ok bool) {
 }
 
 func (s *sealer) propose(floor topology.Stamp, c command.Sealing) bool {
+	return s.proposeFor(nil, floor, c)
+}
+
+func (s *sealer) proposeFor(voters *topology.Range, floor topology.Stamp, c command.Sealing) bool {
 	return s.call(func(done func(bool)) {
-		proposal := replica.Proposal{Range: s.data.id, Floor: floor, Command: c.Encode(nil), Span: c.Span}
+		proposal := replica.Proposal{Range: s.data.id, Floor: floor, Command: c.Encode(nil), Span: c.Span, PlacedFor: voters}
 		s.server.host.Propose(proposal, func(_ topology.Stamp, encoded []byte, err error) {
 			result, _ := command.DecodeResult(encoded) // Only a failure leaves none.
 			done(err == nil && result.Status == command.Done)
@@ -200,7 +210,7 @@ func (s *sealer) seal() {
 	}
 	cut := s.data.sealed.Copy().Cut
 	if added, ok := s.write(func(device, sensor int) []reading { return s.data.unsealed(device, sensor, cut.Stamp) }); ok && cut.Span == s.data.span {
-		s.propose(cut.Stamp, command.Sealing{Kind: command.Seal, Span: cut.Span, Stamp: cut.Stamp, Added: added})
+		s.name(cut.Stamp, command.Sealing{Kind: command.Seal, Span: cut.Span, Stamp: cut.Stamp, Added: added})
 	}
 }
 
@@ -215,7 +225,7 @@ func (s *sealer) merge() {
 		kind = command.GiveUp
 	}
 	if added, ok := s.write(func(device, sensor int) []reading { return s.readingsIn(inputs, device, sensor) }); ok {
-		s.propose(0, command.Sealing{Kind: kind, Span: s.data.span, Retired: inputs, Added: added})
+		s.name(0, command.Sealing{Kind: kind, Span: s.data.span, Retired: inputs, Added: added})
 	}
 }
 
@@ -241,7 +251,7 @@ func (c *simulation) takeCensus() {
 			report.Copies = append(report.Copies, segments.Copy{Copy: segment.Copy{File: file.File}, Span: file.span})
 		}
 	}
-	for _, id := range segments.Judge(stamp, nil, []segments.Report{report}, segments.Backups{}).Orders[report.Node].Unnamed {
+	for _, id := range segments.Judge(stamp, nil, nil, []segments.Report{report}, segments.Backups{}).Orders[report.Node].Unnamed {
 		file := c.fileOf(id)
 		file.deleted, c.report.Deletions = true, c.report.Deletions+1
 		if file.named && slices.ContainsFunc(devicesIn(file.span), func(device int) bool { return !file.retired[device] }) {

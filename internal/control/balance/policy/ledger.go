@@ -134,8 +134,12 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		if e.Purpose == ForLeaders {
 			leaderMoves++
 		} else if e.side == Target && !e.released {
-			arrivals, bytes, sensors = arrivals+1, bytes+e.Bytes, sensors+e.Sensors
-			if e.Purpose == ForRepair || e.Purpose == ForZones {
+			bytes, sensors = bytes+e.Bytes, sensors+e.Sensors
+			// A repair that takes seconds does not wait for a history that may take hours.
+			if claim.Purpose == ForRepair && claim.Bytes <= maxQuickMoveBytes && e.Bytes > maxQuickMoveBytes {
+				continue
+			}
+			if arrivals++; e.Purpose == ForRepair || e.Purpose == ForZones {
 				repairs++
 			}
 		}

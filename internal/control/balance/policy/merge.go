@@ -40,7 +40,7 @@ func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	sensors := left.Sensors + right.Sensors
 	if left.Range.Span.End != right.Range.Span.Start || right.Range.ManualStart ||
-		left.Share+right.Share > c.fairShare()/2 || left.Bytes+right.Bytes > maxBytes*3/4 {
+		left.Share+right.Share > c.fairShare()/2 {
 		return Step{}, false
 	}
 	// A line's queries gain from any merge of its pieces, up to half the size at which
@@ -48,7 +48,8 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	cut := right.Range.Span.Start
 	inLine := cut != lineOf(cut).Start
 	limit := maxSensors(c.weight)
-	if sensors > limit*9/10 && (!inLine || sensors > mostMaxSensors) {
+	// The pieces of a line share their segments, so their sizes do not add up.
+	if sensors > limit*9/10 && (!inLine || sensors > mostMaxSensors) || !inLine && left.Bytes+right.Bytes > maxBytes*3/4 {
 		return Step{}, false
 	}
 	// A merge makes every standing copy load again. A cell's ranges share their packets, so whole lines gain too little.

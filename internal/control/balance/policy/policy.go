@@ -78,6 +78,8 @@ type Range struct {
 	Settled, CaughtUp bool
 	// Sensors counts a device that has only rows as one.
 	Sensors, Bytes int64
+	// SealedBytes is the part of Bytes that lies in segments. The pieces of a line would each need all of those.
+	SealedBytes int64
 	// Followers keep a copy for their own reads. They are in order.
 	Followers []topology.NodeID
 	// ReadLoad is the sum over the replicas and followers. WriteLoad is what each of them pays.

@@ -78,7 +78,7 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 		case i > 0 && !line.Contains(runs[i-1].Start) && float64(gathered+sensors/2) >= piece:
 			cuts, gathered = append(cuts, line.Start), 0
 		case float64(gathered) >= max(piece, mostMaxSensors) && sensors > 2*mostMaxSensors,
-			float64(gathered) >= piece && float64(r.Bytes)*float64(sensors)/float64(total) > 2*maxBytes:
+			float64(gathered) >= piece && float64(r.Bytes-r.SealedBytes)*float64(sensors)/float64(total) > 2*maxBytes:
 			cuts, gathered = append(cuts, run.Start), 0
 		}
 		gathered += run.Sensors

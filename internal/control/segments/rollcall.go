@@ -1,0 +1,152 @@
+package segments
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/network/transport"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/topology"
+)
+
+// rollCall is who has said that they have sound copies of some files.
+type rollCall struct {
+	// holders has an element for each file.
+	holders  map[segment.ID][]topology.NodeID
+	answered map[topology.NodeID]bool
+}
+
+// serveHolds returns those of some files that the node has sound.
+func (s *Service) serveHolds(_ context.Context, files []segment.File) (held []segment.ID, _ error) {
+	for _, file := range files {
+		if s.hasSound(file.Ref) {
+			held = append(held, file.ID)
+		}
+	}
+	if len(held) < len(files) {
+		signal(s.behind)
+	}
+	return held, s.checkDisk()
+}
+
+func (s *Service) hasSound(ref segment.Ref) bool {
+	held, found := s.config.Folder.Find(ref.ID)
+	return found && !held.Damaged && held.Bytes == ref.Bytes
+}
+
+// callRoll asks those of some nodes that are up.
+func (s *Service) callRoll(ctx context.Context, members []Member, files []segment.File) rollCall {
+	roll := rollCall{map[segment.ID][]topology.NodeID{}, map[topology.NodeID]bool{}}
+	for _, file := range files {
+		roll.holders[file.ID] = nil
+	}
+	var mu sync.Mutex
+	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
+		m, _ := find(members, node)
+		held, err := s.askHolds(ctx, m, files)
+		mu.Lock()
+		defer mu.Unlock()
+		roll.answered[node] = err == nil
+		for _, id := range held {
+			if others, asked := roll.holders[id]; asked {
+				roll.holders[id] = append(others, node)
+			}
+		}
+	})
+	return roll
+}
+
+// askHolds may also return files that it was not asked about.
+func (s *Service) askHolds(ctx context.Context, m Member, files []segment.File) (held []segment.ID, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, quickCall)
+	defer cancel()
+	if !m.isOld() {
+		return transport.CallValue[[]segment.ID](ctx, s.config.Transport, m.ID, kindHolds, files)
+	}
+	var report Report
+	lists, err := transport.CallValue[[][]byte](ctx, s.config.Transport, m.ID, kindCopies|transport.Bulk, struct{}{})
+	if err == nil {
+		err = report.decode(slices.Concat(lists...))
+	}
+	for _, c := range report.Copies {
+		if !c.Damaged {
+			held = append(held, c.ID)
+		}
+	}
+	return held, err
+}
+
+// locate asks some likely nodes, and all if those lack a file.
+func (s *Service) locate(ctx context.Context, likely []Member, files []segment.File) rollCall {
+	roll := s.callRoll(ctx, likely, files)
+	if slices.ContainsFunc(files, func(f segment.File) bool { return roll.holders[f.ID] == nil }) {
+		return s.callRoll(ctx, s.knownMembers(), files)
+	}
+	return roll
+}
+
+// rangeRolls has the last roll call of each led range whose voters are about to change.
+type rangeRolls struct {
+	mu  sync.Mutex
+	all map[topology.RangeID]*rangeRoll
+}
+
+type rangeRoll struct {
+	rollCall
+	generation uint64
+	calling    bool
+	// Another is called from renew on, and it counts until rollLife later.
+	renew time.Time
+}
+
+const rollLife = time.Second
+
+// HasHistory implements replica.Config.HasHistory. It answers from a recent roll call, and starts the next.
+//
+// A file that a majority lacks, and no member has, holds nothing up: no change can make it less safe. Nor does a node of
+// release 0.4.0, which would never fetch what it lacks.
+func (s *Service) HasHistory(r *topology.Range, data statemachine.Range, node topology.NodeID) bool {
+	files := filesOnDisk(entriesOf(data))
+	if len(files) == 0 {
+		return true
+	}
+	if recorded, _ := s.config.Meta.View().Node(node); (Member{Node: recorded.Node}).isOld() {
+		return true
+	}
+	s.rolls.mu.Lock()
+	defer s.rolls.mu.Unlock()
+	roll := s.rolls.all[r.ID]
+	if roll == nil || roll.generation != r.Generation {
+		roll = &rangeRoll{generation: r.Generation}
+		s.rolls.all[r.ID] = roll
+	}
+	if !roll.calling && time.Now().After(roll.renew) {
+		roll.calling = true
+		go s.renewRoll(roll, r, files)
+	}
+	heard := hasMajority(r, func(voter topology.NodeID) bool { return roll.answered[voter] })
+	return time.Since(roll.renew) < rollLife && !slices.ContainsFunc(files, func(f segment.File) bool {
+		holders, asked := roll.holders[f.ID]
+		return !slices.Contains(holders, node) && (!asked || !heard || len(holders) > 0)
+	})
+}
+
+func (s *Service) renewRoll(roll *rangeRoll, r *topology.Range, files []segment.File) {
+	const pausePerFile = 100 * time.Microsecond
+	called := s.callRoll(context.Background(), s.membersOf(r), files)
+	s.rolls.mu.Lock()
+	defer s.rolls.mu.Unlock()
+	roll.rollCall, roll.calling, roll.renew = called, false, time.Now().Add(time.Duration(len(files))*pausePerFile)
+}
+
+func (rolls *rangeRolls) dropOld() {
+	rolls.mu.Lock()
+	defer rolls.mu.Unlock()
+	maps.DeleteFunc(rolls.all, func(_ topology.RangeID, roll *rangeRoll) bool {
+		return !roll.calling && time.Since(roll.renew) > rollLife
+	})
+}
