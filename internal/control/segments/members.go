@@ -22,6 +22,8 @@ type Member struct {
 	topology.Node
 	// Up says that it answers. Going says that it is draining, or dead. Full says that it has no room.
 	Up, Going, Full bool
+	// Awaited says that it is dead, but may only be slow to start.
+	Awaited bool
 }
 
 func (m Member) takes() bool { return m.Up && !m.Going && !m.Full }
@@ -104,7 +106,8 @@ func (s *Service) noteMembers() []Member {
 		if m.State != backend.NodeRemoved {
 			recorded, _ := s.config.Meta.View().Node(m.ID)
 			going := recorded.State == meta.Draining || recorded.Displaced || m.State == backend.NodeDead
-			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull})
+			awaited := m.State == backend.NodeDead && recorded.State == meta.Active && !recorded.Displaced && m.DownFor < 2*s.config.Tuning.CensusEvery
+			members = append(members, Member{Node: m.Node, Up: m.IsUp() && !recorded.Displaced, Going: going, Full: m.DiskFull, Awaited: awaited})
 		}
 	}
 	s.listed.Store(&members)

@@ -77,7 +77,7 @@ func (s *Service) tendSites(ctx context.Context) error {
 	sites := s.askSites(ctx, slices.Concat(voters, recorded))
 	original := anyStayed(c.ArchiveSites, sites)
 	for node, site := range c.ArchiveSites {
-		if m, exists := find(s.knownMembers(), node); sites[node] == "" && exists && !m.Going {
+		if m, exists := find(s.knownMembers(), node); sites[node] == "" && exists && (!m.Going || m.Awaited) {
 			if !original {
 				return nil
 			}

@@ -51,15 +51,18 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 		})
 	}
 	awaitThreeCopies := func() {
-		c.Eventually(func(context.Context) error {
-			copies := c.SegmentCopies(0, 1, 2, 3)
-			for name, count := range copies {
-				if count != 3 {
-					return fmt.Errorf("%s has %d copies", name, count)
-				}
+		connection := c.Connect(0)
+		c.Eventually(func(ctx context.Context) error {
+			var ids []string
+			if err := connection.QueryRow(ctx, "SELECT array_agg(segment_id) FROM shoal.segments HAVING count(*) > 0 AND count(problem) = 0").Scan(&ids); err != nil {
+				return fmt.Errorf("nothing is sealed, or a voter lacks it: %w", err)
 			}
-			if len(copies) == 0 {
-				return fmt.Errorf("nothing is sealed")
+			// Ranges that share a file may have different voters.
+			for name, count := range c.SegmentCopies(0, 1, 2, 3) {
+				ids = slices.DeleteFunc(ids, func(id string) bool { return strings.HasSuffix(name, id) && count >= 3 })
+			}
+			if len(ids) > 0 {
+				return fmt.Errorf("%v are on fewer than three disks", ids)
 			}
 			return nil
 		})
