@@ -410,7 +410,7 @@ func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing
 }
 
 func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
-	a := startArchiving(t, nil)
+	a := startArchiving(t, s3test.Always(s3test.None))
 	store := a.awaitMoved()
 	object := a.awaitObjects(store, 1)[0]
 	if err := objects.Write(t.Context(), store, object.Name, make([]byte, object.Bytes)); err != nil {
