@@ -95,6 +95,8 @@ A segment with deleted readings is written again without them. In the model's te
 
 ## Placement, repair and deletion
 
+Bins have since been given up: see [history-on-voters.md](history-on-voters.md).
+
 `internal/control/segments`. The catalog maps bins to three nodes each, in different zones and machines. There are five bins a node. On 12 nodes they share at most 16 sets of three, and a lost node's files go from at least four
 nodes to three. A sealer takes the bin that shares most nodes with its voters. The map says only where files should be: no deletion rests on it.
 

@@ -186,6 +186,9 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	}
 	if !order.Apply {
 		lost, err := s.findLost(ctx, found, plan)
+		if err == nil {
+			lost, err = s.withoutArchived(ctx, lost)
+		}
 		plan.LostHistory = s.describeLost(lost)
 		return plan, err
 	}

@@ -150,6 +150,12 @@ func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]seal
 	return append(lost, missing...), nil
 }
 
+// withoutArchived leaves out the lost entries whose files a bucket has in another place.
+func (s service) withoutArchived(ctx context.Context, lost []sealed.Entry) ([]sealed.Entry, error) {
+	found, err := s.files.FindInArchives(ctx, lost)
+	return slices.DeleteFunc(lost, func(e sealed.Entry) bool { _, archived := found[e.Ref]; return archived }), err
+}
+
 func (s service) describeLost(entries []sealed.Entry) (all []LostHistory) {
 	for _, e := range entries {
 		described := segments.Describe(e)
@@ -173,12 +179,16 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		if len(lost) == 0 {
 			return err
 		}
-		if refusal = s.files.CheckGiveUp(); refusal != nil {
-			return nil
-		}
 		ids := map[segment.Ref]bool{}
 		for _, e := range lost {
 			ids[e.Ref] = true
+		}
+		if lost, err = s.withoutArchived(ctx, lost); err != nil {
+			return err
+		} else if len(lost) > 0 {
+			if refusal = s.files.CheckGiveUp(); refusal != nil {
+				return nil
+			}
 		}
 		for _, history := range s.describeLost(slices.DeleteFunc(lost, func(e sealed.Entry) bool { return noted[e.Ref] })) {
 			done.LostHistory = append(done.LostHistory, history)

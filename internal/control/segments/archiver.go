@@ -4,18 +4,19 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/control/gossip"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // archiveAddress returns where a bin's objects are.
@@ -38,8 +39,9 @@ func (s *Service) archiveRanges(ctx context.Context) {
 		}
 		s.archive.RecheckDamage()
 		var failure error
+		returned := map[topology.NodeID]int64{}
 		for _, r := range s.ledRanges(ctx) {
-			if err := s.archiveRange(ctx, r); err != nil && ctx.Err() == nil {
+			if err := s.archiveRange(ctx, r, returned); err != nil && ctx.Err() == nil {
 				if failure = err; s.uploadFailure.Swap(&err) == nil {
 					s.config.Log.Warn("old history cannot move to the bucket yet, and stays on disk", "error", err)
 				}
@@ -51,8 +53,8 @@ func (s *Service) archiveRanges(ctx context.Context) {
 	}
 }
 
-// archiveRange gives a range a turn, and returns the failure of an upload.
-func (s *Service) archiveRange(ctx context.Context, r led) error {
+// archiveRange gives a range a turn, and returns the failure of an upload. returned has the bytes that the round has brought back to each node.
+func (s *Service) archiveRange(ctx context.Context, r led, returned map[topology.NodeID]int64) error {
 	const mostFailures, atOnce = 3, 8
 	stamp, err := s.replicas.Stamp(ctx)
 	entries := LiveEntries(r.data)
@@ -68,7 +70,7 @@ func (s *Service) archiveRange(ctx context.Context, r led) error {
 		switch {
 		case table == nil:
 		case table.ArchiveAfter == 0:
-			if e.Bin.IsArchive() {
+			if e.Bin.IsArchive() && claimRoom(s.config.Members(), r.Range, e.Bytes, returned) {
 				err = s.bringBack(ctx, r, e)
 			}
 		case c.Settings.Archive == "" || e.Bin >= bin || e.Bin.IsArchive() && c.Archives[e.Bin.Archive()].Use != catalog.LeftArchive:
@@ -105,12 +107,24 @@ func (s *Service) upload(ctx context.Context, e sealed.Entry, bin segment.Bin) e
 	})
 }
 
-// bringBack writes a segment again, so it gets a new id, which no census can have condemned. It leaves disks a quarter of their room.
+// bringBack writes a segment again, so it gets a new id, which no census can have condemned.
 func (s *Service) bringBack(ctx context.Context, r led, e sealed.Entry) error {
-	if 3*(s.config.Room()-e.Bytes) < s.Bytes() || slices.ContainsFunc(s.knownMembers(), func(m Member) bool { return m.Full }) {
-		return nil
-	}
 	task := s.config.CPU.Background(ctx)
 	defer task.Pause()
 	return s.takeStep(ctx, task, r, sealed.Rewrite(e))
+}
+
+// claimRoom adds some bytes to what each of a range's members is about to get, unless that would leave one under a quarter of its room.
+// Gossip may have yet to show any of it.
+func claimRoom(nodes []gossip.Member, r *topology.Range, bytes int64, claimed map[topology.NodeID]int64) bool {
+	for _, m := range nodes {
+		_, isMember := r.ReplicaOn(m.ID)
+		if more := claimed[m.ID] + bytes; isMember && (m.DiskFull || (m.DiskBytes+more)/3 > m.Room.Bytes-more) {
+			return false
+		}
+	}
+	for _, m := range r.Replicas {
+		claimed[m.Node] += bytes
+	}
+	return true
 }

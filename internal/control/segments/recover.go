@@ -3,9 +3,12 @@ package segments
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
@@ -47,6 +50,34 @@ func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entr
 	return missing
 }
 
+// FindInArchives returns the archive that has each of some lost entries' files, if one does. A revived replica may have missed their move.
+// It fails if the cluster's present bucket may have some, and does not answer.
+func (s *Service) FindInArchives(ctx context.Context, lost []sealed.Entry) (map[segment.Ref]segment.Bin, error) {
+	c := s.config.Meta.Catalog()
+	if !slices.ContainsFunc(lost, func(e sealed.Entry) bool {
+		_, archived := c.ArchiveKeeps[keyspace.LayerOwner(e.Table)]
+		return archived || e.Bin.IsArchive()
+	}) {
+		return nil, nil
+	}
+	found, spoiled := map[segment.Ref]segment.Bin{}, s.gatherSpoiled(ctx)
+	for i, a := range c.Archives {
+		brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(lost))*time.Millisecond)
+		listed, err := s.archive.List(brief, segment.ArchiveBin(i))
+		cancel()
+		if err != nil && a.Address == c.Settings.Archive {
+			return nil, fmt.Errorf("the bucket may have some history that seems lost; if it is gone, reset shoal.archive: %w", err)
+		}
+		for _, e := range lost {
+			moved := e.Ref
+			if moved.Bin = segment.ArchiveBin(i); moved != e.Ref && listed.Sizes[e.ID] == e.Bytes && !spoiled[moved] {
+				found[e.Ref] = moved.Bin
+			}
+		}
+	}
+	return found, nil
+}
+
 // Revival is a span that goes back to a replica which names some files.
 type Revival struct {
 	Span  keys.Span
@@ -74,28 +105,37 @@ func (s *Service) CheckGiveUp() error {
 	return nil
 }
 
-// GiveUp has the ranges that the node leads go on without some files. What it has left of them is set aside.
+// GiveUp has the ranges that the node leads go on without some files, unless an archive has them. What it has left of them is set aside.
 func (s *Service) GiveUp(ctx context.Context, lost map[segment.Ref]bool) error {
-	if err := s.CheckGiveUp(); err != nil {
-		return err
-	}
 	for ref := range lost {
 		if err := s.config.Folder.SetAside(ref.ID); err != nil {
 			return err
 		}
 	}
 	for _, r := range s.ledRanges(ctx) {
-		gone := slices.DeleteFunc(LiveEntries(r.data), func(e sealed.Entry) bool { return !lost[e.Ref] })
-		if len(gone) == 0 {
-			continue
-		}
-		stamp, err := s.replicas.Stamp(ctx)
-		if err == nil {
-			err = r.data.GiveUp(ctx, gone, stamp, func(c []byte) error { return s.proposeEncoded(ctx, r.ID, stamp, r.Span, c) })
-		}
-		if err != nil {
+		if err := s.giveUp(ctx, r, slices.DeleteFunc(LiveEntries(r.data), func(e sealed.Entry) bool { return !lost[e.Ref] })); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Service) giveUp(ctx context.Context, r led, lost []sealed.Entry) error {
+	var gone []sealed.Entry
+	found, err := s.FindInArchives(ctx, lost)
+	for i := 0; i < len(lost) && err == nil; i++ {
+		if bin, archived := found[lost[i].Ref]; archived {
+			err = s.proposeNow(ctx, r, command.NewArchive(r.Span, lost[i], bin))
+		} else {
+			gone, err = append(gone, lost[i]), s.CheckGiveUp()
+		}
+	}
+	if err != nil || len(gone) == 0 {
+		return err
+	}
+	stamp, err := s.replicas.Stamp(ctx)
+	if err != nil {
+		return err
+	}
+	return r.data.GiveUp(ctx, gone, stamp, func(c []byte) error { return s.proposeEncoded(ctx, r.ID, stamp, r.Span, c) })
 }

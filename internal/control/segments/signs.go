@@ -15,7 +15,7 @@ import (
 // A cluster must not delete what a running copy of it reads. So each sweep puts a sign beside the objects that its cluster uses.
 // It takes a new one, and first records it in the catalog, where the two clusters then differ even if they began with the same memory.
 // Nothing is deleted beside a sign that the catalog lacks, nor until a copy has had some sweeps in which to put one.
-const keptSigns, quietSweeps = 64, 3
+const quietSweeps = 3
 
 // signer belongs to one sweeper.
 type signer struct {
@@ -33,7 +33,7 @@ func (s *signer) takeSign(ctx context.Context) error {
 	}
 	sign := strings.ToLower(rand.Text())
 	err := s.config.Meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		c.ArchiveSigns = append(slices.Clip(c.ArchiveSigns[max(0, len(c.ArchiveSigns)-keptSigns):]), sign)
+		c.AddSign(sign)
 		return nil
 	})
 	if err == nil {
@@ -42,17 +42,19 @@ func (s *signer) takeSign(ctx context.Context) error {
 	return err
 }
 
-// clearSigns deletes the cluster's earlier ones, and those from before an operator's claim. It reports whether another is left.
+// clearSigns deletes the cluster's earlier ones, and those from before an operator's claim. It reports whether another is left
+// than those that it inherited. Those stay, since they may be all that keeps a third cluster from deleting what their owner needs.
 func (s *signer) clearSigns(ctx context.Context, bin segment.Bin, signs map[string]time.Time) (foreign bool, failure error) {
 	c := s.config.Meta.Catalog()
+	inherited, earlier := c.Signs()
 	own, isSigned := signs[s.sign]
 	for sign, at := range signs {
 		if sign == s.sign {
 			continue
 		}
-		if slices.Contains(c.ArchiveSigns, sign) || isSigned && s.Now()-own.Sub(at).Microseconds() < c.ArchivesClaimed {
+		if slices.Contains(earlier, sign) || isSigned && s.Now()-own.Sub(at).Microseconds() < c.ArchivesClaimed {
 			failure = errors.Join(failure, s.archive.SetSign(ctx, bin, sign, false))
-		} else {
+		} else if !slices.Contains(inherited, sign) {
 			foreign = true
 		}
 	}

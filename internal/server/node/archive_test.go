@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -24,6 +25,7 @@ import (
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -89,12 +91,14 @@ func (a archiving) awaitObjects(store objects.Store, want int) (listed []objects
 	return listed
 }
 
-func (a archiving) recover() (plan recovery.Plan) {
+func (a archiving) recover() recovery.Plan { return a.order(0, recovery.Order{Apply: true}) }
+
+func (a archiving) order(slot int, order recovery.Order) (plan recovery.Plan) {
 	a.t.Helper()
 	network := transport.New(transport.Config{TLS: a.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
 	defer network.Close()
 	a.Eventually(func(ctx context.Context) (err error) {
-		plan, err = recovery.Send(ctx, network, a.Node(0).Addresses().Peer, recovery.Order{Apply: true})
+		plan, err = recovery.Send(ctx, network, a.Node(slot).Addresses().Peer, order)
 		return err
 	})
 	return plan
@@ -424,4 +428,39 @@ func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	a.Await(0, "0", readHistory)
+}
+
+func TestARevivedReplicaThatMissedAMoveToTheBucketFindsItsHistoryThere(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.Fail))
+	a.Await(2, "t", "SELECT count(*) > 0 FROM shoal.weak_segments WHERE problem LIKE '%cannot use the bucket%'")
+	a.Eventually(func(context.Context) error {
+		if len(a.Node(2).Meta().Catalog().ArchiveKeeps) == 0 {
+			return errors.New("the node has yet to hear that the table is archived")
+		}
+		return nil
+	})
+	a.Stop(2)
+	a.LoseSegments(2)
+	a.server.SetFaults(s3test.Always(s3test.None))
+	a.Await(0, "t", everyInArchive)
+	a.Crash(0, 1)
+	a.Restart(2)
+	if plan := a.order(2, recovery.Order{Lost: []topology.NodeID{1, 2}, Apply: true}); plan.LostHistory != nil || plan.Failure != "" {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	a.Await(2, wholeHistory, readHistory)
+}
+
+func TestACopyLeavesTheSignOfTheClusterThatItWasMadeFrom(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	a.swap(nil)
+	a.sweepAll()
+	inherited, _ := a.Node(0).Meta().Catalog().Signs()
+	listed, err := store.List(t.Context(), "")
+	if !slices.ContainsFunc(listed, func(i objects.Info) bool {
+		return slices.Contains(inherited, strings.TrimPrefix(i.Name, archive.SignPrefix))
+	}) {
+		t.Errorf("the place has %v, and none of %v: %v", listed, inherited, err)
+	}
 }

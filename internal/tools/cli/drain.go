@@ -29,7 +29,7 @@ moves go on, and running it again finishes the removal. It also removes a dead n
 		if err := drain(command.Context(), target, id); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "node %d has been drained and removed; its folder can be deleted\n", id)
+		fmt.Fprintf(command.OutOrStdout(), "node %d has been drained and removed; its folder can be deleted, but for any files in segments/aside that you want to keep\n", id)
 		return nil
 	})
 	return command

@@ -62,6 +62,27 @@ func (c *Catalog) ShareArchives() {
 		c.Archives[i].Kept = slices.Max(slices.AppendSeq([]time.Duration{c.Archives[i].Kept}, maps.Values(c.ArchiveKeeps)))
 	}
 	c.addArchive(c.Archives[len(c.Archives)-1].Address, SharedArchive)
+	// Only the last few signs can still stand.
+	const standing = 8
+	inherited, own := c.Signs()
+	c.ArchiveSigns = append(lastSigns(slices.Concat(inherited, lastSigns(own, standing)), keptSigns), copiedMark)
+}
+
+// ArchiveSigns has up to keptSigns on each side of copiedMark, which stands where the cluster may last have been copied.
+const keptSigns, copiedMark = 64, "-"
+
+func lastSigns(signs []string, count int) []string { return signs[max(0, len(signs)-count):] }
+
+// Signs returns those that the cluster has put in its archives. An inherited one may still stand for the cluster that this is a copy of.
+func (c *Catalog) Signs() (inherited, own []string) {
+	mark := slices.Index(c.ArchiveSigns, copiedMark)
+	return c.ArchiveSigns[:max(0, mark)], c.ArchiveSigns[mark+1:]
+}
+
+// AddSign records a new one of the cluster's own.
+func (c *Catalog) AddSign(sign string) {
+	_, own := c.Signs()
+	c.ArchiveSigns = slices.Concat(c.ArchiveSigns[:len(c.ArchiveSigns)-len(own)], lastSigns(own, keptSigns), []string{sign})
 }
 
 // ArchivedPeriods returns, for each table that may have segments in an archive, how long a stopped copy of the cluster needs
