@@ -49,7 +49,7 @@ func (r *Range) GiveUp(ctx context.Context, lost []sealed.Entry, now topology.St
 	return propose((&command.Sealing{Kind: command.GiveUp, Span: r.span, Retired: lost, Omitted: omitted.list()}).Encode(nil))
 }
 
-// deleteLostEnds deletes each sensor's sealed readings after the last that is left, if a lost entry may have had some. They may be written again.
+// deleteLostEnds deletes each sensor's sealed readings after the last that is left, if a lost entry may have had some. A backfill can bring them again.
 func (b *batch) deleteLostEnds(ctx context.Context, table catalog.TableID, lost []sealed.Entry, left *sealed.State, propose func([]byte) error) error {
 	var reader segment.Reader
 	defer reader.Release()

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -130,12 +131,12 @@ func TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain(t *testing.T)
 	t.Parallel()
 	// Readings that are so close together stay in memory after their seal.
 	const each = 20_000
-	write := func(day string) string {
-		return fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', d, 's', timestamptz '%s' + n * interval '10 ms', n + sin(n) FROM (VALUES ('goes on'), ('stops')) v(d), generate_series(1, %d) n", day, each)
+	source := func(day string) string {
+		return fmt.Sprintf("SELECT 'p', 'l', d, 's', timestamptz '%s' + n * interval '10 ms', n + sin(n) FROM (VALUES ('goes on'), ('stops')) v(d), generate_series(1, %d) n", day, each)
 	}
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
-	seal := func(statement, year string) {
-		c.Await(0, "", statement)
+	seal := func(year string) {
+		c.Await(0, "", "INSERT INTO readings "+source(year+"-01-01"))
 		c.SealHistory(0, "readings", "marker", year+"-06-01")
 	}
 	expect := func(want int) {
@@ -152,8 +153,8 @@ func TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain(t *testing.T)
 			}
 		}
 	}
-	c.Await(0, "", "ALTER TABLE readings SET (late_readings = 'store')")
-	seal(write("2024-01-01"), "2024")
+	c.Await(0, "", "ALTER TABLE readings SET (backfill = on)")
+	seal("2024")
 	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'goes on', 's', '2024-01-01 00:04', 0.5)")
 	c.Crash(0, 1, 2)
 	for slot := range 3 {
@@ -163,9 +164,17 @@ func TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain(t *testing.T)
 	c.AwaitReplication()
 	sendOrder(t, c, 1, recovery.Order{Apply: true})
 	expect(0)
-	c.Await(0, "", write("2024-01-01"))
+	c.Eventually(func(ctx context.Context) error {
+		var lines bytes.Buffer
+		connection := c.Connect(0).PgConn()
+		_, err := connection.CopyTo(ctx, &lines, "COPY ("+source("2024-01-01")+") TO STDOUT")
+		if err == nil {
+			_, err = connection.CopyFrom(ctx, &lines, "COPY readings FROM STDIN (BACKFILL)")
+		}
+		return err
+	})
 	expect(2 * each)
-	seal(write("2025-01-01"), "2025")
+	seal("2025")
 	c.Crash(0, 1, 2)
 	for slot := range 3 {
 		c.Restart(slot)
