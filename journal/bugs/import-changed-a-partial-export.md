@@ -6,7 +6,7 @@
 
 **Cause.** Only a header of exactly the table's columns, in order, counted as an export, and readings had no such rule for their values.
 
-**Fix.** Any header whose names are exact counts. A row counts if no cell but a text is padded, and each `timestamptz` has the form that `COPY` writes. That keeps `NaN` a gap in the files of loggers. A row of nulls cannot be told from a blank one, so it needs `--blank-rows` if the table could hold it.
+**Fix.** Any header whose names are exact counts, if it has the commas and the line feed that `COPY` writes. A row counts if no cell but a text is padded, and each `timestamptz` has the form that `COPY` writes. That keeps `NaN` a gap in the files of loggers. A row of nulls cannot be told from a blank one, so it needs `--blank-rows` if the table could hold it.
 
 **Test.** `TestAnyColumnsOfAnExportComeBackAsTheyWere`, `TestExportedReadingsThatAreNotFiniteComeBack` and `TestARowOfNullsIsNotLostAsABlankOne`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestRowsGiveTheSameResultOrARefusalHoweverTheyAreDealt`, a seeded property, `TestFilesThatEachShowTheirOwnDialectLoadTogether` and `TestRowsAreNumberedThroughAllFiles`.
 
-**Cost.** A column that differs from file to file, such as a batch, needs `--ignore`, as it does in one file. Each reading takes one more look-up.
+**Cost.** A column that differs from file to file, such as a batch, needs `--ignore`, as it does in one file. With the other checks that came with it, the importer's CPU for 10 million readings rose from 7.2, 5.9 and 6.0 s to 8.1, 6.7 and 7.0 s, in alternating runs on 3 shared cores.

@@ -70,7 +70,7 @@ func TestARowOfNullsIsNotLostAsABlankOne(t *testing.T) {
 		{"curve", "a\n1\n\n3\n", "keep", "1 1; 2; 3 3"},
 		{"curve", "a,b\n1,x\n,\n3,y\n", "skip", "1 1 'x'; 2 3 'y'"},
 		{"curve", "a,b\n,\"\"\n\n", "", "1 ''"},
-		{"curve", "a,b\r\n1,x\r\n,\r\n", "", "1 1 'x'"},
+		{"curve", "a,b\r\n1,x \r\n,\r\n", "", "1 1 'x'"},
 		{"curve", "A,B\n1,x\n,\n", "", "1 1 'x'"},
 		{"keyed", "a,b\n1,x\n,\n", "", "1 1 'x'"},
 	} {
@@ -135,5 +135,25 @@ func TestWhatTheTemporaryFileChangedIsNotSaved(t *testing.T) {
 	err = loader.Save(t.Context(), func(int) {})
 	if report := loader.Close(); report.Saved != 0 || !strings.Contains(fmt.Sprint(err), "TMPDIR") {
 		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+// Sorting a file's lines moves its header down.
+func TestRowsAboveTheHeaderAreNotTakenForTitles(t *testing.T) {
+	expect(t, "",
+		reading{"2024-07-01 10:00,1\n2024-07-01 10:01,2\ntimestamp,v\n", "!--header-line 3", nil},
+		reading{"2024-07-01 10:00,Auto\ntime,state\n2024-07-01 10:01,Off\n", "!--header-line 2", nil},
+		reading{"mode,2024-07-01 10:00,Auto\ntag,time,value\nvalve,2024-07-01 10:01,Off\n", "!--header-line 2", nil},
+		reading{"2024-07-01 10:00,Pump 1\ntime,v\n2024-07-01 10:01,1\n", "v=1", nil},
+		reading{"Exported,2024-07-01 10:00\ntag,time,value\nv,2024-07-01 10:01,1\n", "v=1", nil},
+	)
+	cluster := start(t, "CREATE TABLE parts (name text, price float8)")
+	for above, isTitle := range map[string]bool{"bolt,1.5": false, "Prices,": true, "Exported,2024-07-01": true} {
+		for _, line := range []int{0, 2} {
+			report, err := load(t, cluster, above+"\nname,price\nnut,2\n", importer.Options{Table: "parts", HeaderLine: line})
+			if isClean(report, err) != (isTitle || line > 0) || err != nil && !strings.Contains(err.Error(), "--header-line 2") {
+				t.Errorf("%q with the header's line %d: %+v, %v", above, line, report, err)
+			}
+		}
 	}
 }

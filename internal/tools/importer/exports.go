@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"shoal/internal/values/types"
 )
 
@@ -15,6 +17,11 @@ var exportedTime = regexp.MustCompile(`^(|-?infinity|\d{4,}-\d\d-\d\d \d\d:\d\d:
 // findExport sets exportTypes if COPY could have written the header, for any of the table's columns in any order.
 func (s *sheet) findExport() {
 	if s.quotesAll || s.header.line != 1 || len(s.headings) != len(s.header.written) || slices.ContainsFunc(s.header.written, isPadded) {
+		return
+	}
+	// Spreadsheets write other delimiters and line ends far more often than COPY does, so those count only under the table's whole header.
+	isWhole := slices.EqualFunc(s.headings, s.columns, func(heading string, column pgconn.FieldDescription) bool { return heading == column.Name })
+	if !isWhole && (s.delimiter != ',' || s.header.endsInCR) {
 		return
 	}
 	exportTypes := make([]types.Type, len(s.headings))

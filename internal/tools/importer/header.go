@@ -56,7 +56,7 @@ func sampleRows(sample string, delimiter byte, fromLine, most int) (rows []*row)
 		if len(rows) == most {
 			break
 		} else if r.line >= fromLine && r.err == nil && len(r.cells) > 0 {
-			rows = append(rows, &row{line: r.line, written: slices.Clone(r.written), cells: slices.Clone(r.cells)})
+			rows = append(rows, &row{line: r.line, endsInCR: r.endsInCR, written: slices.Clone(r.written), cells: slices.Clone(r.cells)})
 		}
 	}
 	return rows

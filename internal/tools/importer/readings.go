@@ -55,11 +55,12 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	if d.endUnits(); s.headEnd > s.header.line {
 		im.note("took the rows below the header, to line %d, for units", s.headEnd)
 	}
-	return im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
+	err = im.loadBlocks(ctx, text, s.wholeRows, mostBlocks, func(b *block) {
 		own := d
 		own.isBad, own.isText = map[cellKey]bool{}, map[client.Sensor]bool{}
 		s.readRows(b, func(r *row) error { return own.takeRow(b, r) })
 	})
+	return cmp.Or(err, s.checkTitles(d.isReading))
 }
 
 // learn finds how the sample writes times and numbers, and which sensors have words. It fails if many rows of a wide sheet

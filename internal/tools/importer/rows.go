@@ -55,7 +55,7 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 	// The key puts the files in order, and holds what saveRows needs.
 	key := fmt.Sprintf("%s%09d\x00%s\x00COPY %s (%s) FROM STDIN (FORMAT binary)", rowsKind, len(im.series), im.file, client.Table(s.Table), strings.Join(names, ", "))
 	encoded := make([][]byte, len(fields))
-	return im.loadBlocks(ctx, text, s.wholeRows, 1, func(b *block) {
+	err := im.loadBlocks(ctx, text, s.wholeRows, 1, func(b *block) {
 		s.readRows(b, func(r *row) (err error) {
 			im.rows++
 			for i, f := range fields {
@@ -70,6 +70,7 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 			return nil
 		})
 	})
+	return cmp.Or(err, s.checkTitles(func(r *row) bool { return s.fillsFields(fields, r) }))
 }
 
 func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {

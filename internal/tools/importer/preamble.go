@@ -35,3 +35,28 @@ func (d *readingsDecoder) mayBeReading(r *row) bool {
 	}
 	return hasText && (!isOverNumbers || !slices.ContainsFunc(r.cells, func(cell string) bool { return !isMissing(cell) && unitCell.MatchString(cell) }))
 }
+
+// checkTitles fails if a row above the header could as well be data, unless the user has said where the header is.
+func (s *sheet) checkTitles(isData func(*row) bool) error {
+	for _, r := range s.preamble {
+		if s.HeaderLine == 0 && r.line < s.header.line && len(r.cells) <= len(s.headings) && isData(r) {
+			return errDataAbove(r.line, s.header.line)
+		}
+	}
+	return nil
+}
+
+// isReading reports whether a row has a time, and a value that would be saved.
+func (d *readingsDecoder) isReading(r *row) bool {
+	return looksLikeTime(d.timeText(r)) && slices.ContainsFunc(d.values, func(column int) bool {
+		return looksNumeric(r.cell(column)) || r.cell(column) != "" && d.mayBeReading(r)
+	})
+}
+
+// fillsFields reports whether a row has as many cells as a header of several, and each can be read.
+func (s *sheet) fillsFields(fields []*field, r *row) bool {
+	return len(r.cells) > 1 && len(r.cells) == len(s.header.cells) && !slices.ContainsFunc(fields, func(f *field) bool {
+		_, err := f.encode(s, r, 1)
+		return err != nil
+	})
+}
