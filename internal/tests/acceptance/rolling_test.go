@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -96,16 +97,28 @@ func (c *cluster) switchProgram(t *testing.T, node int, program string) {
 	})
 }
 
+// upgradeUnderLoad takes a cluster to the next program a node at a time, back, and forward again, and finalizes that.
+func upgradeUnderLoad(t *testing.T, program, next string) {
+	// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
+	check(t, torture.Run(t.Context(), torture.Config{
+		Program: program, NextProgram: next, Dir: os.TempDir(), Scenarios: []string{"upgrade"}, Seed: rand.Uint64N(1_000_000_000),
+		Nodes: 4, ErrorLimit: 4 * torture.PromisedErrorLimit, Output: t.Output(),
+	}))
+}
+
+var lastRelease = flag.String("last-release", "", "the `program` of the last release, which .ci/test-upgrade builds")
+
+func TestUpgradeFromTheLastRelease(t *testing.T) {
+	if *lastRelease == "" {
+		t.Skip("needs -last-release")
+	}
+	upgradeUnderLoad(t, *lastRelease, clitest.Program(t))
+}
+
 func TestUpgradeToTheNextRelease(t *testing.T) {
 	own, next := clitest.Program(t), buildNextRelease(t)
 
-	t.Run("keeps every promise", func(t *testing.T) {
-		// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
-		check(t, torture.Run(t.Context(), torture.Config{
-			Program: own, NextProgram: next, Dir: os.TempDir(), Scenarios: []string{"upgrade"}, Seed: rand.Uint64N(1_000_000_000),
-			Nodes: 4, ErrorLimit: 4 * torture.PromisedErrorLimit, Output: t.Output(),
-		}))
-	})
+	t.Run("keeps every promise", func(t *testing.T) { upgradeUnderLoad(t, own, next) })
 
 	t.Run("can be undone until it is finalized", func(t *testing.T) {
 		dir, release := t.TempDir(), version.Own().Release
