@@ -17,31 +17,50 @@ import (
 )
 
 // Audit implements system.Session.
-func (x *execution) Audit(action audit.Action) error { return x.auditAs(action, x.auditText) }
+func (x *execution) Audit(action audit.Action) error {
+	if x.hasEntry(action) {
+		return nil
+	}
+	return x.auditAs(action, x.auditText())
+}
 
-// auditDefinition is Audit for a statement that has a define.Tag.
-func (x *execution) auditDefinition(tree *pg.Node) error {
+// auditOfDefinition returns the entry of a statement that has a define.Tag.
+func (x *execution) auditOfDefinition(tree *pg.Node) (_ audit.Action, text string) {
 	options := slices.Concat(tree.GetCreateRoleStmt().GetOptions(), tree.GetAlterRoleStmt().GetOptions())
 	password := slices.IndexFunc(options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "password" })
 	switch tag := define.Tag(tree); {
 	case password >= 0:
-		return x.auditAs(audit.User, func() string { return x.source.Text[:options[password].GetDefElem().Location] + activity.PasswordWord })
+		return audit.User, x.source.Text[:options[password].GetDefElem().Location] + activity.PasswordWord
 	case strings.HasSuffix(tag, " ROLE"):
-		return x.Audit(audit.User)
+		return audit.User, x.auditText()
 	case tag == "ALTER SYSTEM":
-		return x.Audit(audit.Setting)
+		return audit.Setting, x.auditText()
 	}
-	return x.Audit(audit.Definition)
+	return audit.Definition, x.auditText()
 }
 
-// auditAs gives the statement one entry for each of its actions.
-func (x *execution) auditAs(action audit.Action, text func() string) error {
-	if slices.ContainsFunc(x.audited, func(e audit.Entry) bool { return e.Action == action }) {
+// hasEntry reports whether the statement has the one entry that it gets for an action.
+func (x *execution) hasEntry(action audit.Action) bool {
+	return action == audit.None || slices.ContainsFunc(x.audited, func(e audit.Entry) bool { return e.Action == action })
+}
+
+func (x *execution) auditAs(action audit.Action, text string) error {
+	if x.hasEntry(action) {
 		return nil
 	}
-	entry, err := x.session.announce(x.ctx, action, text())
+	entry, err := x.session.announce(x.ctx, action, text)
 	x.audited = append(x.audited, entry)
 	return err
+}
+
+// auditWithChange is auditAs for one change of the catalog, which stores the entry if it is given the returned context.
+func (x *execution) auditWithChange(action audit.Action, text string) context.Context {
+	if x.hasEntry(action) {
+		return x.ctx
+	}
+	ctx, entry := x.config().Audit.Attach(x.ctx, x.session.auditEntry(action, text, nil))
+	x.audited = append(x.audited, entry)
+	return ctx
 }
 
 func (s *Session) auditEntry(action audit.Action, text string, err error) audit.Entry {

@@ -13,7 +13,7 @@ import (
 
 func TestNothingChangesUnlessItsEntryIsStored(t *testing.T) {
 	for _, test := range [][2]string{
-		{"", "TRUNCATE equipment"}, {"", "DROP TABLE equipment"}, {"", "DELETE FROM readings"}, {"", "CREATE USER planner PASSWORD 'secret'"},
+		{"", "TRUNCATE equipment"}, {"", "BEGIN; DROP TABLE equipment"}, {"", "DELETE FROM readings"}, {"", "BEGIN; CREATE USER planner PASSWORD 'secret'"},
 		{"", "SELECT shoal.create_token('gateway', 'admin')"}, {"", "SELECT add_retention_policy('readings', '1 day')"}, {"", "CREATE TABLE notes AS SELECT 1 AS n"},
 		{"BEGIN; CREATE TABLE notes (n int)", "COMMIT"},
 	} {

@@ -25,13 +25,11 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 		s.User = x.session.user
 	}
 	tag = define.Tag(tree)
-	if err := x.authorize(s.Role()); err != nil {
+	if err := cmp.Or(x.authorize(s.Role()), x.checkWritable(tag)); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(x.auditDefinition(tree), x.checkWritable(tag)); err != nil {
-		return "", err
-	}
-	return tag, x.applyDefinition(s, x.editCatalog)
+	action, text := x.auditOfDefinition(tree)
+	return tag, x.applyDefinition(s, func(edit func(*catalog.Catalog) error) error { return x.editCatalog(action, text, edit) })
 }
 
 func (x *execution) applyDefinition(s define.Statement, edit func(func(*catalog.Catalog) error) error) error {

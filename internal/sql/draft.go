@@ -2,10 +2,12 @@ package sql
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math"
 	"slices"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -36,20 +38,26 @@ func (x *execution) CheckWritable(command string) error { return x.checkWritable
 // errNeedsBarrier refuses to remove a table of rows at once.
 var errNeedsBarrier = errors.New("the edit needs a barrier")
 
-// editCatalog changes the catalog, at once or when the transaction commits.
-func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
+// editCatalog changes the catalog, at once or when the transaction commits. Unless the action is audit.None,
+// it sees that the statement has an entry in the audit log.
+func (x *execution) editCatalog(action audit.Action, text string, edit func(*catalog.Catalog) error) error {
 	if x.alone() {
-		if err := x.editAtOnce(edit); !errors.Is(err, errNeedsBarrier) {
+		before := x.audited
+		if err := x.editAtOnce(x.auditWithChange(action, text), edit); !errors.Is(err, errNeedsBarrier) {
 			return err
 		}
+		x.audited = before
+	}
+	if err := x.auditAs(action, text); err != nil {
+		return err
 	}
 	return x.editPrivately(edit)
 }
 
 // editAtOnce commits a definition by itself. It needs no lock, since no write can come between it and its commit.
-func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
+func (x *execution) editAtOnce(ctx context.Context, edit func(*catalog.Catalog) error) error {
 	return commit.AwaitClaims(x.ctx, func() error {
-		return x.ChangeCatalog(func(c *catalog.Catalog) error {
+		return x.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			draft := catalog.Draft{Base: c.Clone(), Edited: c}
 			if err := edit(c); err != nil {
 				return err

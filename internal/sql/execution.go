@@ -340,10 +340,8 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	x.source, x.longInsert, x.parameters = p.source, p.rows, args
-	if s.audited != "" {
-		if err := x.Audit(s.audited); err != nil {
-			return "", err
-		}
+	if err := x.Audit(s.audited); err != nil {
+		return "", err
 	}
 	if p.rows != nil {
 		return s.run(x)
@@ -387,8 +385,12 @@ func (x *execution) Admin() backend.Admin { return x.config().Admin }
 
 // ChangeCatalog implements system.Session.
 func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
+	return x.changeCatalog(x.ctx, edit)
+}
+
+func (x *execution) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
 	x.session.recent = sharedSnapshot{}
-	return x.config().Schema.ChangeCatalog(x.ctx, x.session.asRole(x.role, edit))
+	return x.config().Schema.ChangeCatalog(ctx, x.session.asRole(x.role, edit))
 }
 
 // SafeNow implements system.Session.

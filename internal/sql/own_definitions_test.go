@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestALimitToPlantsReachesEveryAccountOfItsName(t *testing.T) {
@@ -96,6 +97,25 @@ func TestABucketThatATransactionSetsIsUsed(t *testing.T) {
 		c.Session(t).Must("BEGIN; ALTER SYSTEM SET shoal.archive = '" + address + "'; COMMIT")
 		if places := c.Catalog().Archives; len(places) == 0 || places[len(places)-1].Address != address {
 			t.Errorf("%s is not the last of %+v", address, places)
+		}
+	}
+}
+
+func TestAViewThatIsMadeDuringASwapReadsNoNamesake(t *testing.T) {
+	const (
+		rollup    = "CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT device, time_bucket('1 hour', ts), count(*) FROM power GROUP BY 1, 2"
+		swapTable = "ALTER TABLE power RENAME TO old; CREATE TABLE power (LIKE readings INCLUDING ALL)"
+		view      = "CREATE VIEW w AS SELECT x FROM v"
+		swapView  = "ALTER VIEW v RENAME TO old; CREATE VIEW v AS SELECT 2 AS x"
+	)
+	for _, pair := range [][2]string{{rollup, swapTable}, {view, swapView}, {swapView, view}} {
+		c := sqltest.New(t)
+		first, second := c.Session(t), c.Session(t)
+		first.Must("CREATE TABLE power (LIKE readings INCLUDING ALL); CREATE VIEW v AS SELECT 1 AS x")
+		first.Must("BEGIN; " + pair[0])
+		second.Must(pair[1])
+		if _, err := first.Run("COMMIT"); !sqlstate.Is(err, sqlstate.Conflict) {
+			t.Errorf("%s, around %s: got %v", pair[0], pair[1], err)
 		}
 	}
 }

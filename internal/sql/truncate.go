@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/audit"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
@@ -66,7 +67,7 @@ func (u *truncation) run(x *execution, command string) error {
 	}
 	t, stored := &x.session.transaction, map[catalog.TableID]catalog.TableID{}
 	before := plan.Map(u.readings, func(name string) *catalog.Table { return x.catalog.Tables[name] })
-	err := x.editCatalog(func(c *catalog.Catalog) error {
+	err := x.editCatalog(audit.None, "", func(c *catalog.Catalog) error {
 		clear(stored)
 		maps.Copy(stored, t.Emptied)
 		return u.edit(c, stored)

@@ -8,7 +8,7 @@
 
 **Fix.** Each user has 8 MiB, and all failed logins count as one user, since anyone can claim a name. Past 32 MiB the largest holder loses entries. That changes how the meta range applies a command, so it starts at cluster version 6. An entry is stored before its change, which is refused otherwise. A failure stores the entry again with its code, and the view shows one row for the two. The view reads from the meta range's leader, behind a command of its own, so it misses no entry.
 
-**What lost.** Refusing changes past a user's share would stop a job that truncates every minute for 400 days. A file of pending entries on each node would keep deletions going without the meta range, but loses them with that disk.
+**What lost.** A separate write before every definition failed `TestALargeChangeOfTheCatalogMayOutlastTheUsualDeadline`, so one that commits by itself carries its entry in the same command. Refusing changes past a user's share would stop a job that truncates every minute for 400 days. A file of pending entries on each node would keep deletions going without the meta range, but loses them with that disk.
 
 **Tests.** `TestNoFloodPushesOutTheEntriesOfOthers`, `TestNothingChangesUnlessItsEntryIsStored`.
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -52,8 +53,8 @@ func (c *Client) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) 
 }
 
 // ChangeCatalogFor is ChangeCatalog within ctx, unless the change is large. Then only
-// whole, which is the same request without its usual deadline, ends it early.
-func (c *Client) ChangeCatalogFor(ctx, whole context.Context, edit func(*catalog.Catalog) error) error {
+// whole, which is the same request without its usual deadline, ends it early. The events are recorded if the change is stored.
+func (c *Client) ChangeCatalogFor(ctx, whole context.Context, edit func(*catalog.Catalog) error, events ...backend.Event) error {
 	reading, err := c.clock.Read(ctx)
 	if err != nil {
 		return err
@@ -73,6 +74,7 @@ func (c *Client) ChangeCatalogFor(ctx, whole context.Context, edit func(*catalog
 			defer stop()
 			limit = largeChangeTimeout
 		}
+		change.Events = events
 		result, err := c.runWithin(ctx, limit, change)
 		if err != nil {
 			return err

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router"
+	"shoal/internal/sql/audit"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
@@ -42,10 +44,16 @@ func (n replicaNetwork) SendBulk(to topology.NodeID, frame []byte) { _ = n.lanes
 type timelySchema struct {
 	*meta.Client
 	router *router.Router
+	sign   func(*backend.Event)
 }
 
 func (s timelySchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
-	return s.router.Within(ctx, func(timely context.Context) error { return s.ChangeCatalogFor(timely, ctx, edit) })
+	var events []backend.Event
+	if event, found := audit.Attached(ctx); found {
+		s.sign(&event)
+		events = append(events, event)
+	}
+	return s.router.Within(ctx, func(timely context.Context) error { return s.ChangeCatalogFor(timely, ctx, edit, events...) })
 }
 
 // metaLog implements meta.Log. The meta range's entries need no clock.

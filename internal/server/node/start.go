@@ -285,7 +285,7 @@ func (n *Node) spools() spool.Disk {
 func (n *Node) startEngine() {
 	n.audit.Record, n.audit.Store, n.audit.Now = n.recordNow, n.storeEvent, n.meta.Now
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Cluster: n.identity.Cluster, Record: n.meta.Record, Audit: &n.audit,
+		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router, n.sign}, Admin: ownAdmin{n.balancer, n}, Cluster: n.identity.Cluster, Record: n.meta.Record, Audit: &n.audit,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Exporter: exporter{n}, Spools: n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },

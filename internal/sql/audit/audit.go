@@ -23,6 +23,8 @@ type Action string
 
 // The actions.
 const (
+	// None needs no entry.
+	None        Action = ""
 	Login       Action = "login"
 	LoginFailed Action = backend.EventLoginFailed
 	// Denied is a request that its sender lacked the rights for.
@@ -96,6 +98,23 @@ func (l *Log) Announce(ctx context.Context, e Entry) (Entry, error) {
 	}
 	e.at = l.now()
 	return e, l.Store(ctx, l.event(backend.AuditedChanges, e))
+}
+
+type attachedKey struct{}
+
+// Attach is Announce for a change of the catalog. One that is made with the returned context stores the entry in the same step.
+func (l *Log) Attach(ctx context.Context, e Entry) (context.Context, Entry) {
+	if l == nil {
+		return ctx, e
+	}
+	e.at = l.now()
+	return context.WithValue(ctx, attachedKey{}, l.event(backend.AuditedChanges, e)), e
+}
+
+// Attached returns the event that a change of the catalog must store, if there is one.
+func Attached(ctx context.Context) (backend.Event, bool) {
+	event, found := ctx.Value(attachedKey{}).(backend.Event)
+	return event, found
 }
 
 // Fail gives announced entries an error. It waits a little for that, unless the request may have used up its time.

@@ -79,7 +79,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 			overload(f.result, f.args...)
 		}
 	}
-	called := name
+	action := auditOf(name)
 	name = Schema + "." + name
 	_, chosen, err := builtin.Choose(name, overloads, args)
 	if err != nil {
@@ -90,10 +90,8 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 		if err := session.ConfirmAdmin(); err != nil {
 			return types.Null(), err
 		}
-		if action := auditOf(called); action != "" {
-			if err := session.Audit(action); err != nil {
-				return types.Null(), err
-			}
+		if err := session.Audit(action); err != nil {
+			return types.Null(), err
 		}
 		return run(session, args)
 	})
@@ -101,7 +99,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	return f, nil
 }
 
-// auditOf returns the action of a function, or "" for the many steps of a backup or a restore.
+// auditOf returns the action of a function, or audit.None for the many steps of a backup or a restore.
 func auditOf(function string) audit.Action {
 	switch function {
 	case "backfill", "free_expired", "resume_rollups":
@@ -109,7 +107,7 @@ func auditOf(function string) audit.Action {
 	case "create_token", "drop_token", "export_accounts", "import_accounts", "limit_to_plants", "map_tags":
 		return audit.User
 	case "export", "export_lines", "outline", "read_segment", "keep_segments", "write_segment", "adopt":
-		return ""
+		return audit.None
 	}
 	return audit.Cluster
 }

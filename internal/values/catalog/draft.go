@@ -182,7 +182,7 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 			home = d.Edited
 		}
 		for used, width := range view.Uses {
-			if _, touched := slices.BinarySearch(changed, used); (own || touched) && !sameColumns(home.relation(used), merged.relation(used), width) {
+			if _, touched := slices.BinarySearch(changed, used); (own || touched) && !meansTheSame(home, merged, used, width) {
 				return relationSubject(used)
 			}
 		}
@@ -204,6 +204,29 @@ func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 		}
 	}
 	return ""
+}
+
+// meansTheSame reports whether a view that was made in home can use a name in merged. What has been renamed
+// meanwhile would have taken the view along, so another relation of its old name will not do.
+func meansTheSame(home, merged *Catalog, name string, width int) bool {
+	meant, found := home.relation(name), merged.relation(name)
+	if !sameColumns(meant, found, width) || (meant.Table == nil) != (found.Table == nil) {
+		return false
+	}
+	return meant.id() == found.id() || !slices.ContainsFunc(append(namesOf(merged.Tables), namesOf(merged.Views)...), func(other string) bool {
+		return merged.relation(other).id() == meant.id()
+	})
+}
+
+// id is 0 if the name stands for nothing.
+func (r relation) id() TableID {
+	switch {
+	case r.Table != nil:
+		return r.Table.ID
+	case r.View != nil:
+		return r.View.ID
+	}
+	return 0
 }
 
 // sameColumns reports whether b exists, and starts with the columns that a view sees of a.
