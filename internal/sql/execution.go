@@ -317,6 +317,9 @@ const revalidation = "RevalidateCachedQuery"
 func IsResultChanged(err error) bool { return err != nil && sqlstate.From(err).Routine == revalidation }
 
 func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error) {
+	if err := x.checkRestored(p.statement); err != nil {
+		return "", err
+	}
 	s := p.statement
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))

@@ -36,7 +36,7 @@ func (x *execution) guess(p *Prepared) bool {
 		return false
 	}
 	x.catalog = snapshot.Catalog
-	if x.replan(p) != nil || !p.statement.onlyReads {
+	if x.replan(p) != nil || !p.statement.onlyReads || x.checkRestored(p.statement) != nil {
 		return false
 	}
 	x.snapshot, s.tookSnapshot = snapshot, true

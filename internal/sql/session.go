@@ -33,6 +33,8 @@ const (
 // Every error that its methods return has already failed the transaction.
 type Session struct {
 	console bool
+	// restores lets the session use the tables that a restore has closed.
+	restores bool
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded load.RoundedIntegers
 	// address is the client's.

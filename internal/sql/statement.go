@@ -27,6 +27,8 @@ type statement struct {
 	declared     []types.Type
 	version      uint64
 	dependencies *dependencies
+	// reads has the relations that any of its queries names.
+	reads []string
 
 	parameters []types.Type
 	// usesTables is set if it reads or changes a stored one.
@@ -190,7 +192,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.relations, p.holdsQuery = bound.Relations, true
+	p.relations, p.holdsQuery, p.reads = bound.Relations, true, append(p.reads, bound.Relations...)
 	if c := bound.Change; c != nil && c.Kind == bind.Delete && c.Table.Kind == catalog.SeriesTable {
 		p.audited = audit.Correction
 	}

@@ -54,6 +54,8 @@ func (b *batch) deleteLostEnds(ctx context.Context, table catalog.TableID, lost 
 	var reader segment.Reader
 	defer reader.Release()
 	var found []command.SensorTombstones
+	// No tombstone of these may pass for an old deletion, whose readings must stay out.
+	var listed []command.BarredSensor
 	parts := left.Parts(table, b.view.span, scan.Window{From: math.MinInt64, To: math.MaxInt64}, nil)
 	for position, column := range b.Sensors(table) {
 		snapshot, sensor := b.layout.Table(table).Columns[position].Snapshot(), column
@@ -82,9 +84,18 @@ func (b *batch) deleteLostEnds(ctx context.Context, table catalog.TableID, lost 
 			if end.Layer = layer; row != nil {
 				end.Flattened = row.Flattened
 			}
+			if row != nil || slices.ContainsFunc(lost, mayHave) {
+				listed = append(listed, command.BarredSensor{Device: key, Name: sensor, Stretches: []scan.Window{corrections.AllListed}})
+			}
 			if slices.ContainsFunc(lost, mayHave) {
 				found = append(found, command.SensorTombstones{Device: key, Sensor: sensor, Tombstones: []scan.Tombstone{end}})
 			}
+		}
+	}
+	slices.SortStableFunc(listed, func(x, y command.BarredSensor) int { return cmp.Compare(x.Device, y.Device) })
+	for c := range command.Barrings(keyspace.LayerOwner(table), listed) {
+		if err := propose(c.Encode(nil)); err != nil {
+			return err
 		}
 	}
 	slices.SortStableFunc(found, func(x, y command.SensorTombstones) int { return cmp.Compare(x.Device, y.Device) })

@@ -75,3 +75,11 @@ func TestADeletionAfterARestoreFreesNoTextThatIsInUse(t *testing.T) {
 		t.Error("no deleted text was ever freed")
 	}
 }
+
+func TestASensorWhoseHistoryWasGivenUpIsRestoredWithNoReading(t *testing.T) {
+	r := restorePages(t, newWhole(t, vfs.NewMem()).store, []*export.Page{{Sensors: []export.Sensor{{Device: deviceA, Name: "s", Layers: []export.Layer{{Through: epoch}}}}}})
+	defer r.store.Close()
+	if sensors := r.Size().Sensors; sensors != 0 {
+		t.Errorf("it has %d sensors", sensors)
+	}
+}

@@ -8,6 +8,6 @@
 
 **Fix.** `shoal.begin_restore` on a table of its own transaction takes effect with the commit. Tables open last, after the counts, retentions and settings. Those with no readings in the backup are closed too.
 
-**Tests.** `TestARestoredTableIsClosedFromItsFirstMoment`, `TestARestoredTableTakesNoWriteBeforeItIsCountedAndHasItsOptions`.
+**Tests.** `TestARestoredTableIsClosedFromItsFirstMoment`, `TestNoOtherClientUsesATableUntilItsRestoreHasEnded`.
 
 **Cost.** A field of the catalog, which needs cluster version 6. Below that, the first gap remains.

@@ -14,3 +14,5 @@ A flattening passes over a sensor with such tombstones, until the leader has lis
 **Tests.** `TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot`, `TestAnOldDeletionOutlastsAFlattening`.
 
 **Cost.** A tombstone reaches back to the reading before, so that gap is barred too. A late write beside overwritten readings looks those up. Tombstones that 0.4.0 has flattened are gone for good.
+
+**A bug of the fix.** The tombstones of history that is given up passed for old deletions, so it could not be loaded again. Those sensors are now marked first (`TestHistoryThatIsGivenUpGoesAtOnceAndStaysWhenItIsLoadedAgain`).

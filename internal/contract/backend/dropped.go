@@ -55,6 +55,13 @@ func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
 	return context.WithValue(ctx, namedKey{}, c)
 }
 
+type restorerKey struct{}
+
+// Restoring returns the context of a restore's own writes, which its closed tables of rows take.
+func Restoring(ctx context.Context) context.Context {
+	return context.WithValue(ctx, restorerKey{}, true)
+}
+
 type holderKey struct{}
 
 // Holding returns the context of changes to readings that pass the locks of one pending transaction, which is their own.
@@ -76,7 +83,7 @@ func AdmitReadings(ctx context.Context, c *catalog.Catalog, tables ...catalog.Ta
 // of the tables. Every write is checked against a catalog that was read after the write arrived.
 func AdmitWrite(ctx context.Context, c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
 	for _, id := range tables {
-		if slices.Contains(c.Restoring, id) && c.TableByID(id) != nil {
+		if slices.Contains(c.Restoring, id) && c.TableByID(id) != nil && (ctx.Value(restorerKey{}) == nil || c.TableByID(id).Kind == catalog.SeriesTable) {
 			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(id).Name)
 		}
 		if key := c.LockHolder(id); key != 0 && key != holder {

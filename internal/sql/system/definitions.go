@@ -28,6 +28,8 @@ type BackupSource interface {
 	IsFirstReleaseBackup() bool
 	// NextValues returns the value that each sequence would give out next, now.
 	NextValues([]*catalog.Sequence) ([]Counter, error)
+	// JoinRestore lets the session use the tables that a restore has closed.
+	JoinRestore()
 	// Exporter may return nil.
 	Exporter() backend.Exporter
 	// ExportedSnapshot returns that of the transaction, which must keep it.
@@ -51,9 +53,10 @@ func definitions() *View {
 		}
 		hidden := func(id catalog.TableID) int64 { return s.Catalog().Retention(id).Freed }
 		if snapshot, err := s.ExportedSnapshot(); err == nil {
-			if hidden = snapshot.Cutoff; isWithinCommit(snapshot.Catalog) {
-				return nil, sqlstate.Errorf(sqlstate.Unavailable, "the snapshot may have the rows of a commit whose definitions are still to come; try again")
+			if err := checkWhole(snapshot.Catalog); err != nil {
+				return nil, err
 			}
+			hidden = snapshot.Cutoff
 		}
 		return listDefinitions(s.Catalog(), hidden), nil
 	},
@@ -64,6 +67,19 @@ func definitions() *View {
 	)
 	view.ShowsCatalog = true
 	return view
+}
+
+// checkWhole fails if a snapshot with some catalog may have only a part of a commit or of a restore.
+func checkWhole(c *catalog.Catalog) error {
+	if isWithinCommit(c) {
+		return sqlstate.Errorf(sqlstate.Unavailable, "the snapshot may have the rows of a commit whose definitions are still to come; try again")
+	}
+	for _, id := range c.Restoring {
+		if table := c.TableByID(id); table != nil {
+			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "no backup can be taken until the restore of table %q has ended; if that has stopped, drop or truncate the table", table.Name)
+		}
+	}
+	return nil
 }
 
 // isWithinCommit reports whether some transaction is storing its rows, and will store definitions after them.

@@ -7,6 +7,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // backupFunctions are for shoal backup and shoal restore. docs/internals/formats/backup.md describes them.
@@ -23,6 +24,9 @@ var backupFunctions = map[string]struct {
 	"begin_restore": {beginRestore, types.Int8, []types.Type{types.Text}},
 	"write_segment": {writeSegment, types.Bytea, []types.Type{types.Bytea, types.Bytea}},
 	"adopt":         {adopt, types.Bool, []types.Type{types.Int8, types.Bytea}},
+	"join_restore":  {joinRestore, types.Bool, nil},
+	"note_backup":   {noteBackup, types.Bool, []types.Type{types.Timestamptz}},
+	"owns_backup":   {ownsBackup, types.Bool, []types.Type{types.Timestamptz}},
 	"end_restore":   {endRestore, types.Bool, []types.Type{types.Int8}},
 }
 
@@ -73,4 +77,25 @@ func keepSegments(s Session, args []types.Value) (types.Value, error) {
 		})
 	})
 	return types.NewBool(true), err
+}
+
+// noteBackup reports false if the cluster's version cannot remember one.
+func noteBackup(s Session, args []types.Value) (types.Value, error) {
+	if s.Catalog().ClusterVersion < version.V6 {
+		return types.NewBool(false), nil
+	}
+	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		c.NoteBackup(args[0].Int())
+		return nil
+	})
+}
+
+func ownsBackup(s Session, args []types.Value) (types.Value, error) {
+	var owns bool
+	_, err := withExporter(s, func(x backend.Exporter) ([]byte, error) {
+		now, err := x.Snapshot(s.Context())
+		owns = err == nil && now.Catalog.MayOwnBackup(args[0].Int())
+		return nil, err
+	})
+	return types.NewBool(owns), err
 }

@@ -21,13 +21,18 @@ func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	}
 	err = change(func(c *catalog.Catalog) error {
 		table := c.Tables[args[0].Text()]
-		if table == nil || table.Kind != catalog.SeriesTable {
-			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings is named %q", args[0].Text())
+		if table == nil {
+			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table is named %q", args[0].Text())
 		}
 		id, c.Restoring = types.NewInt(int64(table.ID)), append(othersRestoring(c, table.ID), table.ID)
 		return nil
 	})
 	return id, err
+}
+
+func joinRestore(s Session, _ []types.Value) (types.Value, error) {
+	s.JoinRestore()
+	return types.NewBool(true), nil
 }
 
 func endRestore(s Session, args []types.Value) (types.Value, error) {

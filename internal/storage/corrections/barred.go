@@ -2,11 +2,15 @@ package corrections
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/values/topology"
 )
+
+// AllListed is a stretch that no reading is in. It ends a Barred that has all its sensor's deletions, so that no tombstone stands for one.
+var AllListed = scan.Window{From: math.MaxInt64, To: math.MaxInt64}
 
 // Bar adds some stretches to Barred, and reports whether any of their times was new.
 func (c *Row) Bar(stretches []scan.Window, stamp topology.Stamp) bool {
@@ -14,18 +18,23 @@ func (c *Row) Bar(stretches []scan.Window, stamp topology.Stamp) bool {
 	if slices.Equal(joined, c.Barred) {
 		return false
 	}
-	last := joined[len(joined)-1].To
-	if c.Barred, c.Latest = joined, max(c.Latest, last); c.Deleted == 0 {
-		// As after a flattening, no tombstone goes with them.
-		c.Flattened, c.MovedThrough = cmp.Or(c.Flattened, stamp), max(c.MovedThrough, last)
+	c.Barred = joined
+	for _, w := range c.stretches() {
+		if c.Latest = max(c.Latest, w.To); c.Deleted == 0 {
+			// As after a flattening, no tombstone goes with it.
+			c.Flattened, c.MovedThrough = cmp.Or(c.Flattened, stamp), max(c.MovedThrough, w.To)
+		}
 	}
 	return true
 }
 
+// stretches returns Barred without AllListed.
+func (c *Row) stretches() DeadTimes { return c.Barred[:c.Barred.firstReaching(AllListed.From)] }
+
 // BarredAt returns Barred, less the times that only deletions after a stamp can have put there.
 func (c *Row) BarredAt(stamp topology.Stamp) DeadTimes {
 	if c.Deleted <= stamp {
-		return c.Barred
+		return c.stretches()
 	}
 	var earlier, later DeadTimes
 	if c.Flattened != 0 {
@@ -38,12 +47,15 @@ func (c *Row) BarredAt(stamp topology.Stamp) DeadTimes {
 			later = append(later, t.Window)
 		}
 	}
-	return c.Barred.Without(later.Joined().Without(earlier.Joined()))
+	return c.stretches().Without(later.Joined().Without(earlier.Joined()))
 }
 
 // Unbarred returns the tombstones as of a stamp that touch a window, and whose last reading is not barred.
 // Each is an overwrite's, or from a release up to 0.3.0.
 func (c *Row) Unbarred(stamp topology.Stamp, window scan.Window) (found []scan.Window) {
+	if c.Barred.Touches(AllListed) {
+		return nil
+	}
 	for _, tombstones := range c.Layers {
 		for _, t := range tombstones {
 			if t.Stamp <= stamp && t.From <= window.To && window.From <= t.To && !c.Barred.Touches(scan.Window{From: t.To, To: t.To}) {

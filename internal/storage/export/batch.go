@@ -106,7 +106,7 @@ func (b *Batch) Steps() []Step {
 // unwanted returns the times of a sensor's that do not count in a segment.
 func (b *Batch) unwanted(l *listed, name string, device keys.Key) corrections.DeadTimes {
 	s, found := b.sensors[sensorID{device, name}]
-	if !found || len(s.Layers) == 0 || !slices.ContainsFunc(l.spans[s.page], func(span keys.Span) bool { return span.Contains(device) }) {
+	if !found || s.Outline.Count == 0 || !slices.ContainsFunc(l.spans[s.page], func(span keys.Span) bool { return span.Contains(device) }) {
 		return corrections.DeadTimes{corrections.EveryTime}
 	}
 	first, last := s.Outline.FirstTime, min(s.Outline.LastTime, s.Layers[0].Through)
@@ -207,6 +207,9 @@ func (b *Batch) Sensors() iter.Seq[[]command.AdoptedSensor] {
 // pieces yields the sensor after those of its texts that do not fit beside it, each with the size of its own.
 func (s *Sensor) pieces(mostBytes int) iter.Seq2[command.AdoptedSensor, int] {
 	return func(yield func(command.AdoptedSensor, int) bool) {
+		if s.Outline.Count == 0 {
+			return // Its history was given up.
+		}
 		piece, size := command.AdoptedSensor{Device: s.Device, Name: s.Name, Window: corrections.NoTimes}, 0
 		for i, t := range s.Texts {
 			if size >= mostBytes {

@@ -4,25 +4,28 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 )
 
-// closedTables holds the ids of those that take no writes but the restore's, by their names.
+// closedTables holds the ids of those that only the restore can use, by their names.
 type closedTables map[string]int64
 
-// closes reports whether a restore closes a table. One of a backup before format 4 must write its readings as any client does.
-func (m *Manifest) closes(d client.Definition) bool {
-	return (d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.FrozenTable) &&
-		!slices.ContainsFunc(m.Parts, func(p Part) bool { return p.Series && !p.hasSegments() })
+// closes reports whether the restore closes a table. One of a backup before format 4 must write its readings as any client does.
+func (s *schemaMaker) closes(d client.Definition) bool {
+	if slices.ContainsFunc(s.manifest.Parts, func(p Part) bool { return p.Series && !p.hasSegments() }) {
+		return false
+	}
+	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.FrozenTable || d.Kind == client.RowTable && s.closesAtOnce
 }
 
 // closing returns what must follow a definition's statement, for its tables to be closed from their first moment.
-func (m *Manifest) closing(made client.Definition) (statements string) {
-	for _, d := range m.Definitions {
-		if made.Kind == client.SeriesTable && m.closes(d) && (d.Name == made.Name || d.Kind == client.TextTable && d.Name == catalog.TextPrefix+made.Name) {
+func (s *schemaMaker) closing(made client.Definition) (statements string) {
+	for _, d := range s.manifest.Definitions {
+		if isTable(made) && (d.Name == made.Name || d.Kind == client.TextTable && d.Name == catalog.TextPrefix+made.Name) && s.closes(d) {
 			statements += "; SELECT shoal.begin_restore(" + literal(d.Name) + ")"
 		}
 	}
@@ -30,21 +33,34 @@ func (m *Manifest) closing(made client.Definition) (statements string) {
 }
 
 // closeTables closes any that are still open.
-func closeTables(ctx context.Context, connection *pgx.Conn, manifest *Manifest) (closedTables, error) {
-	closed := closedTables{}
-	for _, d := range manifest.Definitions {
-		if manifest.closes(d) {
+func (s *schemaMaker) closeTables(ctx context.Context, connection *pgx.Conn) error {
+	s.closed = closedTables{}
+	for _, d := range s.manifest.Definitions {
+		if s.closes(d) {
 			var id int64
 			if err := connection.QueryRow(ctx, "SELECT shoal.begin_restore($1)", d.Name).Scan(&id); err != nil {
-				return nil, err
+				return err
 			}
-			closed[d.Name] = id
+			s.closed[d.Name] = id
 		}
 	}
-	return closed, nil
+	return nil
+}
+
+// joined returns work whose connection can use closed tables. A node of release 0.4.0 needs no telling.
+func joined(ctx context.Context, work func(*pgx.Conn) error) func(*pgx.Conn) error {
+	return func(connection *pgx.Conn) error {
+		if _, err := connection.Exec(ctx, "SELECT shoal.join_restore()"); err != nil && client.Code(err) != pgerrcode.UndefinedFunction {
+			return err
+		}
+		return work(connection)
+	}
 }
 
 func (c closedTables) open(ctx context.Context, connection *pgx.Conn) error {
+	if _, err := connection.Exec(ctx, "SET statement_timeout = 0"); err != nil {
+		return err
+	}
 	for _, id := range c {
 		if _, err := connection.Exec(ctx, "SELECT shoal.end_restore($1)", id); err != nil {
 			return err

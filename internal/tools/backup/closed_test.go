@@ -24,12 +24,12 @@ func TestARestoredTableIsClosedFromItsFirstMoment(t *testing.T) {
 	t.Parallel()
 	for _, isPartial := range []bool{false, true} {
 		ctx, writer := t.Context(), nodetest.Start(t, 1).Connect(0)
-		_, made := writer.Exec(ctx, "CREATE TABLE power (LIKE readings INCLUDING ALL)")
+		_, made := writer.Exec(ctx, "CREATE TABLE power (LIKE readings INCLUDING ALL); CREATE TABLE jobs (LIKE readings)")
 		definitions, listed := client.Definitions(ctx, writer)
-		_, dropped := writer.Exec(ctx, "DROP TABLE power")
+		_, dropped := writer.Exec(ctx, "DROP TABLE power, jobs")
 		config := writer.Config()
 		config.Tracer = afterEach(func() {
-			for _, table := range []string{"power", "text_power"} {
+			for _, table := range []string{"power", "text_power", "jobs"} {
 				if _, err := writer.Exec(ctx, "INSERT INTO "+table+" VALUES ('p', 'l', 'd', 's', now(), '1')"); err == nil {
 					t.Errorf("%s has taken a write", table)
 				}

@@ -199,14 +199,31 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 	}
 	names, _, err := listManifests(ctx, d.store)
 	for _, name := range slices.Backward(names) {
-		if newest, err := readManifest(ctx, d.store, name); err != nil {
+		newest, err := readManifest(ctx, d.store, name)
+		if err != nil {
 			continue
-		} else if newest.Cluster != "" && newest.Cluster != d.cluster {
-			return fmt.Errorf("the newest backup in %s is of another cluster; choose another place, or give --take-over if this cluster has replaced that one", d.store)
 		}
-		break
+		isOwn := newest.Cluster == "" || newest.Cluster == d.cluster
+		if isOwn && newest.Noted {
+			isOwn, err = askOfBackup(ctx, target, "shoal.owns_backup", newest)
+		}
+		if !isOwn && err == nil {
+			return fmt.Errorf("the newest backup in %s is of another cluster, or another copy of this one; choose another place, or give --take-over if this cluster has replaced that one", d.store)
+		}
+		return err
 	}
 	return err
+}
+
+// askOfBackup calls a function with a backup's time. A node of release 0.4.0, which lacks it, counts as saying no.
+func askOfBackup(ctx context.Context, target client.Target, function string, manifest *Manifest) (yes bool, err error) {
+	err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+		return connection.QueryRow(ctx, "SELECT "+function+"($1)", manifest.TakenAt).Scan(&yes)
+	})
+	if client.Code(err) == pgerrcode.UndefinedFunction {
+		return false, nil
+	}
+	return yes, err
 }
 
 func (d *destination) has(name string, size int64) bool {

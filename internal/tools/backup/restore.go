@@ -34,7 +34,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	}
 	schema := schemaMaker{manifest: manifest, isPartial: isPartial}
 	// A paused node could drop a table long after the restore had succeeded without it.
-	if err := target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) error { return schema.try(ctx, connection) }); err != nil {
+	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
 		return nil, err
 	}
 	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
@@ -47,10 +47,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
-	err = target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if _, err := connection.Exec(ctx, "SET statement_timeout = 0"); err != nil {
-			return err
-		}
+	err = target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) (err error) {
 		if err := putBackMaxFuture(ctx, connection, schema.maxFuture); err != nil {
 			return err
 		}
@@ -68,11 +65,12 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 			}
 		}
 		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
-		if err := define(ctx, connection, settings, client.Setting); err != nil {
-			return err
-		}
-		return schema.closed.open(ctx, connection)
-	})
+		return define(ctx, connection, settings, client.Setting)
+	}))
+	if err == nil {
+		// No counter may be set again once its table is open.
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.closed.open(ctx, connection) })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedy, err)
 	}
@@ -132,7 +130,9 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 			retry = target.RetryUnlessSilent
 		}
 		var saved int64
-		return part.eachRecord(ctx, store, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record, &saved)) })
+		return part.eachRecord(ctx, store, func(record []byte) error {
+			return retry(ctx, i, joined(ctx, copyRecord(ctx, part.Table, record, &saved)))
+		})
 	})
 }
 
@@ -185,14 +185,14 @@ func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, 
 	}
 	tables := slices.Sorted(maps.Keys(want))
 	return Options{Streams: streams}.each(ctx, len(tables), func(ctx context.Context, i int) error {
-		return target.Retry(ctx, i, func(connection *pgx.Conn) error {
+		return target.Retry(ctx, i, joined(ctx, func(connection *pgx.Conn) error {
 			var rows int64
 			err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Table(tables[i])).Scan(&rows)
 			if err == nil && rows != want[tables[i]] {
 				return fmt.Errorf("the table %s has %d rows, and the backup %d", tables[i], rows, want[tables[i]])
 			}
 			return client.PassingIf(err, sqlstate.SnapshotTooOld)
-		})
+		}))
 	})
 }
 

@@ -29,7 +29,7 @@ type schemaMaker struct {
 	closed    closedTables
 	// counters has the cluster's sequences as of found.
 	counters map[string]counter
-	// closesAtOnce says that the cluster can close a table in the transaction that makes it.
+	// closesAtOnce says that the cluster can close any table, and in the transaction that makes it.
 	closesAtOnce bool
 }
 
@@ -72,7 +72,7 @@ func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error
 	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
 		return err
 	}
-	if s.closed, err = closeTables(ctx, connection, s.manifest); err != nil {
+	if err := s.closeTables(ctx, connection); err != nil {
 		return err
 	}
 	// History that was in a bucket may not fit on the disks.
@@ -120,7 +120,7 @@ func (s *schemaMaker) replaceSchema(ctx context.Context, connection *pgx.Conn) (
 // statement returns what makes a definition. Its sequences get the names that some definitions have for them, or else free ones.
 func (s *schemaMaker) statement(d client.Definition, sequences []client.Definition) string {
 	if s.closesAtOnce {
-		return withSequenceNames(d, sequences) + s.manifest.closing(d)
+		return withSequenceNames(d, sequences) + s.closing(d)
 	}
 	return withSequenceNames(d, sequences)
 }

@@ -59,21 +59,28 @@ func TestRestoringATableChangesTheMeaningOfNoView(t *testing.T) {
 	}
 }
 
-func TestARestoredTableTakesNoWriteBeforeItIsCountedAndHasItsOptions(t *testing.T) {
+func TestNoOtherClientUsesATableUntilItsRestoreHasEnded(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)
-	connection := c.Connect(0)
-	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)"
-	mustRun(t, connection, insert)
+	connection, target := c.Connect(0), client.Target{c.SQLURL(0)}
+	uses := []string{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "INSERT INTO jobs DEFAULT VALUES", "SELECT nextval('jobs_id_seq')",
+		"TABLE jobs", "TABLE readings", "TABLE daily", "COPY jobs TO STDOUT", "CREATE TABLE copied AS TABLE jobs", "EXECUTE listing", "DECLARE c CURSOR WITH HOLD FOR TABLE jobs; FETCH c"}
+	mustRun(t, connection, "CREATE TABLE jobs (id serial)", "PREPARE listing AS TABLE jobs", uses[0], uses[1],
+		"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', ts), count(*) FROM readings GROUP BY 1")
 	dir := backUp(t, c)
-	mustRun(t, connection, "DROP TABLE readings")
-	_, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"readings"}, Progress: func(int, int) {
-		if got := answer(t, connection, insert); got != "error 58000" {
-			t.Errorf("a write during the restore gave %q", got)
+	mustRun(t, connection, "DROP TABLE readings, jobs CASCADE")
+	_, err := backup.Restore(t.Context(), target, dir, backup.Options{Tables: []string{"readings", "jobs"}, Progress: func(int, int) {
+		for _, use := range uses {
+			if _, err := connection.Exec(t.Context(), use); client.Code(err) != "58000" {
+				t.Errorf("during the restore, %s gave %v", use, err)
+			}
+		}
+		if _, err := backup.Write(t.Context(), target, t.TempDir(), backup.Options{}); client.Code(err) != "55000" {
+			t.Errorf("during the restore, a backup gave %v", err)
 		}
 	}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	mustRun(t, connection, insert, "INSERT INTO text_readings VALUES ('p', 'l', 'd', 's', now(), 'on')")
+	mustRun(t, connection, uses...)
 }

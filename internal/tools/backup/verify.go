@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
 	"time"
 
+	"shoal/internal/system/durable"
 	"shoal/internal/system/objects"
 )
 
@@ -21,7 +23,6 @@ type verifier struct {
 
 // verify checks every byte of a backup.
 func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
-	const mostNamed = 10
 	all := manifest.objects()
 	var unchecked []object
 	for _, o := range all {
@@ -34,7 +35,10 @@ func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
 		body, err := v.store.Get(ctx, unchecked[i].name, 0, -1)
 		if err == nil {
 			defer body.Close()
-			results[i] = unchecked[i].check(body)
+			download := watchedReader{Reader: body}
+			if results[i] = unchecked[i].check(&download); download.failure != nil {
+				return fmt.Errorf("%s could not be read: %w", unchecked[i].name, download.failure)
+			}
 		} else if results[i] = err; !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -48,7 +52,7 @@ func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
 	}
 	var failures []error
 	for _, o := range all {
-		if err := v.checked[o.name]; err != nil && len(failures) < mostNamed && !slices.Contains(failures, err) {
+		if err := v.checked[o.name]; err != nil {
 			failures = append(failures, err)
 		}
 	}
@@ -56,6 +60,20 @@ func (v *verifier) verify(ctx context.Context, manifest *Manifest) error {
 		return nil
 	}
 	return fmt.Errorf("the backup of %s is %w: %w", manifest.TakenAt.UTC().Format(time.RFC3339), errDamaged, errors.Join(failures...))
+}
+
+// watchedReader remembers a failure to read, which says nothing of the bytes.
+type watchedReader struct {
+	io.Reader
+	failure error
+}
+
+func (w *watchedReader) Read(data []byte) (int, error) {
+	n, err := w.Reader.Read(data)
+	if err != nil && err != io.EOF && !durable.IsFailing(err) { //nolint:errorlint // A download that has failed may wrap it.
+		w.failure = err
+	}
+	return n, err
 }
 
 var errDamaged = errors.New("damaged or incomplete")

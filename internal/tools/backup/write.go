@@ -113,6 +113,9 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 		manifest.Parts = append(manifest.Parts, l.Part)
 	}
 	if err == nil {
+		manifest.Noted, err = askOfBackup(ctx, target, "shoal.note_backup", &manifest)
+	}
+	if err == nil {
 		err = dest.finish(ctx, &manifest)
 	}
 	if err != nil {

@@ -36,7 +36,9 @@ type Catalog struct {
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
 	Backups map[string]Hold `json:",omitempty"`
-	// Restoring has the tables that take no write, as a restore may have given them segments that it has yet to show. It is replaced, not changed.
+	// BackupTimes has those of the last few that were taken. It needs cluster version 6, and is replaced, not changed.
+	BackupTimes []int64 `json:",omitzero"`
+	// Restoring has the tables that only their restore may use. It is replaced, not changed.
 	Restoring []TableID `json:",omitempty"`
 	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
