@@ -124,7 +124,12 @@ func mustRun(t *testing.T, args ...string) {
 
 func valueOf(t *testing.T, cluster *nodetest.Cluster, query string) (value string) {
 	t.Helper()
-	if err := cluster.Connect(0).QueryRow(t.Context(), query).Scan(&value); err != nil {
+	connection := cluster.Connect(0)
+	// A restore that has stopped leaves its tables closed.
+	if _, err := connection.Exec(t.Context(), "SELECT shoal.join_restore()"); err != nil {
+		t.Fatal(err)
+	}
+	if err := connection.QueryRow(t.Context(), query).Scan(&value); err != nil {
 		t.Fatal(query, err)
 	}
 	return value
@@ -175,7 +180,7 @@ func TestCommandsOutliveAPausedNode(t *testing.T) {
 		{"restore of a segment", "SELECT shoal.write_segment(", true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore of readings, not answered", adoption, true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore of readings, sent late", adoption, false, []string{"restore", whole}, false, everything, wantEverything},
-		{"restore that begins late", "SELECT shoal.begin_restore(", false, []string{"restore", whole}, true, readings, "0 0"},
+		{"restore that begins late", "SELECT shoal.begin_restore($1)", false, []string{"restore", whole}, true, readings, "0 0"},
 		{"restore with a key", `"keyed" FROM STDIN`, true, []string{"restore", whole}, false, everything, wantEverything},
 		{"restore with no key", `"keyless" FROM STDIN`, true, []string{"restore", whole}, true, "SELECT count(*)::text FROM keyless", "100"},
 		{"restore of sequences", "SELECT setval", false, []string{"restore", whole}, true, everything, wantEverything},
