@@ -40,6 +40,21 @@ func (e *Env) spend(steps int) error {
 	return e.report()
 }
 
+// pace is the timeline.Pace of a call. err is what has ended that.
+type pace struct {
+	env *Env
+	err error
+}
+
+func (p *pace) Step() bool { return p.Pass(callSteps / 8) }
+
+func (p *pace) Pass(steps int) bool {
+	if p.err == nil {
+		p.err = p.env.spend(steps)
+	}
+	return p.err == nil
+}
+
 // spendHolding is spend with a new value in hand, which must be counted before it waits for a turn.
 func (e *Env) spendHolding(steps int, value types.Value) error {
 	if e == nil {
@@ -108,9 +123,17 @@ func (e *Env) spendRow(args []*types.Vector, out *types.Vector, i int) error {
 // reserve is checkSize for a value that is yet to be made, or to grow. A large one is counted first, since
 // any number of statements can be making theirs at once.
 func (e *Env) reserve(size int64) error {
-	const largeBytes = 64 << 10
-	if err := checkSize(size); err != nil || size < largeBytes || e == nil || e.Meter == nil {
+	if err := checkSize(size); err != nil {
 		return err
+	}
+	return e.reserveScratch(size)
+}
+
+// reserveScratch counts the memory that a call is about to work in, if that is much.
+func (e *Env) reserveScratch(size int64) error {
+	const largeBytes = 64 << 10
+	if size < largeBytes || e == nil || e.Meter == nil {
+		return nil
 	}
 	return e.Meter.Hold(e.made + int(size))
 }

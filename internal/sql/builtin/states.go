@@ -17,19 +17,28 @@ func elapsed(micros int64) types.Value {
 }
 
 // statesWith decodes a summary, and names a state that must be of its kind.
-func statesWith(summary, state types.Value) (timeline.States, string, error) {
-	states, err := timeline.DecodeStates(summary.Text())
+func statesWith(summary, state types.Value, work *pace) (timeline.States, string, error) {
+	states, err := decodeStates(summary, work)
 	if err == nil && states.Numbers == (state.Kind() == types.KindText) {
 		err = invalidParameter("the state must be a number if the summary is of numbers, and otherwise a text")
 	}
 	return states, timeline.StateName(state), err
 }
 
+func decodeStates(summary types.Value, work *pace) (timeline.States, error) {
+	states, err := timeline.DecodeStates(summary.Text(), work)
+	if err = cmp.Or(work.err, err); err != nil {
+		return timeline.States{}, err
+	}
+	return states, nil
+}
+
 func durationIn(env *Env, args []types.Value) (types.Value, error) {
 	if args[0].IsNull() || args[1].IsNull() {
 		return types.Null(), nil
 	}
-	states, state, err := statesWith(args[0], args[1])
+	work := &pace{env: env}
+	states, state, err := statesWith(args[0], args[1], work)
 	within := timeline.Bucket{Start: math.MinInt64, End: math.MaxInt64}
 	switch start, width := args[2], args[3]; {
 	case err != nil || start.IsNull():
@@ -38,65 +47,87 @@ func durationIn(env *Env, args []types.Value) (types.Value, error) {
 	default:
 		within, err = bucketOf(env, start, width)
 	}
-	return elapsed(states.DurationIn(state, within)), err
+	total := states.DurationIn(state, within, work)
+	return elapsed(total), cmp.Or(err, work.err)
 }
 
 func interpolatedDurationIn(env *Env, args []types.Value) (types.Value, error) {
 	if slices.ContainsFunc(args[:4], types.Value.IsNull) {
 		return types.Null(), nil
 	}
-	states, state, err := statesWith(args[0], args[1])
+	work := &pace{env: env}
+	states, state, err := statesWith(args[0], args[1], work)
 	var previous *timeline.States
 	if err == nil && !args[4].IsNull() {
 		previous = new(timeline.States)
-		*previous, _, err = statesWith(args[4], args[1])
+		*previous, _, err = statesWith(args[4], args[1], work)
 	}
 	bucket, bucketErr := bucketOf(env, args[2], args[3])
-	if err = cmp.Or(err, bucketErr); err == nil {
-		states, err = states.Widen(bucket, previous)
+	if err = cmp.Or(err, bucketErr); err != nil {
+		return types.Null(), err
 	}
-	return elapsed(states.DurationIn(state, bucket)), err
+	total, err := states.WidenedDurationIn(state, bucket, previous, work)
+	return elapsed(total), cmp.Or(work.err, err)
 }
 
-func statePeriods(_ *Env, args []types.Value, emit func(...types.Value) error) error {
-	states, state, err := statesWith(args[0], args[1])
-	for i := 0; i < len(states.Periods) && err == nil; i++ {
-		if p := states.Periods[i]; p.State == state {
-			err = emit(types.NewTimestamp(p.Start), types.NewTimestamp(p.End))
+func stateAt(env *Env, args []types.Value) (types.Value, error) {
+	work := &pace{env: env}
+	states, err := decodeStates(args[0], work)
+	state, known := states.At(args[1].Int(), work)
+	return optional(types.NewText(state), known), cmp.Or(err, work.err)
+}
+
+func statePeriods(env *Env, args []types.Value, emit func(...types.Value) error) error {
+	work := &pace{env: env}
+	states, state, err := statesWith(args[0], args[1], work)
+	if err != nil {
+		return err
+	}
+	for p := range states.Periods(work) {
+		if p.State == state {
+			work.err = emit(types.NewTimestamp(p.Start), types.NewTimestamp(p.End))
 		}
 	}
-	return err
+	return work.err
 }
 
-func stateTimeline(_ *Env, args []types.Value, emit func(...types.Value) error) error {
-	states, err := timeline.DecodeStates(args[0].Text())
-	for i := 0; i < len(states.Periods) && err == nil; i++ {
-		p := states.Periods[i]
-		err = emit(types.NewText(p.State), types.NewTimestamp(p.Start), types.NewTimestamp(p.End))
+func stateTimeline(env *Env, args []types.Value, emit func(...types.Value) error) error {
+	work := &pace{env: env}
+	states, err := decodeStates(args[0], work)
+	for p := range states.Periods(work) {
+		work.err = emit(types.NewText(p.State), types.NewTimestamp(p.Start), types.NewTimestamp(p.End))
 	}
-	return err
+	return cmp.Or(err, work.err)
 }
 
-func stateDurations(_ *Env, args []types.Value, emit func(...types.Value) error) error {
-	states, err := timeline.DecodeStates(args[0].Text())
-	totals := map[string]int64{}
-	for _, p := range states.Periods {
+func stateDurations(env *Env, args []types.Value, emit func(...types.Value) error) error {
+	// A state has a place in a map that grows, and one in a list.
+	const stateBytes = 80
+	work, totals := &pace{env: env}, map[string]int64{}
+	states, err := decodeStates(args[0], work)
+	for p := range states.Periods(work) {
 		totals[p.State] += p.End - p.Start
+		work.err = env.reserveScratch(stateBytes * int64(len(totals)+1))
 	}
-	for _, state := range slices.Sorted(maps.Keys(totals)) {
-		if err == nil {
-			err = emit(types.NewText(state), elapsed(totals[state]))
+	if err = cmp.Or(err, work.err); err != nil {
+		return err
+	}
+	names := slices.AppendSeq(make([]string, 0, len(totals)), maps.Keys(totals))
+	slices.SortFunc(names, func(a, b string) int {
+		if !work.Step() {
+			return 0
 		}
+		return cmp.Compare(a, b)
+	})
+	for i := 0; i < len(names) && work.Step(); i++ {
+		work.err = emit(types.NewText(names[i]), elapsed(totals[names[i]]))
 	}
-	return err
+	return work.err
 }
 
 func stateFunctions() []*definition {
 	all := []*definition{
-		accessor("state_at(agg stateagg, ts timestamptz) text", timeline.DecodeStates, func(s timeline.States, args []types.Value) (types.Value, error) {
-			state, known := s.At(args[0].Int())
-			return optional(types.NewText(state), known), nil
-		}),
+		rowwise("state_at(agg stateagg, ts timestamptz) text", stateAt),
 		rowsOf("into_values(agg stateagg)", "state text, duration interval", stateDurations),
 		rowsOf("state_timeline(agg stateagg)", "state text, start_time timestamptz, end_time timestamptz", stateTimeline),
 	}

@@ -53,7 +53,8 @@ func interpolated[S interface {
 	}).takingNulls().stable()
 }
 
-// bucketOf adds the width in the session's time zone, as start + width does.
+// bucketOf adds the width in the session's time zone, as start + width does. For a start that
+// time_bucket has made, the binder has put the bucket's true length in place of the width.
 func bucketOf(env *Env, start, width types.Value) (timeline.Bucket, error) {
 	end, err := types.AddToTimestamp(start.Int(), width.Interval(), env.zoneOf(types.Timestamptz))
 	return timeline.Bucket{Start: start.Int(), End: end}, cmp.Or(err, timeline.CheckTime(start.Int()), timeline.CheckTime(end))
@@ -127,10 +128,6 @@ func counterFunctions() []*definition {
 
 func unnestPoints() *definition {
 	return rowsOf("unnest(timevector_tstz_f64)", "time timestamptz, value float8", func(_ *Env, args []types.Value, emit func(...types.Value) error) error {
-		points, err := timeline.DecodePoints(args[0].Text())
-		for i := 0; i < len(points) && err == nil; i++ {
-			err = emit(types.NewTimestamp(points[i].Time), types.NewFloat(points[i].Value))
-		}
-		return err
+		return timeline.EachPoint(args[0].Text(), func(p timeline.Point) error { return emit(types.NewTimestamp(p.Time), types.NewFloat(p.Value)) })
 	})
 }

@@ -2,6 +2,7 @@ package exec_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -68,6 +69,26 @@ func TestAQueryThatHasRunBeforeStillCountsItsMemory(t *testing.T) {
 		})
 		if err != nil || env.Memory.Bytes() != 0 {
 			t.Fatalf("run %d left %d bytes: %v", run, env.Memory.Bytes(), err)
+		}
+	}
+}
+
+func TestSummariesAskForMemoryBeforeTheyTakeIt(t *testing.T) {
+	c := sqltest.New(t)
+	for _, text := range []string{
+		"SELECT state_agg(to_timestamp(g), g * 1e300::float8) IS NULL FROM generate_series(1, 300000) g",
+		"SELECT rollup((SELECT state_agg(now(), repeat('x', 500000)))) IS NULL FROM generate_series(1, 1000)",
+		"SELECT count(*) FROM into_values((SELECT state_agg(to_timestamp(g), g::float8) FROM generate_series(1, 120000) g))",
+		"SELECT lttb(to_timestamp(g), g, 199999) IS NULL FROM generate_series(1, 200000) g",
+	} {
+		query, env := prepare(t, c, text)
+		env.MemoryLimit = 8 << 20
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		err := query.Run(t.Context(), env, ignore)
+		runtime.ReadMemStats(&after)
+		if taken := (after.TotalAlloc - before.TotalAlloc) >> 20; !sqlstate.Is(err, sqlstate.PastLimit) || taken > 100 {
+			t.Errorf("%s took %d MiB, and gave %v", text, taken, err)
 		}
 	}
 }

@@ -11,10 +11,10 @@ type Area struct {
 }
 
 // NewArea needs at least one point, and no two at one time.
-func NewArea(points []Point, linear bool) Area {
+func NewArea(points []Point, linear bool, pace Pace) Area {
 	a := Area{Ends: Ends{points[0], points[len(points)-1]}, Linear: linear}
-	for i := 1; i < len(points); i++ {
-		a.Sum += a.between(points[i-1], points[i])
+	for i, p := range Paced(points[1:], pace) {
+		a.Sum += a.between(points[i], p)
 	}
 	return a
 }

@@ -13,13 +13,15 @@ type Counter struct {
 }
 
 // NewCounter needs at least one point, and no two at one time.
-func NewCounter(points []Point) Counter {
-	c := Counter{Ends: Ends{points[0], points[0]}, Points: 1}
-	for _, p := range points[1:] {
+func NewCounter(points []Point, pace Pace) Counter {
+	c := counterAt(points[0])
+	for _, p := range Paced(points[1:], pace) {
 		c.add(p)
 	}
 	return c
 }
+
+func counterAt(p Point) Counter { return Counter{Ends: Ends{p, p}, Points: 1} }
 
 func (c *Counter) add(p Point) {
 	if p.Value != c.Last.Value {
@@ -44,7 +46,9 @@ func (c Counter) step(from, to Point) Counter {
 	if c.Points < 2 {
 		return c
 	}
-	return NewCounter([]Point{from, to})
+	c = counterAt(from)
+	c.add(to)
+	return c
 }
 
 // Increase returns how far the counter has counted.

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 
 	"shoal/internal/values/wire"
@@ -8,7 +9,7 @@ import (
 
 // Downsample keeps at most n points, which is 3 or more, by Steinarsson's Largest-Triangle-Three-Buckets. The first and the last stay.
 // The others are cut into equal runs. Each gives the point that makes the largest triangle with the one kept before and the next run's mean.
-func Downsample(points []Point, n int) []Point {
+func Downsample(points []Point, n int, pace Pace) []Point {
 	if n >= len(points) {
 		return points
 	}
@@ -18,15 +19,18 @@ func Downsample(points []Point, n int) []Point {
 	}
 	kept := append(make([]Point, 0, n), points[0])
 	for i := range n - 2 {
+		if !pace.Step() {
+			break
+		}
 		corner, ahead := kept[i], run(i+1)
 		var meanX, meanY float64
-		for _, p := range ahead {
-			meanX, meanY = meanX+float64(p.Time-corner.Time), meanY+(p.Value-corner.Value)
+		for _, p := range Paced(ahead, pace) {
+			meanX, meanY = meanX+float64(p.Time-corner.Time), meanY+rise(corner, p)
 		}
 		meanX, meanY = meanX/float64(len(ahead)), meanY/float64(len(ahead))
 		best, largest := run(i)[0], -1.0
-		for _, p := range run(i) {
-			if area := math.Abs(meanX*(p.Value-corner.Value) - meanY*float64(p.Time-corner.Time)); area > largest {
+		for _, p := range Paced(run(i), pace) {
+			if area := math.Abs(meanX*rise(corner, p) - meanY*float64(p.Time-corner.Time)); area > largest {
 				best, largest = p, area
 			}
 		}
@@ -35,15 +39,33 @@ func Downsample(points []Point, n int) []Point {
 	return append(kept, points[len(points)-1])
 }
 
-// EncodePoints returns what DecodePoints reads.
-func EncodePoints(points []Point) string { return string(appendPoints(nil, points...)) }
+// rise is the difference of two values, on a scale at which no sum of them, or product with a time, overflows.
+func rise(from, to Point) float64 {
+	const scale = 0x1p-70
+	return to.Value*scale - from.Value*scale
+}
 
-// DecodePoints reads a list of points.
-func DecodePoints(encoded string) ([]Point, error) {
-	return decode(encoded, func(in *wire.Reader) (points []Point) {
-		for in.Len() > 0 {
-			points = append(points, readPoint(in))
+// MaxPointBytes bounds an encoded point.
+const MaxPointBytes = 18
+
+// EncodePoints returns what EachPoint reads.
+func EncodePoints(points []Point, pace Pace) string {
+	dst := make([]byte, 0, MaxPointBytes*len(points))
+	for _, p := range Paced(points, pace) {
+		dst = appendPoints(dst, p)
+	}
+	return string(dst)
+}
+
+// EachPoint reads a list of points, and stops at visit's first error.
+func EachPoint(encoded string, visit func(Point) error) error {
+	stopped, err := decode(encoded, func(in *wire.Reader) (err error) {
+		for in.Len() > 0 && err == nil {
+			if p := readPoint(in); in.Err() == nil {
+				err = visit(p)
+			}
 		}
-		return points
+		return err
 	})
+	return cmp.Or(stopped, err)
 }

@@ -6,6 +6,9 @@
 package timeline
 
 import (
+	"iter"
+	"unsafe"
+
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/values/sqlstate"
@@ -16,6 +19,26 @@ import (
 type Point struct {
 	Time  int64
 	Value float64
+}
+
+// Pace is told of the work in a long loop, and reports whether that should go on. If not, the result is of no use.
+type Pace interface {
+	// Step counts one item.
+	Step() bool
+	// Pass counts a tight loop over some points.
+	Pass(points int) bool
+}
+
+// Paced yields points with their positions, for as long as pace allows.
+func Paced(points []Point, pace Pace) iter.Seq2[int, Point] {
+	const atOnce = 1 << 12
+	return func(yield func(int, Point) bool) {
+		for i, p := range points {
+			if i%atOnce == 0 && !pace.Pass(min(atOnce, len(points)-i)) || !yield(i, p) {
+				return
+			}
+		}
+	}
 }
 
 // CheckTime refuses the times, infinite ones among them, of which two may be too far apart to subtract.
@@ -68,9 +91,14 @@ func readTime(in *wire.Reader) int64 {
 
 func readPoint(in *wire.Reader) Point { return Point{readTime(in), in.Float()} }
 
+// readerOf reads a summary in place, since it may be large.
+func readerOf(encoded string) wire.Reader {
+	return wire.NewReader(unsafe.Slice(unsafe.StringData(encoded), len(encoded)))
+}
+
 // decode reads all of a summary.
 func decode[T any](encoded string, read func(*wire.Reader) T) (T, error) {
-	in := wire.NewReader([]byte(encoded))
+	in := readerOf(encoded)
 	summary := read(&in)
 	if in.Err() != nil || in.Len() > 0 {
 		return summary, sqlstate.Errorf(pgerrcode.InvalidBinaryRepresentation, "the value is no summary of its type")

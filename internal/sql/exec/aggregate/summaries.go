@@ -23,32 +23,39 @@ func (s *summaries) Resize(n int) {
 	}
 }
 
-func (s *summaries) Footprint() int { return 24*len(s.states) + s.bytes }
+func (s *summaries) Footprint() int { return 24 * len(s.states) }
 
 func (s *summaries) Add(groups []int32, args []*types.Vector) error {
-	// A summary takes several times its length once it is decoded.
-	const decodedRatio = 8
+	// Rows can share a long summary, which takes memory only once it is copied.
+	const decodedBytes = 128
+	for row := range groups {
+		s.bytes += decodedBytes + len(args[0].Get(row).Text())
+	}
+	if err := s.spec.Hold(s.bytes); err != nil {
+		return err
+	}
 	for row, group := range groups {
-		summary := strings.Clone(args[0].Get(row).Text())
-		s.states[group], s.bytes = cpu.Append(s.states[group], summary), s.bytes+decodedRatio*len(summary)
+		s.states[group] = cpu.Append(s.states[group], strings.Clone(args[0].Get(row).Text()))
 	}
 	return nil
 }
 
 func (s *summaries) Result(out *types.Vector) error {
-	pace := column.Pace{Yield: s.spec.Yield}
+	pace, made := &column.Pace{Yield: s.spec.Yield}, 0
+	hold := func(bytes int) error { return s.spec.Hold(s.bytes + made + bytes) }
 	return results(out, s.states, func(parts *[]string) (_ types.Value, err error) {
 		var joined string
-		switch pace.Step(); {
+		switch {
 		case len(*parts) == 0:
 			return types.Null(), nil
 		case s.spec.Args[0] == types.TimeWeightSummary:
-			joined, err = timeline.Join(*parts, timeline.DecodeArea)
+			joined, err = timeline.Join(*parts, timeline.DecodeArea, pace)
 		case s.spec.Args[0] == types.CounterSummary:
-			joined, err = timeline.Join(*parts, timeline.DecodeCounter)
+			joined, err = timeline.Join(*parts, timeline.DecodeCounter, pace)
 		default:
-			joined, err = timeline.Join(*parts, timeline.DecodeStates)
+			joined, err = timeline.JoinStates(*parts, hold, pace)
 		}
-		return types.NewText(joined), cmp.Or(err, pace.Err)
+		made += len(joined)
+		return types.NewText(joined), cmp.Or(pace.Err, err, hold(0))
 	})
 }

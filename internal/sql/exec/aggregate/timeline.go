@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,6 +23,7 @@ type signal struct {
 }
 
 // signals is the aggregates of the package timeline. Rows may come in any order, so it keeps them all.
+// A number that is not finite is left out, as a NULL is.
 type signals struct {
 	states[signal]
 	spec  Spec
@@ -64,7 +66,9 @@ func (s *signals) Add(groups []int32, args []*types.Vector) error {
 		for row := from; row < to; row++ {
 			point := timeline.Point{Time: times[row]}
 			if values.Kind == types.KindFloat {
-				point.Value = values.Floats[row]
+				if point.Value = values.Floats[row]; math.IsNaN(point.Value) || math.IsInf(point.Value, 0) {
+					continue
+				}
 			} else {
 				point.Value = float64(s.place(values.Get(row)))
 			}
@@ -100,9 +104,9 @@ func (s *signals) Result(out *types.Vector) error {
 		if err := cmp.Or(timeline.CheckTime(all.points[0].Time), timeline.CheckTime(all.points[len(all.points)-1].Time)); err != nil {
 			return types.Null(), err
 		}
-		summary, err := s.summarize(all, made)
+		summary, err := s.summarize(all, func(bytes int) error { return s.spec.Hold(made + bytes) }, &pace)
 		made += len(summary)
-		return types.NewText(summary), cmp.Or(err, s.spec.Hold(made))
+		return types.NewText(summary), cmp.Or(pace.Err, err, s.spec.Hold(made))
 	})
 }
 
@@ -113,9 +117,9 @@ func comparePoints(a, b timeline.Point) int {
 	return types.CompareFloats(a.Value, b.Value)
 }
 
-func timesRise(points []timeline.Point) bool {
-	for i := 1; i < len(points); i++ {
-		if points[i].Time <= points[i-1].Time {
+func timesRise(points []timeline.Point, pace *column.Pace) bool {
+	for i, p := range timeline.Paced(points[1:], pace) {
+		if p.Time <= points[i].Time {
 			return false
 		}
 	}
@@ -124,56 +128,57 @@ func timesRise(points []timeline.Point) bool {
 
 // order sorts a signal, and drops its repeats. Only a chart can have two values at one time.
 func (s *signals) order(all *signal, pace *column.Pace) error {
-	rising := timesRise(all.points)
+	rising := timesRise(all.points, pace)
 	if !rising {
 		sortPaced(all.points, comparePoints, pace)
 	}
 	if pace.Step(); rising || pace.Err != nil {
 		return pace.Err
 	}
-	all.points = slices.CompactFunc(all.points, func(a, b timeline.Point) bool { return comparePoints(a, b) == 0 })
-	for i := 1; i < len(all.points) && s.spec.Func != plan.LTTB; i++ {
+	all.points = slices.CompactFunc(all.points, func(a, b timeline.Point) bool { return pace.Step() && comparePoints(a, b) == 0 })
+	for i := 1; i < len(all.points) && s.spec.Func != plan.LTTB && pace.Step(); i++ {
 		if at := all.points[i].Time; at == all.points[i-1].Time {
 			refusal := sqlstate.Errorf(pgerrcode.CardinalityViolation, "%s was given two values for the time %v", s.spec.Func, types.NewTimestamp(at))
 			refusal.Hint = "Each group must be one signal. Group by device and sensor too."
 			return refusal
 		}
 	}
-	return nil
+	return pace.Err
 }
 
-// summarize is told how many bytes the earlier groups' summaries take.
-func (s *signals) summarize(all *signal, made int) (string, error) {
+// summarize asks hold for the bytes that it needs, before it takes them.
+func (s *signals) summarize(all *signal, hold func(bytes int) error, pace *column.Pace) (string, error) {
 	switch s.spec.Func {
 	case plan.TimeWeight:
 		method := strings.ToLower(strings.TrimSpace(all.option.Text()))
 		if !slices.Contains([]string{"linear", "trapezoidal", "locf"}, method) {
 			return "", sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the method of time_weight must be 'Linear' or 'LOCF'")
 		}
-		return timeline.NewArea(all.points, method != "locf").Encode(), nil
+		return timeline.NewArea(all.points, method != "locf", pace).Encode(), nil
 	case plan.CounterAgg:
-		return timeline.NewCounter(all.points).Encode(), nil
+		return timeline.NewCounter(all.points, pace).Encode(), nil
 	case plan.LTTB:
 		if all.option.IsNull() || all.option.Int() < 3 {
 			return "", sqlstate.Errorf(pgerrcode.InvalidParameterValue, "the resolution of lttb must be at least 3")
 		}
-		return timeline.EncodePoints(timeline.Downsample(all.points, int(all.option.Int()))), nil
-	}
-	states, name := timeline.States{Numbers: s.spec.Args[1] != types.Text}, ""
-	for i, point := range all.points {
-		if i == 0 || point.Value != all.points[i-1].Value {
-			if s.names == nil {
-				name = timeline.StateName(types.NewFloat(point.Value))
-			} else {
-				name = s.names[int(point.Value)]
-			}
-			// A long name is written again for each of its periods.
-			made += 48 + len(name)
+		// A point is in a list, in a buffer and in the result.
+		const pointBytes = 16 + 2*timeline.MaxPointBytes
+		kept := int(min(all.option.Int(), int64(len(all.points))))
+		if err := hold(pointBytes * kept); err != nil {
+			return "", err
 		}
-		states.Add(point.Time, name)
+		return timeline.EncodePoints(timeline.Downsample(all.points, kept, pace), pace), nil
 	}
-	if err := s.spec.Hold(made); err != nil {
-		return "", err
+	states, name := timeline.StatesWriter{Numbers: s.spec.Args[1] != types.Text, Hold: hold}, ""
+	for i, point := range all.points {
+		if s.names != nil {
+			name = s.names[int(point.Value)]
+		} else if i == 0 || point.Value != all.points[i-1].Value {
+			name = timeline.StateName(types.NewFloat(point.Value))
+		}
+		if err := states.Add(point.Time, name); err != nil || !pace.Step() {
+			return "", err
+		}
 	}
 	return states.Encode(), nil
 }
