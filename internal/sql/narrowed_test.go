@@ -138,14 +138,25 @@ func TestAUseThatIsSwitchedOffRaisesNoErrorOfANameOrALimit(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Each comparison is copied without its guard.
 func TestATestThatIsSwitchedOffRaisesNoErrorOfAPatternOrInAJoin(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	s.Must("INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd'); CREATE TABLE parts (LIKE equipment INCLUDING ALL); INSERT INTO parts TABLE equipment")
-	s.Must("PREPARE p (text) AS SELECT count(*) FROM equipment x JOIN parts y ON x.line = y.line WHERE $1 <> '' AND x.line = $1::int::text")
-	_, ofJoin := s.Run("EXECUTE p ('')")
-	if ofPattern := switchedOff(t, "line LIKE $2", `'l\'`); ofPattern != nil && ofJoin != nil {
-		t.Skipf("expected to fail: %v; %v", ofPattern, ofJoin)
+	for _, query := range []string{
+		"equipment x JOIN parts y ON x.line = y.line WHERE $1 <> '' AND x.line = $1::int::text",
+		"equipment x JOIN parts y ON x.line = y.line WHERE $1 <> '' AND y.line = $1::int::text",
+		"equipment x JOIN parts y USING (plant, line, device) WHERE $1 <> '' AND y.plant = $1::int::text",
+		"equipment x LEFT JOIN parts y ON x.line = y.line WHERE $1 <> '' AND x.line = $1::int::text",
+		"equipment x WHERE $1 <> '' AND x.line = $1::int::text AND x.line IN (SELECT line FROM parts)",
+	} {
+		s.Must("DEALLOCATE ALL; PREPARE p (text) AS SELECT count(*) FROM " + query)
+		if _, err := s.Run("EXECUTE p ('')"); err != nil {
+			t.Errorf("%s: %v", query, err)
+		}
+		if _, err := s.Run("EXECUTE p ('x')"); err == nil {
+			t.Errorf("%s raised no error when it was switched on", query)
+		}
 	}
-	t.Errorf("some of this now passes: make it a plain test, and narrow the known issue (the join gave %v)", ofJoin)
+	if err := switchedOff(t, "line LIKE $2", `'l\'`); err != nil {
+		t.Error(err)
+	}
 }

@@ -19,5 +19,4 @@ in a list of times, is now tested under an `OR`, which may narrow the scan less.
 **On the way.** Another tester found that only errors of data were let pass, and not an unknown name, unit or setting, or a limit. Those now pass too, and a replica raises one in a parameter only if it uses that parameter
 (`TestAUseThatIsSwitchedOffRaisesNoErrorOfANameOrALimit`).
 
-**Open.** `LIKE` itself fails on a malformed pattern, and to guard it would cost every prefix its narrowing of the scan. A comparison that is copied across a join's equality also loses its guard, as it did before.
-Both only refuse, and no fix was built (`TestATestThatIsSwitchedOffRaisesNoErrorOfAPatternOrInAJoin`, expected to fail).
+**Later.** [Patterns and joins](switched-off-test-failed-in-a-join.md) were mended in the next round.

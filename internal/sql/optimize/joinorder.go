@@ -44,7 +44,7 @@ func (o *optimizer) orderJoins(root *plan.Join, conditions []plan.Expr) plan.Nod
 	j.conditions, j.classes = appendNew(conditions, infer(known, scope)...), equalColumns(known, scope)
 	for i, relation := range j.relations {
 		own := j.take(relation.Output(), scope)
-		j.relations[i] = o.push(relation, own)
+		j.relations[i] = o.push(relation, behindSwitches(known, own))
 	}
 	// What is left of the equalities between columns is made anew from the classes.
 	j.conditions = slices.DeleteFunc(j.conditions, func(e plan.Expr) bool {

@@ -3,6 +3,7 @@ package optimize
 import (
 	"slices"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/types"
 )
@@ -102,7 +103,7 @@ func trueOnFailure(test plan.Expr, c plan.Column) plan.Expr {
 		}
 		return operand
 	}}.InExpr(test)
-	if failures == nil {
+	if test = withSoundPattern(test); failures == nil {
 		return test
 	}
 	compare := comparisonOn(test, c, []plan.Column{c})
@@ -117,6 +118,23 @@ func trueOnFailure(test plan.Expr, c plan.Column) plan.Expr {
 		return plan.Conjoin(bound(plan.GreaterOrEqual), bound(plan.LessOrEqual))
 	}
 	return bound(compare.Op)
+}
+
+// withSoundPattern widens a LIKE, so that its pattern has the same prefix and cannot end in an escape.
+func withSoundPattern(test plan.Expr) plan.Expr {
+	like, ok := test.(*plan.Call)
+	if !ok || like.Func.Name != "~~" || like.Args[1].ResultType() != types.Text {
+		return test
+	}
+	pattern := like.Args[1]
+	for _, step := range [][2]string{{"rtrim", `\`}, {"||", "%"}} {
+		f, err := builtin.Resolve(step[0], []types.Type{types.Text, types.Text})
+		if err != nil {
+			panic("BUG: " + err.Error())
+		}
+		pattern = &plan.Call{Func: f, Args: []plan.Expr{pattern, plan.Const{Value: types.NewText(step[1]), Type: types.Text}}, Type: types.Text}
+	}
+	return &plan.Call{Func: like.Func, Args: []plan.Expr{like.Args[0], pattern}, Type: like.Type}
 }
 
 func hasCall(e plan.Expr) (found bool) {

@@ -144,8 +144,22 @@ func (o *optimizer) pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node 
 
 // inferAcross returns conditions on the columns of one side of a join that follow from the other.
 func inferAcross(other plan.Node, on []plan.Expr, own []plan.Column) []plan.Expr {
-	inferred := infer(slices.Concat(facts(other), on), slices.Concat(other.Output(), own))
-	return slices.DeleteFunc(inferred, func(e plan.Expr) bool { return uses(e, other.Output()...) })
+	known := slices.Concat(facts(other), on)
+	inferred := infer(known, slices.Concat(other.Output(), own))
+	return behindSwitches(known, slices.DeleteFunc(inferred, func(e plan.Expr) bool { return uses(e, other.Output()...) }))
+}
+
+// behindSwitches returns the conditions that go to one side of a join. If they can fail, it puts before them
+// those of all that use no column, since such a one may be there to switch them off.
+func behindSwitches(all, moved []plan.Expr) []plan.Expr {
+	if !slices.ContainsFunc(moved, hasCall) {
+		return moved
+	}
+	switches, _ := partition(all, func(e plan.Expr) bool {
+		traits := plan.ExprTraits(e)
+		return len(traits.Free) == 0 && !traits.HasSubquery && !traits.Volatile
+	})
+	return appendNew(appendNew(nil, switches...), moved...)
 }
 
 // strengthen stops an outer join from adding rows that the conditions above would remove.
