@@ -184,6 +184,10 @@ func catalogFunctions() []*definition {
 	} {
 		all = append(all, constant(declaration, types.Null()))
 	}
+	// Release 0.4.0 lacks these, so they stay out of fragments.
+	for _, declaration := range []string{"pg_tablespace_location(oid) text", "pg_tablespace_size(oid) int8"} {
+		all = append(all, constant(declaration, types.Null()).needingSession(Stable))
+	}
 	for _, reference := range []types.Type{types.Regclass, types.Regtype, types.Regnamespace} {
 		all = append(all, env1(typed("to_%s(text) %[1]s", reference), func(env *Env, name string) (types.Value, error) {
 			oid, err := env.catalogObjects().ID(reference, name)

@@ -248,7 +248,7 @@ func emptyTables() (tables []*Table) {
 		{"pg_sequence", `seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool`},
 		{"pg_shdescription", "objoid oid, classoid oid, description text"},
 		{"pg_statistic_ext", "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkeys _int2, stxkind _char"},
-		{"pg_tablespace", "oid oid, spcname name, spcowner oid"},
+		{"pg_tablespace", "oid oid, spcname name, spcowner oid, spcacl _text, spcoptions _text"},
 		{"pg_trigger", "oid oid, tgrelid oid, tgparentid oid, tgname name, tgenabled char, tgisinternal bool, tgconstraint oid"},
 	} {
 		tables = append(tables, define(SystemSchema, table[0], table[1], nil))

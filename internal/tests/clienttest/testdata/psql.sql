@@ -8,6 +8,7 @@
 \dt+ equip*
 \d shoal.users
 \dn
+\db
 \df
 \dx
 -- The columns of these two depend on psql's version.
