@@ -156,7 +156,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 			shape = append(shape[:0], source.Shape...)
 		}
 		var err error
-		if x.args, err = s.literals.Append(x.session.task, x.args[:0], &x.env, &source); err != nil {
+		if x.args, err = x.appendLiterals(x.args[:0], &s.literals, &source); err != nil {
 			return err
 		}
 		if err := x.query(s.change.query, emit); err != nil {
@@ -166,7 +166,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	// The cache's plan for the first row may lift other literals than c.
 	x.longInsert.Select(0, &source)
 	var err error
-	x.args, err = c.literals.Append(x.session.task, x.args[:0], &x.env, &source)
+	x.args, err = x.appendLiterals(x.args[:0], c.literals, &source)
 	return err
 }
 

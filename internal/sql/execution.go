@@ -39,6 +39,8 @@ type execution struct {
 	longInsert *parse.Rows
 	// proposing is set meanwhile.
 	proposing bool
+	// isQuery is that of the statement.
+	isQuery bool
 	// inKeyOrder has every read return its devices in order, so that no sort need hold them.
 	inKeyOrder bool
 	sink       Sink
@@ -63,6 +65,8 @@ type execution struct {
 	// catalog includes the transaction's own changes.
 	catalog *catalog.Catalog
 	env     builtin.Env
+	// written is what the times in the statement's text are read by.
+	written moment
 	// args holds the parameters and then the lifted literals.
 	args []types.Value
 	// parameters are as the client gave them, and executeText is that of the EXECUTE which did, if any.
@@ -119,7 +123,10 @@ func (x *execution) describe(p *Prepared) (err error) {
 	defer contain(&err)
 	defer x.planning.Release()
 	defer x.startTimeout()()
-	if err := x.withCause(x.plan(p)); err != nil {
+	if err = x.plan(p); err == nil {
+		err = x.fixTimes(p)
+	}
+	if err = x.withCause(err); err != nil {
 		x.observe(p, err)
 		return err
 	}
@@ -342,7 +349,10 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
-	x.source, x.longInsert, x.parameters = p.source, p.rows, args
+	if x.written = p.written; !p.described {
+		x.written = moment{x.env.Now, x.env.Zone}
+	}
+	x.source, x.longInsert, x.parameters, x.isQuery = p.source, p.rows, args, s.isQuery
 	if err := x.Audit(s.audited); err != nil {
 		return "", err
 	}
@@ -350,7 +360,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		return s.run(x)
 	}
 	x.args = append(slices.Grow(x.args[len(x.args):], len(args)+len(x.source.Literals)), args...)
-	if x.args, err = s.literals.Append(x.session.task, x.args, &x.env, x.source); err != nil {
+	if x.args, err = x.appendLiterals(x.args, &s.literals, x.source); err != nil {
 		return "", err
 	}
 	return s.run(x)

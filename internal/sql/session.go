@@ -115,6 +115,8 @@ type Prepared struct {
 	// is told the columns.
 	described bool
 	weight    int
+	// written is when and in which zone it was described.
+	written moment
 	// bytes and the plan charged count toward the budget while a name or a portal keeps the statement.
 	bytes   int64
 	charged *statement
@@ -364,6 +366,13 @@ func (s *Session) failed(err error) error {
 		return sqlstate.Errorf(sqlstate.Unavailable, "this node's disk is full, and its reserve is used up; %v", err)
 	}
 	return err
+}
+
+// StatementChanges reports whether the statement that is completing has made changes which a rollback would undo.
+// A query's calls of the functions of shoal act at once.
+func (s *Session) StatementChanges() bool {
+	x := s.running
+	return x != nil && (x.change != nil || x.writes && !x.isQuery && s.transaction.HasWork())
 }
 
 // Status returns the state of the session's transaction.

@@ -141,6 +141,8 @@ type binder struct {
 
 	// columns is indexed by plan.ColumnID.
 	columns []columnInfo
+	// derived holds the expressions whose values each column of times has.
+	derived map[plan.ColumnID][]plan.Expr
 	// references lists every use of a column so far, in order.
 	references []plan.ColumnID
 	// volatile counts the calls of volatile functions so far.
@@ -166,6 +168,7 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 		literals:  newLiteralTracker(source.Literals),
 		uses:      map[string]int{},
 		columns:   make([]columnInfo, 1),
+		derived:   map[plan.ColumnID][]plan.Expr{},
 		functions: map[string]*builtin.Function{},
 		sharedIDs: map[sharedKey]int{}, origins: map[originKey]int{},
 		parsed: map[storedText]*pg.Node{}, existential: map[*pg.SelectStmt]bool{},

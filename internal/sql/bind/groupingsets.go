@@ -188,6 +188,7 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 		plan.Map(g.level.groupingCalls, func(call groupingCall) plan.Column { return call.result }))
 	renamed := &plan.Project{Input: union}
 	for i, c := range union.Output() {
+		b.derive(columns[i], c)
 		renamed.Columns = append(renamed.Columns, plan.Projection{ID: columns[i].ID, Expr: c})
 	}
 	return renamed

@@ -40,6 +40,15 @@ type twin struct{ first, second int }
 type slot struct {
 	literal int
 	input   *builtin.Function
+	// opaque is the value of a literal that only the parser can read. That one is pinned too.
+	opaque string
+}
+
+func (s slot) text(literal parse.Literal) string {
+	if s.opaque != "" {
+		return s.opaque
+	}
+	return literal.Value()
 }
 
 // PinAll returns the Literals that fit only the given ones.
@@ -99,6 +108,13 @@ func (l *Literals) PinnedBytes() (size int) {
 	return size
 }
 
+// NameThePresent reports whether a lifted literal is a time such as 'now' or 'today'.
+func (l *Literals) NameThePresent(source *parse.Statement) bool {
+	return slices.ContainsFunc(l.slots, func(s slot) bool {
+		return holdsTimes(s.input.Result) && builtin.NamesThePresent(cmp.Or(s.opaque, source.Literals[s.literal].Source))
+	})
+}
+
 // Append appends the values of the lifted literals of a statement that fits.
 func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
 	room := len(source.Text) + types.MaxExpansion
@@ -122,7 +138,7 @@ func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, 
 
 // read sets the one element of into.
 func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement, literal parse.Literal) error {
-	into[0] = types.NewText(literal.Value())
+	into[0] = types.NewText(s.text(literal))
 	if s.input.Result == types.Text {
 		return nil
 	}
@@ -204,11 +220,25 @@ func (t *literalTracker) lift(literal int, input *builtin.Function, share bool) 
 		t.result.twins = append(t.result.twins, twin{t.result.slots[number].literal, literal})
 		return number
 	}
-	t.result.slots = append(t.result.slots, slot{literal, input})
+	t.result.slots = append(t.result.slots, slot{literal: literal, input: input})
 	if share {
 		t.shared[key] = len(t.result.slots) - 1
 	}
 	return len(t.result.slots) - 1
+}
+
+// liftOpaque is lift for a string that the scanner has found, but cannot read. Equal ones share a slot.
+func (t *literalTracker) liftOpaque(at int32, text string, input *builtin.Function) (number int, ok bool) {
+	// The parser's string starts at its prefix, and the scanner's at its quote.
+	literal, _ := t.startingAt(at)
+	if literal == len(t.source) || at == nowhere || t.source[literal].Start > int(at)+len("U&") || t.source[literal].IsList() || text == "" {
+		return 0, false
+	}
+	number = slices.IndexFunc(t.result.slots, func(s slot) bool { return s.opaque == text && s.input.ID == input.ID })
+	if number < 0 {
+		number, t.result.slots = len(t.result.slots), append(t.result.slots, slot{literal, input, text})
+	}
+	return number, true
 }
 
 func (t *literalTracker) finish() Literals {
@@ -229,6 +259,8 @@ type pending struct {
 	clause clause
 	// literal is a position in the statement's literals, or -1.
 	literal int
+	// stored says that it is written in a stored definition, and not in the statement.
+	stored bool
 	// parameter counts from 1, and is 0 for a literal.
 	parameter int
 	// input, if it is set, reads the literal in the place of its type's own function.
@@ -236,7 +268,7 @@ type pending struct {
 }
 
 func (b *binder) constant(node *pg.A_Const, s *scope) plan.Expr {
-	p := &pending{Const: plan.Const{Type: types.Unknown}, at: node.Location, clause: s.level.clause, literal: -1}
+	p := &pending{Const: plan.Const{Type: types.Unknown}, at: node.Location, clause: s.level.clause, literal: -1, stored: b.stored}
 	var text string
 	switch value := node.Val.(type) {
 	case nil:
@@ -305,7 +337,7 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 		b.noteLiteral(p, input)
 	}
 	// Times differ from one run of a query to the next wherever they are written.
-	varies := wanted.Category() == types.DateTimeCategory || p.clause.name != windowDefinitionClause && slices.Contains(b.varied, p.literal)
+	varies := holdsTimes(wanted) || p.clause.name != windowDefinitionClause && slices.Contains(b.varied, p.literal)
 	if p.literal >= 0 && (p.clause.lifts || varies) {
 		// Where expressions are matched, equal literals must become equal parameters.
 		number := b.literals.lift(p.literal, input, p.input == nil && (!p.clause.lifts || quoted && !p.clause.holdsData))
@@ -313,6 +345,10 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	}
 	if p.literal >= 0 {
 		b.literals.read[p.literal] = true
+	} else if holdsTimes(wanted) && !p.stored {
+		if number, ok := b.literals.liftOpaque(p.at, p.Value.Text(), input); ok {
+			return plan.Param{Index: len(b.statement.Parameters) + number, Type: wanted}
+		}
 	}
 	if !quoted && wanted == types.Float8 {
 		return b.settle(p, types.Numeric)

@@ -153,7 +153,7 @@ func (b *binder) useCTE(c *cte) relation {
 	case c.unfinished:
 		b.failUnfinished(c)
 	case c.id > 0:
-		columns := plan.Map(typesOf(c.first.exprs()), b.newColumn)
+		columns := b.columnsFor(c.first.exprs())
 		return named(&plan.WithScan{ID: c.id, Fixed: c.fixed, Columns: columns}, plan.Map(c.first.columns, func(c column) string { return c.name }))
 	case firstUse:
 		return c.first
@@ -208,6 +208,7 @@ func (b *binder) setOperation(node *pg.SelectStmt, outer *scope) relation {
 		pair := b.unify(name, []plan.Expr{leftExprs[i], rightExprs[i]}, []*pg.Node{left.columns[i].source, right.columns[i].source})
 		leftExprs[i], rightExprs[i] = pair[0], pair[1]
 		set.Columns = append(set.Columns, b.newColumn(pair[0].ResultType()))
+		b.derive(set.Columns[i], pair...)
 	}
 	set.Left, set.Right = b.withExprs(left, leftExprs).node, b.withExprs(right, rightExprs).node
 	return named(set, plan.Map(left.columns, func(c column) string { return c.name }))

@@ -114,7 +114,9 @@ func (b *binder) newColumn(t types.Type) plan.Column {
 }
 
 func (b *binder) project(e plan.Expr) plan.Projection {
-	return plan.Projection{ID: b.newColumn(e.ResultType()).ID, Expr: e}
+	c := b.newColumn(e.ResultType())
+	b.derive(c, e)
+	return plan.Projection{ID: c.ID, Expr: e}
 }
 
 func passThrough(columns []plan.Column) []plan.Projection {

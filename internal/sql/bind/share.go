@@ -75,7 +75,7 @@ func (b *binder) shared(node *pg.SelectStmt, r relation) relation {
 	if !fixed {
 		return r
 	}
-	scan := &plan.WithScan{ID: id, Fixed: true, Columns: plan.Map(typesOf(r.exprs()), b.newColumn)}
+	scan := &plan.WithScan{ID: id, Fixed: true, Columns: b.columnsFor(r.exprs())}
 	shared := relation{&plan.With{ID: id, Fixed: true, Definition: r.node, Body: scan}, slices.Clone(r.columns)}
 	for i, c := range scan.Columns {
 		shared.columns[i].expr = c

@@ -66,13 +66,17 @@ func (b *binder) keptText(excerpt parse.Excerpt, evaluate Evaluate) string {
 
 // dependsOnSession reports whether a literal is a time that differs by the zone or the moment in which it is read.
 func dependsOnSession(input *builtin.Function, text types.Value) bool {
-	if input.Result.Category() != types.DateTimeCategory && input.Result.Elem().Category() != types.DateTimeCategory {
+	if !holdsTimes(input.Result) {
 		return false
 	}
 	zone, _ := types.LoadZone("UTC+5") // An offset needs no database.
 	here, _ := input.Call(&builtin.Env{}, []types.Value{text})
 	there, err := input.Call(&builtin.Env{Zone: zone, Now: 50 * types.Hour}, []types.Value{text})
 	return err == nil && here != there
+}
+
+func holdsTimes(t types.Type) bool {
+	return t.Category() == types.DateTimeCategory || t.Elem().Category() == types.DateTimeCategory
 }
 
 func (b *binder) oneValue(e plan.Expr) plan.Node {

@@ -187,10 +187,19 @@ func ParseInput(t types.Type, text string, zone *types.Zone, now func() (int64, 
 	return types.ParseText(t, env.resolveRelativeDate(text), zone)
 }
 
-// resolveRelativeDate spells out now, today, yesterday or tomorrow.
-func (e *Env) resolveRelativeDate(text string) string {
+// NamesThePresent reports whether a text has now, today, yesterday or tomorrow.
+func NamesThePresent(text string) bool {
 	// Each of the words has one of these letters, and the usual timestamp has neither.
 	if !strings.ContainsAny(text, "oOyY") {
+		return false
+	}
+	text = lower(text)
+	return slices.ContainsFunc([]string{"now", "today", "yesterday", "tomorrow"}, func(word string) bool { return strings.Contains(text, word) })
+}
+
+// resolveRelativeDate spells out now, today, yesterday or tomorrow.
+func (e *Env) resolveRelativeDate(text string) string {
+	if !NamesThePresent(text) {
 		return text
 	}
 	if strings.EqualFold(strings.TrimSpace(text), "now") {

@@ -153,10 +153,13 @@ func (d *definition) instantiate(signature Signature, names []string) *Function 
 	if d.specialize != nil {
 		d.specialize(&f)
 	}
+	positions, _ := d.positions(len(f.Args), names)
+	for _, position := range positions {
+		f.named = append(f.named, d.parameters[position])
+	}
 	if len(names) == 0 && len(f.Args) >= len(d.Args) {
 		return &f
 	}
-	positions, _ := d.positions(len(f.Args), names)
 	complete := func(args []types.Value) []types.Value {
 		all := make([]types.Value, len(d.Args))
 		copy(all[len(all)-len(d.defaults):], d.defaults)

@@ -69,6 +69,8 @@ type Function struct {
 	// Quick marks a function that takes a vector several rows at a time.
 	Quick bool
 
+	// named holds the name of each argument's parameter, or "".
+	named []string
 	// reordered says that named arguments have moved the first two.
 	reordered bool
 	// vectorTakesNulls says that vector does so although the function is not strict.
@@ -98,6 +100,12 @@ func NewSessionFunction(name string, args []types.Type, result types.Type, run f
 		Strict: true, Volatility: Volatile, NeedsSession: true, row: run,
 	}
 }
+
+// Argument returns the position in a call of the parameter with a name, or -1 if the call has none.
+func (f *Function) Argument(name string) int { return slices.Index(f.named, name) }
+
+// Sibling returns the function of another name that takes f's arguments.
+func (f *Function) Sibling(name string) (*Function, error) { return Lookup(name + f.ID[len(f.Name):]) }
 
 // ReturnsSet reports whether f is run with Expand instead of Call and Apply.
 func (f *Function) ReturnsSet() bool { return f.set != nil }
