@@ -39,8 +39,8 @@ type execution struct {
 	longInsert *parse.Rows
 	// proposing is set meanwhile.
 	proposing bool
-	// isQuery is that of the statement.
-	isQuery bool
+	// returnsRows is set if the statement has a result.
+	returnsRows bool
 	// inKeyOrder has every read return its devices in order, so that no sort need hold them.
 	inKeyOrder bool
 	sink       Sink
@@ -352,7 +352,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if x.written = p.written; !p.described {
 		x.written = moment{x.env.Now, x.env.Zone}
 	}
-	x.source, x.longInsert, x.parameters, x.isQuery = p.source, p.rows, args, s.isQuery
+	x.source, x.longInsert, x.parameters, x.returnsRows = p.source, p.rows, args, s.columns != nil
 	if err := x.Audit(s.audited); err != nil {
 		return "", err
 	}

@@ -372,7 +372,7 @@ func (s *Session) failed(err error) error {
 // A query's calls of the functions of shoal act at once.
 func (s *Session) StatementChanges() bool {
 	x := s.running
-	return x != nil && (x.change != nil || x.writes && !x.isQuery && s.transaction.HasWork())
+	return x != nil && (x.change != nil || x.writes && !x.returnsRows && s.transaction.HasWork())
 }
 
 // Status returns the state of the session's transaction.

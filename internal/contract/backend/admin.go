@@ -182,7 +182,7 @@ const EventLoginFailed = "login_failed"
 // Observer shows where load has been.
 type Observer interface {
 	// Activity gathers what the nodes that answer remember from since on.
-	Activity(ctx context.Context, since time.Time) Activity
+	Activity(ctx context.Context, since time.Time) (_ Activity, answered int)
 }
 
 // HeatStep is the time between a range's heat cells.

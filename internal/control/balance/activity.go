@@ -63,9 +63,9 @@ func (b *Balancer) serveActivity(_ context.Context, since time.Time) (backend.Ac
 }
 
 // Activity implements backend.Observer.
-func (b *Balancer) Activity(ctx context.Context, since time.Time) backend.Activity {
-	var all backend.Activity
+func (b *Balancer) Activity(ctx context.Context, since time.Time) (all backend.Activity, answered int) {
 	for _, part := range poll[backend.Activity](ctx, b, kindActivity, since) {
+		answered++
 		all.Heat = append(all.Heat, part.Heat...)
 		all.Traffic = append(all.Traffic, part.Traffic...)
 		all.Devices = append(all.Devices, part.Devices...)
@@ -74,7 +74,7 @@ func (b *Balancer) Activity(ctx context.Context, since time.Time) backend.Activi
 		}
 	}
 	all.Devices, all.Traffic = hottest(all.Devices), sumTraffic(all.Traffic)
-	return all
+	return all, answered
 }
 
 func hottest(devices []backend.HotDevice) []backend.HotDevice {

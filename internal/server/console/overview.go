@@ -26,20 +26,22 @@ const (
 type Overview struct {
 	Now      float64 `json:"now"`
 	HeatStep float64 `json:"heatStep"`
-	// HeatCompleteFrom is the time before which a node that has since died or restarted may have led any range.
-	HeatCompleteFrom float64      `json:"heatCompleteFrom"`
-	Spans            []span       `json:"spans"`
-	Heat             [][3]float64 `json:"heat"` // Time, span and load.
-	Events           []event      `json:"events"`
-	Nodes            []node       `json:"nodes"`
-	Ranges           []int        `json:"ranges"`
-	Weak             []weakRange  `json:"weak"`
-	Devices          []hotDevice  `json:"devices"`
+	// CompleteFrom is the time before which heat and traffic may lack the part of a node that has since gone or restarted.
+	CompleteFrom float64      `json:"completeFrom"`
+	Spans        []span       `json:"spans"`
+	Heat         [][3]float64 `json:"heat"` // Time, span and load.
+	Events       []event      `json:"events"`
+	Nodes        []node       `json:"nodes"`
+	Ranges       []int        `json:"ranges"`
+	Weak         []weakRange  `json:"weak"`
+	Devices      []hotDevice  `json:"devices"`
 	// Traffic has the time, queries, errors and readings a second, and p99 in ms.
 	Traffic [][5]float64 `json:"traffic"`
 	// These tell an empty list from one that could not be had.
 	RangesKnown bool `json:"rangesKnown"`
 	EventsKnown bool `json:"eventsKnown"`
+	// Limited says that the caller is limited to plants, and so is shown no ranges, heat or events.
+	Limited bool `json:"limited"`
 	// Problem says why a part is missing, if one is.
 	Problem string `json:"problem"`
 
@@ -103,7 +105,7 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 		}
 		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad, n.Problem()})
 	}
-	activity := c.Observer.Activity(ctx, since)
+	activity, answered := c.Observer.Activity(ctx, since)
 	for _, device := range activity.Devices {
 		if plant, _, _ := device.Device.Names(); caller.Plants.Allows(plant) {
 			o.Devices = append(o.Devices, hotDevice{pathOf(device.Device), device.Device.String(), device.CPUMillisPerSecond})
@@ -112,8 +114,11 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 	for _, t := range activity.Traffic {
 		o.Traffic = append(o.Traffic, [5]float64{seconds(t.At), t.QueriesPerSecond, t.ErrorsPerSecond, t.ReadingsPerSecond, t.P99Millis})
 	}
-	if caller.Plants != nil {
-		o.Problem, o.HeatCompleteFrom = "Ranges, their load and events concern every plant, and you are limited to some.", o.Now
+	brief, cancel := context.WithTimeout(ctx, eventsWait)
+	defer cancel()
+	events, eventsErr := c.Admin.Events(brief, backend.ClusterEvents)
+	o.CompleteFrom = min(o.Now, max(seconds(activity.RecordedFrom), lastLoss(nodes, answered, events)))
+	if o.Limited = caller.Plants != nil; o.Limited {
 		return o
 	}
 	ranges, rangesErr := c.Admin.Ranges(ctx)
@@ -128,39 +133,41 @@ func (c *Console) Overview(ctx context.Context, caller auth.Identity, since time
 		o.Heat = append(o.Heat, [3]float64{seconds(cell.At), float64(o.position(cell.Span)), math.Round(10*cell.CPUMillisPerSecond) / 10})
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, eventsWait)
-	defer cancel()
-	events, eventsErr := c.Admin.Events(ctx, backend.ClusterEvents)
 	for _, e := range events {
 		if !e.At.Before(since) {
 			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, e.Node, o.position(e.Span), e.Reason})
 		}
 	}
 	o.RangesKnown, o.EventsKnown = rangesErr == nil, eventsErr == nil
-	o.HeatCompleteFrom = min(o.Now, max(seconds(activity.RecordedFrom), lastLoss(nodes, events)))
 	if err := errors.Join(nodesErr, rangesErr, eventsErr); err != nil {
 		o.Problem = err.Error()
 	}
 	return o
 }
 
-// lastLoss returns when the last of the nodes that do not answer stopped leading ranges,
-// or infinity if one of them still may.
-func lastLoss(nodes []backend.NodeStatus, events []backend.Event) (last float64) {
-	gone := map[topology.NodeID]float64{}
+// lastLoss returns when the last of the nodes that did not answer stopped serving, or infinity if one of them still may.
+func lastLoss(nodes []backend.NodeStatus, answered int, events []backend.Event) (last float64) {
+	died, lastNamed := map[topology.NodeID]float64{}, map[topology.NodeID]float64{}
 	for _, e := range events {
-		if e.Kind == backend.EventNodeDead {
-			gone[e.Node] = seconds(e.At)
+		if lastNamed[e.Node] = seconds(e.At); e.Kind == backend.EventNodeDead {
+			died[e.Node] = seconds(e.At)
 		}
 	}
 	for _, n := range nodes {
-		at, recorded := gone[n.ID]
-		switch {
+		switch at, recorded := died[n.ID]; {
+		case n.State == backend.NodeRemoved:
+			last = max(last, lastNamed[n.ID])
 		case n.State == backend.NodeDead && recorded:
 			last = max(last, at)
 		case n.State == backend.NodeDead || n.State == backend.NodeSuspect:
 			return math.Inf(1)
+		case n.Replicas > 0 || n.QueriesPerSecond+n.WritesPerSecond > 0:
+			answered--
 		}
+	}
+	// Gossip takes a while to miss a node.
+	if answered < 0 {
+		return math.Inf(1)
 	}
 	return last
 }

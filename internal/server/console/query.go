@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -50,6 +49,9 @@ type Outcome struct {
 	Notes []string `json:"notes"`
 	// RolledBack says that a later failure undid its changes.
 	RolledBack bool `json:"rolledBack"`
+
+	// changes says that what it did stands or falls with its transaction.
+	changes bool
 }
 
 type column struct {
@@ -105,8 +107,7 @@ func (s *resultSink) finish(err error) *Result {
 	// These errors say themselves what was saved.
 	if coded.Code != sqlstate.OutcomeUnknown && coded.Code != pgerrcode.IntegrityConstraintViolation && coded.Code != pgerrcode.OutOfMemory {
 		for i := s.settled; i < len(s.done); i++ {
-			verb, _, _ := strings.Cut(s.done[i].Tag, " ")
-			s.done[i].RolledBack = slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP", "GRANT", "REVOKE"}, verb)
+			s.done[i].RolledBack = s.done[i].changes
 		}
 	}
 	return &Result{Outcome{Error: coded.Message + " (" + coded.Code + ")", Position: coded.Position, Notes: append(s.current.Notes, explain(coded)...)}, s.done}
@@ -186,7 +187,7 @@ func (s *resultSink) addRow(row []types.Value) bool {
 }
 
 func (s *resultSink) Complete(tag string) error {
-	s.current.Tag = tag
+	s.current.Tag, s.current.changes = tag, s.session.StatementChanges()
 	s.done, s.current, s.bytes, s.rowBytes = append(s.done, s.current), Outcome{}, s.bytes+outcomeBytes, 0
 	// ROLLBACK TO has the same tag, and leaves its block open.
 	if (tag == "COMMIT" || tag == "ROLLBACK") && s.session.Status() == sql.Idle {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/console"
 	"shoal/internal/server/ingest"
@@ -29,6 +31,7 @@ import (
 	"shoal/internal/system/monitor"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -148,6 +151,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		}
 		judge, current, err := a.catalogFor(r.Context(), role, arrived)
 		if err != nil {
+			a.countRefusal(role, arrived, http.StatusServiceUnavailable, err)
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
 			return
 		}
@@ -165,6 +169,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		}
 		switch {
 		case err != nil:
+			a.countRefusal(role, arrived, http.StatusServiceUnavailable, err)
 			writeError(w, http.StatusServiceUnavailable, "too many passwords are waiting to be checked; try again, or use a token")
 		case !current && offered && (!known || !identity.Role.Has(role)):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
@@ -172,10 +177,12 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			if offered {
 				a.audit(r, audit.LoginFailed, sent.user)
 			}
+			a.countRefusal(role, arrived, http.StatusUnauthorized, sqlstate.Errorf(pgerrcode.InvalidPassword, "wrong credentials"))
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
 			refuseForNow(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
 		case !identity.Role.Has(role):
 			a.audit(r, audit.Denied, identity.Name)
+			a.countRefusal(role, arrived, http.StatusForbidden, sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "a missing role"))
 			refuseForNow(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
 			a.audit(r, audit.Login, identity.Name)
@@ -185,6 +192,16 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		}
 	})
 }
+
+// countRefusal counts a post that has failed before its body was read.
+func (a *api) countRefusal(role catalog.Role, arrived time.Time, status int, cause error) {
+	if role == catalog.IngestRole {
+		a.Monitor.ObserveWrite(status, 0, monitor.Statement{Source: monitor.Source{Shape: postShape}, Duration: time.Since(arrived), Err: cause})
+	}
+}
+
+// postShape stands for every post in the lists of statements.
+const postShape = "POST /write"
 
 func (a *api) audit(r *http.Request, action audit.Action, name string) {
 	a.Audit.Attempt(audit.Entry{Action: action, Name: name, Client: r.RemoteAddr, Text: r.Pattern, EachRequest: action == audit.Login})

@@ -87,8 +87,8 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		}
 		beginReply(w, status)
 	}
-	seen := monitor.Statement{Source: monitor.Source{Shape: "POST /write", User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
-	if seen.Elapsed = seen.Duration + from.Waited; failed != nil && status == http.StatusServiceUnavailable {
+	seen := monitor.Statement{Source: monitor.Source{Shape: postShape, User: from.Name}, Duration: time.Since(started), Record: trace.Take(), Rows: int64(p.Saved)}
+	if seen.Elapsed = seen.Duration + from.Waited; failed != nil {
 		seen.Err = failed.error
 	}
 	a.Monitor.ObserveWrite(status, p.RefusedLines, seen)

@@ -3,11 +3,23 @@
 import { hasCredentials } from "./api.js";
 import { DeviceView } from "./device.js";
 import { addressOf, currentPlace } from "./place.js";
-import { contains, identifier, literal, onTyping, rowsOf } from "./sql.js";
+import { contains, identifier, literal, onTyping, repeater, rowsOf } from "./sql.js";
 import { byID, element, link } from "./widgets.js";
 
 const LEVELS = ["plant", "line", "device"];
-const LISTED = 300;
+const LISTED = 300, EVERY_MS = 3000, TABLES_AT_ONCE = 25;
+
+const listTables = () => rowsOf("SELECT kind, name FROM shoal.definitions WHERE kind IN ('series', 'text') ORDER BY name");
+
+// firstWithReadings names the table of the first source that has any. Load is measured by device, so its links name no table.
+async function firstWithReadings(sources) {
+  for (let first = 0; first < sources.length; first += TABLES_AT_ONCE) {
+    const some = sources.slice(first, first + TABLES_AT_ONCE);
+    const [found] = await rowsOf(`SELECT ${some.map((source) => source.kinds.map((kind) => `EXISTS (SELECT ${source.from(kind)})`).join(" OR "))}`);
+    if (found.includes("t")) return some[found.indexOf("t")].tables.number;
+  }
+  return undefined;
+}
 
 // Source writes the FROM and WHERE for a path, in a table of readings and in its companion for texts.
 // Their columns have the same order in every table, but not the same names.
@@ -51,9 +63,10 @@ class Level {
     const asked = this.asked = rowsOf(`${parts.join(" UNION ")} ORDER BY 1 LIMIT ${LISTED + 1}`);
     const rows = await asked.catch((failure) => failure);
     if (asked !== this.asked || !this.source) return;
-    if (rows instanceof Error) return this.list.replaceChildren(element("p", rows.message, "problem"));
-    this.names = rows.flat();
-    this.draw();
+    const before = JSON.stringify([this.names, this.wanted]);
+    Object.assign(this, { names: rows instanceof Error ? undefined : rows.flat(), wanted });
+    if (!this.names) this.list.replaceChildren(element("p", rows.message, "problem"));
+    else if (JSON.stringify([this.names, wanted]) !== before) this.draw();
   }
 
   draw() {
@@ -61,7 +74,7 @@ class Level {
     if (this.names.length > LISTED && this.chosen !== undefined && !listed.includes(this.chosen)) listed.unshift(this.chosen);
     const links = listed.map((name) =>
       Object.assign(link(name || "(no name)", this.addressFor(name)), { ariaCurrent: name === this.chosen ? "true" : null }));
-    const note = this.names.length > LISTED ? "There are more. Type to narrow them down." : !links.length && `No ${this.name} here has readings.`;
+    const note = this.names.length > LISTED ? "There are more. Type to narrow them down." : !links.length && `No ${this.name} here ${this.wanted ? "matches" : "has readings"}.`;
     this.list.replaceChildren(...links, ...(note ? [element("p", note, "empty")] : []));
     this.list.querySelector("[aria-current]")?.scrollIntoView({ block: "nearest" });
   }
@@ -70,6 +83,10 @@ class Level {
 export class DataPage {
   levels = LEVELS.map((name) => new Level(name));
   device = new DeviceView();
+  relistIfDue = repeater(EVERY_MS, async () => {
+    const listed = await listTables().catch(() => this.listed); // The lists then show what is wrong.
+    await (JSON.stringify(listed) === JSON.stringify(this.listed) ? Promise.all(this.levels.map((level) => level.load())) : this.open());
+  });
 
   constructor() {
     byID("data-table").addEventListener("change", ({ target }) => { location.hash = addressOf({ table: target.value, path: [] }); });
@@ -78,15 +95,23 @@ export class DataPage {
   // open shows the place in the address.
   async open() {
     const address = location.hash, place = currentPlace();
-    const listed = await rowsOf("SELECT kind, name FROM shoal.definitions WHERE kind IN ('series', 'text') ORDER BY name").catch((failure) => failure);
+    const named = (wanted) => (listed instanceof Error ? [] : listed).filter(([kind]) => kind === wanted).map(([, name]) => name);
+    const sourceOf = (name, path) => new Source(name, named("text").includes(`text_${name}`), path);
+    let listed, { table } = place;
+    try {
+      listed = await listTables();
+      const usualFirst = named("series").sort((a, b) => (b === "readings") - (a === "readings"));
+      if (place.path.length && usualFirst.length > 1) table ??= await firstWithReadings(usualFirst.map((name) => sourceOf(name, place.path)));
+      table ??= usualFirst[0];
+    } catch (failure) {
+      listed = failure;
+    }
     if (address !== location.hash || !hasCredentials()) return;
-    this.failed = listed instanceof Error;
-    const named = (wanted) => (this.failed ? [] : listed).filter(([kind]) => kind === wanted).map(([, name]) => name);
+    this.listed = listed;
     const tables = named("series");
-    const table = place.table ?? (tables.includes("readings") ? "readings" : tables[0]);
     byID("data-table").replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
     const exists = tables.includes(table);
-    const sourceAt = (depth) => (exists && place.path.length >= depth ? new Source(table, named("text").includes(`text_${table}`), place.path.slice(0, depth)) : undefined);
+    const sourceAt = (depth) => (exists && place.path.length >= depth ? sourceOf(table, place.path.slice(0, depth)) : undefined);
     // The next device keeps the same sensors plotted.
     this.levels.forEach((level, i) => level.show(sourceAt(i), place.path[i], (name) => addressOf({ ...place, table, path: [...place.path.slice(0, i), name] })));
     if (!exists) this.levels[0].list.replaceChildren(element("p", listed.message ?? "There is no such table of readings.", "problem"));
@@ -94,6 +119,6 @@ export class DataPage {
   }
 
   refresh() {
-    return this.failed ? this.open() : this.device.refreshIfDue();
+    return this.listed instanceof Error ? this.open() : Promise.all([this.listed && this.relistIfDue(), this.device.refreshIfDue()]);
   }
 }

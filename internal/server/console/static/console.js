@@ -17,7 +17,7 @@ const NAMED_NODES = 10;
 const main = document.querySelector("main");
 const heatMap = new HeatMap(byID("heat"), byID("heat-detail"));
 const rejected = new RejectedList({ reasons: byID("rejected-reasons"), filter: byID("rejected-filter"), table: byID("rejected") });
-const traffic = new TrafficCharts(byID("rates"), byID("latency"));
+const traffic = new TrafficCharts(byID("rates"), byID("latency"), [byID("rates-note"), byID("latency-note")]);
 const dataPage = new DataPage();
 let nodes = [], since = 0, updatedAt;
 
@@ -65,6 +65,8 @@ async function refresh() {
   updatedAt = overview.now;
   nodes = (overview.nodes ?? []).filter(({ state }) => state !== "removed");
   showProblems(overview);
+  byID("limited").hidden = !overview.limited;
+  byID("heat").hidden = byID("heat-detail").hidden = overview.limited;
   heatMap.update(overview);
   showTotals(overview);
   showNodes();
@@ -103,14 +105,14 @@ function showProblems({ problem, weak }) {
 function showTotals(overview) {
   const up = nodes.filter(isUp);
   const sum = (field) => up.reduce((total, { load }) => total + load[field], 0);
-  const [queries, errors, readings, p99] = traffic.update(overview);
+  const [queries = "unknown", errors = "unknown", readings = "unknown", p99] = traffic.update(overview).map(formatNumber);
   const totals = {
     "Nodes up": `${formatNumber(up.length)} of ${formatNumber(nodes.length)}`,
     "Ranges": overview.rangesKnown ? formatNumber(overview.ranges.length) : "unknown",
-    "Queries/s": formatNumber(queries),
-    "Errors/s": formatNumber(errors),
-    "Readings/s": formatNumber(readings),
-    "Query p99": `${formatNumber(p99)} ms`,
+    "Queries/s": queries,
+    "Errors/s": errors,
+    "Readings/s": readings,
+    "Query p99": p99 ? `${p99} ms` : "unknown",
     "Cores in use": formatNumber(sum("CPUMillisPerSecond") / 1000),
     "Memory": `${formatNumber(sum("MemoryBytes") / 2 ** 30)} GiB`,
   };
@@ -157,7 +159,7 @@ function showLists({ spans, weak, devices, rangesKnown, eventsKnown }) {
 byID("login").addEventListener("submit", (submit) => {
   submit.preventDefault();
   // A token that is copied from a terminal often brings a space along.
-  logIn(byID("user").value, byID("password").value.replace(/^\s*([A-Z2-7]{26})\s*$/, "$1"));
+  logIn(byID("user").value, byID("password").value.replace(/^\s*([A-Z2-7]{26}|[a-z2-7]{26})\s*$/, "$1"));
   location.reload();
 });
 byID("logout").addEventListener("click", () => logOut());

@@ -1,21 +1,41 @@
 // One device: its sensors' newest values, live plots of the chosen ones, and its work orders.
 
+import { lineChart, toPoint } from "./chart.js";
 import { addressOf } from "./place.js";
-import { contains, literal, onTyping, repeater, resultOf, rowsOf } from "./sql.js";
-import { MAX_TABLE_ROWS, byID, element, formatDate, lineChart, link, showTable } from "./widgets.js";
+import { contains, literal, onTyping, repeater, resultOf, rowsOf, shortened } from "./sql.js";
+import { MAX_TABLE_ROWS, byID, element, formatDate, link, showTable } from "./widgets.js";
 
 const EVERY_MS = 1000, LISTED_TEXTS = 20;
 const HOUR = 3600, DAY = 24 * HOUR;
 // Each window has its length and that of its buckets, in seconds.
 const WINDOWS = { "10 seconds": [10, 0.02], "minute": [60, 0.1], "5 minutes": [300, 1], "hour": [HOUR, 10], "8 hours": [8 * HOUR, 60], "day": [DAY, 300], "week": [7 * DAY, HOUR], "month": [31 * DAY, 3 * HOUR], "13 months": [397 * DAY, DAY], "10 years": [3653 * DAY, 7 * DAY] };
-const USUAL_WINDOW = "hour";
+const USUAL_WINDOW = "hour", SHORTEST_WINDOW = 10;
+
+// windowOf takes a window's name, or any number of seconds. It gives undefined for anything else.
+function windowOf(span) {
+  if (Object.hasOwn(WINDOWS, span)) return WINDOWS[span];
+  const length = Number(/^([1-9]\d*) seconds$/.exec(span)?.[1]);
+  const [, step] = Object.values(WINDOWS).find(([each]) => each >= length) ?? [];
+  return step && [length, step];
+}
 
 function formatAge(seconds) {
+  if (Math.round(seconds) < 0) return `${formatAge(-seconds)} ahead`;
   const [length, unit] = [[DAY, "d"], [HOUR, "h"], [60, "min"], [1, "s"]].find(([each]) => seconds >= 2 * each) ?? [1, "s"];
   return `${Math.round(seconds / length)} ${unit}`;
 }
 
-const toPoint = (text) => (Number.isFinite(Number(text)) ? Number(text) : null);
+// fetchBuckets returns each bucket's time, and the mean, least and greatest of its finite values. undrawn says that there are others.
+async function fetchBuckets(from, step) {
+  const select = (filter) => `SELECT extract(epoch FROM time_bucket('${step} s', ts, timestamptz 'epoch')), ${["avg", "min", "max"].map((f) => `${f}(value) ${filter}`)} ${from}`;
+  const rows = await rowsOf(`${select("")} GROUP BY 1 ORDER BY 1`);
+  const spoiled = rows.filter((row) => row.some((text) => text !== null && toPoint(text) === null)).map(([at]) => Number(at));
+  if (!spoiled.length) return { rows, undrawn: false };
+  // A test of values reads single readings, so it covers only the time that needs it.
+  const finite = await rowsOf(`${select("FILTER (WHERE abs(value) < 'Infinity')")} AND ts >= to_timestamp(${spoiled[0]}) AND ts < to_timestamp(${spoiled.at(-1) + step}) GROUP BY 1`);
+  const mended = new Map(finite.map((row) => [row[0], row]));
+  return { rows: rows.map((row) => mended.get(row[0]) ?? row), undrawn: true };
+}
 
 // An address has the end of its window as a date and time in UTC, and none while it follows the present.
 const toUntil = (seconds) => new Date(Math.ceil(seconds) * 1000).toISOString().slice(0, 19);
@@ -34,23 +54,27 @@ class Plot {
 
   async refresh(source, [length, step], until) {
     const from = (kind) => `${source.from(kind)} AND sensor = ${literal(this.sensor)}${until === null ? "" : ` AND ts <= to_timestamp(${until})`}`;
-    const [[now, newest]] = await rowsOf(`SELECT extract(epoch FROM now()), extract(epoch FROM max(ts)) ${from("number")}`);
+    const [[now, newest]] = await rowsOf(`SELECT extract(epoch FROM now()), extract(epoch FROM greatest(${source.kinds.map((kind) => `(SELECT max(ts) ${from(kind)})`)}))`);
     const silent = until === null && newest !== null && newest < now - length;
     const end = this.end = until ?? Number(silent ? newest : Math.max(now, newest));
-    const [rows, texts] = await Promise.all([
-      newest === null ? [] : rowsOf(`SELECT extract(epoch FROM time_bucket('${step} s', ts, timestamptz 'epoch')), avg(value), min(value), max(value)
-        ${from("number")} AND ts >= to_timestamp(${Math.floor((end - length) / step) * step}) GROUP BY 1 ORDER BY 1`),
-      source.kinds.includes("text") ? rowsOf(`SELECT ts, left(value, 1000) ${from("text")} ORDER BY ts DESC LIMIT ${LISTED_TEXTS}`) : [],
+    const start = Math.floor((end - length) / step) * step;
+    const [{ rows, undrawn }, texts] = await Promise.all([
+      fetchBuckets(`${from("number")} AND ts >= to_timestamp(${start})`, step),
+      source.kinds.includes("text") ? rowsOf(`SELECT ts, ${shortened("value", 1000)} ${from("text")} AND ts >= to_timestamp(${end - length}) ORDER BY ts DESC LIMIT ${LISTED_TEXTS + 1}`) : [],
     ]);
-    Object.assign(this.note, { className: "", textContent: silent ? `Nothing newer than ${formatDate(end)} UTC` : "" });
-    showTable(this.texts, ["Time", "Text"], texts, rows.length ? "" : until === null ? "This device has no such sensor." : "It has no readings in this time.");
+    const notes = [
+      silent && `Nothing newer than ${formatDate(end)} UTC.`,
+      undrawn && "Readings that are NaN or infinite are not drawn.",
+      texts.length > LISTED_TEXTS && `Only the newest ${LISTED_TEXTS} texts are listed.`,
+    ];
+    Object.assign(this.note, { className: "", textContent: notes.filter(Boolean).join(" ") });
+    showTable(this.texts, ["Time", "Text"], texts.slice(0, LISTED_TEXTS), rows.length ? "" : until === null ? "This device has no such sensor." : "It has no readings in this time.");
     this.body.hidden = !rows.length;
     this.box.dataset.points = rows.length;
     if (!rows.length) return;
-    const describe = (n) => (n === null || n === undefined ? "" : String(Number(n.toPrecision(7))));
-    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe, band: true, onSelect: this.onSelect });
+    this.chart ??= lineChart(this.body, ["mean", "least", "greatest"], { fromZero: false, describe: (n) => String(n ?? ""), band: true, step, onSelect: (...times) => this.onSelect(...times, this.end) });
     this.chart.setData(rows[0].map((_, i) => rows.map((row) => toPoint(row[i]))));
-    this.chart.setScale("x", { min: end - length, max: end });
+    this.chart.setScale("x", { min: start, max: end });
   }
 
   remove() {
@@ -64,14 +88,14 @@ export class DeviceView {
   refreshIfDue = repeater(EVERY_MS, () => this.refresh());
 
   constructor() {
-    byID("window").append(...Object.keys(WINDOWS).map((name) => new Option(name)));
     byID("window").addEventListener("change", ({ target }) => this.go({ span: target.value }));
     byID("until").addEventListener("change", ({ target }) => this.go({ until: target.value || null }));
     byID("live").addEventListener("click", () => this.go({ until: null }));
     for (const [id, share] of [["earlier", -0.5], ["later", 0.5]]) {
       byID(id).addEventListener("click", () => {
-        const end = fromUntil(this.place.until) ?? [...this.plots.values()][0]?.end ?? Date.now() / 1000;
-        this.go({ until: toUntil(end + share * WINDOWS[byID("window").value][0]) });
+        const ends = [...this.plots.values()].map((plot) => plot.end).filter(Number.isFinite);
+        const end = fromUntil(this.place.until) ?? (ends.length ? Math.max(...ends) : Date.now() / 1000);
+        this.go({ until: toUntil(end + share * windowOf(byID("window").value)[0]) });
       });
     }
     onTyping(byID("sensor-filter"), () => this.refresh());
@@ -81,10 +105,11 @@ export class DeviceView {
     location.hash = addressOf({ ...this.place, ...changes });
   }
 
-  // zoom shows the shortest window that holds a stretch of time, around its middle.
-  zoom(from, to) {
-    const [span, [length]] = Object.entries(WINDOWS).find(([, [each]]) => each >= Math.floor(to - from));
-    this.go({ span, until: toUntil((from + to + length) / 2) });
+  // zoom shows a stretch of time, and nothing after end. It takes a window that has a name, if one is closer and not much longer.
+  zoom(from, to, end) {
+    const wanted = Math.max(Math.ceil(to) - Math.floor(from), SHORTEST_WINDOW), [shown] = windowOf(byID("window").value);
+    const [span, [length]] = Object.entries(WINDOWS).find(([, [each]]) => each >= wanted && each <= 2 * wanted && each < shown) ?? [`${wanted} seconds`, [wanted]];
+    this.go({ span, until: toUntil(Math.min(end, Math.ceil(to) + Math.floor((length - wanted) / 2))) });
   }
 
   // show takes no source if no device is chosen.
@@ -92,7 +117,8 @@ export class DeviceView {
     Object.assign(this, { source, place });
     byID("device").hidden = !source;
     byID("device-name").textContent = place.path.join(" / ");
-    byID("window").value = Object.hasOwn(WINDOWS, place.span) ? place.span : USUAL_WINDOW;
+    const span = windowOf(place.span) ? place.span : USUAL_WINDOW;
+    byID("window").replaceChildren(...[...new Set([...Object.keys(WINDOWS), span])].map((name) => new Option(name, name, false, name === span)));
     if (byID("until").value !== (place.until ?? "")) byID("until").value = place.until ?? "";
     byID("later").disabled = byID("live").disabled = fromUntil(place.until) === null;
     // Nothing of another device or window stays, even from an answer that is still on its way.
@@ -112,24 +138,24 @@ export class DeviceView {
     const problemIn = (id) => ({ message }) => byID(id).replaceChildren(element("p", message, "problem"));
     await Promise.all([
       whileShown(this.fetchSensors(source), (rows) => this.showSensors(rows), problemIn("sensors")),
-      whileShown(resultOf(`SELECT * FROM public.work_orders WHERE ${source.where} ORDER BY 4 DESC LIMIT ${MAX_TABLE_ROWS}`),
-        ({ names, rows }) => showTable(byID("orders"), names.slice(3), rows.map((row) => row.slice(3))), problemIn("orders")),
+      whileShown(resultOf(`SELECT *, count(*) OVER () FROM public.work_orders WHERE ${source.where} ORDER BY 4 DESC LIMIT ${MAX_TABLE_ROWS}`),
+        ({ names, rows }) => showTable(byID("orders"), names.slice(3, -1), rows.map((row) => row.slice(3, -1)), "None.", "", rows[0]?.at(-1)), problemIn("orders")),
       whileShown(resultOf(`SELECT * FROM public.equipment WHERE ${source.where}`), ({ names, rows: [row = []] }) => {
         byID("device-about").textContent = row.map((value, i) => i >= 3 && value !== null && `${names[i]}: ${value}`).filter(Boolean).join(", ");
       }, () => {}), // A cluster need not have that table.
       ...place.plotted.map((sensor) => {
-        if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor, (from, to) => this.zoom(from, to))).get(sensor).box);
+        if (!this.plots.has(sensor)) byID("plots").append(this.plots.set(sensor, new Plot(sensor, (...times) => this.zoom(...times))).get(sensor).box);
         const plot = this.plots.get(sensor);
-        return plot.refresh(source, WINDOWS[byID("window").value], fromUntil(place.until)).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
+        return plot.refresh(source, windowOf(byID("window").value), fromUntil(place.until)).catch(({ message }) => Object.assign(plot.note, { textContent: message, className: "problem" }));
       }),
     ]);
   }
 
   fetchSensors(source) {
     const wanted = contains("sensor", byID("sensor-filter").value.trim());
-    const parts = source.kinds.map((kind) => `(SELECT DISTINCT ON (sensor) sensor, left(value::text, 100), extract(epoch FROM now() - ts)
+    const parts = source.kinds.map((kind) => `(SELECT DISTINCT ON (sensor) sensor, ${shortened("value", 100)}, extract(epoch FROM now() - ts)
       ${source.from(kind)} AND ${wanted} ORDER BY sensor, ts DESC)`);
-    return rowsOf(`SELECT * FROM (${parts.join(" UNION ALL ")}) AS each_kind ORDER BY 1 LIMIT ${10 * MAX_TABLE_ROWS}`);
+    return rowsOf(`SELECT *, count(*) OVER () FROM (${parts.join(" UNION ALL ")}) AS each_kind ORDER BY 1 LIMIT ${MAX_TABLE_ROWS}`);
   }
 
   showSensors(rows) {
@@ -139,6 +165,6 @@ export class DeviceView {
       const plotted = on ? place.plotted.filter((other) => other !== sensor) : [...place.plotted, sensor];
       return link(`${on ? "☑" : "☐"} ${sensor}`, addressOf({ ...place, plotted }));
     };
-    showTable(byID("sensors"), ["Click a sensor to plot it", "Newest", "Age"], rows.map(([sensor, value, age]) => [toggle(sensor), value, formatAge(age)]), "None.", location.hash);
+    showTable(byID("sensors"), ["Click a sensor to plot it", "Newest", "Age"], rows.map(([sensor, value, age]) => [toggle(sensor), value, formatAge(age)]), "None.", location.hash, rows[0]?.at(-1));
   }
 }

@@ -19,6 +19,12 @@ export class HeatMap {
 
   constructor(canvas, detail) {
     this.canvas = canvas;
+    // It has no size while another page is shown.
+    new ResizeObserver(() => {
+      if (!this.ranges) return;
+      this.layOut(this.to, this.ranges);
+      this.draw();
+    }).observe(canvas);
     canvas.addEventListener("mousemove", (move) => { detail.textContent = this.describe(move.offsetX, move.offsetY); });
     canvas.addEventListener("click", ({ offsetX, offsetY }) => {
       const span = this.cellAt(offsetX, offsetY)?.span ?? this.ranges?.findLast(({ start, end }) => start >= FIRST_DEVICE && this.y(start) <= offsetY && offsetY < this.y(end));
@@ -37,7 +43,7 @@ export class HeatMap {
     }
     this.step = overview.heatStep;
     // What this page has fetched while every node answered stays complete.
-    if (!(overview.heatCompleteFrom <= this.fetchedUntil)) this.gaps.push([this.fetchedUntil ?? 0, overview.heatCompleteFrom]);
+    if (!(overview.completeFrom <= this.fetchedUntil)) this.gaps.push([this.fetchedUntil ?? 0, overview.completeFrom]);
     this.gaps = this.gaps.filter(([, to]) => to > now - LONGEST_SECONDS);
     this.fetchedUntil = now;
     this.layOut(now, (overview.ranges ?? []).map((i) => spans[i]));

@@ -1,6 +1,6 @@
 // Rejected readings: how many there are for each reason, and the newest that match a filter.
 
-import { contains, identifier, literal, onTyping, repeater, rowsOf } from "./sql.js";
+import { contains, identifier, literal, onTyping, repeater, rowsOf, shortened } from "./sql.js";
 import { MAX_TABLE_ROWS, formatNumber, showTable } from "./widgets.js";
 
 const EVERY_MS = 15_000;
@@ -34,7 +34,7 @@ async function fetchRejected(filter) {
     const latest = `ORDER BY 1 DESC LIMIT ${MAX_TABLE_ROWS}`;
     const [reasons, rows] = await Promise.all([
       union((table) => `SELECT reason, count(*) ${matching(table)} GROUP BY 1 ORDER BY 2 DESC LIMIT ${MAX_REASONS}`),
-      `SELECT * FROM (${union((table) => `SELECT received_at, ${literal(table)} AS kept_in, reason, plant, line, device, sensor, ts, left(value::text, 1000)
+      `SELECT * FROM (${union((table) => `SELECT received_at, ${literal(table)} AS kept_in, reason, plant, line, device, sensor, ts, ${shortened("value", 1000)}
         ${matching(table)} ${latest}`)}) AS each_table ${latest}`,
     ].map(rowsOf));
     for (const [reason, count] of reasons) counts.set(reason, (counts.get(reason) ?? 0) + Number(count));

@@ -1,7 +1,8 @@
 // The SQL box, which charts a result whose first column is a time. It runs one text at a time.
 
 import { Refusal, runSQL } from "./api.js";
-import { element, lineChart, showTable } from "./widgets.js";
+import { lineChart, toPoint } from "./chart.js";
+import { element, showTable } from "./widgets.js";
 
 const MAX_SERIES = 16;
 const MAX_KEPT_LENGTH = 1 << 20;
@@ -66,21 +67,16 @@ function showOutcome(parent, outcome, number) {
   showTable(table, outcome.columns.map(({ name }) => name), outcome.rows ?? [], null);
 }
 
-// toPoint leaves out what cannot be drawn.
-function toPoint(text) {
-  if (text === undefined) return undefined;
-  return text !== null && Number.isFinite(Number(text)) ? Number(text) : null;
-}
-
-function draw(parent, { series, times, overwritten }) {
+function draw(parent, { series, times, overwritten, undrawn }) {
   if (!series.length) return undefined;
   const shown = series.slice(0, MAX_SERIES);
   const describe = (_n, i, at) => shown[i].points.get(times[at]) ?? "";
   const chart = lineChart(parent, shown.map(({ label }) => label), { fromZero: false, describe });
-  // A line is broken at a NULL, and runs on past a time for which it has no row.
-  chart.setData([times, ...shown.map(({ points }) => times.map((at) => toPoint(points.get(at))))]);
+  // A line is broken at a NULL, but not at a time that only other series have.
+  chart.setData([times, ...shown.map(({ points }) => times.map((at) => (points.has(at) ? toPoint(points.get(at)) : undefined)))]);
   if (series.length > shown.length) parent.append(element("p", `Only the first ${MAX_SERIES} of ${series.length} series are drawn.`, "empty"));
   if (overwritten) parent.append(element("p", "Some rows share a series and a time, and only the last of them is drawn.", "empty"));
+  if (undrawn) parent.append(element("p", "Some rows are not drawn, since a value is NaN or infinite, or a time has no place on the axis.", "empty"));
   return chart;
 }
 
@@ -96,19 +92,21 @@ function holdsTimes(columns, rows) {
 // parseTime reads a time with no offset as UTC. It gives NaN for what has no date of the common era.
 function parseTime(text, category) {
   if (category === "N") return Number(text);
-  const [, date, time = "00:00:00", hours = "+00", minutes = ":00"] = /^(\d{4}-\d\d-\d\d)(?: ([\d:.]+)([+-]\d\d)?(:\d\d)?)?$/.exec(text) ?? [];
-  return date ? Date.parse(`${date}T${time}${hours}${minutes}`) / 1000 : NaN;
+  const [, date, time = "00:00:00", fraction = 0, hours = "+00", minutes = ":00"] = /^(\d{4}-\d\d-\d\d)(?: ([\d:]+)(\.\d+)?([+-]\d\d)?(:\d\d)?)?$/.exec(text) ?? [];
+  return date ? Date.parse(`${date}T${time}${hours}${minutes}`) / 1000 + Number(fraction) : NaN;
 }
 
 // pivot makes a series of each number column, for each value of the text columns.
 function pivot(columns, rows) {
   const series = new Map(), times = new Set();
-  let overwritten = false;
+  let overwritten = false, undrawn = false;
   if (!holdsTimes(columns, rows)) return { series: [] };
   const names = columns.map(({ name }, i) => (columns.filter((other) => other.name === name).length > 1 ? `${name} (column ${i + 1})` : name));
   for (const row of rows) {
     const at = parseTime(row[0], columns[0].category);
-    if (row[0] === null || Number.isNaN(at)) continue;
+    const timeless = row[0] === null || Number.isNaN(at);
+    undrawn ||= timeless;
+    if (timeless) continue;
     times.add(at);
     const labels = row.filter((_, i) => i > 0 && columns[i].category === "S");
     columns.forEach(({ category }, i) => {
@@ -117,8 +115,9 @@ function pivot(columns, rows) {
       if (!series.has(key)) series.set(key, { label: [...labels, names[i]].join(" "), points: new Map() });
       const { points } = series.get(key);
       overwritten ||= points.has(at);
+      undrawn ||= row[i] !== null && toPoint(row[i]) === null;
       points.set(at, row[i]);
     });
   }
-  return { series: [...series.values()], times: [...times].sort((a, b) => a - b), overwritten };
+  return { series: [...series.values()], times: [...times].sort((a, b) => a - b), overwritten, undrawn };
 }

@@ -1,0 +1,102 @@
+// Line charts. A chart shows no value that its data lacks, and hides none that it has.
+
+import { formatNumber, formatTime } from "./widgets.js";
+
+const COLOURS = ["#0b6e99", "#d9730d", "#4d8b31", "#ad1a72", "#6940a5", "#937264", "#0f7b6c", "#e03e3e",
+  "#1c2430", "#c9a400", "#56b4e9", "#f08fc0", "#8fce4b", "#1f3fd1", "#6b1f00", "#9aa3ad"];
+// A series is silent when it has no value for this many of its usual intervals.
+const SILENT_INTERVALS = 5;
+// A stretch of line that is narrower than a dot is drawn as dots.
+const DOT_PIXELS = 5;
+// This is uPlot's number for that kind of scale.
+const ARCSINH = 4;
+
+const formatRate = (n) => (n === null || n === undefined ? "" : formatNumber(n));
+// formatTick drops only the error of adding up an axis's steps.
+const formatTick = (n) => (n === null ? "" : String(Number(n.toPrecision(15))));
+
+// toPoint gives null for what cannot be drawn.
+export const toPoint = (text) => (text !== null && Number.isFinite(Number(text)) ? Number(text) : null);
+
+function formatInstant(seconds) {
+  const whole = Math.floor(seconds), micros = String(Math.round((seconds - whole) * 1e6)).padStart(6, "0");
+  return new Date(whole * 1000).toISOString().replace("000Z", `${micros.replace(/000$/, "")}Z`);
+}
+
+// stretchesOf lists the positions in each stretch of a series that a line may join. A null or a silence ends one.
+// A series of two values has no usual interval but step.
+function stretchesOf(times, values, step) {
+  const present = [...values.keys()].filter((i) => values[i] !== undefined);
+  const intervals = present.slice(1).map((i, nth) => times[i] - times[present[nth]]).sort((a, b) => a - b);
+  const longest = SILENT_INTERVALS * (intervals.length > 1 ? intervals[(intervals.length - 1) >> 1] : step);
+  const stretches = [];
+  present.forEach((i, nth) => {
+    if (values[i] === null) return;
+    const before = present[nth - 1];
+    if (nth === 0 || values[before] === null || times[i] - times[before] > longest) stretches.push([]);
+    stretches.at(-1).push(i);
+  });
+  return stretches;
+}
+
+// brokenLine returns the options that leave a series' silences blank, and give its lone values dots.
+function brokenLine(colour, step) {
+  const stretches = (chart, series) => stretchesOf(chart.data[0], chart.data[series], step);
+  const x = (chart, i) => Math.round(chart.valToPos(chart.data[0][i], "x", true));
+  return {
+    stroke: colour,
+    // A gap spares the pixels at its ends, where there may be a spike.
+    gaps: (chart, series) => stretches(chart, series).flatMap((stretch, nth, all) => (nth ? [[x(chart, all[nth - 1].at(-1)) + 1, x(chart, stretch[0]) - 1]] : []))
+      .filter(([from, to]) => from < to),
+    points: {
+      size: DOT_PIXELS,
+      fill: colour,
+      filter: (chart, series, showsAll) => (showsAll ? null
+        : stretches(chart, series).filter((stretch) => x(chart, stretch.at(-1)) - x(chart, stretch[0]) < DOT_PIXELS).flat()),
+    },
+  };
+}
+
+const DAY_SECONDS = 24 * 3600;
+
+// timeLabels names the ticks of a time axis, by their date where they fall on midnight.
+function timeLabels(_chart, ticks, _axis, _space, step) {
+  const date = step < 30 * DAY_SECONDS ? { day: "numeric", month: "short" } : { month: "short", year: "numeric" };
+  return ticks.map((tick) => {
+    const time = formatTime(tick);
+    if (step >= DAY_SECONDS || time === "00:00:00") return new Date(tick * 1000).toLocaleDateString("en-GB", { ...date, timeZone: "UTC" });
+    return step < 60 ? time : time.slice(0, 5);
+  });
+}
+
+// lineChart draws series against time. With twoScales, the second has its own axis. With band, the second and third bound an area. describe
+// gives the text of a series' value at a position. onSelect takes the times between which the user has dragged.
+// step is the length of the buckets, if the values are of such. A logarithmic chart still has room for 0.
+export function lineChart(parent, labels, { twoScales = false, fromZero = true, band = false, step = 0, logarithmic = false, describe = formatRate, onSelect } = {}) {
+  const width = (_chart, ticks) => Math.max(60, 20 + 8 * Math.max(0, ...(ticks ?? []).map(({ length }) => length)));
+  const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
+  const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1], ...(logarithmic && { distr: ARCSINH }) } : {};
+  const axis = (i) => ({ scale: scaleOf(i), size: width, values: (_chart, ticks) => ticks.map(formatTick), ...(twoScales && { stroke: COLOURS[i] }) });
+  const size = () => ({ width: parent.clientWidth, height: 170 });
+  const chart = new uPlot({
+    ...size(),
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
+    series: [
+      { label: "Time (UTC)", value: (_chart, seconds) => (seconds === null ? "" : formatInstant(seconds)) },
+      ...labels.map((label, i) => ({ label, ...brokenLine(COLOURS[band ? 0 : i], step), ...(band && i > 0 && { width: 0.3 }), scale: scaleOf(i), value: (_chart, n, _series, at) => describe(n, i, at) })),
+    ],
+    bands: band ? [{ series: [3, 2], fill: `${COLOURS[0]}33` }] : [],
+    // Each series is read at the time that the legend names, and not at the nearest one at which it has a value.
+    cursor: { dataIdx: (_chart, _series, at) => at, ...(onSelect && { drag: { setScale: false, dist: 5 } }) },
+    ...(onSelect && {
+      hooks: { setSelect: [(self) => self.select.width > 0 && onSelect(self.posToVal(self.select.left, "x"), self.posToVal(self.select.left + self.select.width, "x"))] },
+    }),
+    // One point gets a minute around it.
+    scales: { x: { range: (self, min, max) => (self.data[0].length === 1 && !band ? [self.data[0][0] - 30, self.data[0][0] + 30] : [min, max]) }, y: scale, right: scale },
+    axes: [{ values: timeLabels, space: 80 }, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
+  }, [[], ...labels.map(() => [])], parent);
+  const resizing = new ResizeObserver(() => chart.setSize(size()));
+  resizing.observe(parent);
+  chart.hooks.destroy = [() => resizing.disconnect()];
+  return chart;
+}
