@@ -13,3 +13,5 @@
 **Tests.** `TestARevivedRangeFreezesAgainWhatItHadMissed`, `TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts`.
 
 **Cost.** Freeing a table with roll-ups starts 5 s later, and waits on a node while any of its replicas is behind or has no majority. A small file keeps the duty to mend through a restart, from cluster version 6 on. Where a table has several roll-ups and a bucket was partly freed, its rest is not mended, since it could be counted twice.
+
+**A bug of the fix.** At first nothing was freed on real nodes, since a range that is seldom read closes only on demand. The node now asks for that (`TestFrozenReadingsAreFreedInAClusterThatNobodyReads`).

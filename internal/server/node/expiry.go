@@ -61,12 +61,7 @@ func newExpirer(node topology.NodeID) *expirer {
 func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeStatus) error {
 	err := n.advanceFreed(ctx)
 	current := n.meta.Catalog()
-	if len(n.revived.list()) == 0 {
-		err = errors.Join(err, e.frozen.follow(current, ranges, func() (topology.Stamp, error) {
-			snapshot, err := n.router.Snapshot(ctx)
-			return snapshot.Stamp, err
-		}))
-	}
+	err = errors.Join(err, n.followFreezing(ctx, &e.frozen, current, ranges))
 	kept, _ := n.keptSnapshots()
 	e.room = math.MaxInt64
 	if len(current.Retentions) > 0 {

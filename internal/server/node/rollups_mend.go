@@ -74,9 +74,31 @@ type frozenHere struct {
 	stamp   topology.Stamp
 }
 
+// followFreezing moves f on, unless a revived range may lack parts.
+func (n *Node) followFreezing(ctx context.Context, f *frozenHere, current *catalog.Catalog, ranges []replica.RangeStatus) error {
+	if len(n.revived.list()) > 0 {
+		return nil
+	}
+	err := f.follow(current, ranges, func() (topology.Stamp, error) {
+		snapshot, err := n.router.Snapshot(ctx)
+		return snapshot.Stamp, err
+	})
+	for _, r := range ranges {
+		// A range that nobody reads closes only on demand.
+		if f.awaited != nil && f.lags(r) {
+			n.host.AwaitClosed(r.Range.ID, f.stamp, func() {})
+		}
+	}
+	return err
+}
+
+func (f *frozenHere) lags(r replica.RangeStatus) bool {
+	return r.Range.ID != topology.MetaRange && r.Closed < f.stamp
+}
+
 // follow takes the newest catalog and the node's replicas. now reads the clock.
 func (f *frozenHere) follow(current *catalog.Catalog, ranges []replica.RangeStatus, now func() (topology.Stamp, error)) (err error) {
-	if f.awaited != nil && !slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return r.Range.ID != topology.MetaRange && r.Closed < f.stamp }) {
+	if f.awaited != nil && !slices.ContainsFunc(ranges, f.lags) {
 		f.reached, f.awaited = f.awaited, nil
 	}
 	if f.awaited == nil && len(current.Freezes) > 0 && (f.reached == nil || !maps.Equal(current.Freezes, f.reached.Freezes)) {

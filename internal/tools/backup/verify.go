@@ -70,7 +70,7 @@ type watchedReader struct {
 
 func (w *watchedReader) Read(data []byte) (int, error) {
 	n, err := w.Reader.Read(data)
-	if err != nil && err != io.EOF && !durable.IsFailing(err) { //nolint:errorlint // A download that has failed may wrap it.
+	if err != nil && err != io.EOF && !durable.IsFailing(err) {
 		w.failure = err
 	}
 	return n, err
