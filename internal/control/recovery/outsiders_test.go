@@ -10,7 +10,6 @@ import (
 
 	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
-	"shoal/internal/system/fault"
 )
 
 // joinUnheard returns a cluster in which node 4 joined while node 3 was down. Only node 3 is up.
@@ -113,14 +112,12 @@ func TestARestoreOfEveryNodeShutsOutThoseThatJoinedLater(t *testing.T) {
 // This is a known issue, so the test is expected to fail. To the lost nodes, the survivor is only down.
 func TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
 	c := start(t, 3)
-	setLost := func(plan fault.Plan) {
-		c.SetFaults(0, plan)
-		c.SetFaults(1, plan)
-	}
-	setLost(fault.Plan{Isolate: true})
+	// Nodes that were only isolated could still hear of the recovery in a handshake.
+	c.Crash(0, 1)
 	c.recover(2, 1, 2)
 	c.Crash(2)
-	setLost(fault.Plan{})
+	c.Restart(0)
+	c.Restart(1)
 	c.Eventually(func(ctx context.Context) (err error) {
 		if c.Node(0).Err() == nil {
 			_, err = c.Connect(0).Exec(ctx, insertOrder)
