@@ -278,6 +278,10 @@ func (r *run) sendAs(ctx context.Context, what string, n *node, token, body stri
 		r.violate("undocumented", "%s on node %d at %v has no Retry-After: %v", what, n.ID, r.now(), err)
 	}
 	r.judgeReply(what, n, pauses, asked, outcome, err)
+	if resp.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(text), "no table is named") {
+		// That is an answer and no outage, so callers judge it as they do any line that is turned away.
+		return http.StatusBadRequest, text, err
+	}
 	return resp.StatusCode, text, err
 }
 

@@ -2,11 +2,13 @@ package torture
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -126,14 +128,38 @@ func (n *node) post(ctx context.Context, body string) error {
 	return n.postWith(ctx, n.arena.clients, body)
 }
 
+// postWith returns a missing table as a statement's error, since that 503 is an answer and must not pass for an outage.
 func (n *node) postWith(ctx context.Context, clients *client.Cluster, body string) error {
-	err := n.timed(ctx, "a post of readings", func(ctx context.Context) error {
-		return clients.Post(ctx, n.index, []byte(body), false)
+	return n.timed(ctx, "a post of readings", func(ctx context.Context) error {
+		err := clients.Post(ctx, n.index, []byte(body), false)
+		reply, ok := errors.AsType[*client.StatusError](err)
+		if !ok || reply.Status != http.StatusServiceUnavailable {
+			return err
+		}
+		if reply.RetryAfter == "" {
+			n.arena.violated("%v answered 503 without Retry-After", n)
+		}
+		if !strings.Contains(reply.Body, noTableNamed) {
+			return err
+		}
+		if !waitsForItsTable(body, reply.Body) {
+			n.arena.violated("%v answered %s to: %.200s", n, reply.Body, body)
+		}
+		return &pgconn.PgError{Code: pgerrcode.UndefinedTable, Message: reply.Error()}
 	})
-	if reply, ok := errors.AsType[*client.StatusError](err); ok && reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == "" {
-		n.arena.violated("%v answered 503 without Retry-After", n)
+}
+
+const noTableNamed = "no table is named "
+
+// waitsForItsTable reports whether a reply names a post's table as missing, defers all its lines and has saved nothing.
+func waitsForItsTable(post, reply string) bool {
+	var outcome struct {
+		Saved, Rejected, Deferred int
+		Cause                     string `json:"deferred_for"`
 	}
-	return err
+	table, _, _ := strings.Cut(post, ",")
+	return json.Unmarshal([]byte(reply), &outcome) == nil && outcome.Saved+outcome.Rejected == 0 &&
+		outcome.Deferred == len(slices.Collect(strings.Lines(post))) && strings.HasPrefix(outcome.Cause, noTableNamed+strconv.Quote(table))
 }
 
 func status(err error) int {

@@ -132,7 +132,7 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.post(ctx, s.clients, line(1), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[1]]")
 	s.run(ctx, "DROP TABLE @", noRows)
-	s.post(ctx, s.clients, line(0), badRequest)
+	s.post(ctx, s.clients, line(0), noSuchTable)
 	s.run(ctx, "CREATE TABLE @ "+likeReadings, noRows)
 	s.post(ctx, s.clients, line(2), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[2]]")
