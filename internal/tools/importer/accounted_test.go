@@ -147,12 +147,23 @@ func TestRowsAboveTheHeaderAreNotTakenForTitles(t *testing.T) {
 		reading{"2024-07-01 10:00,Pump 1\ntime,v\n2024-07-01 10:01,1\n", "v=1", nil},
 		reading{"Exported,2024-07-01 10:00\ntag,time,value\nv,2024-07-01 10:01,1\n", "v=1", nil},
 	)
-	cluster := start(t, "CREATE TABLE parts (name text, price float8)")
-	for above, isTitle := range map[string]bool{"bolt,1.5": false, "Prices,": true, "Exported,2024-07-01": true} {
-		for _, line := range []int{0, 2} {
-			report, err := load(t, cluster, above+"\nname,price\nnut,2\n", importer.Options{Table: "parts", HeaderLine: line})
-			if isClean(report, err) != (isTitle || line > 0) || err != nil && !strings.Contains(err.Error(), "--header-line 2") {
-				t.Errorf("%q with the header's line %d: %+v, %v", above, line, report, err)
+	cluster := start(t, "CREATE TABLE parts (name text, price float8, note text); CREATE TABLE priced (name text, price float8 NOT NULL)")
+	const below = "\nname,price\nnut,2\n"
+	for _, c := range []struct {
+		table, file string
+		isTitle     bool
+	}{
+		{"parts", "bolt,1.5" + below, false}, {"parts", "bolt,1.5\n" + below, false}, {"parts", "bolt," + below, false}, {"parts", "Prices,\n,\nbolt," + below, false},
+		{"parts", "bolt\nname\nnut\n", false}, {"parts", "bolt,1.5\nname,price,note\nnut,2,x\n", false}, {"parts", "bolt,1.5,\nname,price,note\nnut,2,x\n", false},
+		{"parts", "Prices" + below, true}, {"parts", "Prices,\n," + below, true}, {"parts", "Exported,2024-07-01" + below, true}, {"priced", "Prices," + below, true},
+		{"parts", "Parts\n\nname\nnut\n", true},
+	} {
+		header := strings.Count(c.file, "\n") - 1
+		for _, line := range []int{0, header} {
+			report, err := load(t, cluster, c.file, importer.Options{Table: c.table, HeaderLine: line})
+			if isClean(report, err) != (c.isTitle || line > 0) || err != nil && !strings.Contains(err.Error(), fmt.Sprint("--header-line ", header)) ||
+				strings.Contains(fmt.Sprint(report.Notes), "for titles") != (c.isTitle && line == 0) {
+				t.Errorf("%q with the header's line %d: %+v, %v", c.file, line, report, err)
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func (l *layout) agreeOnUses() error {
 
 // agreeOnKind fails if a sensor has words in one file and numbers in another.
 func (d *readingsDecoder) agreeOnKind(to *reading) error {
-	if d.allText || d.Mixed == "split" || to.Reject != "" {
+	if d.allText || d.Mixed == "split" || to.Reject != "" || to.mayBeGap {
 		return nil
 	} else if isText, isKnown := d.isText[to.sensor]; isKnown && isText == to.IsText {
 		return nil

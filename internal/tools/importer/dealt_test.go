@@ -141,3 +141,11 @@ func TestFilesThatEachShowTheirOwnDialectLoadTogether(t *testing.T) {
 		t.Errorf("got %+v, %v", report, err)
 	}
 }
+
+func TestRowsOfTheRepeatedHourThatFitBothDirectionsAreRefused(t *testing.T) {
+	const rows = "time,v\n2024-10-27 02:30,1\n2024-10-27 02:45,2\n2024-10-27 02:00,3\n"
+	expect(t, " HH24:MI",
+		reading{rows, "!--repeated-hour", inZone("Europe/Berlin")},
+		reading{rows + "2024-10-27 02:15,4\n", "v 00:30=1; v 00:45=2; v 01:00=3; v 01:15=4", inZone("Europe/Berlin")},
+	)
+}

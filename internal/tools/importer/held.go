@@ -26,6 +26,8 @@ type reading struct {
 	when   moment
 	number float64
 	backend.Detail
+	// mayBeGap says that it counts only if its sensor turns out to have words.
+	mayBeGap bool
 }
 
 // record is a reading's time and value, which is the reason to reject it, a separator, and the text or the number.
@@ -45,6 +47,9 @@ func (b *block) addReading(r *reading) {
 	if r.Status {
 		kind = statusesKind
 	}
+	if r.mayBeGap {
+		b.data = append(b.data, gapMark...)
+	}
 	b.data = append(append(append(b.data, kind...), r.table...), separator...)
 	for _, name := range r.sensor {
 		b.data = append(append(b.data, name...), separator...)
@@ -63,6 +68,9 @@ type series struct {
 	key     string
 	spooled [][2]int64
 	data    []byte
+	// hasSound says that some reading had no reason to be rejected. gapWords counts the texts of a series under gapMark.
+	hasSound bool
+	gapWords map[string]int
 	// hours holds the readings whose times only their order can settle.
 	hours []*repeatedHour
 	// file is the number of the last that had a reading. Its times are in seen, and its hours start at firstHour.
@@ -82,7 +90,9 @@ func (im *Importer) hold(b *block) (err error) {
 		if key := b.data[start:r.keyEnd]; s.next == nil || s.next.key != string(key) {
 			if s.next = im.series[string(key)]; s.next == nil {
 				s.next = &series{key: string(key)}
-				im.series[s.next.key] = s.next
+				if im.series[s.next.key] = s.next; key[0] == gapMark[0] {
+					s.next.gapWords = map[string]int{}
+				}
 			}
 		}
 		s = s.next
@@ -149,11 +159,14 @@ func (s *series) add(file int, when moment, value []byte) {
 	case own != nil:
 		own.readings, own.isScattered = append(own.readings, record{when.at, string(value)}), own.after.count > 0
 	case when.repeat != 0:
-		s.hours = append(s.hours, &repeatedHour{repeat: when.repeat, before: s.seen, readings: []record{{when.at, string(value)}}})
+		s.hours = append(s.hours, &repeatedHour{file: file, repeat: when.repeat, before: s.seen, readings: []record{{when.at, string(value)}}})
 	default:
 		s.data = append(binary.AppendUvarint(binary.LittleEndian.AppendUint64(s.data, uint64(when.at)), uint64(len(value))), value...)
 	}
 	s.seen.add(when.at)
+	if s.hasSound = s.hasSound || value[0] == separator[0]; s.gapWords != nil {
+		s.gapWords[string(value[len(separator):])]++
+	}
 	s.last, s.isUnordered = when.at, s.isUnordered || when.at < s.last || when.repeat != 0
 }
 

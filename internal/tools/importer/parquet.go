@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"regexp"
 	"slices"
 	"unicode"
 
@@ -89,4 +90,12 @@ func (s *sheet) isParquet() bool { return s.kinds != nil }
 // isOfKind reports whether a column, which may be -1, is one of Parquet with a type of some kind.
 func (s *sheet) isOfKind(column int, kind parquetcsv.Kind) bool {
 	return column >= 0 && column < len(s.kinds) && s.kinds[column] == kind
+}
+
+// codeShape matches what reads as a number, but is written as a batch or a part is named: 007, 12E3 or 0x1p4.
+var codeShape = regexp.MustCompile(`^(0\d+|\d+[eE]\d+|0[xX].+)$`)
+
+// mayBeCode reports whether a cell is a string of Parquet that would lose its meaning as a number, if it is a name.
+func (s *sheet) mayBeCode(r *row, column int) bool {
+	return s.isOfKind(column, parquetcsv.Other) && codeShape.MatchString(r.cell(column)) && looksNumeric(r.cell(column))
 }

@@ -1,6 +1,9 @@
 package importer
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // endUnits ends the rows of units before the first that may be a reading with no time. That is then refused like any other.
 func (d *readingsDecoder) endUnits() {
@@ -40,7 +43,7 @@ func (d *readingsDecoder) mayBeReading(r *row) bool {
 func (s *sheet) checkTitles(isData func(*row) bool) error {
 	for _, r := range s.preamble {
 		if s.HeaderLine == 0 && r.line < s.header.line && len(r.cells) <= len(s.headings) && isData(r) {
-			return errDataAbove(r.line, s.header.line)
+			return fmt.Errorf("line %d could be data, and stands above the header at line %d; move the header above all data, or give --header-line %[2]d to leave out all above it", r.line, s.header.line)
 		}
 	}
 	return nil
@@ -53,10 +56,23 @@ func (d *readingsDecoder) isReading(r *row) bool {
 	})
 }
 
-// fillsFields reports whether a row has as many cells as a header of several, and each can be read.
-func (s *sheet) fillsFields(fields []*field, r *row) bool {
-	return len(r.cells) > 1 && len(r.cells) == len(s.header.cells) && !slices.ContainsFunc(fields, func(f *field) bool {
-		_, err := f.encode(s, r, 1)
-		return err != nil
+func (s *sheet) findTitlesEnd(sample string) {
+	for r := range splitRows(sample, s.delimiter, 0) {
+		if r.line >= s.header.line {
+			return
+		} else if len(r.cells) == 0 {
+			s.titlesEnd = r.line
+		}
+	}
+}
+
+// isRowOfTable reports whether a row above the header would be saved below it. If a blank row sets it apart, it must fill several columns and the last.
+func (s *sheet) isRowOfTable(r *row, fields []*field, required []string) bool {
+	if r.line < s.titlesEnd && (len(r.cells) == 1 || len(r.cells) < len(s.header.cells)) || len(r.written) == 1 && len(s.header.cells) > 1 {
+		return false
+	}
+	return !slices.ContainsFunc(fields, func(f *field) bool {
+		value, err := f.encode(s, r, 1)
+		return err != nil && !isAmbiguous(err) || err == nil && value == nil && slices.Contains(required, f.name)
 	})
 }

@@ -73,8 +73,9 @@ func (d *readingsDecoder) learn() error {
 		key := d.identity(r)
 		for _, column := range d.values {
 			name, cell := d.sensorName(key, column), r.cell(column)
-			if isText, known := d.texts[name]; (isText || !known) && !isMissing(cell) {
-				d.texts[name] = isWord(cell) && !d.isExportedFloat(r, column)
+			// One number makes a sensor one of numbers, unless the user wants one word to make it text.
+			if isText, known := d.texts[name]; (isText != (d.Mixed == "text") || !known) && !isMissing(cell) {
+				d.texts[name] = isWord(cell) && !d.isExportedFloat(r, column) || d.Mixed == "text" && d.mayBeCode(r, column)
 			}
 		}
 		key[sensorColumn] = d.timeText(r)
@@ -212,7 +213,7 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 	if d.isOfKind(column, parquetcsv.Number) {
 		numbers = typedNumbers
 	}
-	switch ofWords := d.texts[name]; {
+	switch ofWords, isKnown := d.texts[name]; {
 	case d.allText || ofWords && (d.Mixed == "text" || !looksNumeric(cell)):
 		to.Text, to.IsText = d.text(r, column)
 		return to.IsText, nil
@@ -221,11 +222,19 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 	case d.isExportedFloat(r, column):
 		to.number, err = strconv.ParseFloat(cell, 64)
 		return true, err
+	case isMissing(cell) && !isKnown && d.hasTextTable && to.Reject == "":
+		to.Text, to.IsText = d.text(r, column)
+		to.mayBeGap = true
+		return true, nil
 	case isMissing(cell):
 		b.leftOut[`cells that say "`+cell+`"`]++
 		return false, nil
 	case ofWords && d.Mixed == "":
 		return false, ambiguous("the sensor %q starts with words, and has the number %s; give --mixed-sensors split to save its numbers as numbers, or --mixed-sensors text", name, cell)
+	case d.Mixed == "" && d.mayBeCode(r, column):
+		return false, ambiguous("the string %q may be a code or a number; give --mixed-sensors text to save its sensor as text, or --mixed-sensors split to save it as a number", cell)
+	case d.Mixed == "text" && to.Reject == "" && (isWord(cell) || d.mayBeCode(r, column)):
+		return false, ambiguous("the sensor %q has %q, and no text at the start of the file; give --mixed-sensors split to save its numbers as numbers, or --table %s to save all as text", name, cell, d.textTable)
 	}
 	switch to.number, err = numbers.read(cell); {
 	case numbers.check(cell) != nil:

@@ -24,6 +24,7 @@ func (s *stretch) reversed() stretch { return stretch{s.count, s.last, s.first, 
 // repeatedHour holds the readings that one file has of a sensor, in its order, from an hour that the clocks showed twice.
 // Their times are the later meanings. The order of the files is no evidence.
 type repeatedHour struct {
+	file     int
 	repeat   int64
 	readings []record
 	// before and after are the sensor's other readings in that file. isScattered says that some of those stand among these.
@@ -32,7 +33,7 @@ type repeatedHour struct {
 }
 
 func (h *repeatedHour) reversed() *repeatedHour {
-	back := &repeatedHour{h.repeat, slices.Clone(h.readings), h.after.reversed(), h.before.reversed(), h.isScattered}
+	back := &repeatedHour{h.file, h.repeat, slices.Clone(h.readings), h.after.reversed(), h.before.reversed(), h.isScattered}
 	slices.Reverse(back.readings)
 	return back
 }
@@ -62,14 +63,14 @@ func (s *series) settleHours(fallback string) error {
 
 // joinParts makes one of an hour that is cut in two, if one file leads into it and the other out of it, in order.
 func joinParts(parts []*repeatedHour) []*repeatedHour {
-	if len(parts) != 2 {
+	if len(parts) != 2 || parts[0].file == parts[1].file {
 		return parts
 	}
 	views := []*repeatedHour{parts[0], parts[0].reversed(), parts[1], parts[1].reversed()}
 	for i, in := range views {
 		for j, out := range views {
 			if i/2 != j/2 && in.before.count > 0 && in.after.count+out.before.count == 0 && out.after.count > 0 {
-				whole := &repeatedHour{in.repeat, slices.Concat(in.readings, out.readings), in.before, out.after, in.isScattered || out.isScattered}
+				whole := &repeatedHour{in.file, in.repeat, slices.Concat(in.readings, out.readings), in.before, out.after, in.isScattered || out.isScattered}
 				if turn, _ := whole.findTurn(false); turn > 0 {
 					return []*repeatedHour{whole}
 				}
@@ -118,14 +119,18 @@ func (h *repeatedHour) findTurn(oneInEach bool) (turn int, inOrder bool) {
 			return 1, true
 		}
 	}
-	newest := first
+	// Among such rows, any step back may be the turn, with a gap in the readings.
+	newest, isClear := first, false
 	for i, r := range hour {
-		if back := newest - r.at; back >= h.repeat/2 && turn == 0 {
-			turn, newest = i, r.at
+		if back := newest - r.at; turn == 0 && (back >= h.repeat/2 || back > 0 && isAlone) {
+			turn, newest, isClear = i, r.at, back >= h.repeat/2
 		} else if back > jitter || back > 0 && isAlone {
 			return 0, false
 		}
 		newest = max(newest, r.at)
+	}
+	if !isClear {
+		return 0, true
 	}
 	return turn, true
 }

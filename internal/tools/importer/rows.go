@@ -70,7 +70,11 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 			return nil
 		})
 	})
-	return cmp.Or(err, s.checkTitles(func(r *row) bool { return s.fillsFields(fields, r) }))
+	err = cmp.Or(err, s.checkTitles(func(r *row) bool { return s.isRowOfTable(r, fields, im.required) }))
+	if err == nil && s.HeaderLine == 0 && len(s.preamble) > 0 {
+		im.note("took the rows above the header at line %d for titles", s.header.line)
+	}
+	return err
 }
 
 func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {

@@ -23,6 +23,7 @@ const sendBytes, rowsPerStatement, bytesPerStatement, mostRefusedRows = 16 << 20
 // Save sends all that was loaded, each sensor's readings oldest first, and tells progress how many more have gone.
 // It sends nothing if a time in a repeated hour is ambiguous.
 func (im *Importer) Save(ctx context.Context, progress func(readings int)) error {
+	im.settleGaps()
 	// The cluster saves sensors fastest in its own order. Each connection takes a stretch, and so keeps other ranges busy.
 	keys := slices.Sorted(maps.Keys(im.series))
 	for _, key := range keys {

@@ -28,6 +28,8 @@ type sheet struct {
 	// headings has one for each column, which may be empty. preamble holds the titles above the header and the units below it.
 	headings []string
 	preamble []*row
+	// titlesEnd is the line of the last blank row above the header, or 0.
+	titlesEnd int
 	// sample holds the first rows below the line headEnd. time is the column of the times in a sheet of readings, and otherwise -1.
 	sample        []*row
 	headEnd, time int
@@ -115,6 +117,7 @@ func newSheet(sample string, header *candidate, o *Options, columns []pgconn.Fie
 	s.width = max(s.width, len(s.headings))
 	s.quotesAll = !s.isParquet() && count(header.written, func(cell string) bool { _, quoted := unquote(cell); return quoted }) >= len(header.cells)
 	s.findExport()
+	s.findTitlesEnd(sample)
 	return s
 }
 
