@@ -156,7 +156,7 @@ func TestRowsAboveTheHeaderAreNotTakenForTitles(t *testing.T) {
 		{"parts", "bolt,1.5" + below, false}, {"parts", "bolt,1.5\n" + below, false}, {"parts", "bolt," + below, false}, {"parts", "Prices,\n,\nbolt," + below, false},
 		{"parts", "bolt\nname\nnut\n", false}, {"parts", "bolt,1.5\nname,price,note\nnut,2,x\n", false}, {"parts", "bolt,1.5,\nname,price,note\nnut,2,x\n", false},
 		{"parts", "Prices" + below, true}, {"parts", "Prices,\n," + below, true}, {"parts", "Exported,2024-07-01" + below, true}, {"priced", "Prices," + below, true},
-		{"parts", "Parts\n\nname\nnut\n", true},
+		{"parts", "Parts\n\nname\nnut\n", true}, {"parts", "sep=," + below, true},
 	} {
 		header := strings.Count(c.file, "\n") - 1
 		for _, line := range []int{0, header} {

@@ -149,3 +149,13 @@ func TestRowsOfTheRepeatedHourThatFitBothDirectionsAreRefused(t *testing.T) {
 		reading{rows + "2024-10-27 02:15,4\n", "v 00:30=1; v 00:45=2; v 01:00=3; v 01:15=4", inZone("Europe/Berlin")},
 	)
 }
+
+func TestFilesThatBothHaveTheRepeatedHourAreNotJoined(t *testing.T) {
+	const hour = "2024-10-27 02:00,1\n2024-10-27 02:30,2\n2024-10-27 02:30,3\n"
+	options := forDevice("d")
+	inZone("Europe/Berlin")(&options)
+	report, err := loadAll(t, start(t), options, 1, strings.NewReader("time,v\n2024-10-27 01:30,0\n"+hour), strings.NewReader("time,v\n"+hour+"2024-10-27 03:00,4\n"))
+	if report.Saved != 0 || !strings.Contains(fmt.Sprint(err), "--repeated-hour") {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}

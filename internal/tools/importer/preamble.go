@@ -68,7 +68,10 @@ func (s *sheet) findTitlesEnd(sample string) {
 
 // isRowOfTable reports whether a row above the header would be saved below it. If a blank row sets it apart, it must fill several columns and the last.
 func (s *sheet) isRowOfTable(r *row, fields []*field, required []string) bool {
-	if r.line < s.titlesEnd && (len(r.cells) == 1 || len(r.cells) < len(s.header.cells)) || len(r.written) == 1 && len(s.header.cells) > 1 {
+	isApart := r.line < s.titlesEnd && (len(r.cells) == 1 || len(r.cells) < len(s.header.cells))
+	// Excel takes a first line such as "sep=;" for the file's delimiter.
+	namesDelimiter := r.line == 1 && slices.Equal(r.written, []string{"sep=", ""})
+	if isApart || namesDelimiter || len(r.written) == 1 && len(s.header.cells) > 1 {
 		return false
 	}
 	return !slices.ContainsFunc(fields, func(f *field) bool {

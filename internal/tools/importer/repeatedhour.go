@@ -43,6 +43,11 @@ func (h *repeatedHour) has(at int64) bool {
 	return max(at-h.readings[0].at, h.readings[0].at-at) < h.repeat
 }
 
+// hasClash reports whether two values follow each other at one time, so that the clock may have turned between them.
+func (h *repeatedHour) hasClash() bool {
+	return where(len(h.readings)-1, func(i int) bool { return h.readings[i].at == h.readings[i+1].at && h.readings[i] != h.readings[i+1] }) != nil
+}
+
 // settleHours gives the readings of a sensor's repeated hours their times.
 func (s *series) settleHours(fallback string) error {
 	var settled []*repeatedHour
@@ -63,7 +68,7 @@ func (s *series) settleHours(fallback string) error {
 
 // joinParts makes one of an hour that is cut in two, if one file leads into it and the other out of it, in order.
 func joinParts(parts []*repeatedHour) []*repeatedHour {
-	if len(parts) != 2 || parts[0].file == parts[1].file {
+	if len(parts) != 2 || parts[0].file == parts[1].file || slices.ContainsFunc(parts, (*repeatedHour).hasClash) {
 		return parts
 	}
 	views := []*repeatedHour{parts[0], parts[0].reversed(), parts[1], parts[1].reversed()}
