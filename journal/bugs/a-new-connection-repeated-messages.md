@@ -6,7 +6,7 @@
 
 **Cause.** A resent message got a new time, and each subscription of 3.1.1 brings the retained ones.
 
-**Fix.** A resent message with the id and the hash of a recent one is only acknowledged. Retained messages are passed over once the session has had those of their filter.
+**Fix.** A resent message with the id and the hash of a recent one is only acknowledged. Retained messages are passed over once the session has had those of their filter, which [lost some, and was replaced](retained-messages-were-dropped-unsaved.md).
 
 **Not chosen.** Not subscribing when the session is present. After a lost reply to a greeting, it can be present and empty.
 

@@ -28,6 +28,8 @@ func TestAGatewayKeepsWhatAnAdminCanStillLetIn(t *testing.T) {
 		{good + " 1\nreadings,plant=q,line=l,device=d s=1 1", "SELECT shoal.limit_to_plants('gateway', NULL)", 403},
 		{good + " 1\ncpu,host=a idle=1 1", "", 400},
 		{good + " 1\n" + noTable + ",t= 1", "", 400},
+		{good + " 1\n\xff\xfe" + good + " 1", "", 400},
+		{good + " 1\nx\x00" + good + " 1", "", 400},
 		// Each further try would store the first line once more.
 		{good + "\n" + noTable, "", 400},
 		{good + ",t=2 1\nmalformed\n" + noTable + " 1", "CREATE TABLE power (LIKE readings INCLUDING ALL)", 503},

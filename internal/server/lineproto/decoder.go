@@ -11,6 +11,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 	"unsafe"
 
 	"shoal/internal/contract/backend"
@@ -311,6 +312,8 @@ func (d *Decoder) decodeTable() error {
 		return errors.New("this looks like JSON; post line protocol, or publish it to a broker for shoal mqtt")
 	case table == nil && len(name) > catalog.MaxNameBytes:
 		return fmt.Errorf("the measurement %.80q is too long to name a table", name)
+	case table == nil && !isPlainText(d.entry.text[:d.entry.at]):
+		return fmt.Errorf("the measurement %.80q has a NUL or is not UTF-8, so it can name no table", name)
 	case table == nil:
 		d.missing.Name, d.table, d.intoText = string(name), &d.missing, false
 		return nil
@@ -322,6 +325,8 @@ func (d *Decoder) decodeTable() error {
 	d.table, d.intoText = table, table.HoldsText()
 	return nil
 }
+
+func isPlainText(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
 
 func errNoTable(name string) error {
 	return fmt.Errorf("no table is named %.80q; use the measurement \"readings\", or create a table like it", name)

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -88,16 +87,12 @@ func (f *mqttFlags) run(command *cobra.Command, _ []string) (err error) {
 		return err
 	}
 	f.Precision, f.Log = time.Duration(precision), slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-	f.StateDir = cmp.Or(f.StateDir, defaultStateDir())
+	if f.StateDir == "" {
+		f.StateDir = defaultStateDir()
+	}
 	counts, err := mqtt.Run(command.Context(), f.Config)
 	fmt.Fprintf(command.OutOrStdout(), "%d messages, %d missed; %d readings saved, %d rejected; %d refused\n", counts.Messages, counts.Missed, counts.Saved, counts.Rejected, counts.Refused)
 	return err
-}
-
-// defaultStateDir follows systemd's StateDirectory, and else the XDG base directories. With no home, it is under the working directory.
-func defaultStateDir() string {
-	ofService, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
-	return filepath.Join(cmp.Or(ofService, os.Getenv("XDG_STATE_HOME"), filepath.Join(os.Getenv("HOME"), ".local", "state")), "shoal", "mqtt")
 }
 
 func (f *mqttFlags) parseBroker() (err error) {

@@ -22,7 +22,8 @@ type batch struct {
 	// counts has the messages, and those that were missed. refusedBytes is the size of refused.
 	counts       Counts
 	refusedBytes int
-	hasRetained  bool
+	// unkept has the messages of QoS 0.
+	unkept []fingerprint
 }
 
 // delivery is a message that the broker keeps until it is acknowledged.
@@ -36,7 +37,9 @@ type delivery struct {
 // span is some whole entries of a batch's lines.
 type span struct{ from, to int }
 
-func (b *batch) size() int { return len(b.lines) + b.refusedBytes + 24*len(b.deliveries) }
+func (b *batch) size() int {
+	return len(b.lines) + b.refusedBytes + 24*(len(b.deliveries)+len(b.unkept))
+}
 
 func (b *batch) checkRoom() error {
 	if len(b.lines) > mostBatchBytes {

@@ -40,7 +40,7 @@ func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
 func TestAMessageThatIsResentOnOneConnectionIsSavedAndAcknowledgedOnce(t *testing.T) {
 	config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
 	topics, _ := parseTopics(config)
-	q := newQueue(&intake{topics: topics, format: &jsonFormat{config, topics}}, nil)
+	q := newQueue(&intake{topics: topics, format: &jsonFormat{config, topics}})
 	send := func(isResent bool) {
 		q.add(&message{topic: "p/l/d", payload: []byte(`{"parts": 1}`), packetID: 1, isResent: isResent})
 	}

@@ -48,6 +48,8 @@ type connection struct {
 	protocol
 	socket *socket
 	queue  *queue
+	// outdated has the filters that its session may have, and should not.
+	outdated []string
 	// presence is nil unless the format is Sparkplug.
 	presence     *presence
 	isSubscribed atomic.Bool
@@ -113,7 +115,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{protocol: p, queue: newQueue(&s.intake, s.session.Settled), lost: make(chan error, 2), ended: make(chan struct{})}
+	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{})}
 	c.socket = &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 256<<10), queue: c.queue, closed: make(chan struct{})}
 	if s.host != nil {
 		c.presence = newPresence(c, &s.Config)
@@ -126,7 +128,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		}
 		return nil, err
 	}
-	outdated := s.session.outdatedFilters(s.topics)
+	c.outdated = s.session.outdatedFilters(s.topics)
 	if s.poster.reconnect(hasSession); !hasSession {
 		if s.host == nil && s.session.Settled != nil {
 			s.Log.Warn(errSessionLost.Error(), "client_id", s.ClientID)
@@ -134,26 +136,19 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		}
 		c.queue.forgetSession()
 		s.session.unsettle()
-		outdated = nil
+		c.outdated = nil
 	}
-	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
-	go func() {
-		if err := s.subscribe(c, outdated); err != nil {
-			c.lose(err)
-			_ = c.socket.Close()
-		}
-	}()
 	return c, nil
 }
 
-func (s *subscriber) subscribe(c *connection, outdated []string) error {
+func (s *subscriber) subscribe(c *connection) error {
 	filters := s.topics.subscribed
 	if c.presence != nil {
 		filters = disjoint(append(slices.Clone(filters), c.presence.topic))
 	}
 	granted, err := c.subscribe(filters)
-	if err == nil && len(outdated) > 0 {
-		err = c.unsubscribe(outdated)
+	if err == nil && len(c.outdated) > 0 {
+		err = c.unsubscribe(c.outdated)
 	}
 	switch {
 	case err != nil:

@@ -20,7 +20,7 @@ func lacksOnlyValue(members []member) (isOPC bool) {
 			isOPC = true
 		case "statuscode", "status_code", "status":
 			code, _ := quality.Code(each.value.String())
-			isOPC = isOPC || each.value.IsObject() && (each.value.Get("Symbol").Exists() || each.value.Get("Code").Int() >= leastSevereCode) ||
+			isOPC = isOPC || each.value.IsObject() && (quality.Known(each.value.Get("Symbol").Str) || each.value.Get("Code").Int() >= leastSevereCode) ||
 				each.role != "status" && (code >= leastSevereCode || quality.IsSignedBadCode(code) || strings.HasPrefix(each.value.Str, "Bad"))
 		case "sourcepicoseconds", "serverpicoseconds", "plant", "line", "device", "sensor", "name", "tag", "id", "nodeid", "displayname", "quality":
 		default:
@@ -33,13 +33,14 @@ func lacksOnlyValue(members []member) (isOPC bool) {
 }
 
 // readDataValue gives their roles to the keys that OPC UA writes beside a value, and to a status.
-func readDataValue(members []member) {
+// It returns further members for whatever else the objects hold that it has unwrapped.
+func readDataValue(members []member) (others []member) {
 	isDated := slices.ContainsFunc(members, func(m member) bool { return m.role == "sourcetimestamp" && m.value.Type != gjson.Null })
 	for i := range members {
 		switch each := &members[i]; each.role {
 		case "value":
 			if body := each.value.Get("Body"); each.value.IsObject() && body.Exists() {
-				each.value = body
+				others, each.value = append(others, each.without("Body", "Type", "Dimensions")), body
 			}
 		case "sourcetimestamp":
 			each.role = "ts"
@@ -52,6 +53,7 @@ func readDataValue(members []member) {
 		case "statuscode", "status_code", "status":
 			for _, key := range [...]string{"Symbol", "Code", "value"} {
 				if inner := each.value.Get(key); each.value.IsObject() && inner.Exists() {
+					others = append(others, each.without(key, "Code", "name", "description"))
 					each.value, each.role = inner, "quality"
 				}
 			}
@@ -61,4 +63,17 @@ func readDataValue(members []member) {
 			}
 		}
 	}
+	return slices.DeleteFunc(others, func(m member) bool { return m.value.Raw == "{}" })
+}
+
+// without returns a member whose object lacks some keys.
+func (m *member) without(keys ...string) member {
+	var kept []string
+	m.value.ForEach(func(key, value gjson.Result) bool {
+		if !slices.Contains(keys, key.Str) {
+			kept = append(kept, key.Raw+":"+value.Raw)
+		}
+		return true
+	})
+	return member{m.key, m.role, gjson.Parse("{" + strings.Join(kept, ",") + "}")}
 }

@@ -1,8 +1,14 @@
 package mqtt
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
+	"net/url"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/eclipse/paho.golang/paho"
@@ -89,6 +95,59 @@ func TestARetainedMessageIsTakenOnce(t *testing.T) {
 		r.mustStart().Send("p/l/d", sample(3))
 		r.await(everything, "p/l/d a 3 3")
 	})
+}
+
+func TestARetainedMessageThatWasNeverSavedIsNotPassedOver(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	r.config.Broker.Host, r.config.ClientID = r.broker.Old(""), "one"
+	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
+	client := r.broker.Connect(nil)
+	retain := func(topic string, qos byte) {
+		if _, err := client.Publish(t.Context(), &paho.Publish{Topic: topic, Payload: []byte(sample(0)), QoS: qos, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// These are more than the broker has in flight.
+	for device := range 50 {
+		retain(fmt.Sprint("q/l/", device), 1)
+	}
+	r.mustStart()
+	r.awaitRefused("not saved yet")
+	r.cluster.Eventually(func(context.Context) error {
+		kept := session{dir: filepath.Join(r.config.StateDir, digest(r.config.Broker.Host), digest(r.config.ClientID))}
+		if kept.read(sessionFile, &kept); kept.Settled == nil {
+			return errors.New("the subscription is not noted yet")
+		}
+		return nil
+	})
+	_, _ = r.stop()
+	retain("q/l/unqueued", 0)
+	retain("q/l/queued", 1)
+	r.rows("SELECT shoal.limit_to_plants('broker', NULL)::text")
+	r.mustStart()
+	r.await("SELECT count(*)::text FROM readings", "52")
+}
+
+func TestSubscribersThatStartTogetherShareNoSession(t *testing.T) {
+	for range 20 {
+		dir := t.TempDir()
+		open := func(filters ...string) *session {
+			config := &Config{Broker: &url.URL{Host: "broker"}, Topics: filters, StateDir: dir, Log: slog.New(slog.DiscardHandler)}
+			topics, _ := parseTopics(config)
+			s, err := openSession(config, topics, "")
+			if err != nil || s.lock == nil {
+				t.Errorf("%s has no session of its own: %v", filters, err)
+			}
+			return s
+		}
+		filters := strings.Fields("a b c d e f g h")
+		open(filters...).close()
+		var all sync.WaitGroup
+		for _, filter := range filters {
+			all.Go(func() { t.Cleanup(open(filter).close) })
+		}
+		all.Wait()
+	}
 }
 
 func TestATopicThatFitsSeveralFiltersIsSavedOnce(t *testing.T) {

@@ -125,7 +125,8 @@ func (f *jsonFormat) walkObject(m *message, out *batch, object gjson.Result, s s
 	isShort := has("v") && (has("t") || has("id")) && !has("value") || len(members) == 3 && has("id") && has("t") && object.Get("q").IsBool()
 	hasValue, outer, fields := isShort || has("value") || lacksOnlyValue(members), s.names, members[:0]
 	if hasValue {
-		readDataValue(members)
+		others := readDataValue(members)
+		members = append(members, others...)
 	}
 	// What the topic names, a key of the same name does not: it may be a model or a voltage.
 	hasTime, hasQuality, namesAll := false, false, s.byWildcards && has("plant") && has("line") && has("device")

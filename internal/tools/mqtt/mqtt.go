@@ -142,6 +142,11 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) error {
 	s.ClientID = s.session.ClientID
 	s.topics.addFormer(s.session.FormerTopics)
+	if s.session.isSameCluster {
+		s.session.read(savedFile, &s.saved.payloads)
+	}
+	s.saved.hasChanged = !s.session.isSameCluster
+	s.session.write(s.saved.files(true))
 	switch s.Format {
 	case "json":
 		s.format = &jsonFormat{Config: &s.Config, topics: s.topics}
@@ -172,28 +177,54 @@ func (s *subscriber) serve(ctx context.Context, c *connection) error {
 		time.AfterFunc(stopWithin, giveUp)
 		c.leave()
 	})()
-	for {
-		wasSubscribed := c.isSubscribed.Load()
-		b, open := new(batch), true
-		if s.poster.hasRoom() {
-			b, open = c.queue.take(saving)
-		}
-		s.session.write(c.queue.roster(s.poster.waitsFor == ""))
-		if b == nil && !open {
-			return nil
-		}
-		b = cmp.Or(b, new(batch))
-		saved, err := s.poster.save(saving, b)
-		if err != nil {
+	defer func() { s.session.write(c.queue.noteSaved(nil, true)) }()
+	saveNext := func() (bool, error) { return s.saveNext(saving, c, ctx.Err() != nil) }
+	if len(c.outdated) > 0 {
+		if err := saveBacklog(ctx, c.queue, saveNext); err != nil || ctx.Err() != nil {
 			return err
 		}
-		c.acknowledge(saved)
-		// Retained messages follow a subscription at once.
-		if wasSubscribed && !b.hasRetained && s.poster.hasRoom() {
-			s.session.settle(s.topics.subscribed)
-		}
-		s.poster.report()
 	}
+	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
+	go func() {
+		if err := s.subscribe(c); err != nil {
+			c.lose(err)
+			_ = c.socket.Close()
+		}
+	}()
+	for {
+		if isOver, err := saveNext(); isOver {
+			return err
+		}
+	}
+}
+
+// saveNext saves one batch, or tries the deferred lines again. isOver says that it has failed, or that no batch can follow.
+func (s *subscriber) saveNext(ctx context.Context, c *connection, isStopping bool) (isOver bool, _ error) {
+	if isStopping && s.host != nil && !s.poster.hasRoom() {
+		s.poster.abandon()
+	}
+	b, open := new(batch), true
+	if s.poster.hasRoom() {
+		b, open = c.queue.take(ctx)
+	}
+	s.session.write(c.queue.roster(s.poster.waitsFor == ""))
+	if b == nil && !open {
+		return true, nil
+	}
+	b = cmp.Or(b, new(batch))
+	saved, err := s.poster.save(ctx, b)
+	if err != nil {
+		return true, err
+	}
+	if c.acknowledge(saved); s.poster.waitsFor != "" {
+		b.unkept = nil
+	}
+	s.session.write(c.queue.noteSaved(b.unkept, false))
+	if c.isSubscribed.Load() {
+		s.session.settle(s.topics.subscribed)
+	}
+	s.poster.report()
+	return false, nil
 }
 
 func pause(ctx context.Context, length time.Duration) {

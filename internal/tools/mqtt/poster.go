@@ -51,6 +51,8 @@ type poster struct {
 	// waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	waiting  batch
 	waitsFor string
+	// abandonedFor is what the lines waited for that were given up.
+	abandonedFor string
 
 	// counts were as in reported at reportedAt. problem is the first since then.
 	counts, reported Counts

@@ -20,6 +20,7 @@ type intake struct {
 	// host is nil unless the format is Sparkplug.
 	host    *sparkplugHost
 	repeats repeats
+	saved   lastSaved
 	// lastArrival is that of the last message.
 	lastArrival int64
 }
@@ -30,15 +31,13 @@ type queue struct {
 	*intake
 	batches []*batch
 	closed  bool
-	// settled has the filters whose retained messages the session has had.
-	settled []string
 	// added and taken each hold a signal that the queue has changed so.
 	added, taken chan struct{}
 }
 
-func newQueue(shared *intake, settled []string) *queue {
+func newQueue(shared *intake) *queue {
 	shared.repeats.connection++
-	return &queue{intake: shared, settled: settled, added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+	return &queue{intake: shared, added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
 }
 
 func signal(changed chan struct{}) {
@@ -75,14 +74,15 @@ func (q *queue) add(m *message) {
 	from := len(b.lines)
 	switch {
 	case novelty == isRepeat:
-	case m.retained && !m.isResent && fitsAny(q.settled, m.topic):
-		// In MQTT 3.1.1, they come again whenever the subscription is renewed.
+	case m.retained && q.saved.has(m.fingerprint()):
 	case !q.topics.isUnwanted(m.topic):
 		q.format.decode(m, b)
 		b.counts.Messages++
 	}
-	if b.hasRetained = b.hasRetained || m.retained; m.packetID != 0 {
+	if m.packetID != 0 {
 		b.deliveries = append(b.deliveries, delivery{span{from, len(b.lines)}, m.packetID, true})
+	} else if q.host == nil {
+		b.unkept = append(b.unkept, m.fingerprint())
 	}
 	signal(q.added)
 }
@@ -91,7 +91,7 @@ func (q *queue) add(m *message) {
 func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.repeats, q.settled = repeats{}, nil
+	q.repeats, q.saved = repeats{}, lastSaved{hasChanged: q.saved.payloads != nil}
 }
 
 // record adds a note to the refused lines.
@@ -104,7 +104,29 @@ func (q *queue) record(subject string, problem error) {
 func (q *queue) noteAcknowledged(packetIDs []uint16) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.repeats.acknowledge(packetIDs)
+	for _, each := range q.repeats.acknowledge(packetIDs) {
+		q.saved.note(each)
+	}
+}
+
+// noteSaved takes messages that need no acknowledgement, and returns the files that are due.
+func (q *queue) noteSaved(unkept []fingerprint, isLast bool) map[string][]byte {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, each := range unkept {
+		q.saved.note(each)
+	}
+	return q.saved.files(isLast)
+}
+
+// deliveries counts the messages that wait, and that the broker still keeps.
+func (q *queue) deliveries() (count int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, b := range q.batches {
+		count += len(b.deliveries)
+	}
+	return count
 }
 
 // close reports whether any batch is left. isLost says that nobody asked for the connection to end.

@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"hash/maphash"
 	"math"
 	"time"
 )
@@ -14,7 +13,6 @@ const crossingTime = time.Minute
 // A message that was lost on its way is marked as resent too, and may equal an earlier one. So it counts as
 // a repeat only if its id cannot have been given out again. In doubt it is doubled, and not lost.
 type repeats struct {
-	seed maphash.Seed
 	last map[uint16]receipt
 	// count is of the messages so far, and connection of the connections. reusesIDs says that the broker does not use up the ids before it starts again.
 	count, connection int
@@ -22,7 +20,7 @@ type repeats struct {
 }
 
 type receipt struct {
-	hash               uint64
+	hash               fingerprint
 	number, connection int
 	// acknowledgedAt is zero until then.
 	acknowledgedAt time.Time
@@ -42,9 +40,9 @@ const (
 // judge tells whether a message has come before, and notes it.
 func (r *repeats) judge(m *message) novelty {
 	if r.last == nil {
-		r.seed, r.last = maphash.MakeSeed(), map[uint16]receipt{}
+		r.last = map[uint16]receipt{}
 	}
-	hash := maphash.Comparable(r.seed, [2]uint64{maphash.String(r.seed, m.topic), maphash.Bytes(r.seed, m.payload)})
+	hash := m.fingerprint()
 	last, isKnown := r.last[m.packetID]
 	isRecent, isOwed := isKnown && r.count-last.number < math.MaxUint16/2, isKnown && last.acknowledgedAt.IsZero()
 	switch {
@@ -61,12 +59,13 @@ func (r *repeats) judge(m *message) novelty {
 	return isNew
 }
 
-func (r *repeats) acknowledge(packetIDs []uint16) {
+func (r *repeats) acknowledge(packetIDs []uint16) (acknowledged []fingerprint) {
 	now := time.Now()
 	for _, id := range packetIDs {
 		if last, isKnown := r.last[id]; isKnown {
 			last.acknowledgedAt = now
-			r.last[id] = last
+			r.last[id], acknowledged = last, append(acknowledged, last.hash)
 		}
 	}
+	return acknowledged
 }

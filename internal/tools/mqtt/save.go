@@ -18,6 +18,9 @@ import (
 // hasRoom reports whether further messages can be saved beside those that wait.
 func (p *poster) hasRoom() bool { return len(p.waiting.lines) < batchBytes }
 
+// abandon gives up the lines that wait. At a stop, Sparkplug's are lost anyway, and must not cost those behind them.
+func (p *poster) abandon() { p.waiting, p.abandonedFor = batch{}, p.waitsFor }
+
 // reconnect notes that no acknowledgement is owed until the broker sends its message again, which it does only if it has the session.
 func (p *poster) reconnect(hasSession bool) {
 	if !hasSession {
@@ -63,7 +66,7 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 	}
 	p.counts.Messages, p.counts.Missed, p.counts.Refused = p.counts.Messages+b.counts.Messages, p.counts.Missed+b.counts.Missed, p.counts.Refused+s.notes.counts.Refused
 	saved, p.waiting = s.without(s.deferred)
-	p.waitsFor = s.cause
+	p.waitsFor = cmp.Or(s.cause, p.abandonedFor)
 	return saved, nil
 }
 

@@ -29,7 +29,7 @@ type session struct {
 	// HostID is empty unless the format is Sparkplug.
 	HostID               string
 	Topics, FormerTopics []string
-	// Filters has all that the broker may have for it. Settled has those that it surely has, and whose retained messages have come.
+	// Filters has all that the broker may have for it. Settled has those that it surely has.
 	Filters, Settled []string
 
 	dir string
@@ -57,13 +57,18 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 		return &wanted, nil
 	}
 	if wanted.ClientID == "" {
+		// Subscribers that start together choose in turn, so that only one takes a stopped one's session.
+		all := session{dir: parent}
+		if os.MkdirAll(parent, 0o700) == nil && all.acquire(0) == nil {
+			defer all.close()
+		}
 		wanted.Flags = flags
 		if err := wanted.chooseID(parent); err != nil {
 			return nil, err
 		}
 	}
 	s := &session{dir: filepath.Join(parent, digest(wanted.ClientID)), log: config.Log}
-	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire()))
+	s.warn(cmp.Or(os.MkdirAll(s.dir, 0o700), s.acquire(syscall.LOCK_NB)))
 	s.read(sessionFile, s)
 	if s.isSameCluster = s.sharesCluster(&wanted); !s.isSameCluster {
 		s.Settled = nil
@@ -87,7 +92,7 @@ func (s *session) chooseID(parent string) error {
 		}
 		taken = append(taken, other.ClientID)
 		sharesTopics := slices.ContainsFunc(s.Filters, func(filter string) bool { return fitsAny(other.Filters, filter) })
-		if other.Flags != "" && other.HostID == s.HostID && s.sharesCluster(&other) && sharesTopics && other.acquire() == nil {
+		if other.Flags != "" && other.HostID == s.HostID && s.sharesCluster(&other) && sharesTopics && other.acquire(syscall.LOCK_NB) == nil {
 			heirless = append(heirless, other.ClientID)
 			other.close()
 		}
@@ -109,12 +114,13 @@ func (s *session) sharesCluster(other *session) bool {
 	return s.Cluster == other.Cluster || s.Cluster == "" || other.Cluster == ""
 }
 
-func (s *session) acquire() error {
+// acquire locks the folder. It waits for that, unless the mode is LOCK_NB.
+func (s *session) acquire(mode int) error {
 	lock, err := os.Open(s.dir)
 	if err != nil {
 		return err
 	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|mode); err != nil {
 		return errors.Join(fmt.Errorf("another subscriber has the same --client-id: %w", err), lock.Close())
 	}
 	s.lock = lock
