@@ -109,7 +109,7 @@ The rules were attacked on paper before they were built, and the code again afte
 | An idle range's last write seems unreleased, which makes old snapshots uncertain | Commits are logged after a tick, and the opening takes the highest that any voter knows |
 | The push is repeated for each node of a power cut | It is made only where writes were in flight. It can still add up to 500 ticks for each node that starts later than another's push |
 | One fault makes stamps uncertain | Not while two voters remember. A test tries every subset of voters, with and without a partition |
-| A machine is restored with its memory, and has synced nothing since | It forgets marks unnoticed. That matters only if the leader is lost within one lead of the restore. Not covered |
+| A machine is restored with its memory, and has synced nothing since | It forgets marks unnoticed. [Its timer now tells](bugs/restored-memory-forgets-marks.md), unless that was put forward |
 | Rule 18's median hides no forgetful keeper | Nor did the usual round, which asks a bare majority |
 
 ## What building it found

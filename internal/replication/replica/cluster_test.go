@@ -61,7 +61,7 @@ type testNode struct {
 	store   *testStore
 	testDisk
 	diskDelay, networkDelay, computeDelay time.Duration
-	pausedUntil                           time.Duration
+	pausedUntil, missedTime               time.Duration
 	trustFiles                            bool
 	// anchorDisk, unless it is nil, holds the node's anchor, and is no part of its images.
 	anchorDisk *vfs.MemFS
@@ -104,7 +104,7 @@ type process struct {
 	riders map[topology.NodeID][][]byte
 }
 
-func (p *process) Now() time.Duration { return p.c.now }
+func (p *process) Now() time.Duration { return p.c.now - p.node.missedTime }
 
 func (p *process) Post(step func()) {
 	p.steps = append(p.steps, step)

@@ -121,7 +121,11 @@ func (f *framer) receiveHeader(p *peer, head *header) bool {
 	if !f.observeSync(p, head) {
 		return false
 	}
-	h.liveness.hear(p, head, head.seen.run == h.identity.run())
+	echoIsOurs := head.seen.run == h.identity.run()
+	if p.timer.observe(head, h.now, echoIsOurs) {
+		h.doubtMemory()
+	}
+	h.liveness.hear(p, head, echoIsOurs)
 	if head.flags&flagWatching != 0 {
 		h.tickQuickly()
 	}

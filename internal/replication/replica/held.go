@@ -105,6 +105,16 @@ func (x *heldMarks) bound(stamp topology.Stamp) {
 	}
 }
 
+// doubt allows for marks that were lost up to now.
+func (x *heldMarks) doubt() {
+	x.forgotten = never
+	x.bound(never)
+	for id, held := range x.byRange {
+		held.own = false
+		x.byRange[id] = held
+	}
+}
+
 // forgottenUpTo returns forgotten, or else starts the read of the clock that will tell it.
 func (x *heldMarks) forgottenUpTo() (stamp topology.Stamp, known bool) {
 	if x.forgotten == never {

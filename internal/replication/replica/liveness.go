@@ -102,6 +102,7 @@ type peer struct {
 
 	// echoOffset turns this node's time into the echo for the peer.
 	echoOffset time.Duration
+	timer      peerTimer
 	// roundTrips holds the newest few, or 0 where there have been fewer.
 	roundTrips        [3]time.Duration
 	usualTrip         usualTime

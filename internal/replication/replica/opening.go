@@ -183,6 +183,8 @@ type hostClock struct {
 	Clock
 	host    *Host
 	reading bool
+	// outdated says that the read under way may be older than a lost mark.
+	outdated bool
 	// nextAt is the earliest that a read can find a new value.
 	nextAt time.Duration
 	// estimate is that of the step at estimatedAt.
@@ -207,13 +209,15 @@ func (c *hostClock) read() {
 		c.host.wakeLeadersAt(c.nextAt)
 		return
 	}
-	c.reading, c.nextAt = true, c.host.now+clock.Tick
+	c.reading, c.outdated, c.nextAt = true, false, c.host.now+clock.Tick
 	c.ReadFunc(func(read clock.Reading, err error) {
 		c.host.post(func() {
 			if c.reading = false; err != nil {
 				return
 			}
-			c.host.held.bound(read.Stamp + markReach)
+			if !c.outdated {
+				c.host.held.bound(read.Stamp + markReach)
+			}
 			c.host.wakeLeaders()
 		})
 	})

@@ -238,3 +238,15 @@ func TestAFollowerThatHasPassedAWriteWhichKeepsItsStampLoadsAgain(t *testing.T) 
 		}
 	}, func(s *setup) { s.keepers = 1 })
 }
+
+// A node whose timer has stood still takes itself for restored, and gives up its marks and its leadership.
+func TestStallsWithTimersThatStandStill(t *testing.T) {
+	playStalls(t, func(c *simulation, victim *node) func() {
+		s := victim.server
+		if c.cutInStall(victim); s == nil {
+			return func() {}
+		}
+		s.setTimerRate(0)
+		return func() { s.setTimerRate(1) }
+	})
+}

@@ -1,0 +1,42 @@
+package replica
+
+import "time"
+
+// A machine that is put back with its memory has forgotten the marks that it took or made since, and its disk shows that only if it
+// had synced. But its timer has missed that time, so its peers' timers seem to leap. It then counts as rebooted.
+
+// Timers may drift apart by a part in driftShare, as while one is slewed, and by leastStandstill besides.
+const leastStandstill, driftShare = 100 * time.Millisecond, 8
+
+// peerTimer bounds how far the timer of a peer's run was ahead of this node's at a time.
+type peerTimer struct {
+	run           runID
+	mostAhead, at time.Duration
+}
+
+// observe reports whether a frame's timer has leapt. No delay, of the frame or of either process, makes it seem so.
+func (t *peerTimer) observe(head *header, now time.Duration, echoIsOurs bool) (leapt bool) {
+	if head.sentAt == 0 {
+		return false
+	}
+	leastAhead := head.sentAt - now
+	if leapt = t.run == head.own.run && leastAhead > t.mostAhead+leastStandstill+(now-t.at)/driftShare; leapt {
+		*t = peerTimer{}
+	}
+	if echoIsOurs && head.echo != 0 && head.echo <= now {
+		*t = peerTimer{head.own.run, head.sentAt - head.echo, now}
+	}
+	return leapt
+}
+
+// doubtMemory gives up all that rests on having seen every mark.
+func (h *Host) doubtMemory() {
+	h.logger.Warn("this node's timer has stood still, as if its machine had been restored with its memory")
+	h.held.doubt()
+	h.clock.outdated = h.clock.reading
+	for _, r := range h.ordered {
+		if r.condition == running && r.leading != nil {
+			r.restartRaft()
+		}
+	}
+}
