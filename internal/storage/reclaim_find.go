@@ -71,7 +71,7 @@ type reclaimFinder struct {
 	propose func([]byte) error
 	// found says that the current group has something to free, and waiting that it has a later deletion.
 	found, waiting bool
-	// unread is why some sensor's dictionaries have been left for the next run.
+	// unread is why some sensor has been left for the next run.
 	unread error
 
 	next            command.Reclamation
@@ -121,11 +121,15 @@ func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int
 	}
 	named := command.Reclaimed{Device: b.group.Line.Device(b.layout.Names[device]), Sensor: sensor, Changed: c.Changed}
 	unused, unread := b.unusedDictionaries(table, sensor, int32(device-b.first), c, newest)
-	if unread != nil {
+	longer, unmended := b.lengthenedTombstone(table, sensor, int32(device-b.first), c, newest[0])
+	if unread = cmp.Or(unread, unmended); unread != nil {
 		// History that is out of reach must not hold up the other sensors.
 		f.found, f.unread = true, unread
 	}
 	var err error
+	if longer != nil {
+		f.found, err = true, f.propose(longer.Encode(nil))
+	}
 	for ; err == nil && len(unused) > reclaimItems; unused = unused[reclaimItems:] {
 		named.Dictionaries = unused[:reclaimItems]
 		err = f.add(b, table, named, rowBytes)

@@ -186,18 +186,26 @@ func TestADeletionUnderARetentionReachesBackToTheReadingsThatItHides(t *testing.
 	expectCount(t, r, 3, math.MinInt64, 2)
 }
 
-// This is a known issue, so the test is expected to fail. The tombstone starts at the retention's cutoff, as an earlier release made it.
+// The tombstone starts at the retention's cutoff, as an earlier release made it.
 func TestAnEarlierDeletionUnderARetentionMakesNoNewerReadingLate(t *testing.T) {
 	const day = 24 * 3600 * second
-	r := newWhole(t, vfs.NewMem())
-	appendReadings(r, 1, append(steady(deviceA, epoch, 1), steady(deviceA, epoch+10*day, 1)...))
-	deletion := tombstonesOf(r, sensorA, 1, epoch+8*day, scan.Window{From: epoch + 10*day, To: epoch + 10*day})
-	deletion.Sensors[0].Tombstones[0].From = epoch + 8*day
-	r.Apply(2, deletion.Encode(nil))
-	if len(apply(r, 3, command.EncodeWrite(nil, command.Terms{Since: 2}, steady(deviceA, epoch+5*day, 1))).Skipped) > 0 {
-		t.Skip("expected to fail: a reading that is newer than any other is late")
+	w := newWorld(t, 1)
+	defer w.close()
+	r := w.nodes[0].ranges[0]
+	w.correct(sensorA, command.EncodeReadings(nil, append(steady(deviceA, epoch, 1), steady(deviceA, epoch+10*day, 1)...)))
+	deletion := tombstonesOf(r, sensorA, w.stamp+1, epoch+8*day, scan.Window{From: epoch + 10*day, To: epoch + 10*day})
+	deletion.Sensors[0].Tombstones[0].From, deletion.Sensors[0].Tombstones[0].Barred = epoch+8*day, 0
+	w.correct(sensorA, deletion.Encode(nil))
+	w.tend(r)
+	now := w.stamp + 2
+	if first, again := reclaim(t, r, now-1, now), reclaim(t, r, now, now+1); len(first) != 1 || len(again) > 0 {
+		t.Errorf("the leader proposed %d commands, and then %d", len(first), len(again))
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	written := append(steady(deviceA, epoch, 1), steady(deviceA, epoch+5*day, 1)...)
+	if skipped := apply(r, now+2, command.EncodeWrite(nil, command.Terms{Since: now + 1}, written)).Skipped; len(skipped) != 1 || skipped[0] != 0 {
+		t.Fatalf("of a repeat and a newer reading, %v were skipped", skipped)
+	}
+	expectCount(t, r, now+2, math.MinInt64, 2)
 }
 
 // scatteredRange has a sensor with as many deleted runs as it may, and then three readings.

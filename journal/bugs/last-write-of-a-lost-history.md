@@ -22,3 +22,5 @@ Eighty contended transfers (`TestAcrossCuts/transfers`, two cores of a quiet mac
 Peer protocol 4 gains two kinds of message, and the replica's state a list.
 
 **What is left.** The loss itself: `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent` is expected to fail.
+
+**Checked again.** The reason holds. The two that answer have the same disks as after a power cut before the write, when they must serve. [Comparing timers](restored-memory-forgets-marks.md) tells nothing across a start.

@@ -52,3 +52,5 @@ A follower that has pulled the history keeps its copy until it is dropped.
 A holder that ends its own doubt, and is lost again in the seconds before the others have asked it, keeps no files when it later learns of its replacement.
 
 **Cost.** One more byte in a hole's record and in a piece. While a voter is missing, each start and each new replica compares such a range's keys again. A replaced node's old files take their room until an operator deletes them.
+
+**Checked again.** The reason holds. The majority's files are the same whether or not the silent voter has a further block, so it must answer in both cases or in neither.

@@ -26,3 +26,5 @@ one node. So they serve in the second. That includes the moments between their s
 while the meta range lacks a majority, and leaves removed nodes in `shoal.nodes`. A recovery by an earlier release started no era.
 
 **Expected to fail.** `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites`.
+
+**Checked again.** The reason holds. A lease would not help, as the lost majority can renew it among itself.

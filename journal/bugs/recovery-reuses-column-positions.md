@@ -26,3 +26,5 @@ counted hidden columns, so a table of rows that looks like readings would have b
 The lost values stay in their rows, and count toward the limits on columns and on a row's size. The catalog gains a field, which older ones lack.
 Columns that an earlier release's recovery lost are covered only by the next recovery of the meta range, and only if none has been added since (`TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost`, expected to fail).
 That release left no mark, and once a column has been added, nothing tells its values from the lost ones.
+
+**Checked again.** The reason holds once a column has been added. Before that, `ADD COLUMN` could find the wider rows, but only by reading the whole table in every cluster, since none knows whether it was recovered. That was not built.

@@ -12,7 +12,12 @@ stopped at the hidden cutoff, and the tombstone then started there.
 
 **Test.** `TestADeletionUnderARetentionReachesBackToTheReadingsThatItHides`.
 
-**Cost.** None. A tombstone that an earlier release wrote keeps its start.
+**Cost.** None.
 
-**What is left.** A tester, a model that wrote none of the code, met such a tombstone after an upgrade. The readings are kept in `rejected_readings`, and their sender is told. No fix was tried:
-applying a write would have to search the archive. `TestAnEarlierDeletionUnderARetentionMakesNoNewerReadingLate` shows it, and is expected to fail.
+## Tombstones of earlier releases
+
+A tester, a model that wrote none of the code, met such a tombstone after an upgrade. At first no fix was tried, since applying a write would have to search the archive.
+But the leader can search beforehand. When it looks for what to reclaim, it now finds the reading before a tombstone that covers a sensor's newest, and proposes an ordinary `Delete` of the empty stretch between.
+It waits until the history is sealed, since a hole would look empty. `TestAnEarlierDeletionUnderARetentionMakesNoNewerReadingLate` now runs that step, and passes.
+
+That costs one read for each such sensor. A sensor that has been flattened, or whose tombstone is in a further layer, is left as it is.
