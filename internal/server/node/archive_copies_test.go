@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/control/recovery"
+	"shoal/internal/system/objects"
+	"shoal/internal/system/objects/s3test"
+)
+
+// outliveCopies copies the folders, and then has the running cluster delete its one object. putBack undoes that, as a bucket with versions can.
+func (a archiving) outliveCopies(store objects.Store) (copies []*vfs.MemFS, putBack func()) {
+	name := a.awaitObjects(store, 1)[0].Name
+	var object []byte
+	a.Eventually(func(ctx context.Context) error {
+		body, err := store.Get(ctx, name, 0, -1)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		object, err = io.ReadAll(body)
+		return err
+	})
+	copies = []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
+	a.deleteAll()
+	a.awaitObjects(store, 0)
+	return copies, func() {
+		a.Eventually(func(ctx context.Context) error {
+			return store.Put(ctx, name, bytes.NewReader(object), int64(len(object)))
+		})
+	}
+}
+
+func TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	copies, putBack := a.outliveCopies(a.awaitMoved())
+	a.Crash(0, 1, 2)
+	for slot := range 3 {
+		a.RestoreFiles(slot, copies[slot])
+		a.Restart(slot)
+	}
+	if plan := a.order(0, recovery.Order{}); len(plan.LostHistory) != 1 || plan.LostHistory[0].TableName != "readings" {
+		t.Fatalf("the plan is %+v", plan)
+	}
+	putBack()
+	if plan := a.recover(); plan.LostHistory != nil {
+		t.Fatalf("with the object back, the recovery was %+v", plan)
+	}
+	a.Await(0, wholeHistory, readHistory)
+}
+
+// This is a known issue, so the test is expected to fail. The running nodes stand for a clone that resumed at once, or for
+// the original of one that has not run. Either sees just what a cluster with no copy would.
+func TestACopyThatHasNotRunFindsAllItsHistoryInTheBucket(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	name := a.awaitObjects(store, 1)[0].Name
+	copies := []*vfs.MemFS{a.CopyDisk(0), a.CopyDisk(1), a.CopyDisk(2)}
+	a.sweepAll()
+	a.swap(copies)
+	body, err := store.Get(t.Context(), name, 0, -1)
+	if err != nil {
+		a.Await(0, "t", "SELECT bool_or(problem LIKE '%missing from the bucket%') FROM shoal.segments")
+		t.Skip("expected to fail: its object has been deleted")
+	}
+	defer body.Close()
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
