@@ -70,6 +70,11 @@ func (r *Range) NextFlattens(through int64) (steps []FlattenStep) {
 	return steps
 }
 
+// FlattenStamp returns the lowest stamp from unused on at which a step can read. The purges of all the node's ranges raise it.
+func (r *Range) FlattenStamp(step FlattenStep, unused topology.Stamp) topology.Stamp {
+	return max(unused, r.store.purgedThrough(step.Table))
+}
+
 // flattener finds what a step moves.
 type flattener struct {
 	FlattenStep

@@ -66,6 +66,15 @@ func (r *Range) freeHidden(g *group.Group, key []byte, bytes int) {
 // sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
 // longer needed. The devices are numbered by their position in the group.
 func (r *Range) sweepHidden(g *group.Group, table catalog.TableID, first, end int, needless func(device int, sensor string, row []byte) bool) error {
+	return r.eachHidden(g, table, first, end, func(key []byte, device int, sensor string, row []byte) {
+		if needless(device, sensor, row) {
+			r.freeHidden(g, key, len(row))
+		}
+	})
+}
+
+// eachHidden visits the rows that sweepHidden would look at.
+func (r *Range) eachHidden(g *group.Group, table catalog.TableID, first, end int, visit func(key []byte, device int, sensor string, row []byte)) error {
 	if first >= end || !slices.Contains(r.tables, table) {
 		return nil
 	}
@@ -76,9 +85,7 @@ func (r *Range) sweepHidden(g *group.Group, table catalog.TableID, first, end in
 		name, _ := group.NameIn(g.Line, id.Device)
 		device, _ := slices.BinarySearch(names, string(name))
 		in := wire.NewReader([]byte(id.Key))
-		if needless(device, in.Text(), chain.At(noStamp)) {
-			r.freeHidden(g, key, len(chain.At(noStamp)))
-		}
+		visit(key, device, in.Text(), chain.At(noStamp))
 		return true
 	})
 }

@@ -113,7 +113,7 @@ func (a *appender) evictIdle(position int, since int64, most int) (count int) {
 			for _, last := range t.Columns[i].Lasts(since, r.horizon) {
 				a.pacer.Step()
 				r.noteTable(keyspace.IdleTable(t.ID))
-				r.setHidden(g, idleKey(g, t.ID, l.NameOf(last.Slot), t.Sensors[i]), wire.AppendFloat(wire.AppendInt(nil, last.Time), last.Value))
+				r.setHidden(g, idleKey(g, t.ID, l.NameOf(last.Slot), t.Sensors[i]), encodeIdle(last))
 				idle[t.Columns[i]], through, count = true, max(through, last.Time), count+1
 			}
 		}
@@ -126,6 +126,10 @@ func (a *appender) evictIdle(position int, since int64, most int) (count int) {
 
 func idleKey(g *group.Group, table catalog.TableID, device, sensor string) []byte {
 	return g.SensorPrefix(keyspace.IdleTable(table), device, sensor)
+}
+
+func encodeIdle(last series.Last) []byte {
+	return wire.AppendFloat(wire.AppendInt(nil, last.Time), last.Value)
 }
 
 func decodeIdle(row []byte, slot series.Slot) (series.Last, error) {

@@ -90,6 +90,12 @@ func (x *pins) raiseFloor(r *Range, floor topology.Stamp) {
 	r.floor = floor
 }
 
+func (x *pins) floorOf(r *Range) topology.Stamp {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return r.floor
+}
+
 // retire refuses all new pins on a range.
 func (x *pins) retire(r *Range) {
 	x.mu.Lock()

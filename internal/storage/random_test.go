@@ -90,13 +90,16 @@ func (w *world) appendSteadily(span keys.Span) {
 	w.append(span, readings)
 }
 
-// runHistories runs each seed twice: with history in Pebble, and with seals that move it to segments.
+// runHistories runs each seed twice: with history in Pebble, and with seals that move it to segments. Half also run as a new cluster, which has only segments.
 func runHistories(t *testing.T, step func(*world)) {
-	for run := range uint64(2 * *seeds) {
-		seed, seals := run/2, run%2 == 1
-		t.Run(fmt.Sprint(seed, map[bool]string{true: "-sealed"}[seals]), func(t *testing.T) {
+	for run := range uint64(3 * *seeds) {
+		seed, seals, isNew := run/3, run%3 > 0, run%3 == 2
+		if isNew && 2*seed >= uint64(*seeds) {
+			continue
+		}
+		t.Run(fmt.Sprint(seed, [...]string{"", "-sealed", "-new"}[run%3]), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, seed)
+			w := startWorld(t, seed, isNew)
 			defer w.close()
 			for i := range 300 {
 				if step(w); seals && uint64(i) >= seed%3*60 {
@@ -153,10 +156,14 @@ type world struct {
 	rejectedBefore int64
 	sealing        sealingWorld
 	digests        map[scan.Digest]segment.Digest
+	// isNew says that the ranges never had history in Pebble.
+	isNew bool
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, cutoff: math.MinInt64, lastID: 1}
+func newWorld(t *testing.T, seed uint64) *world { return startWorld(t, seed, false) }
+
+func startWorld(t *testing.T, seed uint64, isNew bool) *world {
+	w := &world{t: t, isNew: isNew, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, cutoff: math.MinInt64, lastID: 1}
 	w.digests = map[scan.Digest]segment.Digest{}
 	w.known = map[command.RequestID]command.Decision{}
 	for line, count := range []int{1, 3, 5 + int(seed%2)*300} {
@@ -177,7 +184,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 }
 
 func (w *world) open(fs vfs.FS) *Store {
-	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder, Unmigrated: true}))
+	return must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Segments: w.sealing.folder, Unmigrated: !w.isNew}))
 }
 
 func (w *world) close() {

@@ -72,6 +72,7 @@ type Range struct {
 	horizon topology.Stamp
 	// memoryChange is the number of the last change to what a checkpoint holds.
 	memoryChange uint64
+	erased       erasure
 	// hiddenChanged says that readers lack a change to hidden rows.
 	hiddenChanged bool
 	// unswept says that the disk may hold data of dropped tables.
@@ -255,7 +256,7 @@ func union[T comparable](list []T, items ...T) []T {
 }
 
 // Forget implements statemachine.Range. It is also the store's moment to let go of blocks
-// that have reached the disk, and of devices that hold nothing.
+// that have reached the disk, of deleted values, and of devices that hold nothing.
 func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
 	r.store.pins.raiseFloor(r, r.keepFrom())
@@ -264,6 +265,7 @@ func (r *Range) Forget(oldest topology.Stamp) {
 	defer r.endChange()
 	r.shed()
 	r.vacate()
+	r.erase()
 }
 
 // columnOwner is the group and table of a column.
@@ -392,7 +394,7 @@ func (r *Range) inherit(from *Range) {
 	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
 	r.intents.Inherit(&from.intents, r.span)
-	r.unswept = r.unswept || from.unswept
+	r.unswept, r.erased.inherited = r.unswept || from.unswept, true
 	used := r.shelves[:1]
 	for _, e := range r.groups {
 		used = union(used, e.Shelf)

@@ -87,6 +87,8 @@ func (v *View) checkUnexpired(table catalog.TableID) error {
 }
 
 // isPurged reports whether readings of a table that the view should show may have been deleted for good.
-func (v *View) isPurged(table catalog.TableID) bool {
-	return v.stamp < topology.Stamp((*v.store.expired.Load())[keyspace.LayerTable(table)])
+func (v *View) isPurged(table catalog.TableID) bool { return v.stamp < v.store.purgedThrough(table) }
+
+func (s *Store) purgedThrough(table catalog.TableID) topology.Stamp {
+	return topology.Stamp((*s.expired.Load())[keyspace.LayerTable(table)])
 }

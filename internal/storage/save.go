@@ -32,7 +32,9 @@ type image struct {
 }
 
 func (r *Range) image(state []byte) *image {
-	return &image{checkpoint.NewImage(r.id, r.memoryChange, r.keepFrom(), r.groups), r.span, bytes.Clone(state), r.header}
+	recent := checkpoint.NewImage(r.id, r.memoryChange, r.keepFrom(), r.groups)
+	recent.Erased = r.erased.change
+	return &image{recent, r.span, bytes.Clone(state), r.header}
 }
 
 // sealRows has j write the rows that changed since the last save.

@@ -100,8 +100,9 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 		}
 		policy := sealed.Policy{Before: r.store.expired.Load().Of(owner), Step: retention(owner).Microseconds() / 16, HasDeleted: func(e *sealed.Entry) bool {
 			// Steady corrections must not have a large file written again and again.
-			const bytesPerStamp, atOnceBytes = 64, 4 << 20
-			rested := e.Bytes <= atOnceBytes+int64(purged-min(purged, e.Purged))*bytesPerStamp
+			const bytesPerStamp, atOnceBytes, longestRest = 64, 4 << 20, 10 * 60_000
+			rest := int64(purged - min(purged, e.Purged))
+			rested := rest >= longestRest || e.Bytes <= atOnceBytes+rest*bytesPerStamp
 			holds := mayHold(e, deletions)
 			waiting = waiting || holds
 			return rested && holds
@@ -132,7 +133,8 @@ type deletion struct {
 func appendDeletions(dst []deletion, device keys.Key, row *corrections.Row, layer int, through topology.Stamp) []deletion {
 	// A Flatten drops the tombstones of layer 0. Whoever wrote a segment may have had them under any stamp up to the last deletion's.
 	mayGo := layer == 0 && len(row.Layers) > 1 && row.Deleted <= through
-	for _, t := range row.Layers[layer] {
+	// A writer that had joined a tombstone kept its readings until the joined stamp.
+	for _, t := range slices.Concat(row.Layers[layer], row.MostJoined(layer)) {
 		// One that a Reclaim has left has no stamp.
 		if mayGo || t.Stamp == 0 {
 			t.Stamp = row.Deleted

@@ -152,6 +152,7 @@ func (u *unsealed) read(ctx context.Context, r *Range) error {
 	if s := v.contents.sealed; s == nil || s.Cut != u.terms.Cut {
 		return ErrCutAgain
 	}
+	u.purged = max(u.purged, min(r.store.erasableBelow(r.store.pins.floorOf(r)), u.terms.Cut.Stamp))
 	u.expired = *r.store.expired.Load()
 	var batches []batch
 	if err := v.Batches(func(visited scan.Batch) error {

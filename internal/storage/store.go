@@ -72,6 +72,8 @@ type Options struct {
 	NeedsSave func(topology.RangeID)
 	// Segments has the files that ranges name.
 	Segments segment.Source
+	// ErasePeriod, unless it is 0, is how often ranges erase deleted values, in place of the usual. It is for tests.
+	ErasePeriod topology.Stamp
 	// Unmigrated makes new ranges as releases up to 0.3.0 did, with their history in Pebble. It is for tests.
 	Unmigrated bool
 	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It

@@ -46,24 +46,23 @@ func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
 	return merged, failures
 }
 
-// awaitPurgeable returns a stamp up to which no snapshot needs deleted readings, once the replica has applied every command up to it.
+// awaitPurgeable returns once the replica has applied every command up to a stamp, below which no snapshot is needed.
 // A leader that is behind would otherwise mark a segment as free of readings that it has.
-func (s *Service) awaitPurgeable(ctx context.Context, task *cpu.Task, r led) (topology.Stamp, error) {
-	unused := s.unusedThrough()
+func (s *Service) awaitPurgeable(ctx context.Context, task *cpu.Task, r led, unused topology.Stamp) error {
 	switch local := s.replicas.Host.LookupID(r.ID); {
 	case local == nil || local.Data != r.data:
-		return 0, errNoEffect
+		return errNoEffect
 	case local.Closed() >= unused:
-		return unused, nil
+		return nil
 	}
 	// A range that nobody reads seldom closes, but stamps never fall along its log.
 	task.Pause()
-	return unused, s.propose(ctx, r.ID, unused, &command.Sealing{Kind: command.Replace, Span: r.Span})
+	return s.propose(ctx, r.ID, unused, &command.Sealing{Kind: command.Replace, Span: r.Span})
 }
 
 func (s *Service) takeStep(ctx context.Context, task *cpu.Task, r led, next sealed.Merge) error {
-	purged, err := s.awaitPurgeable(ctx, task, r)
-	if err != nil {
+	purged := s.unusedThrough()
+	if err := s.awaitPurgeable(ctx, task, r, purged); err != nil {
 		return err
 	}
 	output := &output{Service: s, task: task}
@@ -105,8 +104,8 @@ func (s *Service) flatten(ctx context.Context, task *cpu.Task, r led) (moved boo
 		return false, nil
 	}
 	for _, step := range r.data.NextFlattens((s.Now() - age) / (age / 2) * (age / 2)) {
-		unused, err := s.awaitPurgeable(ctx, task, r)
-		if err != nil {
+		unused := r.data.FlattenStamp(step, s.unusedThrough())
+		if err := s.awaitPurgeable(ctx, task, r, unused); err != nil {
 			return moved, errors.Join(failures, err)
 		}
 		c, err := r.data.WriteFlattened(task, step, unused, &output{Service: s, task: task, bytes: step.Bytes})

@@ -71,7 +71,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute, IdleAge: 6 * time.Hour,
-		CensusEvery: 5 * time.Minute, KeepUnnamed: time.Hour, Lifetime: time.Minute,
+		CensusEvery: 5 * time.Minute, KeepUnnamed: 30 * time.Minute, Lifetime: time.Minute,
 	}
 }
 
@@ -204,7 +204,7 @@ func (s *Service) Serve(replicas Replicas) {
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

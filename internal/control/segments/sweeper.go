@@ -102,7 +102,8 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 	}
 	earlier, began, grace := w.unnamed, time.Now(), quietSweeps*w.config.Tuning.CensusEvery
 	if !w.isFreeing() {
-		grace = max(grace, w.config.Tuning.KeepUnnamed)
+		// An object stays longer than a file, as a replica that is behind has no copy of its own.
+		grace = max(grace, 2*w.config.Tuning.KeepUnnamed)
 	}
 	w.unnamed, found.unclaimed = map[segment.ID]unnamedObject{}, map[int]int64{}
 	for bin, listing := range listings {

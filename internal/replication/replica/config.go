@@ -155,6 +155,8 @@ type Tuning struct {
 	CheckpointBytes int64
 	// SegmentBytes is the size of a log file.
 	SegmentBytes int64
+	// SegmentAge, unless it is 0, is how often a new one is started however little is written, so that deleted readings leave the log.
+	SegmentAge time.Duration
 	// RetainBytes bounds the entries kept in memory for members that lag. A member
 	// that needs older ones is sent a snapshot.
 	RetainBytes int64
@@ -168,6 +170,7 @@ func DefaultTuning() Tuning {
 		CheckpointAge:         40 * time.Second,
 		CheckpointBytes:       256 << 20,
 		SegmentBytes:          16 << 20,
+		SegmentAge:            10 * time.Minute,
 		RetainBytes:           192 << 20,
 		HistoryBytesPerSecond: 48 << 20,
 	}

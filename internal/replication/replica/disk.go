@@ -41,6 +41,8 @@ type disk struct {
 	log     *wal.Log
 	writing bool
 	started time.Duration
+	// endedAt is when a file was last ended for its age.
+	endedAt time.Duration
 	// reviews counts those that the write under way has outlasted.
 	reviews   int
 	writeTime usualTime
@@ -205,6 +207,10 @@ func (d *disk) startWrite() {
 
 	log, records, keep := d.log, d.syncing.records, d.keep
 	note := syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: d.next - 1}.append(nil)
+	if age := h.tuning.SegmentAge; age > 0 && h.now >= max(d.endedAt, h.identity.startedAt)+age {
+		d.endedAt = h.now
+		log.EndSegment()
+	}
 	var err error
 	h.background(func() {
 		err = log.Append(records)

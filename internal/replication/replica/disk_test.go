@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -352,5 +353,22 @@ func TestNoWriteWaitsForLogFilesToBeDeleted(t *testing.T) {
 	}
 	c.crash(1)
 	c.start(1)
+	c.check()
+}
+
+func TestAQuietLogGivesUpItsOldEntriesAndOutlastsAPowerCut(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.crashAll()
+	c.tuning = DefaultTuning()
+	c.startAll()
+	c.mustWrite(devices, testKey(1))
+	old, _ := c.node(1).fs.List("/log")
+	c.run(c.tuning.SegmentAge)
+	c.mustWrite(devices, testKey(2))
+	c.run(2 * c.tuning.CheckpointAge)
+	if names, err := c.node(1).fs.List("/log"); err != nil || len(old) == 0 || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(old, name) }) {
+		t.Errorf("the log had the files %v, and has %v: %v", old, names, err)
+	}
+	c.restartAllAtOnce()
 	c.check()
 }

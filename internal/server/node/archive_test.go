@@ -464,3 +464,25 @@ func TestACopyLeavesTheSignOfTheClusterThatItWasMadeFrom(t *testing.T) {
 		t.Errorf("the place has %v, and none of %v: %v", listed, inherited, err)
 	}
 }
+
+func TestDeletedReadingsLeaveTheCacheOfTheBucket(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	id := a.awaitObjects(a.awaitMoved(), 1)[0].Name
+	cached := func() (blocks []string) {
+		for slot := range 3 {
+			names, _ := a.ListFiles(slot, "node/cache")
+			blocks = append(blocks, slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, id) })...)
+		}
+		return blocks
+	}
+	if a.Await(0, wholeHistory, readHistory); len(cached()) == 0 {
+		t.Fatal("nothing was cached")
+	}
+	a.Await(0, "", "DELETE FROM readings WHERE ts <= timestamptz '2024-01-01' + interval '15000 s'")
+	a.Eventually(func(context.Context) error {
+		if blocks := cached(); len(blocks) > 0 {
+			return fmt.Errorf("the disks still have %v", blocks)
+		}
+		return nil
+	})
+}

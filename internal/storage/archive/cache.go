@@ -87,9 +87,17 @@ func (a *Archive) CacheBytes() int64 { return int64(a.cache.blocks.Len()) * bloc
 // ForgetCache has the next TrimCache delete all that is there now.
 func (a *Archive) ForgetCache() { a.cache.forgotten.Store(time.Now().UnixNano()) }
 
+// UncacheOthers deletes the blocks of all but some objects, unless they have been used since a time.
+func (a *Archive) UncacheOthers(kept map[segment.ID]bool, since time.Time) {
+	for _, b := range a.cache.blocks.Keys() {
+		if used, _ := a.cache.blocks.Peek(b); !kept[b.id] && used < since.UnixNano() {
+			a.cache.blocks.Remove(b)
+		}
+	}
+}
+
 // TrimCache fits the cache to the disk's room. It is to be called often.
 func (a *Archive) TrimCache() {
-	// Readings that have expired or been deleted must not stay here for ever.
 	const unusedFor = 3 * 24 * time.Hour
 	blocks, before := a.cache.blocks, max(a.cache.forgotten.Load(), time.Now().Add(-unusedFor).UnixNano())
 	for b, used, found := blocks.GetOldest(); found && used < before; b, used, found = blocks.GetOldest() {

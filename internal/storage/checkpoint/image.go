@@ -9,6 +9,8 @@ import (
 // Image is a range's recent readings at one moment. It shares everything with the range, and any goroutine may read it.
 type Image struct {
 	ID topology.RangeID
+	// Erased is the change before which checkpoints may hold deleted readings. A save keeps nothing of those.
+	Erased uint64
 	// change is the same for images of a range whose checkpoints would be.
 	change uint64
 	// oldest is the lowest stamp that must be told from later ones.
@@ -25,7 +27,7 @@ type groupImage struct {
 
 // NewImage is for the applier of a range with some groups.
 func NewImage(id topology.RangeID, change uint64, oldest topology.Stamp, groups group.Index) *Image {
-	m := &Image{id, change, oldest, make([]groupImage, len(groups))}
+	m := &Image{id, 0, change, oldest, make([]groupImage, len(groups))}
 	for i, e := range groups {
 		l := e.Current()
 		columns := make([]series.Snapshot, 0, l.ColumnCount())

@@ -90,6 +90,9 @@ type chunkPlace struct {
 // continued returns the groups of an image that need only increments, and the files that those rest on.
 func (c *checkpoint) continued(m *Image) (map[groupID]savedGroup, Sizes) {
 	groups, files := map[groupID]savedGroup{}, Sizes{}
+	if c.change < m.Erased {
+		return nil, files
+	}
 	var wholeBytes, savedBytes int64
 	var pacer cpu.Pacer
 	for i := range m.groups {

@@ -191,32 +191,13 @@ func (c *Row) DeletedSince(since topology.Stamp) (all DeadTimes) {
 
 // NoteDeletion follows the adding of tombstones. Those that a Reclaim has left have no stamp, and stand for the deletion before.
 func (c *Row) NoteDeletion(stamp, horizon topology.Stamp) {
-	for _, tombstones := range c.Layers {
+	for layer, tombstones := range c.Layers {
 		for i := range tombstones {
 			tombstones[i].Stamp = cmp.Or(tombstones[i].Stamp, c.Deleted)
 		}
+		c.Layers[layer] = compact(tombstones, min(horizon, joinableAt(stamp)))
 	}
-	c.compact(min(horizon, stamp-min(stamp, command.DeletionMemory)))
 	c.Deleted = stamp
-}
-
-// compact joins the neighbouring tombstones that every reader at or above oldest sees, under the newest of their
-// stamps. Each replica has its own oldest, so they may differ in those stamps.
-func (c *Row) compact(oldest topology.Stamp) {
-	for layer, tombstones := range c.Layers {
-		dead := c.Dead(layer, oldest)
-		var kept []Tombstone
-		joined := make([]Tombstone, len(dead))
-		for _, t := range tombstones {
-			if t.Stamp > oldest {
-				kept = append(kept, t)
-			} else {
-				i := dead.firstReaching(t.To)
-				joined[i] = Tombstone{dead[i], max(joined[i].Stamp, t.Stamp)}
-			}
-		}
-		c.Layers[layer] = append(kept, joined...)
-	}
 }
 
 // AllDeleted reports whether a sensor has no reading left, given the time of each layer's newest.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/storage/keyspace"
 )
 
 // Pebble frees what is deleted only when it compacts that, and it compacts only as more is written. A node with
@@ -26,6 +28,8 @@ const (
 	compactionBytes = 8 << 20
 	// compactionPause lets the deletions of neighbouring ranges gather.
 	compactionPause = time.Second
+	// Every erasePeriod, all runs that have lost anything are compacted, so that no deleted data stays for long.
+	erasePeriod = 20 * time.Minute
 )
 
 type runBounds struct{ from, end string }
@@ -55,6 +59,20 @@ func (d *DB) NoteFreed(from, end []byte, bytes int64) {
 	}
 }
 
+// noteEarlierDeletions allows for the rows that the last run deleted, which only tables above the lowest level can hide.
+func (d *DB) noteEarlierDeletions() error {
+	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
+	if err != nil {
+		return err
+	}
+	for _, level := range levels[:len(levels)-1] {
+		for i := range level {
+			d.NoteFreed(level[i].Smallest.UserKey, append(bytes.Clone(level[i].Largest.UserKey), 0), 0)
+		}
+	}
+	return nil
+}
+
 // compactFreed runs until the store closes.
 func (d *DB) compactFreed() {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -63,9 +81,14 @@ func (d *DB) compactFreed() {
 		<-d.closing
 		cancel()
 	})
+	erase := time.NewTicker(erasePeriod)
+	defer erase.Stop()
 	for {
+		compact := d.compactWorthwhile
 		select {
 		case <-d.compactor.wake:
+		case <-erase.C:
+			compact = d.CompactAllFreed
 		case <-ctx.Done():
 			return
 		}
@@ -74,32 +97,37 @@ func (d *DB) compactFreed() {
 		case <-ctx.Done():
 			return
 		}
-		if err := d.compactDue(ctx); err != nil && ctx.Err() == nil {
+		if err := compact(ctx); err != nil && ctx.Err() == nil {
 			d.options.Logger.Warn("cannot free the disk that deleted data takes", "error", err)
 		}
 	}
 }
 
-func (d *DB) compactDue(ctx context.Context) error {
+// CompactAllFreed takes all that NoteFreed was told of off the disk.
+func (d *DB) CompactAllFreed(ctx context.Context) error { return d.compactDue(ctx, true) }
+
+func (d *DB) compactWorthwhile(ctx context.Context) error { return d.compactDue(ctx, false) }
+
+func (d *DB) compactDue(ctx context.Context, all bool) error {
 	c := &d.compactor
 	c.mu.Lock()
 	freed := maps.Clone(c.freed)
 	c.mu.Unlock()
 	for run, bytes := range freed {
-		if bytes < LeastFreedBytes || d.Err() != nil {
+		if !all && bytes < LeastFreedBytes || d.Err() != nil {
 			continue
 		}
 		size, err := d.Usage([]byte(run.from), []byte(run.end))
 		if err != nil {
 			return err
 		}
-		if usage, err := d.options.FS.GetDiskUsage(d.options.Dir); bytes < int64(size)/freedShare && (err != nil || bytes < int64(usage.AvailBytes/roomShare)) {
+		if usage, err := d.options.FS.GetDiskUsage(d.options.Dir); !all && bytes < int64(size)/freedShare && (err != nil || bytes < int64(usage.AvailBytes/roomShare)) {
 			continue
 		}
 		c.mu.Lock()
 		delete(c.freed, run)
 		c.mu.Unlock()
-		if size < LeastFreedBytes/freedShare {
+		if !all && size < LeastFreedBytes/freedShare {
 			continue
 		}
 		if err := d.compactRun(ctx, []byte(run.from), []byte(run.end)); err != nil {

@@ -53,7 +53,7 @@ func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
 	s.TestOnlyWaitForCleaning()
 	files.peak.Store(0)
 	s.compactor.freed = map[runBounds]int64{{string(from), string(end)}: WholeRun}
-	check(t, s.compactDue(t.Context()))
+	check(t, s.compactWorthwhile(t.Context()))
 	const mostLeft = rows * rowBytes * 8 / 10
 	if peak, left := files.peak.Load(), s.Metrics().Total().TablesSize; peak > rows*rowBytes*13/10 || left > mostLeft {
 		t.Fatalf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)

@@ -67,7 +67,7 @@ func Open(options Options) (_ *DB, err error) {
 		err = errors.Join(durable.SyncDir(fs, options.Dir), durable.SyncDir(fs, fs.PathDir(options.Dir)), d.loadSettings(), d.Err())
 	}
 	if err == nil {
-		err = d.makeSpares()
+		err = errors.Join(d.makeSpares(), d.noteEarlierDeletions())
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.DB.Close())

@@ -4,6 +4,7 @@
 package group
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -177,6 +178,7 @@ func (g *Group) Part(names []string, x Expiry, w *series.Writer) *Group {
 					selection[k].Since = math.MaxInt64
 				}
 			}
+			column = cmp.Or(x.Replaced[column], column)
 			if trims := x.Trimmed[column]; trims != nil {
 				column = w.Trim(column, trims)
 			}
@@ -226,6 +228,8 @@ type Expiry struct {
 	Gone map[Sensor]bool
 	// Trimmed holds those that lose their oldest readings.
 	Trimmed map[*series.Column]map[series.Slot]series.Trim
+	// Replaced holds the columns that take the places of some.
+	Replaced map[*series.Column]*series.Column
 }
 
 // Covers reports whether the expiry concerns a table, which may be that of further layers.

@@ -49,6 +49,8 @@ type Log struct {
 	// written is the end of its last batch. Zeros or released batches follow, up to size.
 	written, size int64
 	scratch       []byte
+	// ended says that the next batch starts a new file.
+	ended bool
 	// spares names the released files that are kept to be written again.
 	spares chan string
 	// err is the first failure. What reached the disk after it cannot be known.
@@ -57,6 +59,9 @@ type Log struct {
 
 // Next returns the position that the next batch will get.
 func (l *Log) Next() Position { return l.next }
+
+// EndSegment has the next batch start a new file, so that the present one can be released.
+func (l *Log) EndSegment() { l.ended = true }
 
 // Append writes one batch and syncs it. After a failure, every call fails.
 func (l *Log) Append(payload []byte) error {
@@ -77,7 +82,8 @@ func (l *Log) append(payload []byte) error {
 		l.scratch = batch
 	}
 	var err error
-	if l.file == nil || l.written >= l.segmentEnd() {
+	if l.file == nil || l.ended || l.written >= l.segmentEnd() {
+		l.ended = false
 		err = l.startSegment(batch)
 	} else {
 		err = l.writeAndSync(batch)

@@ -145,6 +145,9 @@ func (c *Cluster) Crash(slots ...int) {
 	}
 }
 
+// ListFiles lists a folder of a slot, with what is not synced.
+func (c *Cluster) ListFiles(i int, dir string) ([]string, error) { return c.slots[i].disk.List(dir) }
+
 // CopyDisk returns what a slot has synced so far.
 func (c *Cluster) CopyDisk(i int) *vfs.MemFS { return c.slots[i].disk.CrashClone(vfs.CrashCloneCfg{}) }
 
