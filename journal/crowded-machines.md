@@ -45,6 +45,6 @@ Writes alone on 200 nodes went from 7.9 cores to 6.8 with this change, on a star
 ## What it costs
 
 A hub that is killed or paused takes along connections that were made to other nodes. With the flag on 20 nodes, an independent check found no wrong answer, but each fault or drain of a hub failed 47 to 172 queries of other nodes' clients, and none without it.
-It was first on from 48 local nodes. It is now on only from 128, and four to a core, where the alternative is a machine that is nearly full.
+It was first on from 48 local nodes. Release 0.4.0 had it on from 128, and four to a core. It is now [off unless it is asked for](bugs/passed-clients-ended-with-another-node.md).
 
-**These runs no longer exercise the path from a quiet node to its hub.** They say what many nodes cost on one machine, and nothing of many machines. `SHOAL_PASS_CLIENTS=false` and `scripts/bench-machines` still take that path.
+**These runs no longer exercise the path from a quiet node to its hub.** They say what many nodes cost on one machine, and nothing of many machines. The default settings and `scripts/bench-machines` still take that path.

@@ -76,9 +76,11 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	// There are none by default, since they gain only while other cores are idle, and cost CPU otherwise. Give one or two to a
 	// node with under five cores, on a machine that has more. See journal/stalls.md and journal/wake-ups.md.
 	flags.IntVar(&o.spareThreads, "spare-threads", 0, "threads beyond --cores, for a machine whose other cores are often idle")
-	// Passing clients on lets hundreds of nodes on one machine sleep. It is off because a hub that stops then takes other nodes'
-	// connections along. Turn it on where nodes far outnumber a machine's cores. See journal/crowded-machines.md.
-	flags.BoolVar(&c.PassClients, "pass-clients", false, "pass clients' connections to this node's hub, if that is on the same host and has this flag too")
+	// Passing clients on lets hundreds of nodes on one machine sleep: 200 took 11.6 cores in place of 17.8, and 1,000 served a load
+	// under which most queries had timed out. It is off because a hub that dies, pauses or is drained then takes other nodes'
+	// connections along. Turn it on where nodes far outnumber a machine's cores, and clients connect again by themselves.
+	// See journal/crowded-machines.md and journal/bugs/passed-clients-ended-with-another-node.md.
+	flags.BoolVar(&c.PassClients, "pass-clients", false, "pass clients' connections to this node's hub, if that is on the same host and has this flag too; they then end with the hub")
 	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
 	// Pinning keeps wake-ups from interrupting other cores: 200 nodes on one machine took 14.6 cores in place of 18.1. It is off
 	// because two busy nodes may land on one core. Turn it on when nodes share a machine and each can have cores of its own.

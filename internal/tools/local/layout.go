@@ -25,9 +25,8 @@ import (
 // A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
 const maxSpareThreads, enoughThreads = 2, 5
 
-// A machine is crowded from crowdNodes nodes, if that is also crowdPerCore for each core. Its clients are then served by about
-// crowdHubs of them, which share its cores as a cluster of that size would.
-const crowdNodes, crowdPerCore, crowdHubs = 128, 4, 6
+// Clients that are passed on are served by about servingHubs nodes, which share the machine's cores as a cluster of that size would.
+const servingHubs = 6
 
 const (
 	layoutName   = "layout"
@@ -162,8 +161,9 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
 	}
 	working := l.Nodes
-	if l.Nodes >= max(crowdNodes, crowdPerCore*runtime.NumCPU()) && l.config.CoresPerNode == 0 && os.Getenv("SHOAL_PASS_CLIENTS") == "" {
-		node.Argv, working = append(node.Argv, "--pass-clients"), crowdHubs
+	// The nodes refuse a value that is neither true nor false.
+	if passes, _ := strconv.ParseBool(os.Getenv("SHOAL_PASS_CLIENTS")); passes {
+		node.Argv, working = append(node.Argv, "--pass-clients"), min(working, servingHubs)
 	}
 	if cores := l.config.CoresPerNode; cores > 0 {
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
