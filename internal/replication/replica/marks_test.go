@@ -141,6 +141,21 @@ func TestRestartsMakeTheStampsOfAForgottenMarkUnreadable(t *testing.T) {
 	}
 }
 
+// This is a known issue, so the test is expected to fail. Marks are not synced, so no voter can tell whether one had passed the write.
+func TestAYoungSnapshotOutlastsRebootsWithAWriteInFlight(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	_, readAt := c.passWrite(2)
+	began := c.now
+	c.restartAllAtOnce()
+	c.mustWrite(devices, testKey(2))
+	_, result := c.tryRead(c.leader(devices), testKey(1), readAt)
+	age := c.now - began
+	if c.check(); result == Lost {
+		t.Skipf("expected to fail: the snapshot was lost within %v", age)
+	}
+	t.Errorf("the snapshot is in state %d; if it can be read, make this a plain test, and remove the known issue", result)
+}
+
 func TestALeaderThatRemembersMakesUpForAllOtherVoters(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	_, readAt := c.passWrite(2)

@@ -110,6 +110,33 @@ func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
 	}, func(s *setup) { s.keepers = 1 })
 }
 
+// This is a known issue, so the test is expected to fail. A leader that holds a bulk write may only be slow, and is waited for.
+func TestABulkLoadIsRefusedWithinTwoSecondsOfMeetingAnOutage(t *testing.T) {
+	var took time.Duration
+	stage(t, 5, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, voters := others[0], others[1:]
+		s.place(1, voters...)
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		s.after(5*time.Second, s.cut(func(from, to topology.NodeID) bool {
+			return slices.Contains(voters, from) && slices.Contains(voters, to)
+		}))
+		// The leader wakes just in time to take the load, and does not know yet that it has no majority.
+		s.after(1400*time.Millisecond, s.pauseNode(s.node(voters[0])))
+		began := s.now
+		if s.bulkLoadTimed(gateway, 1, func(arrival) time.Duration { return 0 }) == nil {
+			t.Error("a load was acknowledged without a majority")
+		}
+		took = s.now - began
+		s.clients.sleep(10 * time.Second)
+		s.expect("a load after the outage", func() error { return s.bulkLoad(gateway, 1) })
+	}, func(s *setup) { s.keepers = 1 })
+	if took > 2*time.Second {
+		t.Skipf("expected to fail: it was refused after %v", took)
+	}
+	t.Errorf("this now ends within %v: make it a plain test, and remove the known issue", took)
+}
+
 // starve lets a node run for only a few milliseconds at a time, until the returned function is called.
 func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
 	ended := false
