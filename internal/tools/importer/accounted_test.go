@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
 )
@@ -40,6 +41,24 @@ func TestAReadingWithNoTimeIsNotTakenForUnits(t *testing.T) {
 		reading{"time,flow,level\n,Liter,Zoll" + at + "1,", "flow=1", nil},
 		reading{"time,flow\n,l/s" + at + "1", "flow=1", split},
 	)
+}
+
+func TestAnInfiniteNumberIsNeitherAUnitNorATitle(t *testing.T) {
+	const at = "\n2024-07-01 10:00,"
+	var cases []reading
+	for _, number := range []string{"Infinity", "-Infinity", "inf", "+INF", "−Inf", "1e999"} {
+		cases = append(cases,
+			reading{"time,flow\n," + number + at + "1", "!--skip-bad-rows", nil},
+			reading{"time,flow,level\n,l/s,m\n,," + number + at + "1,2", "!--skip-bad-rows", nil},
+			reading{"2024-07-01 09:00," + number + "\ntime,flow" + at + "1", "!--header-line 2", nil},
+		)
+	}
+	expect(t, "", cases...)
+	options := forDevice("d")
+	options.SkipBadRows = true
+	if report, err := load(t, nodetest.Start(t, 1), cases[0].file, options); err != nil || report.Saved != 1 || report.Malformed != 1 {
+		t.Errorf("with --skip-bad-rows: %+v, %v", report, err)
+	}
 }
 
 func TestARowWithTooManyCellsIsRefusedEvenIfTheLastIsEmpty(t *testing.T) {
@@ -156,7 +175,7 @@ func TestRowsAboveTheHeaderAreNotTakenForTitles(t *testing.T) {
 		{"parts", "bolt,1.5" + below, false}, {"parts", "bolt,1.5\n" + below, false}, {"parts", "bolt," + below, false}, {"parts", "Prices,\n,\nbolt," + below, false},
 		{"parts", "bolt\nname\nnut\n", false}, {"parts", "bolt,1.5\nname,price,note\nnut,2,x\n", false}, {"parts", "bolt,1.5,\nname,price,note\nnut,2,x\n", false},
 		{"parts", "Prices" + below, true}, {"parts", "Prices,\n," + below, true}, {"parts", "Exported,2024-07-01" + below, true}, {"priced", "Prices," + below, true},
-		{"parts", "Parts\n\nname\nnut\n", true}, {"parts", "sep=," + below, true},
+		{"parts", "Parts\n\nname\nnut\n", true}, {"parts", "sep=," + below, true}, {"priced", "bolt,1.5" + below, false},
 	} {
 		header := strings.Count(c.file, "\n") - 1
 		for _, line := range []int{0, header} {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +15,12 @@ var (
 	// offsetInHeading keeps UTC at either end of a word, with any offset, or an offset alone in brackets.
 	offsetInHeading = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:utc|gmt)` + headedOffset + `?)|((?:utc|gmt)` + headedOffset + `?)(?:$|[^a-z])|[(\[](` + headedOffset + `)[)\]]`)
 	wordInHeading   = regexp.MustCompile(`\pL+(/[\w+-]+)*`)
+	// regions has the North American names that stand for both winter and summer time. As a heading's zone, one ends a phrase.
+	regions = map[string]string{
+		"et": "America/New_York", "ct": "America/Chicago", "mt": "America/Denver", "pt": "America/Los_Angeles",
+		"eastern": "America/New_York", "central": "America/Chicago", "mountain": "America/Denver", "pacific": "America/Los_Angeles",
+	}
+	regionInHeading = regexp.MustCompile(`(?:[(\[,] ?|(?:time|date|stamp)[ _-])(` + strings.Join(slices.Sorted(maps.Keys(regions)), "|") + `)(?: time)?(?:$|[)\],])`)
 )
 
 const headedOffset = `(?: ?[-+] ?\d\d?(?:[:.,]?\d\d?)?)`
@@ -74,6 +81,9 @@ func zonesInHeading(heading string) (names []string) {
 		default:
 			names = append(names, slices.DeleteFunc(strings.Split(word, "/"), func(part string) bool { return !isZone(part) })...)
 		}
+	}
+	if m := regionInHeading.FindStringSubmatch(strings.ToLower(heading)); m != nil && len(names) == 0 {
+		return []string{regions[m[1]]}
 	}
 	return names
 }

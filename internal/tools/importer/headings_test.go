@@ -182,3 +182,21 @@ func TestAHeadingsZoneIsCheckedAtEveryTime(t *testing.T) {
 		t.Errorf("a table of rows: %+v, %v", report, err)
 	}
 }
+
+func TestAHeadingsRegionIsCheckedInBothSeasons(t *testing.T) {
+	const rows = ";v\n2024-01-01 10:00;1\n2024-07-01 10:00;2\n"
+	berlin := inZone("Europe/Berlin")
+	cases := []reading{
+		{"Time (ET)" + rows, "!line 3", inZone("-05:00")},
+		{"Time (CT)" + rows, "!--time-zone America/Chicago", inZone("America/New_York")},
+		{"Time (MT)" + rows, "!--time-zone America/Denver", berlin},
+		{"Time (PT)" + rows, "!--time-zone America/Los_Angeles", berlin},
+	}
+	for _, heading := range []string{"Time (ET)", "Time [ET]", "Time ET", "timestamp_et", "Time (Eastern)", "Time (Eastern Time)", "Time (local, ET)"} {
+		cases = append(cases, reading{heading + rows, "!--time-zone America/New_York, or --override-zone", berlin}, reading{heading + rows, "v 15:00=1; v 14:00=2", inZone("America/Toronto")})
+	}
+	for _, heading := range []string{"Time (date et heure)", "Time (Central European Time)"} {
+		cases = append(cases, reading{heading + rows, "v 09:00=1; v 08:00=2", berlin})
+	}
+	expect(t, " HH24:MI", cases...)
+}

@@ -34,6 +34,12 @@ func looksNumeric(cell string) bool {
 	return decimalMark('.').reads(cell) || decimalMark(',').reads(cell)
 }
 
+// isAnyNumber is looksNumeric, but also true of an infinite number.
+func isAnyNumber(cell string) bool {
+	value, _ := strconv.ParseFloat(decimalMark('.').normalize(cell), 64) // One that is out of range is infinite.
+	return math.IsInf(value, 0) || looksNumeric(cell)
+}
+
 func isFraction(cell string) bool {
 	value, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
 	return err == nil && value != math.Trunc(value)

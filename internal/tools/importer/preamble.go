@@ -52,7 +52,7 @@ func (s *sheet) checkTitles(isData func(*row) bool) error {
 // isReading reports whether a row has a time, and a value that would be saved.
 func (d *readingsDecoder) isReading(r *row) bool {
 	return looksLikeTime(d.timeText(r)) && slices.ContainsFunc(d.values, func(column int) bool {
-		return looksNumeric(r.cell(column)) || r.cell(column) != "" && d.mayBeReading(r)
+		return isAnyNumber(r.cell(column)) || r.cell(column) != "" && d.mayBeReading(r)
 	})
 }
 

@@ -103,7 +103,7 @@ func newSheet(sample string, header *candidate, o *Options, columns []pgconn.Fie
 	}
 	s.headings = append(slices.Clone(s.headings), make([]string, len(header.written)-len(header.cells))...)
 	for _, r := range sampleRows(sample, s.delimiter, 0, len(sample)) {
-		isUnits := header.data != nil && len(s.sample) == 0 && r.line < header.data.line && !slices.ContainsFunc(r.cells, looksNumeric) && !startsWithDigit(r.cell(s.time))
+		isUnits := header.data != nil && len(s.sample) == 0 && r.line < header.data.line && !slices.ContainsFunc(r.cells, isAnyNumber) && !startsWithDigit(r.cell(s.time))
 		switch {
 		case r.line < header.line || r.line > header.line && isUnits:
 			s.preamble, s.headEnd = append(s.preamble, r), max(s.headEnd, r.line)
