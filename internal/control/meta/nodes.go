@@ -3,6 +3,9 @@ package meta
 import (
 	"context"
 	"encoding/json"
+	"slices"
+	"sync"
+	"time"
 
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -43,4 +46,24 @@ func (c *Client) StartDraining(ctx context.Context, id topology.NodeID, check fu
 			return err
 		}
 	}
+}
+
+// DrainNewsTimeout bounds HearOfDrains, since nodes must be listed in an outage too.
+const DrainNewsTimeout = 250 * time.Millisecond
+
+// HearOfDrains learns ahead of gossip whether the drains in the View have ended. One of the meta range's replicas has applied each end that was reported.
+func (c *Client) HearOfDrains(ctx context.Context) {
+	view := c.View()
+	if view.Meta == nil || !slices.ContainsFunc(view.Nodes, func(node Node) bool { return node.State == Draining }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, DrainNewsTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for _, member := range view.Meta.Replicas {
+		if member.Node != c.transport.Self() {
+			asking.Go(func() { _ = c.Sync(ctx, member.Node) }) // Gossip makes up for one that does not answer.
+		}
+	}
+	asking.Wait()
 }

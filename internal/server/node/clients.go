@@ -15,6 +15,7 @@ type ownAdmin struct {
 }
 
 func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
+	a.node.meta.HearOfDrains(ctx)
 	nodes, err := a.Balancer.Nodes(ctx)
 	for i := range nodes {
 		if nodes[i].ID == a.node.ID() {

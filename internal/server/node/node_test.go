@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
@@ -193,4 +195,31 @@ func TestDrainedNodeLeavesForGood(t *testing.T) {
 	c.Stop(0)
 	c.Crash(1)
 	expectWrites(t, c, 2, 1)
+}
+
+func TestNoNodeShowsADrainThatHasReturned(t *testing.T) {
+	t.Parallel()
+	const staying = 6
+	c := nodetest.Start(t, staying+1)
+	c.AwaitReplication()
+	var sessions []*pgx.Conn
+	for slot := range staying {
+		sessions = append(sessions, c.Connect(slot))
+	}
+	drained := c.Node(staying).ID()
+	c.Eventually(func(ctx context.Context) error { return c.Node(0).Meta().SetNodeState(ctx, drained, meta.Draining) })
+	query := fmt.Sprint("SELECT state FROM shoal.nodes WHERE node_id = ", int(drained))
+	for slot := range staying {
+		c.Await(slot, "draining", query)
+	}
+	c.Eventually(func(context.Context) error { return c.Node(0).Admin().Drain(t.Context(), drained) })
+	for slot, session := range sessions {
+		var state string
+		began := time.Now()
+		c.Eventually(func(context.Context) error { return session.QueryRow(t.Context(), query).Scan(&state) })
+		// A node that has waited this long may have given up on the meta range's voters.
+		if state != "removed" && time.Since(began) < meta.DrainNewsTimeout {
+			t.Errorf("node %d shows it as %s", slot+1, state)
+		}
+	}
 }

@@ -76,6 +76,23 @@ func TestReopenedClusterKeepsItsSizeAndZones(t *testing.T) {
 	}
 }
 
+func TestReopenedClusterListsADrainedNodeByItsID(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startCluster(t, dir, 4)
+	mustShoal(t, "drain", "--cluster", dir, "4")
+	eventually(t, func() error {
+		if syscall.Kill(c.Nodes[3].PID, 0) == nil {
+			return fmt.Errorf("the drained node still runs")
+		}
+		return nil
+	})
+	check(t, stop(c.process))
+	if id := runLocal(t, dir).Nodes[3].ID; id != 4 {
+		t.Errorf("it has the id %d", id)
+	}
+}
+
 func TestAddressInPlaceOfAURLIsExplained(t *testing.T) {
 	output, err := exec.Command(clitest.Program(t), "status", "--url", "db1:7400").CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "postgres://USER") {

@@ -25,6 +25,8 @@ const (
 	deletingKind = "deleting-"
 	// A lock is put again each lockRenewal. Its holder trusts it for lockTrust after that, and others for lockLife by the store's clock.
 	lockRenewal, lockTrust, lockLife = 20 * time.Second, 5 * time.Minute, 10 * time.Minute
+	// lockGrace is how long a start that is given up waits for each request about its lock.
+	lockGrace = 2 * time.Second
 )
 
 type lock struct {
@@ -47,7 +49,12 @@ func takeLock(ctx context.Context, store objects.Store, kind string) (*lock, err
 		return err
 	}
 	l.until.Store(time.Now().Add(lockTrust).UnixNano())
-	if err := renew(ctx); err != nil {
+	// A request that is cut short could put the lock after its deletion.
+	putting, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lockGrace, giveUp) })()
+	if err := renew(putting); err != nil {
+		l.remove(ctx, lockGrace)
 		return nil, err
 	}
 	renewing, stop := context.WithCancel(ctx)
@@ -63,11 +70,16 @@ func takeLock(ctx context.Context, store objects.Store, kind string) (*lock, err
 	}
 	l.release = func() {
 		l.abandon()
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lockRenewal)
-		defer cancel()
-		_ = store.Delete(ctx, l.name) // It also ends by itself.
+		l.remove(ctx, lockRenewal)
 	}
 	return l, nil
+}
+
+// remove deletes the lock, even if ctx has ended.
+func (l *lock) remove(ctx context.Context, within time.Duration) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
+	defer cancel()
+	_ = l.store.Delete(ctx, l.name) // It also ends by itself.
 }
 
 var errLockLost = errors.New("the lock on the backups could not be renewed for too long; run this again")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -92,10 +93,14 @@ func (c *Cluster) AwaitReady(ctx context.Context, index int) error {
 	if err != nil {
 		return fmt.Errorf("the node in %s is not ready; see %s: %w", node.Dir, node.Log, err)
 	}
+	c.noteID(index, id)
+	return nil
+}
+
+func (c *Cluster) noteID(index, id int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.manifest.Nodes[index].ID = id
-	return nil
 }
 
 // poll repeats check until it passes, time is up, or abort is closed.
@@ -149,7 +154,31 @@ func (c *Cluster) awaitReplicas(ctx context.Context) error {
 	if len(serving) == 0 {
 		return errRemoved
 	}
+	if len(serving) < c.config.Nodes {
+		if err := poll(ctx, nil, func(ctx context.Context) error { return c.nameDrained(ctx, serving[0]) }); err != nil {
+			return err
+		}
+	}
 	return poll(ctx, nil, func(ctx context.Context) error { return checkReplicas(ctx, serving) })
+}
+
+// nameDrained notes the ids of the nodes that left instead of serving. Each was the last to join from its machine.
+func (c *Cluster) nameDrained(ctx context.Context, serving Node) error {
+	connection, err := pgx.Connect(ctx, serving.SQLURL)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	for index, node := range c.Manifest().Nodes {
+		if node.ID != 0 {
+			continue
+		}
+		if err := connection.QueryRow(ctx, "SELECT coalesce(max(node_id), 0) FROM shoal.nodes WHERE machine = $1", filepath.Base(node.Dir)).Scan(&node.ID); err != nil {
+			return err
+		}
+		c.noteID(index, node.ID)
+	}
+	return nil
 }
 
 func checkReplicas(ctx context.Context, serving []Node) error {

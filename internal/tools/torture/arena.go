@@ -36,6 +36,8 @@ type arena struct {
 	Config
 	dir   string
 	began time.Time
+	// interrupted is closed once the run is given up. Ctrl-C also reaches the nodes, so nothing is judged after that.
+	interrupted <-chan struct{}
 	// cluster is nil if the nodes run elsewhere.
 	cluster *local.Cluster
 	clients *client.Cluster
@@ -85,6 +87,7 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 	if err != nil {
 		return nil, err
 	}
+	a.interrupted = ctx.Done()
 	a.cluster, err = local.Start(ctx, local.Config{
 		Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort,
 		OnExit: func(node local.Node, err error) {
@@ -133,6 +136,11 @@ func (a *arena) logf(format string, args ...any) {
 
 // violated notes a broken promise. The lap goes on, and fails at its end.
 func (a *arena) violated(format string, args ...any) {
+	select {
+	case <-a.interrupted:
+		return
+	default:
+	}
 	problem := fmt.Errorf(format, args...)
 	a.tally.add("violations")
 	a.mutex.Lock()
