@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/load"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
@@ -81,6 +84,11 @@ func (c *change) consultsReadings() bool {
 func (c *change) deleteMatches(x *execution, d *deletion) error {
 	if err := c.checkRollupsFollow(x); err != nil {
 		return err
+	}
+	if d.corrected != nil && !c.consultsReadings() {
+		// Reading all the others again would give the next correction as long to overtake it.
+		x.only = &exec.Devices{Table: c.Table.ID, Keys: slices.Sorted(maps.Keys(d.corrected))}
+		defer func() { x.only = nil }()
 	}
 	doomed := load.Erasures{Statement: loading{x.session}, Only: d.corrected}
 	if err := x.query(c.query, doomed.Add); err != nil || len(doomed.List) == 0 {

@@ -43,7 +43,9 @@ type execution struct {
 	returnsRows bool
 	// inKeyOrder has every read return its devices in order, so that no sort need hold them.
 	inKeyOrder bool
-	sink       Sink
+	// only is set while a DELETE starts again for some devices.
+	only *exec.Devices
+	sink Sink
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 	// first is set if no earlier statement of the transaction took a snapshot.

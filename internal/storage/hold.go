@@ -51,9 +51,25 @@ func (a *appender) holdNamed(deletes [][]byte, isHeld func(correctedSensor, comm
 }
 
 // mayHaveLost reports whether a reading in one of the named windows may have been deleted or overwritten after a stamp.
+// A tombstone reaches back over the readings of other layers, so only its own counts for a window that was located in one.
 func (s correctedSensor) mayHaveLost(named command.SensorTombstones, since topology.Stamp) bool {
-	dead := s.DeletedSince(since)
-	return slices.ContainsFunc(named.Tombstones, func(t scan.Tombstone) bool { return dead.Touches(t.Window) })
+	if s.Deleted <= since || len(named.Tombstones) == 0 {
+		return false
+	}
+	const anyLayer = -1
+	windows := map[int]corrections.DeadTimes{}
+	for _, t := range named.Tombstones {
+		if t.Barred == 0 || t.Flattened != s.Flattened {
+			t.Layer = anyLayer
+		}
+		windows[t.Layer] = append(windows[t.Layer], t.Window)
+	}
+	for layer := range windows {
+		windows[layer] = windows[layer].Joined()
+	}
+	return len(s.DeletedSince(since, func(layer int, dead scan.Window) bool {
+		return windows[layer].Touches(dead) || windows[anyLayer].Touches(dead)
+	})) > 0
 }
 
 func (a *appender) holdWhere(body []byte, appends bool, isHeld func() (bool, error)) error {
@@ -134,7 +150,11 @@ func (a *appender) isRunHeld() (bool, error) {
 // isOvertaken reports whether a deletion after Since may have been of those of the current run's readings that
 // lie in a window, and takes note of it.
 func (a *appender) isOvertaken(s correctedSensor, within scan.Window) bool {
-	dead := s.DeletedSince(a.envelope.Since)
+	dead := s.DeletedSince(a.envelope.Since, func(_ int, dead scan.Window) bool {
+		// A DELETE bars the last reading of each of its tombstones.
+		_, barred := s.Barred.Covering(dead.To)
+		return barred || !a.envelope.PassesOverwrites
+	})
 	overtaken := len(dead) > 0 && slices.ContainsFunc(a.runs.Times, func(time int64) bool {
 		_, deleted := dead.Covering(time)
 		if deleted && a.envelope.PassesOverwrites {
@@ -154,7 +174,7 @@ func (a *appender) isLateRunHeld() (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case e.Since < e.Checked && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], s.Flattened > e.Checked:
+	case e.Since < e.Checked && !e.PassesLate && a.isOvertaken(s, corrections.EveryTime), a.newestIn(s, 0) < times[len(times)-1], s.Flattened > e.Checked:
 		return true, nil
 	case s.Changed <= e.Checked:
 		return false, nil

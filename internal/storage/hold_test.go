@@ -221,3 +221,19 @@ func TestALongBackfillIsSavedBesideADeletionOfOtherTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestLocatedReadingsHoldTheirWriterOnlyIfOneOfThemHasGone(t *testing.T) {
+	for overwritten, held := range map[int64]bool{2: true, 100: false} {
+		r := newWhole(t, vfs.NewMem())
+		appendReadings(r, 1, readingsAt(0, 1, 2, 3, 100))
+		kept := deletionOf(t, r, 1, 1, 3)
+		for stamp := topology.Stamp(1); stamp < 4; stamp++ {
+			terms := command.Terms{Since: stamp, Checked: stamp, Whole: true, Replaced: [][]byte{deletionOf(t, r, stamp, overwritten, overwritten)}}
+			r.Apply(stamp+1, command.EncodeBackfill(nil, terms, readingsAt(float64(stamp), overwritten), nil))
+		}
+		terms := command.Terms{Since: 1, Checked: 1, Whole: true, Kept: [][]byte{kept}}
+		if got := apply(r, 5, command.EncodeWrite(nil, terms, readingsAt(0, 101))); len(got.Held) > 0 != held {
+			t.Errorf("after overwrites of second %d the result is %+v", overwritten, got)
+		}
+	}
+}

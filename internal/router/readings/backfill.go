@@ -34,6 +34,9 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 	begun := map[keys.Key]bool{}
 	for tries, heldRounds := 0, 0; len(sorted) > 0 && tries < backfillTries; {
 		round, err := s.planRound(ctx, snapshot, sorted, begun)
+		if err == nil && heldRounds > 0 && round.upgraded {
+			round.kept, err = s.locateClaims(ctx, snapshot, round.terms.Checked, round.kept)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -86,11 +89,29 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 		return nil, err
 	}
 	inTurn(b.task, func() { b.decide(rules{tables: snapshot.Catalog, backfills: s.backfills}, sorted, verdicts) })
-	// Only a command that may have been applied unseen must also give way to overwrites, which may have been of its own readings.
-	if s.doubtful || b.mayRefill {
-		b.terms.Since, b.terms.PassesOverwrites = s.since, b.upgraded && !s.doubtful
+	switch {
+	case s.doubtful:
+		// A command may have been applied unseen, so this one also gives way to overwrites, which may have been of its own readings.
+		b.terms.Since = s.since
+	case !b.refills && len(b.ahead) == 0:
+	case b.upgraded:
+		b.terms.Since, b.terms.PassesOverwrites, b.terms.PassesLate = s.since, true, !b.refills
+	case len(b.late) == 0 || s.since == checked || s.mayHaveBeenFreed(ctx, sorted, verdicts):
+		b.terms.Since = s.since
 	}
 	return b, nil
+}
+
+// mayHaveBeenFreed reports whether a time that a check has found free stood otherwise when the write began. It serves
+// a cluster below version.V6, whose replicas would take any overwrite since then for a deletion of the late readings.
+func (s *readingStream) mayHaveBeenFreed(ctx context.Context, sorted []backend.Reading, verdicts []verdict) bool {
+	then, err := (&readingStream{writer: s.writer}).checkVacant(ctx, command.Terms{Checked: s.since}, sorted)
+	for i, now := range verdicts {
+		if err != nil || (now == vacant || now == barred) && then[i] != now {
+			return true
+		}
+	}
+	return false
 }
 
 // sendRound gets a round's commands applied, and returns the readings that it had no room for.

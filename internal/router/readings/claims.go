@@ -3,6 +3,7 @@ package readings
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sort"
 
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // claimBytes is about how much of a device's claims one command takes.
@@ -40,14 +42,28 @@ func (c claims) size() (size int) {
 	return size
 }
 
-// including adds the time of a reading that follows all the earlier ones. Each sensor has one window.
-func (c claims) including(r *backend.Reading) claims {
-	if n := len(c) - 1; n >= 0 && c[n].Sensor == r.Sensor && c[n].Device == r.Device && c[n].table == r.Table {
-		c[n].Tombstones[0].To = r.Time
-		return c
+func (c claims) endsWithSensorOf(r *backend.Reading) bool {
+	n := len(c) - 1
+	return n >= 0 && c[n].Sensor == r.Sensor && c[n].Device == r.Device && c[n].table == r.Table
+}
+
+// adding gives a window of its own to a reading that follows all the earlier ones.
+func (c claims) adding(r *backend.Reading) claims {
+	if !c.endsWithSensorOf(r) {
+		c = append(c, claim{r.Table, command.SensorTombstones{Device: r.Device, Sensor: r.Sensor}})
 	}
-	window := scan.Tombstone{Window: scan.Window{From: r.Time, To: r.Time}}
-	return append(c, claim{r.Table, command.SensorTombstones{Device: r.Device, Sensor: r.Sensor, Tombstones: []scan.Tombstone{window}}})
+	last := &c[len(c)-1]
+	last.Tombstones = append(last.Tombstones, scan.Tombstone{Window: scan.Window{From: r.Time, To: r.Time}})
+	return c
+}
+
+// including is adding with one window for each sensor.
+func (c claims) including(r *backend.Reading) claims {
+	if !c.endsWithSensorOf(r) {
+		return c.adding(r)
+	}
+	c[len(c)-1].Tombstones[0].To = r.Time
+	return c
 }
 
 // parts yields the claims, about claimBytes at a time.
@@ -124,35 +140,43 @@ func (b *backfills) keepToOneTable(long []longDevice) (rest []backend.Reading, _
 }
 
 // locateOverwritten finds the tombstones for a round's overwrites, except those among unsent, which it sorts.
-func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.Snapshot, b *backfills, unsent []backend.Reading) error {
+func (s *readingStream) locateOverwritten(ctx context.Context, snapshot backend.Snapshot, b *backfills, unsent []backend.Reading) (err error) {
 	slices.SortFunc(unsent, compareForAppend)
-	snapshot.Stamp = b.terms.Checked
-	for _, table := range backend.TablesOf(nil, b.overwriting) {
-		var doomed []backend.Erasure
-		for _, r := range b.overwriting {
-			if _, waits := slices.BinarySearchFunc(unsent, r, compareForAppend); waits || r.Table != table {
-				continue
-			}
-			if n := len(doomed); n == 0 || doomed[n-1].Device != r.Device || doomed[n-1].Sensor != r.Sensor {
-				doomed = append(doomed, backend.Erasure{Device: r.Device, Sensor: r.Sensor})
-			}
-			last := &doomed[len(doomed)-1]
-			last.Windows = append(last.Windows, scan.Window{From: r.Time, To: r.Time})
-		}
-		if len(doomed) == 0 {
-			continue
-		}
-		found, err := s.writer.locate(ctx, snapshot, table, doomed)
-		if err != nil {
-			return err
-		}
-		for _, sensor := range found {
-			for i := range sensor.Tombstones {
-				sensor.Tombstones[i].Barred = 0
-			}
-			b.replaced = append(b.replaced, claim{table, sensor})
+	var doomed claims
+	for i := range b.overwriting {
+		if _, waits := slices.BinarySearchFunc(unsent, b.overwriting[i], compareForAppend); !waits {
+			doomed = doomed.adding(&b.overwriting[i])
 		}
 	}
-	slices.SortStableFunc(b.replaced, func(x, y claim) int { return cmp.Compare(x.Device, y.Device) })
-	return nil
+	b.replaced, err = s.locateClaims(ctx, snapshot, b.terms.Checked, doomed)
+	for _, sensor := range b.replaced {
+		for i := range sensor.Tombstones {
+			sensor.Tombstones[i].Barred = 0
+		}
+	}
+	return err
+}
+
+// locateClaims turns the windows of some claims into those of each layer that has readings there at a stamp.
+func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snapshot, checked topology.Stamp, all claims) (located claims, _ error) {
+	snapshot.Stamp = checked
+	asked := map[catalog.TableID][]backend.Erasure{}
+	for _, one := range all {
+		e := backend.Erasure{Device: one.Device, Sensor: one.Sensor}
+		for _, t := range one.Tombstones {
+			e.Windows = append(e.Windows, t.Window)
+		}
+		asked[one.table] = append(asked[one.table], e)
+	}
+	for _, table := range slices.Sorted(maps.Keys(asked)) {
+		found, err := s.writer.locate(ctx, snapshot, table, asked[table])
+		if err != nil {
+			return nil, err
+		}
+		for _, sensor := range found {
+			located = append(located, claim{table, sensor})
+		}
+	}
+	slices.SortStableFunc(located, func(x, y claim) int { return cmp.Compare(x.Device, y.Device) })
+	return located, nil
 }

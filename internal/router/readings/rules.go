@@ -29,8 +29,8 @@ type fates struct {
 	rejected    []rejectedReading
 	// kept has the stored readings that repeats and conflicts have met, for the devices that are changed at one stamp.
 	kept claims
-	// mayRefill says that a DELETE may have freed one of the times to save.
-	mayRefill bool
+	// refills says that one of the late readings has a time that a DELETE has freed. Of those ahead, no check tells.
+	refills bool
 }
 
 // decide adds the fates of some sorted readings.
@@ -68,13 +68,13 @@ func (f *fates) decideTime(rivals []backend.Reading, verdicts []verdict, storesL
 	first, saved := &rivals[0], true
 	switch v := verdicts[0]; {
 	case v == vacant:
-		f.ahead, f.mayRefill = append(f.ahead, *first), true
+		f.ahead = append(f.ahead, *first)
 	case v == otherValue && overwrites:
 		f.late, f.overwriting = append(f.late, *first), append(f.overwriting, *first)
 	case v == otherValue, v == sameValue:
 		f.kept, saved = f.kept.including(first), false
 	case backfills, overwrites, storesLate && v != barred:
-		f.late, f.mayRefill = append(f.late, *first), f.mayRefill || v == barred
+		f.late, f.refills = append(f.late, *first), f.refills || v == barred
 	default:
 		saved = false
 	}

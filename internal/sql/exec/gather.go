@@ -263,6 +263,9 @@ func (g *gather) aim(read *backend.Read) error {
 	}
 	var fixed int
 	read.Spans, fixed = spansOf(read.Spans, boxes)
+	if only := g.x.env.Only; only != nil && slices.Contains(g.scanned, only.Table) {
+		read.Spans = only.within(read.Spans)
+	}
 	if len(read.Spans) == 0 && g.node.Fragment.Single {
 		// A name is NULL, or not allowed. The fragment must still run, where it finds no device.
 		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}

@@ -46,6 +46,8 @@ type Env struct {
 	Snapshot backend.Snapshot
 	// Plants are those whose devices the query may see.
 	Plants catalog.Plants
+	// Only, if set, narrows the reads of one table.
+	Only *Devices
 	Params []types.Value
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)

@@ -34,12 +34,14 @@ type Terms struct {
 	Kept [][]byte
 	// PassesOverwrites says that Since concerns only the times that a DELETE has barred.
 	PassesOverwrites bool
+	// PassesLate says that Since does not concern the late readings, as none has a time that a DELETE had freed at Checked.
+	PassesLate bool
 }
 
 // kind returns the earliest kind byte that can say all the terms.
 func (t *Terms) kind() byte {
 	switch {
-	case len(t.Replaced) > 1 || len(t.Kept) > 0 || t.PassesOverwrites:
+	case len(t.Replaced) > 1 || len(t.Kept) > 0 || t.PassesOverwrites || t.PassesLate:
 		return correction
 	case len(t.Replaced) == 1:
 		return overwrite
@@ -86,7 +88,8 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 	case overwrite:
 		dst = wire.AppendBytes(dst, terms.Replaced[0])
 	case correction:
-		dst = appendDeletes(appendDeletes(wire.AppendBool(dst, terms.PassesOverwrites), terms.Replaced), terms.Kept)
+		dst = wire.AppendBool(wire.AppendBool(dst, terms.PassesOverwrites), terms.PassesLate)
+		dst = appendDeletes(appendDeletes(dst, terms.Replaced), terms.Kept)
 	}
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
@@ -161,7 +164,8 @@ func (e *Envelope) Reset(command []byte) error {
 	case overwrite:
 		e.Replaced = readDeletes(&in, 1)
 	case correction:
-		e.PassesOverwrites, e.Replaced, e.Kept = in.Bool(), readDeletes(&in, in.Count()), readDeletes(&in, in.Count())
+		e.PassesOverwrites, e.PassesLate = in.Bool(), in.Bool()
+		e.Replaced, e.Kept = readDeletes(&in, in.Count()), readDeletes(&in, in.Count())
 	}
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))

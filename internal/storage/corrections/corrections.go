@@ -170,18 +170,18 @@ func (c *Row) NewestThrough(layer int, stamp topology.Stamp) (newest topology.St
 	return newest
 }
 
-// DeletedSince returns times that include all that were deleted after a stamp, from any layer. They are the
+// DeletedSince returns times that include all that were deleted after a stamp, by the tombstones that count. They are the
 // same on every replica, since none joins the tombstones of the last command.DeletionMemory stamps.
-func (c *Row) DeletedSince(since topology.Stamp) (all DeadTimes) {
+func (c *Row) DeletedSince(since topology.Stamp, counts func(layer int, dead scan.Window) bool) (all DeadTimes) {
 	switch {
 	case c.Deleted <= since:
 		return nil
 	case c.Deleted-since > command.DeletionMemory, c.Forgotten > since:
 		return DeadTimes{EveryTime}
 	}
-	for _, tombstones := range c.Layers {
+	for layer, tombstones := range c.Layers {
 		for _, t := range tombstones {
-			if cmp.Or(t.Stamp, c.Deleted) > since {
+			if cmp.Or(t.Stamp, c.Deleted) > since && counts(layer, t.Window) {
 				all = append(all, t.Window)
 			}
 		}

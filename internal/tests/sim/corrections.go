@@ -112,7 +112,7 @@ func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, 
 			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
 			ever, left := s.newest()
 			deleted := slices.ContainsFunc(runs.Times, func(time int64) bool {
-				return (i == 0 && e.Since < e.Checked || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since) && (!e.PassesOverwrites || s.isBarred(time))
+				return (i == 0 && e.Since < e.Checked && !e.PassesLate || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since) && (!e.PassesOverwrites || s.isBarred(time))
 			})
 			overtaken = overtaken || deleted
 			filled := s.filled > e.Checked && (s.deleted > e.Checked || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return slices.Contains(runs.Times, r.time) }))
