@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,15 +29,22 @@ func (x *execution) Audit(action audit.Action) error {
 func (x *execution) auditOfDefinition(tree *pg.Node) (_ audit.Action, text string) {
 	options := slices.Concat(tree.GetCreateRoleStmt().GetOptions(), tree.GetAlterRoleStmt().GetOptions())
 	password := slices.IndexFunc(options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "password" })
-	switch tag := define.Tag(tree); {
+	// No setting is a password, but other databases have SET PASSWORD.
+	switch setting := cmp.Or(tree.GetAlterRoleSetStmt().GetSetstmt(), tree.GetAlterSystemStmt().GetSetstmt()); {
 	case password >= 0:
-		return audit.User, x.source.Text[:options[password].GetDefElem().Location] + activity.PasswordWord
-	case strings.HasSuffix(tag, " ROLE"):
-		return audit.User, x.auditText()
-	case tag == "ALTER SYSTEM":
-		return audit.Setting, x.auditText()
+		text = x.source.Text[:options[password].GetDefElem().Location] + activity.PasswordWord
+	case strings.Contains(strings.ToUpper(setting.GetName()), activity.PasswordWord):
+		text = activity.WithoutSecrets(x.ownText())
+	default:
+		text = x.auditText()
 	}
-	return audit.Definition, x.auditText()
+	switch tag := define.Tag(tree); {
+	case strings.HasSuffix(tag, " ROLE"):
+		return audit.User, text
+	case tag == "ALTER SYSTEM":
+		return audit.Setting, text
+	}
+	return audit.Definition, text
 }
 
 // hasEntry reports whether the statement has the one entry that it gets for an action.

@@ -41,3 +41,18 @@ func TestNothingChangesUnlessItsEntryIsStored(t *testing.T) {
 		}
 	}
 }
+
+// clockless is a cluster whose clock has no majority.
+type clockless struct{ *sqltest.Cluster }
+
+func (clockless) Snapshot(context.Context) (backend.Snapshot, error) {
+	return backend.Snapshot{}, sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+}
+
+// Asking would start a second wait.
+func TestTheAuditLogIsNotAskedForWithoutTheClock(t *testing.T) {
+	c := sqltest.New(t)
+	c.Engine = sql.NewEngine(sql.Config{Reader: clockless{c}, Writer: c, Schema: c, Admin: c})
+	_, err := c.Session(t).Run("TABLE shoal.audit_log")
+	expectCode(t, err, sqlstate.Unavailable)
+}

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -44,8 +45,8 @@ type cursor struct {
 	next   func() ([][]types.Value, bool)
 	stop   func()
 	cancel context.CancelFunc
-	// settle gives back the values of sequences that the query took ahead of its rows.
-	settle func()
+	// settle ends a fetch, which gets the audit entries of the query's calls. It gives back the values of sequences that were taken ahead of the rows.
+	settle func(fetch *execution)
 	// unread is the rest of the last batch, and err what ended the query.
 	unread [][]types.Value
 	err    error
@@ -138,7 +139,12 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	x.session.Pause()
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own
-	c.settle = func() { own.settleSequences(task) }
+	// The session scans its next statement into x.source.
+	own.source, own.parameters = &parse.Statement{Text: x.source.Text}, slices.Clone(x.parameters)
+	c.settle = func(fetch *execution) {
+		own.settleSequences(task)
+		fetch.audited, own.audited = own.audited, nil
+	}
 	env, err := own.queryEnv(query)
 	if task.Pause(); err != nil {
 		c.cancel()
@@ -188,7 +194,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 		return err
 	}
 	defer context.AfterFunc(x.ctx, c.cancel)()
-	defer c.settle()
+	defer c.settle(x)
 	for x.rows < node.HowMany {
 		if len(c.unread) == 0 {
 			var more bool

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/commit"
 	"shoal/internal/values/catalog"
@@ -25,6 +27,16 @@ func (x *execution) Committed() *catalog.Catalog {
 		return t.Base
 	}
 	return x.catalog
+}
+
+// CheckCurrent implements system.Session.
+func (x *execution) CheckCurrent(function string) error {
+	if own := x.session.transaction.Catalog; x.catalog == own || own == nil && x.catalog.Version != privateVersion {
+		return nil
+	}
+	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "%s cannot run in a cursor or portal that was opened under other definitions than the transaction now has", function)
+	err.Hint = "Call the function in a statement of its own."
+	return err
 }
 
 // ChangeDraft implements system.Session.

@@ -119,3 +119,34 @@ func TestAViewThatIsMadeDuringASwapReadsNoNamesake(t *testing.T) {
 		}
 	}
 }
+
+func TestACursorCallsNothingUnderOutdatedDefinitions(t *testing.T) {
+	for _, call := range []string{"remove_retention_policy('readings')", "shoal.free_expired('readings')", "shoal.limit_to_plants('planner', ARRAY['p'])"} {
+		s := sqltest.New(t).Session(t)
+		s.Must("CREATE USER planner PASSWORD 'secret'; ALTER TABLE readings SET (retention = '3 days')")
+		s.Must("BEGIN; DECLARE c CURSOR FOR SELECT " + call + "; ALTER TABLE readings SET (retention = '30 days')")
+		_, err := s.Run("FETCH c")
+		expectCode(t, err, "25001")
+		s.Must("ROLLBACK; BEGIN; CREATE TABLE notes (n int); DECLARE c CURSOR FOR SELECT " + call + "; FETCH c; COMMIT; TABLE notes")
+	}
+}
+
+func TestOnlyTheFetchedRowsSetARetention(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE a (LIKE readings INCLUDING ALL); CREATE TABLE b (LIKE readings INCLUDING ALL)")
+	s.Must("BEGIN; DECLARE c CURSOR FOR SELECT add_retention_policy(name, interval '10 days') FROM (VALUES ('a'), ('b')) v (name); FETCH c; COMMIT")
+	expect(t, s, "SELECT string_agg(retention, ', ' ORDER BY table_name) FROM shoal.retention WHERE table_name IN ('a', 'b')", "10d, 0")
+}
+
+func TestViewsThatAreReplacedAtOnceFormNoCycle(t *testing.T) {
+	for _, through := range []string{"", "over_"} {
+		c := sqltest.New(t)
+		first, second := c.Session(t), c.Session(t)
+		first.Must("CREATE VIEW v AS SELECT 1 AS x; CREATE VIEW w AS SELECT 2 AS x; CREATE VIEW over_v AS TABLE v; CREATE VIEW over_w AS TABLE w")
+		first.Must("BEGIN; CREATE OR REPLACE VIEW v AS TABLE " + through + "w")
+		second.Must("CREATE OR REPLACE VIEW w AS TABLE " + through + "v")
+		_, err := first.Run("COMMIT")
+		expectCode(t, err, sqlstate.Conflict)
+		expect(t, second, "TABLE w", "1")
+	}
+}

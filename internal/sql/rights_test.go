@@ -173,14 +173,18 @@ func TestHasTablePrivilegeSaysWhatAStatementMeets(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Each read is judged by itself.
 func TestALimitedUserReadsAViewWithABranchForEachPlant(t *testing.T) {
 	c := sqltest.New(t)
-	c.Session(t).Must("CREATE VIEW both_plants AS SELECT device FROM equipment WHERE plant = 'a' UNION ALL SELECT device FROM equipment WHERE plant = 'b'; " +
-		"CREATE USER supplier PASSWORD 'secret'; SELECT shoal.limit_to_plants('supplier', ARRAY['a'])")
-	_, err := c.SessionOf(t, "supplier").Run("TABLE both_plants")
-	if sqlstate.Is(err, pgerrcode.InsufficientPrivilege) {
-		t.Skipf("known issue: %v", err)
+	branch := func(plant string) string { return "SELECT plant FROM equipment WHERE plant = '" + plant + "'" }
+	c.Session(t).Must("INSERT INTO equipment SELECT unnest(ARRAY['a', 'b', 'c']), 'l', 'd'; " +
+		"CREATE VIEW every_plant AS " + branch("a") + " UNION ALL " + branch("b") + " UNION ALL " + branch("c") + "; " +
+		"CREATE USER supplier PASSWORD 'secret' IN ROLE write; SELECT shoal.limit_to_plants('supplier', ARRAY['b'])")
+	supplier := c.SessionOf(t, "supplier")
+	for _, query := range []string{"TABLE every_plant", "TABLE every_plant LIMIT 1", "SELECT max(plant) FROM every_plant", branch("a") + " UNION " + branch("b")} {
+		expect(t, supplier, query, "b")
 	}
-	t.Errorf("if this now passes, make it a plain test, and remove the known issue: %v", err)
+	for _, query := range []string{"SELECT * FROM every_plant WHERE plant = 'a'", branch("a") + " UNION ALL " + branch("c"), "DELETE FROM equipment; " + branch("a")} {
+		_, err := supplier.Run(query)
+		expectCode(t, err, pgerrcode.InsufficientPrivilege)
+	}
 }

@@ -78,7 +78,7 @@ type Client struct {
 	// changed is closed and replaced with the View.
 	changed     chan struct{}
 	unpublished map[topology.RangeID]*topology.Range
-	unrecorded  map[backend.Log][]backend.Event
+	unrecorded  map[backend.Log][]queuedEvent
 	// recent holds the last catalogs that the node has had.
 	recent []*catalog.Catalog
 	// nextParty gathers the nodes that ask to join meanwhile.
@@ -97,7 +97,7 @@ func NewClient(config Config) (*Client, error) {
 		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
 		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan uint64, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
 		fetching: make(chan struct{}, 1), changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
-		unrecorded: map[backend.Log][]backend.Event{},
+		unrecorded: map[backend.Log][]queuedEvent{},
 	}
 	c.view.Store(emptyView())
 	encoded, err := c.file.Read()

@@ -153,7 +153,7 @@ func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) er
 	if err != nil {
 		return err
 	}
-	event := backend.Event{At: c.now(), Kind: "keepers", Reason: fmt.Sprintf("the clock's keepers changed from nodes %v to %v", old.Nodes(), wanted)}
+	event := backend.Event{At: time.UnixMicro(c.Now()).UTC(), Kind: "keepers", Reason: fmt.Sprintf("the clock's keepers changed from nodes %v to %v", old.Nodes(), wanted)}
 	_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff}, Events: []backend.Event{event}})
 	c.clock.Spread(old)
 	return err

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -26,17 +25,40 @@ func (c *Client) Publish(ranges ...*topology.Range) {
 	c.signalPending()
 }
 
-// Record adds events to the log, in the background. One without a time gets Now.
+// Record adds events to the log, in the background. One without a time gets the cluster's.
 func (c *Client) Record(events ...backend.Event) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, event := range events {
-		if event.At.IsZero() {
-			event.At = c.now()
-		}
-		c.unrecorded[event.Log] = keepLast(append(c.unrecorded[event.Log], event), MaxEvents)
+		c.unrecorded[event.Log] = keepLast(append(c.unrecorded[event.Log], queuedEvent{event, time.Now()}), MaxEvents)
 	}
 	c.signalPending()
+}
+
+type queuedEvent struct {
+	backend.Event
+	since time.Time
+}
+
+// takeEvents empties the queue, unless the node has no cluster time yet. This machine's own clock
+// must date no event, since the audit log expires by those dates.
+func (c *Client) takeEvents() (events []backend.Event) {
+	const retryAfter = 100 * time.Millisecond
+	now, taken := c.Now(), time.Now()
+	if now == 0 && len(c.unrecorded) > 0 {
+		time.AfterFunc(retryAfter, c.signalPending)
+		return nil
+	}
+	for _, queue := range c.unrecorded {
+		for _, queued := range queue {
+			if queued.At.IsZero() {
+				queued.At = time.UnixMicro(now - taken.Sub(queued.since).Microseconds()).UTC()
+			}
+			events = append(events, queued.Event)
+		}
+	}
+	clear(c.unrecorded)
+	return events
 }
 
 // Store adds an event to its log at once. Nothing depends on whether it got there after a failure, so no error says that this is unknown.
@@ -51,11 +73,6 @@ func (c *Client) Store(ctx context.Context, event backend.Event) error {
 	return err
 }
 
-// now dates an event, for which this machine's clock is better than nothing.
-func (c *Client) now() time.Time {
-	return time.UnixMicro(cmp.Or(c.Now(), time.Now().UnixMicro())).UTC()
-}
-
 func (c *Client) signalPending() {
 	select {
 	case c.pending <- struct{}{}:
@@ -63,7 +80,7 @@ func (c *Client) signalPending() {
 	}
 }
 
-// Flush returns once what Publish and Record were given is in the meta range.
+// Flush returns once what Publish and Record were given is in the meta range. It leaves the events while the node has no cluster time.
 func (c *Client) Flush(ctx context.Context) error {
 	select {
 	case c.flushing <- struct{}{}:
@@ -84,12 +101,12 @@ func (c *Client) Flush(ctx context.Context) error {
 func (c *Client) takeBatch() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.unpublished)+len(c.unrecorded) == 0 {
+	events := c.takeEvents()
+	if len(c.unpublished)+len(events) == 0 {
 		return false
 	}
-	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: slices.Concat(slices.Collect(maps.Values(c.unrecorded))...)}
+	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: events}
 	clear(c.unpublished)
-	clear(c.unrecorded)
 	return true
 }
 

@@ -125,3 +125,29 @@ func TestEveryCallThatChangesTheClusterIsAudited(t *testing.T) {
 	}
 	expect(t, admin, [2]string{"SELECT count(*) FROM shoal.audit_log WHERE action = 'user' AND user_name = 'planner'", "12"})
 }
+
+func TestTheAuditLogKeepsNoMisplacedSecret(t *testing.T) {
+	admin := nodetest.Start(t, 1).Connect(0)
+	secret := queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	for _, mistake := range []string{
+		"ALTER USER admin SET PASSWORD = 'never-shown'", "ALTER SYSTEM SET shoal.archive = 's3://key:never/shown@bucket'", "SELECT shoal.drop_token('" + secret + "')",
+	} {
+		if _, err := admin.Exec(t.Context(), mistake); err == nil {
+			t.Fatalf("%s was taken", mistake)
+		}
+	}
+	expect(t, admin, [2]string{
+		"SELECT statement FROM shoal.audit_log WHERE action <> 'login' OFFSET 1",
+		"ALTER USER admin SET PASSWORD; ALTER SYSTEM SET shoal.archive = 's3://...bucket'; SELECT shoal.drop_token('...')",
+	})
+}
+
+func TestACursorsCallIsAuditedUnderItsOwnText(t *testing.T) {
+	const declare = "DECLARE c CURSOR WITH HOLD FOR SELECT shoal.drop_token('absent')"
+	admin := nodetest.Start(t, 1).Connect(0)
+	expect(t, admin, [2]string{declare, ""})
+	if _, err := admin.Exec(t.Context(), "FETCH c"); err == nil {
+		t.Fatal("an absent token was dropped")
+	}
+	expect(t, admin, [2]string{changesAudited, "user " + declare + " 42704"})
+}

@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance"
+	"shoal/internal/sql/auth"
 	"shoal/internal/system/monitor"
 )
 
@@ -88,8 +89,11 @@ func (n *Node) storeEvent(ctx context.Context, event backend.Event) error {
 	return n.router.Within(ctx, func(timely context.Context) error { return n.meta.Store(timely, event) })
 }
 
-// sign makes an event this node's. A change goes to its own log too, out of which nobody can push it.
+// sign makes an event this node's, and fit to keep. A change goes to its own log too, out of which nobody can push it.
 func (n *Node) sign(e *backend.Event) {
+	if current := n.meta.Catalog(); e.Log.IsAudit() {
+		e.User, e.Text = auth.WithoutTokens(current, e.User), auth.WithoutTokens(current, e.Text)
+	}
 	if e.Node = n.ID(); e.Log == backend.AuditedChanges {
 		n.log.Info("audit", "action", e.Kind, "user", e.User, "client", e.Client, "error", e.Reason)
 	}

@@ -101,7 +101,7 @@ const leastLeap = 10 * time.Minute
 func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]catalog.Retention {
 	due := map[catalog.TableID]catalog.Retention{}
 	for id, r := range c.Retentions {
-		switch freeable, leap := r.Freeable(safe), r.Unswept(safe)-storage.ExpiryStep(r.Period); {
+		switch freeable, leap := r.Freeable(safe), r.Unswept(safe)-storage.ExpiryStep(r.KeptPeriod(safe)); {
 		case r.Inherited:
 			due[id] = r
 		case leap > leastLeap:

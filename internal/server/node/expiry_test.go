@@ -170,3 +170,22 @@ func TestAJumpOfAllClocksFreesNothingForADay(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpFreesNothingWhileAShorterRetentionCanBeUndone(t *testing.T) {
+	const hour, table = int64(time.Hour / time.Microsecond), 1
+	start, c := 500_000*hour, &catalog.Catalog{}
+	c.SetRetention(table, catalog.NewRetention(6*time.Hour, start).WithPeriod(4*time.Hour, start))
+	for _, step := range []struct {
+		name           string
+		from, to, kept int64
+	}{{"in steady time", 0, 1, 6}, {"eight hours ahead", 9, 10, 13}, {"later that day", 10, 23, 13}, {"a day later", 23, 25, 4}} {
+		for now := start + step.from*hour; now <= start+step.to*hour; now += time.Minute.Microseconds() {
+			for id, next := range dueRetentions(c, now, now) {
+				c.SetRetention(id, next)
+			}
+		}
+		if kept := (start + step.to*hour - c.Retention(table).Freed) / hour; kept != step.kept {
+			t.Errorf("%s, %d hours are kept, want %d", step.name, kept, step.kept)
+		}
+	}
+}

@@ -6,7 +6,6 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"strings"
@@ -212,8 +211,13 @@ func (l *Log) event(log backend.Log, e Entry) backend.Event {
 	return event
 }
 
-// now dates an entry, for which this machine's clock is better than nothing.
-func (l *Log) now() time.Time { return time.UnixMicro(cmp.Or(l.Now(), time.Now().UnixMicro())).UTC() }
+// now is zero while the node has no cluster time. It then makes no change, and Record dates an attempt later.
+func (l *Log) now() time.Time {
+	if now := l.Now(); now != 0 {
+		return time.UnixMicro(now).UTC()
+	}
+	return time.Time{}
+}
 
 func (l *Log) record(ctx context.Context, wait time.Duration, events ...backend.Event) {
 	ctx, cancel := context.WithTimeout(ctx, wait)

@@ -134,6 +134,7 @@ type gather struct {
 	encoders []*encoder
 	boxes    *boxFinder
 	since    operands
+	union    *unionReads
 	// values, table and encoded are scratch space.
 	values         []types.Value
 	table, encoded []byte
@@ -152,7 +153,7 @@ func (b builder) gather(n *plan.Gather) operator {
 	g := &gather{
 		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), scanned: tablesOf(n.Fragment), rollups: rollupsOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
-		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}),
+		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}), union: b.unionReads,
 	}
 	for i, table := range n.Tables {
 		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))

@@ -148,6 +148,8 @@ type builder struct {
 	fusion *fusion
 	// contest is that of the nearest sort above, or nil.
 	contest *contest
+	// unionReads is that of the outermost union above, or nil.
+	unionReads *unionReads
 	// singly is set if calls of the session's functions need one row at a time, and splits if the
 	// node that is being built has such a call.
 	singly, splits bool
@@ -202,6 +204,9 @@ func (b builder) bareOperator(n plan.Node) operator {
 	case *plan.Limit:
 		return b.limit(n)
 	case *plan.SetOp:
+		if n.Kind == plan.Union {
+			return b.union(n)
+		}
 		return b.setOp(n)
 	case *plan.With:
 		return b.with(n)

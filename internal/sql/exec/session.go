@@ -22,7 +22,8 @@ func sessionCall(e plan.Expr) *plan.Call {
 // changesSession reports whether a call has an effect that lasts, on the session or through it on the cluster.
 func changesSession(call *plan.Call) bool {
 	name := call.Func.Name
-	return slices.Contains([]string{"nextval", "setval", "set_config", "pg_cancel_backend", "pg_terminate_backend", "pg_stat_statements_reset"}, name) || strings.HasPrefix(name, "shoal.")
+	return slices.Contains([]string{"nextval", "setval", "set_config", "pg_cancel_backend", "pg_terminate_backend", "pg_stat_statements_reset"}, name) ||
+		strings.HasPrefix(name, "shoal.") || strings.HasSuffix(name, "_retention_policy")
 }
 
 // ChangesSession reports whether some call in a plan has an effect that lasts. A run that may stop early makes such calls a row at a time.

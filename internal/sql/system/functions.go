@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"math"
 
 	"shoal/internal/sql/audit"
@@ -87,7 +88,7 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	}
 	f := builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
 		session := env.Session.(Session)
-		if err := session.ConfirmAdmin(); err != nil {
+		if err := cmp.Or(session.ConfirmAdmin(), session.CheckCurrent(name)); err != nil {
 			return types.Null(), err
 		}
 		if err := session.Audit(action); err != nil {

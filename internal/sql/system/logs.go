@@ -52,6 +52,11 @@ func eventTime() field[event] {
 }
 
 func listAudited(s Session) ([]event, error) {
+	// In an outage this refuses within the statement's deadline, which the logs' own reads do not share.
+	now, err := s.SafeNow()
+	if err != nil {
+		return nil, err
+	}
 	changes, err := s.Admin().Events(s.Context(), backend.AuditedChanges)
 	if err != nil {
 		return nil, err
@@ -61,7 +66,7 @@ func listAudited(s Session) ([]event, error) {
 		return nil, err
 	}
 	all := append(audit.Outcomes(changes), attempts...)
-	cutoff := time.UnixMicro(s.Clock()).Add(-s.Catalog().Settings.AuditPeriod())
+	cutoff := time.UnixMicro(now).Add(-s.Catalog().Settings.AuditPeriod())
 	slices.SortStableFunc(all, func(a, b event) int { return a.At.Compare(b.At) })
 	return slices.DeleteFunc(all, func(e event) bool { return e.At.Before(cutoff) }), nil
 }

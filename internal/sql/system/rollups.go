@@ -96,6 +96,9 @@ func ResolvePolicy(name string, args []types.Type, argNames []string) (*builtin.
 }
 
 func runPolicy(s Session, function, relation string, args map[string]string) error {
+	if err := s.CheckCurrent(function); err != nil {
+		return err
+	}
 	table, err := FindRollup(s.Catalog(), relation)
 	if !strings.HasSuffix(function, "_retention_policy") {
 		if err == nil {

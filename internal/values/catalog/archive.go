@@ -92,7 +92,7 @@ func (c *Catalog) ArchivedPeriods(now int64) map[TableID]time.Duration {
 	for _, table := range c.Tables {
 		if _, had := c.ArchiveKeeps[table.ID]; had || table.ArchiveAfter > 0 {
 			for _, reader := range append(c.FrozenTables(table.ID), table) {
-				periods[table.ID] = max(periods[table.ID], cmp.Or(c.Retention(reader.ID).keptPeriod(now), Forever))
+				periods[table.ID] = max(periods[table.ID], cmp.Or(c.Retention(reader.ID).KeptPeriod(now), Forever))
 			}
 		}
 	}

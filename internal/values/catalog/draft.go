@@ -93,7 +93,7 @@ func (d Draft) Subjects() (subjects []Subject) {
 	names := d.relations()
 	for _, name := range slices.Clip(names) {
 		if view := d.Edited.Views[name]; view != nil {
-			names = append(names, namesOf(view.Uses)...)
+			names = append(append(names, namesOf(view.Uses)...), d.Edited.viewsUnder(view)...)
 		}
 		names = append(names, d.Edited.Tables[name].sequences()...)
 	}
@@ -176,6 +176,9 @@ func (d Draft) Changes() Changes {
 func (d Draft) brokenLink(before, merged *Catalog, changed []string) Subject {
 	for name, view := range merged.Views {
 		_, own := slices.BinarySearch(changed, name)
+		if own && slices.Contains(merged.viewsUnder(view), name) {
+			return relationSubject(name)
+		}
 		home := before
 		// A view may follow a renaming of columns unchanged.
 		if own || reflect.DeepEqual(view, d.Edited.Views[name]) {

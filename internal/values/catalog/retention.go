@@ -42,9 +42,10 @@ func NewRetention(period time.Duration, now int64) Retention {
 func (r Retention) Cutoff(now int64) int64 { return r.cutoffFor(r.Period, now) }
 
 // Freeable returns how far Freed may advance without an operator's command.
-func (r Retention) Freeable(now int64) int64 { return r.cutoffFor(r.keptPeriod(now), now) }
+func (r Retention) Freeable(now int64) int64 { return r.cutoffFor(r.KeptPeriod(now), now) }
 
-func (r Retention) keptPeriod(now int64) time.Duration {
+// KeptPeriod returns the period that freeing goes by.
+func (r Retention) KeptPeriod(now int64) time.Duration {
 	if now < r.UndoUntil {
 		return r.Previous
 	}
@@ -66,7 +67,7 @@ func (r Retention) WithPeriod(period time.Duration, now int64) Retention {
 	if r.Inherited {
 		r = r.FreedUpToCutoff(now)
 	}
-	switch kept := r.keptPeriod(now); {
+	switch kept := r.KeptPeriod(now); {
 	case !Shorter(period, kept):
 		r.Previous, r.UndoUntil = 0, 0
 	case Shorter(period, r.Period):
@@ -78,7 +79,10 @@ func (r Retention) WithPeriod(period time.Duration, now int64) Retention {
 
 // Unswept returns for how long freeing could have gone on, and has not. It is at most 0 if that has not begun, or is paused.
 func (r Retention) Unswept(now int64) time.Duration {
-	kept, swept := r.keptPeriod(now), r.UndoUntil
+	kept, swept := r.KeptPeriod(now), int64(0)
+	if r.UndoUntil <= now {
+		swept = r.UndoUntil
+	}
 	if r.Freed != NoCutoff {
 		swept = max(swept, r.Freed+kept.Microseconds())
 	}
@@ -92,6 +96,11 @@ func (r Retention) Unswept(now int64) time.Duration {
 // The pause is short beside the period, since a true leap must not fill the disks.
 func (r Retention) PausedAfter(leap time.Duration, now int64) Retention {
 	const share = 4
+	if now < r.UndoUntil {
+		// A shorter period can still be undone. Until then, freeing lags by the leap.
+		r.Previous += leap
+		return r
+	}
 	r.Previous, r.UndoUntil = 0, now+min(leap, UndoPeriod, r.Period/share).Microseconds()
 	return r
 }
