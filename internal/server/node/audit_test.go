@@ -14,14 +14,18 @@ import (
 func TestOneWrongClockExpiresNoEntryOfTheAuditLog(t *testing.T) {
 	c := nodetest.Start(t, 3)
 	// The others go back, so that this machine's own clock is the wrong one.
-	for slot := range 2 {
-		c.SetFaults(slot, fault.Plan{WallOffsetMillis: -(730 * 24 * time.Hour).Milliseconds()})
+	setBack := func() {
+		for slot := range 2 {
+			c.SetFaults(slot, fault.Plan{WallOffsetMillis: -(730 * 24 * time.Hour).Milliseconds()})
+		}
 	}
+	setBack()
 	c.Await(0, "true", "SELECT (now() < '"+time.Now().AddDate(-1, 0, 0).Format(time.RFC3339)+"')::text")
 	if _, err := c.Connect(0).Exec(t.Context(), "CREATE USER planner PASSWORD 'secret'"); err != nil {
 		t.Fatal(err)
 	}
 	c.Crash(0, 1, 2)
+	setBack() // A crash clears the faults.
 	c.Restart(2)
 	c.Eventually(func(ctx context.Context) error {
 		connection, err := pgx.Connect(ctx, c.SQLURL(2))
