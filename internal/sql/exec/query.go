@@ -47,7 +47,7 @@ type Env struct {
 	// Plants are those whose devices the query may see.
 	Plants catalog.Plants
 	// Only, if set, narrows the reads of one table.
-	Only *Devices
+	Only   *Devices
 	Params []types.Value
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)
