@@ -161,8 +161,9 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 		f.room[node] -= h.file.Bytes
 		f.Settled = f.Settled && len(h.sound) == 0
 	}
+	// A damaged copy counts, since it may have been mended before its node obeys.
 	for _, node := range h.all {
-		if len(lacking) == 0 && len(wanted) >= min(len(h.sound), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
+		if len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
 			f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
 		}
 	}

@@ -62,7 +62,10 @@ func IsFailedState(value float64) bool { return math.Float64bits(value) == faile
 
 // A time or an integer that no double precision can stand for is frozen as FailedState too. Its upper and its lower
 // 32 bits then lie beside that, under its name with these before it.
-const UpperHalf, LowerHalf = "upper:", "lower:"
+const (
+	UpperHalf = "upper:"
+	LowerHalf = "lower:"
+)
 
 // RollupScan is the current batch's parts of a roll-up: the frozen ones, and those of the later readings.
 type RollupScan struct {
