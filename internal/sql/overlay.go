@@ -24,6 +24,9 @@ func (x *execution) ownChanges(table *catalog.Table) (_ exec.Changes, err error)
 	if !slices.Contains(o.writes.Tables, table.ID) {
 		return exec.Changes{}, nil
 	}
+	if x.session.transaction.choosesAnew(table.ID) {
+		return exec.Changes{}, errTwoChoices(table)
+	}
 	changes, known := o.byTable[table.ID]
 	if !known {
 		own := x.snapshot

@@ -151,29 +151,19 @@ func TestViewsThatAreReplacedAtOnceFormNoCycle(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The read goes by the last late_readings, and the commit by that of the write.
 func TestATransactionReadsNoLateReadingThatItsCommitRejects(t *testing.T) {
-	const read = "SELECT count(*) FROM readings; "
-	results, err := nodetest.Start(t, 1).Connect(0).PgConn().Exec(t.Context(), "BEGIN; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1); COMMIT; "+
-		"BEGIN; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '1 day', 2); ALTER TABLE readings SET (late_readings = 'store'); "+read+"COMMIT; "+read).ReadAll()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if seen, saved := string(results[6].Rows[0][0]), string(results[8].Rows[0][0]); seen != saved {
-		t.Skipf("known issue: it read %s readings, and committed %s", seen, saved)
-	}
-	t.Error("if this now passes, make it a plain test, and remove the known issue")
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "", ""},
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '1 day', 2); ALTER TABLE readings SET (late_readings = 'store'); SELECT count(*) FROM readings", "", "25001"},
+	})
 }
 
-// This is a known issue, so the test is expected to fail. A cursor draws from the counter that its sequence had at the DECLARE.
-func TestACursorDrawsFromARestartedSequence(t *testing.T) {
-	results, err := nodetest.Start(t, 1).Connect(0).PgConn().Exec(t.Context(), "BEGIN; CREATE TABLE notes (id serial); COMMIT; "+
-		"BEGIN; DECLARE c CURSOR FOR SELECT nextval('notes_id_seq'); TRUNCATE notes RESTART IDENTITY; FETCH c; COMMIT; SELECT nextval('notes_id_seq')").ReadAll()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if fetched := string(results[6].Rows[0][0]); fetched == string(results[8].Rows[0][0]) {
-		t.Skipf("known issue: %s was given out twice", fetched)
-	}
-	t.Error("if this now passes, make it a plain test, and remove the known issue")
+func TestACursorDrawsFromNoCounterThatItsTransactionHasReplaced(t *testing.T) {
+	const declare = "BEGIN; DECLARE c CURSOR FOR SELECT nextval('notes_id_seq') FROM generate_series(1, 5); FETCH c; "
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE TABLE notes (id serial)", "", ""},
+		{declare + "CREATE TABLE other (n int); FETCH c", "", "2"},
+		{"ROLLBACK", "", ""},
+		{declare + "TRUNCATE notes RESTART IDENTITY; FETCH c", "", "25001"},
+	})
 }

@@ -44,6 +44,12 @@ func (x *execution) allotment(function, name string) (*sequence.Allotment, error
 	if err == nil {
 		err = cmp.Or(x.authorize(catalog.WriteRole), x.checkWritable(function), x.admitCounter(owner.Sequence))
 	}
+	if own := x.session.transaction.Catalog; err == nil && own != nil {
+		// A cursor can be older than its transaction's restart of the sequence.
+		if now := own.SequenceOwner(owner.Sequence.Name); now == nil || now.Sequence.ID != owner.Sequence.ID {
+			err = x.CheckCurrent(function)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -13,17 +13,22 @@ import (
 // A commit saves all its readings of a table at once, so they must all have been written under one choice of late_readings:
 // the stored one, or else the transaction's last, which is then stored ahead of them.
 
+// choosesAnew reports whether the transaction has changed a stored table's late_readings, and has written nothing under that.
+func (t *transaction) choosesAnew(table catalog.TableID) bool {
+	if t.Catalog == nil || slices.Contains(t.ChosenAhead, table) {
+		return false
+	}
+	stored, own := t.Base.TableByID(table), t.Catalog.TableByID(table)
+	return stored != nil && own != nil && stored.StoresLate != own.StoresLate
+}
+
 // admitReadings comes before a statement adds readings of a table to the transaction.
 func (t *transaction) admitReadings(table *catalog.Table) error {
-	if t.Catalog == nil || slices.Contains(t.ChosenAhead, table.ID) {
-		return nil
-	}
-	stored, own := t.Base.TableByID(table.ID), t.Catalog.TableByID(table.ID)
-	if stored == nil || stored.StoresLate == own.StoresLate {
+	if !t.choosesAnew(table.ID) {
 		return nil
 	}
 	if slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return r.Table == table.ID }) {
-		return errTwoChoices(own)
+		return errTwoChoices(table)
 	}
 	t.ChosenAhead = append(slices.Clip(t.ChosenAhead), table.ID)
 	return nil
