@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/replication/replica"
+	"shoal/internal/router/deadline"
 	"shoal/internal/storage"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
@@ -69,6 +70,8 @@ func (s *Service) serveEntries(ctx context.Context, _ struct{}) (lists [][]byte,
 // gatherNames is askNames that outwaits a split or an election.
 func (s *Service) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
 	const patience, pause = time.Second, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, deadline.GiveUpAfter)
+	defer cancel()
 	for began := time.Now(); ; {
 		if all, unknown := s.askNames(ctx); len(unknown) == 0 || time.Since(began) > patience || !wait.Sleep(ctx, pause) {
 			return all, unknown

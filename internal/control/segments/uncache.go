@@ -11,7 +11,7 @@ import (
 
 // uncacheUnnamed takes the objects that nothing here names or reads off the disk, since they may hold deleted readings. It runs until ctx ends.
 func (s *Service) uncacheUnnamed(ctx context.Context) {
-	for every := s.config.Tuning.CensusEvery; s.replicas.Host != nil && wait.Tick(ctx, every); {
+	for every := max(s.config.Tuning.Step, s.config.Tuning.CensusEvery); s.replicas.Host != nil && wait.Tick(ctx, every); {
 		if s.archive.CacheBytes() == 0 {
 			continue
 		}

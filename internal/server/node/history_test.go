@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
@@ -42,7 +43,12 @@ func TestTheListOfSegmentsLeavesOutNoRangeInSilence(t *testing.T) {
 	connection, cut := c.Connect(asked), []topology.NodeID{c.Node(leader).ID()}
 	c.SetFaults(asked, fault.Plan{DropTo: cut, DropFrom: cut})
 	var count int
-	err := connection.QueryRow(t.Context(), "SELECT count(*) FROM shoal.segments").Scan(&count)
+	var err error
+	began := time.Now()
+	stalled := nodetest.Stalled(func() { err = connection.QueryRow(t.Context(), "SELECT count(*) FROM shoal.segments").Scan(&count) })
+	if took := time.Since(began); err != nil && took > backend.RefusalLimit && !stalled {
+		t.Errorf("it was refused after %v", took)
+	}
 	if err == nil && count == 0 || err != nil && !strings.Contains(err.Error(), sqlstate.Unavailable) {
 		t.Fatalf("the view has %d rows, and the error %v", count, err)
 	}
