@@ -40,7 +40,7 @@ type holdings struct {
 	Node     topology.NodeID
 	Revision uint64
 	Copies   []Copy
-	// Named has the segments that each of those reads.
+	// Named has the segments that each of those reads, or may once it has applied its log.
 	Named   map[topology.RangeID][]sealed.Entry
 	Keepers clock.Set
 	// Keeping says that the node is one of those keepers, and answers.
@@ -113,12 +113,15 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()
 		}
-		held.Copies, held.Named[r.Range.ID] = append(held.Copies, c), segments.LiveEntries(r.Data)
+		// What has left the log since it was read is live by now.
+		live := segments.LiveEntries(r.Data)
+		logged := slices.DeleteFunc(held.Named[r.Range.ID], func(e sealed.Entry) bool { return slices.Contains(live, e) })
+		held.Copies, held.Named[r.Range.ID] = append(held.Copies, c), append(live, logged...)
 	}
 	return held, err
 }
 
-// readLogs notes the nodes that only entries which have yet to be applied may know of.
+// readLogs notes the nodes and segments that only entries which have yet to be applied may know of.
 func (s service) readLogs(ctx context.Context, ranges []replica.RangeStatus, held *holdings) error {
 	for _, r := range ranges {
 		if r.Applied >= r.LastIndex {
@@ -127,6 +130,8 @@ func (s service) readLogs(ctx context.Context, ranges []replica.RangeStatus, hel
 		unapplied, err := s.host.Unapplied(ctx, r.Range.ID)
 		if err == nil && r.Range.ID == topology.MetaRange {
 			held.Registered, err = meta.Registered(unapplied.Writes)
+		} else {
+			held.Named[r.Range.ID] = addedBy(unapplied.Writes)
 		}
 		if err != nil {
 			return err
