@@ -3,6 +3,7 @@ package node
 import (
 	"shoal/internal/control/segments"
 	"shoal/internal/replication/replica"
+	"shoal/internal/system/wait"
 )
 
 // Host returns the node's replicas.
@@ -13,3 +14,9 @@ func (n *Node) SealBacklog() *segments.Backlog { return n.segments.Backlog() }
 
 // Copies returns the node's read replicas.
 func (n *Node) Copies() []*replica.Local { return n.followers.Copies() }
+
+// NotePause has the node's timer fire as late as after a pause, and then stop.
+func (n *Node) NotePause() {
+	n.paused.expect(wait.Uptime() - longPause)
+	n.paused.expect(0)
+}

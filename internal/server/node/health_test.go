@@ -212,3 +212,36 @@ func TestAnEmptiedKeeperWithNoReplicaIsReadyOnlyOnceTheClockCanLoseAnother(t *te
 		t.Errorf("it is ready while the keepers are nodes %v", keepers)
 	}
 }
+
+func TestAResumedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, func(config *node.Config) { config.DeadAfter = time.Hour })
+	statusOn := func(slot int) replica.RangeStatus {
+		status, err := c.Node(slot).Host().Status(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return status.Ranges[slices.IndexFunc(status.Ranges, func(r replica.RangeStatus) bool { return r.Range.ID == topology.FirstDeviceRange })]
+	}
+	c.AwaitReplication()
+	leader := statusOn(0).Leader
+	paused, other := int(leader)%3, (int(leader)+1)%3
+	c.Eventually(c.Node(paused).Ready)
+	connection := c.Connect(other)
+	// It has yet to hear from its leader, or to doubt it.
+	c.SetFaults(paused, fault.Plan{DropFrom: []topology.NodeID{leader}})
+	before := statusOn(other).LastIndex
+	c.Eventually(func(ctx context.Context) error {
+		_, err := connection.Exec(ctx, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+		if err == nil && statusOn(other).Applied <= before {
+			return errors.New("the write has yet to be applied")
+		}
+		return err
+	})
+	c.Node(paused).NotePause()
+	if c.Node(paused).Ready(t.Context()) == nil && statusOn(paused).Applied <= before {
+		t.Error("it is ready without the write")
+	}
+	c.SetFaults(paused, fault.Plan{})
+	c.Eventually(c.Node(paused).Ready)
+}

@@ -87,6 +87,7 @@ type Node struct {
 	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
 	rebuilt atomic.Bool
 	surveys surveys
+	paused  pauseWatch
 	syncs   longestSync
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}

@@ -35,22 +35,30 @@ type surveys struct {
 	// failure is the last survey's, and stands for those who ask before until.
 	failure error
 	until   time.Time
+	// passed is the uptime at which the last that did not fail began.
+	passed time.Duration
 }
 
-// checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do.
+// checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do until it is paused.
 func (n *Node) checkRebuilt(ctx context.Context) error {
 	asked, s := time.Now(), &n.surveys
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case n.rebuilt.Load():
+	case n.rebuilt.Load() && s.passed >= n.paused.lastEnd():
 		return nil
 	case s.failure != nil && asked.Before(s.until):
 		return s.failure
 	}
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	s.failure = n.surveyRebuilt(ctx)
+	began, survey := wait.Uptime(), n.surveyRebuilt
+	if n.rebuilt.Load() {
+		survey = n.surveyMissed
+	}
+	if s.failure = survey(ctx); s.failure == nil {
+		s.passed = began
+	}
 	s.until = time.Now().Add(time.Duration(len(n.meta.View().Nodes)) * failureLifePerNode)
 	return s.failure
 }
@@ -93,7 +101,16 @@ func (n *Node) surveyRebuilt(ctx context.Context) error {
 	return n.noteRebuilt()
 }
 
-// awaitEntries gives this node's voters a moment to get the entries that a survey found applied elsewhere.
+// surveyMissed asks the cluster how far its ranges have gone while this node stood still.
+func (n *Node) surveyMissed(ctx context.Context) error {
+	ranges, err := n.balancer.Ranges(ctx)
+	if err != nil {
+		return err
+	}
+	return n.awaitEntries(ctx, ranges)
+}
+
+// awaitEntries gives this node's voters a moment to apply the entries that a survey found applied elsewhere.
 // One that has heard only its leader's heartbeat cannot tell by itself how much it has missed.
 func (n *Node) awaitEntries(ctx context.Context, ranges []backend.RangeStatus) error {
 	for deadline := time.Now().Add(entriesGrace); ; {
@@ -103,7 +120,7 @@ func (n *Node) awaitEntries(ctx context.Context, ranges []backend.RangeStatus) e
 		}
 		held := map[topology.RangeID]uint64{}
 		for _, r := range status.Ranges {
-			held[r.Range.ID] = r.LastIndex
+			held[r.Range.ID] = r.Applied
 		}
 		i := slices.IndexFunc(ranges, func(r backend.RangeStatus) bool {
 			own, listed := r.Range.ReplicaOn(n.ID())

@@ -93,7 +93,8 @@ func (n *Node) watchStalls(ctx context.Context) {
 			}
 		}
 		sleep := wait.UntilTick(period)
-		if used, due = usedNow, wait.Uptime()+sleep; !wait.Sleep(ctx, sleep) {
+		used, due = usedNow, wait.Uptime()+sleep
+		if n.paused.expect(due); !wait.Sleep(ctx, sleep) {
 			return
 		}
 	}
