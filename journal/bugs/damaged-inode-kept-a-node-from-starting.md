@@ -14,4 +14,4 @@
 
 **Cost.** Release 0.4.0 ignores such a name. It does not start on that folder in any case.
 
-**Still open.** The same damage to the file `clock` or `meta` keeps a node from getting ready, and no fix was tried. Nothing is lost, and a new node can take its place. `TestANodeWhoseClockFileHasADamagedInodeGetsReady` is expected to fail.
+**Elsewhere.** [The small files](damaged-inode-of-a-small-file.md) had the same fault.

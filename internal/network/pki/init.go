@@ -45,7 +45,7 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	if err := checkHosts(hosts); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDirs(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	if !exists(filepath.Join(dir, authorityFile)) {
@@ -122,7 +122,7 @@ func checkHosts(hosts []string) error {
 
 // copyFiles copies those of the named files that exist.
 func copyFiles(from, to string, names ...string) error {
-	if err := os.MkdirAll(to, 0o700); err != nil {
+	if err := durable.MakeDirs(vfs.Default, to); err != nil {
 		return err
 	}
 	for _, name := range names {

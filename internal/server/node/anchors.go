@@ -87,6 +87,10 @@ func (n *Node) openOutsideAnchor(anchors *replica.Anchors, dir, name string) err
 }
 
 func (n *Node) openAnchor(anchors *replica.Anchors, disk vfs.FS, path string, synced bool) error {
+	path, err := durable.UsablePath(disk, path)
+	if err != nil {
+		return err
+	}
 	note, err := wal.ReadAnchor(disk, path)
 	if err != nil {
 		return err

@@ -76,19 +76,27 @@ func (f *folder) placeAside(name string) (string, error) {
 	return f.fs.PathJoin(aside, free), err
 }
 
-// setAside moves entries out of use.
+// setAside moves entries out of use, with their detours.
 func (f *folder) setAside(names ...string) error {
 	for _, name := range names {
-		if _, err := f.fs.Stat(f.path(name)); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		target, err := f.placeAside(name)
-		if err == nil {
-			err = errors.Join(f.fs.Rename(f.path(name), target), durable.SyncDir(f.fs, f.path(damagedName)), durable.SyncDir(f.fs, f.dir))
+		paths, err := durable.File{FS: f.fs, Path: f.path(name)}.Paths()
+		for i := 0; i < len(paths) && err == nil; i++ {
+			err = f.moveAside(paths[i])
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f *folder) moveAside(path string) error {
+	if _, err := f.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	target, err := f.placeAside(f.fs.PathBase(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.fs.Rename(path, target), durable.SyncDir(f.fs, f.path(damagedName)), durable.SyncDir(f.fs, f.dir))
 }

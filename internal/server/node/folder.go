@@ -74,14 +74,18 @@ type folder struct {
 
 func openFolder(disk vfs.FS, dir string) (*folder, error) {
 	f := &folder{fs: disk, dir: dir}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDirs(disk, dir); err != nil {
 		return nil, fmt.Errorf("cannot make the data folder: %w", err)
 	}
+	// Whoever made it may not have synced its name.
 	if err := durable.SyncDir(disk, disk.PathDir(dir)); err != nil {
 		return nil, err
 	}
-	var err error
-	if f.lock, err = disk.Lock(f.path(lockName)); err != nil {
+	lock, err := durable.UsablePath(disk, f.path(lockName))
+	if err != nil {
+		return nil, err
+	}
+	if f.lock, err = disk.Lock(lock); err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder %s (%w); if another node is using it, stop that node or choose another folder", dir, err)
 	}
 	if err := f.removeDiscarded(); err != nil {

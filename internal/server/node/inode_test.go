@@ -1,7 +1,7 @@
 package node_test
 
 import (
-	"context"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -12,45 +12,42 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-// unreplaceable refuses to rename anything over a path.
+// unreplaceable refuses to rename anything over some paths.
 type unreplaceable struct {
 	vfs.FS
-	path string
+	paths []string
 }
 
 func (u unreplaceable) Rename(from, to string) error {
-	if to == u.path {
+	if slices.Contains(u.paths, to) {
 		return syscall.EBADMSG
 	}
 	return u.FS.Rename(from, to)
 }
 
-// This is a known issue, so the test is expected to fail. The clock's file has one name, and a damaged inode cannot be replaced.
-func TestANodeWhoseClockFileHasADamagedInodeGetsReady(t *testing.T) {
+func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
 	t.Parallel()
-	const path = "node/clock"
+	paths := []string{"node/clock", "node/meta", "node/view", "node/identity", "node/anchor", "node/lock"}
 	var last *node.Config
 	c := nodetest.Start(t, 3, func(config *node.Config) { last = config })
 	c.Stop(2)
 	config := *last
-	config.FS = errorfs.Wrap(unreplaceable{c.CopyDisk(2), path}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Path == path {
+	config.FS = errorfs.Wrap(unreplaceable{c.CopyDisk(2), paths}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if slices.Contains(paths, op.Path) {
 			return syscall.EBADMSG
 		}
 		return nil
 	}))
 	damaged, err := node.Start(t.Context(), config)
-	if err == nil {
-		defer func() { _ = damaged.Abort() }() // Its disk may have failed.
-		c.Eventually(func(ctx context.Context) error {
-			if err = damaged.Err(); err != nil {
-				return nil
-			}
-			return damaged.Ready(ctx)
-		})
-	}
 	if err != nil {
-		t.Skipf("expected to fail: %v", err)
+		t.Fatal(err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	defer func() {
+		if err := damaged.Close(); err != nil {
+			t.Error(err)
+		}
+	}()
+	if c.Eventually(damaged.Ready); damaged.ID() != 3 {
+		t.Errorf("it has become node %d", damaged.ID())
+	}
 }

@@ -65,9 +65,6 @@ type Folder struct {
 	detours map[ID]string
 }
 
-// detourMark is added to a name until it can be used.
-const detourMark = "+"
-
 // OpenFolder makes a folder if there is none, and deletes its drafts. It leaves alone what is not a segment, or has a damaged inode.
 func OpenFolder(disk vfs.FS, dir string) (*Folder, error) {
 	if err := errors.Join(disk.MkdirAll(dir, 0o700), durable.SyncDir(disk, disk.PathDir(dir))); err != nil {
@@ -85,7 +82,7 @@ func OpenFolder(disk vfs.FS, dir string) (*Folder, error) {
 }
 
 func (f *Folder) load(name string) error {
-	file, isSegment := parseName(strings.TrimRight(name, detourMark))
+	file, isSegment := parseName(strings.TrimRight(name, durable.DetourMark))
 	if !isSegment && !strings.HasSuffix(name, draftSuffix) {
 		return nil
 	}
@@ -248,7 +245,7 @@ func (d *Draft) Keep(file File) error {
 		if _, cause := f.stat(name); !errors.Is(cause, ErrDamaged) {
 			return errors.Join(err, f.disk.Remove(d.path))
 		}
-		name, replaces = name+detourMark, replaces && name != oldName
+		name, replaces = name+durable.DetourMark, replaces && name != oldName
 		err = f.disk.Rename(d.path, f.disk.PathJoin(f.dir, name))
 	}
 	f.open.closeAll()

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -30,7 +32,11 @@ type File struct {
 
 // Read returns the contents, or an error that wraps fs.ErrNotExist or ErrDamaged.
 func (f File) Read() ([]byte, error) {
-	file, err := Open(f.FS, f.Path, ErrDamaged)
+	path, err := f.currentPath()
+	if err != nil {
+		return nil, err
+	}
+	file, err := Open(f.FS, path, ErrDamaged)
 	if err != nil {
 		return nil, err
 	}
@@ -62,33 +68,58 @@ func (f File) Encode(contents []byte) []byte {
 }
 
 // Write replaces the contents, and returns once they are durable.
-func (f File) Write(contents []byte) error {
+func (f File) Write(contents []byte) error { return f.replace(f.Encode(contents)) }
+
+func (f File) replace(data []byte) error {
 	staged := f.Path + ".new"
 	file, err := f.FS.Create(staged, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(f.Encode(contents))
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("%s: %w", staged, err)
 	}
-	if err := f.FS.Rename(staged, f.Path); err != nil {
+	if err := f.moveIn(staged); err != nil {
 		return err
 	}
 	return SyncDir(f.FS, f.FS.PathDir(f.Path))
 }
 
-// Remove durably deletes the file.
+// Remove durably deletes the file. One that has had a damaged inode is emptied, and so reads as damaged, since a repair may bring back its old contents.
 func (f File) Remove() error {
+	path, err := f.currentPath()
+	if err == nil {
+		path, err = UsablePath(f.FS, path)
+	}
+	if err != nil {
+		return err
+	}
+	if path != f.Path {
+		return f.replace(nil)
+	}
 	if err := f.FS.RemoveAll(f.Path); err != nil {
 		return err
 	}
 	return SyncDir(f.FS, f.FS.PathDir(f.Path))
 }
 
+// MakeDirs durably makes a folder and those above it, unless it exists.
+func MakeDirs(disk vfs.FS, dir string) error {
+	dir = filepath.Clean(dir)
+	parent := filepath.Dir(dir)
+	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeDirs(disk, parent); err != nil {
+		return err
+	}
+	return errors.Join(disk.MkdirAll(dir, 0o700), SyncDir(disk, parent))
+}
+
 // SyncDir makes the entries of a folder durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
+func SyncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
 	if err != nil {
 		return err
 	}

@@ -56,3 +56,13 @@ func TestUnreadableFilesAreToldApart(t *testing.T) {
 		t.Errorf("a damaged file gave %v", err)
 	}
 }
+
+func TestNewFoldersOutlastACrash(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	if err := MakeDirs(disk, "a/b/c/"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat("a/b/c"); err != nil {
+		t.Error(err)
+	}
+}

@@ -34,22 +34,10 @@ func (f folder) path(ctx context.Context, name string) (string, error) {
 	return filepath.Join(string(f), name), errors.Join(checkName(name), context.Cause(ctx))
 }
 
-// makeDirs is os.MkdirAll, durably.
-func makeDirs(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(dir)
-	if err := makeDirs(parent); err != nil {
-		return err
-	}
-	return errors.Join(os.MkdirAll(dir, 0o700), durable.SyncDir(vfs.Default, parent))
-}
-
 func (f folder) Put(ctx context.Context, name string, data io.ReaderAt, size int64) error {
 	path, err := f.path(ctx, name)
 	if err == nil {
-		err = makeDirs(filepath.Dir(path))
+		err = durable.MakeDirs(vfs.Default, filepath.Dir(path))
 	}
 	if err != nil {
 		return err

@@ -15,7 +15,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"shoal/internal/network/pki"
+	"shoal/internal/system/durable"
 )
 
 // stopTimeout is how long a node has to save its state before it is killed.
@@ -218,7 +221,7 @@ func (c *Cluster) Stop() {
 }
 
 func lockFolder(dir string) (*os.File, error) {
-	if err := os.MkdirAll(filepath.Join(dir, logsDir), 0o700); err != nil {
+	if err := durable.MakeDirs(vfs.Default, filepath.Join(dir, logsDir)); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(dir)

@@ -1,0 +1,60 @@
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// DetourMark is added to a name whose inode is damaged, since nothing can replace or delete that.
+const DetourMark = "+"
+
+// UsablePath returns a path, or else the first of its detours, that has no damaged inode.
+func UsablePath(disk vfs.FS, path string) (string, error) {
+	for ; ; path += DetourMark {
+		_, err := Insist(disk, path, ErrDamaged, func() (vfs.FileInfo, error) { return disk.Stat(path) })
+		if errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return path, err
+		}
+	}
+}
+
+// Paths returns Path, and then each detour that the file has taken. Only the last is current, even if the others have been repaired.
+func (f File) Paths() ([]string, error) {
+	names, err := f.FS.List(f.FS.PathDir(f.Path))
+	paths := []string{f.Path}
+	if errors.Is(err, fs.ErrNotExist) {
+		return paths, nil
+	}
+	for _, name := range names {
+		if marks, found := strings.CutPrefix(name, f.FS.PathBase(f.Path)); found && marks != "" && strings.Trim(marks, DetourMark) == "" {
+			paths = append(paths, f.Path+marks)
+		}
+	}
+	slices.Sort(paths)
+	return paths, err
+}
+
+func (f File) currentPath() (string, error) {
+	paths, err := f.Paths()
+	return paths[len(paths)-1], err
+}
+
+// moveIn makes a staged file the current one.
+func (f File) moveIn(staged string) error {
+	path, err := f.currentPath()
+	if err != nil {
+		return err
+	}
+	if err = f.FS.Rename(staged, path); isMediumError(err) {
+		if detour, failure := UsablePath(f.FS, path); failure == nil && detour != path {
+			return f.FS.Rename(staged, detour)
+		}
+	}
+	return err
+}
