@@ -33,6 +33,8 @@ type arrivalWatch struct {
 	progressAt       time.Duration
 	givenUp          int
 	givenUpAt        time.Duration
+	// forDead is the last learner that was seen to replace a dead voter.
+	forDead topology.ReplicaID
 }
 
 // progressCall asks a node how much it has received of any range, since it loads them in turn.
@@ -69,7 +71,7 @@ func (b *Balancer) shunnedLocked() map[topology.NodeID]bool {
 	return nodes
 }
 
-// watchArrivalLocked gives up a learner that makes no progress, or whose disk has filled.
+// watchArrivalLocked gives up a learner that makes no progress, whose disk has filled, or that would take the voter of a zone that has returned.
 func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r *ledRange, status replica.RangeStatus) {
 	w := &r.arrival
 	i := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.Role == topology.Learner && !m.Leaving })
@@ -86,8 +88,18 @@ func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r 
 		w.behind = math.MaxUint64
 	}
 	patience := stallAfter << min(w.givenUp, maxDoublings)
+	var replaced replica.MemberStatus
+	if i := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.Role == topology.Voter && m.Leaving }); i >= 0 {
+		if replaced = status.Members[i]; b.viewLocked().IsDead(replaced.Node) {
+			w.forDead = learner.ID
+		}
+	}
 	switch {
 	case !w.job.free(now):
+	case w.forDead == learner.ID && replaced.Ready && b.viewLocked().UndoesSpread(status.Range, replaced.Node, learner.Node):
+		b.runLocked(ctx, r, &w.job, retryAfter, func() error {
+			return b.dropLearner(ctx, status.Range, learner.Node, fmt.Sprintf("node %d has returned, and its zone needs the voter", replaced.Node))
+		})
 	case !learner.Complete && b.viewLocked().Overflows(learner.Node, status.Range.ID):
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error { return b.giveUp(ctx, r, status.Range, learner.Node, "its disk is full") })
 	case learner.Complete:
@@ -119,16 +131,23 @@ func (b *Balancer) giveUp(ctx context.Context, r *ledRange, described *topology.
 	b.mu.Lock()
 	r.arrival.givenUpAt = b.now()
 	b.mu.Unlock()
-	if err := b.Host.Change(ctx, described.ID, replica.Remove{Node: node, Generation: described.Generation}); err != nil {
+	if err := b.dropLearner(ctx, described, node, why); err != nil {
 		return err
 	}
 	b.mu.Lock()
 	r.arrival.givenUp++
 	b.mu.Unlock()
+	// Other leaders then need not find out for themselves.
+	_, _ = callQuickly[uint64](ctx, b, node, kindProgress, progressCall{GivenUp: true})
+	return nil
+}
+
+func (b *Balancer) dropLearner(ctx context.Context, described *topology.Range, node topology.NodeID, why string) error {
+	if err := b.Host.Change(ctx, described.ID, replica.Remove{Node: node, Generation: described.Generation}); err != nil {
+		return err
+	}
 	reason := fmt.Sprintf("the new replica on node %d is given up, because %s", node, why)
 	b.Log.Warn(reason, "range", described.ID)
 	b.Meta.Record(backend.Event{Kind: eventGivenUp, Range: described.ID, Span: described.Span, Node: node, Reason: reason})
-	// Other leaders then need not find out for themselves.
-	_, _ = callQuickly[uint64](ctx, b, node, kindProgress, progressCall{GivenUp: true})
 	return nil
 }

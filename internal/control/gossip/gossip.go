@@ -115,6 +115,13 @@ func (g *Gossip) Hears() bool {
 	return g.table.unanswered < min(g.table.rounds, missedBeats)
 }
 
+// WasCutOff reports whether this node has been so within some time, so that others may have gone on without it.
+func (g *Gossip) WasCutOff(within time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.table.awayAt > max(0, g.now()-within)
+}
+
 // Slow returns the nodes that say so of themselves, in order of id. The list must not be changed.
 func (g *Gossip) Slow() []topology.NodeID {
 	g.mu.Lock()

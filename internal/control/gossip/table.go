@@ -90,6 +90,8 @@ type table struct {
 	interval time.Duration
 	roundAt  time.Duration
 	leniency time.Duration
+	// awayAt is the last round that found this node cut off.
+	awayAt time.Duration
 	// rounds counts all rounds, and unanswered those since any message came.
 	rounds, unanswered int
 	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
@@ -165,8 +167,12 @@ func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
 func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
 	// A node that is cut off is of no use as a replica. It goes on sending, so that it is
 	// answered once its links are back, but with no new beat, so that it counts as down.
-	if !t.cutOff(view) {
+	cutOff := t.cutOff(view)
+	if !cutOff {
 		t.entry(t.self).beat++
+	}
+	if cutOff || t.unanswered >= missedBeats && len(view.Nodes) > 1 {
+		t.awayAt = now
 	}
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
 	t.setLoad(t.self, load, now)

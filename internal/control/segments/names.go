@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage"
@@ -92,20 +93,35 @@ func (s *Service) askNames(ctx context.Context) (all []naming, unknown keyspace.
 	return all, unknown
 }
 
-// gatherOldNames asks the nodes of release 0.4.0. They do not say for which ranges they answer, so a survey must.
+// gatherOldNames asks the nodes of release 0.4.0. They do not say for which ranges they answer, so surveys must.
+// A node has answered for a range that it led, unchanged, both before and after.
 func (s *Service) gatherOldNames(ctx context.Context, members []Member) (all []naming) {
-	named := map[topology.NodeID][]sealed.Entry{}
-	gather(ctx, s, slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.isOld() }), kindEntries, func(node topology.NodeID, list []byte) {
-		named[node] = append(named[node], naming{Entries: list}.entries()...)
-	})
-	if len(named) == 0 {
+	old := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.isOld() || !m.Up })
+	if len(old) == 0 {
 		return nil
 	}
-	ranges, _ := s.replicas.Ranges(ctx) // Their keys then stay unknown.
-	for _, r := range ranges {
+	before, _ := s.replicas.Ranges(ctx) // Their keys then stay unknown.
+	named := map[topology.NodeID][]sealed.Entry{}
+	gather(ctx, s, old, kindEntries, func(node topology.NodeID, list []byte) {
+		named[node] = append(named[node], naming{Entries: list}.entries()...)
+	})
+	after, _ := s.replicas.Ranges(ctx) // Likewise.
+	for _, r := range ledThroughout(before, after) {
 		if entries, answered := named[r.Leader]; answered {
 			all = append(all, naming{*r.Range, true, sealed.AppendEntries(nil, (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries)})
 		}
 	}
 	return all
+}
+
+// ledThroughout returns the ranges that two surveys have found with the same description and leader.
+func ledThroughout(before, after []backend.RangeStatus) []backend.RangeStatus {
+	earlier := map[topology.RangeID]backend.RangeStatus{}
+	for _, r := range before {
+		earlier[r.Range.ID] = r
+	}
+	return slices.DeleteFunc(after, func(r backend.RangeStatus) bool {
+		was, found := earlier[r.Range.ID]
+		return !found || was.Leader != r.Leader || was.Range.Generation != r.Range.Generation
+	})
 }

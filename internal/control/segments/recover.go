@@ -12,7 +12,6 @@ import (
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/version"
 )
 
 // This file has a node's own steps in an operator's recovery.
@@ -99,7 +98,7 @@ func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
 
 // CheckGiveUp fails while the cluster may have replicas that would go on showing what is given up.
 func (s *Service) CheckGiveUp() error {
-	if s.config.Meta.Catalog().ClusterVersion < version.V6 {
+	if !s.isFinalized() {
 		return errors.New("history that has no copy can be given up only once the upgrade is complete; run `shoal upgrade finalize`, and then recover again")
 	}
 	return nil

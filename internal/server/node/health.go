@@ -62,12 +62,16 @@ func (n *Node) Ready(ctx context.Context) error {
 			return nil
 		}
 		if time.Now().After(deadline) || !wait.Sleep(ctx, electionGrace/20) {
-			return fmt.Errorf("range %d (%v) has no majority that this node can reach", unavailable[0].ID, unavailable[0].Span)
+			return errNoMajority(unavailable[0])
 		}
 	}
 }
 
 var errCatchingUp = errors.New("this node's replicas are catching up")
+
+func errNoMajority(r *topology.Range) error {
+	return fmt.Errorf("range %d (%v) has no majority that this node can reach", r.ID, r.Span)
+}
 
 func (n *Node) isBehind(r replica.RangeStatus) bool {
 	return r.Lost || r.CatchingUp || r.Holed || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)

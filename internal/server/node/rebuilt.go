@@ -39,13 +39,13 @@ type surveys struct {
 	passed time.Duration
 }
 
-// checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do until it is paused.
+// checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do until it is paused or cut off.
 func (n *Node) checkRebuilt(ctx context.Context) error {
 	asked, s := time.Now(), &n.surveys
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case n.rebuilt.Load() && s.passed >= n.paused.lastEnd():
+	case n.rebuilt.Load() && s.passed >= n.paused.lastEnd() && !n.gossip.WasCutOff(wait.Uptime()-s.passed):
 		return nil
 	case s.failure != nil && asked.Before(s.until):
 		return s.failure
@@ -101,11 +101,16 @@ func (n *Node) surveyRebuilt(ctx context.Context) error {
 	return n.noteRebuilt()
 }
 
-// surveyMissed asks the cluster how far its ranges have gone while this node stood still.
+// surveyMissed asks the cluster what this node's voters have missed while it was away. That may name history which takes hours to copy.
 func (n *Node) surveyMissed(ctx context.Context) error {
 	ranges, err := n.balancer.Ranges(ctx)
 	if err != nil {
 		return err
+	}
+	for _, r := range ranges {
+		if voters := votersOf(r.Range); slices.Contains(voters, n.ID()) && 2*len(r.Silent) >= len(voters) {
+			return errNoMajority(r.Range)
+		}
 	}
 	return n.awaitEntries(ctx, ranges)
 }
