@@ -150,7 +150,9 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 		case orders == nil:
 			continue
 		case f.room[node] < h.file.Bytes:
-			f.Unplaced++
+			if f.Unplaced++; len(lacking) == 1 && len(h.voters) >= backend.WantedVoters {
+				f.thin(h)
+			}
 			continue
 		case short && len(h.sound) > 0:
 			orders.Fetch = append(orders.Fetch, Transfer{h.file, h.all})
@@ -166,5 +168,15 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 		if len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
 			f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
 		}
+	}
+}
+
+// thin leaves three copies of a file that one voter has no room for, and frees the fullest disks. Otherwise two full nodes
+// could each keep, for ever, what the other lacks.
+func (f *Findings) thin(h *holding) {
+	others := slices.DeleteFunc(slices.Clone(h.sound), func(node topology.NodeID) bool { return slices.Contains(h.voters, node) })
+	slices.SortFunc(others, func(a, b topology.NodeID) int { return cmp.Compare(f.room[a], f.room[b]) })
+	for _, node := range others[:min(len(others), max(0, len(h.sound)-backend.WantedVoters))] {
+		f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
 	}
 }

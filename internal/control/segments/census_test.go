@@ -24,6 +24,19 @@ func someMembers(count int) []Member {
 	return members
 }
 
+func TestAFileThatOneVoterHasNoRoomForKeepsThreeCopiesAndFreesTheFullestDisks(t *testing.T) {
+	file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 10}}
+	reports := []Report{{Node: 1, Spans: keyspace.Runs{keyspace.Everything}, Named: []segment.File{file}}}
+	for i, room := range []int64{0, 0, 5, 100, 0} {
+		reports = append(reports, Report{Node: topology.NodeID(i + 2), Room: room, Copies: []Copy{{segment.Copy{File: file}, keyspace.Everything}}})
+	}
+	for node, orders := range Judge(1, someMembers(6), []Placement{{[]topology.NodeID{1, 2, 3}, []segment.File{file}}}, reports, Backups{}).Orders {
+		if deletes := len(orders.Surplus) > 0; deletes != (node == 4 || node == 6) {
+			t.Errorf("node %d has the orders %+v", node, orders)
+		}
+	}
+}
+
 // simulation runs censuses that overlap each other, seals, expiry and faults. Every step of each may come at any time.
 type simulation struct {
 	t       *testing.T
