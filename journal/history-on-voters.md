@@ -20,7 +20,7 @@ Testers lost history in four ways that came from this, and found two more in whi
 - The leader names a file once a majority of the voters have synced it, in each half of a joint configuration. The proposal carries the description that it was placed for, and is refused after any change. A restore's files take the same way.
 - The leader enters a joint configuration only if the new voter has every file, at least half of the new voters do, and no command that names a file is in flight. It asks the members, and trusts their answers for a second.
 - Each replica fetches what it lacks, from whoever has it. That is also the migration of what 0.4.0 placed elsewhere. It changes no stored format, so it does not wait for the cluster's version.
-- A census deletes a copy on another node once all the voters have theirs. A node never deletes, as surplus, a file that one of its replicas names.
+- A census deletes a copy on another node once all the voters have theirs. If one has no room, it leaves three copies. A node never deletes, as surplus, a file that one of its replicas names.
 
 A file that no member has holds up no change, or one lost file would stop every repair of its range. Nor does a node of 0.4.0, which would never fetch it. Files that only snapshots or backups need stay where they are, unless their node is drained.
 
