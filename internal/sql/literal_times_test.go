@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestADriversStatementKeepsTheTimesThatItWasPreparedWith(t *testing.T) {
@@ -39,5 +40,18 @@ func TestADriversStatementKeepsTheTimesThatItWasPreparedWith(t *testing.T) {
 	p, err := s.Prepare(t.Context(), "", "SELECT 'now' = now()", nil)
 	if err != nil || s.ExecuteAndSync(t.Context(), p, nil, &sink) != nil || !sink.Result.Rows[0][0].Bool() {
 		t.Errorf("'now' is not the time of the transaction that prepares it: %v", err)
+	}
+}
+
+func TestAnArrayOfTimesCanNameThePresent(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	expect(t, s, `SELECT '{now}'::timestamptz[] = ARRAY[now()], '{ Yesterday, NULL, "today", 2020-01-01}'::date[] = ARRAY[current_date - 1, NULL, current_date, '2020-01-01'],
+		'{tomorrow 06:00}'::text::timestamp[] = ARRAY[current_date + interval '30 hours']`, "t|t|t")
+	s.Must("CREATE VIEW made AS SELECT ('{now}'::timestamptz[])[1] = 'now' AS fixed")
+	expect(t, s, "TABLE made", "t")
+	for text, code := range map[string]string{"{nowhere}": "22007", "{now": "22P02", "now": "22P02"} {
+		if _, err := s.Run("SELECT '" + text + "'::timestamptz[]"); !sqlstate.Is(err, code) {
+			t.Errorf("%s gave %v", text, err)
+		}
 	}
 }

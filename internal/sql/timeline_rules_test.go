@@ -52,6 +52,53 @@ func TestWholeBucketsEndWhereTheNextBegins(t *testing.T) {
 	expect(t, s, fmt.Sprintf(zoned, "extract(epoch FROM at + '24 hours' - at) * interval '1 second'"), "t")
 }
 
+// increaseBy sums up by buckets a counter that rises by 2400 around the start of summer time.
+func increaseBy(bucket, width string) string {
+	return fmt.Sprintf(`SELECT round(sum(delta)) FROM (SELECT interpolated_delta(c, at, %s, lag(c) OVER w, lead(c) OVER w) AS delta
+		FROM (SELECT %s AS at, width, counter_agg(ts, h) AS c FROM (SELECT timestamptz '2026-01-31 12:00Z' + h * interval '1 hour' AS ts, h,
+		interval '1 day' AS width, 'Europe/Berlin' AS zone FROM generate_series(0, 2400, 6) h) r GROUP BY 1, 2) b WINDOW w AS (ORDER BY at)) t`, width, bucket)
+}
+
+func TestBucketsWithNoZoneEndInUTCWhateverTheirOriginAndWidth(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for _, zone := range []string{"UTC", "Europe/Berlin"} {
+		s.Must("SET TimeZone = '" + zone + "'")
+		for bucket, width := range map[string]string{
+			"time_bucket('1 day', ts, (SELECT timestamptz '2026-01-31 12:00Z'))":   "'1 day'",
+			"time_bucket('1 month', ts, (SELECT timestamptz '2026-01-31 12:00Z'))": "'1 month'",
+			"time_bucket((SELECT interval '12 hours'), ts)":                        "'12 hours'",
+			"time_bucket(width, ts)": "width",
+			"coalesce(time_bucket('1 day', ts), time_bucket('24 hours', ts))": "'1 day'",
+		} {
+			expect(t, s, increaseBy(bucket, width), "2400")
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. These buckets end at their start plus their width in the session's zone.
+func TestABucketOfAnyExpressionEndsWhereTheNextBegins(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for bucket, width := range map[string]string{
+		"time_bucket(width, ts, 'Europe/Berlin')":                                         "width",
+		"CASE WHEN h >= 0 THEN time_bucket('1 day', ts, 'Europe/Berlin') END":             "'1 day'",
+		"date_trunc('day', ts AT TIME ZONE 'Europe/Berlin') AT TIME ZONE 'Europe/Berlin'": "'1 day'",
+	} {
+		if got := s.Must(increaseBy(bucket, width)).String(); got != "2401" {
+			t.Fatalf("%s now gives %s: if that is 2400, make it a plain test, and narrow the known issue", bucket, got)
+		}
+	}
+	t.Skip("expected to fail: an hour counts twice")
+}
+
+// This is a known issue, so the test is expected to fail. The zone is out of reach where the summary is read.
+func TestBucketsWhoseZoneIsAColumnTakeAConstantWidth(t *testing.T) {
+	_, err := sqltest.New(t).Session(t).Run(increaseBy("time_bucket('1 day', ts, zone)", "'1 day'"))
+	if sqlstate.Is(err, "22023") {
+		t.Skipf("expected to fail: %v", err)
+	}
+	t.Errorf("this now gives %v: make it a plain test of the sum, and remove the known issue", err)
+}
+
 // Sums of numerics are exact. PostgreSQL's own slope is further from them.
 func TestASlopeAgainstTheEpochIsRightToTwelveDigits(t *testing.T) {
 	s := sqltest.New(t).Session(t)

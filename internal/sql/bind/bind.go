@@ -136,6 +136,8 @@ type binder struct {
 	uses map[string]int
 	// onUse, if set, is told of each table or view that FROM names.
 	onUse func(*pg.RangeVar, []column)
+	// onString, if set, is told of each string and the type that it is read as.
+	onString func(at int32, text string, t types.Type)
 	// quoted collects the strings of a definition by their offsets. It is nil for any other statement.
 	quoted map[int32]quotedLiteral
 

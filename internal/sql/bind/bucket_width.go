@@ -70,7 +70,12 @@ func (b *binder) fitWidth(at int32, call *plan.Call) *plan.Call {
 	}
 	bucketing, traits := found[0], plan.ExprTraits(start, width)
 	if len(found) > 1 || slices.ContainsFunc(bucketing.Args, varies) || traits.HasSubquery || traits.Volatile {
-		if !varies(width) {
+		if own := plan.ExprTraits(start); !own.HasSubquery && !own.Volatile && !slices.ContainsFunc(found, hasOwnClock) {
+			inUTC := func() plan.Expr {
+				return b.call(at, "timezone", plan.Const{Value: types.NewText("UTC"), Type: types.Text}, fresh(start))
+			}
+			call.Args[widthAt] = b.timeBetween(at, inUTC(), b.operator(at, "+", inUTC(), width))
+		} else if !varies(width) {
 			b.failWithHint(at, pgerrcode.InvalidParameterValue, "Give each bucket's own width, as in extract(epoch FROM finish - start) * interval '1 second'.",
 				"%s cannot tell where its buckets end, since their zone or width is not one constant", call.Func.Name)
 		}
@@ -93,8 +98,18 @@ func (b *binder) fitWidth(at int32, call *plan.Call) *plan.Call {
 	} else {
 		end, whole.Left, whole.Right = b.call(at, builtin.NextBucketName, args()...), fresh(start), b.call(at, "time_bucket", args()...)
 	}
-	seconds := b.call(at, "date_part", plan.Const{Value: types.NewText("epoch"), Type: types.Text}, b.operator(at, "-", end, fresh(start)))
-	passed := b.operator(at, "*", plan.Const{Value: types.NewInterval(types.Duration{Micros: types.Second}), Type: types.Interval}, seconds)
-	call.Args[widthAt] = &plan.Case{Whens: []plan.When{{Condition: whole, Result: passed}}, Else: width}
+	call.Args[widthAt] = &plan.Case{Whens: []plan.When{{Condition: whole, Result: b.timeBetween(at, fresh(start), end)}}, Else: width}
 	return call
+}
+
+// hasOwnClock reports whether a call's buckets may end elsewhere than at their start plus their width in UTC.
+func hasOwnClock(bucketing *plan.Call) bool {
+	f := bucketing.Func
+	return f.Name == "date_trunc" || f.Argument("timezone") >= 0 || f.Argument("offset") >= 0
+}
+
+// timeBetween returns an interval with no days or months, which is as long in every zone.
+func (b *binder) timeBetween(at int32, start, end plan.Expr) plan.Expr {
+	seconds := b.call(at, "date_part", plan.Const{Value: types.NewText("epoch"), Type: types.Text}, b.operator(at, "-", end, start))
+	return b.operator(at, "*", plan.Const{Value: types.NewInterval(types.Duration{Micros: types.Second}), Type: types.Interval}, seconds)
 }

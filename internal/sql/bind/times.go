@@ -21,6 +21,9 @@ type quotedLiteral struct {
 
 // noteLiteral records a reading of a string, if a definition is being bound.
 func (b *binder) noteLiteral(p *pending, input *builtin.Function) {
+	if b.onString != nil {
+		b.onString(p.at, p.Value.Text(), input.Result)
+	}
 	if b.quoted == nil || b.stored || p.at == nowhere {
 		return
 	}

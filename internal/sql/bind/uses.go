@@ -8,6 +8,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // Use is a place at which a view's own text names a table or a view.
@@ -37,4 +38,32 @@ func UsesOf(c *catalog.Catalog, view *catalog.View, relation string) (uses []Use
 		})
 	}
 	return uses, nil
+}
+
+// RenamedLiterals returns a view's text with each name in its own literals of regclass and regclass[] passed through rename.
+func RenamedLiterals(c *catalog.Catalog, view *catalog.View, rename func(string) string) (query string, err error) {
+	defer catch(&err)
+	b, values := newBinder(c, &parse.Statement{}), map[int32]string{}
+	b.onString = func(at int32, text string, t types.Type) {
+		switch {
+		case len(b.views) > 1:
+		case t == types.Regclass && rename(text) != text:
+			values[at] = rename(text)
+		case t == types.RegclassArray:
+			list, _ := types.ParseText(types.TextArray, text, nil) // A malformed one names nothing.
+			names := list.Elements()
+			for i, name := range names {
+				if !name.IsNull() {
+					names[i] = types.NewText(rename(name.Text()))
+				}
+			}
+			if !slices.Equal(names, list.Elements()) {
+				values[at] = types.Format(types.TextArray, types.NewArray(names), nil)
+			}
+		}
+	}
+	if b.expandView(view); len(values) == 0 {
+		return view.Query, nil
+	}
+	return parse.WithStrings(view.Query, values)
 }

@@ -150,11 +150,7 @@ func castThroughText(f *Function) {
 		if err := checkWritten(v); err != nil {
 			return types.Null(), err
 		}
-		text := env.castToText(from, v)
-		if to.Category() == types.DateTimeCategory {
-			text = env.resolveRelativeDate(text)
-		}
-		return types.ParseText(to, text, env.Zone)
+		return types.ParseText(to, env.resolveRelativeDates(to, env.castToText(from, v)), env.Zone)
 	})
 }
 
@@ -173,18 +169,18 @@ func (e *Env) castToText(from types.Type, v types.Value) string {
 // It calls now only for those.
 func ParseInput(t types.Type, text string, zone *types.Zone, now func() (int64, error)) (types.Value, error) {
 	value, refusal := types.ParseText(t, text, zone)
-	if refusal == nil || now == nil || t.Category() != types.DateTimeCategory {
+	if refusal == nil || now == nil || t.Category() != types.DateTimeCategory && t.Elem().Category() != types.DateTimeCategory {
 		return value, refusal
 	}
 	env := Env{Zone: zone}
-	if _, err := types.ParseText(t, env.resolveRelativeDate(text), zone); err != nil {
+	if _, err := types.ParseText(t, env.resolveRelativeDates(t, text), zone); err != nil {
 		return value, refusal
 	}
 	var err error
 	if env.Now, err = now(); err != nil {
 		return value, err
 	}
-	return types.ParseText(t, env.resolveRelativeDate(text), zone)
+	return types.ParseText(t, env.resolveRelativeDates(t, text), zone)
 }
 
 // NamesThePresent reports whether a text has now, today, yesterday or tomorrow.
@@ -195,6 +191,27 @@ func NamesThePresent(text string) bool {
 	}
 	text = lower(text)
 	return slices.ContainsFunc([]string{"now", "today", "yesterday", "tomorrow"}, func(word string) bool { return strings.Contains(text, word) })
+}
+
+// resolveRelativeDates is resolveRelativeDate for a time, and for each element of an array of times. It leaves any other text as it is.
+func (e *Env) resolveRelativeDates(t types.Type, text string) string {
+	switch {
+	case t.Category() == types.DateTimeCategory:
+		return e.resolveRelativeDate(text)
+	case t.Elem().Category() != types.DateTimeCategory || !NamesThePresent(text):
+		return text
+	}
+	array, err := types.ParseText(types.TextArray, text, nil)
+	if err != nil {
+		return text
+	}
+	elems := array.Elements()
+	for i, elem := range elems {
+		if !elem.IsNull() {
+			elems[i] = types.NewText(e.resolveRelativeDate(elem.Text()))
+		}
+	}
+	return types.Format(types.TextArray, types.NewArray(elems), nil)
 }
 
 // resolveRelativeDate spells out now, today, yesterday or tomorrow.

@@ -21,6 +21,9 @@ type useEdit func(view *catalog.View, reads []bool, use *parse.Use) error
 
 // followedBy makes a change after which a relation is called name, and has the views that use it follow.
 func (e *editor) followedBy(relation, name string, edit useEdit, change func()) error {
+	if name != relation {
+		e.renameInLiterals(relation, name)
+	}
 	counts := map[string]int{}
 	for _, view := range e.viewsOf(relation) {
 		found, err := bind.UsesOf(e.catalog, view, relation)
@@ -62,6 +65,28 @@ func (e *editor) followedBy(relation, name string, edit useEdit, change func()) 
 		}
 	}
 	return nil
+}
+
+// renameInLiterals gives a relation its new name where a view has it as a regclass. Such a view need not use it.
+func (e *editor) renameInLiterals(relation, name string) {
+	written := pgcatalog.QuoteIdentifier(name)
+	if pgcatalog.Lookup("", name) != nil {
+		written = pgcatalog.PublicSchema + "." + written
+	}
+	rename := func(text string) string {
+		parts, _ := pgcatalog.SplitIdentifier(text)
+		bare := slices.Equal(parts, []string{relation}) && pgcatalog.Lookup("", relation) == nil
+		if bare || slices.Equal(parts[max(0, len(parts)-2):], []string{pgcatalog.PublicSchema, relation}) {
+			return written
+		}
+		return text
+	}
+	for _, view := range e.catalog.Views {
+		// A view that cannot be read does not hold up the renaming of what it does not use.
+		if query, err := bind.RenamedLiterals(e.catalog, view, rename); err == nil && query != view.Query {
+			view.Query = query
+		}
+	}
 }
 
 func (e *editor) viewsOf(relation string) (views []*catalog.View) {

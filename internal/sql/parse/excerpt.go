@@ -129,3 +129,12 @@ func (e Excerpt) Text(values map[int32]string) string {
 	}
 	return strings.TrimRight(out.String(), space)
 }
+
+// WithStrings is Excerpt.Text for the whole of a query that has been kept.
+func WithStrings(query string, values map[int32]string) (string, error) {
+	tokens, err := (&Statement{Text: query}).scanTokens()
+	if err != nil {
+		return "", err
+	}
+	return Excerpt{query, tokens}.Text(values), nil
+}
