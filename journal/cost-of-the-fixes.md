@@ -71,3 +71,17 @@ With one node killed under that load and started 4 s later (`scripts/bench-resta
 at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
 
 Not measured: the first start after the upgrade, which reads all archived readings once, and the main job after a `DELETE`. A range that has had a correction [applies writes more slowly](bugs/good-readings-late-beside-a-delete.md).
+
+## The fixes of 0.5.0
+
+The same kind of machine, in turn, with the command of the main job in the manual. The second commit has the first fixes of every area but that of deleted readings on disk, and lacks what their testers then mended.
+
+| Measure | `b7ec44c3` | `fb80b5e0` |
+| --- | --- | --- |
+| Query p99, ms | 7.6, 6.9, 6.9 | 7.1, 6.9, 6.7 |
+| Query p99, worst 10 s | 7.9, 7.1, 7.4 | 7.5, 7.2, 6.8 |
+| Write acknowledgement p99 | 20.5, 19.6, 20.2 | 19.8, 20.0, 20.0 |
+| Cores | 9.2, 8.9, 8.3 | 9.3, 8.5, 8.5 |
+
+No run had a failed query or a wrong answer, and no difference is larger than that between runs. The host was short of CPU during the first run of `b7ec44c3`.
+These runs seal no history, so they do not show what its new placement costs moves and repairs. That has not been timed.
