@@ -513,3 +513,19 @@ All other changes add tests.
 
 **`docs/promises.md` has one change, and it weakens a promise.** A `TRUNCATE` between distant nodes is now refused within 2 s of meeting an outage, and no longer of its arrival. The changelog says so.
 `TestAFencedCommitIsRefusedInTimeAtEachStep` still holds near nodes to the 2 s. The page does not mention that queries of a table wait, or get `40001`, while its copy is committed. `docs/sql.md` and the known issues do.
+
+## For 0.5.0
+
+A model that did not write the change read each of these, except where the last column says otherwise.
+
+| Test | Change | Second reading |
+| --- | --- | --- |
+| The two tests of a full node's posts | They want 503 in place of 400 | Rightly changed |
+| `shoal torture`, a post to a dropped table | It wants a 503 that names the table | As strict |
+| `TestCommandsOutliveAPausedNode` | Its observer joins the restore, and one trigger is narrower | As strict |
+| The census's simulation | Voters in place of bins | As strict. The tests of bins went with them, and none now checks that a repair has many sources |
+| `TestSealedHistorySurvivesTheLossOfEveryDiskInTurn` | Live files on all voters, in place of exactly three copies | As strict on loss. Only the simulation still checks that surplus copies go |
+| `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites` | It crashes the lost nodes, which could hear of the recovery while isolated | As strict |
+| The tests of a long backfill and a large `UPDATE` | No longer expected to fail | As strict |
+| `TestClockReads` | A query of `shoal.nodes` reads the clock once | Rightly changed |
+| `shoal torture`, after Ctrl-C | It records no more violations, and still fails | None yet |
