@@ -32,10 +32,10 @@ func (s *schemaMaker) closing(made client.Definition) (statements string) {
 	return statements
 }
 
-// closeTables closes any that are still open.
-func (s *schemaMaker) closeTables(ctx context.Context, connection *pgx.Conn) error {
+// closeTables closes any among some definitions that are still open.
+func (s *schemaMaker) closeTables(ctx context.Context, connection *pgx.Conn, definitions []client.Definition) error {
 	s.closed = closedTables{}
-	for _, d := range s.manifest.Definitions {
+	for _, d := range definitions {
 		if s.closes(d) {
 			var id int64
 			if err := connection.QueryRow(ctx, "SELECT shoal.begin_restore($1)", d.Name).Scan(&id); err != nil {

@@ -72,7 +72,7 @@ func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error
 	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
 		return err
 	}
-	if err := s.closeTables(ctx, connection); err != nil {
+	if err := s.closeTables(ctx, connection, s.manifest.Definitions); err != nil {
 		return err
 	}
 	// History that was in a bucket may not fit on the disks.

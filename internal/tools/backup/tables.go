@@ -128,6 +128,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 				return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
 			}
 		}
-		return nil
+		// The locks keep writers out of those that stay only until the commit.
+		return s.closeTables(ctx, connection, kept)
 	})
 }
