@@ -33,6 +33,8 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 		result = r.applySealing(encoded)
 	} else if kind == command.Adopt {
 		result = r.applyAdoption(encoded)
+	} else if kind == command.Bar {
+		result = r.applyBarring(encoded)
 	} else if kind == command.Reject {
 		result = r.change(asInsert(encoded))
 	} else if change, err := command.DecodeChange(encoded); err == nil {

@@ -72,6 +72,8 @@ type device struct {
 	corrected correctedSensor
 	rows      []row
 	barrier   uint64
+	// barred has the times of restoredTable that a Bar has listed.
+	barred []int64
 	// sealed counts each sensor's first readings that lie in segments.
 	sealed [sensorCount]int
 	// appends counts those of the ranges that have held the device.

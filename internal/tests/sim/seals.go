@@ -84,6 +84,7 @@ func (r *storedRange) applySealing(encoded []byte) command.Result {
 	}
 	r.checkSegments()
 	r.checkAdoptions()
+	r.checkBarred()
 	return command.Result{}
 }
 

@@ -11,3 +11,8 @@ func TestSeals(t *testing.T) {
 func TestAdoptions(t *testing.T) {
 	playSeeds(t, 8, func(c *simulation) { c.setup.seals, c.setup.restores = true, true }, func(r Report) int { return r.Adoptions })
 }
+
+// TestBarrings adds a restore's deleted stretches.
+func TestBarrings(t *testing.T) {
+	playSeeds(t, 8, func(c *simulation) { c.setup.seals, c.setup.bars = true, true }, func(r Report) int { return r.Barrings })
+}

@@ -55,6 +55,8 @@ type Report struct {
 	Seals, Deletions int
 	// Adoptions counts the files of a backup that were acknowledged.
 	Adoptions int
+	// Barrings counts the deleted stretches of a backup that were acknowledged.
+	Barrings int
 	// Verdicts counts those that were asked for.
 	Verdicts int
 	// Postponements counts the times that late writes gave way, KeptStamps the writes that then kept their stamps because
@@ -104,6 +106,8 @@ type setup struct {
 	rivals bool
 	// locks adds a client that locks the table of rows. No seed draws it.
 	locks bool
+	// bars adds a client that restores deleted stretches.
+	bars bool
 	// seals puts history in segments, and adds clients that seal, merge and delete those. restores adds one that has files adopted.
 	// No seed draws them.
 	seals, restores bool
@@ -184,6 +188,8 @@ type simulation struct {
 	parcels  []*storedRange
 	files    []*segmentFile
 	backedUp []*backedUpFile
+	// barredAt has, for each restored stretch and device, the stamp at which some replica first listed it, or 0.
+	barredAt [][deviceCount]topology.Stamp
 
 	// These stand for the meta range.
 	catalog *catalog.Catalog
@@ -337,6 +343,9 @@ func (c *simulation) torment() {
 	}
 	if s.restores {
 		c.keepDoing(s.length/100, c.restoreFile)
+	}
+	if s.bars {
+		c.keepDoing(s.length/100, c.restoreStretch)
 	}
 	if s.locks {
 		c.keepDoing(s.length/40, c.lockAtRandom)

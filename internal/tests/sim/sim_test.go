@@ -82,6 +82,7 @@ func (r *Report) add(other Report) {
 	r.Seals += other.Seals
 	r.Deletions += other.Deletions
 	r.Adoptions += other.Adoptions
+	r.Barrings += other.Barrings
 	r.Verdicts += other.Verdicts
 	r.Postponements += other.Postponements
 	r.KeptStamps += other.KeptStamps
