@@ -61,6 +61,8 @@ type contents struct {
 	points   [8][]point
 	rows     map[string][]types.Value
 	rejected []int64
+	// stretches are those that Bar has listed for barredSensor, in order.
+	stretches []scan.Window
 }
 
 // version is an owner's devices from the stamp of an acknowledgement until its next command.
@@ -136,6 +138,9 @@ func (o *owner) step() {
 		o.restore(device)
 	default:
 		o.commit()
+	}
+	if o.w.corrects && rand.IntN(20) == 0 {
+		o.barStretch(pick(o.devices...))
 	}
 	o.versions = append(o.versions[max(0, len(o.versions)-200):], o.now)
 	for _, p := range o.w.running() {
@@ -411,6 +416,8 @@ func (o *owner) compare(p *process, device keys.Key, v version) error {
 			err = cmp.Or(err, failed)
 		}
 		note(compareRows(b, want))
+		// Stretches have no versions.
+		note(o.compareStretches(b, want.stretches, o.now.devices[device].stretches))
 		recent := scan.Window{From: max(o.cutoff.Load(), o.w.dataTime()-rand.Int64N(8*hour)), To: math.MaxInt64}
 		for i, s := range sensors {
 			for _, window := range []scan.Window{recent, o.visible()} {
@@ -419,7 +426,7 @@ func (o *owner) compare(p *process, device keys.Key, v version) error {
 		}
 		return err
 	})
-	if err == nil && !visited && (len(want.rows)+len(want.rejected) > 0 || slices.ContainsFunc(want.points[:], func(all []point) bool { return len(within(all, o.visible())) > 0 })) {
+	if err == nil && !visited && (len(want.rows)+len(want.rejected)+len(o.unexpired(want.stretches)) > 0 || slices.ContainsFunc(want.points[:], func(all []point) bool { return len(within(all, o.visible())) > 0 })) {
 		wrong = append(wrong, "the device is missing")
 	}
 	kind := "replica"
