@@ -171,12 +171,12 @@ func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad)
 	if !cutOff {
 		t.entry(t.self).beat++
 	}
-	if cutOff || t.unanswered >= missedBeats && len(view.Nodes) > 1 {
-		t.awayAt = now
-	}
 	t.rounds, t.unanswered = t.rounds+1, t.unanswered+1
 	t.setLoad(t.self, load, now)
 	t.watch(now)
+	if cutOff || len(view.Nodes) > 1 && (t.unanswered > missedBeats || len(t.active(view)) <= 1) {
+		t.awayAt = now
+	}
 	t.believeRumours(now)
 	t.chooseNeighbours(now, view)
 
