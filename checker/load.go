@@ -278,11 +278,19 @@ func (r *run) sendAs(ctx context.Context, what string, n *node, token, body stri
 		r.violate("undocumented", "%s on node %d at %v has no Retry-After: %v", what, n.ID, r.now(), err)
 	}
 	r.judgeReply(what, n, pauses, asked, outcome, err)
-	if resp.StatusCode == http.StatusServiceUnavailable && strings.Contains(string(text), "no table is named") {
+	if strings.Contains(string(text), "no table is named") {
+		r.checkDeferred(what+" on "+r.place(n), resp.StatusCode)
 		// That is an answer and no outage, so callers judge it as they do any line that is turned away.
 		return http.StatusBadRequest, text, err
 	}
 	return resp.StatusCode, text, err
+}
+
+// checkDeferred wants the status that makes a gateway keep its lines for a missing table.
+func (h *history) checkDeferred(where string, status int) {
+	if status != http.StatusServiceUnavailable {
+		h.violate("undocumented", "%s got %d for a missing table", where, status)
+	}
 }
 
 // bump adds one to the work order of a device or of a plant. The guard makes resending safe.

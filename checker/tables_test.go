@@ -58,6 +58,8 @@ func TestChecksOfTablesAndStatements(t *testing.T) {
 		{"one name", "", named("6, 6, 6, 6")},
 		{"companion left behind", "rename", named("6, 6, 5, 6")},
 		{"former name", "rename", named("4, 4, 4, 4")},
+		{"post to a former name kept", "", func(h *history) { h.checkDeferred("", 503) }},
+		{"post to a former name dropped", "undocumented", func(h *history) { h.checkDeferred("", 400) }},
 		{"all follow", "", renamed([4][2]int64{{2, 3}, {2, 3}, {2, 3}, {3, 6}})},
 		{"roll-up lags", "rename", renamed([4][2]int64{{3, 6}, {3, 6}, {2, 3}, {3, 6}})},
 		{"rejected readings lost", "rename", renamed([4][2]int64{{2, 3}, {2, 3}, {2, 3}, {}})},
