@@ -1,7 +1,7 @@
 # The independent check for release 0.5.0
 
 A tester who wrote none of the store recorded clients' requests under faults, with [the checker](../checker/README.md), on eight cores and a real disk.
-`b7ec44c3` is release 0.4.0. The later commits have only some of the fixes for 0.5.0, so the check must be repeated after the last.
+`b7ec44c3` is release 0.4.0. The later commits of the first table have only some of the fixes for 0.5.0, so another such tester [repeated the check](#the-check-after-the-fixes).
 
 ## Every run that was begun
 
@@ -46,4 +46,32 @@ These came from reading the code behind those promises, and then showed on real 
 
 One more trial, at `662b9d95`, found nothing. It ran about 2,300 statements of 17 kinds under timeouts of 1 to 128 ms, and none changed anything after an error other than `40003`.
 
-Power cuts, buckets, upgrades, hubs and starved nodes were not checked.
+Those runs did not check power cuts, buckets, upgrades, hubs or starved nodes.
+
+## The check after the fixes
+
+These are all the runs that were begun. A name is that of a standard run. `e49d7dc0` and `9ee50127` differ only in documents, and the two commits before them lack some fixes. `2b472c7e` adds one to restores.
+
+| Commit | Seed | Run | Result |
+| --- | --- | --- | --- |
+| `7a77e3e7` | 9201 | `starved` | Passed |
+| `6ab30d92` | 9202 | `hubs` | Passed |
+| `e49d7dc0` | 9203 | `bench` | Passed |
+| `e49d7dc0` | 9204 | `-duration 5m -qps 60 -faults wipe,olddisk,drain,amnesia,churn,storm,rolling,kill -work sealed,late,frozen,locks,fixes,increments`, for the new placement of history | Passed |
+| `e49d7dc0` | 9205 | `shoal torture`: `kill-all`, `lost-majority`, `old-disk`, `empty-disk` | Passed |
+| `e49d7dc0` | 9206 | `first` | Passed |
+| `9ee50127` | 9207 | `later` | **Inconclusive**, with no violation. Its one `cutmajority` did not count, because the balancer moved a voter of the range just as the cut began |
+| `9ee50127` | 9208 | `machines` | **Failed**: eight young snapshots got `72000` after two or more nodes rebooted. That is the known bug of run 9101, which is still open. There was no other violation |
+| `9ee50127` | 9209 | `tables` | Passed |
+| `9ee50127` | 9210 | `byhand` | Passed |
+| `9ee50127` | 9211 | The loads of `later` with `-duration 70s -qps 200 -faults cutmajority,cutmajority,reshape`, for the fault that did not count | **Failed** with one `answered`, most likely by the checker's mistake: see below |
+| `9ee50127` | 9212 | `shoal torture`: `old-volume`, `catch-up`, `wall-clock` | Passed |
+| `2b472c7e` | 9213 | As 9211, for 60 s, with the mended checker | Passed |
+
+`tables` and `byhand` ran beside `first` and `later` on the same eight cores, and deadlines were judged in all four.
+
+In run 9211 a listing counted as answered in 2.4 ms, about 0.2 s before a cut ended. The checker took a cursor's `DECLARE` for its answer, although that reads no range. On real nodes with no majority, of `9ee50127` and of 0.4.0 alike, `DECLARE` succeeds and `FETCH` gets `58000`. The record does not say that this listing used a cursor; only its speed suggests so. A cursor is now judged by when its last rows came, as a streamed listing is.
+
+A post to a missing table now gets 503 on purpose. The checker took either that or the former 400, and from run 9202 on it takes only 503. So release 0.4.0 would now fail the load `renames`.
+
+The runs `starved-hubs`, `naps` and `zombies` and the other eight scenarios of `shoal torture` were not made. Power cuts, buckets and upgrades were not checked.
