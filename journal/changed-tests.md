@@ -523,6 +523,7 @@ A model that did not write the change read each of these, except where the last 
 | The two tests of a full node's posts | They want 503 in place of 400 | Rightly changed |
 | `shoal torture`, a post to a dropped table | It wants a 503 that names the table | As strict |
 | `TestCommandsOutliveAPausedNode` | Its observer joins the restore, and one trigger is narrower | As strict |
+| A post to a dropped table, during an upgrade | Until that is finalized it also takes the 400 of release 0.4.0, on which `TestUpgradeFromTheLastRelease` had failed | None yet |
 | The census's simulation | Voters in place of bins | As strict. The tests of bins went with them, and none now checks that a repair has many sources |
 | `TestSealedHistorySurvivesTheLossOfEveryDiskInTurn` | Live files on all voters, in place of exactly three copies | As strict on loss. Only the simulation still checks that surplus copies go |
 | `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites` | It crashes the lost nodes, which could hear of the recovery while isolated | As strict |

@@ -78,8 +78,8 @@ func (s *story) run(ctx context.Context, sql, answer string) {
 	s.expect(ctx, sql, func(n *node) (client.Result, error) { return n.query(ctx, sql, pgerrcode.UndefinedTable) }, answer)
 }
 
-func (s *story) post(ctx context.Context, clients *client.Cluster, line, answer string) {
-	s.expect(ctx, line, func(n *node) (client.Result, error) { return client.Result{}, n.postWith(ctx, clients, line) }, answer)
+func (s *story) post(ctx context.Context, clients *client.Cluster, line string, answer ...string) {
+	s.expect(ctx, line, func(n *node) (client.Result, error) { return client.Result{}, n.postWith(ctx, clients, line) }, answer...)
 }
 
 // tidy removes what a story that ended early may have left.
@@ -132,7 +132,12 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.post(ctx, s.clients, line(1), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[1]]")
 	s.run(ctx, "DROP TABLE @", noRows)
-	s.post(ctx, s.clients, line(0), noSuchTable)
+	if s.isFinalized(ctx) {
+		s.post(ctx, s.clients, line(0), noSuchTable)
+	} else {
+		// The node may be of release 0.4.0.
+		s.post(ctx, s.clients, line(0), noSuchTable, badRequest)
+	}
 	s.run(ctx, "CREATE TABLE @ "+likeReadings, noRows)
 	s.post(ctx, s.clients, line(2), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[2]]")
