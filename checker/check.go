@@ -228,8 +228,6 @@ func (h *history) checkOutage(f *fault) {
 		}
 		late := min(r.replied, o.to) > r.sent+refuseWithin && r.kind != "backup" // That command retries what is refused.
 		switch {
-		case r.fetched >= o.to && !late: // DECLARE reads no range, and the rows came once the outage was over.
-			continue
 		case r.err == "" && r.replied < o.to:
 			h.violate("answered", "%v: device %d had no majority", r, o.device)
 		case r.replied < o.to && r.err != "58000" && r.err != "53000" && (!late || r.err != "timeout"): // Before hang, which -starved only counts.
