@@ -516,17 +516,19 @@ All other changes add tests.
 
 ## For 0.5.0
 
-A model that did not write the change read each of these, except where the last column says otherwise.
+A model that did not write the change read each of these.
 
 | Test | Change | Second reading |
 | --- | --- | --- |
 | The two tests of a full node's posts | They want 503 in place of 400 | Rightly changed |
 | `shoal torture`, a post to a dropped table | It wants a 503 that names the table | As strict |
 | `TestCommandsOutliveAPausedNode` | Its observer joins the restore, and one trigger is narrower | As strict |
-| A post to a dropped table, during an upgrade | Until that is finalized it also takes the 400 of release 0.4.0, on which `TestUpgradeFromTheLastRelease` had failed | None yet |
+| A post to a dropped table, during an upgrade | Until that is finalized it also takes the 400 of release 0.4.0, on which `TestUpgradeFromTheLastRelease` had failed | Not quite as strict: until then it takes that 400 from a new node too |
 | The census's simulation | Voters in place of bins | As strict. The tests of bins went with them, and none now checks that a repair has many sources |
 | `TestSealedHistorySurvivesTheLossOfEveryDiskInTurn` | Live files on all voters, in place of exactly three copies | As strict on loss. Only the simulation still checks that surplus copies go |
 | `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites` | It crashes the lost nodes, which could hear of the recovery while isolated | As strict |
 | The tests of a long backfill and a large `UPDATE` | No longer expected to fail | As strict |
 | `TestClockReads` | A query of `shoal.nodes` reads the clock once | Rightly changed |
-| `shoal torture`, after Ctrl-C | It records no more violations, and still fails | None yet |
+| `shoal torture`, after Ctrl-C | It records no more violations, and still fails | As strict |
+| The test of a damaged inode | It is plain, and has six files | Stricter |
+| The checker's cursors in an outage | They were judged by their last `FETCH` | Weaker, so it was undone. The checker can again take a `DECLARE` for an answer, until it judges each `FETCH` |

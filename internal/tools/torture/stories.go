@@ -132,7 +132,7 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.post(ctx, s.clients, line(1), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[1]]")
 	s.run(ctx, "DROP TABLE @", noRows)
-	if s.isFinalized(ctx) {
+	if s.NextProgram == "" || s.isFinalized(ctx) {
 		s.post(ctx, s.clients, line(0), noSuchTable)
 	} else {
 		// The node may be of release 0.4.0.
