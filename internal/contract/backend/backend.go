@@ -228,6 +228,8 @@ const (
 	RejectedBad RejectReason = "bad"
 	// RejectedInexact is for one whose value would change if it were stored.
 	RejectedInexact RejectReason = "inexact"
+	// RejectedStray is for one whose table does not exist. Another table keeps it.
+	RejectedStray RejectReason = "stray"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

@@ -25,6 +25,8 @@ func (rejection Rejection) Explain() string {
 		return "bad: its sender marked the quality as bad"
 	case RejectedInexact:
 		return "inexact: it cannot be stored exactly, because " + rejection.Why
+	case RejectedStray:
+		return "stray: " + rejection.Why
 	default:
 		return "future: the time is further ahead of cluster time than shoal.max_future"
 	}
@@ -51,6 +53,6 @@ func Reject(reading *Reading, reason RejectReason, why string) {
 	case old == nil:
 		reading.Detail = &Detail{Reject: reason, Why: why}
 	case old.Reject == "":
-		reading.Detail = &Detail{Text: old.Text, IsText: old.IsText, Reject: reason, Why: why}
+		reading.Detail = &Detail{Text: old.Text, IsText: old.IsText, Status: old.Status, Reject: reason, Why: why}
 	}
 }

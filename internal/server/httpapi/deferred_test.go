@@ -2,8 +2,11 @@ package httpapi_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
+	"time"
 
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 )
 
@@ -16,7 +19,7 @@ func telegrafKeeps(path string, got reply) bool {
 }
 
 func TestAGatewayKeepsWhatAnAdminCanStillLetIn(t *testing.T) {
-	cluster := nodetest.Start(t, 1)
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.TableWait = time.Hour })
 	admin := cluster.Connect(0)
 	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
 	queryText(t, admin, "SELECT shoal.limit_to_plants('gateway', '{p}')")
@@ -47,4 +50,49 @@ func TestAGatewayKeepsWhatAnAdminCanStillLetIn(t *testing.T) {
 		}
 	}
 	expect(t, admin, [][2]string{{"SELECT count(*) FROM power", "1"}, {"SELECT count(*) FROM readings WHERE plant = 'q'", "1"}}...)
+}
+
+const strays = `SELECT string_agg(concat_ws(' ', sensor, value, reason), ', ' ORDER BY sensor) FROM (` +
+	`SELECT sensor, value::text, reason FROM rejected_readings UNION ALL SELECT sensor, value, reason FROM rejected_text_readings) r`
+
+func TestLinesThatHaveWaitedInVainForTheirTableAreKeptAsRejected(t *testing.T) {
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.TableWait = time.Nanosecond })
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	queryText(t, admin, "SELECT shoal.limit_to_plants('gateway', '{p}')")
+	const device = ",plant=p,line=l,device=d"
+	const body = "readings" + device + " s=1 1000\npower" + device + ",quality=Good s=1 1000\nmalformed\nflow" + device + " s=1,t=\"on\" 1000\nflow" + device + " u=2,quality=\"Bad\" 1000"
+	for i, step := range []struct {
+		body, deferring string
+		status          int
+		says            string
+	}{
+		{body, "", 503, `"rejected":0,"malformed":1,"deferred":3`},
+		{body, "wait", 503, `"rejected":0,"malformed":1,"deferred":3`},
+		{body, "", 400, `"saved":1,"rejected":5,"malformed":1,"lines":[{"line":2,"reason":"stray: no table is named \"power\"`},
+		{body + "\npower,plant=q,line=l,device=d s=1 1000", "?", 403, `"rejected":5,"malformed":1,"deferred":1,"deferred_lines":[6]`},
+	} {
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/api/v2/write", step.body, "Authorization", token, "X-Shoal-Deferred", step.deferring); got.status != step.status || !strings.Contains(got.body, step.says) {
+			t.Errorf("post %d got %d %s", i, got.status, got.body)
+		}
+	}
+	queryText(t, admin, "CREATE TABLE power (LIKE readings INCLUDING ALL)")
+	queryText(t, admin, "INSERT INTO power SELECT plant, line, device, substr(sensor, length('power.') + 1), ts, value FROM rejected_readings WHERE reason = 'stray' AND sensor LIKE 'power.%' ORDER BY ts")
+	expect(t, admin, [][2]string{
+		{strays, "flow.quality Bad stray, flow.s 1 stray, flow.t on stray, flow.u 2 bad, power.s 1 stray, power.s.quality Good stray"},
+		{"SELECT count(*) FROM readings", "1"}, {"SELECT sensor || value FROM power", "s1"}}...)
+}
+
+func TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	// The second is long enough to be saved in pieces.
+	for sensor, filling := range map[string]string{"a": "", "b": strings.Repeat("#"+strings.Repeat("-", 1<<10)+"\n", 9<<10)} {
+		body := "readings,plant=p,line=l,device=d " + sensor + "=1\n" + filling + "power,plant=p,line=l,device=d " + sensor + "=2"
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body, "Authorization", token); got.status != 400 {
+			t.Errorf("got %d %s", got.status, got.body)
+		}
+	}
+	expect(t, admin, [][2]string{{strays, "power.a 2 stray, power.b 2 stray"}, {"SELECT count(*) FROM readings", "2"}}...)
 }

@@ -30,7 +30,7 @@ const (
 	rejectedHeader = "X-Shoal-Rejected"
 	// savedHeader counts the others, for a request that has this header too.
 	savedHeader = "X-Shoal-Saved"
-	// deferredHeader asks for the numbers of the deferred lines.
+	// deferredHeader asks for the numbers of the deferred lines. With the value "wait", none is kept as a stray.
 	deferredHeader = "X-Shoal-Deferred"
 )
 
@@ -66,7 +66,8 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	defer a.posts.Put(p)
 	p.from, p.begun = from, false
 	p.Post = ingest.Post{Arrival: from.Arrival, Task: &p.task, Rules: lineproto.Rules{Tables: from.Snapshot.Catalog, Plants: from.Plants, Tags: from.Tags}, Sender: from.Name, Client: r.RemoteAddr}
-	p.Itemized = r.Header.Get(deferredHeader) != "" && !isInflux1(r)
+	deferring := r.Header.Get(deferredHeader)
+	p.Itemized, p.AwaitsTables = deferring != "" && !isInflux1(r), deferring == "wait"
 	status := http.StatusNoContent
 	var trace waits.Trace
 	trace.Add(waits.Clock, from.Waited)
@@ -102,7 +103,7 @@ func (a *api) answerInPart(w http.ResponseWriter, r *http.Request, p *post) (sta
 	case p.Forbidden:
 		status = http.StatusForbidden
 		a.audit(r, audit.Denied, p.from.Name)
-	case p.Deferred > 0 && (p.Untimed == 0 || p.Saved+p.Rejected == 0):
+	case p.Deferred > 0 && p.CanBeResent():
 		status, message = http.StatusServiceUnavailable, message+"; "+safeToResend
 	case p.Deferred > 0:
 		message += "; " + p.fate(status)

@@ -7,6 +7,7 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"iter"
 	"sync"
 	"time"
 
@@ -20,6 +21,10 @@ type Saver struct {
 	Writer backend.Writer
 	// Record adds events to the cluster's logs. It goes on trying after its context has ended.
 	Record func(ctx context.Context, events ...backend.Event)
+	// TableWait, unless it is 0, takes the place of defaultTableWait.
+	TableWait time.Duration
+
+	absences absences
 
 	mu sync.Mutex
 	// recorded counts the refused lines that were recorded in the minute from since.
@@ -56,20 +61,39 @@ type Post struct {
 	Sender, Client string
 	// Itemized says that the sender wants the numbers of the deferred lines, and will keep those itself.
 	Itemized bool
+	// AwaitsTables says that it will keep a missing table's lines for however long.
+	AwaitsTables bool
 	Outcome
 	// linesBefore counts the lines of earlier parts.
 	linesBefore int
 }
 
 // Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
-func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) (err error) {
+func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) error {
+	s.absences.update(p.Tables)
+	ctx = backend.NamedIn(ctx, p.Snapshot.Catalog)
+	rules, began := p.Rules, time.Now()
+	last, refused, err := s.write(ctx, p, decoder.Pieces(p.Task, text, rules), nil)
+	if err != nil {
+		return err
+	}
+	if rules.StraysInto = s.strayKeeper(p, last); rules.StraysInto != nil {
+		p.Waited += time.Since(began)
+		if last, refused, err = s.write(ctx, p, decoder.Pieces(p.Task, text, rules), refused); err != nil {
+			return err
+		}
+	}
+	s.recordRefused(ctx, p, text, p.countLines(last, refused))
+	return nil
+}
+
+// write saves and counts the readings of a text's pieces. It returns the last, and appends to the lines that are to be recorded as refused.
+func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.Batch], refused []lineproto.BadLine) (_ *lineproto.Batch, _ []lineproto.BadLine, err error) {
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
-	ctx = backend.NamedIn(ctx, p.Snapshot.Catalog)
 	var stream backend.ReadingStream
-	var refused []lineproto.BadLine
 	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
-	for piece := range decoder.Pieces(p.Task, text, p.Rules) {
+	for piece := range pieces {
 		var rejections []backend.Rejection
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = s.Writer.StreamReadings(options)
@@ -90,14 +114,13 @@ func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, t
 			err = stream.Finish(ctx)
 		}
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		if refused = p.count(piece, rejections, refused); piece.Last {
-			s.recordRefused(ctx, p, text, refused)
-			return nil
+			return piece, refused, nil
 		}
 	}
-	return p.Task.Err()
+	return nil, nil, p.Task.Err()
 }
 
 // Continue prepares for the part that follows one which was saved.

@@ -39,6 +39,9 @@ type Outcome struct {
 // AsSent reports whether all was saved, but for readings that their sender marked as bad.
 func (o *Outcome) AsSent() bool { return o.Malformed == 0 && o.Deferred == 0 && !o.unforeseen }
 
+// CanBeResent reports whether sending all of it again would store nothing twice.
+func (o *Outcome) CanBeResent() bool { return o.Untimed == 0 || o.Saved+o.Rejected == 0 }
+
 // Describe explains an outcome that is not AsSent.
 func (o *Outcome) Describe() string {
 	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
@@ -86,9 +89,11 @@ func (p *Post) count(piece *lineproto.Batch, rejections []backend.Rejection, ref
 			}
 		}
 	}
-	if !piece.Last {
-		return refused
-	}
+	return refused
+}
+
+// countLines is count for the malformed and deferred lines, which the last piece has.
+func (p *Post) countLines(piece *lineproto.Batch, refused []lineproto.BadLine) []lineproto.BadLine {
 	p.Malformed, p.RefusedLines = p.Malformed+piece.Malformed, p.RefusedLines+piece.Malformed
 	p.Forbidden = p.Forbidden || piece.Forbidden
 	for _, line := range piece.Deferred {

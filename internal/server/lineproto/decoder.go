@@ -55,6 +55,8 @@ type Batch struct {
 	Deferred      []int32
 	FirstDeferred []BadLine
 	Forbidden     bool
+	// MissingTables names the first tables that lines wait for.
+	MissingTables []string
 	// Last says that no piece of the body follows.
 	Last bool
 }
@@ -69,6 +71,8 @@ type Rules struct {
 	Plants catalog.Plants
 	// Tags is nil unless the sender has its own.
 	Tags *catalog.TagMap
+	// StraysInto, if set, takes as rejected the readings of the lines that lack their table. No other line then gives any.
+	StraysInto *catalog.Table
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -248,8 +252,11 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	case err != nil:
 	case d.forbidden != nil:
 		err, d.batch.Forbidden = deferral{d.forbidden}, true
+	case d.rules.StraysInto != nil:
+		timed = !d.keepIfStray(first) || timed
 	case d.table == &d.missing:
 		err = deferral{errNoTable(d.table.Name)}
+		d.batch.noteMissing(d.table.Name)
 	}
 	if err != nil {
 		d.batch.Readings = d.batch.Readings[:first]
@@ -258,7 +265,7 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	d.finishEntry(first, line, time, timed)
 	if d.unkept != nil {
 		d.reportMalformed(line, d.unkept)
-	} else {
+	} else if d.rules.StraysInto == nil {
 		d.learnForm(d.batch.Readings[first:], d.nameBytes-nameBytes)
 	}
 	return nil
@@ -315,7 +322,7 @@ func (d *Decoder) decodeTable() error {
 	case table == nil && !isPlainText(d.entry.text[:d.entry.at]):
 		return fmt.Errorf("the measurement %.80q has a NUL or is not UTF-8, so it can name no table", name)
 	case table == nil:
-		d.missing.Name, d.table, d.intoText = string(name), &d.missing, false
+		d.standIn(string(name))
 		return nil
 	case table.Source != 0:
 		return fmt.Errorf("table %q belongs to a roll-up, and takes no readings", name)

@@ -65,6 +65,9 @@ func TestLinesThatShareAFormDecodeAsTheyDoAlone(t *testing.T) {
 			for _, waiting := range alone.FirstDeferred {
 				want.Deferred, want.FirstDeferred = append(want.Deferred, int32(number)), listed(want.FirstDeferred, number, errors.New(waiting.Reason))
 			}
+			for _, table := range alone.MissingTables {
+				want.noteMissing(table)
+			}
 			want.Statuses, want.Untimed, want.Malformed = want.Statuses+alone.Statuses, want.Untimed+alone.Untimed, want.Malformed+alone.Malformed
 			want.Forbidden, want.Last = want.Forbidden || alone.Forbidden, true
 		}

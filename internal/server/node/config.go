@@ -79,6 +79,8 @@ type Config struct {
 	Faults   *fault.Injector
 	Tuning   replica.Tuning
 	Segments segments.Tuning
+	// TableWait is as in ingest.Saver.
+	TableWait time.Duration
 	// Unmigrated is as in storage.Options.
 	Unmigrated bool
 	// StandingCopies has the hubs of a large cluster keep those while reads are many. StandingShares,

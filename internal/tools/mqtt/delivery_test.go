@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/paho"
 
@@ -61,6 +62,32 @@ func TestLinesWaitForATableThatIsMissingForAWhile(t *testing.T) {
 	r.mustStop()
 	r.mustStart().Send("p/l/d", "power a=3")
 	r.await("SELECT value::text FROM power ORDER BY ts", "1", "2", "3")
+}
+
+func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
+	r := newRigThatWaits(t, time.Second, "line", "+/+/+")
+	r.config.Broker.Host = r.broker.Old("")
+	client := r.mustStart()
+	// These are more than may wait in the subscriber, and than the broker has in flight.
+	client.Send("p/l/d", strings.Repeat(`raedings note="`+strings.Repeat("x", 60_000)+"\"\n", batchBytes/60_000+1))
+	for range 50 {
+		client.Send("p/l/d", "raedings a=1")
+	}
+	client.Send("p/l/d", "readings a=1")
+	r.await("SELECT concat_ws(' ', (SELECT count(*) FROM readings), (SELECT count(*) FROM rejected_readings WHERE sensor = 'raedings.a'), (SELECT count(*) FROM rejected_text_readings))", "1 50 1")
+	r.mustStop()
+}
+
+func TestJSONWaitsForItsTableHoweverLong(t *testing.T) {
+	r := newRigThatWaits(t, time.Nanosecond, "json", "+/+/+")
+	r.config.Table, r.config.Log = "power", slog.New(slog.DiscardHandler)
+	p := newPoster(&r.config)
+	p.counts.Saved = 1
+	for _, lines := range []string{"power,plant=p,line=l,device=d a=1 1000\n", ""} {
+		if _, err := p.save(t.Context(), &batch{lines: []byte(lines)}); err != nil || p.waitsFor == "" {
+			t.Fatalf("nothing waits: %v", err)
+		}
+	}
 }
 
 func TestAMessageWhoseAcknowledgementIsLostIsStoredOnce(t *testing.T) {

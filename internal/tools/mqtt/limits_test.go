@@ -16,14 +16,15 @@ const nowPasses = "this now passes: make it a plain test, and remove the known i
 // This is a known issue, so the test is expected to fail. The lines that wait may not be dropped, and there is room for only so many.
 func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
 	r := newRig(t, "line", "+/+/+")
+	r.rows("SELECT shoal.limit_to_plants('broker', '{p}')::text")
 	r.config.Log = slog.New(slog.DiscardHandler)
 	topics, _ := parseTopics(&r.config)
 	s := &subscriber{poster: newPoster(&r.config), session: new(session), intake: intake{topics: topics, format: &lineFormat{topics: topics, precision: time.Nanosecond}}}
 	c := &connection{queue: newQueue(&s.intake)}
-	mistyped := `raedings note="` + strings.Repeat("x", 1000) + "\"\n"
-	for _, payload := range []string{strings.Repeat(mistyped, batchBytes/len(mistyped)+1), "readings a=1"} {
+	forbidden := `readings,plant=q note="` + strings.Repeat("x", 1000) + "\"\n"
+	for _, payload := range []string{strings.Repeat(forbidden, batchBytes/len(forbidden)+1), "readings a=1"} {
 		c.queue.add(&message{topic: "p/l/d", payload: []byte(payload)})
-		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.waitsFor, "raedings") {
+		if _, err := s.saveNext(t.Context(), c, false); err != nil || !strings.Contains(s.poster.waitsFor, `plant "q"`) {
 			t.Fatalf("it waits for %q: %v", s.poster.waitsFor, err)
 		}
 	}

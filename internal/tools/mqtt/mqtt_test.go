@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/lineproto"
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/mqtt/mqtttest"
 	"shoal/internal/values/types"
@@ -35,8 +36,13 @@ type rig struct {
 }
 
 func newRig(t *testing.T, format string, topics ...string) *rig {
+	return newRigThatWaits(t, time.Hour, format, topics...)
+}
+
+// newRigThatWaits is given how long its nodes wait for a missing table.
+func newRigThatWaits(t *testing.T, tableWait time.Duration, format string, topics ...string) *rig {
 	t.Parallel()
-	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3)}
+	r := &rig{t: t, broker: mqtttest.Start(t), cluster: nodetest.Start(t, 3, func(c *node.Config) { c.TableWait = tableWait })}
 	r.config = Config{Broker: &url.URL{Scheme: "mqtt", Host: r.broker.Address}, Topics: topics, Format: format, Table: "readings", Precision: time.Nanosecond, HostID: "scada", StateDir: t.TempDir(),
 		Cluster: Cluster{URLs: []string{r.cluster.HTTPURL(0)}, Token: r.rows("SELECT shoal.create_token('broker', 'ingest')")}}
 	return r

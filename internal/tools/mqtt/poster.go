@@ -47,6 +47,8 @@ type poster struct {
 	node   int
 	// isKept says that the broker keeps what is not acknowledged, so that ending the command loses nothing.
 	isKept bool
+	// deferring is the header that asks for the deferred lines. Where all lines have one table, waiting for that holds up no others.
+	deferring string
 
 	// waiting has the lines that the cluster has deferred, and waitsFor says why, if there are any.
 	waiting  batch
@@ -65,7 +67,11 @@ func newPoster(config *Config) *poster {
 	transport := &http.Transport{DialContext: dialer.DialContext, DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 		return config.Cluster.TLS.dial(ctx, &net.Dialer{Timeout: silenceTimeout}, address)
 	}}
-	return &poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", reportedAt: time.Now()}
+	p := &poster{Cluster: config.Cluster, client: &http.Client{Transport: transport}, table: config.Table, log: config.Log, isKept: config.Format != "sparkplug", deferring: "wait", reportedAt: time.Now()}
+	if config.Format == "line" {
+		p.deferring = "?"
+	}
+	return p
 }
 
 // reply is a node's answer to a post. Its Lines are nil unless it accounts for the whole post.
@@ -139,7 +145,7 @@ func (p *poster) try(ctx context.Context, method, path string, body []byte, time
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("X-Shoal-Deferred", "?")
+	request.Header.Set("X-Shoal-Deferred", p.deferring)
 	if request.Header.Set("X-Shoal-Saved", "?"); p.Token != "" {
 		request.Header.Set("Authorization", "Token "+p.Token)
 	}
