@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/keys"
 )
 
 func TestSummariesLeaveOutWhatIsNotFinite(t *testing.T) {
@@ -45,11 +47,6 @@ func TestWholeBucketsEndWhereTheNextBegins(t *testing.T) {
 				FROM %s WINDOW w AS (ORDER BY at)) t WHERE before IS NOT NULL AND hours IS NOT NULL`, width, from), "t|t")
 		}
 	}
-	const zoned = "SELECT count(interpolated_delta(c, at, %s)) > 0 FROM (SELECT time_bucket('1 day', ts, zone) AS at, counter_agg(ts, value) AS c FROM readings, (VALUES ('UTC'), ('GMT')) z (zone) GROUP BY 1) b"
-	if _, err := s.Run(fmt.Sprintf(zoned, "'1 day'")); !sqlstate.Is(err, "22023") {
-		t.Errorf("buckets in an unknown zone gave %v", err)
-	}
-	expect(t, s, fmt.Sprintf(zoned, "extract(epoch FROM at + '24 hours' - at) * interval '1 second'"), "t")
 }
 
 // increaseBy sums up by buckets a counter that rises by 2400 around the start of summer time.
@@ -75,28 +72,68 @@ func TestBucketsWithNoZoneEndInUTCWhateverTheirOriginAndWidth(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. These buckets end at their start plus their width in the session's zone.
 func TestABucketOfAnyExpressionEndsWhereTheNextBegins(t *testing.T) {
 	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE zones (id int PRIMARY KEY, name text); INSERT INTO zones VALUES (0, 'Europe/Berlin')")
 	for bucket, width := range map[string]string{
-		"time_bucket(width, ts, 'Europe/Berlin')":                                         "width",
-		"CASE WHEN h >= 0 THEN time_bucket('1 day', ts, 'Europe/Berlin') END":             "'1 day'",
-		"date_trunc('day', ts AT TIME ZONE 'Europe/Berlin') AT TIME ZONE 'Europe/Berlin'": "'1 day'",
+		"time_bucket(width, ts, 'Europe/Berlin')":                                                                 "width",
+		"time_bucket(width, ts, zone)":                                                                            "'1 day'",
+		"time_bucket('1 day', ts, zone)":                                                                          "(SELECT interval '1 day')",
+		"time_bucket('8 hours', ts, zone)":                                                                        "'8 hours'",
+		"time_bucket('1 day', ts, (SELECT name FROM zones))":                                                      "'1 day'",
+		"time_bucket('1 day', ts, (SELECT name FROM zones WHERE id = h % 6))":                                     "'1 day'",
+		"date_trunc('month', ts, zone)":                                                                           "'1 month'",
+		"CASE WHEN h >= 0 THEN time_bucket('1 day', ts, 'Europe/Berlin') END":                                     "'1 day'",
+		"CASE WHEN h < 0 THEN time_bucket('1 day', ts, 'UTC') ELSE time_bucket('1 day', ts, 'Europe/London') END": "'1 day'",
+		"coalesce(time_bucket('1 day', ts, nullif(zone, zone)), time_bucket('1 day', ts, 'America/New_York'))":    "'1 day'",
+		"date_trunc('day', ts AT TIME ZONE 'Europe/Berlin') AT TIME ZONE 'Europe/Berlin'":                         "'1 day'",
+		"date_trunc('day', ts AT TIME ZONE 'America/Havana') AT TIME ZONE 'America/Havana'":                       "'24 hours'",
+		"date_trunc('day', ts AT TIME ZONE 'America/Santiago') AT TIME ZONE 'America/Santiago'":                   "'1 day'",
+		"time_bucket('8 hours', ts AT TIME ZONE zone) AT TIME ZONE zone":                                          "'8 hours'",
 	} {
-		if got := s.Must(increaseBy(bucket, width)).String(); got != "2401" {
-			t.Fatalf("%s now gives %s: if that is 2400, make it a plain test, and narrow the known issue", bucket, got)
-		}
+		expect(t, s, increaseBy(bucket, width), "2400")
 	}
-	t.Skip("expected to fail: an hour counts twice")
 }
 
-// This is a known issue, so the test is expected to fail. The zone is out of reach where the summary is read.
-func TestBucketsWhoseZoneIsAColumnTakeAConstantWidth(t *testing.T) {
-	_, err := sqltest.New(t).Session(t).Run(increaseBy("time_bucket('1 day', ts, zone)", "'1 day'"))
-	if sqlstate.Is(err, "22023") {
-		t.Skipf("expected to fail: %v", err)
+// London's days begin with UTC's until its clocks change, so only the plant says where one ends.
+func TestABucketKeepsItsZoneOnItsWayThroughAQuery(t *testing.T) {
+	c := sqltest.New(t)
+	c.Cut(keys.Device("b", "l", "d"))
+	s := c.Session(t)
+	s.Must(`CREATE TABLE zones (plant text PRIMARY KEY, zone text); INSERT INTO zones VALUES ('a', 'UTC'), ('b', 'Europe/London');
+		INSERT INTO readings SELECT plant, 'l', 'd', 's', timestamptz '2026-03-26 12:00Z' + h * interval '1 hour', h FROM zones, generate_series(0, 144, 6) h;
+		CREATE VIEW single AS SELECT plant, time_bucket('1 day', ts, zone) AS at, ts, value FROM readings JOIN zones USING (plant);
+		CREATE VIEW days AS SELECT plant, at, counter_agg(ts, value) AS c, sum(value) FROM single GROUP BY 1, 2;
+		CREATE TABLE saved (plant text, delta float8)`)
+	const (
+		deltas = "SELECT plant, interpolated_delta(c, at, '1 day', lag(c) OVER w, lead(c) OVER w) AS delta FROM (%s) b WINDOW w AS (PARTITION BY plant ORDER BY at)"
+		totals = "SELECT plant, round(sum(delta)) FROM (%s) t GROUP BY 1 ORDER BY 1"
+		summed = "SELECT plant, at, counter_agg(ts, value) AS c FROM (%s) r GROUP BY 1, 2"
+		inZone = "SELECT plant, time_bucket('1 day', ts, '%s') AS at, ts, value FROM readings WHERE plant = '%s'"
+	)
+	utc, london := fmt.Sprintf(inZone, "UTC", "a"), fmt.Sprintf(inZone, "Europe/London", "b")
+	for _, days := range []string{
+		"TABLE days",
+		"TABLE days ORDER BY at LIMIT 100",
+		"WITH d AS MATERIALIZED (TABLE days) SELECT e.* FROM d JOIN d e USING (plant, at)",
+		"SELECT plant, at, e.c FROM days d FULL JOIN days e USING (plant, at)",
+		"SELECT d.* FROM zones z, LATERAL (SELECT plant, time_bucket('1 day', ts, zone) AS at, counter_agg(ts, value) AS c FROM readings WHERE plant = z.plant GROUP BY 1, 2) d",
+		"SELECT plant, at, counter_agg(ts, value) AS c FROM single GROUP BY plant, ROLLUP (at) HAVING at IS NOT NULL",
+		"SELECT plant, at, rollup(c) AS c FROM days GROUP BY 1, 2",
+		fmt.Sprintf(summed, "SELECT DISTINCT * FROM single"),
+		fmt.Sprintf(summed, utc+" UNION ALL "+london),
+		fmt.Sprintf(summed, utc+" UNION "+london+" UNION TABLE single"),
+	} {
+		expect(t, s, fmt.Sprintf(totals, fmt.Sprintf(deltas, days)), "a|144\nb|144")
 	}
-	t.Errorf("this now gives %v: make it a plain test of the sum, and remove the known issue", err)
+	expect(t, s, fmt.Sprintf(totals, `SELECT plant, (SELECT interpolated_delta(c, at, '1 day', before, after)) AS delta
+		FROM (SELECT *, lag(c) OVER w AS before, lead(c) OVER w AS after FROM days WINDOW w AS (PARTITION BY plant ORDER BY at)) d`), "a|144\nb|144")
+	s.Must("INSERT INTO saved " + fmt.Sprintf(deltas, "TABLE days"))
+	expect(t, s, fmt.Sprintf(totals, "TABLE saved"), "a|144\nb|144")
+	s.Must("UPDATE saved SET delta = round FROM (" + fmt.Sprintf(totals, fmt.Sprintf(deltas, "TABLE days")) + ") t WHERE t.plant = saved.plant")
+	expect(t, s, "SELECT DISTINCT delta FROM saved", "144")
+	_, err := s.Run(fmt.Sprintf(deltas, fmt.Sprintf(summed, "TABLE single EXCEPT "+utc)))
+	expectCode(t, err, pgerrcode.InvalidParameterValue)
 }
 
 // Sums of numerics are exact. PostgreSQL's own slope is further from them.

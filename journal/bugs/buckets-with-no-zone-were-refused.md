@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** None. Buckets whose zone is a column are still refused.
+**Cost.** None. [computed-buckets-were-an-hour-off.md](computed-buckets-were-an-hour-off.md) has since replaced this rule.

@@ -94,7 +94,7 @@ func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
 	switch node := tree.Node.(type) {
 	case *pg.Node_SelectStmt:
 		result := b.finish(b.query(node.SelectStmt, nil))
-		b.statement.Query, b.statement.Result = result.node, describe(result.columns)
+		b.statement.Query, b.statement.Result = b.fitWidths(result.node), describe(result.columns)
 	case *pg.Node_InsertStmt:
 		b.insert(node.InsertStmt)
 	case *pg.Node_UpdateStmt:
@@ -143,8 +143,8 @@ type binder struct {
 
 	// columns is indexed by plan.ColumnID.
 	columns []columnInfo
-	// derived holds the expressions whose values each column of times has.
-	derived map[plan.ColumnID][]plan.Expr
+	// coversBuckets is set once there is a call whose width fitWidths must fit.
+	coversBuckets bool
 	// references lists every use of a column so far, in order.
 	references []plan.ColumnID
 	// volatile counts the calls of volatile functions so far.
@@ -170,7 +170,6 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 		literals:  newLiteralTracker(source.Literals),
 		uses:      map[string]int{},
 		columns:   make([]columnInfo, 1),
-		derived:   map[plan.ColumnID][]plan.Expr{},
 		functions: map[string]*builtin.Function{},
 		sharedIDs: map[sharedKey]int{}, origins: map[originKey]int{},
 		parsed: map[storedText]*pg.Node{}, existential: map[*pg.SelectStmt]bool{},

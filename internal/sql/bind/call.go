@@ -46,7 +46,8 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 	}
 	f, args := b.resolveCall(node, s)
 	if !f.ReturnsSet() {
-		return b.fitWidth(at, b.apply(at, f, args))
+		b.coversBuckets = b.coversBuckets || coversBucket(f)
+		return b.apply(at, f, args)
 	}
 	if !s.level.clause.sets {
 		b.fail(at, pgerrcode.FeatureNotSupported, "set-returning functions are not allowed in %s", s.level.clause.name)

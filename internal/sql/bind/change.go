@@ -194,18 +194,18 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	if node.OnConflictClause != nil {
 		revision, revised = b.onConflict(node, outer, !deferred)
 	}
-	b.statement.Query = outer.materialize(query)
+	b.statement.Query = b.fitWidths(outer.materialize(query))
 	if !deferred && revision == nil {
 		return
 	}
 	k := newKeeper(change)
 	if deferred {
-		query, change.Returning = rows, k.keepAll(outer.materialize(returned), plan.Inputs(returned)[0])
+		query, change.Returning = rows, k.keepAll(b.fitWidths(outer.materialize(returned)), plan.Inputs(returned)[0])
 	}
 	if revision != nil {
-		change.Revision = k.keepAll(outer.materialize(revision), revised)
+		change.Revision = k.keepAll(b.fitWidths(outer.materialize(revision)), revised)
 	}
-	change.Query = k.share(outer.materialize(query))
+	change.Query = k.share(b.fitWidths(outer.materialize(query)))
 }
 
 // callsSession reports whether the expressions call a function that reads or changes the session.
@@ -440,7 +440,7 @@ func (b *binder) finishChange(m matches, query plan.Node) {
 		}
 		return substitute.InNode(n)
 	}
-	b.statement.Query = m.scope.parent.materialize(query)
+	b.statement.Query = b.fitWidths(m.scope.parent.materialize(query))
 	change := b.statement.Change
 	change.Revision = substitute.Node(b.statement.Query)
 	plan.Visitor{Node: func(n plan.Node) {
@@ -539,7 +539,7 @@ func Arguments(c *catalog.Catalog, source *parse.Statement, nodes []*pg.Node, wa
 	for i, node := range nodes {
 		row[i] = b.argument("EXECUTE", node, s, wanted[i])
 	}
-	b.statement.Query = &plan.Values{Columns: plan.Map(wanted, b.newColumn), Rows: [][]plan.Expr{row}}
+	b.statement.Query = b.fitWidths(&plan.Values{Columns: plan.Map(wanted, b.newColumn), Rows: [][]plan.Expr{row}})
 	b.statement.Literals = b.literals.finish()
 	return b.statement, nil
 }

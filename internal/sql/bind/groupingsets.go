@@ -178,7 +178,7 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 		if branch := b.aggregateSet(again, nth); union == nil {
 			union = branch
 		} else {
-			union = &plan.SetOp{Kind: plan.Union, All: true, Left: union, Right: branch, Columns: plan.Map(typesOf(asExprs(branch.Output())), b.newColumn)}
+			union = &plan.SetOp{Kind: plan.Union, All: true, Left: union, Right: branch, Columns: b.columnsFor(asExprs(branch.Output()))}
 		}
 	}
 	if shared != nil {
@@ -188,7 +188,6 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 		plan.Map(g.level.groupingCalls, func(call groupingCall) plan.Column { return call.result }))
 	renamed := &plan.Project{Input: union}
 	for i, c := range union.Output() {
-		b.derive(columns[i], c)
 		renamed.Columns = append(renamed.Columns, plan.Projection{ID: columns[i].ID, Expr: c})
 	}
 	return renamed

@@ -208,7 +208,6 @@ func (b *binder) setOperation(node *pg.SelectStmt, outer *scope) relation {
 		pair := b.unify(name, []plan.Expr{leftExprs[i], rightExprs[i]}, []*pg.Node{left.columns[i].source, right.columns[i].source})
 		leftExprs[i], rightExprs[i] = pair[0], pair[1]
 		set.Columns = append(set.Columns, b.newColumn(pair[0].ResultType()))
-		b.derive(set.Columns[i], pair...)
 	}
 	set.Left, set.Right = b.withExprs(left, leftExprs).node, b.withExprs(right, rightExprs).node
 	return named(set, plan.Map(left.columns, func(c column) string { return c.name }))

@@ -33,7 +33,7 @@ func (b *binder) deleteReadings(node *pg.DeleteStmt, m matches) {
 		one := plan.Const{Type: types.Int8, Value: types.NewInt(1)}
 		query = &plan.Project{Input: m.node, Columns: plan.Map(append(asExprs(sensor), time, time, one), b.project)}
 	}
-	b.statement.Change.Key, b.statement.Query = nil, m.scope.parent.materialize(query)
+	b.statement.Change.Key, b.statement.Query = nil, b.fitWidths(m.scope.parent.materialize(query))
 	b.statement.Change.Hidden = b.hiddenMatches(m)
 }
 

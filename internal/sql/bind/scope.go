@@ -114,9 +114,12 @@ func (b *binder) newColumn(t types.Type) plan.Column {
 }
 
 func (b *binder) project(e plan.Expr) plan.Projection {
-	c := b.newColumn(e.ResultType())
-	b.derive(c, e)
-	return plan.Projection{ID: c.ID, Expr: e}
+	return plan.Projection{ID: b.newColumn(e.ResultType()).ID, Expr: e}
+}
+
+// columnsFor returns a new column for the values of each expression.
+func (b *binder) columnsFor(exprs []plan.Expr) []plan.Column {
+	return plan.Map(typesOf(exprs), b.newColumn)
 }
 
 func passThrough(columns []plan.Column) []plan.Projection {
