@@ -61,6 +61,12 @@ func (c *cursor) close() {
 	c.kept.Release()
 }
 
+// fail makes every later fetch end with an error.
+func (c *cursor) fail(err error) {
+	c.close()
+	c.err = err
+}
+
 // closeCursors closes the cursors that match.
 func (t *transaction) closeCursors(matches func(*cursor) bool) {
 	t.cursors = slices.DeleteFunc(t.cursors, func(c *cursor) bool {
@@ -204,8 +210,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 				return c.err
 			}
 			if err := c.batch.Resize(Footprint(c.unread)); err != nil {
-				c.close()
-				c.err = err
+				c.fail(err)
 				return err
 			}
 		}
@@ -214,6 +219,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 		rows := plan.Map(c.unread[:count], slices.Clone)
 		c.unread = c.unread[count:]
 		if err := x.emit(rows); err != nil {
+			c.fail(sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "cursor %q cannot go on, since an earlier fetch ended before all its rows were sent", c.name))
 			return err
 		}
 	}

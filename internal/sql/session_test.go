@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql"
+	"shoal/internal/sql/auth"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
@@ -309,6 +310,20 @@ func TestObservationsHoldNoSecrets(t *testing.T) {
 	}
 	if len(seen) != 4 || strings.Contains(fmt.Sprint(seen), "hunter2") || !strings.HasPrefix(seen[3], "SELECT ? /**/ 1 false") {
 		t.Errorf("got %q", seen)
+	}
+}
+
+func TestAMisplacedTokenIsNeitherObservedNorListed(t *testing.T) {
+	c, token := sqltest.New(t), auth.NewSecret()
+	var seen []string
+	c.Observe = func(o monitor.Statement) { seen = append(seen, o.Shape) }
+	s := c.Session(t)
+	for _, text := range []string{"SELECT shoal.drop_token('@')", `SELECT shoal.drop_token("@")`, `DROP USER "@"`} {
+		_, _ = s.Run(strings.Replace(text, "@", token, 1))
+		seen = append(seen, c.Session(t).Must("SELECT query FROM pg_stat_activity").String())
+	}
+	if all := fmt.Sprint(seen); strings.Contains(all, token) || strings.Count(all, "drop_token") != 4 {
+		t.Errorf("got %s", all)
 	}
 }
 

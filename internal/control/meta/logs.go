@@ -59,13 +59,34 @@ func (s *state) record(events []backend.Event) {
 
 // expire drops the audit log's entries that are past its retention at the time of an event, on which all replicas agree.
 func (s *state) expire(now time.Time) {
-	cutoff := now.Add(-s.view.Catalog.Settings.AuditPeriod())
+	period := s.view.Catalog.Settings.AuditPeriod()
+	if s.view.Catalog.ClusterVersion >= version.V6 {
+		now = s.lastDated(now.Add(-min(maxExpiryDelay, period/4)))
+	}
+	cutoff := now.Add(-period)
 	for kind, log := range s.logs {
 		for kind.IsAudit() && len(log.events) > 0 && log.events[0].At.Before(cutoff) {
 			log.dropOldest()
 		}
 		s.logs[kind] = log
 	}
+}
+
+// maxExpiryDelay is for how long wrong clocks can go unnoticed, and cost the audit log nothing.
+const maxExpiryDelay = 24 * time.Hour
+
+// lastDated returns the latest time, up to a limit, that the audit log bears out. After a leap, that is one from before it.
+func (s *state) lastDated(limit time.Time) (latest time.Time) {
+	for kind, log := range s.logs {
+		i := len(log.events) - 1
+		for i >= 0 && log.events[i].At.After(limit) {
+			i--
+		}
+		if kind.IsAudit() && i >= 0 && log.events[i].At.After(latest) {
+			latest = log.events[i].At
+		}
+	}
+	return latest
 }
 
 func (l *eventLog) add(e backend.Event) {

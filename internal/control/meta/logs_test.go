@@ -32,6 +32,19 @@ func TestEachLogIsBoundedByItself(t *testing.T) {
 	}
 }
 
+func TestALeapOfAllClocksExpiresNoEntryForADay(t *testing.T) {
+	s, start := newState(), time.Unix(1e9, 0)
+	s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: version.V6}))})
+	s.run(command{Events: []backend.Event{{Log: backend.AuditedChanges, At: start}}})
+	wrong := start.AddDate(2, 0, 0)
+	for i, at := range []time.Time{wrong, wrong.Add(23 * time.Hour), start.AddDate(0, 0, 1), wrong.AddDate(1, 0, 0), wrong.AddDate(1, 0, 1)} {
+		s.run(command{Events: []backend.Event{{Log: backend.AuditedAttempts, At: at}}})
+		if kept := len(s.currentEvents(backend.AuditedChanges)) == 1; kept != (i < 4) {
+			t.Fatalf("after a login at %v, the entry is kept: %v", at, kept)
+		}
+	}
+}
+
 func TestNoFloodPushesOutTheEntriesOfOthers(t *testing.T) {
 	for _, active := range []version.Cluster{version.V6 - 1, version.V6} {
 		s := newState()

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -17,11 +20,29 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/server/pgwire"
 	"shoal/internal/system/fault"
 	"shoal/internal/tools/client"
 )
+
+func TestAFailedLoginLogsNoToken(t *testing.T) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { log.Close() })
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.Logger = slog.New(slog.NewTextHandler(log, nil)) })
+	config, _ := pgconn.ParseConfig(cluster.SQLURL(0))
+	config.User = cluster.Keys.Admin.Token
+	if _, err := pgconn.ConnectConfig(t.Context(), config); client.Code(err) != pgerrcode.InvalidPassword {
+		t.Fatal(err)
+	}
+	if text, _ := os.ReadFile(log.Name()); !strings.Contains(string(text), "a login failed") || strings.Contains(string(text), config.User) {
+		t.Errorf("the log has %s", text)
+	}
+}
 
 func TestLoginNeedsTheRightPassword(t *testing.T) {
 	cluster := nodetest.Start(t, 1)

@@ -132,7 +132,7 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, bool, error) {
 		}
 	}
 	if c.broken == nil {
-		c.server.config.Log.Warn("a login failed", "user", name[:min(len(name), maxLoggedName)], "client", c.raw.RemoteAddr())
+		c.server.config.Log.Warn("a login failed", "user", auth.WithoutLikelySecrets(name[:min(len(name), maxLoggedName)]), "client", c.raw.RemoteAddr())
 		c.audit(audit.LoginFailed, name)
 	}
 	return nil, false, refusal

@@ -3,6 +3,8 @@ package activity
 import (
 	"regexp"
 	"strings"
+
+	"shoal/internal/sql/auth"
 )
 
 // PasswordWord ends a text that was cut before a password.
@@ -14,9 +16,10 @@ var hashes = regexp.MustCompile(`SCRAM-SHA-256\$[0-9A-Za-z+/=:$]*|("Hash[\\"]+\s
 // WithoutHashes leaves the hashes of secrets out of a text.
 func WithoutHashes(text string) string { return hashes.ReplaceAllString(text, "${1}${2}...") }
 
-// WithoutSecrets is for a text that may not parse. It also cuts that short at PASSWORD, because a mistyped one is no literal.
+// WithoutSecrets is for a text that may not parse. It also leaves out what may be a token, and cuts the text short at
+// PASSWORD, because a mistyped one is no literal.
 func WithoutSecrets(text string) string {
-	text = WithoutHashes(text)
+	text = auth.WithoutLikelySecrets(WithoutHashes(text))
 	for i := range len(text) - len(PasswordWord) {
 		if strings.EqualFold(text[i:i+len(PasswordWord)], PasswordWord) {
 			return text[:i] + PasswordWord

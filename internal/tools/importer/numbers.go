@@ -40,6 +40,11 @@ func isAnyNumber(cell string) bool {
 	return math.IsInf(value, 0) || looksNumeric(cell)
 }
 
+// isQuantity tells a cell such as "1.5 bar" from a unit such as "1/min".
+func isQuantity(cell string) bool {
+	return numberWithUnit.MatchString(cell) && strings.ContainsFunc(cell, unicode.IsDigit) && !strings.HasPrefix(cell, "1/")
+}
+
 func isFraction(cell string) bool {
 	value, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
 	return err == nil && value != math.Trunc(value)

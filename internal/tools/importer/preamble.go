@@ -31,6 +31,9 @@ func (d *readingsDecoder) mayBeReading(r *row) bool {
 	identity, hasText, isOverNumbers := d.identity(r), false, false
 	for _, column := range d.values {
 		cell := r.cell(column)
+		if isQuantity(cell) {
+			return true
+		}
 		ofWords, isKnown := d.texts[d.sensorName(identity, column)]
 		isOver := !ofWords && !isMissing(cell) && (isKnown || d.names[sensorColumn] >= 0)
 		hasText = hasText || cell != "" && (ofWords || d.allText) || !isMissing(cell) && (!isOver || d.Mixed == "split")
