@@ -4,7 +4,7 @@
 
 **How it showed.** A token that was given in place of its name showed in `pg_stat_activity` and among the statements' shapes. One given as a user's name went to the node's log.
 
-**Cause.** Only the audit log looked for tokens.
+**Cause.** Only the audit log looked for tokens. It missed the first admin's, which is in capitals, as the new test showed.
 
 **Fix.** Those places leave out any word with the length and letters of a generated secret, which also covers generated passwords.
 

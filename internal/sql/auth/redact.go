@@ -6,8 +6,8 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// secrets matches whatever NewSecret may have returned.
-var secrets = regexp.MustCompile(`[a-z2-7]{26,}`)
+// secrets matches whatever NewSecret may have returned, and the first admin's secrets, which are in capitals.
+var secrets = regexp.MustCompile(`[a-z2-7]{26,}|[A-Z2-7]{26,}`)
 
 var secretLength = len(NewSecret())
 
