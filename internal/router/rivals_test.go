@@ -34,6 +34,8 @@ type rivalry struct {
 	session                   *sqltest.Session
 	rival                     *pgx.Conn
 	meanwhile, beforeBackfill []string
+	// mayReject lets the rival have a reading rejected.
+	mayReject bool
 }
 
 func newRivalry(t *testing.T) *rivalry {
@@ -42,13 +44,12 @@ func newRivalry(t *testing.T) *rivalry {
 	r := &rivalry{Router: c.Node(0).Router(), t: t, cluster: c, rival: c.Connect(0)}
 	engine := sql.NewEngine(sql.Config{Reader: r, Writer: r, Schema: c.Node(0).Meta(), Record: func(...backend.Event) {}})
 	r.session = (&sqltest.Cluster{Engine: engine}).SessionOf(t, r.rival.Config().User)
-	run(t, r.rival, "ALTER TABLE readings SET (late_readings = 'store')")
 	r.reset()
 	return r
 }
 
 func (r *rivalry) reset() {
-	run(r.t, r.rival, "TRUNCATE readings, text_readings, rejected_readings", correction("a", 0)+";"+correction("b", 0)+";"+correction("t", 0))
+	run(r.t, r.rival, "ALTER TABLE readings SET (late_readings = 'store')", "TRUNCATE readings, text_readings, rejected_readings", correction("a", 0)+";"+correction("b", 0)+";"+correction("t", 0))
 }
 
 func correction(sensor string, value int) string {
@@ -76,7 +77,11 @@ func (r *rivalry) expectCode(err error, code sqlstate.Code) {
 }
 
 func (r *rivalry) interrupt() {
-	run(r.t, r.rival, r.meanwhile...)
+	for _, statement := range r.meanwhile {
+		if _, err := r.rival.Exec(r.t.Context(), statement); err != nil && !(r.mayReject && strings.Contains(err.Error(), "1 rejected")) {
+			r.t.Fatalf("%s: %v", statement, err)
+		}
+	}
 	r.meanwhile = nil
 }
 

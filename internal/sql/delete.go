@@ -37,7 +37,7 @@ type deletion struct {
 }
 
 // deleteReadings removes the readings that the statement's snapshot shows and its query matches.
-// For a device that has one of those overwritten first, it starts again with a later snapshot.
+// For a device that has one of those overwritten or relied on first, it starts again with a later snapshot.
 func (c *change) deleteReadings(x *execution) error {
 	if !x.aloneWithReadings() {
 		return errInTransaction("DELETE on a table of readings")

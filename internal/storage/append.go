@@ -44,6 +44,9 @@ type appender struct {
 	held map[keys.Key]bool
 	// overtaken says that a deletion after its Since may have been of their readings.
 	overtaken bool
+	// revealing says that the current Write is one of a Reveal's, and met has what all those have done.
+	revealing bool
+	met       []metDevice
 }
 
 // apply carries out a Write or an Append.
@@ -55,10 +58,13 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 		defer a.r.noteLateCost(len(encoded), time.Now())
 	}
 	defer a.end()
-	if err := a.findHeld(); err != nil {
+	if err := a.findHeld(stamp); err != nil {
 		return result, err
 	}
-	return a.add(stamp)
+	if result, err = a.add(stamp); err != nil {
+		return result, err
+	}
+	return result, a.noteMet(stamp)
 }
 
 // begin makes a Write the current one, and reports whether the range holds its devices.
@@ -94,6 +100,9 @@ func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) 
 	}
 	if len(e.Append) > 0 && err == nil {
 		err = a.appendRuns(e.Append, stamp, late, &result)
+	}
+	if e.Notes && err == nil {
+		err = a.findMet(late, result.Skipped)
 	}
 	return result, err
 }
@@ -175,7 +184,9 @@ func (a *appender) appendTo(sensor group.Sensor, times []int64, values []float64
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
-	a.held, a.overtaken = nil, false
+	if a.held, a.overtaken = nil, false; !a.revealing {
+		a.met = nil
+	}
 	a.finder.Release()
 	a.archiver.Flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {

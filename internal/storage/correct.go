@@ -86,6 +86,11 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 		return status(command.Conflicted), err
 	}
 	var result command.Result
+	if d.Checked != 0 {
+		if err := a.holdReliedOn(d, stamp); err != nil {
+			return result, err
+		}
+	}
 	for i, named := range d.Sensors {
 		if a.held[named.Device] {
 			result.Held = append(result.Held, i)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,7 +21,7 @@ import (
 // compact blurs at a moment of the replica's own.
 
 // findHeld lists the devices that the current Write must leave alone.
-func (a *appender) findHeld() error {
+func (a *appender) findHeld(stamp topology.Stamp) error {
 	e := &a.envelope
 	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, keyspace.IsLayerTable) {
 		return nil
@@ -28,25 +29,37 @@ func (a *appender) findHeld() error {
 	if err := a.holdWhere(e.Late, false, a.isLateRunHeld); err != nil {
 		return err
 	}
-	if err := a.holdWhere(e.Append, true, a.isRunHeld); err != nil {
+	if err := a.holdWhere(e.Append, true, func() (bool, error) { return a.isRunHeld(stamp) }); err != nil {
 		return err
 	}
-	err := a.holdNamed(e.Replaced, func(s correctedSensor, _ command.SensorTombstones) bool {
-		return s.Changed > e.Checked || len(s.Layers) >= a.maxLayers()
+	err := a.holdNamed(e.Replaced, func(s correctedSensor, named command.SensorTombstones) (bool, error) {
+		if s.Changed > e.Checked || len(s.Layers) >= a.maxLayers() {
+			return true, nil
+		}
+		return a.waitsForDelete(named.Device, s, stamp)
 	})
 	if err != nil {
 		return err
 	}
-	return a.holdNamed(e.Kept, func(s correctedSensor, named command.SensorTombstones) bool { return s.mayHaveLost(named, e.Checked) })
+	return a.holdNamed(e.Kept, func(s correctedSensor, named command.SensorTombstones) (bool, error) {
+		isNoLongerLate := func(t scan.Tombstone) bool { return t.From > t.To && a.newestLeft(s) < t.From }
+		if s.mayHaveLost(named, e.Checked) || s.Deleted > e.Checked && slices.ContainsFunc(named.Tombstones, isNoLongerLate) {
+			return true, nil
+		}
+		return a.waitsForDelete(named.Device, s, stamp)
+	})
 }
 
-func (a *appender) holdNamed(deletes [][]byte, isHeld func(correctedSensor, command.SensorTombstones) bool) error {
+func (a *appender) holdNamed(deletes [][]byte, isHeld func(correctedSensor, command.SensorTombstones) (bool, error)) error {
 	return a.eachDeletion(deletes, func(d *command.Deletion) error {
-		return a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
-			if isHeld(s, named) {
+		var failure error
+		err := a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
+			held, err := isHeld(s, named)
+			if failure = cmp.Or(failure, err); held {
 				a.hold(named.Device)
 			}
 		})
+		return cmp.Or(err, failure)
 	})
 }
 
@@ -62,7 +75,12 @@ func (s correctedSensor) mayHaveLost(named command.SensorTombstones, since topol
 		if t.Barred == 0 || t.Flattened != s.Flattened {
 			t.Layer = anyLayer
 		}
-		windows[t.Layer] = append(windows[t.Layer], t.Window)
+		if t.From <= t.To {
+			windows[t.Layer] = append(windows[t.Layer], t.Window)
+		}
+	}
+	if len(windows) == 0 {
+		return false
 	}
 	for layer := range windows {
 		windows[layer] = windows[layer].Joined()
@@ -122,8 +140,8 @@ func (a *appender) passOverHeld(position int, held *[]int) bool {
 }
 
 // isRunHeld reports whether the current run would fill times that a deletion after Since may have
-// freed, or is a backfill's that a newer reading has passed.
-func (a *appender) isRunHeld() (bool, error) {
+// freed, is a backfill's that a newer reading has passed, or must wait for a Delete.
+func (a *appender) isRunHeld(stamp topology.Stamp) (bool, error) {
 	times, named := a.runs.Times, a.runs.Sensors[a.runs.Sensor]
 	newest := int64(math.MinInt64)
 	if column, _ := a.findColumn(named.Table, named.Name); column != nil {
@@ -144,7 +162,10 @@ func (a *appender) isRunHeld() (bool, error) {
 	if a.envelope.Checked != 0 && times[0] <= left {
 		return true, nil
 	}
-	return a.isOvertaken(s, scan.Window{From: left + 1, To: newest}), nil
+	if overtaken := a.isOvertaken(s, scan.Window{From: left + 1, To: newest}); overtaken || times[0] > left {
+		return overtaken, nil
+	}
+	return a.waitsForDelete(keys.Key(a.runs.Device), s, stamp)
 }
 
 // isOvertaken reports whether a deletion after Since may have been of those of the current run's readings that

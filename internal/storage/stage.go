@@ -83,7 +83,12 @@ func (s *stager) reveal() (command.Result, error) {
 	} else if earlier != nil {
 		return command.DecodeResult(earlier)
 	}
-	held := command.Done
+	a, held := s.r.appender, command.Done
+	a.revealing = true
+	defer func() {
+		a.revealing = false
+		a.end()
+	}()
 	for number := range s.Number {
 		row, err := s.get(number)
 		if err != nil || row == nil {
@@ -115,7 +120,7 @@ func (s *stager) reveal() (command.Result, error) {
 		s.set(number, nil)
 	}
 	s.set(s.Number, outcome.Encode())
-	return outcome, nil
+	return outcome, a.noteMet(s.stamp)
 }
 
 // findHeld returns Done unless a staged Write holds its device back.
@@ -125,7 +130,7 @@ func (s *stager) findHeld(write []byte) (command.Status, error) {
 		return command.Done, err
 	}
 	defer a.end()
-	switch err := a.findHeld(); {
+	switch err := a.findHeld(s.stamp); {
 	case err != nil || len(a.held) == 0:
 		return command.Done, err
 	case a.overtaken:

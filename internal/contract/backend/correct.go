@@ -31,7 +31,7 @@ type Corrector interface {
 }
 
 // CorrectedError says that a deletion is complete but for some devices, which it has left alone
-// because doomed readings of theirs were overwritten after its snapshot.
+// because doomed readings of theirs were overwritten, or relied on by a write, after its snapshot.
 type CorrectedError struct{ Devices map[keys.Key]bool }
 
 var errCorrected = sqlstate.Errorf(sqlstate.OutcomeUnknown, "some devices keep their readings, which were corrected meanwhile; running the statement again is safe")

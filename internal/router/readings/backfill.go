@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/sched"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -40,6 +42,9 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		if err != nil {
 			return nil, err
 		}
+		if round.upgraded {
+			round.kept = append(round.kept, round.behind...).sorted()
+		}
 		planned := len(round.late) + len(round.ahead)
 		rest, err := s.sendRound(ctx, snapshot, round, heldRounds > 0)
 		if err != nil {
@@ -53,6 +58,9 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 		default:
 			if heldRounds++; heldRounds == maxHeldRounds {
 				return nil, errHeld
+			}
+			if err := sched.Sleep(ctx, s.writer.scheduler, time.Duration(heldRounds)*heldPause); err != nil {
+				return nil, err
 			}
 		}
 		rejected = append(rejected, slices.DeleteFunc(round.rejected, func(r rejectedReading) bool { return round.held[r.Device] })...)
@@ -79,6 +87,7 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 		task: cpu.From(ctx), terms: command.Terms{Since: checked, Checked: checked, Whole: true},
 		upgraded: snapshot.Catalog.ClusterVersion >= version.V6, held: map[keys.Key]bool{},
 	}
+	b.terms.Notes = b.upgraded
 	verdicts, err := s.checkVacant(ctx, b.terms, sorted)
 	if err == nil && s.options.WithStatuses {
 		b.rejected, err = s.checkRepeats(ctx, snapshot.Catalog, sorted, verdicts)

@@ -66,6 +66,18 @@ func (c claims) including(r *backend.Reading) claims {
 	return c
 }
 
+// after has one empty window for each sensor, just after the last reading that it was given.
+func (c claims) after(r *backend.Reading) claims {
+	c = c.including(r)
+	c[len(c)-1].Tombstones[0].From = r.Time + 1
+	return c
+}
+
+func (c claims) sorted() claims {
+	slices.SortStableFunc(c, func(x, y claim) int { return cmp.Compare(x.Device, y.Device) })
+	return c
+}
+
 // parts yields the claims, about claimBytes at a time.
 func (c claims) parts(yield func(claims) bool) {
 	for len(c) > 0 {
@@ -177,6 +189,5 @@ func (s *readingStream) locateClaims(ctx context.Context, snapshot backend.Snaps
 			located = append(located, claim{table, sensor})
 		}
 	}
-	slices.SortStableFunc(located, func(x, y claim) int { return cmp.Compare(x.Device, y.Device) })
-	return located, nil
+	return located.sorted(), nil
 }

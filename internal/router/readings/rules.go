@@ -28,7 +28,8 @@ type fates struct {
 	overwriting []backend.Reading
 	rejected    []rejectedReading
 	// kept has the stored readings that repeats and conflicts have met, for the devices that are changed at one stamp.
-	kept claims
+	// behind has the times after which their rejected late readings found others.
+	kept, behind claims
 	// refills says that one of the late readings has a time that a DELETE has freed. Of those ahead, no check tells.
 	refills bool
 }
@@ -38,7 +39,7 @@ func (f *fates) decide(by rules, sorted []backend.Reading, verdicts []verdict) {
 	var table catalog.TableID
 	var stores bool
 	for len(sorted) > 0 {
-		length, saved, kept := deviceLength(sorted), len(f.late)+len(f.ahead), len(f.kept)
+		length, saved, kept, behind := deviceLength(sorted), len(f.late)+len(f.ahead), len(f.kept), len(f.behind)
 		for start, end := 0, 1; start < length; start, end = end, end+1 {
 			first := &sorted[start]
 			for end < length && sorted[end].Time == first.Time && sameSensor(&sorted[end], first) {
@@ -50,7 +51,7 @@ func (f *fates) decide(by rules, sorted []backend.Reading, verdicts []verdict) {
 			f.decideTime(sorted[start:end], verdicts[start:end], stores, by.backfills)
 		}
 		if saved = len(f.late) + len(f.ahead) - saved; saved == 0 || saved > backend.AtomicReadings {
-			f.kept = f.kept[:kept]
+			f.kept, f.behind = f.kept[:kept], f.behind[:behind]
 		}
 		sorted, verdicts = sorted[length:], verdicts[length:]
 	}
@@ -76,7 +77,7 @@ func (f *fates) decideTime(rivals []backend.Reading, verdicts []verdict, storesL
 	case backfills, overwrites, storesLate && v != barred:
 		f.late, f.refills = append(f.late, *first), f.refills || v == barred
 	default:
-		saved = false
+		f.behind, saved = f.behind.after(first), false
 	}
 	for i, v := range verdicts {
 		switch r := &rivals[i]; {

@@ -162,11 +162,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	}
 	if !small && !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
-		if readings, err = s.saveLongDevices(ctx, snapshot.Stamp, readings); err != nil {
+		if readings, err = s.saveLongDevices(ctx, snapshot, readings); err != nil {
 			return nil, err
 		}
 	}
-	var skipped, held []backend.Reading
+	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for rest, hold := readings, s.window(snapshot.Catalog); len(rest) > 0; hold = 0 {
 		wave := appends{task: cpu.From(ctx), terms: terms, small: small}
@@ -179,12 +179,13 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 			return nil, err
 		}
 		s.held += min(hold, s.writer.scheduler.Now()-began)
-		skipped, held, refused = append(skipped, wave.skipped...), append(held, wave.held...), append(refused, wave.refused...)
-	}
-	if len(held) > 0 {
-		slices.SortFunc(held, compareForAppend)
-		if rejected, err = s.backfill(ctx, snapshot, held, rejected); err != nil {
-			return nil, err
+		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
+		if len(wave.held) > 0 {
+			// The next wave would make them late.
+			slices.SortFunc(wave.held, compareForAppend)
+			if rejected, err = s.backfill(ctx, snapshot, wave.held, rejected); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if len(refused) > 0 && s.doubtful {
@@ -289,7 +290,7 @@ type appends struct {
 	small bool
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
-	// held holds those of the devices that had a late one, under command.Unchecked.
+	// held holds those of the devices that had a late one, under command.Unchecked, or that must wait for a DELETE.
 	held []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
 	refused []backend.Rejection

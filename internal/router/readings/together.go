@@ -109,7 +109,7 @@ func detach(r backend.Reading) backend.Reading {
 
 // saveLongDevices saves the readings of each device that must appear together and are several
 // chunks. It returns the readings that are left to write.
-func (s *readingStream) saveLongDevices(ctx context.Context, floor topology.Stamp, sorted []backend.Reading) ([]backend.Reading, error) {
+func (s *readingStream) saveLongDevices(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading) ([]backend.Reading, error) {
 	if s.repeats {
 		return sorted, nil
 	}
@@ -123,9 +123,10 @@ func (s *readingStream) saveLongDevices(ctx context.Context, floor topology.Stam
 			long = append(long, [2]int{start, end})
 		}
 	}
+	terms := s.appendTerms(snapshot.Catalog)
 	for _, device := range slices.Backward(long) {
 		outcome, err := s.together(ctx, func(st *staging) error {
-			return s.stage(ctx, st, floor, command.Terms{Since: s.since, Whole: true}, sorted[device[0]:device[1]])
+			return s.stage(ctx, st, snapshot.Stamp, terms, sorted[device[0]:device[1]])
 		})
 		if err != nil {
 			return nil, err

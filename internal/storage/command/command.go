@@ -75,8 +75,8 @@ const wholeWrite = 0x80 | byte(Write)
 const shortAppend = 0x80 | byte(Append)
 
 // overwrite is that of a whole Write that has Replaced for one table, and correction that of one whose Terms say any more.
-// checkedDelete is that of a Delete with a Checked. The last two need version.V6.
-const overwrite, correction, checkedDelete = 29, 60, 61
+// checkedDelete is that of a Delete with a Checked, and notingWrite that of a whole Write with Notes. The last three need version.V6.
+const overwrite, correction, checkedDelete, notingWrite = 29, 60, 61, 62
 
 // Unreject deletes the rows of the rejected readings that it lists as a Reject does, unless they have changed after Since or are locked.
 const Unreject Kind = 30
@@ -92,7 +92,7 @@ func KindOf(command []byte) (Kind, error) {
 	switch command[1] {
 	case wholeWrite, shortAppend:
 		return Kind(command[1] &^ 0x80), nil
-	case overwrite, correction:
+	case overwrite, correction, notingWrite:
 		return Write, nil
 	case checkedDelete:
 		return Delete, nil

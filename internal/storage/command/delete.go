@@ -14,7 +14,7 @@ type Deletion struct {
 	// Sensors are in the order of their devices.
 	Sensors []SensorTombstones
 	// Checked, unless it is 0, is when the tombstones were worked out. A device is left alone if one
-	// of their readings may have been overwritten since, as its new value would outlive them.
+	// of their readings may have been overwritten since, as its new value would outlive them, or if a write has relied on one.
 	Checked topology.Stamp
 }
 

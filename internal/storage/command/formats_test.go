@@ -26,6 +26,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("write", EncodeWrite(nil, overwrite, readings)),
 		wiretest.Bytes("backfill", EncodeBackfill(nil, overwrite, readings, readings)),
 		wiretest.Bytes("correction", EncodeBackfill(nil, terms, readings, readings)),
+		wiretest.Bytes("noting write", EncodeWrite(nil, Terms{Since: terms.Since, Whole: true, Notes: true}, readings)),
 		wiretest.Bytes("reject", wiretest.Sample[Rejection]().Encode(nil, readings)),
 		wiretest.Bytes("unreject", EncodeUnreject(nil, 1, readings)),
 		wiretest.Bytes("results", results),

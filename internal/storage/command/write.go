@@ -30,12 +30,15 @@ type Terms struct {
 	// Replaced has Deletes that were worked out at Checked. They free the times of some of the late readings.
 	Replaced [][]byte
 	// Kept has Deletes that are never applied. Their windows hold the stored readings that the writer found
-	// at Checked, and left as they were. A device is held if one of those may have gone since.
+	// at Checked, and left as they were. A device is held if one of those may have gone since. An empty
+	// window stands for a reading that is left out as late, and holds the device if nothing is left from its start on.
 	Kept [][]byte
 	// PassesOverwrites says that Since concerns only the times that a DELETE has barred.
 	PassesOverwrites bool
 	// PassesLate says that Since does not concern the late readings, as none has a time that a DELETE had freed at Checked.
 	PassesLate bool
+	// Notes has a whole Write tell later Checked Deletes of the stored readings that it skips or keeps. Kept implies it.
+	Notes bool
 }
 
 // kind returns the earliest kind byte that can say all the terms.
@@ -45,6 +48,8 @@ func (t *Terms) kind() byte {
 		return correction
 	case len(t.Replaced) == 1:
 		return overwrite
+	case t.Notes:
+		return notingWrite
 	case t.Whole:
 		return wholeWrite
 	}
@@ -160,7 +165,7 @@ func (e *Envelope) Reset(command []byte) error {
 	}
 	in := wire.NewReader(command[2:])
 	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] != byte(Write)
-	switch command[1] {
+	switch e.Notes = command[1] == notingWrite || command[1] == correction; command[1] {
 	case overwrite:
 		e.Replaced = readDeletes(&in, 1)
 	case correction:

@@ -37,6 +37,9 @@ func ReliesOn(command []byte, lost func(topology.Stamp) bool) bool {
 	case Write:
 		var envelope Envelope
 		return envelope.Reset(command) == nil && envelope.Checked > Unchecked && lost(envelope.Checked)
+	case Delete:
+		deletion, err := DecodeDeletion(command)
+		return err == nil && deletion.Checked != 0 && lost(deletion.Checked)
 	case Stage:
 		staging, err := DecodeStaging(command)
 		return err == nil && ReliesOn(staging.Write, lost)

@@ -19,7 +19,7 @@ const RequestTable catalog.TableID = math.MaxUint32
 // SpillTable is the row table that holds the older versions that rows have spilled.
 const SpillTable = RequestTable - 1
 
-// StagedTable is the row table that holds Stages until their Reveal, and then its outcome. They lie
+// StagedTable is the row table that holds Stages until their Reveal, and then its outcome, and sensors' reliances. They lie
 // with their device, so they follow splits, merges and snapshots, and they expire by themselves.
 const StagedTable = SpillTable - 1
 

@@ -1,0 +1,108 @@
+package router_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
+)
+
+// Had the DELETE come first, the write would have saved both its readings.
+func TestADeleteFollowsAWriteThatMetItsReadingsAndAddedOthers(t *testing.T) {
+	r := newRivalry(t)
+	r.mayReject = true
+	const added = ", ('p', 'l', 'd', 'c', 'epoch', 0)"
+	for _, late := range []string{"store", "reject"} {
+		writes := map[string]string{"'epoch', 0)" + added: "t=0", "'epoch', 1)" + added: "t=0", "'epoch', 0), ('p', 'l', 'other', 'c', 'epoch', 0)": "t=0 c=0"}
+		if late == "reject" {
+			writes["to_timestamp(-1), 0)"+added] = "t=0"
+		}
+		for write, want := range writes {
+			run(t, r.rival, "ALTER TABLE readings SET (late_readings = '"+late+"')")
+			r.meanwhile = []string{"INSERT INTO readings VALUES ('p', 'l', 'd', 'a', " + write}
+			r.session.Must("DELETE FROM readings")
+			r.expect(want)
+			r.reset()
+		}
+	}
+}
+
+func TestADeleteLeavesWhatArrivesBesideRepeatsThatDoNotConcernIt(t *testing.T) {
+	r := newRivalry(t)
+	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', "
+	for _, late := range []string{"store", "reject"} {
+		for want, writes := range map[string][]string{
+			"a=1 b=0 t=0":     {insert + "'epoch', 0)", insert + "to_timestamp(1), 1)"},
+			"a=2 b=0 t=0":     {insert + "to_timestamp(1), 2), ('p', 'l', 'd', 'b', 'epoch', 0)"},
+			"a=1 a=2 b=0 t=0": {insert + "to_timestamp(1), 1)", insert + "to_timestamp(1), 1), ('p', 'l', 'd', 'a', to_timestamp(2), 2)"},
+		} {
+			run(t, r.rival, "ALTER TABLE readings SET (late_readings = '"+late+"')")
+			r.meanwhile = writes
+			r.session.Must("DELETE FROM readings WHERE sensor = 'a'")
+			r.expect(want)
+			r.reset()
+		}
+	}
+}
+
+func TestAReadingIsNotLateForOneThatWasDeletedBeforeItsWrite(t *testing.T) {
+	r := newRivalry(t)
+	run(t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', to_timestamp(1), 0)", "DELETE FROM readings WHERE sensor = 'a' AND ts = 'epoch'")
+	snapshot := r.snapshotAs(version.V6)
+	table, device := snapshot.Catalog.Tables["readings"].ID, keys.Device("p", "l", "d")
+	r.meanwhile = []string{"DELETE FROM readings"}
+	readings := []backend.Reading{{Table: table, Device: device, Sensor: "a", Value: 1}, {Table: table, Device: device, Sensor: "c", Value: 1}}
+	if _, err := r.WriteReadings(t.Context(), readings, backend.WriteOptions{Snapshot: &snapshot}); err == nil {
+		r.expect("a=1 c=1 t=0")
+	} else {
+		r.expectCode(err, sqlstate.OutcomeUnknown)
+		r.expect("t=0")
+	}
+}
+
+// overtaken has a gateway resend a doomed reading with a new one before each round of a DELETE, unless its last write is still waiting.
+type overtaken struct {
+	*rivalry
+	rounds int
+	idle   chan struct{}
+}
+
+func (o *overtaken) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
+	<-o.idle
+	o.rounds++
+	insert, sent := fmt.Sprintf("INSERT INTO readings VALUES ('p', 'l', 'd', 'a', 'epoch', 0), ('p', 'l', 'd', 'b', to_timestamp(%d), 0)", o.rounds), make(chan struct{})
+	go func() {
+		defer close(sent)
+		if _, err := o.rival.Exec(o.t.Context(), insert); err != nil {
+			o.t.Log(err)
+		}
+	}()
+	select {
+	case <-sent:
+	case <-time.After(100 * time.Millisecond):
+	}
+	o.idle = sent
+	return o.Router.DeleteReadings(backend.Afresh(ctx), snapshot, table, doomed)
+}
+
+func TestADeleteGetsPastAGatewayThatKeepsResendingItsReadings(t *testing.T) {
+	r := newRivalry(t)
+	for _, late := range []string{"store", "reject"} {
+		run(t, r.rival, "ALTER TABLE readings SET (late_readings = '"+late+"')")
+		o := &overtaken{rivalry: r, idle: make(chan struct{})}
+		close(o.idle)
+		engine := sql.NewEngine(sql.Config{Reader: r, Writer: o, Schema: r.cluster.Node(0).Meta(), Record: func(...backend.Event) {}})
+		_, err := (&sqltest.Cluster{Engine: engine}).SessionOf(t, r.rival.Config().User).Run("DELETE FROM readings WHERE sensor = 'a'")
+		<-o.idle
+		r.expectCode(err, "")
+		r.reset()
+	}
+}
