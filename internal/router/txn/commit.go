@@ -18,6 +18,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 const (
@@ -68,6 +69,8 @@ type commit struct {
 	step func() error
 	// holder is the prelude's, and admitted the version of the catalog in which the tables were last checked.
 	holder, admitted uint64
+	// linked says that the cluster is at version.V6, so that the parts' records form a ring.
+	linked bool
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
@@ -126,6 +129,7 @@ func (c *commit) checkTables(ctx context.Context) error {
 
 func (c *commit) admit(ctx context.Context, snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
+	c.linked = snapshot.Catalog.ClusterVersion >= version.V6
 	return backend.AdmitWrite(ctx, snapshot.Catalog, c.holder, c.tables...)
 }
 

@@ -181,14 +181,69 @@ func TestACoordinatorThatOutsleptItsVerdictClaimsNothing(t *testing.T) {
 	})
 }
 
-// This is a known issue, so the test is expected to fail.
+// The coordinator dies at each step in turn, and one range lags behind the other. The audit checks that the commit took effect in both or in none.
 func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown(t *testing.T) {
+	for _, lagging := range []int{1, 5} {
+		for after := time.Duration(0); after < 70*time.Millisecond; after += 2 * time.Millisecond {
+			stageDoubt(t, func(d doubt) {
+				d.coordinator.networkDelay, d.node(d.rangeOf(lagging).Leader()).networkDelay = 2*time.Millisecond, 3*time.Millisecond
+				d.clients.Go(func() { _ = d.commit() })
+				d.clients.sleep(after)
+				// The lagging range misses the step that the other gets.
+				mend := d.cut(func(from, to topology.NodeID) bool {
+					return from == d.coordinator.id && slices.Contains(d.voters[lagging], to)
+				})
+				d.clients.sleep(after % (4 * time.Millisecond) * 3)
+				heal := d.stopMeta(nil)
+				d.crash(d.coordinator, true)
+				mend()
+				if after%(6*time.Millisecond) > 0 {
+					d.expect("a read of one row", d.querying(d.bystander.id, 5, 5))
+				}
+				d.expect("a change of the other", func() error {
+					err := d.transact(d.bystander.server, 1)
+					if _, committed := errors.AsType[*backend.ConflictError](err); committed {
+						return d.transact(d.bystander.server, 1)
+					}
+					return err
+				})
+				d.expect("a read of both", d.querying(d.bystander.id, 1, 5))
+				d.expect("a write of readings", func() error { return d.write(d.bystander.id, 5) })
+				heal()
+				d.expect("a read afterwards", d.querying(d.bystander.id, 1, 6))
+			})
+		}
+	}
+}
+
+// The coordinator wakes at each moment in turn, while a reader has the parts settle its commit.
+func TestACoordinatorAgreesWithWhatItsPartsSettledWithoutIt(t *testing.T) {
+	for _, reached := range []command.Outcome{command.Ready, command.Confirmed} {
+		for wakes := 990 * time.Millisecond; wakes < 1030*time.Millisecond; wakes += time.Millisecond {
+			stageDoubt(t, func(d doubt) {
+				d.coordinator.networkDelay = 2 * time.Millisecond
+				d.clients.Go(func() { _ = d.commit() })
+				d.awaitRecord(5, reached)
+				heal, resume := d.stopMeta(nil), d.pauseNode(d.coordinator)
+				d.clients.sleep(time.Second)
+				d.after(wakes, resume)
+				d.after(max(wakes, 1005*time.Millisecond), heal)
+				d.expect("a read", d.querying(d.bystander.id, 5, 5))
+				d.clients.sleep(2 * time.Second)
+				d.expect("a read of both", d.querying(d.bystander.id, 1, 5))
+			})
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. The two lost ranges may have committed or aborted it, and the third cannot tell which.
+func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeAndItsOtherRangeAreDown(t *testing.T) {
 	var refusal error
 	stageDoubt(t, func(d doubt) {
 		d.coordinator.networkDelay = 5 * time.Millisecond
 		d.clients.Go(func() { _ = d.commit() })
 		d.awaitRecord(5, command.Ready)
-		heal := d.stopMeta(nil)
+		heal, mend := d.stopMeta(nil), d.lose(1)
 		d.crash(d.coordinator, true)
 		d.clients.sleep(time.Second)
 		refusal = d.querying(d.bystander.id, 5, 5)()
@@ -196,6 +251,7 @@ func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown(t *testing.T)
 		d.expect("a write of readings", func() error { return d.write(d.bystander.id, 5) })
 		heal()
 		d.expect("a read of its row afterwards", d.querying(d.bystander.id, 5, 5))
+		mend()
 	})
 	if sqlstate.Is(refusal, sqlstate.Unavailable) {
 		t.Skipf("expected to fail: %v", refusal)

@@ -295,7 +295,7 @@ func (t taskClock) Silence() time.Duration { return t.clock.Silence() }
 func (t taskClock) wait(ctx context.Context, start func(func(clock.Reading, error))) (reading clock.Reading, err error) {
 	err = context.DeadlineExceeded
 	t.scheduler().await(func(done func()) {
-		if limited, ok := ctx.(timeout); ok {
+		if limited, ok := ctx.(*timeout); ok {
 			t.at(limited.at, done)
 		}
 		start(func(read clock.Reading, failure error) {

@@ -143,11 +143,15 @@ func (p *process) switchTo(t *task) {
 // timeout is a context that ends by a process's timer. Only its Err shows that.
 type timeout struct {
 	context.Context
-	process *process
-	at      time.Duration
+	process  *process
+	at       time.Duration
+	canceled bool
 }
 
-func (t timeout) Err() error {
+func (t *timeout) Err() error {
+	if t.canceled {
+		return context.Canceled
+	}
 	if t.process.Now() >= t.at {
 		return context.DeadlineExceeded
 	}
@@ -155,7 +159,8 @@ func (t timeout) Err() error {
 }
 
 func (p tasks) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return timeout{ctx, p.process, p.Now() + limit}, func() {}
+	t := &timeout{ctx, p.process, p.Now() + limit, false}
+	return t, func() { t.canceled = t.canceled || t.Err() == nil }
 }
 
 func (p tasks) Yield() { p.sleep(0) }
