@@ -86,6 +86,9 @@ type execution struct {
 
 	// allotments holds the sequences that the statement has used, by name.
 	allotments map[string]*sequence.Allotment
+	// repeated is what the statement before has drawn for it, and repeats counts the later ones that it draws for.
+	repeated repeats
+	repeats  int
 	// lastFetched holds how many values of each the last fetch used. The next takes as many at once.
 	lastFetched map[string]int64
 	// changedCounters has those that the statement has begun to change.
@@ -161,7 +164,11 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	x.session.held.noteWork()
 	defer x.endHold()
 	ctx, task := x.ctx, x.session.task
+	x.takeRepeats()
 	tag, err := x.planAndRun(p, args)
+	if x.allotments == nil {
+		x.allotments = x.repeated.allotments
+	}
 	if x.saved {
 		x.session.Pause()
 		x.ctx, x.session.task = ctx, task
@@ -172,6 +179,8 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	if sqlstate.Is(err, sqlstate.Unavailable) || sqlstate.Is(err, sqlstate.Overloaded) || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		// Giving values back could put off the refusal.
 		x.allotments = nil
+	} else if err == nil {
+		x.leaveRepeats()
 	}
 	x.returnUnused()
 	t.sink = x.sink

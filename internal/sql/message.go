@@ -25,6 +25,7 @@ type message struct {
 	// statements counts those that have begun to run. short is set once it is known to have few in all.
 	statements int
 	short      bool
+	repeats    repeats
 }
 
 // owed returns the age and the wait with which a step starts.

@@ -56,8 +56,12 @@ func (x *execution) allotment(function, name string) (*sequence.Allotment, error
 	if x.allotments == nil {
 		x.allotments = map[string]*sequence.Allotment{}
 	}
-	x.allotments[name] = x.session.engine.counters.Allot(x.config().Writer, owner)
-	return x.allotments[name], nil
+	a := x.repeated.allotments[name]
+	if a == nil || a.Sequence().ID != owner.Sequence.ID {
+		a = x.session.engine.counters.Allot(x.config().Writer, owner)
+	}
+	x.allotments[name] = a
+	return a, nil
 }
 
 // admitCounter fails if another transaction has locked a sequence's table, or has replaced it since the statement's snapshot.
@@ -152,8 +156,12 @@ func (x *execution) NextValue(name string) (value int64, err error) {
 		if err := cmp.Or(x.beginCounterChange(a.Sequence().ID), e.checkCounters()); err != nil {
 			return 0, err
 		}
+		listed := x.listedDraws(name)
+		if listed > 0 {
+			x.repeats = x.countRepeats()
+		}
 		// The draw may wait for the counter's range to be revived.
-		if err := a.Refill(x.ctx, cmp.Or(x.lastFetched[name], x.listedDraws(name), 1), e.checkCounters); err != nil {
+		if err := a.Refill(x.ctx, cmp.Or(x.lastFetched[name], listed*int64(1+x.repeats), 1), e.checkCounters); err != nil {
 			return 0, err
 		}
 	}

@@ -186,9 +186,48 @@ func TestAQueryOfAFewSerialsIsRefusedWithinTwoSecondsOfItsArrival(t *testing.T) 
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
-// This is a known issue, so the test is expected to fail. Such a message is one request, and has one deadline.
 func TestAShortMessageOfSerialInsertsOutlastsABusySequence(t *testing.T) {
-	if took, err := runBeside(t, 5, time.Hour, strings.Repeat("INSERT INTO t (v) VALUES (1);", 8)); sqlstate.Is(err, sqlstate.Overloaded) {
+	inserts := strings.Repeat("INSERT INTO t (v) VALUES (1);", 8)
+	for _, message := range []string{inserts, "BEGIN;" + inserts + "COMMIT", strings.Repeat("INSERT INTO t (v) VALUES (1), (2) RETURNING id;\n", 10)} {
+		if took, err := runBeside(t, 5, time.Hour, message); err != nil {
+			t.Errorf("%.50s was refused after %v with no outage: %v", message, took, err)
+		}
+		for outage := time.Duration(0); outage < 3*time.Second; outage += 190 * time.Millisecond {
+			if took, err := runBeside(t, 5, outage, message); took > 2*time.Second {
+				t.Errorf("with an outage from %v, %.50s ended after %v with %v", outage, message, took, err)
+			}
+		}
+	}
+}
+
+func TestRepeatedInsertsShareADrawAndLeaveNoGap(t *testing.T) {
+	const insert, reading = "INSERT INTO t (v) VALUES (%d::int2);", "INSERT INTO t (v) VALUES (%d + (SELECT max(id) FROM t));"
+	for message, want := range map[string]struct{ first, used int64 }{
+		fmt.Sprintf(insert+insert+insert, 1, 2, 3):               {3, 3},
+		fmt.Sprintf(insert+insert+"TABLE t;"+insert, 1, 2, 3):    {2, 3},
+		fmt.Sprintf(insert+"COMMIT;"+insert, 1, 2):               {1, 2},
+		fmt.Sprintf(reading+reading, 1, 2):                       {1, 2},
+		fmt.Sprintf(insert+insert+insert+insert, 1, 99999, 3, 4): {4, 0},
+		strings.Repeat("INSERT INTO t (v) VALUES (NULL);", 25):   {10, 25},
+	} {
+		c := sqltest.New(t)
+		counted := &firstDraw{Cluster: c}
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: counted, Schema: c, Admin: c})
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (id serial PRIMARY KEY, v int)")
+		if _, err := s.Run(message); counted.next != 1+want.first {
+			t.Errorf("%s first drew %d values, want %d: %v", message, counted.next-1, want.first, err)
+		}
+		if want.used > 0 {
+			expect(t, s, "SELECT max(id) FROM t", fmt.Sprint(want.used))
+		}
+		expect(t, s, "SELECT currval('t_id_seq') - nextval('t_id_seq')", "-1")
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Such a message is one request, and has one deadline.
+func TestAShortMessageOfDifferentInsertsOutlastsSlowSequences(t *testing.T) {
+	if took, err := runBeside(t, 0, time.Hour, strings.Repeat("INSERT INTO t (v) VALUES (1); INSERT INTO u VALUES (DEFAULT);", 4)); sqlstate.Is(err, sqlstate.Overloaded) {
 		t.Skipf("expected to fail: it was refused after %v with no outage", took)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")

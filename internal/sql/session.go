@@ -75,7 +75,9 @@ type Session struct {
 	transaction       transaction
 
 	message message
-	taken   takenValues
+	// ahead may be nil.
+	ahead Lookahead
+	taken takenValues
 	// held has the snapshots that are in lasting use.
 	held holds
 
@@ -151,7 +153,11 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 		return s.failed(err)
 	}
 	s.Expect(1 + later)
+	defer s.SetLookahead(nil)
 	for ; found; next, found = source.Scan(text, next) {
+		if later > 0 {
+			s.SetLookahead(&restOfText{source, text, next})
+		}
 		x := s.newExecution(ctx, source, sink)
 		x.last = parse.SkipEmpty(text, next) == len(text)
 		if err := s.executeInMessage(x, &Prepared{source: source, rows: source.Rows()}, nil); err != nil {

@@ -62,7 +62,9 @@ type connection struct {
 	unopened     *portal
 	// justBound, unless it is nil, has at most been described since its Bind, whose reply is out[boundAt:].
 	justBound *portal
-	boundAt   int
+	// ahead is set while a portal runs.
+	ahead   pipeline
+	boundAt int
 	// hasUndone says that a rollback has marked portals to be closed.
 	hasUndone bool
 	// mayEnd says that the current Execute began in a block, or is a COMMIT or ROLLBACK.

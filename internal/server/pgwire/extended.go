@@ -56,7 +56,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 		return err
 	}
 	sink := resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes, ofQuery: statement.IsQuery()}
-	if err := c.addPortal(name, portal{statement: statement, arguments: arguments, rounded: rounded, sink: sink}); err != nil {
+	if err := c.addPortal(name, portal{statement: statement, statementName: message.PreparedStatement, arguments: arguments, rounded: rounded, sink: sink}); err != nil {
 		return err
 	}
 	c.justBound, c.boundAt = c.portals[name], len(c.out)

@@ -25,8 +25,10 @@ const (
 // transaction ends.
 type portal struct {
 	statement *sql.Prepared
-	arguments []types.Value
-	rounded   load.RoundedIntegers
+	// statementName is the name that it was bound by.
+	statementName string
+	arguments     []types.Value
+	rounded       load.RoundedIntegers
 	// bytes is the portal's share of its connection's memory. Of that, bound is for what Bind sent.
 	bytes, bound int64
 	sink         resultSink
@@ -108,6 +110,12 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 	if later, known := c.in.executesBeforeSync(); known {
 		c.session.Expect(1 + later)
 	}
+	c.ahead = pipeline{&c.in, p}
+	c.session.SetLookahead(&c.ahead)
+	defer func() {
+		c.ahead.running = nil
+		c.session.SetLookahead(nil)
+	}()
 	c.session.SetRounded(p.rounded)
 	defer c.session.SetRounded(nil)
 	whole := limit == 0 || p.statement.Columns == nil
