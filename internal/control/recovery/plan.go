@@ -257,22 +257,8 @@ func canGetHistory(members []Copy) bool {
 		slices.ContainsFunc(members, func(c Copy) bool { return c.Holed }) && !slices.ContainsFunc(members, func(c Copy) bool { return c.Bereft })
 }
 
-// hasMajority checks both halves of a joint configuration.
 func hasMajority(described *topology.Range, copies []Copy) bool {
-	for _, half := range []topology.Role{topology.IncomingVoter, topology.OutgoingVoter} {
-		voters, present := 0, 0
-		for _, member := range described.Replicas {
-			if member.Role != topology.Voter && member.Role != half {
-				continue
-			}
-			voters++
-			if slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == member.Node }) {
-				present++
-			}
-		}
-		if 2*present <= voters {
-			return false
-		}
-	}
-	return true
+	return described.HasMajority(func(node topology.NodeID) bool {
+		return slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == node })
+	})
 }

@@ -1,8 +1,13 @@
 package recovery_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
+	"time"
+
+	"shoal/internal/values/catalog"
 )
 
 func TestARevivedRangeFreezesAgainWhatItHadMissed(t *testing.T) {
@@ -26,4 +31,77 @@ func TestARevivedRangeFreezesAgainWhatItHadMissed(t *testing.T) {
 	c.Crash(2)
 	c.Restart(2)
 	c.Await(3, "2400 4800", "SELECT sum(count) || ' ' || sum(sum) FROM yearly")
+}
+
+func (c scene) rollUp(name, width string) {
+	c.run(0, fmt.Sprintf("CREATE MATERIALIZED VIEW IF NOT EXISTS %s WITH (timescaledb.continuous) AS SELECT device, time_bucket('%s', ts), count(*) FROM readings GROUP BY 1, 2", name, width))
+}
+
+// freezeThrough gives up the readings before a second of the day that write uses.
+func (c scene) freezeThrough(second int) {
+	c.t.Helper()
+	at := time.Date(2020, time.January, 1, 0, 0, second, 0, time.UTC)
+	c.editCatalog(0, func(edited *catalog.Catalog) {
+		edited.SetRetention(edited.Tables["readings"].ID, catalog.Retention{Freed: at.UnixMicro()})
+	})
+	c.Await(0, "0", fmt.Sprintf("SELECT count(*) FROM shoal.rollups WHERE frozen_before IS DISTINCT FROM to_timestamp(%d)", at.Unix()))
+}
+
+// recoverAndMend goes on from node 3.
+func (c scene) recoverAndMend() {
+	c.t.Helper()
+	c.recover(2, 1, 2)
+	c.Eventually(func(ctx context.Context) error {
+		snapshot, err := c.Node(2).Router().Snapshot(ctx)
+		if err == nil && len(snapshot.Catalog.Mending) > 0 {
+			return errors.New("the roll-ups are still being mended")
+		}
+		return err
+	})
+}
+
+const countsByDevice = "SELECT string_agg(device || n, ' ' ORDER BY device) FROM (SELECT device, sum(count) AS n FROM v GROUP BY 1) counts"
+
+func TestARevivedRangeFreezesNoBucketThatWasDeletedOrOlderThanItsRollup(t *testing.T) {
+	c := withIdleNodes(t, 1)
+	c.freezeThrough(2400)
+	c.rollUp("v", "1 min")
+	c.freezeThrough(3000)
+	// So node 3 must have the deletion.
+	c.Stop(1)
+	c.run(0, "DELETE FROM frozen_v WHERE device = 'a' OR device = 'm' AND ts = '2020-01-01 00:45Z'")
+	c.Await(2, "a1000 m1540 z1600", countsByDevice)
+	c.Restart(1)
+	c.AwaitReplication()
+	c.Stop(2)
+	c.freezeThrough(3600)
+	c.Crash(0, 1)
+	c.Restart(2)
+	c.recoverAndMend()
+	c.Await(2, "a1000 m1540 z1600", countsByDevice)
+}
+
+// freeingTime is ample for nodes to free what they will. On a machine that takes longer, less is tested.
+const freeingTime = 55 * time.Second
+
+// Device a is on nodes 3 to 5, and the others on 1 to 3.
+func TestNoOtherRangeFreesTheReadingsThatARecoveryMustFreezeAgain(t *testing.T) {
+	t.Parallel()
+	for name, whileDown := range map[string]time.Duration{"while the survivor is down": freeingTime, "while the majority is gone": 0} {
+		t.Run(name, func(t *testing.T) {
+			c := withIdleNodes(t, 2)
+			c.run(0, "SELECT shoal.split('p', 'l', 'm')")
+			c.move("a", 1, 4)
+			c.move("a", 2, 5)
+			c.rollUp("v", "1 min")
+			c.Stop(2)
+			c.freezeThrough(3000)
+			time.Sleep(whileDown)
+			c.Crash(0, 1)
+			c.Restart(2)
+			time.Sleep(freeingTime - whileDown)
+			c.recoverAndMend()
+			c.Await(2, "a2000 m2000 z2000", countsByDevice)
+		})
+	}
 }

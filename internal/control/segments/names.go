@@ -50,7 +50,7 @@ func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ e
 	status, err := s.replicas.Host.Status(ctx)
 	for _, r := range status.Ranges {
 		if leader, _ := find(s.knownMembers(), r.Leader); !r.Lost && (r.Leader == s.config.Node || !leader.Up) {
-			current := hasMajority(r.Range, func(node topology.NodeID) bool {
+			current := r.Range.HasMajority(func(node topology.NodeID) bool {
 				return slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Node == node && m.Live })
 			})
 			all = append(all, naming{*r.Range, current, sealed.AppendEntries(nil, LiveEntries(r.Data))})

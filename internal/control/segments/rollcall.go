@@ -128,7 +128,7 @@ func (s *Service) HasHistory(r *topology.Range, data statemachine.Range, node to
 		roll.calling = true
 		go s.renewRoll(roll, r, files)
 	}
-	heard := hasMajority(r, func(voter topology.NodeID) bool { return roll.answered[voter] })
+	heard := r.HasMajority(func(voter topology.NodeID) bool { return roll.answered[voter] })
 	return time.Since(roll.renew) < rollLife && !slices.ContainsFunc(files, func(f segment.File) bool {
 		holders, asked := roll.holders[f.ID]
 		return !slices.Contains(holders, node) && (!asked || !heard || len(holders) > 0)

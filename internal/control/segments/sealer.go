@@ -51,7 +51,7 @@ func (s *Service) freed(table catalog.TableID) int64 {
 
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if !hasMajority(r.Range, s.isUp) {
+	if !r.Range.HasMajority(s.isUp) {
 		return errNoHolders
 	}
 	var terms storage.SealTerms

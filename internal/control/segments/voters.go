@@ -38,26 +38,6 @@ func (s *Service) membersOf(r *topology.Range) []Member {
 	})
 }
 
-// hasMajority reports whether most of a range's voters pass a test, in each half of a joint configuration.
-func hasMajority(r *topology.Range, passes func(topology.NodeID) bool) bool {
-	for _, other := range [...]topology.Role{topology.IncomingVoter, topology.OutgoingVoter} {
-		lead := 0
-		for _, m := range r.Replicas {
-			switch {
-			case !m.Role.Votes() || m.Role == other:
-			case passes(m.Node):
-				lead++
-			default:
-				lead--
-			}
-		}
-		if lead <= 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // filesOnDisk returns those of some entries that reads need, and that lie in no bucket.
 func filesOnDisk(entries []sealed.Entry) (files []segment.File) {
 	for i := range entries {
@@ -143,7 +123,7 @@ func (s *Service) spread(ctx context.Context, r *topology.Range, files []segment
 	for range takers {
 		a := <-answers
 		has[a.node], failures = a.err == nil, errors.Join(failures, a.err)
-		if grace == nil && hasMajority(r, func(node topology.NodeID) bool { return has[node] }) {
+		if grace == nil && r.HasMajority(func(node topology.NodeID) bool { return has[node] }) {
 			grace = time.AfterFunc(max(time.Second, time.Since(began)), cancel)
 			defer grace.Stop()
 		}
@@ -159,7 +139,7 @@ func (s *Service) spread(ctx context.Context, r *topology.Range, files []segment
 func (s *Service) takers(r *topology.Range) []topology.NodeID {
 	up := slices.DeleteFunc(s.membersOf(r), func(m Member) bool { return !m.Up })
 	roomy := ids(slices.DeleteFunc(slices.Clone(up), func(m Member) bool { return m.Full }))
-	if hasMajority(r, func(node topology.NodeID) bool { return slices.Contains(roomy, node) }) {
+	if r.HasMajority(func(node topology.NodeID) bool { return slices.Contains(roomy, node) }) {
 		return roomy
 	}
 	return ids(up)

@@ -69,7 +69,7 @@ func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeSta
 			e.room = max(int64(usage.AvailBytes)-n.store.OwedBytes(), 0) / forgetShare
 		}
 	}
-	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.store.Expire), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
+	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.expireUnneeded), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
 }
 
 // advanceFreed has the meta range's leader commit the freed cutoffs that are due.
@@ -135,7 +135,10 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 			e.waiting[id] = newest
 		case isWaiting && now.After(next.due.Add(kept)):
 			if failed := expire(ctx, id, next.cutoff); failed != nil {
-				err = errors.Join(err, failed)
+				// Until an upgrade is finalized no mending is announced, and it has only this new wait.
+				if err = errors.Join(err, failed); errors.Is(failed, errMendingAhead) {
+					delete(e.waiting, id)
+				}
 				continue
 			}
 			e.reached[id] = next.cutoff

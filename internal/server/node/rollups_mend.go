@@ -5,17 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/replication/replica"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/rollup"
+	"shoal/internal/storage/export"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
+	"shoal/internal/values/wire"
 )
 
 // Any replica may become a range's only one in a recovery. So a node frees no reading before its own replicas have
@@ -26,6 +27,7 @@ const mendPatience = time.Hour
 
 func (n *Node) mendRollups(ctx context.Context) {
 	for wait.Tick(ctx, freezeInterval) {
+		n.announceMending(ctx)
 		for span, since := range n.revived.list() {
 			if err := n.mendSpan(ctx, span); err != nil && time.Since(since) < mendPatience {
 				n.log.Info("mending the roll-ups of a recovered range is put off", "span", span, "error", err)
@@ -50,6 +52,30 @@ func (n *Node) noteRevival(span keys.Span) {
 	if err := n.revived.add(span, c.ClusterVersion >= version.V6); err != nil {
 		n.log.Warn("a restart now would leave the roll-ups of a recovered range without the buckets that it had missed", "error", err)
 	}
+	n.announceMending(n.healthy)
+}
+
+// announceMending has the catalog say whether this node has spans to mend.
+func (n *Node) announceMending(ctx context.Context) {
+	c := n.meta.Catalog()
+	if _, announced := c.Mending[n.ID()]; announced == (len(n.revived.list()) > 0) || c.ClusterVersion < version.V6 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, sweepInterval)
+	defer cancel()
+	err := n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		now, mending := n.meta.Now(), map[topology.NodeID]int64{}
+		if len(n.revived.list()) > 0 {
+			mending[n.ID()] = now + mendPatience.Microseconds()
+		}
+		maps.DeleteFunc(c.Mending, func(node topology.NodeID, until int64) bool { return node == n.ID() || until <= now })
+		maps.Copy(mending, c.Mending)
+		c.Mending = mending
+		return nil
+	})
+	if err != nil {
+		n.log.Info("cannot tell other nodes yet whether roll-ups are being mended here", "error", err)
+	}
 }
 
 func (n *Node) mendSpan(ctx context.Context, span keys.Span) (err error) {
@@ -58,67 +84,29 @@ func (n *Node) mendSpan(ctx context.Context, span keys.Span) (err error) {
 	reader := backend.ReadAround(n.router, keys.Span{Start: keys.Min, End: span.Start}, keys.Span{Start: span.End, End: keys.Max})
 	freezer := rollup.Freezer{Reader: reader, Writer: n.router, Schema: n.meta}
 	for _, frozen := range n.meta.Catalog().FrozenTables(0) {
-		if failed := freezer.Mend(task, frozen, n.store.Expired(frozen.Source)); failed != nil {
+		if failed := freezer.Mend(task, frozen, n.store.Expired(frozen.Source), n.visitDeletions); failed != nil {
 			err = errors.Join(err, fmt.Errorf("the roll-up %q: %w", frozen.RollupName(), failed))
 		}
 	}
 	return err
 }
 
-// frozenHere follows how far a node's own replicas have the frozen parts.
-type frozenHere struct {
-	// reached is a catalog of whose parts they have all, or nil.
-	reached *catalog.Catalog
-	// awaited is the next, or nil. Its parts were stored at or below stamp.
-	awaited *catalog.Catalog
-	stamp   topology.Stamp
-}
-
-// followFreezing moves f on, unless a revived range may lack parts.
-func (n *Node) followFreezing(ctx context.Context, f *frozenHere, current *catalog.Catalog, ranges []replica.RangeStatus) error {
-	if len(n.revived.list()) > 0 {
-		return nil
-	}
-	err := f.follow(current, ranges, func() (topology.Stamp, error) {
-		snapshot, err := n.router.Snapshot(ctx)
-		return snapshot.Stamp, err
-	})
-	for _, r := range ranges {
-		// A range that nobody reads closes only on demand.
-		if f.awaited != nil && f.lags(r) {
-			n.host.AwaitClosed(r.Range.ID, f.stamp, func() {})
+// visitDeletions implements rollup.Deletions.
+func (n *Node) visitDeletions(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, span keys.Span, visit func(keys.Key, string, []scan.Window)) error {
+	for cursor := (export.Cursor{Table: table, Stamp: snapshot.Stamp, From: snapshot.Cutoff(table), Span: span, Extended: true}); !cursor.Done(); {
+		encoded, err := n.router.Export(ctx, cursor)
+		if err != nil {
+			return err
+		}
+		in := wire.NewReader(encoded)
+		cursor = export.ReadCursor(&in)
+		page, err := export.ReadPage(in.Take(in.Len()))
+		if err != nil {
+			return err
+		}
+		for _, s := range page.Barred {
+			visit(s.Device, s.Name, s.Stretches)
 		}
 	}
-	return err
-}
-
-func (f *frozenHere) lags(r replica.RangeStatus) bool {
-	return r.Range.ID != topology.MetaRange && r.Closed < f.stamp
-}
-
-// follow takes the newest catalog and the node's replicas. now reads the clock.
-func (f *frozenHere) follow(current *catalog.Catalog, ranges []replica.RangeStatus, now func() (topology.Stamp, error)) (err error) {
-	if f.awaited != nil && !slices.ContainsFunc(ranges, f.lags) {
-		f.reached, f.awaited = f.awaited, nil
-	}
-	if f.awaited == nil && len(current.Freezes) > 0 && (f.reached == nil || !maps.Equal(current.Freezes, f.reached.Freezes)) {
-		if f.stamp, err = now(); err == nil {
-			f.awaited = current
-		}
-	}
-	return err
-}
-
-// deletable is Catalog.Deletable for this node.
-func (f *frozenHere) deletable(current *catalog.Catalog, table catalog.TableID) int64 {
-	before := current.Deletable(table)
-	for id, state := range current.Freezes {
-		if state.Source != table || current.TableByID(id) == nil {
-			continue
-		} else if f.reached == nil || f.reached.Freezes[id].Source == 0 {
-			return catalog.NoCutoff
-		}
-		before = min(before, f.reached.Freezes[id].Before)
-	}
-	return before
+	return nil
 }

@@ -82,8 +82,9 @@ type step struct {
 	stored int
 	// givenUp is the time below which the roll-up's own retention had freed its parts, at the last snapshot.
 	givenUp int64
-	// mends is set in a Mend. counted then has how many readings the stored parts of the current devices have.
+	// mends and deleted are set in a Mend. counted then has how many readings the stored parts of the current devices have.
 	mends   bool
+	deleted Deletions
 	counted map[partID]float64
 }
 
@@ -174,7 +175,9 @@ func (s *step) commit(before, next int64) error {
 	state := catalog.Freeze{Source: s.Source, Before: before, Next: next}
 	err := s.Schema.ChangeCatalog(s.ctx, func(c *catalog.Catalog) error {
 		err := s.checkNeeded(c)
-		c.SetFreeze(s.rollup.Frozen.ID, state)
+		if c.SetFreeze(s.rollup.Frozen.ID, state); before < next {
+			c.NoteStep(s.rollup.Frozen.ID, state, s.cutsBucket(next))
+		}
 		return err
 	})
 	if err == nil {
@@ -182,6 +185,8 @@ func (s *step) commit(before, next int64) error {
 	}
 	return err
 }
+
+func (s *step) cutsBucket(time int64) bool { return s.grid.End(&s.env, time-1) != time }
 
 func (s *step) checkNeeded(c *catalog.Catalog) error {
 	if id := s.rollup.Frozen.ID; c.TableByID(id) == nil || !s.mends && c.Freeze(id, s.Source) != s.Freeze {

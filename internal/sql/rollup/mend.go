@@ -7,14 +7,18 @@ import (
 	"strings"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 )
 
+// Deletions visits the stretches that have been deleted from each of a table's sensors in a span, as of a snapshot.
+type Deletions func(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, span keys.Span, visit func(device keys.Key, sensor string, stretches []scan.Window)) error
+
 // Mend freezes again the parts of a roll-up that a recovered range lacks. The Reader must show only that range, whose
-// readings must be there from a time on. No part is replaced by one of fewer readings.
-func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, from int64) error {
+// readings must be there from a time on. No part is replaced by one of fewer readings, and none that was deleted comes back.
+func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, from int64, deleted Deletions) error {
 	snapshot, err := f.Reader.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -24,9 +28,15 @@ func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, from int64) e
 	if frozen = c.TableByID(frozen.ID); frozen == nil || !started {
 		return nil
 	}
-	s := &step{Freezer: f, ctx: ctx, mends: true, progress: progress{Freeze: catalog.Freeze{Source: state.Source, Before: from}, buckets: firstBuckets}}
+	recorded, hasRecord := c.Cuts[frozen.ID]
+	if hasRecord {
+		from = max(from, recorded.Start)
+	}
+	// Readings are freed up to the end of some roll-up's step. Where the record does not say whose, it is taken for that of the only one.
+	startsPart := from == catalog.NoCutoff || (!hasRecord || from < recorded.Times[0]) && len(c.FrozenTables(state.Source)) == 1
+	s := &step{Freezer: f, ctx: ctx, mends: true, deleted: deleted, progress: progress{Freeze: catalog.Freeze{Source: state.Source, Before: from}, buckets: firstBuckets}}
 	if err = s.prepare(c, c.Views[frozen.RollupName()]); err == nil {
-		err = s.mend(state, len(c.FrozenTables(state.Source)) == 1)
+		err = s.mend(state, recorded.Times, startsPart)
 	}
 	if errors.Is(err, errSuperseded) {
 		return nil
@@ -35,13 +45,13 @@ func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, from int64) e
 }
 
 // mend includes the step that is under way, which may have passed the range already.
-func (s *step) mend(state catalog.Freeze, isOnlyRollup bool) error {
-	cuts, err := s.findCuts(state)
+func (s *step) mend(state catalog.Freeze, recorded []int64, startsPart bool) error {
+	cuts, err := s.findCuts(state, recorded)
 	if err != nil || len(cuts) == 0 {
 		return err
 	}
-	// Readings are freed up to the end of some roll-up's step. If that was another's, a stored part may reach past it.
-	if s.Before != catalog.NoCutoff && !isOnlyRollup {
+	// A part of which some readings are freed is stored whole.
+	if !startsPart {
 		s.Before = min(s.grid.End(&s.env, s.Before-1), cuts[0])
 	}
 	for _, cut := range cuts {
@@ -58,12 +68,12 @@ func (s *step) mend(state catalog.Freeze, isOnlyRollup bool) error {
 }
 
 // findCuts returns, in order, the times from Before on at which steps are known to have ended.
-func (s *step) findCuts(state catalog.Freeze) ([]int64, error) {
+func (s *step) findCuts(state catalog.Freeze, recorded []int64) ([]int64, error) {
 	q := s.newPartsQuery()
 	starts, err := s.query(&plan.Aggregate{Input: q.readings(s.Before, state.Next), Groups: []plan.Projection{{ID: q.time.ID, Expr: q.time}}})
-	cuts := []int64{state.Before, state.Next}
+	cuts := append([]int64{state.Before, state.Next}, recorded...)
 	for _, row := range starts {
-		if start := row[0].Int(); s.grid.End(&s.env, start-1) != start {
+		if start := row[0].Int(); s.cutsBucket(start) {
 			cuts = append(cuts, start)
 		}
 	}
@@ -99,6 +109,26 @@ func (s *step) uncounted(states []backend.Reading) []backend.Reading {
 		}
 	}
 	return slices.DeleteFunc(states, func(r backend.Reading) bool { return !fuller[partOf(r)] })
+}
+
+// undeleted keeps the states of those parts whose counts no DELETE has taken. They must be in order of device.
+func (s *step) undeleted(states []backend.Reading) ([]backend.Reading, error) {
+	if len(states) == 0 {
+		return nil, nil
+	}
+	snapshot, err := s.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	deleted, span := map[partID][]scan.Window{}, keys.Span{Start: states[0].Device, End: states[len(states)-1].Device.Next()}
+	err = s.deleted(s.ctx, snapshot, s.rollup.Frozen.ID, span, func(device keys.Key, name string, stretches []scan.Window) {
+		if sensor, isCount := strings.CutPrefix(name, plan.CountState); isCount {
+			deleted[partID{device: device, sensor: sensor}] = stretches
+		}
+	})
+	return slices.DeleteFunc(states, func(r backend.Reading) bool {
+		return slices.ContainsFunc(deleted[partID{device: r.Device, sensor: partOf(r).sensor}], func(w scan.Window) bool { return w.From <= r.Time && r.Time <= w.To })
+	}), err
 }
 
 func partOf(state backend.Reading) partID {

@@ -11,12 +11,12 @@ import (
 )
 
 // store fails unless the frozen table then has exactly these states at their times.
-func (s *step) store(states []backend.Reading) error {
+func (s *step) store(states []backend.Reading) (err error) {
 	if s.mends {
-		states = s.uncounted(states)
+		states, err = s.undeleted(s.uncounted(states))
 	}
-	if len(states) == 0 {
-		return nil
+	if err != nil || len(states) == 0 {
+		return err
 	}
 	snapshot, err := s.snapshot()
 	if err != nil {

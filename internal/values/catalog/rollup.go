@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // FrozenPrefix and a roll-up's name are the name of the series table that keeps its frozen parts.
@@ -69,7 +70,43 @@ func (c *Catalog) SetFreeze(frozen TableID, f Freeze) {
 		c.Freezes = map[TableID]Freeze{}
 	}
 	maps.DeleteFunc(c.Freezes, func(id TableID, _ Freeze) bool { return c.TableByID(id) == nil })
+	if _, started := c.Freezes[frozen]; !started {
+		c.setCuts(frozen, Cuts{Start: f.Before, Times: []int64{f.Before}})
+	}
 	c.Freezes[frozen] = f
+}
+
+// Cuts says where a roll-up's parts end within their buckets, which a part does not tell by itself.
+type Cuts struct {
+	// Start is the time from which this cluster has frozen the roll-up, or NoCutoff if that is not known.
+	Start int64
+	// Times is in order. A step began at the first, and the rest are all the later ends of steps within buckets. It is replaced, not changed.
+	Times []int64
+}
+
+// rememberedCuts bounds Cuts.Times. Freeing by the clock makes at most four in a retention period.
+const rememberedCuts = 32
+
+// NoteStep records that of a roll-up's state f.
+func (c *Catalog) NoteStep(frozen TableID, f Freeze, cutsBucket bool) {
+	cuts, known := c.Cuts[frozen]
+	if !known {
+		cuts = Cuts{Start: NoCutoff, Times: []int64{f.Before}}
+	}
+	if cutsBucket {
+		cuts.Times = append(slices.Clip(cuts.Times[max(0, len(cuts.Times)+1-rememberedCuts):]), f.Next)
+	}
+	c.setCuts(frozen, cuts)
+}
+
+func (c *Catalog) setCuts(frozen TableID, cuts Cuts) {
+	if c.ClusterVersion < version.V6 {
+		return
+	} else if c.Cuts == nil {
+		c.Cuts = map[TableID]Cuts{}
+	}
+	maps.DeleteFunc(c.Cuts, func(id TableID, _ Cuts) bool { return c.TableByID(id) == nil })
+	c.Cuts[frozen] = cuts
 }
 
 // pinRollups records where a table's roll-ups start, before its Freed rises.

@@ -130,3 +130,23 @@ func ReadRange(in *wire.Reader) *Range {
 	}
 	return r
 }
+
+// HasMajority reports whether most of the range's voters pass a test, in each half of a joint configuration.
+func (r *Range) HasMajority(passes func(NodeID) bool) bool {
+	for _, other := range [...]Role{IncomingVoter, OutgoingVoter} {
+		lead := 0
+		for _, m := range r.Replicas {
+			switch {
+			case !m.Role.Votes() || m.Role == other:
+			case passes(m.Node):
+				lead++
+			default:
+				lead--
+			}
+		}
+		if lead <= 0 {
+			return false
+		}
+	}
+	return true
+}
