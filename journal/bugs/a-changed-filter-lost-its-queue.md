@@ -12,4 +12,4 @@
 
 **Test.** `TestABacklogIsSavedWholeWhileMessagesKeepComing`, and a run against NATS.
 
-**Cost.** After a filter is removed, the new ones start at least a second later. MQTT has no sign for the end of a queue, so a link that stalls, or a window full of deferred messages, can still be taken for it.
+**Cost.** After a filter is removed, the new ones start at least a second later. MQTT has no sign for the end of a queue, so a link that stalls, or a window full of deferred messages, could still be taken for it, and [the test was replaced](a-filter-was-given-up-before-its-queue-was-saved.md).

@@ -230,6 +230,8 @@ const (
 	RejectedInexact RejectReason = "inexact"
 	// RejectedStray is for one whose table does not exist. Another table keeps it.
 	RejectedStray RejectReason = "stray"
+	// RejectedRepeat is for one that its sender may have sent before, and that would then be doubled or undo a deletion.
+	RejectedRepeat RejectReason = "repeat"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

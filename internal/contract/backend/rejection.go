@@ -25,6 +25,8 @@ func (rejection Rejection) Explain() string {
 		return "bad: its sender marked the quality as bad"
 	case RejectedInexact:
 		return "inexact: it cannot be stored exactly, because " + rejection.Why
+	case RejectedRepeat:
+		return "repeat: its sender cannot tell whether it has sent this reading before"
 	case RejectedStray:
 		return "stray: " + rejection.Why
 	default:

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/sql/audit"
@@ -143,7 +144,9 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 
 func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
-	if p.Precision, err = lineproto.ParsePrecision(r.URL.Query().Get("precision")); err != nil {
+	query := r.URL.Query()
+	p.AreRepeats = query.Get("reject") == string(backend.RejectedRepeat)
+	if p.Precision, err = lineproto.ParsePrecision(query.Get("precision")); err != nil {
 		return &statusError{http.StatusBadRequest, err}
 	}
 	defer p.body.memory.Release()

@@ -73,6 +73,8 @@ type Rules struct {
 	Tags *catalog.TagMap
 	// StraysInto, if set, takes as rejected the readings of the lines that lack their table. No other line then gives any.
 	StraysInto *catalog.Table
+	// AreRepeats has all readings rejected as such.
+	AreRepeats bool
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -247,6 +249,9 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	err := d.decodeFields()
 	if err == nil {
 		time, timed, err = d.readTime(&d.entry.cursor)
+	}
+	for i := first; d.rules.AreRepeats && i < len(d.batch.Readings); i++ {
+		backend.Reject(&d.batch.Readings[i], backend.RejectedRepeat, "")
 	}
 	switch {
 	case err != nil:

@@ -23,7 +23,7 @@ type batch struct {
 	counts       Counts
 	refusedBytes int
 	// unkept has the messages of QoS 0.
-	unkept []fingerprint
+	unkept []trace
 }
 
 // delivery is a message that the broker keeps until it is acknowledged.
@@ -32,10 +32,17 @@ type delivery struct {
 	packetID uint16
 	// isOwed is false once its connection has ended.
 	isOwed bool
+	// doubtful, unless it is 0, is the time of its lines that may repeat another message's.
+	doubtful int64
 }
+
+// anyTime makes all of a delivery's lines doubtful.
+const anyTime = -1
 
 // span is some whole entries of a batch's lines.
 type span struct{ from, to int }
+
+func compareSpans(a, b span) int { return a.from - b.from }
 
 func (b *batch) size() int {
 	return len(b.lines) + b.refusedBytes + 24*(len(b.deliveries)+len(b.unkept))
@@ -73,8 +80,10 @@ func (b *batch) followedBy(next *batch) *batch {
 	return &batch{lines: append(b.lines, next.lines...), deliveries: b.deliveries}
 }
 
-func (b *batch) entries() (entries []span) {
-	for from := 0; from < len(b.lines); {
+func (b *batch) entries() []span { return b.entriesOf(span{0, len(b.lines)}) }
+
+func (b *batch) entriesOf(some span) (entries []span) {
+	for from := some.from; from < some.to; {
 		length, _ := lineproto.EntryLength(b.lines[from:])
 		entries, from = append(entries, span{from, from + length}), from+length
 	}
@@ -83,10 +92,24 @@ func (b *batch) entries() (entries []span) {
 
 func (b *batch) text(of span) []byte { return b.lines[of.from:of.to] }
 
-func (b *batch) timeOf(entry span) int64 {
-	text := b.text(entry)
+// timeOf returns that of the last of some entries, or 0 if there are none.
+func (b *batch) timeOf(entries span) int64 {
+	text := b.text(entries)
+	if len(text) == 0 {
+		return 0
+	}
 	nanos, _ := strconv.ParseInt(string(text[bytes.LastIndexByte(text, ' ')+1:len(text)-1]), 10, 64) // appendTime has ended each.
 	return nanos
+}
+
+// keepOnly takes back the entries from some offset on, but for those of one time.
+func (b *batch) keepOnly(from int, nanos int64) {
+	for _, entry := range b.entriesOf(span{from, len(b.lines)}) {
+		if b.timeOf(entry) == nanos {
+			from += copy(b.lines[from:], b.text(entry))
+		}
+	}
+	b.lines = b.lines[:from]
 }
 
 // without returns the ids of the messages that are saved once all entries are but some, which are in order, and a batch of those.

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
@@ -20,7 +21,8 @@ func TestNoMessageIsAcknowledgedThatAFullNodeRefused(t *testing.T) {
 		defer node.Close()
 		p := newPoster(&Config{Cluster: Cluster{URLs: []string{node.URL}}, Log: slog.New(slog.DiscardHandler)})
 		// The third has the id of the second, as when a broker has gone through them all.
-		saved, err := p.save(t.Context(), &batch{lines: []byte("t a=1 1\nt b=1 1\nt a=1 2\n"), deliveries: []delivery{{span{0, 8}, 1, true}, {span{8, 16}, 2, true}, {span{16, 24}, 2, true}}})
+		saved, err := p.save(t.Context(), &batch{lines: []byte("t a=1 1\nt b=1 1\nt a=1 2\n"), deliveries: []delivery{
+			{span: span{0, 8}, packetID: 1, isOwed: true}, {span: span{8, 16}, packetID: 2, isOwed: true}, {span: span{16, 24}, packetID: 2, isOwed: true}}})
 		if err != nil || !slices.Equal(saved, want) || p.waitsFor != "out of memory" {
 			t.Errorf("%s: got %v and %v", reply, saved, err)
 		}
@@ -34,6 +36,7 @@ func TestAnEqualMessageUnderAReusedIDIsNoRepeat(t *testing.T) {
 			t.Error("a new message was taken for a repeat")
 		}
 		r.acknowledge([]uint16{1})
+		r.confirm([]uint16{1}, time.Now())
 	}
 }
 

@@ -7,17 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 )
 
 const (
 	connectTimeout = 10 * time.Second
+	closeTimeout   = 2 * time.Second
 	keepAliveSecs  = 15
 )
 
@@ -50,9 +49,14 @@ type connection struct {
 	queue  *queue
 	// outdated has the filters that its session may have, and should not.
 	outdated []string
+	backlog  backlog
+	// unusedFilter serves round trips.
+	unusedFilter string
 	// presence is nil unless the format is Sparkplug.
 	presence     *presence
 	isSubscribed atomic.Bool
+	// acknowledged counts the messages that have been.
+	acknowledged atomic.Int64
 	lost         chan error
 	ended        chan struct{}
 }
@@ -115,8 +119,11 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{})}
+	c := &connection{protocol: p, queue: newQueue(&s.intake), lost: make(chan error, 2), ended: make(chan struct{}), unusedFilter: unusedFilter(s.topics.subscribed[0])}
 	c.socket = &socket{Conn: conn, reader: bufio.NewReaderSize(conn, 256<<10), queue: c.queue, closed: make(chan struct{})}
+	_, isOld := p.(*version3)
+	c.outdated = s.session.outdatedFilters(s.topics)
+	c.backlog = backlog{filters: c.outdated, mayWithhold: isOld, drained: make(chan struct{})}
 	if s.host != nil {
 		c.presence = newPresence(c, &s.Config)
 		s.host.connect(c.publish)
@@ -128,45 +135,20 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		}
 		return nil, err
 	}
-	c.outdated = s.session.outdatedFilters(s.topics)
 	if s.poster.reconnect(hasSession); !hasSession {
 		if s.host == nil && s.session.Settled != nil {
 			s.Log.Warn(errSessionLost.Error(), "client_id", s.ClientID)
 			c.queue.record(s.ClientID, errSessionLost)
 		}
 		c.queue.forgetSession()
+		s.session.write(c.queue.noteSaved(nil, true))
 		s.session.unsettle()
 		c.outdated = nil
+	} else if s.session.AwaitsResend {
+		c.backlog.resentBy = time.Now().Add(resendTime)
 	}
+	s.session.awaitResend(isOld && s.host == nil)
 	return c, nil
-}
-
-func (s *subscriber) subscribe(c *connection) error {
-	filters := s.topics.subscribed
-	if c.presence != nil {
-		filters = disjoint(append(slices.Clone(filters), c.presence.topic))
-	}
-	granted, err := c.subscribe(filters)
-	if err == nil && len(c.outdated) > 0 {
-		err = c.unsubscribe(c.outdated)
-	}
-	switch {
-	case err != nil:
-		return err
-	case c.presence != nil:
-		c.presence.update()
-		go c.presence.keepTrue()
-	case slices.Contains(granted, 0) && !s.AllowsQoS0:
-		const problem = "the broker grants only QoS 0, so it keeps no message while this command is away"
-		if !s.hasWorked.Load() {
-			return refusal{errors.New(problem + "; let it grant QoS 1, or give --allow-qos-0")}
-		}
-		s.Log.Error(problem)
-	}
-	s.hasWorked.Store(true)
-	c.isSubscribed.Store(true)
-	s.Log.Info("subscribed", "broker", s.Broker.Redacted(), "mqtt", c.version(), "client_id", s.ClientID, "topics", filters)
-	return nil
 }
 
 func (c *connection) lose(cause error) {
@@ -197,14 +179,6 @@ func (c *connection) failure() error {
 	}
 }
 
-// acknowledge tells the broker, in one write, that some messages are saved. If that fails, it sends them again.
-func (c *connection) acknowledge(packetIDs []uint16) {
-	if len(packetIDs) > 0 {
-		c.queue.noteAcknowledged(packetIDs)
-		c.writeAcks(packetIDs...)
-	}
-}
-
 // receive takes a message from Paho.
 func (c *connection) receive(m *message) {
 	if c.presence != nil && m.packetID != 0 {
@@ -215,17 +189,9 @@ func (c *connection) receive(m *message) {
 	if c.presence != nil {
 		c.presence.hear(m)
 	}
-	c.queue.add(m)
-}
-
-func (c *connection) writeAcks(packetIDs ...uint16) {
-	var acks []byte
-	for _, id := range packetIDs {
-		acks = append(acks, packets.PUBACK<<4, 2, byte(id>>8), byte(id))
+	if c.queue.add(m) {
+		c.backlog.hear(m)
 	}
-	c.socket.Lock()
-	defer c.socket.Unlock()
-	_, _ = c.socket.Write(acks)
 }
 
 // leave takes no more messages. Sparkplug's edge nodes first get a moment to start storing theirs.
@@ -237,15 +203,23 @@ func (c *connection) leave() {
 	c.queue.close(false)
 }
 
+// disconnect closes a connection, and notes if it leaves no message in flight.
+func (s *subscriber) disconnect(c *connection, allSaved bool) {
+	isClean := allSaved && s.session.AwaitsResend && time.Now().After(c.backlog.resentBy) && c.answers(context.Background(), closeTimeout)
+	if c.close(); isClean && !c.queue.hasLeftAny() {
+		s.session.awaitResend(false)
+	}
+}
+
 // close ends the connection once the broker has read all acknowledgements, which closing with unread messages would not ensure.
 func (c *connection) close() {
-	_ = c.socket.SetDeadline(time.Now().Add(2 * time.Second))
+	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
 	if err := c.goodbye(); err != nil {
 		_ = c.socket.Close()
 	}
 	select {
 	case <-c.ended:
-	case <-time.After(2 * time.Second):
+	case <-time.After(closeTimeout):
 		_ = c.socket.Close()
 	}
 }

@@ -75,8 +75,9 @@ type format interface {
 type message struct {
 	topic   string
 	payload []byte
-	// retained says that it was published some time before the subscription.
-	retained bool
+	// retained says that it was published some time before the subscription. Some brokers of 3.1.1 leave that mark on
+	// the queue with which a connection starts, and mayBeQueued says that this is not known to have ended.
+	retained, mayBeQueued bool
 	// packetID is 0 if it needs no acknowledgement. isResent says that the broker may have sent it before.
 	packetID uint16
 	isResent bool
@@ -143,7 +144,7 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 	s.ClientID = s.session.ClientID
 	s.topics.addFormer(s.session.FormerTopics)
 	if s.session.isSameCluster {
-		s.session.read(savedFile, &s.saved.payloads)
+		s.session.read(savedFile, &s.saved.topics)
 	}
 	s.saved.hasChanged = !s.session.isSameCluster
 	s.session.write(s.saved.files(true))
@@ -169,8 +170,8 @@ func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) 
 }
 
 // serve saves all that a connection brings.
-func (s *subscriber) serve(ctx context.Context, c *connection) error {
-	defer c.close()
+func (s *subscriber) serve(ctx context.Context, c *connection) (err error) {
+	defer func() { s.disconnect(c, err == nil && ctx.Err() != nil && s.poster.waitsFor == "") }()
 	saving, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
 	defer context.AfterFunc(ctx, func() {
@@ -179,11 +180,6 @@ func (s *subscriber) serve(ctx context.Context, c *connection) error {
 	})()
 	defer func() { s.session.write(c.queue.noteSaved(nil, true)) }()
 	saveNext := func() (bool, error) { return s.saveNext(saving, c, ctx.Err() != nil) }
-	if len(c.outdated) > 0 {
-		if err := saveBacklog(ctx, c.queue, saveNext); err != nil || ctx.Err() != nil {
-			return err
-		}
-	}
 	// A session that goes on sends its messages at once, and the reply only after them. So they are saved meanwhile.
 	go func() {
 		if err := s.subscribe(c); err != nil {
@@ -191,6 +187,12 @@ func (s *subscriber) serve(ctx context.Context, c *connection) error {
 			_ = c.socket.Close()
 		}
 	}()
+	go c.keepConfirming()
+	if len(c.outdated) > 0 {
+		if isOver, err := s.saveBacklog(ctx, c, saveNext); isOver {
+			return err
+		}
+	}
 	for {
 		if isOver, err := saveNext(); isOver {
 			return err

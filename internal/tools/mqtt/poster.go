@@ -25,7 +25,8 @@ import (
 const silenceTimeout = 5 * time.Second
 
 const (
-	writePath = "/api/v2/write"
+	writePath  = "/api/v2/write"
+	repeatPath = writePath + "?reject=repeat"
 	// postBytes is the most that a node takes there.
 	postBytes = 64 << 20
 )

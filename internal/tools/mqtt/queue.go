@@ -30,14 +30,19 @@ type queue struct {
 	mu sync.Mutex
 	*intake
 	batches []*batch
-	closed  bool
-	// added and taken each hold a signal that the queue has changed so.
-	added, taken chan struct{}
+	// isLost says that the connection has ended, and hasLeft that a message came too late.
+	closed, isLost, hasLeft bool
+	twins                   twins
+	// unconfirmed has the acknowledgements that no round trip has followed.
+	unconfirmed []uint16
+	// These each hold a signal that the queue has changed so.
+	added, taken, acknowledged chan struct{}
 }
 
 func newQueue(shared *intake) *queue {
 	shared.repeats.connection++
-	return &queue{intake: shared, added: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+	shared.saved.connect()
+	return &queue{intake: shared, added: make(chan struct{}, 1), taken: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1)}
 }
 
 func signal(changed chan struct{}) {
@@ -54,44 +59,76 @@ func (q *queue) lastLocked() *batch {
 	return q.batches[len(q.batches)-1]
 }
 
-// add decodes a message. A closed queue leaves it to be sent again.
-func (q *queue) add(m *message) {
+// add decodes a message, and reports whether it is the first of its copies on this connection. A closed queue leaves it to be sent again.
+func (q *queue) add(m *message) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.closed {
-		return
+		q.hasLeft = true
+		return false
 	}
 	q.lastArrival = max(q.lastArrival+1000, time.Now().UnixMicro()*1000)
 	m.arrived = q.lastArrival
 	novelty := isNew
 	if m.packetID != 0 {
-		novelty = q.repeats.judge(m)
+		if novelty = q.repeats.judge(m); novelty == isNew && q.twins.pair(m) {
+			novelty = isTwin
+		}
 	}
 	if novelty == isCopy {
-		return
+		return false
 	}
 	b := q.lastLocked()
 	from := len(b.lines)
-	switch {
-	case novelty == isRepeat:
-	case m.retained && q.saved.has(m.fingerprint()):
-	case !q.topics.isUnwanted(m.topic):
-		q.format.decode(m, b)
-		b.counts.Messages++
+	var decoded trace
+	var mayBeSaved bool
+	if novelty != isRepeat && !q.topics.isUnwanted(m.topic) {
+		decoded, mayBeSaved = q.decodeLocked(m, b)
+	}
+	if novelty == isDoubtful {
+		// Its lines that have a time of their own are those of the other message.
+		b.keepOnly(from, m.arrived)
 	}
 	if m.packetID != 0 {
-		b.deliveries = append(b.deliveries, delivery{span{from, len(b.lines)}, m.packetID, true})
+		d := delivery{span: span{from, len(b.lines)}, packetID: m.packetID, isOwed: true}
+		if mayBeSaved {
+			d.doubtful = anyTime
+		} else if novelty == isDoubtful || novelty == isTwin {
+			d.doubtful = m.arrived
+		}
+		b.deliveries = append(b.deliveries, d)
+		q.repeats.noteDecoded(m.packetID, decoded)
 	} else if q.host == nil {
-		b.unkept = append(b.unkept, m.fingerprint())
+		b.unkept = append(b.unkept, decoded)
 	}
 	signal(q.added)
+	return true
+}
+
+// decodeLocked adds a message's lines to a batch, unless it is a retained one that has been saved. mayBeSaved says that this is in doubt.
+func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
+	decoded, from := trace{fingerprint: m.fingerprint(), isRetained: m.retained}, len(b.lines)
+	if m.retained && q.saved.has(decoded.fingerprint) {
+		return decoded, false
+	}
+	before := *b
+	q.format.decode(m, b)
+	b.counts.Messages++
+	decoded.time = b.timeOf(span{from, len(b.lines)})
+	decoded.isTimed, mayBeSaved = decoded.time != m.arrived, m.retained && q.saved.mayBeReplay(decoded)
+	// One that is resent may have been deferred while later ones were saved.
+	if mayBeSaved && !m.mayBeQueued && !m.isResent {
+		*b = before
+	}
+	return decoded, mayBeSaved
 }
 
 // forgetSession takes every further message for a new one.
 func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.repeats, q.saved = repeats{}, lastSaved{hasChanged: q.saved.payloads != nil}
+	q.repeats = repeats{}
+	q.saved.forgetSession()
 }
 
 // record adds a note to the refused lines.
@@ -101,16 +138,53 @@ func (q *queue) record(subject string, problem error) {
 	q.lastLocked().record(&message{topic: subject}, nil, problem)
 }
 
-func (q *queue) noteAcknowledged(packetIDs []uint16) {
+// noteAcknowledged takes messages that are saved, and reports whether their acknowledgements may be sent. If not, the broker surely sends them again.
+func (q *queue) noteAcknowledged(packetIDs []uint16) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, each := range q.repeats.acknowledge(packetIDs) {
-		q.saved.note(each)
+	allTimed := true
+	for _, id := range packetIDs {
+		decoded := q.repeats.noteSaved(id)
+		q.saved.note(decoded)
+		allTimed = allTimed && decoded.isTimed
+	}
+	if q.isLost {
+		return false
+	}
+	if q.repeats.acknowledge(packetIDs); !allTimed {
+		q.unconfirmed = append(q.unconfirmed, packetIDs...)
+		signal(q.acknowledged)
+	}
+	return true
+}
+
+func (q *queue) takeUnconfirmed() (packetIDs []uint16) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	packetIDs, q.unconfirmed = q.unconfirmed, nil
+	return packetIDs
+}
+
+// confirm notes that the broker has read some acknowledgements, if they were sent by a given time.
+func (q *queue) confirm(packetIDs []uint16, by time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.closed {
+		q.repeats.confirm(packetIDs, by)
+	}
+}
+
+// expectTwins says whether two of the session's filters overlap.
+func (q *queue) expectTwins(expects bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.twins = nil; expects {
+		q.twins = twins{}
 	}
 }
 
 // noteSaved takes messages that need no acknowledgement, and returns the files that are due.
-func (q *queue) noteSaved(unkept []fingerprint, isLast bool) map[string][]byte {
+func (q *queue) noteSaved(unkept []trace, isLast bool) map[string][]byte {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, each := range unkept {
@@ -129,6 +203,26 @@ func (q *queue) deliveries() (count int) {
 	return count
 }
 
+// length counts the batches.
+func (q *queue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches)
+}
+
+func (q *queue) hasSavedAny() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.saved.topics) > 0
+}
+
+// hasLeftAny reports whether a message came after the queue was closed.
+func (q *queue) hasLeftAny() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.hasLeft
+}
+
 // close reports whether any batch is left. isLost says that nobody asked for the connection to end.
 func (q *queue) close(isLost bool) (hasBatches bool) {
 	q.mu.Lock()
@@ -136,7 +230,7 @@ func (q *queue) close(isLost bool) (hasBatches bool) {
 	if !q.closed && q.host != nil {
 		q.host.disconnect(q.lastLocked, isLost)
 	}
-	q.closed = true
+	q.closed, q.isLost = true, q.isLost || isLost
 	signal(q.added)
 	return len(q.batches) > 0
 }

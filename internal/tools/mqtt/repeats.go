@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -11,19 +12,28 @@ const crossingTime = time.Minute
 // repeats knows the messages that a broker sends again because it got no acknowledgement. One with no timestamp would get a second time.
 //
 // A message that was lost on its way is marked as resent too, and may equal an earlier one. So it counts as
-// a repeat only if its id cannot have been given out again. In doubt it is doubled, and not lost.
+// a repeat only if its id cannot have been given out again. In doubt it is kept as rejected, and so is neither doubled nor lost.
 type repeats struct {
 	last map[uint16]receipt
 	// count is of the messages so far, and connection of the connections. reusesIDs says that the broker does not use up the ids before it starts again.
 	count, connection int
 	reusesIDs         bool
+	// newest is the id of the last new message, and heardOn the connection of the last of any kind.
+	newest  uint16
+	heardOn int
+	// renumbered has the last connection's messages that may come again under other ids, as from RabbitMQ and Aedes.
+	renumbered map[fingerprint][]receipt
 }
 
 type receipt struct {
 	hash               fingerprint
+	packetID           uint16
 	number, connection int
-	// acknowledgedAt is zero until then.
-	acknowledgedAt time.Time
+	// decoded is zero if the message was passed over.
+	decoded trace
+	// acknowledgedAt is zero until then. isConfirmed says that the message cannot come again.
+	acknowledgedAt       time.Time
+	isSaved, isConfirmed bool
 }
 
 // novelty says what to do with a message.
@@ -35,6 +45,9 @@ const (
 	isRepeat
 	// isCopy has or will get one on this connection. A second could meet another message under the same id.
 	isCopy
+	// isDoubtful is a repeat of a saved message, or a new one that equals it. isTwin is the same for one that may not be saved yet.
+	isDoubtful
+	isTwin
 )
 
 // judge tells whether a message has come before, and notes it.
@@ -45,27 +58,118 @@ func (r *repeats) judge(m *message) novelty {
 	hash := m.fingerprint()
 	last, isKnown := r.last[m.packetID]
 	isRecent, isOwed := isKnown && r.count-last.number < math.MaxUint16/2, isKnown && last.acknowledgedAt.IsZero()
+	isEqual := isKnown && m.isResent && last.hash == hash
+	if r.heardOn != r.connection {
+		r.resume(isEqual && !last.isConfirmed || m.packetID == r.newest%math.MaxUint16+1)
+	}
+	var judged novelty
 	switch {
-	case !isKnown || !m.isResent || last.hash != hash:
-	case last.connection == r.connection && (isOwed || time.Since(last.acknowledgedAt) < crossingTime):
+	case isEqual && last.connection == r.connection && (isOwed || time.Since(last.acknowledgedAt) < crossingTime):
 		return isCopy
+	case !isEqual || last.isConfirmed:
+		judged = r.judgeByHash(m, hash)
 	case isOwed || isRecent && !r.reusesIDs:
-		r.last[m.packetID] = receipt{hash: hash, number: last.number, connection: r.connection}
+		r.settle(last)
+		r.last[m.packetID] = receipt{hash: hash, packetID: m.packetID, number: last.number, connection: r.connection, decoded: last.decoded, isSaved: last.isSaved}
 		return isRepeat
+	case isRecent:
+		r.settle(last)
+		judged = isDoubtful
 	}
-	if r.count, r.reusesIDs = r.count+1, r.reusesIDs || isRecent; !isOwed {
-		r.last[m.packetID] = receipt{hash: hash, number: r.count, connection: r.connection}
+	if r.count, r.newest, r.reusesIDs = r.count+1, m.packetID, r.reusesIDs || isRecent; !isOwed || last.connection != r.connection {
+		r.last[m.packetID] = receipt{hash: hash, packetID: m.packetID, number: r.count, connection: r.connection}
 	}
-	return isNew
+	return judged
 }
 
-func (r *repeats) acknowledge(packetIDs []uint16) (acknowledged []fingerprint) {
+// resume takes a connection's first message. keepsIDs says that its id follows from those before.
+func (r *repeats) resume(keepsIDs bool) {
+	r.renumbered = map[fingerprint][]receipt{}
+	for _, last := range r.last {
+		if !keepsIDs && last.connection == r.heardOn && !last.isConfirmed {
+			r.renumbered[last.hash] = append(r.renumbered[last.hash], last)
+		}
+	}
+	// The newest are the likeliest to come again.
+	for _, equal := range r.renumbered {
+		slices.SortFunc(equal, func(a, b receipt) int { return b.number - a.number })
+	}
+	r.heardOn = r.connection
+}
+
+// judgeByHash is for a message whose id tells nothing. Aedes marks none as resent.
+func (r *repeats) judgeByHash(m *message, hash fingerprint) novelty {
+	equal := r.renumbered[hash]
+	if len(equal) == 0 || !m.isResent && !m.mayBeQueued {
+		return isNew
+	}
+	first := equal[0]
+	switch r.settle(first); {
+	case !first.isSaved:
+		return isTwin
+	case m.isResent && first.acknowledgedAt.IsZero():
+		return isRepeat
+	}
+	return isDoubtful
+}
+
+// settle notes that an earlier connection's message has come again, so that it accounts for no other.
+func (r *repeats) settle(earlier receipt) {
+	equal := r.renumbered[earlier.hash]
+	if at := slices.IndexFunc(equal, func(other receipt) bool { return other.number == earlier.number }); at >= 0 {
+		copy(equal[1:], equal[:at])
+		r.renumbered[earlier.hash] = equal[1:]
+	}
+	if earlier.isConfirmed = true; r.last[earlier.packetID].number == earlier.number {
+		r.last[earlier.packetID] = earlier
+	}
+}
+
+// noteSaved returns the trace of a message that is.
+func (r *repeats) noteSaved(packetID uint16) trace {
+	last, isKnown := r.last[packetID]
+	if last.isSaved = true; isKnown {
+		r.last[packetID] = last
+	}
+	return last.decoded
+}
+
+// noteDecoded adds a message's trace to its receipt.
+func (r *repeats) noteDecoded(packetID uint16, decoded trace) {
+	if last := r.last[packetID]; last.hash == decoded.fingerprint {
+		last.decoded = decoded
+		r.last[packetID] = last
+	}
+}
+
+func (r *repeats) acknowledge(packetIDs []uint16) {
 	now := time.Now()
 	for _, id := range packetIDs {
 		if last, isKnown := r.last[id]; isKnown {
 			last.acknowledgedAt = now
-			r.last[id], acknowledged = last, append(acknowledged, last.hash)
+			r.last[id] = last
 		}
 	}
-	return acknowledged
+}
+
+func (r *repeats) confirm(packetIDs []uint16, by time.Time) {
+	for _, id := range packetIDs {
+		if last := r.last[id]; !last.acknowledgedAt.IsZero() && !last.acknowledgedAt.After(by) {
+			last.isConfirmed = true
+			r.last[id] = last
+		}
+	}
+}
+
+// twins has the messages that have come once while two filters overlap. It is nil at other times.
+type twins map[fingerprint]bool
+
+// pair reports whether a message may be the second copy of one.
+func (t twins) pair(m *message) bool {
+	if t == nil || m.retained {
+		return false
+	}
+	hash := m.fingerprint()
+	t[hash] = !t[hash]
+	return !t[hash]
 }

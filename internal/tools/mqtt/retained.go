@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -20,31 +21,80 @@ func (m *message) fingerprint() fingerprint {
 	return fingerprint{xxhash.Sum64String(m.topic), xxhash.Sum64(m.payload)}
 }
 
-// lastSaved knows the last saved message of each topic, which MQTT 3.1.1 sends again with each subscription if it is retained.
-// The mark "retained" cannot tell: a message has it too if it has queued at the broker, or was published while nothing was kept.
+// trace stands for a message that has been decoded. Its time is that of its last line, or 0. isTimed says that its sender gave that.
+type trace struct {
+	fingerprint
+	time                int64
+	isTimed, isRetained bool
+}
+
+// lastSaved knows what has been saved of each topic, whose retained message MQTT 3.1.1 sends again with each subscription.
+// The mark "retained" cannot tell by itself: a message has it too if it has queued at the broker, or was published while nothing was kept.
 type lastSaved struct {
-	payloads   map[uint64]uint64
+	topics     map[uint64]savedTopic
 	hasChanged bool
 	listedAt   time.Time
 }
 
-func (l *lastSaved) has(f fingerprint) bool { return l.payloads[f.topic] == f.payload }
+// savedTopic has the hashes of a topic's last message, and of its last that was marked as retained.
+type savedTopic struct {
+	Payload  uint64
+	Retained uint64 `json:",omitzero"`
+	// Newest is the newest time that the broker's present session has brought, or 0.
+	Newest int64
+	// passed is what Newest was when the connection began. marked is the hash of its first message that was marked as retained.
+	passed int64
+	marked uint64
+}
 
-func (l *lastSaved) note(f fingerprint) {
-	if l.payloads == nil {
-		l.payloads = map[uint64]uint64{}
+func (l *lastSaved) has(f fingerprint) bool {
+	last := l.topics[f.topic]
+	return last.Payload == f.payload || last.Retained == f.payload
+}
+
+func (l *lastSaved) connect() {
+	for topic, last := range l.topics {
+		last.passed, last.marked = last.Newest, 0
+		l.topics[topic] = last
 	}
-	if last, isKnown := l.payloads[f.topic]; last != f.payload && (isKnown || len(l.payloads) < mostSavedTopics) {
-		l.payloads[f.topic], l.hasChanged = f.payload, true
+}
+
+// mayBeReplay takes a message that is marked as retained. If it returns true and a subscription has brought the message, the session has had it:
+// that got the topic's retained message before its others, and then each that was published. The times guard against a broker that has dropped some.
+func (l *lastSaved) mayBeReplay(t trace) bool {
+	last, isKnown := l.topics[t.topic]
+	if last.marked = cmp.Or(last.marked, t.payload); isKnown {
+		l.topics[t.topic] = last
+	}
+	return t.time > 0 && t.time <= last.passed && last.marked == t.payload
+}
+
+func (l *lastSaved) note(t trace) {
+	if l.topics == nil {
+		l.topics = map[uint64]savedTopic{}
+	}
+	last, isKnown := l.topics[t.topic]
+	next := last
+	if next.Payload, next.Newest = t.payload, max(last.Newest, t.time); t.isRetained {
+		next.Retained = t.payload
+	}
+	if next != last && (isKnown || len(l.topics) < mostSavedTopics) {
+		l.topics[t.topic], l.hasChanged = next, true
+	}
+}
+
+func (l *lastSaved) forgetSession() {
+	for topic, last := range l.topics {
+		l.topics[topic], l.hasChanged = savedTopic{Payload: last.Payload, Retained: last.Retained}, true
 	}
 }
 
 // files returns what is due to be written. A file that is behind only lets a message be saved again.
 func (l *lastSaved) files(isLast bool) map[string][]byte {
-	if !l.hasChanged || !isLast && time.Since(l.listedAt) < pausePerTopic*time.Duration(len(l.payloads)) {
+	if !l.hasChanged || !isLast && time.Since(l.listedAt) < pausePerTopic*time.Duration(len(l.topics)) {
 		return nil
 	}
-	list, _ := json.Marshal(l.payloads)
+	list, _ := json.Marshal(l.topics)
 	l.hasChanged, l.listedAt = false, time.Now()
 	return map[string][]byte{savedFile: list}
 }

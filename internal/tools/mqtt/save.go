@@ -50,10 +50,10 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 		pause(ctx, retryPause*time.Duration(waiting)/batchBytes)
 	}
 	s := saving{poster: p, notes: batch{refused: b.refused, counts: b.counts}, batch: p.waiting.followedBy(b)}
-	if err := s.post(ctx, s.lines, nil); err != nil {
+	if err := s.postAll(ctx); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(s.deferred, func(a, b span) int { return a.from - b.from })
+	slices.SortFunc(s.deferred, compareSpans)
 	if s.cause != "" && p.waitsFor == "" {
 		p.log.Warn("some messages cannot be saved yet", "cause", s.cause)
 		s.notes.record(&message{topic: "not saved yet"}, bytes.TrimSpace(s.text(s.deferred[0])), errors.New(s.cause))
@@ -70,14 +70,43 @@ func (p *poster) save(ctx context.Context, b *batch) (saved []uint16, _ error) {
 	return saved, nil
 }
 
+// postAll sends doubtful lines apart, to be kept as rejected.
+func (s *saving) postAll(ctx context.Context) error {
+	var doubtful []span
+	for _, d := range s.deliveries {
+		if d.doubtful != 0 {
+			doubtful = append(doubtful, slices.DeleteFunc(s.entriesOf(d.span), func(entry span) bool { return d.doubtful != anyTime && d.doubtful != s.timeOf(entry) })...)
+		}
+	}
+	if len(doubtful) == 0 {
+		return s.post(ctx, writePath, s.lines, nil)
+	}
+	sure := slices.DeleteFunc(s.entries(), func(entry span) bool {
+		_, isDoubtful := slices.BinarySearchFunc(doubtful, entry, compareSpans)
+		return isDoubtful
+	})
+	if err := s.postEntries(ctx, writePath, sure); err != nil {
+		return err
+	}
+	return s.postEntries(ctx, repeatPath, doubtful)
+}
+
+func (s *saving) postEntries(ctx context.Context, path string, entries []span) error {
+	var text []byte
+	for i := 0; i < len(entries) && len(text) <= postBytes; i++ {
+		text = append(text, s.text(entries[i])...)
+	}
+	return s.post(ctx, path, text, entries)
+}
+
 // post sends the text of some entries, which are nil if they are all of the batch's.
-func (s *saving) post(ctx context.Context, text []byte, entries []span) (err error) {
+func (s *saving) post(ctx context.Context, path string, text []byte, entries []span) (err error) {
 	if len(text) == 0 {
 		return nil
 	}
 	r := &reply{status: http.StatusRequestEntityTooLarge, Message: fmt.Sprintf("the limit is %d MiB", postBytes>>20)}
 	if len(text) <= postBytes {
-		if r, err = s.request(ctx, http.MethodPost, writePath, text, false); err != nil {
+		if r, err = s.request(ctx, http.MethodPost, path, text, false); err != nil {
 			return err
 		}
 	}
@@ -91,7 +120,7 @@ func (s *saving) post(ctx context.Context, text []byte, entries []span) (err err
 	case r.status == http.StatusRequestEntityTooLarge && len(entries) == 1:
 		s.notes.refuse(&message{topic: "a line is too large to post"}, text, errors.New(r.Message))
 	case r.status == http.StatusRequestEntityTooLarge:
-		return s.postHalves(ctx, entries)
+		return s.postHalves(ctx, path, entries)
 	case r.hidesDeferred(), len(r.DeferredLines) < r.Deferred:
 		s.deferred, s.cause = append(s.deferred, entries...), r.Message
 	default:
@@ -102,14 +131,10 @@ func (s *saving) post(ctx context.Context, text []byte, entries []span) (err err
 }
 
 // postHalves sends the older entries first, since a node sorts only within a post.
-func (s *saving) postHalves(ctx context.Context, entries []span) error {
+func (s *saving) postHalves(ctx context.Context, path string, entries []span) error {
 	slices.SortStableFunc(entries, func(a, b span) int { return cmp.Compare(s.timeOf(a), s.timeOf(b)) })
 	for half := range slices.Chunk(entries, (len(entries)+1)/2) {
-		var text []byte
-		for i := 0; i < len(half) && len(text) <= postBytes; i++ {
-			text = append(text, s.text(half[i])...)
-		}
-		if err := s.post(ctx, text, half); err != nil {
+		if err := s.postEntries(ctx, path, half); err != nil {
 			return err
 		}
 	}

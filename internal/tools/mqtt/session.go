@@ -31,6 +31,8 @@ type session struct {
 	Topics, FormerTopics []string
 	// Filters has all that the broker may have for it. Settled has those that it surely has.
 	Filters, Settled []string
+	// AwaitsResend says that messages may have been left in flight at a broker of MQTT 3.1.1.
+	AwaitsResend bool
 
 	dir string
 	// lock is nil if nothing can be remembered.
@@ -151,6 +153,13 @@ func (s *session) settle(filters []string) {
 func (s *session) unsettle() {
 	if s.Settled != nil {
 		s.Settled = nil
+		s.store()
+	}
+}
+
+func (s *session) awaitResend(awaits bool) {
+	if s.AwaitsResend != awaits {
+		s.AwaitsResend = awaits
 		s.store()
 	}
 }

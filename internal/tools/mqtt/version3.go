@@ -7,6 +7,9 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/eclipse/paho.golang/paho"
 	paho3 "github.com/eclipse/paho.mqtt.golang"
@@ -18,22 +21,35 @@ import (
 type version3 struct {
 	client paho3.Client
 	c      *connection
+	// read counts the messages of QoS 1. hasEmptied says that the queue with which the connection began has ended.
+	read       atomic.Int64
+	hasEmptied atomic.Bool
+	watched    sync.Once
 }
 
 // forgetful is a store for Paho, which would keep each message until it has acknowledged that itself. No client outlives its connection.
-type forgetful struct{ paho3.Store }
+// It counts the messages as they are read, since Paho lets a reply overtake them on their way to the handler.
+type forgetful struct {
+	paho3.Store
+	read *atomic.Int64
+}
 
-func (forgetful) Put(string, packets.ControlPacket) {}
+func (f forgetful) Put(key string, packet packets.ControlPacket) {
+	if _, isMessage := packet.(*packets.PublishPacket); isMessage && strings.HasPrefix(key, "i.") {
+		f.read.Add(1)
+	}
+}
 
 func (*version3) version() string { return "3.1.1" }
 
 func (v *version3) greet(ctx context.Context, c *connection, config *Config) (hasSession bool, _ error) {
 	const level = 4
 	options := paho3.NewClientOptions().SetProtocolVersion(level).SetClientID(config.ClientID).SetCleanSession(c.presence != nil).
-		SetAutoReconnect(false).SetAutoAckDisabled(true).SetStore(forgetful{paho3.NewMemoryStore()}).
+		SetAutoReconnect(false).SetAutoAckDisabled(true).SetStore(forgetful{paho3.NewMemoryStore(), &v.read}).
 		SetCustomOpenConnectionFn(func(*url.URL, paho3.ClientOptions) (net.Conn, error) { return c.socket, nil }).
 		SetDefaultPublishHandler(func(_ paho3.Client, m paho3.Message) {
-			c.receive(&message{topic: m.Topic(), payload: m.Payload(), retained: m.Retained(), packetID: m.MessageID(), isResent: m.Duplicate()})
+			c.receive(&message{topic: m.Topic(), payload: m.Payload(), retained: m.Retained(), mayBeQueued: m.Qos() > 0 && !v.hasEmptied.Load(),
+				packetID: m.MessageID(), isResent: m.Duplicate()})
 		}).
 		SetConnectionLostHandler(func(_ paho3.Client, err error) { c.breakOff(err) })
 	options.Servers, options.KeepAlive = []*url.URL{config.Broker}, keepAliveSecs
@@ -50,6 +66,7 @@ func (v *version3) greet(ctx context.Context, c *connection, config *Config) (ha
 			<-c.socket.closed
 			c.end()
 		}()
+		v.hasEmptied.Store(!reply.SessionPresent())
 		return reply.SessionPresent(), nil
 	case packets.ErrRefusedIDRejected, packets.ErrRefusedBadUsernameOrPassword, packets.ErrRefusedNotAuthorised:
 		return false, refusal{fmt.Errorf("the broker refuses the connection: %w", reply.Error())}
@@ -57,8 +74,19 @@ func (v *version3) greet(ctx context.Context, c *connection, config *Config) (ha
 	return false, fmt.Errorf("%w; %w", reply.Error(), errNoSession)
 }
 
+// watchQueue looks briefly for the end of the queue, which is a silence while the broker answers and has nothing in flight.
+func (v *version3) watchQueue() {
+	for tries := 2; tries > 0 && !v.hasEmptied.Load(); tries-- {
+		acknowledged := v.c.acknowledged.Load()
+		v.hasEmptied.Store(v.c.answersAround(context.Background(), fillTime/2) && v.read.Load() == acknowledged)
+	}
+}
+
 func (v *version3) subscribe(filters []string) ([]byte, error) {
 	const failure = 0x80
+	if v.c.queue.hasSavedAny() {
+		v.watched.Do(v.watchQueue)
+	}
 	wanted := map[string]byte{}
 	for _, filter := range filters {
 		wanted[filter] = 1

@@ -1,0 +1,129 @@
+package mqtt
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/paho"
+)
+
+func newJSONIntake(config *Config) *intake {
+	topics, _ := parseTopics(config)
+	return &intake{topics: topics, format: &jsonFormat{config, topics}}
+}
+
+func TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost(t *testing.T) {
+	r := newRig(t, "json", "+/+/+")
+	r.config.Log = slog.New(slog.DiscardHandler)
+	for fate, want := range map[string]string{"unsent": "2 saved", "unknown": "2 saved, and a repeat", "read": "3 saved"} {
+		shared, p := newJSONIntake(&r.config), newPoster(&r.config)
+		deliver := func(q *queue, payload string, isResent bool) []uint16 {
+			q.add(&message{topic: "p/l/" + fate, payload: []byte(payload), packetID: 1, isResent: isResent})
+			q.add(&message{topic: "p/l/other", payload: []byte(payload), packetID: 2})
+			b, _ := q.take(t.Context())
+			saved, err := p.save(t.Context(), b)
+			if err != nil || len(saved) != 2 {
+				t.Fatalf("%v are saved: %v", saved, err)
+			}
+			return saved
+		}
+		broken := newQueue(shared)
+		broken.noteAcknowledged(deliver(broken, `{"parts": 1}`, false))
+		saved := deliver(broken, `{"parts": 2}`, false)
+		if fate == "unsent" {
+			broken.close(true)
+		}
+		if broken.noteAcknowledged(saved); fate == "read" {
+			broken.confirm(broken.takeUnconfirmed(), time.Now())
+		}
+		deliver(newQueue(shared), `{"parts": 2}`, true)
+		if got := r.rows("SELECT concat(count(*), ' saved', (SELECT ', and a ' || reason FROM rejected_readings WHERE device = '" + fate + "')) FROM readings WHERE device = '" + fate + "'"); got != want {
+			t.Errorf("with its acknowledgement %s: got %s", fate, got)
+		}
+	}
+	r.await("SELECT count(*)::text FROM readings WHERE device = 'other'", "9")
+}
+
+func TestAMessageThatIsResentUnderAnotherIDIsStoredOnce(t *testing.T) {
+	for broker, test := range map[string]struct {
+		again message
+		want  []novelty
+	}{
+		"RabbitMQ":   {message{packetID: 1, isResent: true}, []novelty{isTwin, isRepeat, isDoubtful, isNew}},
+		"Aedes":      {message{packetID: 900, mayBeQueued: true}, []novelty{isTwin, isDoubtful, isDoubtful, isNew}},
+		"Mosquitto":  {message{packetID: 103, isResent: true}, []novelty{isRepeat, isRepeat, isNew, isNew}},
+		"a live one": {message{packetID: 900}, []novelty{isNew}},
+	} {
+		// Of four equal messages, the broker has read the first's acknowledgement, and may have the second's. The third is only saved.
+		var r repeats
+		for id := uint16(101); id <= 104; id++ {
+			r.judge(&message{packetID: id})
+			r.noteSaved(id - 1)
+		}
+		r.acknowledge([]uint16{101, 102})
+		r.confirm([]uint16{101}, time.Now())
+		r.connection++
+		for i, want := range test.want {
+			if got := r.judge(&test.again); got != want {
+				t.Errorf("message %d from %s is judged %d, not %d", i, broker, got, want)
+			}
+			test.again.packetID++
+		}
+	}
+}
+
+func TestAMessageThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
+	q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+	q.expectTwins(true)
+	for i, payload := range []string{`{"parts": 1}`, `{"parts": 1}`, sample(1), sample(1), `{"parts": 1}`} {
+		q.add(&message{topic: "p/l/d", payload: []byte(payload), packetID: uint16(1 + i)})
+	}
+	b, _ := q.take(t.Context())
+	for i, d := range b.deliveries {
+		if (d.doubtful != 0) != (i%2 == 1) || (d.doubtful == b.timeOf(d.span)) != (i == 1) || d.from == d.to {
+			t.Errorf("message %d has %q, in doubt: %t", i, b.text(d.span), d.doubtful != 0)
+		}
+	}
+}
+
+func TestARetainedMessageThatOthersHaveFollowedBringsNoDeletedReadingBack(t *testing.T) {
+	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
+		client := r.mustStart()
+		if _, err := client.Publish(t.Context(), &paho.Publish{Topic: "p/l/kept", Payload: []byte(sample(0)), QoS: 1, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+		client.Send("p/l/kept", sample(1))
+		r.await(everything, "p/l/kept a 0 0", "p/l/kept a 1 1")
+		// A new filter brings the retained messages over MQTT 5 too.
+		for _, topic := range []string{"+/+/+", "#"} {
+			r.mustStop()
+			r.rows("DELETE FROM readings")
+			r.config.Topics = []string{topic}
+			r.mustStart().Send("p/l/last", sample(2))
+			r.await("SELECT device FROM readings WHERE device = 'last'", "last")
+			if got := r.rows(everything); got != "p/l/last a 2 2" {
+				t.Fatalf("with %s: got %q", topic, got)
+			}
+		}
+	})
+}
+
+func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
+	for name, m := range map[string]message{"queued": {mayBeQueued: true}, "resent": {isResent: true}, "of a new session": {}} {
+		q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+		q.add(&message{topic: "p/l/d", payload: []byte(sample(1)), packetID: 1})
+		q.noteAcknowledged([]uint16{1})
+		if q = newQueue(q.intake); !m.mayBeQueued && !m.isResent {
+			q.forgetSession()
+		}
+		// A subscription brings only one message of a topic.
+		for i := range 2 {
+			m.topic, m.payload, m.retained, m.packetID = "p/l/d", []byte(sample(-i)), true, uint16(2+i)
+			q.add(&m)
+			if b, _ := q.take(t.Context()); len(b.lines) == 0 || (b.deliveries[0].doubtful == anyTime) != (i == 0 && (m.mayBeQueued || m.isResent)) {
+				t.Errorf("message %d that is %s gives %q and %v", i, name, b.lines, b.deliveries)
+			}
+		}
+	}
+}
