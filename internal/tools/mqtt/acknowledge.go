@@ -21,9 +21,7 @@ func (c *connection) writeAcks(packetIDs ...uint16) {
 	for _, id := range packetIDs {
 		acks = append(acks, packets.PUBACK<<4, 2, byte(id>>8), byte(id))
 	}
-	c.socket.Lock()
-	defer c.socket.Unlock()
-	_, _ = c.socket.Write(acks)
+	c.write(acks)
 }
 
 // keepConfirming learns which acknowledgements the broker has read, so that a later message with no timestamp is not taken for one of those.

@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 )
 
@@ -84,11 +84,11 @@ func (s *socket) Close() error {
 }
 
 func (s *subscriber) dial(ctx context.Context) (net.Conn, error) {
-	switch s.Broker.Scheme {
-	case "mqtt", "tcp":
-		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(s.Broker.Hostname(), cmp.Or(s.Broker.Port(), "1883")))
-	case "mqtts", "ssl", "tls":
-		conn, err := s.BrokerTLS.dial(ctx, new(net.Dialer), net.JoinHostPort(s.Broker.Hostname(), cmp.Or(s.Broker.Port(), "8883")))
+	switch at := addressOf(s.Broker); {
+	case s.Broker.Scheme == "mqtt", s.Broker.Scheme == "tcp":
+		return new(net.Dialer).DialContext(ctx, "tcp", at.String())
+	case at.HasTLS:
+		conn, err := s.BrokerTLS.dial(ctx, new(net.Dialer), at.String())
 		if isUnverified(err) {
 			err = refusal{fmt.Errorf("%w; give --broker-ca", err)}
 		}
@@ -203,6 +203,20 @@ func (c *connection) leave() {
 	c.queue.close(false)
 }
 
+// withdraw ends the connection, and has the broker discard its will.
+func (c *connection) withdraw(cause error) {
+	c.lose(cause)
+	c.write([]byte{packets.DISCONNECT << 4, 0})
+	c.awaitEnd()
+}
+
+// write sends whole packets past Paho.
+func (c *connection) write(whole []byte) {
+	c.socket.Lock()
+	defer c.socket.Unlock()
+	_, _ = c.socket.Write(whole)
+}
+
 // disconnect closes a connection, and notes if it leaves no message in flight.
 func (s *subscriber) disconnect(c *connection, allSaved bool) {
 	isClean := allSaved && s.session.AwaitsResend && time.Now().After(c.backlog.resentBy) && c.answers(context.Background(), closeTimeout)
@@ -217,6 +231,10 @@ func (c *connection) close() {
 	if err := c.goodbye(); err != nil {
 		_ = c.socket.Close()
 	}
+	c.awaitEnd()
+}
+
+func (c *connection) awaitEnd() {
 	select {
 	case <-c.ended:
 	case <-time.After(closeTimeout):

@@ -141,7 +141,7 @@ func TestARetainedMessageThatWasNeverSavedIsNotPassedOver(t *testing.T) {
 	r.mustStart()
 	r.awaitRefused("not saved yet")
 	r.cluster.Eventually(func(context.Context) error {
-		kept := session{dir: filepath.Join(r.config.StateDir, digest(r.config.Broker.Host), digest(r.config.ClientID))}
+		kept := session{dir: filepath.Join(brokerDir(r.config.StateDir, r.config.Broker), digest(r.config.ClientID))}
 		if kept.read(sessionFile, &kept); kept.Settled == nil {
 			return errors.New("the subscription is not noted yet")
 		}

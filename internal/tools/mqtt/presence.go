@@ -1,6 +1,8 @@
 package mqtt
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -14,6 +16,11 @@ import (
 // The host goes offline once resignBytes wait, which leaves room for what is under way, and returns at returnBytes.
 const resignBytes, returnBytes = queueBytes / 2, batchBytes
 
+// answerTime is how long another host is given to say that it is online.
+const answerTime = 3 * time.Second
+
+var errHostTaken = errors.New("another host is online under the same --host-id, so edge nodes would not store their values when one stops; give each its own")
+
 // presence tells Sparkplug's edge nodes, over one connection, whether their primary host takes messages. Any goroutine may use it.
 type presence struct {
 	c     *connection
@@ -23,6 +30,8 @@ type presence struct {
 	since int64
 	// isDenied says that a message has called the host offline, as the late will of an earlier connection does.
 	isDenied, hasResigned atomic.Bool
+	// isTaken says that another host has called itself online under the same id, and seemsTaken that the broker retains such a message.
+	isTaken, seemsTaken atomic.Bool
 
 	// mu keeps the STATE messages in order. isOnline is what the last has said.
 	mu       sync.Mutex
@@ -38,9 +47,41 @@ func (p *presence) state(online bool) []byte {
 }
 
 func (p *presence) hear(m *message) {
-	if m.topic == p.topic && !m.retained {
-		p.isDenied.Store(!gjson.GetBytes(m.payload, "online").Bool())
+	if m.topic != p.topic {
+		return
 	}
+	online, since := gjson.GetBytes(m.payload, "online").Bool(), gjson.GetBytes(m.payload, "timestamp").Int()
+	if !m.retained {
+		p.isDenied.Store(!online)
+	}
+	switch {
+	case !online || since == p.since:
+	case m.retained:
+		p.seemsTaken.Store(true)
+	case !p.isTaken.Swap(true):
+		p.log.Error(errHostTaken.Error(), "topic", p.topic)
+	}
+}
+
+// claim fails if another host is online under the same id. That one would answer this one's will, so that no edge node stored its values.
+//
+// The broker may retain the word of a host that has died. But a live one must contradict a message that calls it offline,
+// and edge nodes ignore that if its timestamp is old.
+func (p *presence) claim() error {
+	if _, err := p.c.subscribe([]string{p.topic}); err != nil {
+		return err
+	}
+	if p.c.answersAround(context.Background(), tick); p.seemsTaken.Load() {
+		p.c.publish(&paho.Publish{Topic: p.topic, Payload: new(presence).state(false), QoS: 1})
+		for left := answerTime; left > 0 && !p.isTaken.Load(); left -= tick {
+			time.Sleep(tick)
+		}
+	}
+	if !p.isTaken.Load() {
+		return p.c.unsubscribe([]string{p.topic})
+	}
+	p.c.withdraw(refusal{errHostTaken})
+	return errHostTaken
 }
 
 func (p *presence) update() {

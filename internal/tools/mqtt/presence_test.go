@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/eclipse/paho.golang/paho"
 )
 
 func TestTheHostResignsBeforeItsQueueIsFull(t *testing.T) {
@@ -78,4 +80,25 @@ func TestALostConnectionMakesSensorsStaleAndIsRecorded(t *testing.T) {
 	r.await(statuses, "192", "STALE", "192")
 	r.await("SELECT value::text FROM readings ORDER BY ts", "1", "2", "3")
 	r.awaitRefused("connection to the broker was lost", "a gap: 4 messages")
+}
+
+func TestAHostIDThatALiveHostHasIsRefused(t *testing.T) {
+	inEachVersion(t, "sparkplug", "spBv1.0/a/#", func(t *testing.T, r *rig) {
+		const topic = "spBv1.0/STATE/scada"
+		edge := r.broker.Connect(nil, topic)
+		if _, err := edge.Publish(t.Context(), &paho.Publish{Topic: topic, Payload: []byte(`{"online":true,"timestamp":1}`), QoS: 1, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+		r.mustStart()
+		r.config.Topics = []string{"spBv1.0/b/#"}
+		if err := r.start(); !strings.Contains(fmt.Sprint(err), "--host-id") {
+			t.Fatalf("got %v", err)
+		}
+		edge.Send(topic, "last")
+		for got := ""; got != "last"; got = string((<-edge.Received).Payload) {
+			if strings.Contains(got, "false") && !strings.HasSuffix(got, ":0}") {
+				t.Errorf("the first host's edge nodes heard %s", got)
+			}
+		}
+	})
 }

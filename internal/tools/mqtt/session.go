@@ -49,7 +49,7 @@ func digest(parts ...any) string {
 
 // openSession finds the session that a run goes on with, or makes one.
 func openSession(config *Config, t *topics, cluster string) (*session, error) {
-	parent, flags := filepath.Join(config.StateDir, digest(config.Broker.Host)), "shoal-"+digest(config.Format, config.Topics, config.Table, config.Names, config.HostID)
+	flags := "shoal-" + digest(config.Format, config.Topics, config.Table, config.Names, config.HostID)
 	wanted := session{ClientID: config.ClientID, Cluster: cluster, Filters: t.wanted}
 	if config.Format == "sparkplug" {
 		wanted.HostID = config.HostID
@@ -58,6 +58,7 @@ func openSession(config *Config, t *topics, cluster string) (*session, error) {
 		wanted.ClientID = cmp.Or(wanted.ClientID, flags)
 		return &wanted, nil
 	}
+	parent := brokerDir(config.StateDir, config.Broker)
 	if wanted.ClientID == "" {
 		// Subscribers that start together choose in turn, so that only one takes a stopped one's session.
 		all := session{dir: parent}
@@ -176,9 +177,14 @@ func (s *session) read(name string, into any) bool {
 
 func (s *session) store() {
 	if s.lock != nil {
-		contents, _ := json.Marshal(s)
-		s.warn(s.file(sessionFile).Write(contents))
+		s.warn(s.keep(sessionFile, s))
 	}
+}
+
+// keep writes a file, and waits for the disk.
+func (s *session) keep(name string, value any) error {
+	contents, _ := json.Marshal(value)
+	return s.file(name).Write(contents)
 }
 
 // write replaces some files. They change with every post, so it does not wait for the disk.

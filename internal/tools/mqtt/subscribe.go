@@ -12,6 +12,11 @@ func (s *subscriber) subscribe(c *connection) error {
 	filters := s.topics.subscribed
 	if c.presence != nil {
 		filters = disjoint(append(slices.Clone(filters), c.presence.topic))
+		if !s.hasWorked.Load() {
+			if err := c.presence.claim(); err != nil {
+				return err
+			}
+		}
 	}
 	switch granted, err := c.changeFilters(filters); {
 	case err != nil:
