@@ -15,4 +15,4 @@ It is known to come from the subscription only if the broker's queue was seen to
 
 **Test.** `TestARetainedMessageThatOthersHaveFollowedBringsNoDeletedReadingBack`, `TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt`, and runs against Mosquitto, NATS, RabbitMQ and Aedes with `late_readings = 'store'`.
 
-**Cost.** Over 3.1.1 a session that goes on subscribes up to a second later. Under load, such a message leaves one row in `rejected_readings`. A broker that has lost the session can still bring it back, since it may then be new.
+**Cost.** Over 3.1.1 a session that goes on subscribes up to a second later. Under load, or after the broker has lost the session, such a message leaves its readings in `rejected_readings`, once.

@@ -98,6 +98,9 @@ func (q *queue) add(m *message) bool {
 		}
 		b.deliveries = append(b.deliveries, d)
 		q.repeats.noteDecoded(m.packetID, decoded)
+	} else if mayBeSaved {
+		// One of QoS 0 that is older than its topic's newest was never promised to a session that was away.
+		b.lines = b.lines[:from]
 	} else if q.host == nil {
 		b.unkept = append(b.unkept, decoded)
 	}
@@ -117,7 +120,7 @@ func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
 	decoded.time = b.timeOf(span{from, len(b.lines)})
 	decoded.isTimed, mayBeSaved = decoded.time != m.arrived, m.retained && q.saved.mayBeReplay(decoded)
 	// One that is resent may have been deferred while later ones were saved.
-	if mayBeSaved && !m.mayBeQueued && !m.isResent {
+	if mayBeSaved && !m.mayBeQueued && !m.isResent && !q.saved.topics[decoded.topic].HasGap {
 		*b = before
 	}
 	return decoded, mayBeSaved

@@ -121,7 +121,7 @@ func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
 		for i := range 2 {
 			m.topic, m.payload, m.retained, m.packetID = "p/l/d", []byte(sample(-i)), true, uint16(2+i)
 			q.add(&m)
-			if b, _ := q.take(t.Context()); len(b.lines) == 0 || (b.deliveries[0].doubtful == anyTime) != (i == 0 && (m.mayBeQueued || m.isResent)) {
+			if b, _ := q.take(t.Context()); len(b.lines) == 0 || (b.deliveries[0].doubtful == anyTime) != (i == 0) {
 				t.Errorf("message %d that is %s gives %q and %v", i, name, b.lines, b.deliveries)
 			}
 		}

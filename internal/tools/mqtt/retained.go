@@ -40,8 +40,9 @@ type lastSaved struct {
 type savedTopic struct {
 	Payload  uint64
 	Retained uint64 `json:",omitzero"`
-	// Newest is the newest time that the broker's present session has brought, or 0.
+	// Newest is the newest time of its messages, or 0. HasGap says that the broker has lost a session since one was last marked.
 	Newest int64
+	HasGap bool `json:",omitzero"`
 	// passed is what Newest was when the connection began. marked is the hash of its first message that was marked as retained.
 	passed int64
 	marked uint64
@@ -59,7 +60,7 @@ func (l *lastSaved) connect() {
 	}
 }
 
-// mayBeReplay takes a message that is marked as retained. If it returns true and a subscription has brought the message, the session has had it:
+// mayBeReplay takes a message that is marked as retained. If it returns true and a subscription has brought the message, a session with no gap has had it:
 // that got the topic's retained message before its others, and then each that was published. The times guard against a broker that has dropped some.
 func (l *lastSaved) mayBeReplay(t trace) bool {
 	last, isKnown := l.topics[t.topic]
@@ -76,7 +77,7 @@ func (l *lastSaved) note(t trace) {
 	last, isKnown := l.topics[t.topic]
 	next := last
 	if next.Payload, next.Newest = t.payload, max(last.Newest, t.time); t.isRetained {
-		next.Retained = t.payload
+		next.Retained, next.HasGap = t.payload, false
 	}
 	if next != last && (isKnown || len(l.topics) < mostSavedTopics) {
 		l.topics[t.topic], l.hasChanged = next, true
@@ -85,7 +86,8 @@ func (l *lastSaved) note(t trace) {
 
 func (l *lastSaved) forgetSession() {
 	for topic, last := range l.topics {
-		l.topics[topic], l.hasChanged = savedTopic{Payload: last.Payload, Retained: last.Retained}, true
+		last.HasGap = true
+		l.topics[topic], l.hasChanged = last, true
 	}
 }
 
