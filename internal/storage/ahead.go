@@ -121,7 +121,7 @@ func (s *Store) undoAhead() error {
 			record, err := records.ValueAndErr()
 			batch, in := s.db.NewBatch(), wire.NewReader(record)
 			for err == nil && in.Len() > 0 {
-				_, err = storeChain(batch, in.Bytes(), in.Bytes(), 0)
+				_, err = storeChain(batch, in.Bytes(), in.Bytes(), 0, nil)
 			}
 			if err = errors.Join(err, in.Err()); err != nil {
 				return errors.Join(err, batch.Close())

@@ -45,7 +45,7 @@ func BenchmarkMonths(b *testing.B) {
 	}
 	measure("save", func(b *testing.B) { check(b, save(r.Range)) })
 	measure("census", func(*testing.B) { r.do((&command.Sealing{Kind: command.Replace, Span: r.span}).Encode(nil)) })
-	measure("plan", func(*testing.B) { must(r.NextMerges(0, func(catalog.TableID) time.Duration { return 0 })) })
+	measure("plan", func(*testing.B) { must(r.NextMerges(nil, 0, func(catalog.TableID) time.Duration { return 0 })) })
 	measure("snapshot", func(b *testing.B) {
 		bytes, export := 0, r.Export()
 		defer export.Close()

@@ -166,6 +166,9 @@ func (c *changer) Put(id keyspace.RowID, chain *rows.Chain, changed topology.Sta
 	if c.err != nil || !c.r.noteTable(id.Table) || !a.seek([]byte(id.Device)) {
 		return keyspace.RowID{}, false
 	}
+	if chain.HasDeletion() && id.Table != keyspace.RequestTable {
+		c.r.noteFreedBytes(c.diskKey(id, a.group.Shelf), 0)
+	}
 	chain.Prune(c.r.horizon)
 	if !rowtxn.HasPacks(c.r.tables, id.Table) || !rowtxn.HoldsPack(chain) {
 		if past, spilled := chain.Spill(); spilled && c.r.noteTable(keyspace.SpillTable) {

@@ -36,7 +36,9 @@ func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s corr
 
 func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
 	a.storeCorrections(s, stamp)
-	a.group.CorrectedAt.Store(a.r.store.nextChange())
+	change := a.r.store.nextChange()
+	a.group.CorrectedAt.Store(change)
+	a.r.correctedAt.Store(change)
 }
 
 // storeCorrections leaves readers what they have decoded.

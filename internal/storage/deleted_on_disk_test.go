@@ -63,7 +63,7 @@ func TestALeaderPurgesWhatItsPredecessorKeptUnderAJoinedTombstone(t *testing.T) 
 	for range 3 {
 		w.tend(next)
 	}
-	if count, steps := countInSegments(t, next), must(next.NextMerges(w.stamp, noRetention)); count != 79 || len(steps) > 0 {
+	if count, steps := countInSegments(t, next), must(next.NextMerges(nil, w.stamp, noRetention)); count != 79 || len(steps) > 0 {
 		t.Errorf("the segments have %d readings, of which 79 are not deleted, and %d merges are due", count, len(steps))
 	}
 }
@@ -77,7 +77,7 @@ func TestSteadyDeletionsOfTheOldestReadingsDoNotPutOffTheirPurge(t *testing.T) {
 		r.Forget(w.stamp - command.DeletionMemory)
 		if w.remove(i, i, 2000); i%20 == 0 {
 			unused := w.stamp - command.DeletionMemory*3/2
-			for _, m := range must(r.NextMerges(unused, noRetention)) {
+			for _, m := range must(r.NextMerges(nil, unused, noRetention)) {
 				w.proposeSealing(must(r.WriteMerged(t.Context(), m, unused, w.output())))
 			}
 		}
@@ -93,7 +93,7 @@ func TestALargeSegmentWaitsTenMinutesAtMostToLoseDeletedReadings(t *testing.T) {
 	r.sealed.Entries[0].Bytes = maxSegmentBytes
 	w.remove(5, 5, 1)
 	for waited, want := range map[topology.Stamp]int{60_000: 0, 600_000: 1} {
-		if steps := must(r.NextMerges(w.stamp+waited, noRetention)); len(steps) != want {
+		if steps := must(r.NextMerges(nil, w.stamp+waited, noRetention)); len(steps) != want {
 			t.Errorf("after %d ticks, %d merges are due", waited, len(steps))
 		}
 	}

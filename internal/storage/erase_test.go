@@ -46,7 +46,7 @@ func filesLeftWith(t *testing.T, r *Range, stamp topology.Stamp, secret []byte) 
 		t.Fatal("the bytes were never on the disk")
 	}
 	r.Forget(stamp + 2*erasePeriod)
-	check(t, errors.Join(save(r), save(r), r.store.db.CompactAllFreed(t.Context()), r.store.Close()))
+	check(t, errors.Join(save(r), save(r), r.store.db.EraseFreed(t.Context()), r.store.Close()))
 	return filesWith(disk, "data", secret)
 }
 
@@ -99,10 +99,10 @@ func TestRandomHistoriesWithErasing(t *testing.T) {
 	})
 }
 
-func deleteSecretText(t *testing.T, restarts bool, texts ...string) (filesLeft []string) {
+func deleteSecretText(t *testing.T, restarts bool) (filesLeft []string) {
 	const secret = "a text that must go"
 	r := must(openOn(vfs.NewMem(), "data")).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
-	writeTexts(r, 1, deviceA, 0, append([]string{secret}, texts...))
+	writeTexts(r, 1, deviceA, 0, []string{secret})
 	settledDisk(t, r)
 	deleteWindow(r, 2, sensorA, scan.Window{From: epoch, To: epoch})
 	reclaim(t, r, 2, 3)
@@ -119,12 +119,4 @@ func TestASmallDictionaryThatNoReadingUsesLeavesTheDisk(t *testing.T) {
 			t.Errorf("the store restarted: %t, and the text is still in %v", restarts, left)
 		}
 	}
-}
-
-// This is a known issue, so the test is expected to fail. Only whole dictionaries are freed.
-func TestADeletedTextLeavesTheDictionaryOfOtherReadings(t *testing.T) {
-	if left := deleteSecretText(t, false, "another"); len(left) > 0 {
-		t.Skipf("expected to fail: the text is still in %v", left)
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

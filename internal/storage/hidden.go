@@ -50,17 +50,22 @@ func (r *Range) setHiddenUntil(g *group.Group, key, row []byte, expires topology
 
 // freeHidden deletes a hidden row that had some bytes.
 func (r *Range) freeHidden(g *group.Group, key []byte, bytes int) {
+	r.noteFreedBytes(key, len(key)+bytes)
+	r.setHidden(g, key, nil)
+}
+
+// noteFreedBytes has what a row held before taken off the disk, after the next save.
+func (r *Range) noteFreedBytes(key []byte, bytes int) {
 	if r.freedBytes == nil {
 		r.freedBytes = map[string]int64{}
 	}
 	prefix := string(key[:keyspace.RowPrefixLength])
 	before := r.freedBytes[prefix]
-	r.freedBytes[prefix] += int64(len(key) + bytes)
+	r.freedBytes[prefix] += int64(bytes)
 	// Only a save frees the disk.
 	if needsSave := r.store.options.NeedsSave; needsSave != nil && before < disk.LeastFreedBytes && r.freedBytes[prefix] >= disk.LeastFreedBytes {
 		needsSave(r.id)
 	}
-	r.setHidden(g, key, nil)
 }
 
 // sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
@@ -101,4 +106,15 @@ func (r *Range) getHiddenAt(key []byte, stamp topology.Stamp) (row []byte, err e
 	var chain rows.Chain
 	err = errors.Join(err, chain.Decode(encoded))
 	return chain.At(stamp), err
+}
+
+// eachHidden visits the hidden rows whose keys have a prefix.
+func (v *View) eachHidden(prefix []byte, visit func(key, row []byte) error) error {
+	return v.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
+		var chain rows.Chain
+		if err := chain.Decode(encoded); err != nil || chain.Empty() {
+			return true, err
+		}
+		return true, visit(key, chain.At(noStamp))
+	})
 }

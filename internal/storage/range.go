@@ -52,10 +52,14 @@ type Range struct {
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 
+	// correctedAt is the highest CorrectedAt that any of the range's groups has had. A group that replaces another starts again.
+	correctedAt atomic.Uint64
 	// merged is the last that called for no merge.
 	merged atomic.Pointer[mergeBasis]
 	// reclaimed belongs to the caller of Reclaim.
 	reclaimed map[*group.Group]searchMark
+	// redacted belongs to the caller of Redact.
+	redacted textSearch
 	// barredOld belongs to the caller of BarOldDeletions, and says that none is left.
 	barredOld bool
 
@@ -196,6 +200,8 @@ func (r *Range) applyKind(stamp topology.Stamp, kind command.Kind, encoded []byt
 		return r.appender.applyDeletion(stamp, encoded)
 	case command.Reclaim:
 		return r.appender.applyReclamation(stamp, encoded)
+	case command.Withdraw, command.Redact:
+		return r.appender.applyRedaction(stamp, encoded)
 	case command.Cut, command.Seal, command.Replace, command.Uncut, command.Flatten, command.Archive, command.GiveUp:
 		return r.appender.applySealing(stamp, encoded)
 	case command.Adopt:

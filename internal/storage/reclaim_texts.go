@@ -7,8 +7,6 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/group"
-	"shoal/internal/storage/keyspace"
-	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 )
 
@@ -43,17 +41,18 @@ func (b *batch) unusedDictionaries(table catalog.TableID, name string, device in
 
 // listDictionaries returns a sensor's, newest first and without their texts.
 func (b *batch) listDictionaries(prefix []byte) (all []group.Dictionary, err error) {
-	err = b.view.scanChains(prefix, keyspace.PrefixEnd(prefix), func(key, encoded []byte) (bool, error) {
-		var chain rows.Chain
-		if err := chain.Decode(encoded); err != nil || chain.Empty() {
-			return true, err
-		}
-		var d group.Dictionary
-		err := d.Decode(key, chain.At(noStamp))
-		all = append(all, group.Dictionary{First: d.First, LastUse: d.LastUse})
-		return true, err
-	})
+	err = b.eachDictionary(prefix, func(d *group.Dictionary) { all = append(all, group.Dictionary{First: d.First, LastUse: d.LastUse}) })
 	return all, err
+}
+
+// eachDictionary visits a sensor's, newest first.
+func (b *batch) eachDictionary(prefix []byte, visit func(*group.Dictionary)) error {
+	var d group.Dictionary
+	return b.view.eachHidden(prefix, func(key, row []byte) error {
+		err := d.Decode(key, row)
+		visit(&d)
+		return err
+	})
 }
 
 // likelyUnused returns, oldest first, those of a sensor's full dictionaries whose own stretch of time is deleted.

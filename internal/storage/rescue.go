@@ -48,7 +48,7 @@ func rescueRows(c *disk.Rescuer, record *savedRange) error {
 	}
 	err := c.CopyRows(record.Span, prefixes, func(key, chain []byte) error {
 		// The markers are made anew, so damage among them costs nothing.
-		_, err := storeChain(c.Batch, key, chain, 0)
+		_, err := storeChain(c.Batch, key, chain, 0, nil)
 		return err
 	})
 	if err != nil || c.Records[string(keyspace.RangeKey(keyspace.KindAhead, record.ID))] == nil {

@@ -59,10 +59,7 @@ func (r *Range) seal(j *writer.Job) *rows.Layer {
 		var pacer cpu.Pacer
 		return layer.Each(func(key string, chain []byte) error {
 			pacer.Add(len(chain))
-			pruned, err := storeChain(batch, []byte(key), chain, horizon)
-			if err == nil && pruned.Empty() {
-				freed.add([]byte(key), len(chain))
-			}
+			_, err := storeChain(batch, []byte(key), chain, horizon, freed)
 			return err
 		})
 	})
@@ -89,12 +86,12 @@ func (r *Range) capture(j *writer.Job, state []byte) {
 
 // storeChain adds a pruned chain to a batch. A chain that will need pruning or resolving
 // later gets a marker, so that it is found without a scan of all rows.
-func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp) (*rows.Chain, error) {
+func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp, freed freedRows) (*rows.Chain, error) {
 	var chain rows.Chain
 	if err := chain.Decode(encoded); err != nil {
 		return nil, err
 	}
-	chain.Prune(horizon)
+	freed.prune(key, &chain, len(encoded), horizon)
 	writeChain(batch, key, &chain)
 	if !chain.Settled() {
 		disk.Set(batch, keyspace.WithKind(keyspace.KindUnsettled, key), nil)
@@ -142,10 +139,8 @@ func (s *Store) pruneRows(shelves []keyspace.Shelf, span keys.Span, horizon topo
 		pacer.Add(len(encoded))
 		var chain rows.Chain
 		err := chain.Decode(encoded)
-		if err == nil && chain.Prune(horizon) {
-			if writeChain(batch, key, &chain); chain.Empty() {
-				freed.add(key, len(encoded))
-			}
+		if err == nil && freed.prune(key, &chain, len(encoded), horizon) {
+			writeChain(batch, key, &chain)
 		}
 		if err == nil && chain.Settled() {
 			disk.Remove(batch, keyspace.WithKind(keyspace.KindUnsettled, key))
@@ -242,11 +237,19 @@ func readList[T ~uint32 | ~uint64](in *wire.Reader) []T {
 // freedRows holds the bytes of deleted rows, by the prefix of their keys.
 type freedRows map[string]int64
 
-// add leaves out the store's own tables, whose rows are small, and come and go all the time. Staged writes are large.
-func (f freedRows) add(key []byte, bytes int) {
-	if table := keyspace.TableOfRow(key); table < keyspace.LayerBit || table == keyspace.StagedTable {
+// prune is Chain.Prune for a row of some bytes, and notes what is deleted. f may be nil.
+func (f freedRows) prune(key []byte, chain *rows.Chain, bytes int, horizon topology.Stamp) bool {
+	deleted := chain.HasDeletion()
+	pruned := chain.Prune(horizon)
+	switch table := keyspace.TableOfRow(key); {
+	case f == nil || table == keyspace.RequestTable:
+	case chain.Empty() && (table < keyspace.LayerBit || table == keyspace.StagedTable):
 		f[string(key[:keyspace.RowPrefixLength])] += int64(len(key) + bytes)
+	case chain.Empty() || deleted && pruned:
+		// These come and go all the time, and free little. They need only be erased.
+		f[string(key[:keyspace.RowPrefixLength])] += 0
 	}
+	return pruned
 }
 
 // offerRows is for deletions that have been committed.

@@ -18,7 +18,8 @@ const (
 // scrub reads all of the store's data again and again until the store closes, so that damage
 // to old data is found while peers still have good copies.
 func (s *Store) scrub() {
-	var from []byte
+	from := s.db.ScrubStart()
+	partial := from != nil
 	var checkpointsDue time.Time
 	for pause := scrubInterval; s.Err() == nil; {
 		select {
@@ -34,9 +35,10 @@ func (s *Store) scrub() {
 			s.options.Logger.Warn("cannot scrub stored data", "error", err)
 		}
 		from, pause = next, scrubInterval
-		if next == nil {
+		if next == nil && !partial {
 			pause = scrubRest
 		}
+		partial = partial && next != nil
 	}
 }
 

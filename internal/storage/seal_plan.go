@@ -73,16 +73,14 @@ func (r *Range) NextToMigrate(most int64) (span keys.Span, bytes int64) {
 }
 
 // NextMerges returns the step that each table's segments call for, if any. Readings that were deleted at or below a stamp may go.
-func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID) time.Duration) (steps []sealed.Merge, _ error) {
+// A step that frees none waits unless it fits in room, which may be nil.
+func (r *Range) NextMerges(room func() int64, purged topology.Stamp, retention func(catalog.TableID) time.Duration) (steps []sealed.Merge, _ error) {
 	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
 		return nil, err
 	}
 	defer v.Close()
-	basis, waiting := mergeBasis{sealed: v.contents.sealed, expired: r.store.expired.Load()}, false
-	for _, e := range v.contents.groups {
-		basis.correctedAt = max(basis.correctedAt, e.CorrectedAt.Load())
-	}
+	basis, waiting := mergeBasis{sealed: v.contents.sealed, expired: r.store.expired.Load(), correctedAt: r.correctedAt.Load()}, false
 	if last := r.merged.Load(); last != nil && *last == basis {
 		return nil, nil
 	}
@@ -106,6 +104,9 @@ func (r *Range) NextMerges(purged topology.Stamp, retention func(catalog.TableID
 			holds := mayHold(e, deletions)
 			waiting = waiting || holds
 			return rested && holds
+		}, Fits: func(bytes int64) bool {
+			waiting = true
+			return room == nil || bytes <= room()
 		}}
 		if next := policy.Next(live); len(next.Inputs) > 0 {
 			steps = append(steps, next)

@@ -166,7 +166,7 @@ func (w *world) tend(r *Range) {
 	seal, _, err := r.WriteUnsealed(w.t.Context(), terms, w.stamp, output)
 	check(w.t, err)
 	w.proposeSealing(seal)
-	for _, m := range must(r.NextMerges(w.stamp, func(catalog.TableID) time.Duration { return 0 })) {
+	for _, m := range must(r.NextMerges(nil, w.stamp, func(catalog.TableID) time.Duration { return 0 })) {
 		w.proposeSealing(must(r.WriteMerged(w.t.Context(), m, w.stamp, output)))
 	}
 }

@@ -209,7 +209,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 }
 
 func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
-	chain, err := storeChain(batch, key, encoded, m.header.oldest)
+	chain, err := storeChain(batch, key, encoded, m.header.oldest, nil)
 	if err == nil && chain.Locked {
 		m.intents.Add(chain.Request.ID, keyspace.ParseRowKey(key))
 	}

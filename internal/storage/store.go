@@ -24,6 +24,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,7 +73,7 @@ type Options struct {
 	NeedsSave func(topology.RangeID)
 	// Segments has the files that ranges name.
 	Segments segment.Source
-	// ErasePeriod, unless it is 0, is how often ranges erase deleted values, in place of the usual. It is for tests.
+	// ErasePeriod, unless it is 0, is how often deleted values are erased, in place of the usual. It is for tests.
 	ErasePeriod topology.Stamp
 	// Unmigrated makes new ranges as releases up to 0.3.0 did, with their history in Pebble. It is for tests.
 	Unmigrated bool
@@ -152,7 +153,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (o Options) disk() disk.Options {
-	return disk.Options{FS: o.FS, Dir: o.Dir, Logger: o.Logger, CPU: o.CPU, Memory: o.Memory, Failed: o.Failed, Volatile: o.Volatile}
+	return disk.Options{FS: o.FS, Dir: o.Dir, Logger: o.Logger, CPU: o.CPU, Memory: o.Memory, Failed: o.Failed, Volatile: o.Volatile, ErasePeriod: time.Duration(o.ErasePeriod) * time.Millisecond}
 }
 
 func (s *Store) openDisk() (err error) {

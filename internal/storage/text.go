@@ -51,7 +51,7 @@ func (a *appender) encodeTexts(sensor group.Sensor, times []int64, values []floa
 		if d = kept.Own(d); d.Full() {
 			d.LastUse = max(sensor.Column.Newest(sensor.Slot), slices.Max(times[:i+1]))
 			a.saveDictionary(d)
-			*d = group.Dictionary{First: d.First + int64(len(d.Texts)), LastUse: math.MaxInt64}
+			*d = d.Next()
 		}
 		values[i], d.Texts, changed = float64(d.First+int64(len(d.Texts))), append(d.Texts, string(text)), true
 	}
@@ -84,17 +84,21 @@ func (a *appender) appendKnownText(open *group.OpenColumn, slot series.Slot, tim
 }
 
 // loadDictionary returns the newest of the current run's sensor.
-func (a *appender) loadDictionary(sensor group.Sensor) (d *group.Dictionary, err error) {
-	d = &group.Dictionary{LastUse: math.MaxInt64}
-	if sensor.Column.Has(sensor.Slot, math.MinInt64) {
-		prefix := a.runPrefix(a.runTable())
-		scanErr := a.r.scanHidden(prefix, keyspace.PrefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
-			err = d.Decode(key, chain.At(noStamp))
-			return false
-		})
-		err = errors.Join(err, scanErr)
+func (a *appender) loadDictionary(sensor group.Sensor) (*group.Dictionary, error) {
+	if !sensor.Column.Has(sensor.Slot, math.MinInt64) {
+		return &group.Dictionary{LastUse: math.MaxInt64}, nil
 	}
-	return d, err
+	return a.r.findDictionary(a.runPrefix(a.runTable()), math.MaxInt64)
+}
+
+// findDictionary gives the applier the last of a sensor's that starts at or below a code, or an empty one.
+func (r *Range) findDictionary(prefix []byte, code int64) (d *group.Dictionary, err error) {
+	d = &group.Dictionary{LastUse: math.MaxInt64}
+	scanErr := r.scanHidden(group.DictionaryKey(prefix, code), keyspace.PrefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
+		err = d.Decode(key, chain.At(noStamp))
+		return false
+	})
+	return d, errors.Join(err, scanErr)
 }
 
 // dictionaryExpired reports whether only readings before a time use a dictionary's row.
@@ -159,7 +163,12 @@ func (b *batch) Texts(table catalog.TableID, sensor int, device int32, codes []f
 		}
 		// A state is mostly the same as the last.
 		run := dst[len(dst):][:simd.RunLength(codes)]
-		run[0] = d.Texts[code-d.First]
+		if run[0] = d.Texts[code-d.First]; run[0] == "" {
+			// A later view may have loaded the dictionary after a Redact.
+			if err := v.checkUnexpired(table); err != nil {
+				return nil, err
+			}
+		}
 		for filled := 1; filled < len(run); {
 			filled += copy(run[filled:], run[:filled])
 		}

@@ -152,6 +152,13 @@ func (h *textHistory) step() {
 	case roll < 88:
 		h.r.Forget(h.stamp - 1)
 		reclaim(h.T, h.r, h.stamp-1, h.stamp)
+		check(h, h.r.Redact(h.Context(), h.stamp-1, func(encoded []byte) error {
+			// A write may use a text again just before either command.
+			h.stamp++
+			h.write(id, padding)
+			h.mustSaveAll(encoded)
+			return nil
+		}))
 		check(h, purgeAsBefore(h.r, h.stamp-1))
 	case roll < 92:
 		left, right := splitAt(h.r, keys.Device("p", "l", "1"))

@@ -33,8 +33,6 @@ type arrivalWatch struct {
 	progressAt       time.Duration
 	givenUp          int
 	givenUpAt        time.Duration
-	// forDead is the last learner that was seen to replace a dead voter.
-	forDead topology.ReplicaID
 }
 
 // progressCall asks a node how much it has received of any range, since it loads them in turn.
@@ -90,13 +88,11 @@ func (b *Balancer) watchArrivalLocked(ctx context.Context, now time.Duration, r 
 	patience := stallAfter << min(w.givenUp, maxDoublings)
 	var replaced replica.MemberStatus
 	if i := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.Role == topology.Voter && m.Leaving }); i >= 0 {
-		if replaced = status.Members[i]; b.viewLocked().IsDead(replaced.Node) {
-			w.forDead = learner.ID
-		}
+		replaced = status.Members[i]
 	}
 	switch {
 	case !w.job.free(now):
-	case w.forDead == learner.ID && replaced.Ready && b.viewLocked().UndoesSpread(status.Range, replaced.Node, learner.Node):
+	case replaced.Ready && b.viewLocked().UndoesSpread(status.Range, replaced.Node, learner.Node):
 		b.runLocked(ctx, r, &w.job, retryAfter, func() error {
 			return b.dropLearner(ctx, status.Range, learner.Node, fmt.Sprintf("node %d has returned, and its zone needs the voter", replaced.Node))
 		})

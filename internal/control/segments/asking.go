@@ -92,6 +92,12 @@ func (s *Service) Relieved(ctx context.Context, node topology.NodeID) (bool, err
 		return true, nil
 	}
 	count, _ := s.askCensus(ctx, false) // The drain asks again.
+	if count.Lost > 0 {
+		files, _ := s.List(ctx, true) // Likewise.
+		if i := slices.IndexFunc(files, func(f backend.SegmentStatus) bool { return len(f.Holders) == 0 && slices.Contains(f.Damaged, node) }); i >= 0 {
+			return false, fmt.Errorf("node %d cannot hand over segment %s, since every copy is damaged; put back a sound one, or give it up with shoal recover", node, files[i].ID)
+		}
+	}
 	return false, count.checkRoom()
 }
 

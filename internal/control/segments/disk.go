@@ -1,9 +1,11 @@
 package segments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"shoal/internal/storage/segment"
@@ -36,11 +38,13 @@ func (s *Service) checkDisk() error {
 	return nil
 }
 
-// scrub reads every copy again and again, until ctx ends.
+// scrub reads every copy again and again, until ctx ends. The order is random, so restarts keep no copy from its turn.
 func (s *Service) scrub(ctx context.Context) {
 	const bytesPerSecond, rest = 16 << 20, time.Hour
-	for wait.Tick(ctx, rest) {
-		for _, held := range s.config.Folder.List() {
+	for pause := cmp.Or(s.config.Tuning.ScrubAfter, rest); wait.Sleep(ctx, pause); pause = rest {
+		copies := s.config.Folder.List()
+		rand.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
+		for _, held := range copies {
 			err := s.config.Folder.Scrub(held.Ref, func(bytes int) error {
 				wait.Tick(ctx, time.Duration(bytes)*time.Second/bytesPerSecond)
 				return ctx.Err()

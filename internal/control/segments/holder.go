@@ -62,12 +62,17 @@ func (s *Service) fetchPaced(ctx context.Context, t Transfer, pace func(bytes in
 	}
 	task := s.config.CPU.Transfer(ctx)
 	defer task.Pause()
-	sources := segment.Sources{holders{ctx, s.config.Transport, s.upFirst(t.Sources, uint64(t.File.ID[1])), hedge, patience, nil}, folder}
+	sources := segment.Sources{holders{ctx, s.config.Transport, s.sourcesOf(t), hedge, patience, nil}, folder}
 	return folder.Fetch(t.File, sources, func(bytes int) error {
 		pace(bytes)
 		defer task.Pause()
 		return task.Enter()
 	})
+}
+
+// sourcesOf orders them differently for each file, so that a repair spreads over all.
+func (s *Service) sourcesOf(t Transfer) []topology.NodeID {
+	return s.upFirst(t.Sources, uint64(t.File.ID[1]))
 }
 
 type ordersRequest struct {

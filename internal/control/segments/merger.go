@@ -3,6 +3,7 @@ package segments
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"shoal/internal/storage/command"
@@ -37,13 +38,26 @@ func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
 	if flattened {
 		return true, failures
 	}
-	steps, err := r.data.NextMerges(s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	merged, err := s.leaveAbandoned(ctx, task, r)
+	failures = errors.Join(failures, err)
+	steps, err := r.data.NextMerges(sync.OnceValue(func() int64 { return s.roomOf(r.Range) }), s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
 	failures = errors.Join(failures, err)
 	for _, next := range steps {
 		err := s.takeStep(ctx, task, r, next)
 		merged, failures = merged || err == nil, errors.Join(failures, err)
 	}
 	return merged, failures
+}
+
+// roomOf returns how many more bytes all of a range's members can take, but for others that are down or full, and so get no new file.
+func (s *Service) roomOf(r *topology.Range) int64 {
+	room := s.config.Room()
+	for _, m := range s.config.Members() {
+		if _, isMember := r.ReplicaOn(m.ID); isMember && m.IsUp() && !m.DiskFull && m.Room.Measured {
+			room = min(room, m.Room.Bytes)
+		}
+	}
+	return room
 }
 
 // awaitPurgeable returns once the replica has applied every command up to a stamp, below which no snapshot is needed.

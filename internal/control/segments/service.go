@@ -46,6 +46,7 @@ const (
 	kindNames
 	kindHolds
 	kindSpoiled
+	kindAbandoned
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -59,6 +60,8 @@ type Tuning struct {
 	FlattenAge time.Duration
 	// IdleAge is how old a sensor's last reading must be for it to leave memory. If it is 0, none does.
 	IdleAge time.Duration
+	// ScrubAfter is how long after a start the node first reads all its copies. If it is 0, that is as long as between passes.
+	ScrubAfter time.Duration
 	// CensusEvery is the longest time between two.
 	CensusEvery time.Duration
 	// KeepRetired, if set, is how long a replaced file stays named, in place of as long as a snapshot may be in use.
@@ -71,7 +74,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Step: time.Second, SealAge: 15 * time.Minute, SealBytes: 32 << 20, FlattenAge: 20 * time.Minute, IdleAge: 6 * time.Hour,
-		CensusEvery: 5 * time.Minute, KeepUnnamed: 30 * time.Minute, Lifetime: time.Minute,
+		ScrubAfter: time.Minute, CensusEvery: 5 * time.Minute, KeepUnnamed: 30 * time.Minute, Lifetime: time.Minute,
 	}
 }
 
@@ -79,7 +82,7 @@ func DefaultTuning() Tuning {
 func HurriedTuning() Tuning {
 	return Tuning{
 		Step: 100 * time.Millisecond, SealAge: 2 * time.Second, SealBytes: 64 << 10, FlattenAge: 2 * time.Second, IdleAge: 3 * time.Second,
-		CensusEvery: 6 * time.Second, Lifetime: 10 * time.Second,
+		ScrubAfter: time.Minute, CensusEvery: 6 * time.Second, Lifetime: 10 * time.Second,
 	}
 }
 
@@ -145,6 +148,10 @@ type Service struct {
 	// counting is held for a census, and guards when the last one began.
 	counting  sync.Mutex
 	countedAt time.Time
+	// censused holds what the last whole census found, until searchAbandoned takes it.
+	censused atomic.Pointer[censused]
+	// abandoned has the files that the node was last told of. Only mergeRanges uses a map that has been stored.
+	abandoned atomic.Pointer[map[segment.ID]bool]
 	// repaired says that Ready has seen all repairs end, and counted that its last census had an answer.
 	repaired, counted atomic.Bool
 	// reportedBytes is what the node held at its last report.
@@ -199,12 +206,13 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindNames, s.serveNames)
 	transport.ServeValues(t, kindHolds, s.serveHolds)
 	transport.ServeValues(t, kindSpoiled, s.serveSpoiled)
+	transport.ServeValues(t, kindAbandoned, s.serveAbandoned)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

@@ -119,7 +119,7 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		return err
 	}
 	reports := s.gatherReports(ctx, members, stamp)
-	names, _ := s.askNames(ctx)
+	names, unknown := s.askNames(ctx)
 	for _, n := range names {
 		if n.Current {
 			reports.place(n.placement())
@@ -140,7 +140,9 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 		}
 	})
 	s.findings.Store(&findings)
-	s.countedAt = began
+	if s.countedAt = began; len(unknown) == 0 {
+		s.censused.Store(&censused{stamp, names, reports})
+	}
 	return nil
 }
 

@@ -80,12 +80,9 @@ func (t *tally) add(report *Report) {
 		if !f.onDisk && f.lastCopy == 0 {
 			f.File = c.File
 		}
-		held := talliedCopy{bytes: c.Bytes, node: report.Node, next: f.lastCopy}
+		held := talliedCopy{bytes: c.Bytes, node: report.Node, span: t.spanNumber(c.Span), next: f.lastCopy}
 		if c.Damaged {
 			held.bytes = -1
-		}
-		if !f.onDisk {
-			held.span = t.spanNumber(c.Span)
 		}
 		f.lastCopy, t.copies = int32(len(t.copies)), append(t.copies, held)
 	}
@@ -117,6 +114,17 @@ func (t *tally) spanNumber(span keys.Span) int32 {
 func (t *tally) isNamed(id segment.ID) bool {
 	position, known := t.positions[id]
 	return known && t.files[position].named
+}
+
+// spanOf returns the devices that a file has, if a node with a copy has said.
+func (t *tally) spanOf(id segment.ID) (_ keys.Span, known bool) {
+	span := keyspace.Everything
+	if position, found := t.positions[id]; found {
+		for c := range t.copiesOf(&t.files[position]) {
+			span = span.Intersect(t.spans[c.span])
+		}
+	}
+	return span, span != keyspace.Everything
 }
 
 func (t *tally) copiesOf(f *talliedFile) iter.Seq[talliedCopy] {

@@ -76,18 +76,31 @@ func (f *folder) placeAside(name string) (string, error) {
 	return f.fs.PathJoin(aside, free), err
 }
 
-// setAside moves entries out of use, with their detours.
+// setAside moves entries out of use, with their detours. A file with a damaged inode stays where it is.
 func (f *folder) setAside(names ...string) error {
 	for _, name := range names {
-		paths, err := durable.File{FS: f.fs, Path: f.path(name)}.Paths()
+		paths, stuck, err := f.movablePaths(name)
 		for i := 0; i < len(paths) && err == nil; i++ {
 			err = f.moveAside(paths[i])
+		}
+		if err == nil && stuck {
+			err = durable.File{FS: f.fs, Path: f.path(name)}.Disown()
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// movablePaths returns an entry's path and detours, less those with damaged inodes, and whether there are any such. A folder takes no detour.
+func (f *folder) movablePaths(name string) (paths []string, stuck bool, _ error) {
+	all, err := durable.File{FS: f.fs, Path: f.path(name)}.Paths()
+	paths = slices.DeleteFunc(all, func(path string) bool { return durable.HasDamagedInode(f.fs, path) })
+	if stuck = len(paths) < len(all); stuck && slices.Contains([]string{dataName, logName, copiesName}, name) {
+		err = fmt.Errorf("%s has a damaged inode; repair the file system, or replace the node", f.path(name))
+	}
+	return paths, stuck, err
 }
 
 func (f *folder) moveAside(path string) error {

@@ -100,8 +100,14 @@ func discardReplicas(config Config) error {
 	config.Logger.Warn("this node's own data has filled its disk; other nodes hold all of it, and it would now fit, so the node discards its replicas to be rebuilt")
 	// Each entry goes whole, since half of one would look damaged, and mending takes room.
 	for _, name := range replicaNames {
-		if err := f.fs.Rename(f.path(name), f.path(name+discardedSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		paths, _, err := f.movablePaths(name)
+		if err != nil {
 			return err
+		}
+		for _, path := range paths {
+			if err := f.fs.Rename(path, f.path(name+discardedSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 		if err := durable.SyncDir(f.fs, f.dir); err != nil {
 			return err

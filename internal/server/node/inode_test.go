@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"slices"
 	"syscall"
 	"testing"
@@ -12,17 +13,26 @@ import (
 	"shoal/internal/server/node/nodetest"
 )
 
-// unreplaceable refuses to rename anything over some paths.
+// unreplaceable refuses to rename some paths, or anything over them.
 type unreplaceable struct {
 	vfs.FS
 	paths []string
 }
 
 func (u unreplaceable) Rename(from, to string) error {
-	if slices.Contains(u.paths, to) {
+	if slices.Contains(u.paths, to) || slices.Contains(u.paths, from) {
 		return syscall.EBADMSG
 	}
 	return u.FS.Rename(from, to)
+}
+
+func withDamagedInodes(disk vfs.FS, paths []string) vfs.FS {
+	return errorfs.Wrap(unreplaceable{disk, paths}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if slices.Contains(paths, op.Path) {
+			return syscall.EBADMSG
+		}
+		return nil
+	}))
 }
 
 func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
@@ -32,12 +42,7 @@ func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
 	c := nodetest.Start(t, 3, func(config *node.Config) { last = config })
 	c.Stop(2)
 	config := *last
-	config.FS = errorfs.Wrap(unreplaceable{c.CopyDisk(2), paths}, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if slices.Contains(paths, op.Path) {
-			return syscall.EBADMSG
-		}
-		return nil
-	}))
+	config.FS = withDamagedInodes(c.CopyDisk(2), paths)
 	damaged, err := node.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -50,4 +55,24 @@ func TestANodeWithADamagedInodeOfASmallFileGetsReady(t *testing.T) {
 	if c.Eventually(damaged.Ready); damaged.ID() != 3 {
 		t.Errorf("it has become node %d", damaged.ID())
 	}
+}
+
+func TestANodeWithDamagedInodesOfBothIdentitiesJoinsAsANewOne(t *testing.T) {
+	t.Parallel()
+	paths := []string{"node/clock", "node/identity", "node/identity.spare"}
+	var last *node.Config
+	c := nodetest.Start(t, 3, func(config *node.Config) { last = config })
+	c.Stop(2)
+	config := *last
+	config.FS = withDamagedInodes(c.CopyDisk(2), paths)
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- node.Run(ctx, config) }()
+	defer func() {
+		stop()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}()
+	c.Await(0, "1", "SELECT count(*) FROM shoal.nodes WHERE node_id = 4 AND state = 'live'")
 }

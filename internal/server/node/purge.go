@@ -18,7 +18,13 @@ type purger struct {
 	// stamp was the clock's at a time, or is 0.
 	stamp topology.Stamp
 	at    time.Time
+	// The last search for deleted texts began at redactedAt, and took redactTime.
+	redactedAt time.Time
+	redactTime time.Duration
 }
+
+// Such a search may read all of a sensor's history. So searches take a part in redactShare of the time, unless that puts one off for over longestRedactRest.
+const redactShare, longestRedactRest = 20, 10 * time.Minute
 
 func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
 	var corrected []replica.RangeStatus
@@ -40,16 +46,26 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			err = errors.Join(err, failed)
 		}
 	}
+	finalized := through != 0 && p.node.meta.Catalog().ClusterVersion >= version.V6
+	redacts := finalized && time.Since(p.redactedAt) >= min(redactShare*p.redactTime, longestRedactRest)
+	if redacts {
+		p.redactedAt, p.redactTime = time.Now(), 0
+	}
 	for _, r := range corrected {
 		if r.Leader == p.node.ID() {
 			data, propose := r.Data.(*storage.Range), func(encoded []byte) error {
 				task.Pause()
 				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
 			}
-			if through != 0 && p.node.meta.Catalog().ClusterVersion >= version.V6 {
+			if finalized {
 				note(data.BarOldDeletions(task, through, propose))
 			}
 			note(data.Reclaim(task, through, propose))
+			if redacts {
+				began := time.Now()
+				note(data.Redact(task, through, propose))
+				p.redactTime += time.Since(began)
+			}
 			note(data.ExpireStages(through, propose))
 		}
 	}

@@ -52,6 +52,21 @@ func TestANodeThatWasCutOffIsNotReadyBeforeItHearsOfTheHistoryThatItMissed(t *te
 
 func TestARepairDoesNotTakeTheVoterOfAZoneThatHasReturned(t *testing.T) {
 	t.Parallel()
+	returnDuringRepair(t, func(c *nodetest.Cluster) { c.Restart(2) })
+}
+
+func TestALeaderThatIsElectedAfterAZoneHasReturnedLeavesItItsVoter(t *testing.T) {
+	t.Parallel()
+	returnDuringRepair(t, func(c *nodetest.Cluster) {
+		c.Crash(0, 1)
+		for _, slot := range []int{2, 1, 0} {
+			c.Restart(slot)
+		}
+	})
+}
+
+// returnDuringRepair expects the repair of slot 2 to be given up, once that is back.
+func returnDuringRepair(t *testing.T, bringBack func(*nodetest.Cluster)) {
 	var last *node.Config
 	zones := []string{"a", "b", "c", "a"}
 	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) {
@@ -85,7 +100,7 @@ func TestARepairDoesNotTakeTheVoterOfAZoneThatHasReturned(t *testing.T) {
 		}
 		return nil
 	})
-	c.Restart(2)
+	bringBack(c)
 	c.Await(0, "t", fmt.Sprintf("SELECT count(*) > 0 FROM shoal.events WHERE range_id = %d AND reason LIKE '%%node 3 has returned%%'", topology.FirstDeviceRange))
 	c.Await(0, "{1,2,3}", "SELECT voters FROM shoal.ranges WHERE start_key = '/'")
 }

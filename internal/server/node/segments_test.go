@@ -53,16 +53,20 @@ func TestSealedHistorySurvivesTheLossOfEveryDiskInTurn(t *testing.T) {
 	awaitThreeCopies := func() {
 		connection := c.Connect(0)
 		c.Eventually(func(ctx context.Context) error {
-			var ids []string
-			if err := connection.QueryRow(ctx, "SELECT array_agg(segment_id) FROM shoal.segments HAVING count(*) > 0 AND count(problem) = 0").Scan(&ids); err != nil {
+			var ids, shared []string
+			if err := connection.QueryRow(ctx, `SELECT array_agg(segment_id), array_agg(segment_id) FILTER (WHERE r.range_id IS NOT NULL)
+				FROM shoal.segments s LEFT JOIN shoal.ranges r ON r.start_key > s.start_key AND r.start_key <= s.end_key
+				HAVING count(*) > 0 AND count(s.problem) = 0`).Scan(&ids, &shared); err != nil {
 				return fmt.Errorf("nothing is sealed, or a voter lacks it: %w", err)
 			}
 			// Ranges that share a file may have different voters.
 			for name, count := range c.SegmentCopies(0, 1, 2, 3) {
-				ids = slices.DeleteFunc(ids, func(id string) bool { return strings.HasSuffix(name, id) && count >= 3 })
+				ids = slices.DeleteFunc(ids, func(id string) bool {
+					return strings.HasSuffix(name, id) && (count == 3 || count > 3 && slices.Contains(shared, id))
+				})
 			}
 			if len(ids) > 0 {
-				return fmt.Errorf("%v are on fewer than three disks", ids)
+				return fmt.Errorf("%v are on too few or too many disks", ids)
 			}
 			return nil
 		})

@@ -11,6 +11,8 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	terms, readings := *wiretest.Sample[Terms](), *wiretest.Sample[[]backend.Reading]()
 	overwrite := Terms{Since: terms.Since, Checked: terms.Checked, Whole: true, Replaced: [][]byte{{0x26}}}
 	deletion := *wiretest.Sample[Deletion]()
+	redaction := wiretest.Sample[Redaction]()
+	redaction.Kind = Redact
 	var results []byte
 	result := wiretest.Sample[Result]()
 	change := wiretest.Sample[Change]()
@@ -26,6 +28,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 		wiretest.Bytes("checked delete", deletion.Encode(nil)),
 		wiretest.Encoded((*Eviction).Encode), wiretest.Encoded((*Reclamation).Encode), wiretest.Encoded((*Sealing).Encode),
 		wiretest.Encoded((*Staging).Encode), wiretest.Encoded((*Barring).Encode),
+		wiretest.Bytes("redact", redaction.Encode(nil)),
 		wiretest.Bytes("write", EncodeWrite(nil, overwrite, readings)),
 		wiretest.Bytes("backfill", EncodeBackfill(nil, overwrite, readings, readings)),
 		wiretest.Bytes("correction", EncodeBackfill(nil, terms, readings, readings)),

@@ -20,7 +20,7 @@ import (
 // Each commit sets a key with its own number, and deletes that of the commit before. The
 // first also sets key 0, which stays. So a lost run of commits leaves a third key, or no key 0.
 type commitChain struct {
-	// mu keeps the commits in the order of their numbers.
+	// mu keeps the commits in the order of their numbers. Nothing is written without it.
 	mu   sync.Mutex
 	last uint64
 }
@@ -60,6 +60,8 @@ func (r records) lastCommit() (uint64, error) {
 func (d *DB) Commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
 	// A volatile store is never opened again. A commit's key would also make each of its tables overlap all the others.
 	if d.options.Volatile {
+		d.chain.mu.Lock()
+		defer d.chain.mu.Unlock()
 		return cmp.Or(errors.Join(d.Apply(batch, pebble.NoSync), batch.Close()), d.Err())
 	}
 	err := d.applyInOrder(batch, durability)

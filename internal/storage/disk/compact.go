@@ -2,16 +2,16 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"shoal/internal/storage/keyspace"
 )
 
 // Pebble frees what is deleted only when it compacts that, and it compacts only as more is written. A node with
@@ -28,8 +28,6 @@ const (
 	compactionBytes = 8 << 20
 	// compactionPause lets the deletions of neighbouring ranges gather.
 	compactionPause = time.Second
-	// Every erasePeriod, all runs that have lost anything are compacted, so that no deleted data stays for long.
-	erasePeriod = 20 * time.Minute
 )
 
 type runBounds struct{ from, end string }
@@ -38,6 +36,8 @@ type runBounds struct{ from, end string }
 type compactor struct {
 	mu    sync.Mutex
 	freed map[runBounds]int64
+	// unerased says that something has been deleted since the last EraseFreed began.
+	unerased atomic.Bool
 	// wake has room for one signal.
 	wake chan struct{}
 }
@@ -50,6 +50,7 @@ func (d *DB) NoteFreed(from, end []byte, bytes int64) {
 	if c.freed == nil {
 		c.freed = map[runBounds]int64{}
 	}
+	c.unerased.Store(true)
 	run := runBounds{string(from), string(end)}
 	if c.freed[run] = min(c.freed[run]+bytes, WholeRun); c.freed[run] >= LeastFreedBytes {
 		select {
@@ -57,20 +58,6 @@ func (d *DB) NoteFreed(from, end []byte, bytes int64) {
 		default:
 		}
 	}
-}
-
-// noteEarlierDeletions allows for the rows that the last run deleted, which only tables above the lowest level can hide.
-func (d *DB) noteEarlierDeletions() error {
-	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
-	if err != nil {
-		return err
-	}
-	for _, level := range levels[:len(levels)-1] {
-		for i := range level {
-			d.NoteFreed(level[i].Smallest.UserKey, append(bytes.Clone(level[i].Largest.UserKey), 0), 0)
-		}
-	}
-	return nil
 }
 
 // compactFreed runs until the store closes.
@@ -81,14 +68,14 @@ func (d *DB) compactFreed() {
 		<-d.closing
 		cancel()
 	})
-	erase := time.NewTicker(erasePeriod)
+	erase := time.NewTicker(cmp.Or(d.options.ErasePeriod, erasePeriod))
 	defer erase.Stop()
 	for {
 		compact := d.compactWorthwhile
 		select {
 		case <-d.compactor.wake:
 		case <-erase.C:
-			compact = d.CompactAllFreed
+			compact = d.EraseFreed
 		case <-ctx.Done():
 			return
 		}
@@ -103,8 +90,7 @@ func (d *DB) compactFreed() {
 	}
 }
 
-// CompactAllFreed takes all that NoteFreed was told of off the disk.
-func (d *DB) CompactAllFreed(ctx context.Context) error { return d.compactDue(ctx, true) }
+func (d *DB) compactAll(ctx context.Context) error { return d.compactDue(ctx, true) }
 
 func (d *DB) compactWorthwhile(ctx context.Context) error { return d.compactDue(ctx, false) }
 
@@ -128,14 +114,13 @@ func (d *DB) compactDue(ctx context.Context, all bool) error {
 		delete(c.freed, run)
 		c.mu.Unlock()
 		if !all && size < LeastFreedBytes/freedShare {
+			d.NoteFreed([]byte(run.from), []byte(run.end), 0)
 			continue
 		}
 		if err := d.compactRun(ctx, []byte(run.from), []byte(run.end)); err != nil {
-			if errors.Is(err, errPutOff) {
-				d.NoteFreed([]byte(run.from), []byte(run.end), WholeRun)
-				continue
+			if d.NoteFreed([]byte(run.from), []byte(run.end), WholeRun); !errors.Is(err, errPutOff) {
+				return err
 			}
-			return err
 		}
 	}
 	return nil

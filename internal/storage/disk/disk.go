@@ -27,13 +27,14 @@ import (
 
 // Options configure a database. They mean what those of a store do.
 type Options struct {
-	FS       vfs.FS
-	Dir      string
-	Logger   *slog.Logger
-	CPU      *cpu.Scheduler
-	Memory   *memory.Budget
-	Failed   func(error)
-	Volatile bool
+	FS          vfs.FS
+	Dir         string
+	Logger      *slog.Logger
+	CPU         *cpu.Scheduler
+	Memory      *memory.Budget
+	Failed      func(error)
+	Volatile    bool
+	ErasePeriod time.Duration
 }
 
 // DB is a store's Pebble. Its changes must go through Commit. Any goroutine may use it.
@@ -45,6 +46,8 @@ type DB struct {
 	chain     commitChain
 	compactor compactor
 	room      room
+	// manifests counts those that Pebble has started.
+	manifests atomic.Int64
 	// spares is what the file of spare outlines holds, and newTables says that it may be behind.
 	spares    spareOutlines
 	newTables chan struct{}
@@ -172,6 +175,7 @@ func (d *DB) pebbleOptions() *pebble.Options {
 		MemTableSize:                8 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       maxDepth,
+		MaxManifestFileSize:         1, // See renewManifest.
 		Cleaner:                     logDeleter{},
 		FlushDelayDeleteRange:       10 * time.Second,
 		Logger:                      pebbleLogger{d.options.Logger},
@@ -179,6 +183,7 @@ func (d *DB) pebbleOptions() *pebble.Options {
 			BackgroundError: d.backgroundFailed,
 			FlushEnd:        func(pebble.FlushInfo) { d.noteNewTables() },
 			CompactionEnd:   func(pebble.CompactionInfo) { d.noteNewTables() },
+			ManifestCreated: func(pebble.ManifestCreateInfo) { d.manifests.Add(1) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.Fail(info.Details) },
 		},
 	}

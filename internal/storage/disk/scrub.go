@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -52,4 +54,14 @@ func (d *DB) tableEndAfter(key []byte) (end []byte, _ error) {
 		}
 	}
 	return end, err
+}
+
+// ScrubStart returns a random key for the first pass, so that restarts keep no table from its turn. It is nil if one step reads all.
+func (d *DB) ScrubStart() []byte {
+	levels, _ := d.SSTables() // The steps report what is wrong.
+	tables := slices.Concat(levels...)
+	if len(tables) == 0 || d.Metrics().Total().TablesSize <= scrubBytes {
+		return nil
+	}
+	return bytes.Clone(tables[rand.N(len(tables))].Smallest.UserKey)
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"shoal/internal/storage/prefetch"
@@ -15,7 +16,7 @@ const (
 	dictionaryBytes = 4 << 10
 )
 
-// Dictionary is a hidden row of a text table. Texts are only ever added to it.
+// Dictionary is a hidden row of a text table. Texts are added to it, and emptied once no reading uses them.
 type Dictionary struct {
 	// First is the code of texts[0].
 	First int64
@@ -60,6 +61,11 @@ func (d *Dictionary) Bytes() (size int) {
 // Full reports whether the dictionary takes no more texts.
 func (d *Dictionary) Full() bool {
 	return len(d.Texts) >= dictionaryTexts || d.Bytes() >= dictionaryBytes
+}
+
+// Next returns the empty dictionary that follows d.
+func (d *Dictionary) Next() Dictionary {
+	return Dictionary{First: d.First + int64(len(d.Texts)), LastUse: math.MaxInt64}
 }
 
 // Holds reports whether a code is one of the dictionary's.

@@ -11,7 +11,7 @@ import (
 )
 
 // dictionaries holds, for the text sensors that have been read lately, the dictionary that was needed last. Within one
-// column a code never changes its text, so none is ever out of date, though it may lack the newest codes.
+// column a code that is in use never changes its text, so none is ever out of date, though it may lack the newest codes.
 type dictionaries struct {
 	mu      sync.RWMutex
 	columns map[*series.Column]*columnTexts

@@ -201,3 +201,8 @@ func (c *Chain) Empty() bool { return !c.Locked && len(c.Versions) == 0 }
 func (c *Chain) Settled() bool {
 	return c.Empty() || !c.Locked && len(c.Versions) == 1 && c.Versions[0].Expires == 0 && len(c.Versions[0].Row) > 0
 }
+
+// HasDeletion reports whether one of the versions deletes the row.
+func (c *Chain) HasDeletion() bool {
+	return slices.ContainsFunc(c.Versions, func(v Version) bool { return len(v.Row) == 0 })
+}

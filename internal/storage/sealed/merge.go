@@ -52,6 +52,14 @@ type Policy struct {
 	Before, Step int64
 	// HasDeleted reports whether a segment has deleted readings that may go.
 	HasDeleted func(*Entry) bool
+	// Fits, if set, reports whether the disks have room for some more bytes. It is not asked about a step that frees readings.
+	Fits func(bytes int64) bool
+}
+
+// affords reports whether a step may write some segments again, which then take their room twice until a census. Small ones must not pile up.
+func (p Policy) affords(inputs ...Entry) bool {
+	bytes := totalBytes(inputs)
+	return p.Fits == nil || bytes <= int64(len(inputs))*leastPieceBytes || p.Fits(bytes)
 }
 
 var (
@@ -94,7 +102,7 @@ func (p Policy) Next(live []Entry) Merge {
 	for joined := 4 * length; joined <= longest; joined *= 4 {
 		for own, entries := range byStretch(live, joined) {
 			within := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Window.To > own.To })
-			if ended(own) && len(within) > 1 && totalBytes(within) < leastStretchBytes {
+			if ended(own) && len(within) > 1 && totalBytes(within) < leastStretchBytes && p.affords(within...) {
 				return Merge{within, []scan.Window{everyTime}, own}
 			}
 		}
@@ -131,13 +139,15 @@ func (p Policy) nextIn(entries []Entry, own scan.Window, ended bool) Merge {
 		case e.Final:
 			final = append(final, e)
 		case ended && pieces > 1:
-			return Merge{[]Entry{e}, cutInto(own, e.Window.To, pieces), noTimes}
+			if p.affords(e) {
+				return Merge{[]Entry{e}, cutInto(own, e.Window.To, pieces), noTimes}
+			}
 		default:
 			others = append(others, e)
 		}
 	}
 	within := slices.DeleteFunc(slices.Clone(others), func(e Entry) bool { return e.Window.To > own.To+length/lateShare })
-	if ended && len(within) > 0 && (len(within)+len(final) > 1 || within[0].Window.To > own.To) && totalBytes(within) >= totalBytes(final)/rewriteShare {
+	if ended && len(within) > 0 && (len(within)+len(final) > 1 || within[0].Window.To > own.To) && totalBytes(within) >= totalBytes(final)/rewriteShare && p.affords(slices.Concat(final, within)...) {
 		return Merge{slices.Concat(final, within), []scan.Window{{From: math.MinInt64, To: own.To}, {From: own.To + 1, To: math.MaxInt64}}, own}
 	}
 	tiers := map[int][]Entry{}
@@ -146,7 +156,7 @@ func (p Policy) nextIn(entries []Entry, own scan.Window, ended bool) Merge {
 			continue
 		}
 		tier := bits.Len64(uint64(e.Bytes/leastPieceBytes)) / 2
-		if tiers[tier] = append(tiers[tier], e); len(tiers[tier]) == tierCount {
+		if tiers[tier] = append(tiers[tier], e); len(tiers[tier]) == tierCount && p.affords(tiers[tier]...) {
 			return Merge{tiers[tier], []scan.Window{everyTime}, noTimes}
 		}
 	}

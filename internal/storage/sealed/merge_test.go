@@ -107,3 +107,16 @@ func TestMergesKeepSegmentsFewAndWriteLittle(t *testing.T) {
 		}
 	}
 }
+
+func TestWithNoRoomOnlyStepsThatFreeReadingsAreTaken(t *testing.T) {
+	migrated := Entry{Window: scan.Window{From: 0, To: 30 * day}}
+	migrated.Bytes = 500 << 20
+	later := migrated
+	later.Window = scan.Window{From: 40 * day, To: 50 * day}
+	for fits, want := range map[bool]Entry{true: migrated, false: later} {
+		policy := Policy{Before: math.MinInt64, HasDeleted: func(e *Entry) bool { return *e == later }, Fits: func(int64) bool { return fits }}
+		if m := policy.Next([]Entry{migrated, later}); !slices.Equal(m.Inputs, []Entry{want}) {
+			t.Errorf("there is room: %t, and the step is %+v", fits, m)
+		}
+	}
+}

@@ -58,3 +58,15 @@ func (f File) moveIn(staged string) error {
 	}
 	return err
 }
+
+// disowned is all that a file holds after Disown. It is shorter than any that Write makes.
+const disowned = "absent"
+
+// Disown makes a file read as absent, although one of its names has a damaged inode.
+func (f File) Disown() error { return f.replace([]byte(disowned)) }
+
+// HasDamagedInode reports whether a name can be neither moved nor deleted.
+func HasDamagedInode(disk vfs.FS, path string) bool {
+	usable, err := UsablePath(disk, path)
+	return err == nil && usable != path
+}

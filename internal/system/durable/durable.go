@@ -44,6 +44,9 @@ func (f File) Read() ([]byte, error) {
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Path, err)
 	}
+	if string(data) == disowned {
+		return nil, fmt.Errorf("%s: %w", f.Path, fs.ErrNotExist)
+	}
 	contents, _, err := f.Decode(data)
 	return contents, err
 }

@@ -153,7 +153,7 @@ func (w *world) mergeSegments() {
 			w.count("moves to the bucket")
 		}
 	}
-	steps, err := data.NextMerges(unused, func(catalog.TableID) time.Duration { return time.Duration(w.retention) * time.Microsecond })
+	steps, err := data.NextMerges(nil, unused, func(catalog.TableID) time.Duration { return time.Duration(w.retention) * time.Microsecond })
 	if err != nil || len(steps) == 0 {
 		return
 	}

@@ -224,6 +224,11 @@ func (w *world) sweep(p *process) {
 					_, _, err = p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
 					return err
 				})
+				_ = r.Data.(*storage.Range).Redact(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
+					w.count("redactions")
+					_, _, err := p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
+					return err
+				})
 			}
 			if _, described := w.leaderOf(r.Range.Span.Start); r.Leader == 0 && described != nil {
 				p.host.Observe(described)

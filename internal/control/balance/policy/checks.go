@@ -22,6 +22,8 @@ func (c *Cluster) CheckMove(r *topology.Range, from, to topology.NodeID) error {
 		return fmt.Errorf("node %d is %s", to, c.nodes[to].State)
 	case c.SharesMachine(to, without(current, []topology.NodeID{from})):
 		return fmt.Errorf("node %d is on machine %q, as is another voter of range %d", to, c.nodes[to].Machine, r.ID)
+	case c.UndoesSpread(r, from, to):
+		return fmt.Errorf("zone %q would have more than its share of the voters of range %d; choose a node in zone %q", c.nodes[to].Zone, r.ID, c.node(from).Zone)
 	}
 	return nil
 }

@@ -28,10 +28,10 @@ type Offer struct {
 	CoolFor        time.Duration
 }
 
-// Offer returns the range's offer, if it has been cool for long enough to merge.
+// Offer returns the range's offer, if it has been cool for long enough to merge. No two that do have rows enough to be cut again.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
-		r.Span.Start >= keys.FirstDevice && len(r.Followers) == 0
+		r.Span.Start >= keys.FirstDevice && len(r.Followers) == 0 && r.Bytes-r.SealedBytes <= maxBytes*3/4
 	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share(), CoolFor: now - p.coolSince}, ready
 }
 
@@ -67,7 +67,7 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 		fragmented := c.rangeWeight < 0.4*float64(limit)
 		step.Reason = reason
 		waited := small.Bytes <= maxQuickMoveBytes || min(left.CoolFor, right.CoolFor) >= time.Duration(small.Bytes>>20)*alignWaitPerMiB
-		return step, waited && (inLine || fragmented && small.Bytes <= maxAlignBytes && small.Sensors <= limit/3)
+		return step, waited && (step.Kind != Move || !c.UndoesSpread(small.Range, step.From, step.To)) && (inLine || fragmented && small.Bytes <= maxAlignBytes && small.Sensors <= limit/3)
 	}
 	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
 }

@@ -107,13 +107,11 @@ func (c *Cluster) crowdsZone(r *Range, id topology.NodeID) bool {
 	return c.inZone(c.node(id).Zone, voters(r.Range)) > (len(r.Replicas)+c.zones-1)/max(c.zones, 1)
 }
 
-// IsDead reports whether a node has been silent for so long that its replicas are replaced.
-func (c *Cluster) IsDead(id topology.NodeID) bool { return c.node(id).State == backend.NodeDead }
-
-// UndoesSpread reports whether a move would take a voter that can stay to a zone that has more of the others.
+// UndoesSpread reports whether a move would take a voter that can stay to a zone that has more of the others. None is planned
+// or allowed that does, so such a move began while its voter was dead or draining.
 func (c *Cluster) UndoesSpread(r *topology.Range, from, to topology.NodeID) bool {
 	others := without(voters(r), []topology.NodeID{from})
-	return c.node(from).State == backend.NodeLive && c.inZone(c.node(to).Zone, others) > c.inZone(c.node(from).Zone, others)
+	return c.node(from).State == backend.NodeLive && !c.SharesMachine(from, others) && c.inZone(c.node(to).Zone, others) > c.inZone(c.node(from).Zone, others)
 }
 
 // moveForZones spreads voters over zones that had no live node when they were placed.

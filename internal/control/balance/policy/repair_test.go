@@ -214,3 +214,20 @@ func TestDroppingAVoterTooManyNeverLeavesABareMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatWouldCrowdAZoneIsRefused(t *testing.T) {
+	c, r := NewCluster(nodesAt("a1 b1 c1 a2"), false), lineOn("a", "b", 1, 2, 3)
+	if within, across := c.CheckMove(r, 1, 4), c.CheckMove(r, 3, 4); within != nil || across == nil {
+		t.Errorf("a move within a zone gives %v, and one from another %v", within, across)
+	}
+}
+
+func TestPiecesOfALineThatWouldBeCutAgainDoNotMerge(t *testing.T) {
+	for sealed, want := range map[int64]bool{0: false, 2 * maxBytes: true} {
+		r := settledOn(1, 2, 3)
+		r.Bytes, r.SealedBytes = 2*maxBytes, sealed
+		if _, offered := NewPlanner(0, rand.New(rand.NewPCG(1, 1))).Offer(2*CoolAfter, r, NewCluster(nodesAt("a1 b1 c1"), true)); offered != want {
+			t.Errorf("with %d bytes in segments, it offers to merge: %t", sealed, offered)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/storage/keyspace"
+)
+
+// A deleted row leaves more than its old versions: undo records have those too, and its key is in its marker, in Pebble's
+// tombstones, and in the manifest if a table ever began or ended with it. The key of a rejected reading holds its value.
+
+// erasePeriod is how often all of that is taken off the disk.
+const erasePeriod = 20 * time.Minute
+
+// EraseFreed leaves in no file any of what NoteFreed was told of.
+func (d *DB) EraseFreed(ctx context.Context) error {
+	if !d.compactor.unerased.Load() {
+		return nil
+	}
+	for _, kind := range []byte{keyspace.KindUnsettled, keyspace.KindUndo} {
+		d.NoteFreed([]byte{kind}, []byte{kind + 1}, 0)
+	}
+	d.compactor.unerased.Store(false)
+	for _, step := range []func(context.Context) error{d.flush, d.compactAll, d.dropTombstones, d.renewManifest} {
+		if err := step(ctx); err != nil {
+			d.compactor.unerased.Store(true)
+			return err
+		}
+	}
+	return nil
+}
+
+// noteEarlierDeletions allows for the rows that the last run deleted, which only tables above the lowest level can hide.
+func (d *DB) noteEarlierDeletions() error {
+	d.compactor.unerased.Store(true)
+	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindRow}, []byte{keyspace.KindRow + 1}))
+	if err != nil {
+		return err
+	}
+	for _, level := range levels[:len(levels)-1] {
+		for i := range level {
+			d.NoteFreed(level[i].Smallest.UserKey, endOf(&level[i]), 0)
+		}
+	}
+	return nil
+}
+
+func endOf(table *pebble.SSTableInfo) []byte { return append(bytes.Clone(table.Largest.UserKey), 0) }
+
+func (d *DB) flush(ctx context.Context) error {
+	flushed, err := d.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		// As in Settle, the log must have a commit.
+		return d.Commit(d.NewBatch(), pebble.Sync)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// dropTombstones rewrites the tables that Pebble has moved to the lowest level as they were. It does so only for one that a newer key overlaps.
+func (d *DB) dropTombstones(ctx context.Context) error {
+	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindUnsettled}, []byte{keyspace.KindRow + 1}), pebble.WithProperties())
+	if err != nil {
+		return err
+	}
+	moved := slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool { return table.Properties.NumDeletions == 0 })
+	for i := 0; i < len(moved) && err == nil; i++ {
+		if err = d.writeAgain(moved[i].Smallest.UserKey); err == nil {
+			err = d.Compact(ctx, moved[i].Smallest.UserKey, endOf(&moved[i]), false)
+		}
+	}
+	return err
+}
+
+// writeAgain gives a key the value that it has, or deletes it if it has none. That changes nothing, so it needs no number.
+func (d *DB) writeAgain(key []byte) error {
+	d.chain.mu.Lock()
+	defer d.chain.mu.Unlock()
+	value, closer, err := d.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return d.Delete(key, pebble.NoSync)
+	} else if err != nil {
+		return d.ReadFailed(err)
+	}
+	return errors.Join(d.Set(key, value, pebble.NoSync), closer.Close())
+}
+
+// renewManifest has Pebble start two, since it keeps the one before the last. It has no call for that,
+// but starts one whenever as many tables have come and gone as it has.
+func (d *DB) renewManifest(ctx context.Context) (err error) {
+	for first := d.manifests.Load(); d.manifests.Load() < first+2 && err == nil; {
+		err = errors.Join(d.writeAgain(commitKey(0)), d.flush(ctx))
+	}
+	return err
+}

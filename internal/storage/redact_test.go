@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+)
+
+const secretText = "a text that must go"
+
+// rangeWithDeletedText has had the first of two texts deleted at stamp 2.
+func rangeWithDeletedText(t *testing.T) (*world, *Range) {
+	w := startWorld(t, 1, true)
+	t.Cleanup(w.close)
+	r := w.nodes[0].ranges[0]
+	writeTexts(r, 1, deviceA, 0, []string{secretText, "another"})
+	settledDisk(t, r)
+	deleteWindow(r, 2, sensorA, scan.Window{From: epoch, To: epoch})
+	return w, r
+}
+
+// redactAfter applies at stamp 9 what a range finds, with a step before each command.
+func redactAfter(t *testing.T, r *Range, before func(command.Kind)) {
+	check(t, r.Redact(t.Context(), 2, func(encoded []byte) error {
+		before(must(command.KindOf(encoded)))
+		r.Apply(9, encoded)
+		return nil
+	}))
+}
+
+func TestADeletedTextLeavesTheDictionaryOfOtherReadings(t *testing.T) {
+	w, r := rangeWithDeletedText(t)
+	redactAfter(t, r, func(command.Kind) {})
+	writeTexts(r, 10, deviceA, 2, []string{"a third", "another", ""})
+	expectTexts(t, r, 10, deviceA, 0, []string{"another", "a third", "another", ""})
+	if left := filesLeftWith(t, r, 10, []byte(secretText)); len(left) > 0 {
+		t.Errorf("the text is still in %v", left)
+	}
+	w.nodes[0].store = w.open(w.nodes[0].fs)
+}
+
+func TestATextThatIsWrittenAgainWhileItIsRedactedStays(t *testing.T) {
+	for _, overtaken := range []command.Kind{command.Withdraw, command.Redact} {
+		_, r := rangeWithDeletedText(t)
+		redactAfter(t, r, func(kind command.Kind) {
+			if kind == overtaken {
+				writeTexts(r, 9, deviceA, 2, []string{secretText})
+			}
+		})
+		expectTexts(t, r, 9, deviceA, 0, []string{"another", secretText})
+	}
+}
+
+func TestARedactSparesASensorWhoseCodesHaveStartedAgain(t *testing.T) {
+	_, r := rangeWithDeletedText(t)
+	redactAfter(t, r, func(kind command.Kind) {
+		if kind == command.Redact {
+			deleteWindow(r, 4, sensorA, allTime)
+			reclaim(t, r, 4, 5)
+			writeTexts(r, 6, deviceA, 2, []string{"new"})
+		}
+	})
+	expectTexts(t, r, 9, deviceA, 0, []string{"new"})
+}
+
+func TestATextStaysWhileASnapshotMayShowIt(t *testing.T) {
+	_, r := rangeWithDeletedText(t)
+	deleteWindow(r, 3, sensorA, allTime)
+	redactAfter(t, r, func(command.Kind) {})
+	expectTexts(t, r, 2, deviceA, 0, []string{"another"})
+}
+
+func TestAViewThatARedactOvertakesShowsNoEmptyText(t *testing.T) {
+	_, r := rangeWithDeletedText(t)
+	old := openAt(r, 1)
+	defer old.Close()
+	err := old.Batches(func(b scan.Batch) error {
+		redactAfter(t, r, func(command.Kind) {})
+		expectTexts(t, r, 9, deviceA, 0, []string{"another"})
+		_, err := b.Texts(readingsTable, 0, 0, []float64{0}, nil)
+		return err
+	})
+	if !errors.Is(err, ErrTooOld) {
+		t.Errorf("the view ends with %v", err)
+	}
+}
