@@ -24,9 +24,8 @@ Storage's random histories now also start as a new cluster does. The leader that
 **Cost.** No format changes. Under steady deletions, a large segment and a range's checkpoint are written every ten minutes, and a range's rows of that table every twenty. Rows are compacted once after each start.
 A recovery from a replica that is far behind finds replaced files on other nodes for half as long. None of that was timed.
 
-**What is left.** A deleted text stays in its dictionary while another reading uses that, or while it is the newest of a sensor that has readings (`TestADeletedTextLeavesTheDictionaryOfOtherReadings`, expected to fail).
-No fix was built. It needs a new command that no write can race, and a read of all the sensor's codes, and a mistake there destroys live texts.
+**What is left.** [Texts in shared dictionaries](a-deleted-text-stayed-in-its-dictionary.md) were fixed later.
 The times of deleted readings stay in memory and in tombstones. By reading, a sensor that has a deletion every minute frees no dictionary until that pauses.
 
 **On three real nodes,** with default settings, a deleted number had left the log after 10 minutes and the checkpoints after 15, and a sensor's only text had left Pebble after 20. Before the fixes, all were still there.
-A rejected text that was deleted from the middle of a pack of three was still in Pebble when the run ended, just after the first compaction. The cause was not found, and no test shows it yet.
+A rejected text that was deleted from the middle of a pack of three was still in Pebble when the run ended, just after the first compaction. [Its causes](deleted-rows-and-keys-stayed-in-pebble.md) were found later.

@@ -16,7 +16,6 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -42,13 +41,6 @@ func (s *Service) uncut(ctx context.Context, r led) {
 	}
 }
 
-func (s *Service) freed(table catalog.TableID) int64 {
-	if retention, found := s.config.Meta.Catalog().Retentions[table]; found {
-		return retention.Freed
-	}
-	return catalog.NoCutoff
-}
-
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
 	if !r.Range.HasMajority(s.isUp) {
@@ -64,7 +56,7 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		if err != nil {
 			return err
 		}
-		if terms, err = r.data.SealTerms(s.freed); err != nil && tries > 0 {
+		if terms, err = r.data.SealTerms(s.config.Meta.Catalog().Deletable); err != nil && tries > 0 {
 			return err
 		}
 		floor = r.data.Sealed().Copy().Cut.Since

@@ -1,0 +1,11 @@
+# A move by hand crowded a zone, and made another zone's nodes unready
+
+**Found by** a model that tested the placement of history, by reading.
+
+**How it showed.** By reading, the zone that lost its voter was unready until the balancer undid the move, a minute later.
+
+**Cause.** `shoal.move` checked machines, and not zones.
+
+**Fix.** It refuses, and names the zone to choose from.
+
+**Test.** `TestAMoveThatWouldCrowdAZoneIsRefused`.
