@@ -1,0 +1,60 @@
+package segments
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+var (
+	secondDevice          = keys.Device("p", "l", "b")
+	leftPiece, rightPiece = keys.Span{Start: keys.FirstDevice, End: secondDevice}, keys.Span{Start: secondDevice, End: keys.Max}
+)
+
+// isFoundAbandoned searches for an object that has a device in each piece, given the part that each range's span names.
+func isFoundAbandoned(t *testing.T, parts map[keys.Span]keys.Span) bool {
+	folder, err := segment.OpenFolder(vfs.NewMem(), "segments")
+	if err != nil {
+		t.Fatal(err)
+	}
+	draft, err := folder.NewDraft()
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := segment.NewWriter(draft, segment.NewID())
+	added := errors.Join(w.Add("s", keys.Device("p", "l", "a"), []int64{1}, []float64{1}), w.Add("s", secondDevice, []int64{1}, []float64{2}))
+	info, err := w.Finish()
+	file := segment.File{Ref: info.Ref}
+	if err := errors.Join(added, err, draft.Keep(file)); err != nil {
+		t.Fatal(err)
+	}
+	file.Bin = segment.ArchiveBin(0)
+	found := &censused{copies: newTally(0)}
+	for own, part := range parts {
+		found.names = append(found.names, naming{topology.Range{Span: own}, true, sealed.AppendEntries(nil, []sealed.Entry{{File: file, Span: info.Span.Intersect(part)}})})
+	}
+	s := &Service{config: Config{Folder: folder, Tuning: DefaultTuning()}}
+	abandoned, _ := s.findAbandoned(t.Context(), found, nil)
+	return abandoned[file.ID]
+}
+
+func TestAnObjectIsWrittenAgainOnlyOnceAPieceHasLeftIt(t *testing.T) {
+	both := isFoundAbandoned(t, map[keys.Span]keys.Span{leftPiece: leftPiece, rightPiece: rightPiece})
+	if one := isFoundAbandoned(t, map[keys.Span]keys.Span{rightPiece: rightPiece}); both || !one {
+		t.Errorf("it counts as abandoned while both pieces name it: %t, and while one does: %t", both, one)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Nothing but reading every object would show it.
+func TestAnObjectThatAPieceHasLeftIsWrittenAgainAfterThePiecesMerge(t *testing.T) {
+	if !isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): rightPiece}) {
+		t.Skip("expected to fail: no range's bound cuts the object")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
