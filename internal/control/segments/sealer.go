@@ -43,7 +43,7 @@ func (s *Service) uncut(ctx context.Context, r led) {
 
 // cutAndSeal seals a span that has about some bytes unsealed.
 func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes int64, urgent bool) error {
-	if !r.Range.HasMajority(s.isUp) {
+	if !r.HasMajority(s.isUp) {
 		return errNoHolders
 	}
 	var terms storage.SealTerms
