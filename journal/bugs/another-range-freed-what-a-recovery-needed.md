@@ -2,7 +2,7 @@
 
 **How it showed.** Five nodes had two ranges of devices. One lost its majority just after a freeze that its survivor had missed. Recovered after ten seconds, the roll-up had all 7,200 readings. After three minutes it had 2,902.
 
-**Found by** a model that tested the fixes to restores and roll-ups, and wrote none of them.
+**Found by** a model that tested the fixes to restores and roll-ups, and wrote none of them. One that tested the operator's tools found it too, and that a new leader of the recovered range did the same.
 
 **Cause.** The survivor freed nothing by itself. But a node has one expired time for each table, and its replica of the healthy range raised that, by a command of that range's leader.
 

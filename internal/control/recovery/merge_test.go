@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"shoal/internal/control/segments"
+	"shoal/internal/storage/sealed"
+	"shoal/internal/storage/segment"
 	"shoal/internal/values/topology"
 )
 
@@ -33,4 +36,20 @@ func TestARangeIsNotRevivedWhileItsNeighbourMayAbsorbIt(t *testing.T) {
 	expectDue("after a revival without the merge", right.ID)
 	revived.Span.End = right.Span.End
 	expectDue("after a revival with it")
+}
+
+// The left side's log has the merge, and then a seal of the right side's devices.
+func TestARecoveryLooksAfterTheSegmentsOfARangeThatOnlyTheLogAbsorbs(t *testing.T) {
+	left, right := neighbours()
+	logged := sealed.Entry{File: segment.File{Ref: segment.Ref{ID: segment.NewID()}}, Span: right.Span}
+	found := &survey{
+		copies: []Copy{{Range: left, Node: 1, Absorbs: []topology.RangeID{right.ID}}, {Range: right, Node: 1, Frozen: true}},
+		named:  map[topology.NodeID]map[topology.RangeID][]sealed.Entry{1: {left.ID: {logged}}},
+	}
+	if needed := found.needed(makePlan(nil, found)); !slices.Contains(needed, logged) {
+		t.Errorf("the plan looks for %v", needed)
+	}
+	if all := found.revivals(found.copies[0]); !slices.ContainsFunc(all, func(r segments.Revival) bool { return r.Span == right.Span && r.Named[logged.ID] }) {
+		t.Errorf("files are set aside by %v", all)
+	}
 }

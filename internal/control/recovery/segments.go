@@ -18,6 +18,7 @@ import (
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -56,14 +57,8 @@ func (s service) eachSurvivor(ctx context.Context, found *survey, ask func(conte
 func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, done *Plan) error {
 	var revivals []segments.Revival
 	for _, survivor := range survivors {
-		named := map[segment.ID]bool{}
-		for _, e := range found.named[survivor.Node][survivor.Range.ID] {
-			named[e.ID] = true
-		}
-		for _, span := range survivor.Spans() {
-			if !survivor.Current {
-				revivals = append(revivals, segments.Revival{Span: span, Named: named})
-			}
+		if !survivor.Current {
+			revivals = append(revivals, found.revivals(survivor)...)
 		}
 	}
 	if len(revivals) == 0 {
@@ -82,6 +77,25 @@ func (s service) setAside(ctx context.Context, found *survey, survivors []Copy, 
 		}
 		return err
 	})
+}
+
+// absorbedBy returns the copies that a survivor's log may merge it with.
+func (found *survey) absorbedBy(survivor Copy) []Copy {
+	return slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return c.Node != survivor.Node || !slices.Contains(survivor.Absorbs, c.Range.ID) })
+}
+
+// revivals returns the spans that go back to a survivor. One that it absorbs has no revival of its own.
+func (found *survey) revivals(survivor Copy) (revivals []segments.Revival) {
+	named := map[segment.ID]bool{}
+	for _, c := range append(found.absorbedBy(survivor), survivor) {
+		for _, e := range found.named[c.Node][c.Range.ID] {
+			named[e.ID] = true
+		}
+		for _, span := range c.Spans() {
+			revivals = append(revivals, segments.Revival{Span: span, Named: named})
+		}
+	}
+	return revivals
 }
 
 // leaveArchive keeps the cluster from deleting what is in its bucket now. The folders may also be copies, whose cluster goes on using that.
@@ -131,6 +145,10 @@ func (found *survey) needed(plan Plan) (entries []sealed.Entry) {
 			return c.Broken || c.Range.ID != described.ID || c.Range.Generation != described.Generation
 		})
 		best := slices.MaxFunc(held, compareCopies)
+		// After a merge, its log names segments beyond its present end.
+		if len(best.Absorbs) > 0 && piece.Span.End == described.Span.End {
+			piece.Span.End = keys.Max
+		}
 		for _, e := range found.named[best.Node][described.ID] {
 			if e.Span = e.Span.Intersect(piece.Span); !e.Span.Empty() {
 				entries = append(entries, e)

@@ -85,6 +85,7 @@ func (t *tally) judge(stamp topology.Stamp, members []Member, backups Backups) F
 		if f.Bytes += h.file.Bytes; !h.live && (h.named || h.file.Deadline > stamp) {
 			f.Passing += h.file.Bytes
 		}
+		h.adoptable = t.restoring && h.file.Deadline > stamp
 		switch heard := h.named || slices.ContainsFunc(answered, func(span keys.Span) bool { return span.Covers(h.span) }); {
 		case h.named:
 			// A newer one may have reached its nodes after they answered.
@@ -150,7 +151,7 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 		case orders == nil:
 			continue
 		case f.room[node] < h.file.Bytes:
-			if f.Unplaced++; len(lacking) == 1 && len(h.voters) >= backend.WantedVoters {
+			if f.Unplaced++; !h.adoptable && len(lacking) == 1 && len(h.voters) >= backend.WantedVoters {
 				f.thin(h)
 			}
 			continue
@@ -165,7 +166,7 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 	}
 	// A damaged copy counts, since it may have been mended before its node obeys.
 	for _, node := range h.all {
-		if len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
+		if !h.adoptable && len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
 			f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
 		}
 	}

@@ -37,6 +37,22 @@ func TestAFileThatOneVoterHasNoRoomForKeepsThreeCopiesAndFreesTheFullestDisks(t 
 	}
 }
 
+// Nodes 1 to 3 have adopted the file, and 4 to 6 have been given it for the next range.
+func TestARestoredFileKeepsItsCopiesWhileAnotherRangeMayAdoptIt(t *testing.T) {
+	file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 10}, Deadline: 100}
+	for _, stamp := range []topology.Stamp{file.Deadline - 1, file.Deadline} {
+		all := newTally(0)
+		all.restoring = true
+		for node := range topology.NodeID(6) {
+			all.add(&Report{Node: node + 1, Spans: keyspace.Runs{keyspace.Everything}, Named: []segment.File{file}, Copies: []Copy{{segment.Copy{File: file}, spanOf(0, 1)}}})
+		}
+		all.place(Placement{[]topology.NodeID{1, 2, 3}, []segment.File{file}})
+		if orders := all.judge(stamp, someMembers(6), Backups{}).Orders[5]; (len(orders.Surplus) > 0) != (stamp == file.Deadline) {
+			t.Errorf("at stamp %d, node 5 has the orders %+v", stamp, orders)
+		}
+	}
+}
+
 // simulation runs censuses that overlap each other, seals, expiry and faults. Every step of each may come at any time.
 type simulation struct {
 	t       *testing.T

@@ -118,6 +118,7 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	if err != nil {
 		return err
 	}
+	wasRestoring := len(s.config.Meta.Catalog().Restoring) > 0
 	reports := s.gatherReports(ctx, members, stamp)
 	names, unknown := s.askNames(ctx)
 	for _, n := range names {
@@ -129,6 +130,7 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	if err != nil {
 		return err
 	}
+	reports.restoring = wasRestoring || len(s.config.Meta.Catalog().Restoring) > 0
 	findings := reports.judge(stamp, members, backups)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)

@@ -27,6 +27,8 @@ type tally struct {
 	answered keyspace.Runs
 	// room has an entry for each report.
 	room map[topology.NodeID]int64
+	// restoring says that a table was being restored.
+	restoring bool
 }
 
 type talliedFile struct {
@@ -162,7 +164,9 @@ type holding struct {
 	file        segment.File
 	span        keys.Span
 	named, live bool
-	all, sound  []topology.NodeID
+	// adoptable says that further ranges may yet name it, and count on the copies that their voters have been given.
+	adoptable  bool
+	all, sound []topology.NodeID
 	// voters is empty if no leader has said that it needs the file.
 	voters []topology.NodeID
 }

@@ -32,6 +32,9 @@ func errForeignExport(what string) error {
 }
 
 func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table) ([]byte, error) {
+	if err := snapshot.Catalog.CheckMended(table.ID, snapshot.Now); err != nil {
+		return nil, err
+	}
 	from := snapshot.Cutoff(table.ID)
 	if snapshot.Catalog.FrozenTables(table.ID) != nil {
 		from = snapshot.Catalog.Deletable(table.ID)

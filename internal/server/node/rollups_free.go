@@ -56,15 +56,10 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 		}
 	}
 	snapshot, err := n.router.Snapshot(ctx)
-	if err != nil {
-		return err
+	if err == nil && snapshot.Catalog.IsMending(snapshot.Now) {
+		return errMendingAhead
 	}
-	for _, until := range snapshot.Catalog.Mending {
-		if until > snapshot.Now {
-			return errMendingAhead
-		}
-	}
-	return nil
+	return err
 }
 
 // frozenHere follows how far a node's own replicas have the frozen parts.

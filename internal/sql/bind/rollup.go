@@ -13,6 +13,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // A roll-up is bound as any view is. Its scan of readings then becomes one of parts, which its aggregate merges.
@@ -208,10 +209,16 @@ func (m *rollupMaker) takeCalls(calls []plan.AggregateCall) (merges []plan.Aggre
 		m.checkSteady(append(slices.Clip(c.Args), c.Filter)...)
 	}
 	m.States, merges = optimize.SplitCalls(calls, m.Columns, plan.ColumnID(len(m.columns)-1))
+	for _, state := range m.States {
+		m.newColumn(state.Result.Type)
+	}
+	m.splitExactSums(merges)
 	counts := map[plan.AggregateFunc]int{}
 	for _, state := range m.States {
-		if t := m.newColumn(state.Result.Type).Type; !isFreezable(state) {
+		if t := state.Result.Type; !slices.Contains(freezable, t.Kind()) {
 			m.refuseInRollup("Aggregate a double precision, and cast or round the result.", "an aggregate of type %s", t)
+		} else if !wasAlwaysFreezable(state) {
+			m.requireUpgrade(t)
 		}
 		name := state.Func.String()
 		if counts[state.Func]++; counts[state.Func] > 1 {
@@ -222,8 +229,40 @@ func (m *rollupMaker) takeCalls(calls []plan.AggregateCall) (merges []plan.Aggre
 	return merges
 }
 
-// isFreezable reports whether a double precision can stand for a state.
-func isFreezable(state plan.AggregateCall) bool {
+// splitExactSums replaces each state that is a numeric sum of integers with the sums of their upper and lower 32 bits.
+func (m *rollupMaker) splitExactSums(merges []plan.AggregateCall) {
+	wholes := map[plan.ColumnID]plan.Expr{}
+	half := plan.Const{Value: types.NewInt(1 << 32), Type: types.Int8}
+	for i, state := range m.States {
+		if state.Func != plan.Sum || state.Result.Type != types.Numeric || state.Args[0].ResultType().Kind() != types.KindInt {
+			continue
+		}
+		m.requireUpgrade(types.Numeric)
+		sumOf := func(operator string) (plan.AggregateCall, plan.Expr) {
+			sum := plan.AggregateCall{Result: m.newColumn(types.Int8), Func: plan.Sum, Args: []plan.Expr{m.operator(nowhere, operator, state.Args[0], half)}, Filter: state.Filter}
+			return sum, m.coerce(nowhere, sum.Result, types.Numeric, builtin.Implicit)
+		}
+		upperState, upper := sumOf("/")
+		lowerState, lower := sumOf("%")
+		m.States[i] = upperState
+		m.States, wholes[state.Result.ID] = append(m.States, lowerState), m.operator(nowhere, "+", m.operator(nowhere, "*", upper, half), lower)
+	}
+	for i := range merges {
+		merges[i].Args = plan.Map(merges[i].Args, func(arg plan.Expr) plan.Expr { return plan.Substitute(arg, wholes) })
+	}
+}
+
+// freezable has the kinds of states that one double precision can stand for, or else two halves.
+var freezable = []types.Kind{types.KindFloat, types.KindInt, types.KindBool, types.KindTimestamp, types.KindDate, types.KindTime}
+
+func (m *rollupMaker) requireUpgrade(t types.Type) {
+	if m.catalog.ClusterVersion < version.V6 {
+		m.refuseInRollup("Run shoal upgrade finalize first.", "until the upgrade is finalized, this aggregate of type %s", t)
+	}
+}
+
+// wasAlwaysFreezable reports whether release 0.4.0 can use a roll-up with a state.
+func wasAlwaysFreezable(state plan.AggregateCall) bool {
 	if state.Result.Type == types.Int8 {
 		return state.Func == plan.Count || state.Func == plan.Sum
 	}

@@ -292,6 +292,11 @@ func (g *gather) aim(read *backend.Read) error {
 // encodeArgs returns the position to start at (one byte, for the start), the functions' Env, the memory
 // limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
 func (g *gather) encodeArgs() ([]byte, error) {
+	for _, rollup := range g.rollups {
+		if err := g.x.env.Snapshot.Catalog.CheckMended(rollup.Table, g.x.env.Snapshot.Now); err != nil {
+			return nil, err
+		}
+	}
 	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
 	g.encoded = wire.AppendUint(appendCutoffs(appendFrozenTimes(g.encoded, g.rollups, g.x.env.Snapshot), g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {

@@ -2,6 +2,7 @@ package rollup_test
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"shoal/internal/sql/rollup"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // absentReplica acknowledges parts, and stores none.
@@ -48,5 +50,20 @@ func TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed(t *tes
 			}
 			p.expect(all, want)
 		}
+	}
+}
+
+func TestARollupRefusesQueriesWhileItIsBeingMended(t *testing.T) {
+	p := newPlant(t, "'1 day', ts", "count(*)")
+	p.giveUp("readings", 30)
+	p.mustFreeze()
+	for until, want := range map[int64]string{math.MaxInt64: "58000", 1: "2304"} {
+		if err := p.cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+			c.Mending = map[topology.NodeID]int64{1: until}
+			return nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		p.expect("SELECT sum(count) FROM v", want)
 	}
 }

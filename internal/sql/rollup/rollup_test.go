@@ -14,6 +14,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/version"
 )
 
 var start = time.Date(2024, time.October, 25, 0, 0, 0, 0, time.UTC)
@@ -106,6 +107,28 @@ func TestFreezingChangesNoAnswerWhereverItIsCutShort(t *testing.T) {
 			p.expect(all, want)
 			p.expect("SELECT count(*) FROM readings", "0")
 			p.expect("SELECT sum(value) FROM frozen_v WHERE sensor LIKE 'count:%'", "2304")
+		}
+	}
+}
+
+func TestAggregatesOfAnyIntegerOrTimeStayExactOnceFrozen(t *testing.T) {
+	const large = "CASE WHEN value > 3 THEN 9223372036854775807 - value::int8 WHEN value > 0 THEN -9007199254740993 END"
+	for _, aggregate := range []string{
+		"min(" + large + ")", "max(" + large + ")", "last(" + large + ", ts)", "sum(" + large + ")", "avg(" + large + ")", "first(value::int8, ts)",
+		"avg((value > 5)::int)", "sum(value::int8) FILTER (WHERE value > 99)", "max(ts AT TIME ZONE 'Europe/Berlin')",
+		"min((ts AT TIME ZONE 'UTC')::time)", "max(CASE WHEN line = 'l1' THEN (ts AT TIME ZONE 'UTC')::date ELSE 'infinity' END)",
+	} {
+		p := newPlant(t, "'1 day', ts", aggregate)
+		want := p.Must("SELECT plant, line, device, sensor, time_bucket('1 day', ts), " + aggregate + " FROM readings GROUP BY 1, 2, 3, 4, 5 ORDER BY 2, 4, 5").String()
+		for _, hours := range []float64{0, 30, 200} {
+			p.giveUp("readings", hours)
+			p.mustFreeze()
+			p.expect(all, want)
+		}
+		old := p.cluster.Catalog().Clone()
+		old.ClusterVersion = version.V6 - 1
+		if _, err := bind.Rollup(old, old.Views["v"]); err == nil {
+			t.Errorf("%s is taken while nodes that refuse it may run", aggregate)
 		}
 	}
 }

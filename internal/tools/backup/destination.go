@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -51,14 +52,15 @@ func listManifests(ctx context.Context, store objects.Store) (names []string, ha
 	}
 	listed, err := store.List(ctx, manifestsDir)
 	for _, info := range append(top, listed...) {
-		if _, timed := takenAt(info.Name); timed || info.Name == oldManifest {
+		if _, timed := namedFor(info.Name); timed || info.Name == oldManifest {
 			names = append(names, info.Name)
 		}
 	}
 	return names, len(top) > 0, err
 }
 
-func takenAt(name string) (time.Time, bool) {
+// namedFor returns the time in a manifest's name. That is the backup's own, or a later one if the clocks have been put back.
+func namedFor(name string) (time.Time, bool) {
 	name, inPlace := strings.CutPrefix(name, manifestsDir+"/")
 	at, err := time.Parse(nameLayout, name)
 	return at, inPlace && err == nil
@@ -92,13 +94,24 @@ func readManifest(ctx context.Context, store objects.Store, name string) (*Manif
 }
 
 // choose returns the newest backup, or the newest from no later than At.
-func (o Options) choose(ctx context.Context, store objects.Store, manifests []string) (*Manifest, error) {
+func (o Options) choose(ctx context.Context, store objects.Store, manifests []string) (chosen *Manifest, _ error) {
+	if o.At.IsZero() {
+		return readManifest(ctx, store, manifests[len(manifests)-1])
+	}
 	for _, name := range slices.Backward(manifests) {
-		if at, _ := takenAt(name); o.At.IsZero() || !at.After(o.At) {
-			if manifest, err := readManifest(ctx, store, name); err != nil || o.At.IsZero() || !manifest.TakenAt.After(o.At) {
-				return manifest, err
-			}
+		named, _ := namedFor(name)
+		if chosen != nil && !named.After(chosen.TakenAt) {
+			break
 		}
+		manifest, err := readManifest(ctx, store, name)
+		if err != nil && !named.After(o.At) {
+			return nil, err
+		} else if err == nil && !manifest.TakenAt.After(o.At) && (chosen == nil || manifest.TakenAt.After(chosen.TakenAt)) {
+			chosen = manifest
+		}
+	}
+	if chosen != nil {
+		return chosen, nil
 	}
 	return nil, fmt.Errorf("%s has no backup from %s or earlier; see shoal backup list", store, o.At.UTC().Format(time.RFC3339))
 }
@@ -121,6 +134,8 @@ type destination struct {
 	lock  *lock
 	// cluster is the id of the one that is being backed up.
 	cluster string
+	// follows is the time in the name of the newest manifest at the start.
+	follows time.Time
 	// present has the size of each object, by its name.
 	present sync.Map
 	// doubted has the last parts of the names that a pruning's requests may yet delete.
@@ -168,6 +183,7 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 		}
 	}
 	if len(manifests) > 0 {
+		d.follows, _ = namedFor(manifests[len(manifests)-1])
 		d.noteEarlier(ctx, manifests[len(manifests)-1])
 	}
 	return d, nil
@@ -269,7 +285,12 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 	}
 	text = durable.File{Version: format}.Encode(text)
 	manifest.Added = d.added.Load() + int64(len(text))
+	named := manifest.TakenAt
+	if !named.After(d.follows) {
+		// Two backups that run at once must not take one name.
+		named = d.follows.Add(time.Microsecond + rand.N(time.Second))
+	}
 	return d.lock.whileHeld(ctx, func(ctx context.Context) error {
-		return objects.Write(ctx, d.store, path.Join(manifestsDir, manifest.TakenAt.UTC().Format(nameLayout)), text)
+		return objects.Write(ctx, d.store, path.Join(manifestsDir, named.UTC().Format(nameLayout)), text)
 	})
 }

@@ -1,12 +1,15 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -52,4 +55,37 @@ func TestVerifyNamesEveryDamagedObject(t *testing.T) {
 	if err == nil || len(parts) < 12 || strings.Count(err.Error(), "parts/") != len(parts) {
 		t.Errorf("with %d damaged parts, it gave %v", len(parts), err)
 	}
+}
+
+func TestABackupUnderAFastClockDoesNotStayTheNewest(t *testing.T) {
+	t.Parallel()
+	c, dir := nodetest.Start(t, 1), t.TempDir()
+	fast := nodetest.Start(t, 1)
+	fast.SetFaults(0, fault.Plan{WallOffsetMillis: (30 * 24 * time.Hour).Milliseconds()})
+	fast.Stop(0)
+	fast.Restart(0)
+	fast.Await(0, "t", fmt.Sprintf("SELECT now() > to_timestamp(%d) + interval '29 days'", time.Now().Unix()))
+	var taken []time.Time
+	for i, source := range []*nodetest.Cluster{fast, c, c} {
+		mustRun(t, source.Connect(0), fmt.Sprintf("INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', '%d')", i))
+		manifest, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, dir, backup.Options{TakeOver: i == 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		taken = append(taken, manifest.TakenAt)
+	}
+	expect := func(at time.Time, want string) {
+		t.Helper()
+		to := nodetest.Start(t, 1)
+		if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{At: at}); err != nil {
+			t.Fatal(err)
+		} else if got := valueOf(t, to.Connect(0), "SELECT max(device) FROM equipment"); got != want {
+			t.Errorf("a restore at %v took backup %s, and not %s", at, got, want)
+		}
+	}
+	expect(taken[1], "1")
+	if done, err := backup.Prune(t.Context(), dir, taken[2].Add(time.Hour), backup.Options{}); err != nil || done.Removed != 1 {
+		t.Errorf("the pruning gave %+v, %v", done, err)
+	}
+	expect(time.Time{}, "2")
 }

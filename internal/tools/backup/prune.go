@@ -35,7 +35,7 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 	var old []string
 	needed := map[string]bool{}
 	for i, name := range names {
-		if at, timed := takenAt(name); timed && at.Before(before) && i < len(names)-1 {
+		if at, timed := namedFor(name); timed && at.Before(before) && i < len(names)-1 {
 			old = append(old, name)
 			continue
 		}
@@ -43,11 +43,16 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 		if err != nil {
 			return done, err
 		}
+		isOld := manifest.TakenAt.Before(before) && i < len(names)-1
+		if isOld && name != oldManifest {
+			old = append(old, name)
+			continue
+		}
 		for _, o := range manifest.objects() {
 			needed[o.name] = true
 		}
 		// One of an earlier format shares nothing.
-		if name == oldManifest && manifest.TakenAt.Before(before) && i < len(names)-1 {
+		if isOld {
 			old = append(old, name)
 			for _, part := range manifest.Parts {
 				unneeded, done.Bytes = append(unneeded, part.File), done.Bytes+part.Bytes

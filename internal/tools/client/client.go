@@ -63,7 +63,10 @@ func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
 			if ended.err == nil {
 				return ended.connection, nil
 			}
-			failed, err = failed+1, ended.err
+			// A node's own refusal says more than that another is down.
+			if failed++; Code(err) == "" || isPassing(err) && Code(ended.err) != "" {
+				err = ended.err
+			}
 		}
 	}
 	return nil, err

@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 // serve gives each connection to a new port to handle, and keeps it open until the test ends.
@@ -155,5 +156,35 @@ func TestAFailureOfTheClientItselfIsNotTriedAgain(t *testing.T) {
 	})
 	if !errors.Is(err, io.ErrShortWrite) {
 		t.Errorf("got %v after %d tries", err, tries)
+	}
+}
+
+func TestWorkWaitsForAClusterOfWhichOneNodeIsStartingAndTheOthersAreDown(t *testing.T) {
+	var tries atomic.Int32
+	c := nodetest.Start(t, 1)
+	address := c.Node(0).Addresses().SQL
+	starting := serve(t, func(accepted net.Conn) {
+		switch tries.Add(1) {
+		case 1:
+			node := pgproto3.NewBackend(accepted, accepted)
+			_, _ = node.ReceiveStartupMessage()
+			node.Send(&pgproto3.ErrorResponse{Severity: "FATAL", Code: sqlstate.Unavailable})
+			_ = node.Flush()
+		case 2:
+			accepted.Close()
+		default:
+			if to, err := new(net.Dialer).DialContext(t.Context(), "tcp", address); err == nil {
+				defer to.Close()
+				go func() { _, _ = io.Copy(accepted, to) }()
+				_, _ = io.Copy(to, accepted)
+			}
+		}
+	})
+	down := serve(t, func(accepted net.Conn) { accepted.Close() })
+	plain, _, _ := strings.Cut(c.SQLURL(0), "?")
+	plain += "?sslmode=disable"
+	target := client.Target{strings.Replace(plain, address, starting, 1), strings.Replace(plain, address, down, 1)}
+	if err := target.Retry(t.Context(), 0, func(*pgx.Conn) error { return nil }); err != nil {
+		t.Error(err)
 	}
 }

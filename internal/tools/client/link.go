@@ -94,6 +94,7 @@ func (l *Link) retry(ctx context.Context, afterSilence bool, work func(*pgx.Conn
 			return nil
 		}
 		l.Close()
+		reached = reached || Code(err) != ""
 		if _, unreached := errors.AsType[*pgconn.ConnectError](err); unreached && Code(err) == "" {
 			lost = reached
 		}
