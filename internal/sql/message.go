@@ -80,9 +80,7 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 		// What it waited for was its own scans.
 		m.worked += worked
 	default:
-		inWindows := time.Duration(sheet.Held.Load())
-		waited = max(waited-inWindows, before)
-		m.age, m.waited, m.worked = m.age+time.Since(x.started)-inWindows, m.waited+waited-before, m.worked+worked
+		m.age, m.waited, m.worked = m.age+time.Since(x.started), m.waited+waited-before, m.worked+worked
 		if held := waited - max(before, time.Duration(sheet.Excused.Load())); held >= backend.HeldUpFrom {
 			m.heldUp += held
 		}

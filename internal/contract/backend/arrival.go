@@ -27,8 +27,6 @@ type Timesheet struct {
 	// which end soon are excused. Excused is their part of Waited.
 	ManySteps atomic.Bool
 	Excused   atomic.Int64
-	// Held is how long its writes were kept back by reorder windows. That is no charge on the rest of its message.
-	Held atomic.Int64
 	// OnStep, if set, is called after each step that ends soon, for the sake of others who wait behind the request.
 	OnStep atomic.Pointer[func()]
 	// Contended means that another transaction has been in the request's way.

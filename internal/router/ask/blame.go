@@ -79,17 +79,8 @@ func (e *fetch) lacksMajority(described *topology.Range, now time.Duration) bool
 	if described == nil {
 		return a.refresher.failingFor(now) >= missingAfter
 	}
-	margin, note := 0, a.ranges.of(described)
-	for _, member := range described.Replicas {
-		switch {
-		case !member.Role.Votes():
-		case answers(member.Node) && !note.absentees.has(member.Node, described, now):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin <= 0
+	note := a.ranges.of(described)
+	return !hasMajority(described, func(node topology.NodeID) bool { return answers(node) && !note.absentees.has(node, described, now) })
 }
 
 // noteRefusal learns from a node that refused key for a reason, or none.

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -16,11 +17,20 @@ func (a *Asker) Disconnected(node topology.NodeID) { a.peers.suspect(node, a.now
 // probe asks for a sign of life, and about the call with the given id unless it is 0.
 // It reports whether the budget allowed that.
 func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) bool {
+	return a.probeAbout(node, id, "", now)
+}
+
+// probeAbout is probe that also asks whether the node is absent from a key's range, unless that key is empty.
+func (a *Asker) probeAbout(node topology.NodeID, id uint64, key keys.Key, now time.Duration) bool {
 	if node != a.config.Node && !a.repeat(&a.counters.probes, now, 0) {
 		return false
 	}
 	a.peers.probed(node, now)
-	_ = a.sender.Send(node, wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now))) // It goes unanswered.
+	message := wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now))
+	if key != "" {
+		message = wire.AppendBytes(message, key)
+	}
+	_ = a.sender.Send(node, message) // It goes unanswered.
 	return true
 }
 
@@ -54,6 +64,13 @@ func (a *Asker) ReceiveAlive(from topology.NodeID, id uint64, body []byte) {
 	now := a.now()
 	a.peers.heard(from, now)
 	a.peers.echoed(from, now, now-probed, backlog)
+	if in.Len() > 0 {
+		// Release 0.4.0 only echoes the key.
+		key, absent := keys.Key(in.Text()), protocol.Absence(in.Byte())
+		if entry, found := a.config.Directory.Lookup(key); found && in.Err() == nil {
+			a.ranges.of(entry.Range).absentees.note(from, absent, entry.Range, now)
+		}
+	}
 	a.calls.deliver(delivery{id: id, at: now, progress: state})
 }
 

@@ -55,6 +55,8 @@ type fetch struct {
 	quietSince time.Duration
 	// waited is what it has charged the request.
 	waited time.Duration
+	// It charges nothing up to excusedUntil, and excused is how much that has been.
+	excusedUntil, excused time.Duration
 	// trace is the request's, and unexplained the time that the fetch has waited since it was last told why.
 	trace       *waits.Trace
 	unexplained time.Duration
@@ -178,6 +180,10 @@ func (e *fetch) wait(ctx context.Context, until time.Duration) {
 	e.inbox().signal.Wait(ctx, until-began)
 	ended := e.asker.now()
 	charged := max(min(ended, until)-max(began, e.quietSince+deadline.PromptAnswer), 0)
+	if e.excusedUntil != 0 {
+		excused := charged - min(max(min(ended, until)-e.excusedUntil-deadline.PromptAnswer, 0), charged)
+		e.excused, charged = e.excused+excused, charged-excused
+	}
 	e.waited, e.unexplained = e.waited+charged, e.unexplained+ended-began
 	e.deadline.NoteWait(charged)
 	if due := max(began, until); ended-due > stallAfter {

@@ -21,6 +21,7 @@ type rangeNote struct {
 	heat         heat
 	// provenAt is when the range last showed a majority to a write or a Watch, and outageAt when it was last found without.
 	provenAt, outageAt atomic.Int64
+	votersAskedAt      atomic.Int64
 	// onDemand means that the last read had to wait for the range to close its stamp.
 	onDemand     atomic.Bool
 	pacer        pacer

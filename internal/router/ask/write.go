@@ -121,8 +121,8 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 	now := j.asker.now()
 	inFlight := len(j.calls)
 	for _, c := range j.calls {
-		if j.Hold > 0 && j.hubs == nil {
-			j.watchVoters(c.spans[0].Start, now)
+		if j.Large && j.hubs == nil {
+			j.watchSlow(c, now)
 		}
 		if c.stalled {
 			inFlight--
@@ -155,19 +155,41 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 			inFlight++
 		}
 	}
+	if j.Hold > 0 {
+		j.excuseHold(now)
+	}
 	return nil
 }
 
-// watchVoters probes the quiet members of a range in which a command is held. Only a second of silence shows
-// that a majority is missing, and a request that began to listen after its hold would end before it knew.
-func (j *Write) watchVoters(key keys.Key, now time.Duration) {
-	a := j.asker
-	if entry, found := a.config.Directory.Lookup(key); found {
-		for _, member := range entry.Range.Replicas {
-			if node := member.Node; node != a.config.Node && !a.peers.heardAfter(node, now-deadline.ElectionTime) && a.peers.probeDue(node, now) {
-				a.probe(node, 0, now)
-			}
-		}
+// watchSlow gathers the evidence that ends a large write's wait for a leader.
+func (j *Write) watchSlow(c *call, now time.Duration) {
+	key, since := c.spans[0].Start, c.sent
+	if j.inTrouble() && j.trouble.Contains(key) {
+		since = min(since, j.troubleSince)
+	}
+	if now-since >= deadline.ElectionTime {
+		j.asker.watchVoters(key, now)
+	}
+	if now-since >= missingAfter {
+		j.asker.askVoters(key, now)
+	}
+}
+
+// excuseHold keeps the wait in a reorder window from counting as the cluster's, for as long as all is well with its ranges.
+func (j *Write) excuseHold(now time.Duration) {
+	silent := false
+	for _, c := range j.calls {
+		silent = j.hubs == nil && j.asker.watchVoters(c.spans[0].Start, now) || silent
+	}
+	switch {
+	case silent || j.reason != nil:
+		// It has been waiting in vain.
+		j.deadline.NoteWait(j.excused)
+		j.excusedUntil, j.excused = 0, 0
+	case j.nextRound != 0:
+		j.excusedUntil = 0
+	default:
+		j.excusedUntil = j.heldUntil
 	}
 }
 
@@ -317,6 +339,9 @@ func (j *Write) overdue(now time.Duration) bool {
 	slow = slow || (j.handedBack != 0 && now-j.handedBack < deadline.GiveUpAfter)
 	// The pause before the next round, and an election on the same slow disks, may each outlast those signs.
 	slow = slow || (max(j.timedOut, j.handedBack) != 0 && j.reason == nil && !j.outage)
+	if entry, _ := j.asker.config.Directory.Lookup(j.trouble.Start); j.outage && j.lacksMajority(entry.Range, now) {
+		slow = false
+	}
 	switch {
 	case (j.Large && slow) || (j.Bulk && overloaded):
 		limit = j.troubleSince + deadline.BulkLimit

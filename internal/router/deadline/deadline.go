@@ -91,13 +91,6 @@ func (d Deadline) NoteWait(length time.Duration) {
 	}
 }
 
-// NoteHold records a wait that a table's reorder window has asked for.
-func (d Deadline) NoteHold(length time.Duration) {
-	if d.request != nil {
-		d.request.Held.Add(int64(length))
-	}
-}
-
 // NoteStep records that a step has succeeded, for which the given waits were noted. A request
 // of many steps is not charged for one that did not hold it up by itself.
 func (d Deadline) NoteStep(waited time.Duration) {

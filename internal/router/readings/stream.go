@@ -24,13 +24,11 @@ const largeReadings = 10_000
 // WriteReadings saves readings, as backend.Writer describes.
 func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading, options backend.WriteOptions) ([]backend.Rejection, error) {
 	stream := readingStream{writer: w, options: options, since: options.Since, large: len(readings) > largeReadings}
-	request := deadline.Of(ctx)
 	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
 		return nil, err
 	}
-	request.NoteHold(stream.held)
 	if err := stream.Finish(ctx); err != nil {
 		return nil, err
 	}
@@ -60,8 +58,6 @@ type readingStream struct {
 	doubtful bool
 	// since is the stamp after which no DELETE is undone. It is the first batch's, unless the request began at an earlier one.
 	since topology.Stamp
-	// held is how long its batches have waited in reorder windows.
-	held time.Duration
 	// repeats is set while readings that have been revealed are written again.
 	repeats bool
 	// sinceQueue is set if the last batch was small and had to queue. Finish shares its deadline.
@@ -173,12 +169,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 		if wave.readings, rest = rest, nil; !small {
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
-		job, began := s.job(&wave, snapshot.Stamp), s.writer.scheduler.Now()
+		job := s.job(&wave, snapshot.Stamp)
 		job.Hold = hold
 		if err := s.do(ctx, job, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
-		s.held += min(hold, s.writer.scheduler.Now()-began)
 		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
 		if len(wave.held) > 0 {
 			// The next wave would make them late.

@@ -86,7 +86,12 @@ func (s *serving) gather(ctx context.Context, pieces []protocol.Piece) (err erro
 
 // relayWrite takes the command of a node whose hub this is to its leader.
 func (srv *Server) relayWrite(id servedRequest, request *protocol.WriteRequest, encoded []byte) {
-	ctx, cancel := context.WithCancel(deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long))
+	sheet := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
+	if request.Hold > 0 {
+		// Its age may be that of earlier windows. The sender ends it if it has waited for too long.
+		sheet.Waited.Store(0)
+	}
+	ctx, cancel := context.WithCancel(sheet)
 	srv.serving.add(id, servedCall{cancel: cancel})
 	srv.config.Scheduler.Go(func() {
 		defer cancel()

@@ -121,7 +121,15 @@ func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, 
 		srv.startWrite(request, bytes.Clone(body))
 	case protocol.KindProbe:
 		answer := append(protocol.AppendHeader(nil, protocol.KindAlive, id), byte(srv.serving.progressOf(request, srv.now())))
-		_ = srv.sender.Send(from, append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...)) // The asker probes again.
+		answer = append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...)
+		in := wire.NewReader(body)
+		// A node with no replica says nothing, as it cannot tell the asker where the range has gone.
+		if in.Int(); in.Len() > 0 {
+			if absent := srv.absence(keys.Key(in.Text())); absent != protocol.NoReplica {
+				answer = append(answer, byte(absent))
+			}
+		}
+		_ = srv.sender.Send(from, answer) // The asker probes again.
 	case protocol.KindCancel:
 		srv.serving.cancel(request)
 	}

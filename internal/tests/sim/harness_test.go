@@ -97,12 +97,8 @@ func (s *scene) write(through topology.NodeID, devices ...int) error {
 
 // bulkLoad is write by a stream, as COPY uses.
 func (s *scene) bulkLoad(through topology.NodeID, device int) error {
-	return s.bulkLoadTimed(through, device, arrival.Age)
-}
-
-func (s *scene) bulkLoadTimed(through topology.NodeID, device int, ageOf func(arrival) time.Duration) error {
 	ops, readings := s.newRequest([]int{device})
-	err := s.callTimed(s.node(through).server, ageOf, func(ctx context.Context, r *router.Router) error {
+	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
 		stream := r.StreamReadings(backend.WriteOptions{})
 		_, err := stream.Write(ctx, readings)
 		return errors.Join(err, stream.Finish(ctx))

@@ -110,31 +110,28 @@ func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
 	}, func(s *setup) { s.keepers = 1 })
 }
 
-// This is a known issue, so the test is expected to fail. A leader that holds a bulk write may only be slow, and is waited for.
+// The leader takes the load just as it wakes, and does not know yet that it has no majority.
 func TestABulkLoadIsRefusedWithinTwoSecondsOfMeetingAnOutage(t *testing.T) {
-	var took time.Duration
-	stage(t, 5, func(s *scene) {
-		others := s.others(s.keepers.Keepers[0])
-		gateway, voters := others[0], others[1:]
-		s.place(1, voters...)
-		s.expect("a first write", func() error { return s.write(gateway, 1) })
-		s.after(5*time.Second, s.cut(func(from, to topology.NodeID) bool {
-			return slices.Contains(voters, from) && slices.Contains(voters, to)
-		}))
-		// The leader wakes just in time to take the load, and does not know yet that it has no majority.
-		s.after(1400*time.Millisecond, s.pauseNode(s.node(voters[0])))
-		began := s.now
-		if s.bulkLoadTimed(gateway, 1, func(arrival) time.Duration { return 0 }) == nil {
-			t.Error("a load was acknowledged without a majority")
+	for _, followersAnswer := range []bool{true, false} {
+		for asleep := time.Duration(0); asleep <= 1600*time.Millisecond; asleep += 100 * time.Millisecond {
+			stage(t, 5, func(s *scene) {
+				others := s.others(s.keepers.Keepers[0])
+				gateway, voters := others[0], others[1:]
+				s.place(1, voters...)
+				s.expect("a first write", func() error { return s.write(gateway, 1) })
+				s.after(5*time.Second, s.cut(func(from, to topology.NodeID) bool {
+					return slices.Contains(voters, from) && slices.Contains(voters, to) || !followersAnswer && slices.Contains(voters[1:], from)
+				}))
+				s.after(asleep, s.pauseNode(s.node(voters[0])))
+				began := s.now
+				if err := s.bulkLoad(gateway, 1); err == nil || s.now-began > 2*time.Second {
+					t.Errorf("with a leader that woke at %v, and followers that answer (%t), a load ended after %v with %v", asleep, followersAnswer, s.now-began, err)
+				}
+				s.clients.sleep(10 * time.Second)
+				s.expect("a load after the outage", func() error { return s.bulkLoad(gateway, 1) })
+			}, func(s *setup) { s.keepers = 1 })
 		}
-		took = s.now - began
-		s.clients.sleep(10 * time.Second)
-		s.expect("a load after the outage", func() error { return s.bulkLoad(gateway, 1) })
-	}, func(s *setup) { s.keepers = 1 })
-	if took > 2*time.Second {
-		t.Skipf("expected to fail: it was refused after %v", took)
 	}
-	t.Errorf("this now ends within %v: make it a plain test, and remove the known issue", took)
 }
 
 // starve lets a node run for only a few milliseconds at a time, until the returned function is called.
@@ -229,4 +226,19 @@ func TestAHubServesARequestThatIsOldForReasonsOfItsOwn(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestABulkLoadThroughAHubIsRefusedWithinTwoSeconds(t *testing.T) {
+	for asleep := time.Duration(0); asleep <= 1600*time.Millisecond; asleep += 200 * time.Millisecond {
+		stage(t, 9, func(s *scene) {
+			s.splitAt(4)
+			s.place(5, 7, 8, 9)
+			s.useHubs()
+			s.expect("a first write", func() error { return s.write(firstQuiet, 5) })
+			s.after(5*time.Second, s.cut(func(from, to topology.NodeID) bool { return from >= 7 && to >= 7 }))
+			s.after(asleep, s.pauseNode(s.node(7)))
+			s.expect("a load", func() error { return s.bulkLoad(firstQuiet, 5) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+			s.clients.sleep(10 * time.Second)
+		}, func(s *setup) { s.keepers = 1 })
+	}
 }

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -77,6 +80,46 @@ func TestAHeldWriteIsStillRefusedInTime(t *testing.T) {
 				s.failf("with the majority lost at %v, the write gave %v after %v", lostAfter, err, s.now-began)
 			}
 		})
+	}
+}
+
+// writeInTurn is the router's part in a message whose transactions each write a reading of one of some devices.
+func (s *scene) writeInTurn(through topology.NodeID, devices ...int) error {
+	return s.call(s.node(through).server, func(ctx context.Context, r *router.Router) (err error) {
+		for i := 0; i < len(devices) && err == nil; i++ {
+			ops, readings := s.newRequest(devices[i : i+1])
+			_, err = r.WriteReadings(ctx, readings, backend.WriteOptions{})
+			s.conclude(ops[0], s.judge(err))
+		}
+		return err
+	})
+}
+
+func TestARequestOutlastsItsReorderWindowsAndIsStillRefusedInTime(t *testing.T) {
+	for _, through := range []topology.NodeID{firstHub, firstQuiet} {
+		for _, lostAfter := range []time.Duration{0, 500 * time.Millisecond, time.Second, 1200 * time.Millisecond} {
+			for _, lost := range [][]topology.NodeID{{7, 8}, {8, 9}} {
+				stage(t, 9, func(s *scene) {
+					s.splitAt(4)
+					s.place(5, 7, 8, 9)
+					s.useHubs()
+					s.setWindow(time.Second)
+					if err := s.writeInTurn(through, 1, 5, 1); err != nil {
+						t.Errorf("through node %d, three writes gave %v with no fault", through, err)
+					}
+					s.after(lostAfter, func() {
+						for _, id := range lost {
+							s.after(4*time.Second, s.isolate(s.node(id)))
+						}
+					})
+					began := s.now
+					if err := s.writeInTurn(through, 1, 5); err == nil || s.now-began > 2*time.Second {
+						t.Errorf("through node %d, with %v lost at %v, two writes ended after %v with %v", through, lost, lostAfter, s.now-began, err)
+					}
+					s.clients.sleep(5 * time.Second)
+				}, func(s *setup) { s.keepers = 1 })
+			}
+		}
 	}
 }
 
