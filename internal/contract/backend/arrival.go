@@ -27,6 +27,8 @@ type Timesheet struct {
 	// which end soon are excused. Excused is their part of Waited.
 	ManySteps atomic.Bool
 	Excused   atomic.Int64
+	// Brief is the part of Waited that went to such steps, and has not been excused.
+	Brief atomic.Int64
 	// OnStep, if set, is called after each step that ends soon, for the sake of others who wait behind the request.
 	OnStep atomic.Pointer[func()]
 	// Contended means that another transaction has been in the request's way.
@@ -89,6 +91,7 @@ func OutOfTime() *sqlstate.Error {
 func (t *Timesheet) ExpectManySteps() {
 	if t != nil && !t.ManySteps.Swap(true) && t.Age() <= Young {
 		t.Excused.Store(t.Waited.Load())
+		t.Brief.Store(0)
 	}
 }
 

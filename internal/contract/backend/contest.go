@@ -38,6 +38,10 @@ func (t *Timesheet) Contend() error {
 	}
 	age := t.Age()
 	t.Contended.Store(true)
+	// The prompt steps of an attempt that loses are no sign of trouble. Nor are those of one that rivals have put off past its deadline.
+	if t.Excused.Add(t.Brief.Swap(0)); age > Young {
+		t.ManySteps.Store(true)
+	}
 	if last := time.Duration(t.lastRival.Swap(int64(age))); t.contestEnds.Load() == 0 || age-last >= contestGap {
 		t.contestEnds.Store(int64(max(ContestLimit, age+leastContest)))
 	}

@@ -99,6 +99,8 @@ func (d Deadline) NoteStep(waited time.Duration) {
 	}
 	if waited > 0 && d.request.ManySteps.Load() {
 		d.request.Excused.Add(int64(waited))
+	} else if waited > 0 {
+		d.request.Brief.Add(int64(waited))
 	}
 	if notify := d.request.OnStep.Load(); notify != nil {
 		(*notify)()

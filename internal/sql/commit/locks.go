@@ -47,7 +47,7 @@ func await(ctx context.Context, patience time.Duration, work func(again bool) er
 		patience -= age
 	}
 	for again := false; ; again = true {
-		waited, excused := request.Waited.Load(), request.Excused.Load()
+		waited, excused, brief := request.Waited.Load(), request.Excused.Load(), request.Brief.Load()
 		err := work(again)
 		held, waits := errors.AsType[WaitError](err)
 		if !waits {
@@ -59,6 +59,7 @@ func await(ctx context.Context, patience time.Duration, work func(again bool) er
 		if request.Waited.Load()-waited < int64(backend.HeldUpFrom) {
 			request.Waited.Store(waited)
 			request.Excused.Store(excused)
+			request.Brief.Store(brief)
 		}
 		if cpu.From(ctx).Pause(); !wait.Sleep(ctx, lockPoll) {
 			return ctx.Err()

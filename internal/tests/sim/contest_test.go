@@ -431,3 +431,30 @@ func TestALargeCommitKeepsItsRankAfterAConflict(t *testing.T) {
 		s.clients.sleep(10 * time.Second)
 	})
 }
+
+func TestAWriteThatRivalsHavePutOffHasTimeForItsSteps(t *testing.T) {
+	for rivals := 3; rivals <= 5; rivals++ {
+		stageDoubt(t, func(d doubt) {
+			distance{disk: 100 * time.Millisecond}.drift(d)
+			var rows []backend.Mutation
+			for _, device := range []int{2, 6, 3, 7, 8}[:rivals] {
+				row := backend.Mutation{Table: listTable + 101, Device: deviceKey(device), New: listRow([]int{0})}
+				rows = append(rows, row)
+				d.clients.Go(func() {
+					_ = d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error {
+						_, err := r.SaveAfter(ctx, []backend.Mutation{row}, backend.Prelude{Step: func() error {
+							return errors.Join(sched.Sleep(ctx, d.bystander.server.scheduler(), time.Duration(rivals)*500*time.Millisecond), errRolledBack)
+						}})
+						return err
+					})
+				})
+			}
+			d.clients.sleep(300 * time.Millisecond)
+			began := d.now
+			if err := d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error { return r.Commit(ctx, rows) }); err != nil {
+				t.Errorf("behind %d rivals, a commit ended after %v with %v", rivals, d.now-began, err)
+			}
+			d.clients.sleep(5 * time.Second)
+		})
+	}
+}
