@@ -47,3 +47,23 @@ Bulk loads got `58000` with no fault at all. A slow leader held a command for ov
 over. Its refusal made all that time count as trouble, so nobody asked its successor. A large commit's last step also had only a
 small write's patience. With both fixed, loading 4 million rows into six starved nodes got one such error, where another machine
 had seen about 50. That one was not traced.
+
+## One rule for late refusals
+
+Six known issues said that a refusal can come after 2 s, and one rule was sought to end them all. [That of bulk loads](bugs/a-bulk-load-waited-for-a-leader-with-no-majority.md) was a bug.
+Three rules were built for the other five, and run against their tests and those of healthy requests:
+
+| Rule | Late refusals | What it broke |
+| --- | --- | --- |
+| End every small request at 1.85 s | The contended write ends at 1.86 s instead of 2.99, the distant `TRUNCATE` at 1.88 instead of 2.67, and the query of serials in time. The script's test works its figure out itself, and did not change. The starved cluster took 2.88 s | With no fault at all, it refused a distant `TRUNCATE`, a write behind rivals, a long script, a load of serials and a message with reorder windows |
+| The same at 1.15 s, to leave room for one pause of the node | The starved cluster still took 2.28 s | The same, as far as the simulation has them |
+| Count no step that succeeds within 400 ms, so that only a stall ends a request | None came sooner, and the starved cluster took 4.4 s | One statement with a few draws was no longer refused in time |
+
+None was kept. Four of the five are one fact. Their tests start the outage when the request is 1.8 s old or more, and up to then it is the same run as one with no outage, which other tests require to succeed.
+A node cannot refuse the one and serve the other. So such a request ends 0.4 s after it meets an outage, and a rule can only choose which requests may grow that old.
+The fifth has no rule either, since a node that does not run cannot reply.
+
+Refusing a message at once for an outage that a later statement will meet was not built. That statement's ranges can depend on the results of the earlier ones, which may commit by themselves and have a right to their healthy ranges.
+Refusing from the memory of an outage would gain at most 0.4 s, and [would refuse a range that has just come back](bugs/backlogs-were-refused-late.md).
+
+A statement that locks a table is one of many steps, as a `TRUNCATE` is. By reading, that is why one got `53000` after 2.5 s while every disk kept stalling. It was not reproduced.

@@ -28,6 +28,8 @@ type Turn struct {
 	Pass interface{ Leave() }
 	// Timed means that the wait for it is part of the request's age.
 	Timed bool
+	// HeldUp is the part of that wait which was for the cluster, and not for other requests.
+	HeldUp time.Duration
 }
 
 // Leave gives up the place, unless a write has already.

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"time"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -29,6 +30,9 @@ type Watch struct {
 	began   time.Duration
 	// large writes wait for a range that is only slow.
 	large bool
+	// heldUp is the sum of the checks that have held the write up. troubled says that the last wait for the cluster did, within its deadline.
+	heldUp   time.Duration
+	troubled bool
 	// ranges has one device of each range. It is nil until it is first needed.
 	ranges []watched
 }
@@ -39,9 +43,14 @@ type watched struct {
 }
 
 // Watch returns a Watch of the ranges of some devices, which it lists only if it has to.
-func (a *Asker) Watch(large bool, devices iter.Seq[keys.Key]) *Watch {
-	return &Watch{asker: a, devices: devices, began: a.now(), large: large}
+func (a *Asker) Watch(ctx context.Context, large bool, devices iter.Seq[keys.Key]) *Watch {
+	request := deadline.Of(ctx)
+	troubled := !large && !request.Long() && request.HeldUp() > 0 && request.Age() < deadline.EndAfter
+	return &Watch{asker: a, devices: devices, began: a.now(), large: large, troubled: troubled}
 }
+
+// HeldUp returns how much of the time in the queue went to slow checks.
+func (w *Watch) HeldUp() time.Duration { return w.heldUp }
 
 func (w *Watch) list() []watched {
 	if w.ranges != nil {
@@ -79,7 +88,7 @@ func (w *Watch) unproven() (devices tiling.SpanSet) {
 }
 
 // Due reports whether Check has anything to ask.
-func (w *Watch) Due() bool { return len(w.unproven()) > 0 }
+func (w *Watch) Due() bool { return w.troubled || len(w.unproven()) > 0 }
 
 // Check returns code 58000 if the clock or one of the ranges has no majority. If they are only slow, it returns
 // code 53000 for a small write whose deadline that has used up, since any later refusal would be late.
@@ -88,7 +97,7 @@ func (w *Watch) Check(ctx context.Context) error {
 	if request := deadline.Of(ctx); request.OfClient() {
 		age = request.Age()
 	}
-	began, patient := a.now(), w.large || age > deadline.Young
+	began, patient := a.now(), w.large || age > deadline.Young && !w.troubled
 	ctx = deadline.WithAge(ctx, a.config.Scheduler, age, patient)
 	devices := w.unproven()
 	reading, err := a.ReadClock(ctx)
@@ -105,6 +114,14 @@ func (w *Watch) Check(ctx context.Context) error {
 	spent := !patient && deadline.Of(ctx).LeftForTrouble(a.now()-began) <= 0
 	if sqlstate.Is(err, sqlstate.Unavailable) || spent && sqlstate.Is(err, sqlstate.Overloaded) {
 		return err
+	}
+	// The check's own deadline began with the write's age as a wait.
+	waited := deadline.Of(ctx).HeldUp() - age
+	if w.troubled = !patient && waited >= backend.HeldUpFrom; w.troubled {
+		// Its next check would come too late.
+		if w.heldUp += waited; deadline.Of(ctx).Left() < deadline.ElectionTime {
+			return deadline.OutOfTime()
+		}
 	}
 	return nil
 }

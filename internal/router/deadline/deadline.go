@@ -84,6 +84,14 @@ func (d Deadline) waited() time.Duration {
 	return time.Duration(d.request.Waited.Load() - d.request.Excused.Load())
 }
 
+// HeldUp returns how long the request has waited, or 0 if that has not held it up.
+func (d Deadline) HeldUp() time.Duration {
+	if waited := d.waited(); waited >= heldUp {
+		return waited
+	}
+	return 0
+}
+
 // NoteWait charges time for which the cluster kept the request waiting.
 func (d Deadline) NoteWait(length time.Duration) {
 	if d.request != nil && length > 0 {

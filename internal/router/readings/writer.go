@@ -38,12 +38,13 @@ func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
 
 // AwaitTurn is a backend.AwaitTurn.
 func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (backend.Turn, error) {
-	pass, err := w.admission.AwaitPass(ctx, readings, age, w.watch(sample, readings > largeReadings))
-	return backend.Turn{Pass: pass, Timed: deadline.Of(ctx).OfClient()}, err
+	watch := w.watch(ctx, sample, readings > largeReadings)
+	pass, err := w.admission.AwaitPass(ctx, readings, age, watch)
+	return backend.Turn{Pass: pass, Timed: deadline.Of(ctx).OfClient(), HeldUp: watch.HeldUp()}, err
 }
 
-func (w *Writer) watch(readings []backend.Reading, large bool) *ask.Watch {
-	return w.asker.Watch(large, func(yield func(keys.Key) bool) {
+func (w *Writer) watch(ctx context.Context, readings []backend.Reading, large bool) *ask.Watch {
+	return w.asker.Watch(ctx, large, func(yield func(keys.Key) bool) {
 		for i := range readings {
 			if (i == 0 || readings[i].Device != readings[i-1].Device) && !yield(readings[i].Device) {
 				return
@@ -55,8 +56,12 @@ func (w *Writer) watch(readings []backend.Reading, large bool) *ask.Watch {
 // passFor returns the caller's own pass, or waits for one. A write that will most likely wait for its
 // refusal leaves at once, so that its place goes to one for healthy ranges.
 func (s *readingStream) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
-	watch := s.writer.watch(readings, s.large)
+	watch := s.writer.watch(ctx, readings, s.large)
 	pass, err := s.awaitPass(ctx, readings, now, watch)
+	if err == nil {
+		// The last check is its pass's to tell.
+		deadline.Of(ctx).NoteWait(watch.HeldUp() - pass.HeldUp())
+	}
 	if pass.Valid() && watch.Doomed() {
 		pass.Leave()
 	}
@@ -84,7 +89,7 @@ func (s *readingStream) afterQueue(ctx context.Context, pass *admission.Pass) co
 	if own := s.options.Turn; own.Pass == pass && !own.Timed {
 		age += pass.Queued()
 	}
-	if long || age-pass.HeldUp() > deadline.Young || age > deadline.EndAfter+deadline.Grace {
+	if long || age-pass.HeldUp()-request.HeldUp() > deadline.Young || age > deadline.EndAfter+deadline.Grace {
 		age = min(pass.HeldUp(), deadline.GiveUpAfter-deadline.ElectionTime)
 	} else {
 		request.NoteWait(pass.Queued())

@@ -23,6 +23,7 @@ func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError
 	rules.Now = a.Schema.Now()
 	sample, newest := p.head.decoder.FirstLines(p.head.text, rules)
 	age := time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
+	ctx, began := p.Timed(ctx), time.Now()
 	turn, err := spool.AwaitBriefly(ctx, func(ctx context.Context) (backend.Turn, error) {
 		return a.AwaitTurn(ctx, readings, age, sample...)
 	})
@@ -33,11 +34,15 @@ func (a *api) awaitTurn(ctx context.Context, p *post, readings int) *statusError
 		}
 		// A live post that covers a long interval may start with old lines.
 		age = time.UnixMicro(rules.Now).Sub(time.UnixMicro(newest))
-		p.Waited += spool.AsideAfter
-		turn, err = a.AwaitTurn(ctx, readings, age, sample...)
+		p.Queued, began = spool.AsideAfter, time.Now()
+		turn, err = a.AwaitTurn(p.Timed(ctx), readings, age, sample...)
 	}
 	if err != nil {
 		return unavailable(p.Plants.Redact(err))
+	}
+	queued := time.Since(began) - turn.HeldUp
+	if turn.Timed = queued <= backend.Young; turn.Timed {
+		p.Queued, p.Waited = p.Queued+queued, p.Waited+turn.HeldUp
 	}
 	p.Turn = turn
 	return nil

@@ -41,6 +41,8 @@ type Arrival struct {
 	Taken    time.Time
 	// Waited is how long the cluster has kept the request waiting. A slow upload does not count.
 	Waited time.Duration
+	// Queued is how much older it is by a short wait for its turn.
+	Queued time.Duration
 }
 
 // IsFresh reports whether the snapshot was taken only a moment ago.
@@ -48,7 +50,9 @@ func (a *Arrival) IsFresh() bool { return time.Since(a.Taken) < snapshotLife }
 
 // Timed returns a context whose deadline counts the wait so far.
 func (a *Arrival) Timed(ctx context.Context) context.Context {
-	return backend.WithArrival(ctx, backend.ArrivedAt(time.Now().Add(-a.Waited)))
+	request := backend.WithArrival(ctx, backend.ArrivedAt(time.Now().Add(-a.Waited-a.Queued)))
+	request.Waited.Store(int64(a.Waited))
+	return request
 }
 
 // Post is one request. Its text may come in several parts, which are saved in turn.
@@ -124,4 +128,6 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 }
 
 // Continue prepares for the part that follows one which was saved.
-func (p *Post) Continue(saved []byte) { p.linesBefore += bytes.Count(saved, []byte("\n")) }
+func (p *Post) Continue(saved []byte) {
+	p.linesBefore, p.Queued = p.linesBefore+bytes.Count(saved, []byte("\n")), 0
+}

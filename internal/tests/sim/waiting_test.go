@@ -208,3 +208,25 @@ func TestASmallBacklogIsSavedHoweverLongItHasQueued(t *testing.T) {
 		}
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
+
+func TestASlowNetworkGivesAQueueingBacklogNoSecondDeadline(t *testing.T) {
+	for _, ahead := range []int{300_000, 600_000, 800_000} {
+		for delay := 220 * time.Millisecond; delay <= 700*time.Millisecond; delay += 60 * time.Millisecond {
+			stage(t, 5, func(s *scene) {
+				others := s.others(s.keepers.Keepers[0])
+				gateway := s.node(others[0])
+				s.place(1, others[1:]...)
+				s.expect("a first write", func() error { return s.write(gateway.id, 1) })
+				s.clients.sleep(3 * time.Second)
+				s.fillDoor(gateway.id, ahead)
+				gateway.networkDelay = delay
+				began := s.now
+				if err := s.queueThenWrite(gateway.id, 5_000, false); err != nil && s.now-began > 2*time.Second {
+					t.Errorf("behind %d readings and links of %v, it ended after %v with %v", ahead, delay, s.now-began, err)
+				}
+				gateway.networkDelay = 0
+				s.clients.sleep(5 * time.Second)
+			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+		}
+	}
+}
