@@ -1,15 +1,9 @@
 package router_test
 
 import (
-	"context"
-	"fmt"
 	"testing"
-	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/sql"
-	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/version"
@@ -65,44 +59,5 @@ func TestAReadingIsNotLateForOneThatWasDeletedBeforeItsWrite(t *testing.T) {
 	} else {
 		r.expectCode(err, sqlstate.OutcomeUnknown)
 		r.expect("t=0")
-	}
-}
-
-// overtaken has a gateway resend a doomed reading with a new one before each round of a DELETE, unless its last write is still waiting.
-type overtaken struct {
-	*rivalry
-	rounds int
-	idle   chan struct{}
-}
-
-func (o *overtaken) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
-	<-o.idle
-	o.rounds++
-	insert, sent := fmt.Sprintf("INSERT INTO readings VALUES ('p', 'l', 'd', 'a', 'epoch', 0), ('p', 'l', 'd', 'b', to_timestamp(%d), 0)", o.rounds), make(chan struct{})
-	go func() {
-		defer close(sent)
-		if _, err := o.rival.Exec(o.t.Context(), insert); err != nil {
-			o.t.Log(err)
-		}
-	}()
-	select {
-	case <-sent:
-	case <-time.After(100 * time.Millisecond):
-	}
-	o.idle = sent
-	return o.Router.DeleteReadings(backend.Afresh(ctx), snapshot, table, doomed)
-}
-
-func TestADeleteGetsPastAGatewayThatKeepsResendingItsReadings(t *testing.T) {
-	r := newRivalry(t)
-	for _, late := range []string{"store", "reject"} {
-		run(t, r.rival, "ALTER TABLE readings SET (late_readings = '"+late+"')")
-		o := &overtaken{rivalry: r, idle: make(chan struct{})}
-		close(o.idle)
-		engine := sql.NewEngine(sql.Config{Reader: r, Writer: o, Schema: r.cluster.Node(0).Meta(), Record: func(...backend.Event) {}})
-		_, err := (&sqltest.Cluster{Engine: engine}).SessionOf(t, r.rival.Config().User).Run("DELETE FROM readings WHERE sensor = 'a'")
-		<-o.idle
-		r.expectCode(err, "")
-		r.reset()
 	}
 }

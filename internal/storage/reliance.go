@@ -134,7 +134,7 @@ func (a *appender) holdReliedOn(d *command.Deletion, stamp topology.Stamp) error
 			continue
 		}
 		err := a.r.editReliances(namedSensor{named.Device, d.Table, named.Sensor}, stamp, func(all *corrections.Reliances) bool {
-			if all.NoteHeld(stamp); !held {
+			if all.NoteHeld(d.Checked, stamp); !held {
 				all.Held, all.TurnEnds = 0, 0
 			}
 			// Only a range with such a table holds any write back.

@@ -53,6 +53,23 @@ func TestADeleteThatIsHeldTwiceHasItsSensorsForATurn(t *testing.T) {
 	}
 }
 
+func TestADeletesTurnOutlastsItsRoundAndBindsOverwrites(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, readingsAt(0, 1))
+	overwriteWaits := func(stamp topology.Stamp) bool {
+		terms := command.Terms{Since: stamp - 1, Checked: stamp - 1, Whole: true, Notes: true, Replaced: [][]byte{deletionOf(t, r, stamp-1, 1, 1)}}
+		return len(apply(r, stamp, command.EncodeBackfill(nil, terms, readingsAt(float64(stamp), 1), nil)).Held) > 0
+	}
+	for _, began := range []topology.Stamp{1000, 2000} {
+		if overwriteWaits(began+500) || !isHeldAt(t, r, began, began+1000) {
+			t.Fatalf("the overwrite did not come before the Delete of %d", began)
+		}
+	}
+	if !overwriteWaits(3100) || !overwriteWaits(3900) || isHeldAt(t, r, 3000, 4000) {
+		t.Error("the third round was overtaken")
+	}
+}
+
 // Each write repeats the last reading of 10,000 sensors, and adds one.
 func BenchmarkOverlappingWrites(b *testing.B) {
 	for _, notes := range []bool{false, true} {

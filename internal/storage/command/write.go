@@ -37,14 +37,14 @@ type Terms struct {
 	PassesOverwrites bool
 	// PassesLate says that Since does not concern the late readings, as none has a time that a DELETE had freed at Checked.
 	PassesLate bool
-	// Notes has a whole Write tell later Checked Deletes of the stored readings that it skips or keeps. Kept implies it.
+	// Notes has a whole Write tell later Checked Deletes of the stored readings that it skips or keeps, and wait for their turns. Kept implies it.
 	Notes bool
 }
 
 // kind returns the earliest kind byte that can say all the terms.
 func (t *Terms) kind() byte {
 	switch {
-	case len(t.Replaced) > 1 || len(t.Kept) > 0 || t.PassesOverwrites || t.PassesLate:
+	case len(t.Replaced) > 1 || len(t.Replaced) == 1 && t.Notes || len(t.Kept) > 0 || t.PassesOverwrites || t.PassesLate:
 		return correction
 	case len(t.Replaced) == 1:
 		return overwrite

@@ -11,7 +11,7 @@ const (
 	// RelianceLifetime is as long as a snapshot can last.
 	RelianceLifetime topology.Stamp = 3_600_000
 	// A Delete that is held twice within restartGap has its sensors to itself for a turn.
-	restartGap, turn topology.Stamp = 30_000, 500
+	restartGap, shortestTurn, longestTurn topology.Stamp = 30_000, 500, 4000
 	// blur is how many times its age the writes of one Reliance may span.
 	blur = 8
 )
@@ -53,9 +53,9 @@ func (all *Reliances) On(through int64, since topology.Stamp) bool {
 }
 
 // NoteHeld records that a Delete has left the device alone.
-func (all *Reliances) NoteHeld(stamp topology.Stamp) {
+func (all *Reliances) NoteHeld(checked, stamp topology.Stamp) {
 	if all.Held != 0 && stamp-all.Held <= restartGap {
-		all.TurnEnds = stamp + turn
+		all.TurnEnds = stamp + min(max(2*(stamp-checked), shortestTurn), longestTurn)
 	}
 	all.Held = stamp
 }
