@@ -14,6 +14,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // awaitRecord returns as soon as the leader of a device's range has a record with the given outcome there.
@@ -331,4 +332,29 @@ func TestReadersSoonEndTheCommitOfACoordinatorThatHasDied(t *testing.T) {
 		d.clients.sleep(3 * time.Second)
 		d.stop(reads, 1)
 	})
+}
+
+// TestSeedsWithAMetaRangeThatKeepsFailing is TestSeeds with a meta range that is down most of the time. Every third cluster has not finalized its upgrade.
+func TestSeedsWithAMetaRangeThatKeepsFailing(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seeds/20, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newSimulation(seed, nil)
+			if c.setup = drawSetup(c.world); seed%3 == 0 {
+				c.catalog.ClusterVersion = version.V6 - 1
+			}
+			err := c.play(func() {
+				c.keepDoing(300*time.Millisecond, func() {
+					defer c.stopMeta(nil)()
+					for until := c.now + 4*time.Second; c.now < until && !c.calm && !c.windingDown; {
+						c.clients.sleep(10 * time.Millisecond)
+					}
+				})
+				c.torment()
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
