@@ -166,8 +166,9 @@ func (c *connection) startCoroutine(p *portal, run func(ctx context.Context, wai
 
 // advance runs a coroutine until it is suspended or done. A cancel reaches it only meanwhile.
 func (c *connection) advance(p *portal) {
-	statement := c.statement
-	defer context.AfterFunc(statement, func() { p.cancel(context.Cause(statement)) })()
+	// The callback has a goroutine of its own, and may run after p has been closed or bound anew.
+	statement, cancel := c.statement, p.cancel
+	defer context.AfterFunc(statement, func() { cancel(context.Cause(statement)) })()
 	if _, suspended := p.resume(); !suspended {
 		p.done = p.failure == nil
 		_ = c.resizePortal(p, p.bound) // Shrinking cannot fail.
