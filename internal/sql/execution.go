@@ -382,6 +382,9 @@ func (x *execution) emit(rows [][]types.Value) error {
 	if err := x.confirm(); err != nil {
 		return err
 	}
+	if err := x.authorizeMoreRows(); err != nil {
+		return err
+	}
 	x.rows += int64(len(rows))
 	x.holdForResult()
 	x.session.held.noteIdle()

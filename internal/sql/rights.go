@@ -150,6 +150,14 @@ func (x *execution) reauthorize(needed catalog.Role) error {
 	return x.authorize(needed)
 }
 
+// authorizeMoreRows ends a result that is still being sent once the node knows of a revocation. That of a saved change goes on.
+func (x *execution) authorizeMoreRows() error {
+	if s := x.session; x.rows == 0 || x.saved || s.newestCatalog().Version <= s.rights.in.Version {
+		return nil
+	}
+	return x.authorize(x.role)
+}
+
 // ConfirmAdmin implements system.Session.
 func (x *execution) ConfirmAdmin() error {
 	if err := x.session.confirmRole(x.ctx, catalog.AdminRole); err != nil {

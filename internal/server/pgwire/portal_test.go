@@ -458,3 +458,34 @@ func TestAStaleStatementFailsAtItsBind(t *testing.T) {
 		}
 	}
 }
+
+// firstWrite discards its input, and calls a function at the start of it.
+type firstWrite struct {
+	once sync.Once
+	call func()
+}
+
+func (w *firstWrite) Write(data []byte) (int, error) {
+	w.once.Do(w.call)
+	return len(data), nil
+}
+
+func TestAnExportEndsWithItsRights(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	must(t, admin, "CREATE USER planner PASSWORD 'secret' IN ROLE read, ingest")
+	must(t, admin, "INSERT INTO readings SELECT 'p1', 'l', 'd', 's', to_timestamp(n), n FROM generate_series(1, 100000) n")
+	planner := connectAs(t, cluster, "planner", "secret")
+	for _, c := range []struct{ change, want string }{
+		{"CREATE TABLE other (n int)", "<nil>"},
+		{"SELECT shoal.limit_to_plants('planner', ARRAY['p0'])", "42501"},
+		{"REVOKE read FROM planner", "42501"},
+	} {
+		must(t, admin, "SELECT shoal.limit_to_plants('planner', NULL)")
+		// The result is far more than sockets hold.
+		_, err := planner.PgConn().CopyTo(t.Context(), &firstWrite{call: func() { must(t, admin, c.change) }}, "COPY (SELECT ts, repeat('x', 500) FROM readings) TO STDOUT")
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("after %s, the export ended with %v, want %s", c.change, err, c.want)
+		}
+	}
+}
