@@ -1,4 +1,4 @@
-// Package console is the operator's web page, and the two calls that feed it.
+// Package console is the operator's web page, and the calls that feed it.
 //
 // The page is static and holds no data. It keeps the operator's credentials in the
 // browser tab and sends them with each call, so there is no cookie to forge a request
@@ -25,6 +25,7 @@ type Console struct {
 	Admin    backend.Admin
 	Observer backend.Observer
 	Schema   backend.Schema
+	Tickets  Tickets
 }
 
 // Page serves the static files, under a policy that allows nothing from elsewhere.

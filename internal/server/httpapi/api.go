@@ -105,6 +105,7 @@ func NewServer(config Config) *Server {
 	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", a.guard(catalog.AdminRole, pprof.Trace))
 	mux.Handle("GET /console/overview", a.require(catalog.ReadRole, a.serveOverview))
+	mux.Handle("POST /console/ticket", a.require(catalog.ReadRole, a.serveTicket))
 	mux.Handle("POST /console/sql", a.require(catalog.ReadRole, a.serveConsoleSQL))
 	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
 	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))

@@ -19,7 +19,15 @@ func (a *api) serveOverview(w http.ResponseWriter, r *http.Request, from caller)
 	writeJSON(w, http.StatusOK, a.Console.Overview(r.Context(), from.Identity, time.Unix(since, 0)))
 }
 
+func (a *api) serveTicket(w http.ResponseWriter, _ *http.Request, from caller) {
+	writeJSON(w, http.StatusOK, map[string]string{"ticket": a.Console.Tickets.Issue(from.Name)})
+}
+
 func (a *api) serveConsoleSQL(w http.ResponseWriter, r *http.Request, from caller) {
+	if ticket := r.Header.Get("Shoal-Ticket"); ticket != "" && !a.Console.Tickets.Spend(from.Name, ticket) {
+		writeError(w, http.StatusConflict, "the text was sent again after a broken connection, or a load balancer sent it to another node")
+		return
+	}
 	size := r.ContentLength
 	if size < 0 || size > console.MaxStatementBytes {
 		size = console.MaxStatementBytes

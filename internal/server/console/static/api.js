@@ -37,13 +37,16 @@ export const lastUser = () => sessionStorage.user ?? "admin";
 export const hasCredentials = () => Boolean(sessionStorage.authorization);
 
 async function call(path, options) {
-  const headers = { "Authorization": sessionStorage.authorization, "Shoal-User": encodeURIComponent(lastUser()) };
+  const headers = { ...options.headers, "Authorization": sessionStorage.authorization, "Shoal-User": encodeURIComponent(lastUser()) };
   const response = await fetch(path, { ...options, cache: "no-store", headers });
   const reply = await response.json();
   if (response.status === 401) logOut("The user, password or token is wrong, or no longer valid.");
-  if (!response.ok) throw new Refusal(reply.message);
+  if (!response.ok) throw Object.assign(new Refusal(reply.message), { status: response.status });
   return reply;
 }
 
 export const fetchOverview = (since) => call(`overview?since=${Math.floor(since)}`, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
-export const runSQL = (text, signal = AbortSignal.timeout(POLL_TIMEOUT_MS)) => call("sql", { method: "POST", body: text, signal });
+// runSQL is for queries, since a browser may send a request twice. runOnce takes what fetchTicket gave.
+export const runSQL = (text) => call("sql", { method: "POST", body: text, signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
+export const fetchTicket = (signal) => call("ticket", { method: "POST", signal });
+export const runOnce = (text, { ticket }, signal) => call("sql", { method: "POST", body: text, signal, headers: { "Shoal-Ticket": ticket } });

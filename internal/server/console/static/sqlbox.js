@@ -1,11 +1,12 @@
 // The SQL box, which charts a result whose first column is a time. It runs one text at a time.
 
-import { Refusal, runSQL } from "./api.js";
+import { fetchTicket, runOnce } from "./api.js";
 import { lineChart, toPoint } from "./chart.js";
 import { element, showTable } from "./widgets.js";
 
 const MAX_SERIES = 16;
 const MAX_KEPT_LENGTH = 1 << 20;
+const TOO_LARGE = 413;
 const DOUBLE_CLICK_MS = 500;
 const UNKNOWN_OUTCOME = "A change that it made may or may not have been saved.";
 
@@ -29,9 +30,7 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
     chartParent.replaceChildren();
     table.replaceChildren();
 
-    const result = await runSQL(last.text, running.signal).catch((failure) => ({
-      error: failure instanceof Refusal ? `Nothing ran: ${failure.message}.` : `${running.signal.aborted ? "Stopped" : failure.message}. ${UNKNOWN_OUTCOME}`,
-    }));
+    const result = await run(last.text, running.signal);
     running = undefined;
     text.readOnly = false;
     stop.hidden = true;
@@ -43,6 +42,18 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
     const { columns, rows } = outcomes.findLast((outcome) => outcome.columns) ?? {};
     chart = draw(chartParent, pivot(columns ?? [], rows ?? []));
   });
+}
+
+// run gives a failure as a result. A refusal may be that of the browser's repeat, so it shows that nothing ran only if the text is too large.
+async function run(text, signal) {
+  let ticket;
+  try {
+    ticket = await fetchTicket(signal);
+    return await runOnce(text, ticket, signal);
+  } catch ({ message, status }) {
+    if (signal.aborted) return { error: `Stopped. ${UNKNOWN_OUTCOME}` };
+    return { error: !ticket || status === TOO_LARGE ? `Nothing ran: ${message}.` : `No result came: ${message}. ${UNKNOWN_OUTCOME}` };
+  }
 }
 
 // pointAt puts the caret at a position, which counts characters from 1, and names it.
