@@ -37,8 +37,8 @@ func openText(raw *bufio.Reader, from encoding.Encoding) (file io.Reader, sample
 		return nil, nil, err
 	}
 	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(cmp.Or(from, encoding.Nop).NewDecoder())), blockBytes)
-	if sample, _ = text.Peek(blockBytes); bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
-		text = bufio.NewReaderSize(macLines{text}, blockBytes)
+	if sample, _ = text.Peek(blockBytes); firstEndsInCR.Match(sample) || bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
+		text = bufio.NewReaderSize(&macLines{source: text}, blockBytes)
 	}
 	return peekSample(text)
 }
@@ -51,12 +51,27 @@ func peekSample(text *bufio.Reader) (_ io.Reader, sample []byte, err error) {
 	return text, sample[:cmp.Or(bytes.LastIndexByte(sample, '\n')+1, len(sample))], err
 }
 
-// macLines reads text whose lines end in a bare CR, as Excel's Macintosh CSV has them.
-type macLines struct{ source io.Reader }
+// firstEndsInCR matches text whose first line break outside quotes is a bare CR.
+var firstEndsInCR = regexp.MustCompile(`^([^"\r\n]|"[^"]*")*\r+[^\r\n]`)
 
-func (m macLines) Read(into []byte) (int, error) {
+// macLines reads text whose lines end in a bare CR, as Excel's Macintosh CSV has them. Any line break becomes one LF.
+type macLines struct {
+	source  io.Reader
+	afterCR bool
+}
+
+func (m *macLines) Read(into []byte) (int, error) {
 	n, err := m.source.Read(into)
-	return copy(into, bytes.ReplaceAll(into[:n], []byte("\r"), []byte("\n"))), err
+	text := into[:0]
+	for _, b := range into[:n] {
+		if b == '\r' {
+			text = append(text, '\n')
+		} else if b != '\n' || !m.afterCR {
+			text = append(text, b)
+		}
+		m.afterCR = b == '\r'
+	}
+	return len(text), err
 }
 
 // block is some whole records of a file, and what they were decoded into.

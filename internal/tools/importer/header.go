@@ -13,6 +13,8 @@ import (
 // maxTitleRows is how far down a file its header may be, and maxUnitRows how many rows of units may follow it.
 const maxTitleRows, maxUnitRows = 100, 3
 
+const delimiters = ",;\t|"
+
 var (
 	punctuation = regexp.MustCompile(`[^\pL\pN]+`)
 	unitCell    = regexp.MustCompile(`(?i)^(\[.*\]|\(.*\)|[°º] ?[a-z]?|% ?[a-z]*|\S{0,4}[µμ²³]\S{0,4}|[\w^°%]{1,6}/[\w^]{1,6}|[mkgh]?(bar|pa|wh|var|va|hz)|[mk][awvgmnl]|rpm|psi|ppm|` +
@@ -39,7 +41,7 @@ type candidate struct {
 
 // findHeader returns the best candidate under any delimiter, or nil.
 func findHeader(sample string, options *Options, choose func(rows []*row) *candidate) (best *candidate) {
-	for _, delimiter := range []byte(",;\t|") {
+	for _, delimiter := range []byte(delimiters) {
 		rows := sampleRows(sample, delimiter, options.HeaderLine, maxTitleRows+maxUnitRows)
 		if c := choose(rows); c != nil && (options.HeaderLine == 0 || c.line == options.HeaderLine) && (best == nil || byMerit(c, best) > 0) {
 			best, c.delimiter = c, delimiter

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 )
 
@@ -48,6 +49,38 @@ func (s *sheet) checkTitles(isData func(*row) bool) error {
 		if s.HeaderLine == 0 && r.line < s.header.line && len(r.cells) <= len(s.headings) && isData(r) {
 			return fmt.Errorf("line %d could be data, and stands above the header at line %d; move the header above all data, or give --header-line %[2]d to leave out all above it", r.line, s.header.line)
 		}
+	}
+	return nil
+}
+
+// checkTablesAbove fails if the titles hold a table with another delimiter or more columns.
+func (s *sheet) checkTablesAbove(sample string) error {
+	if s.HeaderLine != 0 {
+		return nil
+	}
+	for _, delimiter := range []byte(delimiters) {
+		isUnderHeader := false
+		for _, r := range sampleRows(sample, delimiter, 0, s.header.line) {
+			if r.line >= s.header.line || delimiter == s.delimiter && len(r.cells) <= len(s.headings) {
+				continue
+			}
+			isReading := s.time >= 0 && (isSurelyTime(r.cell(0)) || isSurelyTime(r.cell(s.time))) && slices.ContainsFunc(r.cells, looksNumeric)
+			if isReading || isUnderHeader && len(r.cells) > 1 && (s.time < 0 || slices.ContainsFunc(r.cells, looksLikeTime)) {
+				return errDataAbove(r.line, s.header.line)
+			}
+			isUnderHeader = isUnderHeader || sharedHeadings(r.cells, s.headings) >= 2
+		}
+	}
+	return nil
+}
+
+// otherLineEnd matches what some programs end lines with, a written \n included.
+var otherLineEnd = regexp.MustCompile(`\r[^\n]|[\x{85}\x{2028}\x1e]|\\n`)
+
+// checkLineEnds fails if the rows seem to have run together into the header.
+func (s *sheet) checkLineEnds() error {
+	if i := slices.IndexFunc(s.headings, otherLineEnd.MatchString); i >= 0 && len(s.sample) == 0 && !s.isParquet() {
+		return fmt.Errorf("the heading %.100q seems to hold the end of a line; save the file with all its lines ending in LF or CR LF", s.headings[i])
 	}
 	return nil
 }

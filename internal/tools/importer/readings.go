@@ -25,7 +25,8 @@ type readingsDecoder struct {
 	times   timeReader
 	numbers numberReader
 	codes   quality.Codes
-	// texts says which sensors have words and no number in the sample. With allText, every value is text.
+	// ownTexts says which sensors have words and no number in the sample, and texts says so of all those with one name. With allText, every value is text.
+	ownTexts              map[client.Sensor]bool
 	texts                 map[string]bool
 	allText, hasTextTable bool
 	textTable             string
@@ -47,6 +48,11 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	d.textTable = map[bool]string{false: catalog.TextPrefix}[d.allText] + s.Table
 	d.hasTextTable = im.has(client.TextTable, d.textTable)
 	s.witness = im.witness()
+	for _, name := range []string{s.columns[timeColumn].Name, s.columns[valueColumn].Name, statusName} {
+		if _, given := s.Constants[name]; given {
+			return fmt.Errorf("--set cannot give readings their %s; the file needs a column for it", name)
+		}
+	}
 	if d.layout, err = newLayout(s, d.allText); err != nil {
 		return err
 	} else if err := cmp.Or(d.learn(), d.agreeOnUses()); err != nil {
@@ -68,14 +74,15 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 func (d *readingsDecoder) learn() error {
 	var times, clashes []string
 	seen := map[client.Sensor]*row{}
-	d.texts = map[string]bool{}
+	d.ownTexts, d.texts = map[client.Sensor]bool{}, map[string]bool{}
 	for _, r := range d.sample {
 		key := d.identity(r)
 		for _, column := range d.values {
-			name, cell := d.sensorName(key, column), r.cell(column)
-			// One number makes a sensor one of numbers, unless the user wants one word to make it text.
-			if isText, known := d.texts[name]; (isText != (d.Mixed == "text") || !known) && !isMissing(cell) {
-				d.texts[name] = isWord(cell) && !d.isExportedFloat(r, column) || d.Mixed == "text" && d.mayBeCode(r, column)
+			if sensor, cell := key, r.cell(column); !isMissing(cell) {
+				sensor[sensorColumn] = d.sensorName(key, column)
+				isText := isWord(cell) && !d.isExportedFloat(r, column) || d.Mixed == "text" && d.mayBeCode(r, column)
+				noteKind(d.ownTexts, sensor, isText, d.Mixed == "text")
+				noteKind(d.texts, sensor[sensorColumn], isText, d.Mixed == "text")
 			}
 		}
 		key[sensorColumn] = d.timeText(r)
@@ -98,6 +105,21 @@ func (d *readingsDecoder) learn() error {
 			"give --column device=Heading or --time-columns, or name the sensors with --sensor-columns", clashes[0])
 	}
 	return err
+}
+
+// noteKind lets one number make a sensor one of numbers, unless the user wants one word to make it text.
+func noteKind[Key comparable](texts map[Key]bool, sensor Key, isText, prefersText bool) {
+	if _, isKnown := texts[sensor]; !isKnown || isText == prefersText {
+		texts[sensor] = isText
+	}
+}
+
+// kindOf reports whether a sensor has words. If the sample does not show that, a cell that is no number goes by its namesakes of words.
+func (d *readingsDecoder) kindOf(sensor client.Sensor, cell string) (ofWords, isKnown bool) {
+	if ofWords, isKnown = d.ownTexts[sensor]; !isKnown && d.texts[sensor[sensorColumn]] && !looksNumeric(cell) {
+		return true, true
+	}
+	return ofWords, isKnown
 }
 
 // sensorName returns that of the reading in a column. A wide sheet's rows give none.
@@ -195,7 +217,7 @@ func (d *readingsDecoder) takeCell(b *block, r *row, column int, to *reading) (e
 	if err = cmp.Or(err, valueErr); err == nil && present {
 		err = cmp.Or(d.agreeOnKind(to), d.add(b, to))
 	}
-	if status != "" && (present || to.Reject != "") && !d.allText {
+	if status != "" && (present || to.Reject != "") {
 		to.sensor[sensorColumn], to.Detail = quality.Sensor(to.sensor[sensorColumn]), backend.Detail{Status: true, IsText: true, Text: status}
 		err = cmp.Or(err, d.add(b, to))
 	}
@@ -213,7 +235,7 @@ func (d *readingsDecoder) readValue(b *block, r *row, column int, to *reading) (
 	if d.isOfKind(column, parquetcsv.Number) {
 		numbers = typedNumbers
 	}
-	switch ofWords, isKnown := d.texts[name]; {
+	switch ofWords, isKnown := d.kindOf(to.sensor, cell); {
 	case d.allText || ofWords && (d.Mixed == "text" || !looksNumeric(cell)):
 		to.Text, to.IsText = d.text(r, column)
 		return to.IsText, nil

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"fmt"
 	"slices"
 	"time"
 )
@@ -98,7 +97,7 @@ func (h *repeatedHour) settle(fallback string) error {
 	if at := h.readings[0].at; turn == 0 && fallback == "first" {
 		turn = len(h.readings)
 	} else if turn == 0 && fallback != "second" {
-		return fmt.Errorf("a time in the hour that the clocks repeat could be %v or %v, and the order of its file's rows does not show which; "+
+		return ambiguous("a time in the hour that the clocks repeat could be %v or %v, and the order of its file's rows does not show which; "+
 			"give --repeated-hour first or --repeated-hour second, in a command each if each hour has its own file, "+
 			"or --repeated-hour both if each hour has one reading, at the same time", time.UnixMicro(at-h.repeat).UTC(), time.UnixMicro(at).UTC())
 	}

@@ -34,6 +34,9 @@ type field struct {
 }
 
 func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) error {
+	if s.TimeColumns != nil || s.SensorColumns != nil || s.TagPattern != nil {
+		return fmt.Errorf("--time-columns, --sensor-columns and --tag-pattern are only for readings; each column of %s needs one of its own in the file", s.Table)
+	}
 	var fields []*field
 	var names []string
 	unused := slices.Clone(s.headings)
@@ -81,7 +84,12 @@ func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {
 	// A heading that is exactly one column's name is no other's.
 	free := slices.Clone(s.headings)
 	for i, heading := range free {
-		if column.Name == s.RowNumber || slices.Contains(s.Ignore, heading) || heading != column.Name && slices.ContainsFunc(s.columns, func(c pgconn.FieldDescription) bool { return c.Name == heading }) {
+		if column.Name == s.RowNumber || heading != column.Name && slices.ContainsFunc(s.columns, func(c pgconn.FieldDescription) bool { return c.Name == heading }) {
+			free[i] = ""
+		}
+	}
+	for _, name := range s.Ignore {
+		for _, i := range matches(s.headings, name) {
 			free[i] = ""
 		}
 	}

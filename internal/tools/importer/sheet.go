@@ -93,7 +93,11 @@ func (im *Importer) loadSheet(ctx context.Context, sample string, text io.Reader
 	} else if header.err != nil {
 		return header.err
 	}
-	return load(ctx, newSheet(sample, header, o, columns), text)
+	s := newSheet(sample, header, o, columns)
+	if err := s.checkLineEnds(); err != nil {
+		return err
+	}
+	return cmp.Or(load(ctx, s, text), s.checkTablesAbove(sample))
 }
 
 func newSheet(sample string, header *candidate, o *Options, columns []pgconn.FieldDescription) *sheet {
@@ -192,6 +196,8 @@ func (s *sheet) text(r *row, column int) (_ string, present bool) {
 	text, quoted := unquote(r.written[column])
 	if !quoted && text != r.cell(column) && !s.isExported(r) {
 		text = r.cell(column)
+	} else if r.hasMark && column == 0 && !quoted && !r.endsInCR && s.isExported(r) {
+		text = byteOrderMark + text
 	}
 	return text, text != "" || quoted && !s.quotesAll
 }

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The kinds of heading that a time can have, best first. A weak one also names sensors, as Ts does, so it counts only over times.
@@ -26,6 +27,9 @@ var timeParts = []struct{ clear, short, format string }{
 	{"second sec sc ss sekunde", "seconds secs sek s", ":%02s"}, {"millisecond milliseconds millisec millis millitm msec msecond", "ms", ".%03s"},
 	{"microsecond microseconds usec", "us µs", ".%06s"},
 }
+
+// sensorsLikeParts are relative humidity, manganese, specific conductance and suspended solids.
+const sensorsLikeParts = "hr mn sc ss"
 
 const hourPart, milliPart, zoneHeadings = 3, 6, "tz timezone zeitzone utcoffset gmtoffset tzoffset"
 
@@ -131,7 +135,7 @@ func (l *layout) findDate(named []int) error {
 	if ranked := slices.SortedStableFunc(slices.Values(named), func(a, b int) int { return rank(a) - rank(b) }); ranked != nil && rank(ranked[0]) <= 3 {
 		_, err := l.find(l.free, l.free[ranked[0]])
 		l.addPiece(ranked[0], "%s")
-		return err
+		return cmp.Or(err, l.checkCount(ranked[0], ranked[1:]))
 	} else if slices.Min(parts) < 0 {
 		if parts = dated; len(named) > 0 || len(parts) != 1 || parts[0] > 0 {
 			return fmt.Errorf("the headings %q do not say which column has the date; name it with --column %s=Heading", l.headings, name)
@@ -141,6 +145,42 @@ func (l *layout) findDate(named []int) error {
 		l.addPiece(column, timeParts[part].format)
 	}
 	return nil
+}
+
+// checkCount fails if the times are counts from an epoch, and never fall on the dates that another column of times spells out.
+// A counter or an uptime of ten digits looks like a Unix time.
+func (l *layout) checkCount(column int, others []int) error {
+	times := timeReader{Options: l.Options, witness: l.witness}
+	if len(others) == 0 || !l.mostly(column, unixTime.MatchString) {
+		return nil
+	} else if err := times.learn(l.cells(column)); err != nil || times.numbersAreDates {
+		return err
+	}
+	for _, other := range others {
+		agrees := func(r *row) bool {
+			written, _ := splitTime(r.cell(other))
+			counted, err := times.read(r.cell(column))
+			// An ambiguous count refuses the file at its row, with better advice.
+			return isAmbiguous(err) || err == nil && slices.ContainsFunc(dateOrders, func(order string) bool {
+				day, isDay := dayOf(written.date, order)
+				return isDay && time.UnixMicro(counted.at).Sub(day).Abs() < 48*time.Hour
+			})
+		}
+		isDate := func(cell string) bool {
+			return looksLikeTime(cell) && !unixTime.MatchString(cell) && !dayZero.MatchString(cell)
+		}
+		if l.mostly(other, isDate) && !slices.ContainsFunc(l.sample, agrees) {
+			return fmt.Errorf("the numbers under %q look like times, but not on the dates under %q; list the time's columns with --time-columns", l.headings[column], l.headings[other])
+		}
+	}
+	return nil
+}
+
+// mayBeSensor reports whether the column for a part of the time has a heading that sensors have too, and does not stand in a run of parts.
+func (l *layout) mayBeSensor(part, column int, isAfterPart bool) bool {
+	follows := slices.ContainsFunc(l.when, func(piece timePiece) bool { return piece.column == column-1 })
+	isInRun := follows && isAfterPart || part+1 < len(timeParts) && l.findPart(part+1) == column+1
+	return l.TimeColumns == nil && isOneOf(l.free[column], timeParts[part].short+" "+sensorsLikeParts) && !isInRun
 }
 
 // findClock finds the time of day, and the parts that go on where it ends. Beside a bare date, what is headed as a time is never a sensor.
@@ -173,7 +213,7 @@ func (l *layout) findClock(named []int) error {
 		switch isShort := l.TimeColumns == nil && isOneOf(l.free[column], timeParts[next].short); {
 		case isShort && !l.mostly(column, isDigits) && (next != milliPart-1 || !isAfterPart):
 			return nil
-		case isShort && (!isAfterPart || matches(l.free, "max") != nil):
+		case isShort && (!isAfterPart || matches(l.free, "max") != nil), l.mayBeSensor(next, column, isAfterPart):
 			return fmt.Errorf("the column %q could be a part of the time or a sensor; list all the time's columns with --time-columns, or the sensors with --sensor-columns", l.free[column])
 		case next == hourPart && slices.Contains(l.cells(column), "24"):
 			return fmt.Errorf("%q runs to 24, so it may count the hours that have ended; number them from 0, or name the sensors with --sensor-columns", l.free[column])
