@@ -16,7 +16,7 @@ const (
 	// lackingFor is how long a hub that lacked its standing copy of a range is not asked for it.
 	lackingFor = time.Second
 	// A range is hot from the read after hotBurst close ones. It cools once mostHeat reads are missing.
-	hotBurst, mostHeat = 3, 12
+	hotBurst, mostHeat = 1, 12
 )
 
 // Standing says where the standing copies of the node's zone are. Any goroutine may call it.
@@ -68,7 +68,7 @@ func (j *readJob) leavesIdle(local *replica.Local, now time.Duration) bool {
 }
 
 // standingHolder returns the node with the standing copy that a read should ask, or 0 if it should ask the replicas.
-// So a range that becomes hot brings its voters only each hub's first few reads.
+// So a range that becomes hot brings its voters only each hub's first read.
 func (j *readJob) standingHolder(key keys.Key, entry directory.Entry, now time.Duration) topology.NodeID {
 	a, standing := j.asker, j.asker.currentStanding()
 	if standing == nil || entry.Range == nil || j.query.Heavy {

@@ -51,12 +51,9 @@ func (c *crowd) jump() {
 
 func TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters(t *testing.T) {
 	stageStanding(t, func(c *crowd) {
-		before, asked := c.snapshots(), c.votersReads()
+		before := c.snapshots()
 		c.jump()
-		longest := c.slowest(func() { c.clients.sleep(500 * time.Millisecond) })
-		if asked = c.votersReads() - asked; asked > 3*len(c.reads) {
-			t.Errorf("the voters served %d reads", asked)
-		}
+		longest := c.slowest(func() { c.expectLocalAnswers("from the first read") })
 		if loaded := c.snapshots() - before; loaded > 0 || longest > 25*time.Millisecond {
 			t.Errorf("%d snapshots were loaded, and a read took %v", loaded, longest)
 		}
