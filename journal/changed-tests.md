@@ -532,3 +532,23 @@ A model that did not write the change read each of these.
 | `shoal torture`, after Ctrl-C | It records no more violations, and still fails | As strict |
 | The test of a damaged inode | It is plain, and has six files | Stricter |
 | The checker's cursors in an outage | They were judged by their last `FETCH` | Weaker, so it was undone. The checker can again take a `DECLARE` for an answer, until it judges each `FETCH` |
+
+## Loosened tests that were restored
+
+| Test | Change |
+| --- | --- |
+| `TestASuddenHotSpotWaitsForNoCopyAndSparesTheVoters` | It has its first form again, with ten reads at the voters. For that, a range is now hot from a node's second close read, and not its fourth |
+| `shoal torture`, a post to a dropped table | It takes a 400 only from a node that runs release 0.4.0 |
+| `TestNothingChangesUnlessItsEntryIsStored` | The lone definitions that it had lost are in `TestALoneDefinitionBringsItsEntryWithItsFirstChange` |
+| `shoal torture`, a young snapshot | Not restored, since [its bug](bugs/a-young-snapshot-ends-after-reboots.md) is open. It excuses the loss only within 15 s of a start on an old disk |
+
+The first has a cost. These are three runs of each in turn, of `veltra` on 96 nodes of one machine. Its host was short of CPU in the first pair, and a little in the second run before.
+
+| | Before | After |
+| --- | --- | --- |
+| p99 in the worst 10 s, ms | 64.5, 23.8, 11.0 | 28.5, 15.7, 17.2 |
+| The store's cores | 20.2, 18.9, 17.8 | 19.0, 18.4, 18.3 |
+| Moves | 18, 3, 3 | 26, 31, 24 |
+| Refused requests | 1, 0, 0 | 0, 1, 0 |
+
+The further moves were not traced. It was not run on separate machines.

@@ -2,14 +2,53 @@ package sql_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
+
+// attachingSchema keeps the entries that changes of the catalog bring with them.
+type attachingSchema struct {
+	*sqltest.Cluster
+	texts []string
+}
+
+func (s *attachingSchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if err := edit(s.Catalog().Clone()); err != nil {
+		return err
+	}
+	event, _ := audit.Attached(ctx)
+	s.texts = append(s.texts, event.Text)
+	return s.Cluster.ChangeCatalog(ctx, edit)
+}
+
+func TestALoneDefinitionBringsItsEntryWithItsFirstChange(t *testing.T) {
+	for _, text := range []string{"DROP TABLE equipment", "CREATE TABLE notes (n int)", "CREATE USER planner PASSWORD 'secret'", "ALTER SYSTEM SET shoal.balancing = off"} {
+		c := sqltest.New(t)
+		schema := &attachingSchema{Cluster: c}
+		log := &audit.Log{Now: c.Now, Store: func(_ context.Context, event backend.Event) error {
+			schema.texts = append(schema.texts, event.Text)
+			return nil
+		}}
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: schema, Admin: c, Audit: log})
+		c.BeforeWrite = func() error {
+			if len(schema.texts) == 0 {
+				t.Errorf("%s wrote with no entry", text)
+			}
+			return nil
+		}
+		c.Session(t).Must(text)
+		if want := strings.TrimSuffix(text, " 'secret'"); len(schema.texts) == 0 || schema.texts[0] != want || strings.Join(schema.texts, "") != want {
+			t.Errorf("%s stored the entries %q", text, schema.texts)
+		}
+	}
+}
 
 func TestNothingChangesUnlessItsEntryIsStored(t *testing.T) {
 	for _, test := range [][2]string{

@@ -34,6 +34,8 @@ type node struct {
 	starts atomic.Int64
 	// restored says that the next start is on an old disk.
 	restored atomic.Bool
+	// upgraded says that its program is the NextProgram.
+	upgraded atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
 	mayEnd           atomic.Bool
 	paused, troubled spell

@@ -42,15 +42,9 @@ func (s *story) race(ctx context.Context, texts ...string) (done [2]bool) {
 
 // isUpgraded ends the story unless the cluster is known to have no node of a release that lets rivals mix.
 func (s *story) isUpgraded(ctx context.Context) bool {
-	s.over = !s.isFinalized(ctx)
-	return !s.over
-}
-
-// isFinalized ends the story only if it cannot find out.
-func (s *story) isFinalized(ctx context.Context) bool {
 	result, err := s.anyNode().query(ctx, "SELECT cluster_version FROM shoal.cluster")
-	s.over = s.over || err != nil
-	return !s.over && integer(result.Rows[0][0]) >= int64(version.V6)
+	s.over = s.over || err != nil || integer(result.Rows[0][0]) < int64(version.V6)
+	return !s.over
 }
 
 func (s *story) overwriteOf(table, sensor string, value int) string {

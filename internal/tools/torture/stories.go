@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
@@ -78,8 +79,8 @@ func (s *story) run(ctx context.Context, sql, answer string) {
 	s.expect(ctx, sql, func(n *node) (client.Result, error) { return n.query(ctx, sql, pgerrcode.UndefinedTable) }, answer)
 }
 
-func (s *story) post(ctx context.Context, clients *client.Cluster, line string, answer ...string) {
-	s.expect(ctx, line, func(n *node) (client.Result, error) { return client.Result{}, n.postWith(ctx, clients, line) }, answer...)
+func (s *story) post(ctx context.Context, clients *client.Cluster, line, answer string) {
+	s.expect(ctx, line, func(n *node) (client.Result, error) { return client.Result{}, n.postWith(ctx, clients, line) }, answer)
 }
 
 // tidy removes what a story that ended early may have left.
@@ -132,12 +133,15 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.post(ctx, s.clients, line(1), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[1]]")
 	s.run(ctx, "DROP TABLE @", noRows)
-	if s.NextProgram == "" || s.isFinalized(ctx) {
-		s.post(ctx, s.clients, line(0), noSuchTable)
-	} else {
-		// The node may be of release 0.4.0.
-		s.post(ctx, s.clients, line(0), noSuchTable, badRequest)
-	}
+	s.expect(ctx, line(0), func(n *node) (client.Result, error) {
+		wasUpgraded := n.upgraded.Load()
+		err := n.postWith(ctx, s.clients, line(0))
+		if err != nil && client.Class(err) == badRequest && s.NextProgram != "" && (!wasUpgraded || !n.upgraded.Load()) {
+			// That is how release 0.4.0 says it.
+			err = &pgconn.PgError{Code: pgerrcode.UndefinedTable}
+		}
+		return client.Result{}, err
+	}, noSuchTable)
 	s.run(ctx, "CREATE TABLE @ "+likeReadings, noRows)
 	s.post(ctx, s.clients, line(2), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[2]]")
