@@ -1,6 +1,6 @@
-# A widened filter could double readings
+# A widened filter doubled readings
 
-**How it showed.** While a filter was widened under load, Mosquitto sent 8 of 7,944 messages twice, and NATS 38 of 10,284. Those were counted with the fix in place. The one run without it that came to the switch had none.
+**How it showed.** While a filter was widened under load at Mosquitto, 5,319 messages with no timestamp made 5,355 readings. Three runs of four had such doubles.
 
 **Found by** a model that tested the second fixes to MQTT, from the code.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestABacklogIsSavedWholeWhileMessagesKeepComing`.
 
-**Cost.** None. Messages that fill three quarters of the window in 20 ms still look like a queue.
+**Cost.** None. Messages that fill three quarters of the window in 20 ms still look like a queue. On crowded cores, one run of that case took about 30 s.
