@@ -219,25 +219,39 @@ func (h *history) checkTotal(r *read) {
 	}
 }
 
+// meets reports whether a read needs the outage's range, and went to a surviving node before the outage ended.
+func (f *fault) meets(r *read) bool {
+	return r.sent < f.outage.to && r.lo <= f.outage.device && f.outage.device < r.hi && !slices.Contains(f.victims, r.node)
+}
+
+// checkRefusal judges one request that met an outage. It reports false if the outage ended too soon to tell.
+func (h *history) checkRefusal(o *outage, r *read, mayAnswer bool) (judged bool) {
+	late := min(r.replied, o.to) > max(r.sent, o.from)+refuseWithin && r.kind != "backup" // That command retries what is refused.
+	switch {
+	case r.err == "" && r.replied < o.to && !mayAnswer:
+		h.violate("answered", "%v: device %d had no majority", r, o.device)
+	case r.err != "" && r.replied < o.to && r.err != "58000" && r.err != "53000" && (!late || r.err != "timeout"): // Before hang, which -starved only counts.
+		h.violate("unclear", "%v: failed with %q, not with 58000", r, r.err)
+	case late:
+		h.violate("hang", "%v: not refused within %v", r, refuseWithin)
+	case r.replied >= o.to:
+		return false
+	}
+	return true
+}
+
 // checkOutage demands that the surviving nodes refuse, promptly, whatever needs the lost range.
 func (h *history) checkOutage(f *fault) {
 	o, probes := f.outage, 0
 	for _, r := range h.reads {
-		if r.sent <= o.from+outageGrace || r.sent >= o.to || o.device < r.lo || o.device >= r.hi || slices.Contains(f.victims, r.node) {
-			continue
+		if r.cursor == nil && r.sent > o.from+outageGrace && f.meets(r) && h.checkRefusal(o, r, false) {
+			probes++
 		}
-		late := min(r.replied, o.to) > r.sent+refuseWithin && r.kind != "backup" // That command retries what is refused.
-		switch {
-		case r.err == "" && r.replied < o.to:
-			h.violate("answered", "%v: device %d had no majority", r, o.device)
-		case r.replied < o.to && r.err != "58000" && r.err != "53000" && (!late || r.err != "timeout"): // Before hang, which -starved only counts.
-			h.violate("unclear", "%v: failed with %q, not with 58000", r, r.err)
-		case late:
-			h.violate("hang", "%v: not refused within %v", r, refuseWithin)
-		case r.replied >= o.to:
-			continue
+	}
+	for _, r := range h.cursors {
+		if f.meets(r) {
+			h.checkCursor(o, r)
 		}
-		probes++
 	}
 	for _, r := range h.reads {
 		spared := r.err == "58000" && r.sent > o.from && r.replied < o.to && !slices.Contains(f.victims, r.node) && !o.crossed[[2]int{r.lo, r.hi}]

@@ -397,7 +397,13 @@ func (m *nemesis) majority(ctx context.Context, f *fault) error {
 	if holders, err = m.locate(ctx, d); err != nil || slices.ContainsFunc(holders, keepsMajority) {
 		return errors.Join(errors.New("the range's voters may have changed"), err)
 	}
-	if after, _ := m.layout(ctx); f.kind == "majority" && len(m.Nodes) >= 5 {
+	after, _ := m.layout(ctx)
+	o.lost = map[int]bool{}
+	for d := range devices {
+		was, is := m.holder(before, d), m.holder(after, d)
+		o.lost[d] = was.id != 0 && was.id == is.id && !keepsMajority(was) && !keepsMajority(is)
+	}
+	if f.kind == "majority" && len(m.Nodes) >= 5 {
 		o.spared = map[int]bool{}
 		for d := range devices {
 			was, is := m.holder(before, d), m.holder(after, d)

@@ -278,13 +278,15 @@ func (r *run) sendAs(ctx context.Context, what string, n *node, token, body stri
 		r.violate("undocumented", "%s on node %d at %v has no Retry-After: %v", what, n.ID, r.now(), err)
 	}
 	r.judgeReply(what, n, pauses, asked, outcome, err)
-	if strings.Contains(string(text), "no table is named") {
+	if strings.Contains(string(text), missingTable) {
 		r.checkDeferred(what+" on "+r.place(n), resp.StatusCode)
 		// That is an answer and no outage, so callers judge it as they do any line that is turned away.
 		return http.StatusBadRequest, text, err
 	}
 	return resp.StatusCode, text, err
 }
+
+const missingTable = "no table is named"
 
 // checkDeferred wants the status that makes a gateway keep its lines for a missing table.
 func (h *history) checkDeferred(where string, status int) {

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
+
+// No summary can answer everyReadingSQL. Each device's values count up from 1.
+const everyReadingSQL = "SELECT device, count(*), sum(abs(value)) FROM @sealed GROUP BY plant, line, device ORDER BY 1"
 
 // noCopy spoils every copy of one segment of the load sealed, while all nodes are down, and later puts the files back.
 // That load goes on judging its answers, and queries of other tables must work meanwhile.
@@ -16,6 +20,10 @@ func (m *nemesis) noCopy(ctx context.Context, f *fault) error {
 	rows, err := m.admin(ctx, m.named("SELECT segment_id FROM shoal.segments WHERE table_name = '@sealed'"))
 	if len(rows) == 0 {
 		return errors.Join(errors.New("the load sealed has no segment yet"), err)
+	}
+	var before [][]string
+	if err = retry(ctx, func() (err error) { before, err = m.admin(ctx, m.named(everyReadingSQL)); return err }); err != nil {
+		return err
 	}
 	name, how := rows[m.rng.IntN(len(rows))][0], []string{"deleted", "cut short", "overwritten in part"}[m.rng.IntN(3)]
 	sound := map[string][]byte{}
@@ -41,7 +49,8 @@ func (m *nemesis) noCopy(ctx context.Context, f *fault) error {
 			m.violate("no-copy", "%s cannot read another table: %v", m.place(n), err)
 		}
 		sleep(ctx, 2*time.Second)
-		_, _ = m.sql(ctx, "read with no copy", n, "SELECT sum(value * value) FROM @sealed") // Its reply is judged and counted.
+		res, refusal := m.sql(ctx, "read with no copy", n, everyReadingSQL)
+		m.checkNoCopy(m.place(n), before, res.rows, refusal)
 	}
 	return errors.Join(err, m.down(f, syscall.SIGKILL, func() (err error) {
 		for path, data := range sound {
@@ -49,6 +58,19 @@ func (m *nemesis) noCopy(ctx context.Context, f *fault) error {
 		}
 		return err
 	}, m.Nodes...))
+}
+
+// checkNoCopy wants 58000, or an answer with no gap and no less than an earlier one. A merge may have replaced the segment.
+func (h *history) checkNoCopy(where string, before, rows [][]string, err error) {
+	if err != nil {
+		h.checkCode("no-copy", "a read on "+where, err, "58000")
+		return
+	}
+	if !slices.EqualFunc(before, rows, func(was, is []string) bool {
+		return was[0] == is[0] && number(is[1]) >= number(was[1]) && number(is[2]) == triangle(number(is[1]))
+	}) {
+		h.violate("no-copy", "%s has the counts and sums %v, after %v", where, rows, before)
+	}
 }
 
 func spoil(path string, data []byte, how string) error {

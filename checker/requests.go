@@ -94,27 +94,6 @@ func (r *run) prepared(ctx context.Context, what string, n *node, sql string) (r
 	return rows, err
 }
 
-// cursor reads a query in parts through a cursor WITH HOLD, and says when its snapshot had been taken.
-func (r *run) cursor(ctx context.Context, what string, n *node, sql string, part int, pause time.Duration) (rows [][]string, declared instant, err error) {
-	err = r.session(patient(ctx), what, n, func(q session) error {
-		name := fmt.Sprint("c", r.now().Nanoseconds())
-		res, err := q("DECLARE %s CURSOR WITH HOLD FOR %s", name, sql)
-		if declared = r.now(); err != nil {
-			return err
-		}
-		defer func() { _, _ = q("CLOSE ALL") }()
-		for more := true; more && err == nil; more = len(res.rows) > 0 {
-			if r.now()-declared < 20*time.Second {
-				sleep(ctx, pause)
-			}
-			res, err = q("FETCH %d FROM %s", part, name)
-			rows = append(rows, res.rows...)
-		}
-		return err
-	})
-	return rows, declared, err
-}
-
 // A reading is one to be sent, with its value as text.
 type reading struct {
 	plant, line, device, sensor string

@@ -42,6 +42,7 @@ var workloads = map[string]func(*run) *work{
 	"backlog": newBacklog, "scripts": newScripts, "clock": newClock, "serials": newSerials,
 	"late": newLate, "frozen": newFrozen, "sealed": newSealed, "reorder": newReorder, "locks": newLocks, "plants": newPlants, "increments": newIncrements,
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
+	"cursors": newCursors, "local": newLocal, "unblocked": newUnblocked,
 }
 
 func workKinds() []string { return slices.Sorted(maps.Keys(workloads)) }
@@ -196,6 +197,7 @@ func (r *run) judgeReply(what string, n *node, pauses int64, asked time.Time, ou
 	if r.stalled.Load() > int64(asked.Sub(r.began)) {
 		starved = " (the checker stalled too)"
 	}
+	r.fail(failure{what, outcome, n.ID, asked.Sub(r.began), took, fmt.Sprintf("%.300v%s", err, starved)})
 	if outcome == "timeout" && took > hangTime*9/10 {
 		r.violate("silent", "%s on node %d at %v had no reply in %v%s", what, n.ID, asked.Sub(r.began), took, starved)
 	}

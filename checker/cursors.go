@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A cursorStep is a cursor's DECLARE, or one FETCH.
+type cursorStep struct {
+	sent, replied instant
+	err           string
+	// reached is the device of the last row that it gave. It is beforeRows for DECLARE, and pastRows once the rows have run out.
+	reached int
+}
+
+const (
+	beforeRows = -1
+	pastRows   = devices
+)
+
+// cursor reads a query in parts through a cursor WITH HOLD. There are no steps if it got no connection from the pool.
+func (r *run) cursor(ctx context.Context, what string, n *node, sql string, part int, pause time.Duration) (rows [][]string, steps []cursorStep, err error) {
+	err = r.session(patient(ctx), what, n, func(q session) error {
+		name, sent := fmt.Sprint("c", r.now().Nanoseconds()), r.now()
+		res, err := q("DECLARE %s CURSOR WITH HOLD FOR %s", name, sql)
+		if steps = append(steps, cursorStep{sent, r.now(), code(err), beforeRows}); err != nil {
+			return err
+		}
+		defer func() { _, _ = q("CLOSE ALL") }()
+		for more := true; more && err == nil; more = len(res.rows) > 0 {
+			if r.now()-steps[0].replied < 20*time.Second {
+				sleep(ctx, pause)
+			}
+			step := cursorStep{sent: r.now(), reached: pastRows}
+			res, err = q("FETCH %d FROM %s", part, name)
+			if step.replied, step.err = r.now(), code(err); len(res.rows) == part {
+				step.reached, _ = strconv.Atoi(strings.TrimPrefix(res.rows[part-1][2], "d")) // Only listings use it, whose rows are judged.
+			}
+			rows, steps = append(rows, res.rows...), append(steps, step)
+		}
+		return err
+	})
+	return rows, steps, err
+}
+
+// checkCursor judges each step of a listing, whose rows come in the order of their devices, by that step's own times.
+// With a snapshot from before the outage a step may be answered, as its rows may have been read ahead.
+// With a later one it may only give rows that lie before every lost range.
+func (h *history) checkCursor(o *outage, r *read) {
+	firstLost := r.lo
+	for firstLost < o.device && !o.lost[firstLost] {
+		firstLost++
+	}
+	if o.clock {
+		firstLost = beforeRows
+	}
+	older := r.sent <= o.from+outageGrace
+	for i, s := range r.cursor {
+		request := &read{kind: fmt.Sprint("step ", i, " of a cursor's"), node: r.node, lo: r.lo, hi: r.hi, sent: s.sent, replied: s.replied, err: s.err}
+		if s.sent < o.to && s.replied > o.from && h.checkRefusal(o, request, older || s.reached < firstLost) && i > 0 {
+			h.count(strings.TrimSpace(map[bool]string{true: "older fetch in an outage ", false: "fetch in an outage "}[older] + s.err))
+		}
+	}
+}
+
+// newCursors keeps slow cursors open on every line, so that an outage finds some under way, and opens more during it.
+func newCursors(r *run) *work {
+	part := func() int { return 50 + int(10*r.now().Seconds()) } // A line's rows grow with time.
+	return &work{needs: []string{"listing judged", "fetch in an outage 58000"}, clients: []client{
+		{devices / perLine, time.Second, func(ctx context.Context, w *writer) {
+			r.listLine(ctx, w.any(), w.home*perLine, part(), 50*time.Millisecond<<w.rng.IntN(3))
+		}},
+		{3, 300 * time.Millisecond, func(ctx context.Context, w *writer) {
+			if d := r.focus.Load(); d != nil {
+				r.listLine(ctx, w.any(), *d-*d%perLine, 8*part(), time.Millisecond<<w.rng.IntN(8))
+			}
+		}}}}
+}
