@@ -114,6 +114,54 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check at `c1e8650d`
+
+A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [those for release 0.5.0](independent-check-0.5.0.md).
+Every run that was begun is listed. **None showed a lost write or a wrong answer of the unchanged program. Six failed.**
+
+| Seed | Run | Result |
+| --- | --- | --- |
+| | `scripts/bench-faults` | No wrong answer, and exit 0. Eight cores were too few: 825,759 queries failed. The script does not print its audit |
+| | The same, keeping the report, beside a build | No wrong answer, with 425,965,405 readings audited on 320 lines. 1,946,521 of 2,798,342 queries failed, nearly all by timeouts |
+| 31741 | `first` | **Failed**: a contended increment got `40003` after 2.2 s. See the finds |
+| 31741 | `machines` | **Failed**: four young snapshots got `72000` after reboots, which is a known issue |
+| 31741 | `tables` | Passed |
+| 31742 | `starved`, `naps` | Passed |
+| 31742 | `zombies` | Passed. Its seven refusals after over 2 s were all contended increments, as in `first` |
+| 31742 | `starved-hubs` | **Failed**: one `UPDATE` across ranges was not acknowledged within a minute. The tester's compiler shared its two cores just then, which is the likely cause |
+| 31746 | `starved-hubs`, with no compiler | Passed. Nine refusals took 2.0 to 2.5 s, and the checker stalled in all of those over 2.01 s |
+| 31743 | The loads of `cursors`, for 50 s | Passed |
+| 31747 | `cursors` | Passed, with 195 fetches judged in outages |
+| 31748 | `byhand`, on two cores | Passed. All 20 reads with no sound copy got `58000` |
+| 31749 | `later` | **Failed**: a query got `58000` after 2.14 s, which was 0.8 s after its majority had resumed. The cause was not found |
+| 31753 | `majority` and `reshape` for 150 s, to repeat that, on two cores shared with other clusters | **Failed**: six refusals took 2.1 to 2.8 s. The checker stalled in each, and none was that `58000` |
+| 31751 | `hubs` | Passed |
+| 31752 | `zone,flicker,churn` in three zones, starved, under `late,locks,tickets,bank,renames` | **Failed** at its first fault: a node was not ready for a minute. See the finds |
+| 31744, 31745, 31750 | Short runs of a build that was broken on purpose | Failed, as they should |
+
+### What is newly checked
+
+Each check also has hand-made answers that fail it.
+
+| Promise | By | The broken build that failed it |
+| --- | --- | --- |
+| Each `FETCH` is refused in time if its range has no majority | `cursors`, and the listings of `pages` | A refused fetch ends the cursor, waits a second more, or changes its code |
+| No cut falls inside a device | `local` | A split also cuts at a sensor |
+| A join on the device key stays local | `local` | The planner joins nothing by device. Run 31744 missed that, because one device's query runs whole at one replica anyway. So the load now joins lines too |
+| With no sound copy, a read is whole or gets `58000` | `nocopy` | A segment that cannot be read counts as empty |
+| An open transaction blocks no query | `unblocked` | Queries wait for locks |
+
+A cursor was judged by its `DECLARE`, which reads no range, and not at all if it failed. Judging it by its last rows had been tried and reverted, as that passed rows which came during an outage.
+Each step now has its own times, in failed cursors and in those from before the outage too. Only a `DECLARE`, and rows that lie before every lost range, are newly allowed. No second person has read this change yet.
+
+### Finds
+
+- **A wrong answer**, from reading the code: after a `FETCH` is canceled while it sends, later fetches skip its unsent rows and end with no error. One cursor gave 222 of 900 rows. Release 0.4.0 does the same.
+- A write that contends for rows in two ranges can get `40003` after up to 3.5 s with no outage, if syncs take about 50 ms. The known issue speaks only of an outage.
+- After a `shoal.move` out of a zone, that zone's nodes fail `/ready` for the minute in which the balancer leaves the range alone. Release 0.4.0 does not do that.
+
+`bench` and `shoal torture` were not run. Power cuts, buckets and upgrades were not checked.
+
 ## The check of release 0.4.0
 
 A model that wrote none of the product's code made these runs, on one 32-core machine. **The clusters kept their folders on tmpfs.** The standard runs are unchanged, and every run that was begun is listed.
