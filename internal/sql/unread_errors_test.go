@@ -77,20 +77,24 @@ func TestAPageThatFillsUpBeforeARowsErrorLosesNeitherRowsNorError(t *testing.T) 
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Each of these is worked out for many rows before any is handed on.
 func TestACursorRaisesNoErrorOfARowThatIsWorkedOutAhead(t *testing.T) {
-	for _, query := range []string{
-		"SELECT value FROM readings WHERE 6 / (3 - sensor::int) > 0",
-		"SELECT value FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND sensor = '1' AND 6 / (3 - value) > 0 ORDER BY ts LIMIT 2",
-		"SELECT sum(6 / (4 - g)) OVER (ROWS UNBOUNDED PRECEDING) FROM generate_series(1, 50) g",
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', ((g - 1) / 3000 + 1)::text, ((g - 1) / 600 % 5 + 1)::text, to_timestamp(g), g FROM generate_series(1, 12000) g;
+		CREATE TABLE parts (plant text, line text, device text, value int, PRIMARY KEY (plant, line, device, value));
+		INSERT INTO parts SELECT plant, line, device, value FROM readings`)
+	const ofSensor = "SELECT value::int FROM readings WHERE plant = 'p' AND line = 'l' AND device = '1' AND sensor = '1' AND "
+	for query, last := range map[string]int{
+		"SELECT value::int FROM readings WHERE 6 / (3 - sensor::int) > 0":                             1200,
+		"SELECT value::int, value || repeat('x', 6000) FROM readings WHERE 6 / (3 - sensor::int) > 0": 1200,
+		"SELECT value::int FROM readings WHERE 6 / (3 - device::int) > 0":                             6000,
+		"SELECT value FROM parts WHERE 6 / (3 - device::int) > 0":                                     6000,
+		"SELECT g, sum(6 / (4 - g)) OVER (ROWS UNBOUNDED PRECEDING) FROM generate_series(1, 50) g":    3,
+		"SELECT g, lead(6 / (2000 - g)) OVER () FROM generate_series(1, 3000) g":                      1998,
 	} {
-		t.Run(query, func(t *testing.T) {
-			s := sqltest.New(t).Session(t)
-			s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', s::text, to_timestamp(g), g FROM generate_series(1, 5) g, generate_series(1, 5) s")
-			if _, err := s.Run("BEGIN; DECLARE c CURSOR FOR " + query + "; FETCH 2 FROM c"); sqlstate.Is(err, pgerrcode.DivisionByZero) {
-				t.Skipf("expected to fail: %v", err)
-			}
-			t.Error("if this now passes, make it a plain test, and remove the known issue")
-		})
+		expectErrorAfter(t, s, query, last)
 	}
+	expect(t, s, ofSensor+"6 / (3 - value) > 0 ORDER BY ts LIMIT 2", "1\n2")
+	expect(t, s, ofSensor+"6 / (value - 597) < 6 ORDER BY ts DESC LIMIT 2", "600\n599")
+	_, err := s.Run(ofSensor + "6 / (value - 597) < 6 ORDER BY ts DESC LIMIT 3")
+	expectCode(t, err, pgerrcode.DivisionByZero)
 }

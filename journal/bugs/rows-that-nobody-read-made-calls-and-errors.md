@@ -66,6 +66,15 @@ To keep expressions that can fail from the replicas would slow queries that work
 
 **Cost.** Fragments are of format 4. They are never stored. A query in which no row fails does the same work as before.
 
-**Open.** Three things are still worked out ahead of the rows (`TestACursorRaisesNoErrorOfARowThatIsWorkedOutAhead`, expected to fail): a condition on the names of devices or sensors, a window function's arguments,
-and the input of a sort, a grouping or a window with keys. PostgreSQL reads all of that input too, unless an index gives the order, as it can for one sensor's `ORDER BY ts LIMIT`.
-The scan cannot drop such an error by itself, since over several sensors PostgreSQL sorts, and raises it.
+## Names, window arguments and one sensor's first readings
+
+**How it showed.** A cursor or `LIMIT` still raised the error of a later row from a condition on the names of devices or sensors, from a window function's argument, and from a filter under one sensor's `ORDER BY ts LIMIT`.
+
+**Cause.** Each was worked out for a whole batch before any row was handed on.
+
+**Fix.** After such a failure, a scan tests the names one at a time, and raises the error when it reaches that device or sensor. A window with no keys goes through its rows again one at a time, which also replaces its separate code for an input that fails.
+A scan with a limit for each sensor tests no reading past it.
+
+**Test.** `TestACursorRaisesNoErrorOfARowThatIsWorkedOutAhead`, which was expected to fail.
+
+**Cost.** None for a query in which no row fails. With `ORDER BY ts LIMIT` over several sensors, PostgreSQL sorts, and so raises some errors that Shoal does not. A sort, a grouping or a window with keys still reads all its input, as PostgreSQL's do.

@@ -11,6 +11,8 @@ import (
 
 // deviceFilter chooses the devices that a scan reads.
 type deviceFilter struct {
+	// retrier is set by a scan that raises failure.
+	retrier    retrier
 	candidates keyColumns
 	// onLine has the conditions that hold for all of a batch's devices or for none.
 	onLine, where predicate
@@ -25,6 +27,8 @@ type deviceFilter struct {
 	only   operand
 	one    [1]int32
 	chosen []int32
+	// failure is the error of the device after the chosen ones, which the scan raises once it has pushed their rows.
+	failure error
 }
 
 func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
@@ -74,6 +78,7 @@ func varies(e plan.Expr) bool {
 // of rows that are gone. A condition may fail only on those that present keeps, which is slow to find out.
 func (f *deviceFilter) devices(present func([]int32) ([]int32, error)) ([]int32, error) {
 	devices := f.candidates.replica.devices
+	f.failure = nil
 	if f.only.evaluator != nil {
 		number, err := f.only.value()
 		if err != nil {
@@ -89,7 +94,19 @@ func (f *deviceFilter) devices(present func([]int32) ([]int32, error)) ([]int32,
 	if err != nil {
 		return nil, err
 	}
-	return f.choose(devices)
+	chosen, err := f.choose(devices)
+	if !bool(f.retrier) || !isOfOneRow(err) {
+		return chosen, err
+	}
+	chosen = nil
+	for i := range devices {
+		one, err := f.choose(devices[i : i+1])
+		if f.failure = err; err != nil {
+			break
+		}
+		chosen = append(chosen, one...)
+	}
+	return chosen, nil
 }
 
 // allowsLine tests the conditions that are the same for all of some devices.

@@ -42,6 +42,7 @@ type readingScan struct {
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), retrier: b.retrier(), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s.filter.retrier = s.retrier
 	s.timed = n.Backward || s.bounds.hasCurves() || b.x.replica.driver == plan.Node(n)
 	s.where, s.sieve, s.pass = b.predicate(n.Where, s), b.sieve(n), scan.Pass{Backward: n.Backward, Visit: s.addRun}
 	if n.Contends && b.contest != nil {
@@ -66,6 +67,11 @@ func (s *readingScan) column(c plan.Column) *types.Vector {
 }
 
 func (s *readingScan) run(next sink) error {
+	err := s.pushChosen(next)
+	return cmp.Or(err, s.filter.failure)
+}
+
+func (s *readingScan) pushChosen(next sink) error {
 	ok, err := s.begin(next)
 	if !ok {
 		return err
@@ -104,6 +110,10 @@ func (s *readingScan) read(device, sensor int32) error {
 		s.paused, s.times, s.values = false, s.times[:0], s.values[:0]
 		if err := s.readings(sensor, device, window, s.pass); err != nil || s.err != nil {
 			return cmp.Or(err, s.err)
+		}
+		if failure := s.failures[sensor]; failure != nil && len(s.values) > 0 {
+			_, err := s.flush(position{key: name})
+			return cmp.Or(err, failure)
 		}
 		if err := s.pushRead(device, sensor); err != nil || !s.paused {
 			return err
@@ -200,6 +210,10 @@ func (s *readingScan) flush(next position) (passed int, err error) {
 
 func (s *readingScan) pushPassing(r rows) (int, error) {
 	passed, err := s.where.filter(r)
+	if s.countsAfterFilter() && isOfOneRow(err) {
+		r = s.untilLimit(r)
+		passed, err = s.where.filter(r)
+	}
 	if err != nil {
 		return 0, s.retry(err, r, func(one rows) error {
 			_, err := s.pushPassing(one)
@@ -207,4 +221,17 @@ func (s *readingScan) pushPassing(r rows) (int, error) {
 		})
 	}
 	return passed.n, pushAny(s.next, passed)
+}
+
+// untilLimit leaves out the rows of a sensor that come after all those that are wanted, or after one that fails.
+func (s *readingScan) untilLimit(r rows) rows {
+	var first []int32
+	for left := s.left; left > 0 && len(first) < r.n; {
+		first = append(first, r.at(len(first)))
+		passed, err := s.where.filter(pick(first[len(first)-1:]))
+		if left -= int64(passed.n); err != nil {
+			break
+		}
+	}
+	return pick(first)
 }

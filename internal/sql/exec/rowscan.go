@@ -35,7 +35,7 @@ type field struct {
 
 func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
-	s.keys = b.rowKeys(n)
+	s.keys, s.filter.retrier = b.rowKeys(n), b.retrier() && retrier(!n.Backward)
 	s.visit = func(piece scan.Rows) bool {
 		s.err = s.pushPiece(&piece)
 		if s.err == nil {
@@ -62,7 +62,12 @@ func (s *rowScan) column(c plan.Column) *types.Vector {
 	return s.key.column(c)
 }
 
-func (s *rowScan) run(next sink) (err error) {
+func (s *rowScan) run(next sink) error {
+	err := s.pushChosen(next)
+	return cmp.Or(err, s.filter.failure)
+}
+
+func (s *rowScan) pushChosen(next sink) (err error) {
 	s.devices, err = s.filter.devices(s.devicesWithRows)
 	if err != nil || len(s.devices) == 0 {
 		return err

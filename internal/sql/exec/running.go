@@ -15,9 +15,8 @@ type runningWindow struct {
 	// Of the n rows that have come, done have been handed on. Until the input ends, window.end counts one more than n.
 	n, done int
 	// stored lists the calls' values and bounds.
-	stored     []*types.Vector
-	storedHeld account
-	one        [1]int32
+	stored []*types.Vector
+	one    [1]int32
 	// sequence lists all the rows.
 	sequence []int32
 }
@@ -40,6 +39,28 @@ func newRunningWindow(w *window, input operator) *runningWindow {
 }
 
 func (w *runningWindow) run(next sink) error {
+	w.begin(next)
+	if err := w.input.run(w); err != nil {
+		return err
+	}
+	return w.handOn(w.n)
+}
+
+// replay goes through the rows that a window has loaded, after it or its input has failed. So the error counts only if the reader gets that far.
+func (w *runningWindow) replay(next sink, whole bool) error {
+	w.begin(next)
+	for row := range int32(w.sorter.n) {
+		if err := w.push(pick([]int32{row})); err != nil {
+			return err
+		}
+	}
+	if whole {
+		return w.handOn(w.n)
+	}
+	return nil
+}
+
+func (w *runningWindow) begin(next sink) {
 	w.ordered.truncate()
 	w.results.truncate()
 	truncate(w.stored)
@@ -47,10 +68,6 @@ func (w *runningWindow) run(next sink) error {
 	for _, c := range w.calls {
 		c.heldFrom = -1
 	}
-	if err := w.input.run(w); err != nil {
-		return err
-	}
-	return w.handOn(w.n)
 }
 
 func (w *runningWindow) push(r rows) error {
@@ -73,7 +90,7 @@ func (w *runningWindow) push(r rows) error {
 	}
 	// The texts of results are those of the rows, or moveFrame counts them.
 	const bookkeeping, resultBytes = 8, 32
-	if err := w.x.charge(&w.storedHeld, footprint(w.ordered.vectors)+footprint(w.stored)+(bookkeeping+resultBytes*len(w.calls))*w.n); err != nil {
+	if err := w.x.charge(&w.running, footprint(w.ordered.vectors)+footprint(w.stored)+(bookkeeping+resultBytes*len(w.calls))*w.n); err != nil {
 		return err
 	}
 	return w.handOn(w.n + 1)

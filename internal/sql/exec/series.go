@@ -28,6 +28,8 @@ type seriesScan struct {
 	devices []int32
 	sensors rows
 	next    sink
+	// failures has the error of each of those sensors on whose name the condition fails. A scan raises it at that sensor's first reading.
+	failures map[int32]error
 
 	// one is a list of just one device, and sole of one sensor.
 	one, sole  [1]int32
@@ -67,7 +69,7 @@ func (s *seriesScan) column(c plan.Column) *types.Vector {
 
 // begin works out what a run reads, and reports whether that is anything.
 func (s *seriesScan) begin(next sink) (ok bool, err error) {
-	s.next = next
+	s.next, s.failures = next, nil
 	s.clear()
 	s.devices, err = s.filter.devices(s.devicesWithReadings)
 	if err != nil || len(s.devices) == 0 {
@@ -83,6 +85,14 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	_, sensors, err := s.withReadings(s.devices)
 	if err == nil {
 		s.sensors, err = s.sensorFilter.filter(pick(sensors))
+	}
+	if bool(s.filter.retrier) && isOfOneRow(err) {
+		s.failures, err = map[int32]error{}, nil
+		s.sensors = pick(slices.DeleteFunc(sensors, func(sensor int32) bool {
+			passed, err := s.sensorFilter.filter(pick([]int32{sensor}))
+			s.failures[sensor] = err
+			return err == nil && passed.n == 0
+		}))
 	}
 	return err == nil && s.sensors.n > 0, err
 }

@@ -27,7 +27,8 @@ type window struct {
 	partitionKeys  int
 	results        outputs
 	calls          []*windowCall
-	held           account
+	// running is the memory of a runningWindow.
+	held, running account
 	// stops says that there are no keys, and that the reader may not want all the rows.
 	stops bool
 
@@ -128,30 +129,16 @@ func (w *window) run(next sink) error {
 	case w.sorter.n == 0:
 		return err
 	case w.stops && isOfOneRow(err):
-		return cmp.Or(w.pushKnown(next), err)
+		return cmp.Or(newRunningWindow(w, nil).replay(next, false), err)
 	case err != nil:
 		return err
 	}
-	if err := w.computeAll(); err != nil {
+	if err := w.computeAll(); w.stops && isOfOneRow(err) {
+		return newRunningWindow(w, nil).replay(next, true)
+	} else if err != nil {
 		return err
 	}
 	return w.pushAll(w.x, w.sorter.n, next)
-}
-
-// pushKnown comes after the input has failed. It pushes the first rows, as far as their results do not depend on the rest.
-func (w *window) pushKnown(next sink) error {
-	if err := w.sorter.sort(); err != nil {
-		return err
-	}
-	if err := w.computeAll(); err != nil {
-		return err
-	}
-	n, known := w.sorter.n, 0
-	w.end, w.peers = n+1, append(w.peers[:0], 0, n+1)
-	for known < n && !slices.ContainsFunc(w.calls, func(c *windowCall) bool { return !w.isKnown(c, known, n) }) {
-		known++
-	}
-	return w.x.pushPicked(column.Sequence(w.picked, known), next)
 }
 
 // computeAll fills in the results of all the sorter's rows.
