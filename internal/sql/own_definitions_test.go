@@ -52,6 +52,17 @@ func TestReadingsGoByTheirTransactionsChoiceOfLateReadings(t *testing.T) {
 	})
 }
 
+func TestARollupGoesByTheRetentionsInATransactionThatWritesItsTable(t *testing.T) {
+	const total = "SELECT sum(n) FROM yearly"
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE MATERIALIZED VIEW yearly WITH (timescaledb.continuous) AS SELECT time_bucket('1 year', ts), count(*) AS n FROM readings GROUP BY 1", "", ""},
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2001-01-01', 1); ALTER MATERIALIZED VIEW yearly SET (retention = '10 years')", "", ""},
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2002-01-01', 1), ('p', 'l', 'd', 's', now(), 1); " + total, "", "1"},
+		{"ALTER MATERIALIZED VIEW yearly RESET (retention); " + total, "", "3"},
+		{"ALTER TABLE readings SET (retention = '1 year'); INSERT INTO readings VALUES ('p', 'l', 'd', 't', '2003-01-01', 1); " + total, "", "25001"},
+	})
+}
+
 func TestAnUncommittedRollupShowsNoBucketsOfAnother(t *testing.T) {
 	cluster := nodetest.Start(t, 1, nodetest.SealSoon)
 	cluster.SealHistory(0, "readings", "d", "2024-01-01")

@@ -24,8 +24,8 @@ import (
 type program struct {
 	logical  plan.Node
 	compiled atomic.Pointer[exec.Query]
-	// tables are the stored tables that it reads.
-	tables []*catalog.Table
+	// tables are the stored tables that it reads, and rolledUp those that it reads through a roll-up.
+	tables, rolledUp []*catalog.Table
 	// virtual is set if it reads tables whose rows the session supplies.
 	virtual bool
 	// changesSession is set if a row that nobody reads must not be computed.
@@ -39,6 +39,9 @@ func newProgram(logical plan.Node) *program {
 		case *plan.Scan:
 			if !slices.Contains(p.tables, n.Table) {
 				p.tables = append(p.tables, n.Table)
+			}
+			if n.Rollup != nil {
+				p.rolledUp = append(p.rolledUp, n.Table)
 			}
 		case *plan.Virtual:
 			p.virtual = true
@@ -119,6 +122,11 @@ func (x *execution) queryEnv(p *program) (*exec.Env, error) {
 	if len(p.tables) > 0 {
 		t.rigid = true
 		t.CopiesReadings = t.CopiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
+	}
+	for _, table := range p.rolledUp {
+		if err := t.checkNoneHidden(table, x.snapshot.Now); err != nil {
+			return nil, err
+		}
 	}
 	for _, table := range p.tables {
 		x.noteRead(table.ID)

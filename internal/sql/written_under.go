@@ -55,11 +55,24 @@ func (t *transaction) checkNoneExpire(next *catalog.Catalog, now int64) error {
 		if id < catalog.FirstPrivateID {
 			cutoff = min(cutoff, t.Base.Retention(id).Cutoff(now))
 		}
-		if cutoff > written && slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return r.Table == id && written <= r.Time && r.Time < cutoff }) {
+		if t.hasReadings(id, written, cutoff) {
 			return errCommitReadings("this transaction has written readings of %q that would have expired before they are saved", next.TableByID(id).Name)
 		}
 	}
 	return nil
+}
+
+// checkNoneHidden comes before a query of a table's roll-up. That would lack the readings which the commit saves under the stored
+// retention, and the transaction's shorter one hides.
+func (t *transaction) checkNoneHidden(table *catalog.Table, now int64) error {
+	if t.Catalog == nil || table.ID >= catalog.FirstPrivateID || !t.hasReadings(table.ID, t.Base.Retention(table.ID).Cutoff(now), t.Catalog.Retention(table.ID).Cutoff(now)) {
+		return nil
+	}
+	return errCommitReadings("a roll-up cannot show the readings of %q that this transaction has both written and hidden", table.Name)
+}
+
+func (t *transaction) hasReadings(table catalog.TableID, from, end int64) bool {
+	return from < end && slices.ContainsFunc(t.Writes.Readings, func(r backend.Reading) bool { return r.Table == table && from <= r.Time && r.Time < end })
 }
 
 func errTwoChoices(table *catalog.Table) error {

@@ -32,6 +32,12 @@ func (c cutoffs) of(table catalog.TableID) int64 {
 	return catalog.NoCutoff
 }
 
+func (b builder) cutoff(n *plan.Cutoff) operator {
+	return &rowList{b.rowWriter(n.Output()), func() ([][]types.Value, error) {
+		return [][]types.Value{{types.NewTimestamp(b.x.env.Snapshot.Cutoff(n.Table))}}, nil
+	}}
+}
+
 // tablesOf lists the tables that a fragment scans.
 func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
 	plan.Visitor{Node: func(n plan.Node) {

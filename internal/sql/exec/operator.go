@@ -183,6 +183,8 @@ func (b builder) bareOperator(n plan.Node) operator {
 		return b.virtual(n)
 	case *plan.Changed:
 		return b.changed(n)
+	case *plan.Cutoff:
+		return b.cutoff(n)
 	case *plan.Values:
 		return b.values(n)
 	case *plan.FunctionScan:

@@ -26,9 +26,12 @@ func (o *optimizer) overlayRollup(n *plan.Scan, changed []catalog.TableID) plan.
 	r := *n.Rollup
 	r.OnlyHidden = true
 	shown := o.overlay(&plan.Scan{Table: r.Source, Columns: o.newColumns(r.Columns)}, changed)
+	parts := r.Parts(shown, r.Names, o.newColumn)
+	cutoff := &plan.Subquery{Kind: plan.ScalarSubquery, Input: &plan.Cutoff{Table: r.Frozen.ID, Time: o.newColumn(types.Timestamptz)}, Type: types.Timestamptz}
+	unexpired := &plan.Filter{Input: parts, Where: &plan.Compare{Op: plan.GreaterOrEqual, Left: parts.Output()[catalog.TimeColumn], Right: cutoff}}
 	return &plan.SetOp{
 		Kind: plan.Union, All: true, Columns: n.Columns,
-		Left: &plan.Scan{Table: n.Table, Columns: o.newColumns(n.Columns), Rollup: &r}, Right: r.Parts(shown, r.Names, o.newColumn),
+		Left: &plan.Scan{Table: n.Table, Columns: o.newColumns(n.Columns), Rollup: &r}, Right: unexpired,
 	}
 }
 

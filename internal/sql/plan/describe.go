@@ -151,6 +151,8 @@ func (d *describer) heading(n Node) string {
 		return "Fill gaps in " + d.expr(n.Bucket)
 	case *Changed:
 		return "Scan the transaction's own writes"
+	case *Cutoff:
+		return "Take the retention's cutoff"
 	case *Gather:
 		return d.gatherHeading(n)
 	case *Shipped:

@@ -108,3 +108,14 @@ func (d *describer) rollupScan(n *RollupScan) string {
 	states := Map(n.States, func(s State) string { return d.name(s.Column.ID, strings.TrimSuffix(s.Name, ":")) })
 	return "Add the frozen parts of " + d.devices(n.Devices, n.Sensors, n.Times) + clause("as", strings.Join(states, ", "))
 }
+
+// Cutoff is one row, with the time below which a table's readings are hidden.
+type Cutoff struct {
+	Table catalog.TableID
+	Time  Column
+}
+
+// Output implements Node.
+func (n *Cutoff) Output() []Column { return []Column{n.Time} }
+
+func (n *Cutoff) rewrite(Rewriter) Node { return n }
