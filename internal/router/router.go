@@ -72,6 +72,8 @@ type Config struct {
 	Near func(topology.NodeID) bool
 	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
 	OwnReplicas func() bool
+	// CheckMember, if set, comes before a write is acknowledged. It fails if the cluster has gone on without this node.
+	CheckMember func() error
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
 	// a tree of relays. It is DefaultFanOut if it is zero.
 	FanOut int
@@ -103,7 +105,7 @@ func New(config Config) *Router {
 	sender := &protocol.Sender{Node: config.Node, Network: config.Network, Loopback: r.Receive}
 	r.Asker = ask.New(ask.Config{
 		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,
-		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
+		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission, CheckMember: config.CheckMember,
 		Nodes: config.Nodes, Near: config.Near, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)

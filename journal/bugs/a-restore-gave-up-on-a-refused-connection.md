@@ -1,13 +1,15 @@
 # A restore gave up on a refused connection
 
-**How it showed.** One restore of 21 under faults ended so. It repeats when all nodes restart, and only the first is up as the restore begins. With one or two of three killed at random, 45 of 45 were right.
+**How it showed.** One restore of 21 under faults ended so, and its log is gone. With one or two of three nodes killed at random, 45 of 45 were right. It repeats only if all nodes are down as the restore first connects, and it has then changed nothing.
 
-**Found by** the model that made the independent check, and repeated by a model that tested the fixes to restores and roll-ups, and wrote none of them.
+**Found by** the model that made the independent check.
 
-**Cause.** A failed connection had the error of the last node alone. So a node that was down hid another's answer that it was starting, and the cluster passed for a wrong address.
+**Cause.** Retries waited for nodes only once the cluster had answered.
 
-**Fix.** A node's own answer comes first, and counts as having reached the cluster. That holds for every command that retries.
+**Fix.** A restore first gives nodes that refuse connections 10 s.
 
-**Tests.** `TestWorkWaitsForAClusterOfWhichOneNodeIsStartingAndTheOthersAreDown`.
+**A wrong guess.** The first guess was that one node's refused connection hid another's answer that it cannot confirm a login yet. The code had that fault, and a node's own answer now comes first and counts as having reached the cluster. But real nodes did not show it, since they take a known password while they start.
 
-**Cost.** None. A command that no node has ever answered still fails at once, with nothing changed. The first run's log is gone, so it may also have been that.
+**Tests.** `TestARestoreWaitsForAClusterThatIsRestarting`, `TestWorkWaitsForAClusterOfWhichOneNodeIsStartingAndTheOthersAreDown`.
+
+**Cost.** A restore to a wrong port fails 10 s later.

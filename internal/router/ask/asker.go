@@ -41,6 +41,8 @@ type Config struct {
 	Near func(topology.NodeID) bool
 	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
 	OwnReplicas func() bool
+	// CheckMember, if set, comes before a write is acknowledged. It fails if the cluster has gone on without this node.
+	CheckMember func() error
 	// FanOut is the most nodes that a read asks directly.
 	FanOut int
 }

@@ -166,6 +166,11 @@ func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog
 // AwaitVisible returns once every later snapshot is at or above stamp, and NewestCatalog is at least that of stamp.
 // So a write that some commit's check came too early to see finds that commit in the catalog.
 func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	if check := a.config.CheckMember; check != nil {
+		if err := check(); err != nil {
+			return err
+		}
+	}
 	ctx = deadline.WithArrival(ctx, a.config.Scheduler, false)
 	if seen := a.visible.Load(); seen != nil && stamp <= seen.Stamp {
 		_, err := a.catalogAt(ctx, seen.Version)

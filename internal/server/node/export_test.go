@@ -20,3 +20,9 @@ func (n *Node) NotePause() {
 	n.paused.expect(wait.Uptime() - longPause)
 	n.paused.expect(0)
 }
+
+// NoteAbsence is NotePause for one that a recovery fits in.
+func (n *Node) NoteAbsence() {
+	n.paused.expect(wait.Uptime() - leastAbsence)
+	n.paused.expect(0)
+}

@@ -85,10 +85,11 @@ type Node struct {
 	httpServer *httpapi.Server
 
 	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
-	rebuilt atomic.Bool
-	surveys surveys
-	paused  pauseWatch
-	syncs   longestSync
+	rebuilt  atomic.Bool
+	surveys  surveys
+	paused   pauseWatch
+	absences absences
+	syncs    longestSync
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}
 	// healthy ends when the node fails or begins to stop.

@@ -249,7 +249,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta, Judge: n.meta,
 		Executor: executor, Room: room.of, Sealer: n.segments, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Near: func(id topology.NodeID) bool { return n.sameZone(n.ID(), id) },
-		Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas,
+		Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas, CheckMember: n.checkNotGivenUp,
 	})
 	n.onClose(n.router.Close)
 	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/backup"
@@ -99,5 +101,23 @@ func TestABackupOfAnEarlierReleasesClusterSaysWhyItFails(t *testing.T) {
 	})
 	if _, err := backup.Write(t.Context(), target, t.TempDir(), backup.Options{}); err == nil || !strings.Contains(err.Error(), "use that release's shoal backup") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARestoreWaitsForAClusterThatIsRestarting(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	dir := backUp(t, c)
+	// A port that is bound, and not listened on, refuses connections.
+	holder, err := new(net.Dialer).DialContext(t.Context(), "tcp", c.Node(0).Addresses().SQL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer holder.Close()
+	target := client.Target{strings.Replace(c.SQLURL(0), holder.RemoteAddr().String(), holder.LocalAddr().String(), 1)}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := backup.Restore(ctx, target, dir, backup.Options{}); err == nil || ctx.Err() == nil {
+		t.Errorf("it ended at once with %v", err)
 	}
 }

@@ -32,6 +32,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if isPartial {
 		remedy = "drop its tables, and start again"
 	}
+	target.Await(ctx)
 	schema := schemaMaker{manifest: manifest, isPartial: isPartial}
 	// A paused node could drop a table long after the restore had succeeded without it.
 	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -70,6 +72,16 @@ func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
 		}
 	}
 	return nil, err
+}
+
+// Await gives nodes that all refuse connections some seconds to start.
+func (t Target) Await(ctx context.Context) {
+	const patience = 10 * time.Second
+	for began := time.Now(); time.Since(began) < patience; {
+		if err := t.With(ctx, 0, func(*pgx.Conn) error { return nil }); !errors.Is(err, syscall.ECONNREFUSED) || !wait.Sleep(ctx, retryPause) {
+			return
+		}
+	}
 }
 
 // connect turns off the cluster's timeouts, which are not meant for a backup, an import or a drain.
