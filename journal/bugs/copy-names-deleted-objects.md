@@ -13,3 +13,6 @@ The same holds for a clone that resumes at once. Taking the object's replacement
 **What changed.** Only the manual, whose procedure did not mention the bucket. It now has the bucket keep deleted versions, and the operator put back what the plan lists.
 
 **Tests.** `TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp` follows that procedure, and loses nothing. `TestACopyThatHasNotRunFindsAllItsHistoryInTheBucket` is expected to fail.
+
+**Tried again.** Since a cluster cannot tell, the only design that keeps such a copy whole is to behave as if there always were one. With a sweeper that did so, the objects of deleted readings stayed in the bucket,
+and that test gave up waiting for them to go. It would keep deleted values, and the room of every replaced object, in all clusters. A longer grace only moves the limit. So nothing was changed.

@@ -28,3 +28,8 @@ while the meta range lacks a majority, and leaves removed nodes in `shoal.nodes`
 **Expected to fail.** `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites`.
 
 **Checked again.** The reason holds. A lease would not help, as the lost majority can renew it among itself.
+
+**A witness was considered.** A recovery could leave word in the bucket, at which lost nodes stop. But most clusters have no bucket, and writes go on while it is silent.
+Worse, a clone that is recovered from one copied folder would leave the same word, and so stop its healthy original.
+
+**Narrowed.** Lost nodes that were [only paused](a-paused-majority-took-writes-after-a-recovery.md) now ask a survivor before they acknowledge a write.

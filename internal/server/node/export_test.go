@@ -26,3 +26,6 @@ func (n *Node) NoteAbsence() {
 	n.paused.expect(wait.Uptime() - leastAbsence)
 	n.paused.expect(0)
 }
+
+// ReturnTimeout bounds the wait that follows.
+const ReturnTimeout = returnTimeout
