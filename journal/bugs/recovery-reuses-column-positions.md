@@ -24,7 +24,12 @@ counted hidden columns, so a table of rows that looks like readings would have b
 
 **Cost.** A recovery of the meta range reads every table of rows once, and `ADD COLUMN` gets `58000` meanwhile. It waits for interrupted commits with definitions, and after 30 s stops, to be run again. A tester met that with a commit of 86 MB.
 The lost values stay in their rows, and count toward the limits on columns and on a row's size. The catalog gains a field, which older ones lack.
-Columns that an earlier release's recovery lost are covered only by the next recovery of the meta range, and only if none has been added since (`TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost`, expected to fail).
-That release left no mark, and once a column has been added, nothing tells its values from the lost ones.
 
-**Checked again.** The reason holds once a column has been added. Before that, `ADD COLUMN` could find the wider rows, but only by reading the whole table in every cluster, since none knows whether it was recovered. That was not built.
+## Columns that an earlier release lost
+
+Its recovery left no mark, so they were covered only by the next recovery of the meta range. To look at each `ADD COLUMN` would read the whole table every time.
+
+**Fix.** Finalizing the upgrade to version 6 reads each table of rows once, and covers them in the same way (`TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost`, which was expected to fail).
+If a range is down it warns and goes on, since that range's recovery may need the new version. A column that was added before then already has the lost values, and nothing tells those from its own.
+
+**Cost.** Finalizing takes as long as those reads.

@@ -17,13 +17,6 @@ import (
 // tables from gaining columns, and after the last revival each gets a hidden column for every such position.
 // An order that stops in between leaves that to the next.
 
-// holders has a type for each kind, through which its values pass unchanged when their row is updated.
-var holders = [...]types.Type{
-	types.KindNull: types.Bytea, types.KindBool: types.Bool, types.KindInt: types.Int8, types.KindDate: types.Date, types.KindTime: types.Time,
-	types.KindTimestamp: types.Timestamp, types.KindFloat: types.Float8, types.KindText: types.Bytea, types.KindNumeric: types.Numeric,
-	types.KindInterval: types.Interval, types.KindArray: types.ByteaArray,
-}
-
 // coverLostColumns ends any doubt about the columns.
 func (s service) coverLostColumns(ctx context.Context, gone []keys.Span) error {
 	if !s.meta.Catalog().ColumnsInDoubt {
@@ -34,8 +27,8 @@ func (s service) coverLostColumns(ctx context.Context, gone []keys.Span) error {
 	}
 	known, stored := s.meta.Catalog(), map[catalog.TableID][]types.Kind{}
 	for _, table := range known.Tables {
-		if table.Kind == catalog.SeriesTable || known.Owner(table) != nil {
-			continue // It never gains columns.
+		if !known.GainsColumns(table) {
+			continue
 		}
 		err := untilSettled(ctx, func() (err error) {
 			if stored[table.ID], err = s.rows.StoredKinds(ctx, table, gone); s.meta.Catalog().TableByID(table.ID) == nil {
@@ -49,9 +42,7 @@ func (s service) coverLostColumns(ctx context.Context, gone []keys.Span) error {
 	}
 	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
 		for _, table := range c.Tables {
-			for kinds := stored[table.ID]; len(table.Columns) < len(kinds); {
-				table.Columns = append(table.Columns, catalog.Column{Name: "lost", Type: holders[kinds[len(table.Columns)]], Hidden: true})
-			}
+			table.CoverLostColumns(stored[table.ID])
 		}
 		c.ColumnsInDoubt = false
 		return nil

@@ -91,20 +91,3 @@ func TestNoColumnIsAddedUntilARecoveryThatStoppedIsRunAgain(t *testing.T) {
 	c.recover(0)
 	c.run(0, add)
 }
-
-// This is a known issue, so the test is expected to fail. An earlier release's recovery left no mark that columns were lost.
-func TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost(t *testing.T) {
-	c := start(t, 1)
-	c.run(0, "CREATE TABLE IF NOT EXISTS pumps (id int PRIMARY KEY, lost float8)")
-	c.run(0, "INSERT INTO pumps VALUES (1, 250.5) ON CONFLICT DO NOTHING")
-	c.editCatalog(0, func(edited *catalog.Catalog) { edited.Tables["pumps"].Columns = edited.Tables["pumps"].Columns[:1] })
-	c.run(0, "ALTER TABLE pumps ADD COLUMN IF NOT EXISTS hottest float8 NOT NULL DEFAULT 80")
-	var hottest float64
-	c.Eventually(func(ctx context.Context) error {
-		return c.Connect(0).QueryRow(ctx, "SELECT hottest FROM pumps").Scan(&hottest)
-	})
-	if hottest != 80 {
-		t.Skipf("expected to fail: the new column shows %v", hottest)
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
-}

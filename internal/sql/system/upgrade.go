@@ -3,6 +3,7 @@ package system
 import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
 )
@@ -27,11 +28,38 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 			next = max(next, node.Program.Newest)
 		}
 	}
+	stored, err := kindsBeforeVersion6(s)
+	if err != nil {
+		return types.Null(), err
+	}
 	return types.NewInt(int64(next)), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		for _, table := range c.Tables {
+			table.CoverLostColumns(stored[table.ID])
+		}
 		if c.ClusterVersion != next {
 			c.Note("upgrade", "the cluster went from version %d to %d", c.ClusterVersion, next)
 		}
 		c.ClusterVersion = next
 		return nil
 	})
+}
+
+// kindsBeforeVersion6 looks for the values of columns that a recovery by release 0.2.0 or earlier lost, since that left no mark.
+// A range that is down must not stop an upgrade, which its recovery may need.
+func kindsBeforeVersion6(s Session) (map[catalog.TableID][]types.Kind, error) {
+	known, stored := s.Catalog(), map[catalog.TableID][]types.Kind{}
+	for _, table := range known.Tables {
+		if known.ClusterVersion >= version.V6 || !known.GainsColumns(table) || table.ID >= catalog.FirstPrivateID {
+			continue
+		}
+		kinds, err := s.StoredKinds(table)
+		if sqlstate.Is(err, sqlstate.Unavailable) {
+			s.Warn("not every table was searched for the values of lost columns: " + err.Error())
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		stored[table.ID] = kinds
+	}
+	return stored, nil
 }

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
@@ -61,6 +62,14 @@ func TestAnIdleNodeDoesNotAdviseToTryAgain(t *testing.T) {
 		err = r.Grow(stepBytes)
 	}
 	if !sqlstate.Is(err, sqlstate.PastLimit) {
+		t.Error(err)
+	}
+}
+
+func TestARequestIsNotAdvisedToWaitForItself(t *testing.T) {
+	owner := &Owner{Budget: New(1000 * mib), User: "reports"}
+	first, second := owner.Reserve(Results), owner.Reserve(Queries)
+	if err := cmp.Or(first.Resize(400*mib), second.Resize(400*mib)); first.Bytes() == 0 || !sqlstate.Is(err, sqlstate.PastLimit) {
 		t.Error(err)
 	}
 }

@@ -169,8 +169,12 @@ func (b *Budget) largestLocked() int64 { return b.workLimitLocked() / (userRatio
 func (r *Reservation) refusalLocked(bytes int64) error {
 	b := r.budget
 	b.refusals++
-	// Some work is always going on, often the request's own, so waiting for that to end is no use.
-	if largest := b.largestLocked(); bytes > largest || b.reserved-r.drawn < largest/idleRatio {
+	others := b.reserved - r.drawn
+	if r.tally != nil {
+		others = b.reserved - r.tally.Load()
+	}
+	// Some work is always going on, so waiting for that to end is no use.
+	if largest := b.largestLocked(); bytes > largest || others < largest/idleRatio {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "out of memory: this needs over %s for %s, which is all that one request can have of the node's %s",
 			format(min(bytes, largest)), r.use, format(b.limit))
 		err.Hint = "Ask for less at a time, or raise the node's --memory."
