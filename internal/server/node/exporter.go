@@ -71,7 +71,6 @@ func (x exporter) Outline(ctx context.Context, encoded []byte) ([]byte, error) {
 }
 
 func (x exporter) ReadSegment(ctx context.Context, encoded []byte, offset int64) ([]byte, error) {
-	const mostBytes = 4 * segment.TransferBytes
 	in := wire.NewReader(encoded)
 	ref := segment.ReadRef(&in)
 	if in.Err() != nil || in.Len() > 0 || offset < 0 || offset >= ref.Bytes || offset%segment.FrameBytes != 0 {
@@ -79,7 +78,7 @@ func (x exporter) ReadSegment(ctx context.Context, encoded []byte, offset int64)
 	}
 	cpu.StepAside(ctx)
 	cpu.From(ctx).Pause()
-	frames := make([]byte, min(mostBytes, ref.Bytes-offset))
+	frames := make([]byte, min(export.SegmentReadBytes, ref.Bytes-offset))
 	if err := x.segments.ReadFrames(ref, frames, offset); err != nil {
 		return nil, sqlstate.Errorf(sqlstate.Unavailable, "%v", err)
 	}

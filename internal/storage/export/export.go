@@ -19,6 +19,9 @@ import (
 	"shoal/internal/values/wire"
 )
 
+// SegmentReadBytes is how much of a segment a node gives at a time.
+const SegmentReadBytes = 4 * segment.TransferBytes
+
 // Cursor is a place in a snapshot of a table. It is of use on any node, for as long as the snapshot is held.
 type Cursor struct {
 	Table catalog.TableID
@@ -87,7 +90,7 @@ type Sensor struct {
 	Device keys.Key
 	Name   string
 	// Outline has only Count, the times and the values First, Last, Min and Max. Corrected rises with each deletion.
-	// Two snapshots of one table in which both are the same have the same readings.
+	// Two snapshots of one table in which both are the same have the same readings, unless the cluster has lost writes in between.
 	Outline   scan.Summary
 	Corrected topology.Stamp
 	Layers    []Layer

@@ -71,7 +71,7 @@ type Part struct {
 	Rows   int64  `json:"rows"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
-	// Outline is set in a series part from format 4 on. It is the same for parts that have the same readings.
+	// Outline is set in a series part from format 4 on. It is the same for parts that have the same readings, and may be for others.
 	Outline string `json:"outline,omitempty"`
 	// Segments has the size of each one that the part needs, by its id.
 	Segments map[string]int64 `json:"segments,omitempty"`
@@ -209,6 +209,10 @@ func (p Part) eachRecord(ctx context.Context, store objects.Store, visit func(re
 		return err
 	}
 	defer file.Close()
+	return p.eachRecordIn(file, visit)
+}
+
+func (p Part) eachRecordIn(file io.Reader, visit func(record []byte) error) error {
 	decompressor, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err

@@ -124,7 +124,7 @@ func (l *line) export(ctx context.Context, connection *pgx.Conn, pages *spool) e
 }
 
 // storePart makes the part of the line's pages.
-func (l *line) storePart(ctx context.Context, links streams, dest *destination) error {
+func (l *line) storePart(ctx context.Context, links streams, dest *destination, compare *comparer) error {
 	var draft drafts
 	defer draft.discard()
 	if err := draft.write(l.Part, func(w *partWriter) error { return l.writePages(ctx, links, dest, w) }); err != nil {
@@ -132,7 +132,7 @@ func (l *line) storePart(ctx context.Context, links streams, dest *destination) 
 	}
 	// The same readings may have been sealed or merged since.
 	l.Part = draft[0].Part
-	if earlier, found := dest.earlier[l.Outline]; found {
+	if earlier, found := dest.earlier[l.Outline]; found && (earlier.File == l.File || compare.areSame(earlier, draft[0], l.refs)) {
 		earlier.Table = l.Table
 		l.Part, l.refs = earlier, nil
 		return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -70,12 +69,11 @@ func copySegment(ctx context.Context, links streams, dest *destination, ref segm
 	var offset int64
 	err = links.run(ctx, func(connection *pgx.Conn) error {
 		for offset < ref.Bytes {
-			var frames []byte
-			if err := connection.QueryRow(ctx, "SELECT shoal.read_segment($1, $2)", ref.Append(nil), offset).Scan(&frames); err != nil {
+			frames, err := readSegment(ctx, connection, ref, offset)
+			if err != nil {
 				return err
 			}
-			_, err := file.Write(frames)
-			if err = errors.Join(err, ref.CheckFrames(frames, offset)); err != nil {
+			if _, err := file.Write(frames); err != nil {
 				return err
 			}
 			offset += int64(len(frames))
@@ -86,6 +84,14 @@ func copySegment(ctx context.Context, links streams, dest *destination, ref segm
 		return err
 	}
 	return dest.put(ctx, name, file, ref.Bytes)
+}
+
+// readSegment returns the next frames of one of the cluster's.
+func readSegment(ctx context.Context, connection *pgx.Conn, ref segment.Ref, offset int64) (frames []byte, _ error) {
+	if err := connection.QueryRow(ctx, "SELECT shoal.read_segment($1, $2)", ref.Append(nil), offset).Scan(&frames); err != nil {
+		return nil, err
+	}
+	return frames, ref.CheckFrames(frames, offset)
 }
 
 func checkSegment(id string, bytes int64, file io.Reader) error {
@@ -106,10 +112,14 @@ func checkSegment(id string, bytes int64, file io.Reader) error {
 
 // storedSegments returns those of a backup, for one reader.
 func storedSegments(ctx context.Context, store objects.Store) segment.Files {
+	return bufferedSegments(segmentStore{ctx, store}, segment.TransferBytes)
+}
+
+func bufferedSegments(source segment.Source, pieceBytes int64) segment.Files {
 	const cacheBytes = 96 << 20
 	cache := new(segment.Cache)
 	cache.SetLimit(cacheBytes)
-	return segment.Files{Source: segment.Buffered{Source: segmentStore{ctx, store}, Cache: cache, Bytes: segment.TransferBytes}, Cache: cache}
+	return segment.Files{Source: segment.Buffered{Source: source, Cache: cache, Bytes: pieceBytes}, Cache: cache}
 }
 
 type segmentStore struct {

@@ -126,7 +126,8 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 
 // storeLines stores their parts and their segments.
 func (o Options) storeLines(ctx context.Context, links streams, dest *destination, lines []*line) error {
-	err := o.each(ctx, len(lines), func(ctx context.Context, i int) error { return lines[i].storePart(ctx, links, dest) })
+	compare := newComparer(ctx, links, dest)
+	err := o.each(ctx, len(lines), func(ctx context.Context, i int) error { return lines[i].storePart(ctx, links, dest, compare) })
 	if err != nil {
 		return err
 	}
