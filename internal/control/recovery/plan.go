@@ -71,6 +71,7 @@ type Plan struct {
 	// LeftArchives are the places in a bucket where the cluster no longer writes or deletes.
 	LeftArchives []string
 	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.
+	// In a plan that is only shown, it says why that may be incomplete.
 	Failure string
 
 	// known holds the newest description of every range.

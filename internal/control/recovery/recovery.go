@@ -185,12 +185,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return plan, err
 	}
 	if !order.Apply {
-		lost, err := s.findLost(ctx, found, plan)
-		if err == nil {
-			lost, err = s.withoutArchived(ctx, lost)
-		}
-		plan.LostHistory = s.describeLost(lost)
-		return plan, err
+		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
 		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")

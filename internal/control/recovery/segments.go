@@ -158,12 +158,25 @@ func (found *survey) needed(plan Plan) (entries []sealed.Entry) {
 	return entries
 }
 
-// findLost returns the entries that have some frame which no survivor can read. Files have their copies before they are named,
-// but one may move between two nodes' answers, so it asks twice.
-func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]sealed.Entry, error) {
-	lost := found.needed(plan)
-	missing := s.files.MissingFromArchives(ctx, lost)
-	lost = slices.DeleteFunc(lost, func(e sealed.Entry) bool { return e.Bin.IsArchive() })
+// planLosses completes a plan that is only shown.
+func (s service) planLosses(ctx context.Context, found *survey, plan Plan) (Plan, error) {
+	needed := found.needed(plan)
+	missing, unheard := s.files.MissingFromArchives(ctx, needed)
+	if unheard != nil {
+		plan.Failure = fmt.Sprintf("the bucket did not answer, so --apply may give up history that is not listed here: %v", unheard)
+	}
+	lost, err := s.lostFromDisks(ctx, found, needed)
+	if err == nil {
+		lost, err = s.withoutArchived(ctx, append(lost, missing...))
+	}
+	plan.LostHistory = s.describeLost(lost)
+	return plan, err
+}
+
+// lostFromDisks returns the entries outside buckets that have some frame which no survivor can read. Files have their copies
+// before they are named, but one may move between two nodes' answers, so it asks twice.
+func (s service) lostFromDisks(ctx context.Context, found *survey, needed []sealed.Entry) ([]sealed.Entry, error) {
+	lost := slices.DeleteFunc(slices.Clone(needed), func(e sealed.Entry) bool { return e.Bin.IsArchive() })
 	for i := 0; i < 2 && len(lost) > 0; i++ {
 		var mu sync.Mutex
 		unreadable := map[segment.ID][]int64{}
@@ -184,7 +197,7 @@ func (s service) findLost(ctx context.Context, found *survey, plan Plan) ([]seal
 		}
 		lost = slices.DeleteFunc(lost, func(e sealed.Entry) bool { frames, held := unreadable[e.ID]; return held && len(frames) == 0 })
 	}
-	return append(lost, missing...), nil
+	return lost, nil
 }
 
 // withoutArchived leaves out the lost entries whose files a bucket has in another place.
@@ -212,8 +225,11 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		if err != nil {
 			return err
 		}
-		lost, err := s.findLost(ctx, found, makePlan(lostNodes, found))
-		if len(lost) == 0 {
+		needed := found.needed(makePlan(lostNodes, found))
+		// A bucket that does not answer loses nothing, and must not keep the ranges from coming back.
+		missing, _ := s.files.MissingFromArchives(ctx, needed)
+		lost, err := s.lostFromDisks(ctx, found, needed)
+		if lost = append(lost, missing...); err != nil || len(lost) == 0 {
 			return err
 		}
 		ids := map[segment.Ref]bool{}

@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,22 +32,30 @@ func (s *Service) Held() (map[segment.ID][]int64, error) {
 }
 
 // MissingFromArchives returns those of some entries that their buckets say they do not have, or that a read has found damaged
-// and still are. A bucket that does not answer lacks none.
-func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry) {
+// and still are. It goes on past a bucket that does not answer, which lacks none, and names that in unheard.
+func (s *Service) MissingFromArchives(ctx context.Context, entries []sealed.Entry) (missing []sealed.Entry, unheard error) {
 	suspects := s.gatherSpoiled(ctx)
 	listed := map[segment.Bin]map[segment.ID]int64{}
 	for _, e := range entries {
 		if _, asked := listed[e.Bin]; !asked && e.Bin.IsArchive() {
 			brief, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(len(entries))*time.Millisecond)
-			found, _ := s.archive.List(brief, e.Bin)
-			listed[e.Bin] = found.Sizes
+			found, err := s.archive.List(brief, e.Bin)
+			listed[e.Bin], unheard = found.Sizes, cmp.Or(unheard, err)
 			cancel()
 		}
-		if sizes := listed[e.Bin]; sizes != nil && (sizes[e.ID] != e.Bytes || suspects[e.Ref] && s.archive.IsDamaged(ctx, e.Ref)) {
+		switch sizes := listed[e.Bin]; {
+		case sizes == nil:
+		case sizes[e.ID] != e.Bytes:
 			missing = append(missing, e)
+		case suspects[e.Ref]:
+			if err := s.archive.Recheck(ctx, e.Ref); errors.Is(err, segment.ErrDamaged) {
+				missing = append(missing, e)
+			} else {
+				unheard = cmp.Or(unheard, err)
+			}
 		}
 	}
-	return missing
+	return missing, unheard
 }
 
 // FindInArchives returns the archive that has each of some lost entries' files, if one does. A revived replica may have missed their move.

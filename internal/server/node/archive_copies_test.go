@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,7 +45,12 @@ func TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp(t *tes
 		a.RestoreFiles(slot, copies[slot])
 		a.Restart(slot)
 	}
-	if plan := a.order(0, recovery.Order{}); len(plan.LostHistory) != 1 || plan.LostHistory[0].TableName != "readings" {
+	a.server.SetFaults(s3test.Always(s3test.Fail))
+	if plan := a.order(0, recovery.Order{}); !strings.Contains(plan.Failure, "the bucket did not answer") {
+		t.Errorf("with no answer from the bucket, the plan is %+v", plan)
+	}
+	a.server.SetFaults(s3test.Always(s3test.None))
+	if plan := a.order(0, recovery.Order{}); plan.Failure != "" || len(plan.LostHistory) != 1 || plan.LostHistory[0].TableName != "readings" {
 		t.Fatalf("the plan is %+v", plan)
 	}
 	putBack()

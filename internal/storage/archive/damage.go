@@ -31,8 +31,8 @@ func (a *Archive) Damaged() []segment.Ref {
 	return slices.Collect(maps.Keys(a.damaged))
 }
 
-// IsDamaged reads a whole object again. It is false if the bucket does not answer.
-func (a *Archive) IsDamaged(ctx context.Context, ref segment.Ref) bool {
+// Recheck reads a whole object again. Only segment.ErrDamaged says anything of its bytes.
+func (a *Archive) Recheck(ctx context.Context, ref segment.Ref) error {
 	store, err := a.store(ctx, ref.Bin)
 	if err == nil {
 		err = verify(ctx, store, ref, func(int) error { return ctx.Err() })
@@ -40,7 +40,7 @@ func (a *Archive) IsDamaged(ctx context.Context, ref segment.Ref) bool {
 	if err == nil {
 		a.noteRead(ref, stretch{0, ref.Bytes}, nil)
 	}
-	return errors.Is(err, segment.ErrDamaged)
+	return err
 }
 
 // RecheckDamage reads each damaged stretch again, since its object may have been put right or deleted.

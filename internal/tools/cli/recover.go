@@ -68,9 +68,11 @@ Start every node that can still be started first. Without --apply this only show
 	return command
 }
 
-// judgePlan fails unless the plan was only shown, or has brought everything back.
+// judgePlan fails unless the plan was shown in full, or has brought everything back.
 func judgePlan(plan recovery.Plan, applied bool) error {
 	switch {
+	case plan.Failure != "" && !applied:
+		return fmt.Errorf("this plan may be incomplete, so ask for it again: %s", plan.Failure)
 	case plan.Failure != "":
 		return fmt.Errorf("only the steps above were made, so run this again: %s", plan.Failure)
 	case applied && len(plan.Gone) > 0:
@@ -142,7 +144,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	for _, span := range plan.Gone {
 		fmt.Fprintf(out, "No replica of %s survives. It stays unavailable until a backup is restored into a new cluster.\n", span)
 	}
-	if !applied {
+	if !applied && plan.Failure == "" {
 		fmt.Fprintln(out, "Nothing has changed. Run this again with --apply to go ahead.")
 	}
 }

@@ -21,6 +21,9 @@ func TestAPlanWarnsOfLostWritesOnlyIfThereMayBeSome(t *testing.T) {
 
 func TestARecoveryThatLeavesKeysWithoutAReplicaFails(t *testing.T) {
 	gone := recovery.Plan{Gone: []keys.Span{{Start: keys.Min, End: keys.Max}}}
+	if err := judgePlan(recovery.Plan{Failure: "the bucket did not answer"}, false); err == nil || !strings.Contains(err.Error(), "incomplete") {
+		t.Errorf("a plan that may lack some losses gives %v", err)
+	}
 	if judgePlan(gone, true) == nil || judgePlan(gone, false) != nil || judgePlan(recovery.Plan{}, true) != nil {
 		t.Error("the exit code does not say whether everything is back")
 	}
