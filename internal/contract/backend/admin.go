@@ -129,6 +129,18 @@ type Room struct {
 	Bytes, Sensors int64
 }
 
+// WithFullDisk returns r with no room for replicas, and some that may be lent to make room. That is kept in a negative Bytes.
+func (r Room) WithFullDisk(lendable int64) Room {
+	r.Bytes = ^lendable
+	return r
+}
+
+// Lendable undoes WithFullDisk, and reports whether that was called.
+func (r Room) Lendable() (bytes int64, known bool) { return ^r.Bytes, r.Bytes < 0 }
+
+// IsSpent reports whether a full disk has nothing to lend.
+func (r Room) IsSpent() bool { return r == r.WithFullDisk(0) }
+
 // BytesPerSensor is about what a sensor's recent readings take.
 const BytesPerSensor = 1200
 

@@ -28,6 +28,11 @@ type SegmentStatus struct {
 	Unknown bool
 }
 
+// IsUnreadable reports whether no sound copy of the segment is known.
+func (s SegmentStatus) IsUnreadable() bool {
+	return s.Missing || s.Spoiled || s.Object == "" && len(s.Holders) == 0
+}
+
 // Problem says what is wrong with the segment, or is empty.
 func (s SegmentStatus) Problem() string {
 	placed := len(slices.DeleteFunc(slices.Clone(s.Holders), func(node topology.NodeID) bool { return !slices.Contains(s.Voters, node) }))

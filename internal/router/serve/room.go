@@ -21,6 +21,8 @@ type Room func(topology.NodeID) Shortage
 // Shortage is what a node lacks. It may be out of date.
 type Shortage struct {
 	Memory, Disk, Down bool
+	// Reserve says that a full disk has under half of its own left.
+	Reserve bool
 	// Spare is what is left for a large write.
 	Spare backend.Room
 }
@@ -60,7 +62,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	// A malformed command goes on to apply, which answers for it.
 	switch kind, _ := command.KindOf(encoded); kind {
 	case command.Append, command.Write, command.Reject, command.Stage:
-		if noDisk != nil && (kind != command.Write || !srv.freezes(encoded)) {
+		if noDisk != nil && (kind != command.Write || !srv.freezes(encoded) || !local.Range.HasMajority(srv.hasReserve)) {
 			return whole, srv.errNoDisk(local.Range, kind, noDisk)
 		}
 		if noMemory == 0 {
@@ -103,7 +105,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	return whole, nil
 }
 
-// freezes reports whether a Write stores a roll-up's parts. Their readings, which take far more room, cannot be deleted until it has.
+// freezes reports whether a Write stores a roll-up's parts. Their readings cannot be deleted until it has.
 func (srv *Server) freezes(encoded []byte) bool {
 	tables := srv.config.Asker.NewestCatalog()
 	if len(tables.Freezes) == 0 {
@@ -111,6 +113,11 @@ func (srv *Server) freezes(encoded []byte) bool {
 	}
 	_, others, err := command.Filter(encoded, func(o command.Offer) bool { return tables.Freezes[o.Table].Source != 0 })
 	return err == nil && len(others) == 0
+}
+
+func (srv *Server) hasReserve(node topology.NodeID) bool {
+	lacks := srv.config.Room(node)
+	return !lacks.Reserve && !lacks.Down
 }
 
 // shortagesFor is shortages for a command. A staged one needs room for all of its request, and for those under way.

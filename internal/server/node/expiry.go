@@ -12,6 +12,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // expirer deletes what has expired. It acts only on freed cutoffs, which are committed and never
@@ -105,13 +106,16 @@ func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]cata
 		case r.Inherited:
 			due[id] = r
 		case leap > leastLeap:
-			due[id] = r.PausedAfter(leap, safe)
+			if r = r.PausedAfter(leap, safe); c.ClusterVersion < version.V6 {
+				r.PausedAt = 0
+			}
+			due[id] = r
 		case r.UndoUntil > now+(catalog.UndoPeriod+leastLeap).Microseconds():
 			// The clocks have been put back.
-			r.UndoUntil = now + catalog.UndoPeriod.Microseconds()
+			r.UndoUntil, r.PausedAt = now+catalog.UndoPeriod.Microseconds(), 0
 			due[id] = r
 		case freeable > r.Freed && storage.ExpiryPoint(freeable, r.Period) > r.Freed:
-			r.Freed = storage.ExpiryPoint(freeable, r.Period)
+			r.Freed, r.PausedAt = storage.ExpiryPoint(freeable, r.Period), 0
 			due[id] = r
 		}
 	}

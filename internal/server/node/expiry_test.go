@@ -19,6 +19,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 func TestNodesExpireAtDifferentMoments(t *testing.T) {
@@ -186,6 +187,37 @@ func TestAJumpFreesNothingWhileAShorterRetentionCanBeUndone(t *testing.T) {
 		}
 		if kept := (start + step.to*hour - c.Retention(table).Freed) / hour; kept != step.kept {
 			t.Errorf("%s, %d hours are kept, want %d", step.name, kept, step.kept)
+		}
+	}
+}
+
+func TestAClusterThatIsOffEachNightStillFrees(t *testing.T) {
+	const hour, day, table = int64(time.Hour / time.Microsecond), int64(24 * time.Hour / time.Microsecond), 1
+	for _, days := range []int64{2, 30, 365} {
+		// The clocks are a year ahead in the last days, which must not free much more.
+		const start, weeks = 20_000 * day, 20
+		c := &catalog.Catalog{ClusterVersion: version.V6}
+		c.SetRetention(table, catalog.NewRetention(time.Duration(days)*24*time.Hour, start))
+		shift := func(from int64) {
+			for now := from; now <= from+8*hour; now += time.Minute.Microseconds() {
+				for id, next := range dueRetentions(c, now, now) {
+					c.SetRetention(id, next)
+				}
+			}
+		}
+		for today := range int64(7 * weeks) {
+			if today%7 < 5 {
+				shift(start + today*day)
+			}
+		}
+		const end = start + 7*weeks*day
+		if kept := (end - c.Retention(table).Freed) / day; kept < days || kept > days+days/16+8 {
+			t.Errorf("a retention of %d days keeps %d", days, kept)
+		}
+		shift(end + 365*day)
+		shift(end + 369*day)
+		if kept := (end + 4*day - c.Retention(table).Freed) / day; kept < days {
+			t.Errorf("under wrong clocks, a retention of %d days keeps %d", days, kept)
 		}
 	}
 }

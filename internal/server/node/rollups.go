@@ -14,10 +14,13 @@ import (
 // freezeInterval is how often the meta range's leader looks whether a roll-up has a step to take.
 const freezeInterval = time.Second
 
+var errAwaitingRoom = errors.New("the disks have little room, so further buckets wait until the readings of the last ones are freed")
+
 // freezing is the work of freezing roll-ups.
 type freezing struct {
 	node    *Node
 	freezer rollup.Freezer
+	unfreed unfreed
 	// since is when the node began to have steps to take, in Unix nanoseconds, or 0.
 	since atomic.Int64
 }
@@ -46,17 +49,23 @@ func (f *freezing) run(ctx context.Context) {
 	}
 }
 
-// catchUp gives each roll-up a step in turn, until none can take one.
+// catchUp gives each roll-up a step in turn, until none can take one, or the disks can bear no more.
 func (f *freezing) catchUp(ctx context.Context) (err error) {
 	n := f.node
 	task := n.config.scheduler.Background(ctx)
 	defer task.Pause()
 	for more := true; more && len(n.meta.Catalog().Freezes) > 0 && n.leads(topology.MetaRange); {
-		more, err = false, nil
+		const leastSteps = 4
+		bearable, before := bearableStates(n.gossip.Members()), f.freezer.Stored
+		if f.unfreed.count(wait.Uptime()) >= bearable {
+			return errors.Join(err, errAwaitingRoom)
+		}
+		more, err, f.freezer.MostStates = false, nil, bearable/leastSteps
 		for _, frozen := range n.meta.Catalog().FrozenTables(0) {
 			taken, failed := f.freezer.Step(task, frozen)
 			more, err = more || taken, errors.Join(err, failed)
 		}
+		f.unfreed.add(wait.Uptime(), f.freezer.Stored-before)
 	}
 	return err
 }

@@ -24,7 +24,8 @@ type room struct {
 }
 
 func (n *Node) ownShortage() serve.Shortage {
-	return serve.Shortage{Memory: n.config.memory.Pressure() == memory.Full, Disk: n.config.reserve.Full()}
+	full := n.config.reserve.Full()
+	return serve.Shortage{Memory: n.config.memory.Pressure() == memory.Full, Disk: full, Reserve: full && n.config.reserve.Lendable() == 0}
 }
 
 func (n *Node) newRoom() *room {
@@ -54,8 +55,8 @@ func (r *room) run(ctx context.Context) {
 		for _, member := range r.node.gossip.Members() {
 			lacks := serve.Shortage{Down: true}
 			if member.State == backend.NodeLive || member.State == backend.NodeDraining {
-				lacks = serve.Shortage{Memory: member.MemoryFull, Disk: member.DiskFull}
-				if member.Replicas > 0 {
+				lacks = serve.Shortage{Memory: member.MemoryFull, Disk: member.DiskFull, Reserve: member.Room.IsSpent()}
+				if member.Replicas > 0 && !member.DiskFull {
 					lacks.Spare = member.Room
 				}
 			}

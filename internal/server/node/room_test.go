@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/client"
 )
 
@@ -130,4 +132,35 @@ func TestFullDisksDoNotKeepARollupFromLettingReadingsGo(t *testing.T) {
 	s.must(s.admin, "ALTER TABLE readings SET (retention = '1 day')")
 	s.must(s.admin, "SELECT shoal.free_expired('readings')")
 	s.await(s.admin, "5000", "SELECT sum(count)::text FROM hourly, shoal.rollups WHERE frozen_before > '2000-01-01'")
+}
+
+func TestFullDisksFreezeNoMoreThanTheyCanBearUntilThatIsFreed(t *testing.T) {
+	s := startSessions(t, 1)
+	s.must(s.admin, "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 50000) i")
+	s.must(s.admin, "CREATE MATERIALIZED VIEW minutes WITH (timescaledb.continuous) AS SELECT time_bucket('1 min', ts), count(*), min(value), max(value) FROM readings GROUP BY 1")
+	s.SetFreeDisk(0, 1)
+	s.await(s.admin, "disk full", "SELECT problem FROM shoal.nodes")
+	s.must(s.admin, "ALTER TABLE readings SET (retention = '1 day')")
+	s.must(s.admin, "SELECT shoal.free_expired('readings')")
+	const frozen = "SELECT (sum(value) BETWEEN 10000 AND 25000)::text FROM frozen_minutes WHERE sensor LIKE 'count:%' HAVING count(*) > 0"
+	s.await(s.admin, "true", frozen)
+	time.Sleep(2 * time.Second)
+	s.await(s.admin, "true", frozen)
+	s.await(s.admin, "50000", "SELECT sum(count)::text FROM minutes")
+}
+
+func TestFreezingWaitsWhileFullDisksHaveNothingToLend(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	c.Await(0, "", "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(60 * i), i FROM generate_series(1, 5000) i")
+	c.Await(0, "", "CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
+	c.SetFreeDisk(0, 0)
+	c.Await(0, "disk full", "SELECT problem FROM shoal.nodes")
+	c.Await(0, "", "ALTER TABLE readings SET (retention = '1 day')")
+	c.Await(0, "", "SELECT shoal.free_expired('readings')")
+	time.Sleep(3 * time.Second)
+	c.Await(0, "0", "SELECT count(*) FROM frozen_hourly")
+	// The disk is still full then.
+	c.SetFreeDisk(0, 48<<20)
+	c.Await(0, "5000", "SELECT sum(value) FROM frozen_hourly")
 }

@@ -34,6 +34,10 @@ type Freezer struct {
 	Reader backend.Reader
 	Writer backend.Writer
 	Schema backend.Schema
+	// MostStates, if set, makes steps smaller than stepStates.
+	MostStates int
+	// Stored counts the states that have been written.
+	Stored int
 
 	// last has each roll-up's last attempt, by its frozen table.
 	last map[catalog.TableID]progress
@@ -120,7 +124,8 @@ func (s *step) storeParts() error {
 	if err := s.storeAll(max(1, chunkStates/(buckets*len(s.rollup.Names)))); err != nil {
 		return err
 	}
-	s.buckets = min(max(min(buckets, s.buckets)*stepStates/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
+	wanted := min(cmp.Or(s.MostStates, stepStates), stepStates)
+	s.buckets = min(max(min(buckets, s.buckets)*wanted/(s.stored+1), firstBuckets), 4*s.buckets, mostBuckets)
 	return nil
 }
 

@@ -25,8 +25,11 @@ func (s *step) store(states []backend.Reading) (err error) {
 	s.stored += len(states)
 	states = slices.DeleteFunc(states, func(r backend.Reading) bool { return r.Time < s.givenUp })
 	rejections, err := s.Writer.WriteReadings(s.ctx, slices.Clone(states), backend.WriteOptions{Snapshot: &snapshot})
-	if err != nil || len(rejections) == 0 {
+	if err != nil {
 		return err
+	}
+	if s.Stored += len(states); len(rejections) == 0 {
+		return nil
 	}
 	return s.overwrite(states)
 }

@@ -1,6 +1,8 @@
 package system
 
 import (
+	"fmt"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -10,6 +12,27 @@ import (
 type segmentRow struct {
 	backend.SegmentStatus
 	table string
+	// waiting names a roll-up that cannot read the segment's expired readings to freeze them, or is empty.
+	waiting string
+}
+
+func (r segmentRow) problem() string {
+	if r.waiting == "" {
+		return r.Problem()
+	}
+	return fmt.Sprintf("%s; the roll-up %s waits for it, so the table frees no readings until it is put back or given up with shoal recover", r.Problem(), r.waiting)
+}
+
+func waitingRollup(c *catalog.Catalog, segment backend.SegmentStatus) string {
+	if !segment.IsUnreadable() || segment.From >= c.Retention(segment.Table).Freed {
+		return ""
+	}
+	for _, frozen := range c.FrozenTables(segment.Table) {
+		if c.Freeze(frozen.ID, segment.Table).Before <= segment.To {
+			return frozen.RollupName()
+		}
+	}
+	return ""
 }
 
 func (r segmentRow) time(micros int64) types.Value {
@@ -23,7 +46,7 @@ func listSegments(s Session, onlyWeak bool) (rows []segmentRow, _ error) {
 	all, err := s.Admin().Segments(s.Context(), onlyWeak)
 	for _, segment := range all {
 		if table := s.Catalog().TableByID(segment.Table); table != nil {
-			rows = append(rows, segmentRow{segment, table.Name})
+			rows = append(rows, segmentRow{segment, table.Name, waitingRollup(s.Catalog(), segment)})
 		} else if segment.Unknown {
 			rows = append(rows, segmentRow{SegmentStatus: segment})
 		}
@@ -43,7 +66,7 @@ func segments(onlyWeak bool) *View {
 		count("bytes", func(r row) int64 { return r.Bytes }),
 		nodeList("holders", func(r row) []topology.NodeID { return r.Holders }),
 		optional("object", func(r row) string { return r.Object }),
-		optional("problem", row.Problem),
+		optional("problem", row.problem),
 	)
 }
 

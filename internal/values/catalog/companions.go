@@ -89,7 +89,7 @@ func (c *Catalog) Empty(table *Table) {
 	if retention.Period != 0 && retention.Freed != NoCutoff && retention.UndoUntil <= retention.Freed+retention.Period.Microseconds() && !retention.Inherited {
 		retention = NewRetention(retention.Period, retention.Freed+retention.Period.Microseconds())
 	}
-	retention.Freed = NoCutoff
+	retention.Freed, retention.PausedAt = NoCutoff, 0
 	delete(c.Retentions, old)
 	c.SetRetention(id, retention)
 	table.ID = id

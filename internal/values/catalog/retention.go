@@ -28,6 +28,8 @@ type Retention struct {
 	// Before UndoUntil, freeing goes by Previous: the longest period that was recently in force.
 	Previous  time.Duration
 	UndoUntil int64
+	// PausedAt is when a leap of time last paused freeing, if nothing has been freed or set since. It needs version.V6.
+	PausedAt int64 `json:",omitzero"`
 	// Inherited marks what an earlier release's cluster-wide retention left. That release
 	// deleted up to Cutoff, and did not record it in Freed.
 	Inherited bool `json:",omitempty"`
@@ -73,7 +75,7 @@ func (r Retention) WithPeriod(period time.Duration, now int64) Retention {
 	case Shorter(period, r.Period):
 		r.Previous, r.UndoUntil = kept, now+UndoPeriod.Microseconds()
 	}
-	r.Period = period
+	r.Period, r.PausedAt = period, 0
 	return r
 }
 
@@ -95,12 +97,22 @@ func (r Retention) Unswept(now int64) time.Duration {
 // PausedAfter returns r with nothing more freed for a while, after a leap of time that wrong clocks may have caused.
 // The pause is short beside the period, since a true leap must not fill the disks.
 func (r Retention) PausedAfter(leap time.Duration, now int64) Retention {
-	const share = 4
+	const share, longestBreak = 4, 7 * 24 * time.Hour
 	if now < r.UndoUntil {
 		// A shorter period can still be undone. Until then, freeing lags by the leap.
 		r.Previous += leap
 		return r
 	}
+	// A cluster that is off each night never runs when a pause ends. So it frees by the time of its last start,
+	// but not much faster than time has passed since, in case that time was wrong.
+	if passed := now - r.PausedAt; r.PausedAt != 0 && r.Period != 0 && 0 < passed && passed <= longestBreak.Microseconds() {
+		seen := r.Cutoff(r.PausedAt)
+		if r.Freed != NoCutoff {
+			seen = min(seen, r.Freed+passed+passed/share)
+		}
+		r.Freed = seen
+	}
+	r.PausedAt = now
 	r.Previous, r.UndoUntil = 0, now+min(leap, UndoPeriod, r.Period/share).Microseconds()
 	return r
 }

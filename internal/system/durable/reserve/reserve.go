@@ -40,8 +40,9 @@ const Spare vfs.DiskWriteCategory = "spare"
 // Disk is a file system with a reserve.
 type Disk struct {
 	vfs.FS
-	dir  string
-	full atomic.Bool
+	dir      string
+	full     atomic.Bool
+	lendable atomic.Int64
 
 	mu sync.Mutex
 	// pieces counts the files, which are numbered from 0. drawn means that some have been used up.
@@ -60,17 +61,23 @@ func Open(fs vfs.FS, dir string) *Disk {
 // Full reports whether the disk should be given no new data.
 func (d *Disk) Full() bool { return d.full.Load() }
 
+// Lendable returns how much a full disk has for work that can wait: its free space, and the upper half of its reserve.
+func (d *Disk) Lendable() int64 { return d.lendable.Load() }
+
 func pieceBytes(piece int) int64 {
 	return min(int64(firstPieceBytes)<<min(piece, 10), largestPieceBytes)
 }
 
+func totalBytes(pieces int) (sum int64) {
+	for piece := range pieces {
+		sum += pieceBytes(piece)
+	}
+	return sum
+}
+
 // lowerHalf returns how many of some pieces make at most half of their size.
 func lowerHalf(pieces int) (lower int) {
-	var upperLessLower int64
-	for piece := range pieces {
-		upperLessLower += pieceBytes(piece)
-	}
-	for ; upperLessLower >= 2*pieceBytes(lower); lower++ {
+	for upperLessLower := totalBytes(pieces); upperLessLower >= 2*pieceBytes(lower); lower++ {
 		upperLessLower -= 2 * pieceBytes(lower)
 	}
 	return lower
@@ -90,10 +97,7 @@ func (d *Disk) Tend(wantedBytes, owedBytes int64) {
 	low := min(total/lowShare, lowBytes)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	lacking := min(wantedBytes, total/maxShare)
-	for piece := range d.pieces {
-		lacking -= pieceBytes(piece)
-	}
+	lacking := min(wantedBytes, total/maxShare) - totalBytes(d.pieces)
 	for size := pieceBytes(d.pieces); lacking > 0 && free-size >= low && d.allocate(d.pieces) == nil; size = pieceBytes(d.pieces) {
 		d.pieces, lacking, free = d.pieces+1, lacking-size, free-size
 	}
@@ -106,6 +110,7 @@ func (d *Disk) Tend(wantedBytes, owedBytes int64) {
 	if !d.drawn {
 		d.kept = lowerHalf(d.pieces)
 	}
+	d.lendable.Store(max(0, free+totalBytes(d.pieces)-totalBytes(d.kept)))
 	d.full.Store(free-low < owedBytes || d.drawn)
 }
 

@@ -138,3 +138,19 @@ func TestCompactionsLeaveSomeOfTheReserveToOthers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFullDiskLendsItsFreeSpaceAndHalfOfItsReserve(t *testing.T) {
+	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
+	d := Open(small, "reserve")
+	d.Tend(15*mib, 0)
+	small.sizes["intruder"] = small.free() - 2*mib
+	log, _ := d.Create("log", vfs.WriteCategoryUnspecified)
+	for _, want := range []int64{10 * mib, 6 * mib, 2 * mib, 0} {
+		if d.Tend(15*mib, 0); d.Lendable() != want {
+			t.Errorf("it lends %d bytes, want %d", d.Lendable(), want)
+		}
+		if _, err := log.Write(make([]byte, 4*mib)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
