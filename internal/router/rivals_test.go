@@ -78,7 +78,7 @@ func (r *rivalry) expectCode(err error, code sqlstate.Code) {
 
 func (r *rivalry) interrupt() {
 	for _, statement := range r.meanwhile {
-		if _, err := r.rival.Exec(r.t.Context(), statement); err != nil && !(r.mayReject && strings.Contains(err.Error(), "1 rejected")) {
+		if _, err := r.rival.Exec(r.t.Context(), statement); err != nil && (!r.mayReject || !strings.Contains(err.Error(), "1 rejected")) {
 			r.t.Fatalf("%s: %v", statement, err)
 		}
 	}

@@ -341,6 +341,9 @@ func (j *Write) overdue(now time.Duration) bool {
 	slow = slow || (max(j.timedOut, j.handedBack) != 0 && j.reason == nil && !j.outage)
 	if entry, _ := j.asker.config.Directory.Lookup(j.trouble.Start); j.outage && j.lacksMajority(entry.Range, now) {
 		slow = false
+	} else if j.Large && working {
+		// It may wait for much longer than an old finding holds.
+		j.outage = false
 	}
 	switch {
 	case (j.Large && slow) || (j.Bulk && overloaded):

@@ -34,9 +34,11 @@ func (c *simulation) call(s *server, body func(context.Context, *router.Router) 
 	return c.callTimed(s, arrival.Age, body)
 }
 
-// callInBulk is call for a bulk load. That may wait for a slow leader, so its time for a refusal starts again with each fault.
+// callInBulk is call for a bulk load. That may wait for a slow leader until it meets an outage, which then takes a second to show.
+// So it may be refused late only just after a fault.
 func (c *simulation) callInBulk(s *server, body func(context.Context, *router.Router) error) error {
-	return c.callTimed(s, func(request arrival) time.Duration { return min(request.Age(), c.now-c.struckAt) }, body)
+	const sooner = 500 * time.Millisecond
+	return c.callTimed(s, func(request arrival) time.Duration { return min(request.Age(), c.now-c.struckAt+sooner) }, body)
 }
 
 func (c *simulation) callTimed(s *server, ageOf func(arrival) time.Duration, body func(context.Context, *router.Router) error) error {
