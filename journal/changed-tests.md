@@ -552,3 +552,14 @@ The first has a cost. These are three runs of each in turn, of `veltra` on 96 no
 | Refused requests | 1, 0, 0 | 0, 1, 0 |
 
 The further moves were not traced. It was not run on separate machines.
+
+## With the fixes to refusals
+
+Nobody but their author has read these yet.
+
+| Test | Change | Strictness |
+| --- | --- | --- |
+| `acceptance` `TestAcrossCuts/transfers` | Its first form is back, with no error excused | **Restored.** It passed 20 times in 20, as four copies beside four busy loops on two cores |
+| `sim` `TestAdoptions`, `TestBarrings` | A bulk step may be refused after over 2 s only within 1.5 s of a fault's start. That was 2 s | Stricter, but **not restored.** Counting from the arrival failed 2 seeds of 500. One was a bug: the write blamed an outage that had long ended. In the other the outage began 1 s after the arrival, and its evidence takes a second more |
+| `sim` `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown`, `TestABulkLoadIsRefusedWithinTwoSecondsOfMeetingAnOutage`; `sql` `TestAShortMessageOfSerialInsertsOutlastsABusySequence` | No longer expected to fail, and each tries many moments in place of one | Stricter |
+| The simulation's contexts | Canceling one now ends it, as in a real process | The same |
