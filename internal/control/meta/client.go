@@ -264,7 +264,11 @@ func (c *Client) Ranges(ctx context.Context, span keys.Span, limit int) ([]*topo
 
 // Events returns the newest events, oldest first.
 func (c *Client) Events(ctx context.Context, log backend.Log) ([]backend.Event, error) {
-	answer, err := c.ask(ctx, request{Events: true, Log: log})
+	client, began := backend.TimesheetOf(ctx), time.Now()
+	answer, err := c.askWithin(ctx, min(callTimeout, client.Left()), request{Events: true, Log: log})
+	if client != nil {
+		client.Waited.Add(int64(time.Since(began)))
+	}
 	return answer.Events, err
 }
 
