@@ -27,6 +27,8 @@ type expirer struct {
 	frozen    frozenHere
 	// room is how many more bytes of rejected readings may be deleted in this sweep.
 	room int64
+	// pressed says that the disk is full or nearly so. It then waits for no turn.
+	pressed bool
 }
 
 // forgetting is a cutoff that has been carried out below a key.
@@ -68,6 +70,7 @@ func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeSta
 	if len(current.Retentions) > 0 {
 		if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
 			e.room = max(int64(usage.AvailBytes)-n.store.OwedBytes(), 0) / forgetShare
+			e.pressed = int64(usage.AvailBytes) < diskMargin(usage) || n.config.reserve.Full()
 		}
 	}
 	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.expireUnneeded), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
@@ -131,7 +134,10 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 	for id, r := range retentions {
 		next, isWaiting := e.waiting[id]
 		reached, hasReached := e.reached[id]
-		newest := dueCutoff{e.frozen.deletable(current, id), now.Add(stagger(r.Period, e.node))}
+		newest := dueCutoff{e.frozen.deletable(current, id), now}
+		if !e.pressed {
+			newest.due = now.Add(stagger(r.Period, e.node))
+		}
 		switch {
 		case !isWaiting && newest.cutoff != catalog.NoCutoff && (!hasReached || newest.cutoff > reached),
 			// A shorter retention does not queue behind a step of the longer one.

@@ -221,3 +221,22 @@ func TestAClusterThatIsOffEachNightStillFrees(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseDiskIsNearlyFullFreesWithoutWaitingForItsTurn(t *testing.T) {
+	const kept = 30 * time.Second
+	c, start := &catalog.Catalog{}, time.Now()
+	c.SetRetention(1, catalog.Retention{Period: 30 * 24 * time.Hour, Freed: 100})
+	for _, pressed := range []bool{false, true} {
+		e, freed := newExpirer(1), false
+		e.pressed = pressed
+		for _, after := range []time.Duration{0, kept, kept + time.Second} {
+			err := e.expireBlocks(t.Context(), c, start.Add(after), kept, func(context.Context, catalog.TableID, int64) error {
+				freed = true
+				return nil
+			})
+			if err != nil || freed != (pressed && after > kept) {
+				t.Errorf("with pressed %t, after %v, freed is %t: %v", pressed, after, freed, err)
+			}
+		}
+	}
+}
