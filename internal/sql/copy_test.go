@@ -106,3 +106,10 @@ func TestACopiedTimeCanBeNow(t *testing.T) {
 	}
 	expect(t, s, "SELECT count(*) FROM times WHERE ts = now() AND day = current_date - 1", "1")
 }
+
+func TestCSVQuotesATextThatStartsLikeAFile(t *testing.T) {
+	got := sqltest.New(t).Session(t).Must("COPY (SELECT chr(65279) || 'a') TO STDOUT (FORMAT csv)").Copied.String()
+	if want := "\"\ufeffa\"\n"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -11,3 +11,5 @@
 **Test.** `TestRowsAreSavedAsMeantOrNotAtAll`.
 
 **Cost.** A part with a mark and no header keeps that mark, if it is joined to a file that looks like an export.
+
+[import-kept-a-joined-files-mark.md](import-kept-a-joined-files-mark.md) has since replaced this fix.

@@ -1,6 +1,7 @@
 package copyformat
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"math"
@@ -144,7 +145,8 @@ func (e *Encoder) isPlain(field []byte) bool {
 			return false
 		}
 	}
-	return true
+	// Readers drop a mark that is not in quotes, as that of a file.
+	return !bytes.HasPrefix(field, []byte(byteOrderMark))
 }
 
 func (e *Encoder) appendEscaped(field []byte) {

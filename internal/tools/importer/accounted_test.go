@@ -36,6 +36,8 @@ func TestAReadingWithNoTimeIsNotTakenForUnits(t *testing.T) {
 		reading{"time,flow,state\n,l/s,\n,,Auto" + at + "1,Off", `!line 3: "" is not a time`, nil},
 		reading{"time,p\n,1.5 bar" + at + "1", refused, nil},
 		reading{"time,flow,p\n,15m/s,-2°C" + at + "1,2", refused, nil},
+		reading{"time,flow,p\n,15m/s,Fault" + at + "1,2", refused, nil},
+		reading{"time,p,rain\n,bar,0.1 mm" + at + "1,2", "p=1; rain=2", nil},
 		reading{"time,speed\n,1/min" + at + "1", "speed=1", nil},
 		reading{"time,speed\nUnit,1000 rpm" + at + "1", "speed=1", nil},
 		reading{"time,flow,state\n,l/s,-" + at + "1,Off", "flow=1; state='Off'", nil},

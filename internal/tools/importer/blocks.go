@@ -52,7 +52,10 @@ func peekSample(text *bufio.Reader) (_ io.Reader, sample []byte, err error) {
 }
 
 // firstEndsInCR matches text whose first line break outside quotes is a bare CR.
-var firstEndsInCR = regexp.MustCompile(`^([^"\r\n]|"[^"]*")*\r+[^\r\n]`)
+var firstEndsInCR = regexp.MustCompile(`^(` + anyCell + `[` + delimiters + `])*` + anyCell + `\r+[^\r\n]`)
+
+// anyCell is a cell under any delimiter. A quote opens one only at its start.
+const anyCell = ` *(("[^"]*")+ *|[^ "\r\n` + delimiters + `][^\r\n` + delimiters + `]*)?`
 
 // macLines reads text whose lines end in a bare CR, as Excel's Macintosh CSV has them. Any line break becomes one LF.
 type macLines struct {

@@ -16,8 +16,6 @@ type row struct {
 	written, cells []string
 	// endsInCR is set if a carriage return stands before the line feed, as COPY never writes one.
 	endsInCR bool
-	// hasMark is set if a byte-order mark stands before the first cell.
-	hasMark bool
 	// err is set for a line whose quotes make no sense.
 	err error
 }
@@ -42,7 +40,6 @@ func (r *row) split(text string, delimiter byte) {
 	r.written, r.cells, r.err = r.written[:0], r.cells[:0], nil
 	// Files that were joined keep their byte-order marks.
 	at := len(text) - len(strings.TrimPrefix(text[r.end:], byteOrderMark))
-	r.hasMark = at > r.end
 	for more := true; more; at++ {
 		start, closed := at, -1
 		for at < len(text) && text[at] == ' ' {

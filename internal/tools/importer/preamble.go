@@ -33,14 +33,15 @@ func (d *readingsDecoder) mayBeReading(r *row) bool {
 	for _, column := range d.values {
 		cell := r.cell(column)
 		if isQuantity(cell) {
-			return true
+			hasText = true
+			continue
 		}
 		ofWords, isKnown := d.texts[d.sensorName(identity, column)]
 		isOver := !ofWords && !isMissing(cell) && (isKnown || d.names[sensorColumn] >= 0)
 		hasText = hasText || cell != "" && (ofWords || d.allText) || !isMissing(cell) && (!isOver || d.Mixed == "split")
 		isOverNumbers = isOverNumbers || isOver
 	}
-	return hasText && (!isOverNumbers || !slices.ContainsFunc(r.cells, func(cell string) bool { return !isMissing(cell) && unitCell.MatchString(cell) }))
+	return hasText && (!isOverNumbers || !slices.ContainsFunc(r.cells, func(cell string) bool { return !isMissing(cell) && !isQuantity(cell) && unitCell.MatchString(cell) }))
 }
 
 // checkTitles fails if a row above the header could as well be data, unless the user has said where the header is.
@@ -59,19 +60,28 @@ func (s *sheet) checkTablesAbove(sample string) error {
 		return nil
 	}
 	for _, delimiter := range []byte(delimiters) {
-		isUnderHeader := false
+		isUnderHeader, isUnderTime := false, false
 		for _, r := range sampleRows(sample, delimiter, 0, s.header.line) {
 			if r.line >= s.header.line || delimiter == s.delimiter && len(r.cells) <= len(s.headings) {
 				continue
 			}
-			isReading := s.time >= 0 && (isSurelyTime(r.cell(0)) || isSurelyTime(r.cell(s.time))) && slices.ContainsFunc(r.cells, looksNumeric)
+			startsWithTime := isSurelyTime(r.cell(0))
+			isReading := s.time >= 0 && (startsWithTime || isSurelyTime(r.cell(s.time))) && slices.ContainsFunc(r.cells, looksNumeric) && (isUnderTime || !s.hasLabel(r))
 			if isReading || isUnderHeader && len(r.cells) > 1 && (s.time < 0 || slices.ContainsFunc(r.cells, looksLikeTime)) {
 				return errDataAbove(r.line, s.header.line)
 			}
-			isUnderHeader = isUnderHeader || sharedHeadings(r.cells, s.headings) >= 2
+			isUnderHeader = isUnderHeader || sharedHeadings(r.cells, s.headings) >= 2 && (s.time < 0 || slices.Contains(r.cells, s.headings[s.time]) || timeHeadings(r.cells) != nil)
+			isUnderTime = len(r.cells) > 1 && (startsWithTime || timeHeadings(r.cells) != nil && !slices.ContainsFunc(r.cells, startsWithDigit))
 		}
 	}
 	return nil
+}
+
+// hasLabel reports whether a row has a word in a column whose data has none, as a title does.
+func (s *sheet) hasLabel(r *row) bool {
+	return where(len(r.cells), func(c int) bool {
+		return isWord(r.cells[c]) && !looksLikeTime(r.cells[c]) && !isMissing(r.cells[c]) && (c == s.time || c < len(s.headings) && !s.mostly(c, isWord))
+	}) != nil
 }
 
 // otherLineEnd matches what some programs end lines with, a written \n included.

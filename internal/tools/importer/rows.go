@@ -90,7 +90,10 @@ func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {
 	}
 	for _, name := range s.Ignore {
 		for _, i := range matches(s.headings, name) {
-			free[i] = ""
+			// The name may be meant for another of the files.
+			if strings.EqualFold(s.headings[i], name) {
+				free[i] = ""
+			}
 		}
 	}
 	f = &field{name: column.Name, dataType: types.Type(column.DataTypeOID), constant: s.Constants[column.Name]}

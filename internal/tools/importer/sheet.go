@@ -196,8 +196,6 @@ func (s *sheet) text(r *row, column int) (_ string, present bool) {
 	text, quoted := unquote(r.written[column])
 	if !quoted && text != r.cell(column) && !s.isExported(r) {
 		text = r.cell(column)
-	} else if r.hasMark && column == 0 && !quoted && !r.endsInCR && s.isExported(r) {
-		text = byteOrderMark + text
 	}
 	return text, text != "" || quoted && !s.quotesAll
 }

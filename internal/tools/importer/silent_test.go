@@ -14,6 +14,8 @@ func TestLinesMayEndInCRBesideAnLF(t *testing.T) {
 		reading{"time,note,flow\r2024-07-01 10:00,\"a\nb\",1\r2024-07-01 10:01,,2\r", "flow=1; flow=2", nil},
 		reading{"time,\"flow\r\nl/s\"\r2024-07-01 10:00,1\r", "flow\nl/s=1", nil},
 		reading{"time,tag,value\n2024-07-01 10:00,mode,\"a\rb\"\n", "mode='a\rb'", nil},
+		reading{"Pipe 2\"\ntime,tag,value\n2024-07-01 10:00,mode,\"a\rb\"\n", "mode='a\rb'", nil},
+		reading{"time,flow 2\"\r2024-07-01 10:00,1\r\n", `flow 2"=1`, nil},
 		reading{"Pump\ntime,flow\r2024-07-01 10:00,1\r", "!the end of a line", nil},
 		reading{`time,flow\n2024-07-01 10:00,1\n`, "!the end of a line", nil},
 	)
@@ -57,6 +59,28 @@ func TestATableOfAnotherShapeIsNotTakenForTitles(t *testing.T) {
 	)
 }
 
+func TestAColumnThatStepsWithinOneTimeIsAPartOfIt(t *testing.T) {
+	expect(t, " HH24:MI:SS",
+		reading{"Date,Hr,v\n2024-07-01,0,5\n2024-07-01,1,6\n2024-07-01,2,7\n", "v 00:00:00=5; v 01:00:00=6; v 02:00:00=7", nil},
+		reading{"Hr,Day,Month,Year,v\n12,1,7,2024,7\n6,1,7,2024,6\n0,1,7,2024,5\n", "v 00:00:00=5; v 06:00:00=6; v 12:00:00=7", nil},
+		reading{"Date,HR,v\n2024-07-01,18,5\n2024-07-02,19,6\n2024-07-03,20,7\n", "!--time-columns", nil},
+		reading{"Date,Room,HR,v\n2024-07-01,a,18,5\n2024-07-01,b,19,6\n2024-07-01,c,20,7\n", "!--time-columns", nil},
+		reading{"Date,Room,HR,v\n2024-07-01,1,18,5\n2024-07-01,2,19,6\n2024-07-01,3,22,7\n", "!--time-columns", nil},
+	)
+}
+
+func TestATitleWithATimeIsNoTable(t *testing.T) {
+	const below = "No,time,flow,p\n1,2024-07-01 10:01,2,\n"
+	expect(t, "",
+		reading{"2024-07-01 | Plant North | 3\n" + below, "flow=2", nil},
+		reading{"Start,2024-07-01 10:00,Interval,60,s\nEnd,2024-07-01 11:00,Count,60,rows\n" + below, "flow=2", nil},
+		reading{"Channels;flow;p\nStart;2024-07-01 10:00\n" + below, "flow=2", nil},
+		reading{"2024-07-01 09:00;flow;1\n2024-07-01 10:00;flow;1\n" + below, "!another table", nil},
+		reading{"Zeit;Name;Wert\n2024-07-01 10:00;flow;1\n" + below, "!another table", nil},
+		reading{"2024-07-01 10:00;flow;1\ntime,tag,value\n2024-07-01 10:01,flow,2\n", "!another table", nil},
+	)
+}
+
 func TestATableOfTextKeepsStatuses(t *testing.T) {
 	cluster, options := start(t), forDevice("d")
 	options.Table = "text_readings"
@@ -92,7 +116,9 @@ func TestRowsAreSavedAsMeantOrNotAtAll(t *testing.T) {
 		"a flag for readings":       {"at,clock\n2024-07-01,14:30\n", "!only for readings", withTimeColumns("at", "clock")},
 		"an ignored heading's case": {"cause,at\na,2024-07-01\n", "a", func(o *importer.Options) { o.Ignore = []string{"AT"} }},
 		"another delimiter above":   {"cause;at\na;2024-07-01\ncause,at\nb,2024-07-02\n", "!another table", nil},
-		"an exported mark":          {"cause,at\n\ufeffa,\n", "\ufeffa", nil},
+		"an exported mark":          {"cause,at\n\"\ufeffa\",\n", "\ufeffa", nil},
+		"a joined file's mark":      {"cause,at\n\ufeffa,\n", "a", nil},
+		"another file's heading":    {"cause\na\n", "a", func(o *importer.Options) { o.Ignore = []string{"cause %"} }},
 		"a joined sheet's mark":     {"cause,at\r\n\ufeffa,\r\n", "a", nil},
 	} {
 		options := forDevice(name)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -180,7 +181,25 @@ func (l *layout) checkCount(column int, others []int) error {
 func (l *layout) mayBeSensor(part, column int, isAfterPart bool) bool {
 	follows := slices.ContainsFunc(l.when, func(piece timePiece) bool { return piece.column == column-1 })
 	isInRun := follows && isAfterPart || part+1 < len(timeParts) && l.findPart(part+1) == column+1
-	return l.TimeColumns == nil && isOneOf(l.free[column], timeParts[part].short+" "+sensorsLikeParts) && !isInRun
+	return l.TimeColumns == nil && isOneOf(l.free[column], timeParts[part].short+" "+sensorsLikeParts) && !isInRun && !l.steps(column)
+}
+
+// steps reports whether a column goes in even steps through the rows that have the same words, and so far the same time.
+func (l *layout) steps(column int) bool {
+	latest, bySize, all, commonest := map[string]int{}, map[int]int{}, 0, 0
+	for _, r := range l.sample {
+		number, err := strconv.Atoi(r.cell(column))
+		if err != nil {
+			continue
+		}
+		key := fmt.Sprint(l.timeText(r), slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return !isWord(cell) }))
+		if before, seen := latest[key]; seen && number != before {
+			bySize[number-before]++
+			all, commonest = all+1, max(commonest, bySize[number-before])
+		}
+		latest[key] = number
+	}
+	return commonest >= 2 && 4*commonest > 3*all
 }
 
 // findClock finds the time of day, and the parts that go on where it ends. Beside a bare date, what is headed as a time is never a sensor.
