@@ -136,6 +136,44 @@ func TestABucketKeepsItsZoneOnItsWayThroughAQuery(t *testing.T) {
 	expectCode(t, err, pgerrcode.InvalidParameterValue)
 }
 
+func TestABucketThatIsPickedOrKeptEndsOnItsOwnClock(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`CREATE TABLE zones (plant text PRIMARY KEY, zone text); INSERT INTO zones VALUES ('a', 'UTC'), ('b', 'Europe/Berlin');
+		INSERT INTO readings SELECT plant, 'l', 'd', 's', '2026-03-29 12:00Z', 1 FROM zones;
+		CREATE VIEW days AS SELECT plant, time_bucket('1 day', ts, zone) AS at FROM readings JOIN zones USING (plant)`)
+	s.Must("CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', ts, 'Europe/Berlin') AS at, count(*) FROM readings GROUP BY 1")
+	const (
+		hours = `SELECT string_agg((extract(epoch FROM duration_in(s, 'on', at, '1 day')) / 3600)::int::text, ' ' ORDER BY at) FROM (%s) b (at),
+			(SELECT state_agg(t, 'on') AS s FROM (VALUES (timestamptz '2020-01-01'), ('2030-01-01')) v (t)) s WHERE at IS NOT NULL`
+		passed = "WITH RECURSIVE r AS (SELECT at, 0 AS n FROM %s UNION ALL SELECT at, n + 1 FROM r WHERE n < 1) SELECT at FROM r"
+	)
+	for starts, want := range map[string]string{
+		"SELECT at FROM daily":                                                                  "23",
+		fmt.Sprintf(passed, "daily"):                                                            "23 23",
+		"SELECT min(at) FROM days":                                                              "23",
+		"SELECT max(at) FROM days":                                                              "24",
+		"SELECT max(at) FILTER (WHERE plant = 'b') FROM days":                                   "23",
+		"SELECT last(at, plant) FROM days":                                                      "23",
+		"SELECT lag(at) OVER (ORDER BY at) FROM days":                                           "23",
+		"SELECT lead(at) OVER (ORDER BY at) FROM days":                                          "24",
+		"SELECT lead(at, 1, at) OVER (ORDER BY at DESC) FROM days":                              "23 23",
+		"SELECT lag(at, 1, '2026-04-01 12:00Z') OVER () FROM daily":                             "24",
+		"SELECT min(at) OVER () FROM days":                                                      "23 23",
+		"SELECT (SELECT at FROM days WHERE plant = z.plant) FROM zones z":                       "23 24",
+		"SELECT at::timestamptz(0) FROM days":                                                   "23 24",
+		"SELECT greatest(at, '2026-01-01') FROM days":                                           "23 24",
+		"SELECT greatest(at, '2026-04-01 12:00Z') FROM daily":                                   "24",
+		"SELECT v.* FROM daily, LATERAL (VALUES (at), (time_bucket('1 day', at + '2 days'))) v": "23 24",
+		"SELECT at FROM daily UNION ALL SELECT '2026-04-01 12:00Z'":                             "23 24",
+		"SELECT CASE WHEN count = 0 THEN at ELSE '2026-04-01 12:00Z' END FROM daily":            "24",
+		"SELECT CASE WHEN value = 1 THEN date_trunc('day', ts) ELSE time_bucket('1 day', ts, 'Europe/London') END FROM readings": "24 24",
+	} {
+		expect(t, s, fmt.Sprintf(hours, starts), want)
+	}
+	_, err := s.Run(fmt.Sprintf(hours, fmt.Sprintf(passed, "days")))
+	expectCode(t, err, pgerrcode.InvalidParameterValue)
+}
+
 // Sums of numerics are exact. PostgreSQL's own slope is further from them.
 func TestASlopeAgainstTheEpochIsRightToTwelveDigits(t *testing.T) {
 	s := sqltest.New(t).Session(t)

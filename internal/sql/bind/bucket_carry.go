@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
 
@@ -11,7 +12,12 @@ import (
 // carries them up the plan, beside the bucket. Buckets that only constants shape leave the plan as it is.
 
 // sameOutput rewrites a node whose reader goes by the positions of its columns.
-func (p bucketEnds) sameOutput(n plan.Node) plan.Node { return arranged(p.carry(n), n.Output()) }
+func (p bucketEnds) sameOutput(n plan.Node) plan.Node {
+	wide := p.carry(n)
+	n = arranged(wide, n.Output())
+	p.narrowed[n] = wide
+	return n
+}
 
 // arranged gives a node exactly the wanted columns.
 func arranged(n plan.Node, wanted []plan.Column) plan.Node {
@@ -33,7 +39,7 @@ func (p bucketEnds) carry(n plan.Node) plan.Node {
 	case *plan.SetOp:
 		return p.carrySet(n)
 	case *plan.Recursion:
-		return plan.Rewriter{Node: p.sameOutput}.InNode(n)
+		return p.carryRecursion(*n)
 	}
 	n = plan.Rewriter{Node: p.carry, Expr: p.fit}.InNode(n)
 	switch n := n.(type) {
@@ -42,7 +48,16 @@ func (p bucketEnds) carry(n plan.Node) plan.Node {
 			p.endings[column.ID] = p.charged(p.endingOf(column.Expr))
 		}
 		n.Columns = append(n.Columns, passThrough(p.shaping(n.Output(), n.Input))...)
+	case *plan.Scan:
+		if n.Rollup != nil {
+			p.endings[n.Columns[catalog.TimeColumn].ID] = p.endingOf(n.Rollup.Bucket)
+		}
+	case *plan.Values:
+		p.carryValues(n)
+	case *plan.Window:
+		p.followWindowCalls(n)
 	case *plan.Aggregate:
+		p.followAggregateCalls(n)
 		for _, group := range n.Groups {
 			if end := p.charged(p.endingOf(group.Expr)); end != nil {
 				p.endings[group.ID] = p.ofGroup(n, end)
@@ -99,6 +114,55 @@ func (p bucketEnds) carryScan(scan plan.WithScan) plan.Node {
 	return &scan
 }
 
+// carryValues numbers the rows, if their buckets differ.
+func (p bucketEnds) carryValues(n *plan.Values) {
+	number := p.newColumn(types.Int8)
+	var numbers, isRow []plan.Expr
+	for i := range n.Rows {
+		numbers = append(numbers, plan.Const{Value: types.NewInt(int64(i)), Type: number.Type})
+		isRow = append(isRow, &plan.Compare{Op: plan.Equal, Left: number, Right: numbers[i]})
+	}
+	differ := false
+	for i, c := range n.Columns {
+		p.endings[c.ID] = p.charged(p.choose(isRow, plan.Map(n.Rows, func(row []plan.Expr) ending { return p.endingOf(row[i]) })))
+		differ = differ || plan.ExprTraits(p.endings[c.ID]).Uses(number)
+	}
+	if differ {
+		n.Columns = append(slices.Clip(n.Columns), number)
+		for i := range n.Rows {
+			n.Rows[i] = append(n.Rows[i], numbers[i])
+		}
+	}
+}
+
+// carryRecursion adds no column, which could keep equal rows apart. A series whose step makes no buckets has none.
+func (p bucketEnds) carryRecursion(n plan.Recursion) plan.Node {
+	endingsOf := func(part plan.Node) []ending {
+		hidden := p.narrowed[part].Output()
+		return plan.Map(p.renamed(part.Output(), n.Columns), func(end ending) ending {
+			if plan.ExprTraits(end).Uses(hidden...) {
+				return p.lost
+			}
+			return end
+		})
+	}
+	n.Initial, p.definitions[n.ID] = p.sameOutput(n.Initial), n.Columns
+	for i, end := range endingsOf(n.Initial) {
+		p.endings[n.Columns[i].ID] = end
+	}
+	n.Step = p.sameOutput(n.Step)
+	for i, end := range endingsOf(n.Step) {
+		id := n.Columns[i].ID
+		if shared, agree := p.common(p.endings[id], end); !agree {
+			end = p.lost
+		} else if end != nil {
+			end = shared
+		}
+		p.endings[id] = end
+	}
+	return &n
+}
+
 func (p bucketEnds) carrySet(n *plan.SetOp) plan.Node {
 	left, right := p.carry(n.Left), p.carry(n.Right)
 	leftOwn, rightOwn := n.Left.Output(), n.Right.Output()
@@ -106,7 +170,7 @@ func (p bucketEnds) carrySet(n *plan.SetOp) plan.Node {
 	for i, c := range n.Columns {
 		end, agree := leftEnds[i], true
 		if n.Kind == plan.Union {
-			end, agree = common(end, rightEnds[i])
+			end, agree = p.common(end, rightEnds[i])
 		}
 		if p.endings[c.ID] = end; agree && !plan.ExprTraits(end).Uses(slices.Concat(left.Output(), right.Output())...) {
 			continue
@@ -129,7 +193,7 @@ func (p bucketEnds) markSides(n *plan.SetOp, sides [2]plan.Node) plan.Node {
 	own := [2][]plan.Column{n.Left.Output(), n.Right.Output()}
 	var rows, ends [2][]plan.Expr
 	for side := range sides {
-		rows[side] = append(asExprs(own[side]), plan.Const{Value: types.NewBool(side == 0), Type: types.Bool})
+		rows[side] = append(asExprs(own[side]), truth(side == 0))
 	}
 	for side, node := range sides {
 		shaping := p.shaping(own[side], node)
@@ -143,7 +207,7 @@ func (p bucketEnds) markSides(n *plan.SetOp, sides [2]plan.Node) plan.Node {
 	union.Right = &plan.Project{Input: sides[1], Columns: plan.Map(rows[1], p.project)}
 	distinct := &plan.Aggregate{Input: union}
 	for i, c := range n.Columns {
-		p.endings[c.ID] = choose([]plan.Expr{isLeft}, []ending{ends[0][i], ends[1][i]})
+		p.endings[c.ID] = p.choose([]plan.Expr{isLeft}, []ending{ends[0][i], ends[1][i]})
 		distinct.Groups = append(distinct.Groups, plan.Projection{ID: c.ID, Expr: visible[i]})
 	}
 	if n.All {

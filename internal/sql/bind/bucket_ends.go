@@ -22,10 +22,14 @@ type bucketEnds struct {
 	*binder
 	// start and width are the stand-ins. lost is the ending of buckets whose zone could not be carried along.
 	start, width, lost plan.Column
+	// mingled stands for whether the start may be another time, which is a bucket only if it lies on their grid.
+	mingled plan.Column
 	// endings holds those of columns. Every column that one uses is visible wherever its own column is.
 	endings map[plan.ColumnID]ending
 	// definitions holds the output of each With's definition.
 	definitions map[int][]plan.Column
+	// narrowed holds the nodes that sameOutput has returned, each as it was with the columns that it carried.
+	narrowed map[plan.Node]plan.Node
 }
 
 func coversBucket(f *builtin.Function) bool {
@@ -38,8 +42,8 @@ func (b *binder) fitWidths(n plan.Node) plan.Node {
 		return n
 	}
 	p := bucketEnds{
-		b, b.newColumn(types.Timestamptz), b.newColumn(types.Interval), b.newColumn(types.Timestamptz),
-		map[plan.ColumnID]ending{}, map[int][]plan.Column{},
+		b, b.newColumn(types.Timestamptz), b.newColumn(types.Interval), b.newColumn(types.Timestamptz), b.newColumn(types.Bool),
+		map[plan.ColumnID]ending{}, map[int][]plan.Column{}, map[plan.Node]plan.Node{},
 	}
 	return p.sameOutput(n)
 }
@@ -54,11 +58,11 @@ func (p bucketEnds) fit(e plan.Expr) plan.Expr {
 	switch end := p.endingOf(start); {
 	case end == nil:
 	case !plan.ExprTraits(end).Uses(p.lost):
-		end = plan.Substitute(end, map[plan.ColumnID]plan.Expr{p.start.ID: start, p.width.ID: *width})
+		end = plan.Substitute(end, map[plan.ColumnID]plan.Expr{p.start.ID: start, p.width.ID: *width, p.mingled.ID: truth(false)})
 		*width = p.charged(&plan.Coalesce{Args: []plan.Expr{p.timeBetween(start, end), *width}})
 	case len(plan.ExprTraits(*width).Free) == 0:
 		p.failWithHint(nowhere, pgerrcode.InvalidParameterValue, "Give each bucket's own width, as in extract(epoch FROM finish - start) * interval '1 second'.",
-			"%s cannot tell where its buckets end, since the columns that shape them do not pass INTERSECT or EXCEPT", call.Func.Name)
+			"%s cannot tell where its buckets end, since the columns that shape them do not pass INTERSECT, EXCEPT or a recursion", call.Func.Name)
 	}
 	return call
 }
@@ -83,29 +87,37 @@ func (p bucketEnds) endingOf(e plan.Expr) ending {
 		})})
 	case *plan.Case:
 		conditions := plan.Map(e.Whens, func(w plan.When) plan.Expr { return w.Condition })
-		return choose(conditions, append(plan.Map(e.Whens, func(w plan.When) ending { return p.endingOf(w.Result) }), p.endingOf(e.Else)))
+		return p.choose(conditions, append(plan.Map(e.Whens, func(w plan.When) ending { return p.endingOf(w.Result) }), p.endingOf(e.Else)))
 	case *plan.Call:
 		return p.endingOfCall(e)
+	case *plan.Subquery:
+		return p.endingOfSubquery(e)
 	}
 	return nil
 }
 
 // common returns the ending that all the buckets among some alternatives share. The other times, such as a series
-// that fills their gaps, then count as such buckets too.
-func common(alternatives ...ending) (shared ending, ok bool) {
+// that fills their gaps, then count as such buckets too, if they lie on their grid.
+func (p bucketEnds) common(alternatives ...ending) (shared ending, ok bool) {
+	mingle := func(end ending) ending {
+		return plan.Substitute(end, map[plan.ColumnID]plan.Expr{p.mingled.ID: truth(true)})
+	}
 	for _, end := range alternatives {
 		if shared == nil {
 			shared = end
-		} else if end != nil && !same(end, shared) {
+		} else if end != nil && !same(mingle(end), mingle(shared)) {
 			return shared, false
 		}
+	}
+	if slices.ContainsFunc(alternatives, func(end ending) bool { return end == nil || !same(end, shared) }) {
+		shared = mingle(shared)
 	}
 	return shared, true
 }
 
 // choose returns the alternative of the first condition that holds, or else the last.
-func choose(conditions []plan.Expr, alternatives []ending) ending {
-	first, agree := common(alternatives...)
+func (p bucketEnds) choose(conditions []plan.Expr, alternatives []ending) ending {
+	first, agree := p.common(alternatives...)
 	if agree {
 		return first
 	}
@@ -139,10 +151,18 @@ func (p bucketEnds) endingOfCall(call *plan.Call) ending {
 	case f.Name == "time_bucket":
 		next, err := f.Sibling(builtin.NextBucketName)
 		p.check(nowhere, err)
-		end := p.apply(nowhere, next, of(f, f.Argument("ts"), start).(*plan.Call).Args)
-		return ifEqual(p.width, call.Args[f.Argument("bucket_width")], end)
-	case f.Name == "date_trunc" && (len(call.Args) == 3 || call.Type != types.Timestamptz):
-		// Without a zone, a timestamptz is on the session's clock already.
+		bucket := of(f, f.Argument("ts"), start).(*plan.Call)
+		onGrid := &plan.Case{Whens: []plan.When{{Condition: p.mingled, Result: bucket}}, Else: start}
+		return ifEqual(p.width, call.Args[f.Argument("bucket_width")], ifEqual(start, onGrid, p.apply(nowhere, next, slices.Clone(bucket.Args))))
+	case f.Name == builtin.ConstrainName:
+		return p.endingOf(call.Args[0])
+	case f.Name == "greatest" || f.Name == "least":
+		wins := plan.Map(call.Args, func(arg plan.Expr) plan.Expr { return p.charged(&plan.Compare{Op: plan.Equal, Left: arg, Right: call}) })
+		return p.choose(wins[:len(wins)-1], plan.Map(call.Args, p.endingOf))
+	case f.Name == "date_trunc" && len(call.Args) == 2 && call.Type == types.Timestamptz:
+		// These buckets are on the session's clock already, and must not take the ending of others.
+		return plan.Const{Value: types.Null(), Type: call.Type}
+	case f.Name == "date_trunc":
 		grid := func(name string) plan.Expr {
 			return p.call(nowhere, name, append([]plan.Expr{p.width, start}, call.Args[2:]...)...)
 		}
@@ -168,3 +188,5 @@ func (b *binder) timeBetween(start, end plan.Expr) plan.Expr {
 	seconds := b.call(nowhere, "date_part", plan.Const{Value: types.NewText("epoch"), Type: types.Text}, b.operator(nowhere, "-", end, start))
 	return b.operator(nowhere, "*", plan.Const{Value: types.NewInterval(types.Duration{Micros: types.Second}), Type: types.Interval}, seconds)
 }
+
+func truth(value bool) plan.Expr { return plan.Const{Value: types.NewBool(value), Type: types.Bool} }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// constrainName is the function behind Constrain. It takes the value and two
+	// ConstrainName is the function behind Constrain. It takes the value and two
 	// numbers, whose meaning depends on the type.
-	constrainName = "constrain"
+	ConstrainName = "constrain"
 
 	maxNumericPrecision = 1000
 	maxStringModifier   = 10 << 20
@@ -98,7 +98,7 @@ func Constrain(t types.Type, modifiers []int64, explicit bool) (f *Function, ext
 	if !valid {
 		return nil, nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "invalid type modifier for type %s", t)
 	}
-	f, err = Resolve(constrainName, []types.Type{t, types.Int4, types.Int4})
+	f, err = Resolve(ConstrainName, []types.Type{t, types.Int4, types.Int4})
 	return f, []types.Value{types.NewInt(first), types.NewInt(second)}, err
 }
 
@@ -109,7 +109,7 @@ var constraints = map[types.Type]func(t types.Type, v types.Value, first, second
 
 func modifierFunctions() (all []*definition) {
 	for t, fit := range constraints {
-		const declaration = constrainName + "(%s, int4, int4) %[1]s"
+		const declaration = ConstrainName + "(%s, int4, int4) %[1]s"
 		d := try3(typed(declaration, t), func(v types.Value, first, second int64) (types.Value, error) { return fit(t, v, first, second) })
 		if t == types.Numeric {
 			d.tryFirst(roundingNumerics(2, types.HalfAwayFromZero, func(args []*types.Vector) int64 { return args[1].Ints[0] }))
