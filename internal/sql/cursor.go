@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -50,6 +51,8 @@ type cursor struct {
 	// unread is the rest of the last batch, and err what ended the query.
 	unread [][]types.Value
 	err    error
+	// fetches counts those that have begun. unwanted is how many rows an abandoned one has yet to move past.
+	fetches, unwanted int64
 }
 
 func (c *cursor) close() {
@@ -201,6 +204,8 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 	}
 	defer context.AfterFunc(x.ctx, c.cancel)()
 	defer c.settle(x)
+	c.fetches++
+	own := c.fetches
 	for x.rows < node.HowMany {
 		if len(c.unread) == 0 {
 			var more bool
@@ -214,11 +219,18 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 				return err
 			}
 		}
+		if passed := min(int64(len(c.unread)), c.unwanted); passed > 0 {
+			c.unread, c.unwanted = c.unread[passed:], c.unwanted-passed
+			continue
+		}
 		count := min(int64(len(c.unread)), node.HowMany-x.rows)
 		// The sink may suspend, and the cursor move on meanwhile.
 		rows := plan.Map(c.unread[:count], slices.Clone)
 		c.unread = c.unread[count:]
-		if err := x.emit(rows); err != nil {
+		if err := x.emit(rows); errors.Is(err, ErrAbandoned) && (c.fetches == own || x.rows == node.HowMany) {
+			c.unwanted += node.HowMany - x.rows
+			return err
+		} else if err != nil {
 			c.fail(sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "cursor %q cannot go on, since an earlier fetch ended before all its rows were sent", c.name))
 			return err
 		}

@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/jackc/pgerrcode"
@@ -31,12 +32,48 @@ func TestACursorSkipsNoRowsAfterAFetchThatWasCutShort(t *testing.T) {
 			if err := s.Session.Run(t.Context(), "FETCH 5 FROM c", &brokenSink{err: cause}); err == nil {
 				t.Fatal("the fetch succeeded")
 			}
-			for range 2 {
+			for _, next := range []string{"6", "7"} {
 				s.Must(resume)
+				if errors.Is(cause, sql.ErrAbandoned) {
+					// The client did not want the rest of its five rows.
+					expect(t, s, "FETCH 1 FROM c", next)
+					continue
+				}
 				_, err := s.Run("FETCH 1 FROM c")
 				expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 			}
 			s.Must(resume + "; CLOSE c")
 		}
 	}
+}
+
+// leavingSink lets something else run, and then wants no rows.
+type leavingSink struct {
+	sqltest.Sink
+	session   *sql.Session
+	meanwhile func()
+}
+
+func (s *leavingSink) Rows([][]types.Value) error {
+	return s.session.Suspend(func(struct{}) bool {
+		s.meanwhile()
+		return false
+	})
+}
+
+func TestAnAbandonedFetchMovesItsCursorByItsWholeCount(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	abandon := func(fetch, meanwhile string) {
+		s.Must("ROLLBACK; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 30000)")
+		if err := s.Session.Run(t.Context(), fetch, &leavingSink{session: s.Session, meanwhile: func() { s.Must(meanwhile) }}); !errors.Is(err, sql.ErrAbandoned) {
+			t.Fatal(err)
+		}
+	}
+	abandon("FETCH 20000 FROM c", "SELECT")
+	expect(t, s, "FETCH 2 FROM c", "20001\n20002")
+	abandon("FETCH ALL FROM c", "SELECT")
+	expect(t, s, "FETCH 2 FROM c", "")
+	abandon("FETCH 20000 FROM c", "FETCH 1 FROM c")
+	_, err := s.Run("FETCH 1 FROM c")
+	expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 }
