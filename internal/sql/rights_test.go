@@ -188,3 +188,20 @@ func TestALimitedUserReadsAViewWithABranchForEachPlant(t *testing.T) {
 		expectCode(t, err, pgerrcode.InsufficientPrivilege)
 	}
 }
+
+func TestANewAccountTakesTheLimitOfItsNamesake(t *testing.T) {
+	const user, token, limit = "CREATE USER u PASSWORD 'secret'", "SELECT shoal.create_token('u', 'read')", "SELECT shoal.limit_to_plants('u', ARRAY['a'])"
+	for _, steps := range [][]string{{user, limit, token}, {token, limit, user}, {"BEGIN", user, limit, token, "COMMIT"}, {"BEGIN", "CREATE TABLE made ()", token, limit, user, "COMMIT"}} {
+		s := sqltest.New(t).Session(t)
+		for _, step := range steps {
+			s.Must(step)
+		}
+		expect(t, s, "SELECT u.plants, k.plants FROM shoal.users u JOIN shoal.tokens k USING (name)", "{a}|{a}")
+	}
+	for first, admin := range map[string]string{user: "SELECT shoal.create_token('u', 'admin')", token: user + " IN ROLE admin"} {
+		s := sqltest.New(t).Session(t)
+		s.Must(first + "; " + limit)
+		_, err := s.Run(admin)
+		expectCode(t, err, "0LP01")
+	}
+}

@@ -73,7 +73,11 @@ func (e *editor) createUser(node *pg.CreateRoleStmt) error {
 		return sqlstate.NotSupported("a role without LOGIN and PASSWORD")
 	}
 	user.Role = cmp.Or(user.Role, catalog.ReadRole)
-	e.catalog.Users[user.Name] = user
+	plants, err := e.catalog.NamesakeLimit(user.Name, false, user.Role)
+	if err != nil {
+		return err
+	}
+	user.Plants, e.catalog.Users[user.Name] = plants, user
 	return nil
 }
 

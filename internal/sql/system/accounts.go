@@ -138,7 +138,15 @@ func createToken(s Session, args []types.Value) (types.Value, error) {
 		if existing := c.Tokens[name]; existing != nil && existing.Hash != hash {
 			return sqlstate.Errorf(pgerrcode.DuplicateObject, "token %q already exists", name)
 		}
-		c.Tokens[name] = &catalog.Token{Name: name, Role: role, Hash: hash}
+		withUser := c
+		if changesUser(s, name) {
+			withUser = s.Catalog()
+		}
+		plants, err := withUser.NamesakeLimit(name, true, role)
+		if err != nil {
+			return err
+		}
+		c.Tokens[name] = &catalog.Token{Name: name, Role: role, Plants: plants, Hash: hash}
 		return nil
 	})
 }

@@ -137,6 +137,15 @@ func (c *Catalog) PlantsOf(name string, isToken bool) Plants {
 	return nil
 }
 
+// NamesakeLimit returns the limit that a new user takes from the token of its name, or a new token from the user.
+func (c *Catalog) NamesakeLimit(name string, isToken bool, role Role) (Plants, error) {
+	plants := c.PlantsOf(name, !isToken)
+	if plants != nil && role == AdminRole {
+		return nil, sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "%q is limited to some plants, which an admin cannot be; lift that first, or choose another name", name)
+	}
+	return plants, nil
+}
+
 // User can log in over SQL, and over HTTP with Basic.
 type User struct {
 	// ID tells the user from an earlier one of the same name.
