@@ -1,10 +1,15 @@
 package sql_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestACommitThatReportsAnOrdinaryErrorHasSavedNothing(t *testing.T) {
@@ -27,4 +32,27 @@ func TestACommitThatReportsAnOrdinaryErrorHasSavedNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestACommitWhoseReadingsAreAllRefusedClaimsNone(t *testing.T) {
+	c := sqltest.New(t)
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: starved{c}, Schema: c})
+	s := c.Session(t)
+	_, err := s.Run("CREATE TABLE made (); " + aReading)
+	expectCode(t, err, pgerrcode.OutOfMemory)
+	expect(t, s, "SELECT to_regclass('made')", "NULL")
+}
+
+func TestACanceledCommitAsksForNoRetry(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("BEGIN; CREATE TABLE made (n int); INSERT INTO made VALUES (1)")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c.BeforeWrite = func() error {
+		cancel()
+		return sqlstate.Errorf(sqlstate.OutcomeUnknown, "the write was under way")
+	}
+	expectCode(t, s.Session.Run(ctx, "COMMIT", &sqltest.Sink{}), sqlstate.Canceled)
+	expect(t, s, "SELECT to_regclass('made')", "NULL")
 }

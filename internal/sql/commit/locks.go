@@ -93,13 +93,13 @@ func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed
 		})
 	})
 	if err != nil {
-		return unseen(err)
+		return unseen(ctx, err)
 	}
 	t.Pending.recorded = true
 	if ofRows := slices.DeleteFunc(slices.Clone(locked), HasReadings); len(ofRows) > 0 {
 		cpu.From(ctx).Pause()
 		if err := e.Writer.Barrier(ctx, ofRows); err != nil {
-			return unseen(err)
+			return unseen(ctx, err)
 		}
 	}
 	t.Pending.locked = append(t.Pending.locked, idsOf(locked)...)

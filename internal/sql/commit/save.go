@@ -136,7 +136,7 @@ func (v *saver) begin(ctx context.Context) error {
 		})
 	})
 	if err != nil {
-		return unseen(err)
+		return unseen(ctx, err)
 	}
 	v.draft, v.fresh, v.Pending.recorded = v.draft.Renumbered(ids), slices.Collect(maps.Values(ids)), true
 	v.Writes.renumber(ids)
@@ -149,9 +149,12 @@ func (v *saver) deletesRows() bool {
 }
 
 // unseen returns the error of a step that nobody can see, whatever its outcome.
-func unseen(err error) error {
+func unseen(ctx context.Context, err error) error {
 	if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return err
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return ctx.Err()
 	}
 	failure := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a step that prepares for it was cut short")
 	failure.Detail, failure.Hint = "Nobody can see what that step did. It reported: "+sqlstate.From(err).Message, sqlstate.RetryHint
@@ -200,7 +203,7 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	if decides {
 		v.Pending.decided = err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)
 	} else if v.Pending != nil && !v.inDoubt {
-		return unseen(err)
+		return unseen(ctx, err)
 	}
 	return err
 }
@@ -300,12 +303,15 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 		return nil
 	}
 	v.rejections, err = v.Writer.WriteReadings(backend.Holding(ctx, v.Pending.Holder()), v.Writes.Readings, backend.WriteOptions{Since: v.Writes.since})
-	if v.Pending == nil || v.visible(backend.TablesOf(nil, v.Writes.Readings)) {
-		err = v.note("readings", err)
-	} else {
-		err = unseen(err)
+	switch refused := backend.CountRefused(v.rejections); {
+	case v.Pending != nil && !v.visible(backend.TablesOf(nil, v.Writes.Readings)):
+		return unseen(ctx, err)
+	case err != nil || refused == 0:
+		return v.note("readings", err)
+	case refused < len(v.Writes.Readings):
+		return v.note("other readings", nil)
 	}
-	return err
+	return nil
 }
 
 func (v *saver) saveDefinitions(ctx context.Context) error {
