@@ -553,6 +553,18 @@ The first has a cost. These are three runs of each in turn, of `veltra` on 96 no
 
 The further moves were not traced. It was not run on separate machines.
 
+A model that wrote none of these changes read each of them.
+
+| Test | Verdict |
+| --- | --- |
+| The hot spot | Restored: it equals its form at `7176eb38`. With the earlier threshold it fails, on 27 reads |
+| The post to a dropped table | Restored, by reading. A 400 passes only in an upgrade, from a node that ran the earlier program just before or after the post |
+| The lone definitions | Rightly changed, and it has two more statements. It demands one entry, no later than the first change. It does not make storing fail, so it leaves to other tests that a change and its entry are stored together |
+| The young snapshot | **Still weaker than its first form,** as the table says. It excuses only the error of a lost snapshot, after a start on an old disk while majorities were not assured. That includes snapshots taken before the start |
+
+`TestACursorSkipsNoRowsAfterAFetchThatWasCutShort` now wants the exact next rows after an [abandoned fetch](bugs/an-abandoned-fetch-ended-its-cursor.md), in place of `55000`.
+In `TestRowsAreSavedAsMeantOrNotAtAll`, the [exported mark](bugs/import-kept-a-joined-files-mark.md) now has the quotes that `COPY` writes. Neither change has had a second reading.
+
 ## With the fixes to refusals
 
 Nobody but their author has read these yet.
