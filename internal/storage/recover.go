@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +18,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/writer"
+	"shoal/internal/system/durable"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -144,13 +146,19 @@ func (s *Store) deleteOrphans(saved []*savedRange) error {
 			needed[s.checkpoints.Path(file)] = true
 		}
 	}
+	// A file that stays must not have its number used again.
+	for _, name := range names {
+		if number, err := strconv.ParseUint(name, 16, 63); err == nil {
+			s.lastID.Store(max(s.lastID.Load(), number))
+		}
+	}
 	if slices.ContainsFunc(saved, func(r *savedRange) bool { return r.damage != nil }) {
 		// Nobody knows which files it refers to, and they may be the last copy.
 		names = nil
 	}
 	for _, name := range names {
 		if path := files.PathJoin(s.checkpoints.Dir, name); !needed[path] {
-			err = errors.Join(err, files.Remove(path))
+			err = errors.Join(err, durable.Discard(files, path))
 		}
 	}
 	for _, span := range uncovered(saved, func(*savedRange) bool { return true }) {

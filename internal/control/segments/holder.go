@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/storage/keyspace"
+	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -81,7 +82,7 @@ type ordersRequest struct {
 }
 
 // obey deletes at once, and leaves the fetching to repair.
-func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, err error) {
+func (s *Service) obey(ctx context.Context, request ordersRequest) (_ struct{}, err error) {
 	since, now := map[segment.ID]time.Time{}, time.Now()
 	s.mu.Lock()
 	earlier := s.unnamedSince
@@ -95,6 +96,14 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 			due = append(due, id)
 		}
 	}
+	spared := map[segment.ID]bool{}
+	for _, file := range filesOnDisk(s.entriesOfOtherHistories(ctx)) {
+		spared[file.ID] = true
+		// No drain waits for it.
+		if slices.Contains(request.Orders.Surplus, file.ID) {
+			since[file.ID] = now
+		}
+	}
 	s.mu.Lock()
 	s.unnamedSince, s.toFetch, s.toMove = since, request.Orders.Fetch, request.Orders.Move
 	s.mu.Unlock()
@@ -102,13 +111,28 @@ func (s *Service) obey(_ context.Context, request ordersRequest) (_ struct{}, er
 	for i := 0; i < len(due) && err == nil; i++ {
 		err = s.fence.obey(request.Stamp, func() error {
 			// The node may have got a replica since the census, whose leader then counts on the copy.
-			if i < len(request.Orders.Surplus) && namer(s.ownReplicas(), due[i]) != nil {
+			if spared[due[i]] || i < len(request.Orders.Surplus) && namer(s.ownReplicas(), due[i]) != nil {
 				return nil
 			}
 			return s.config.Folder.Remove(due[i])
 		})
 	}
 	return struct{}{}, err
+}
+
+// entriesOfOtherHistories returns those of the node's replicas that have diverged, or have met no leader and so may have.
+// No leader names them, and a recovery may choose them.
+func (s *Service) entriesOfOtherHistories(ctx context.Context) (entries []sealed.Entry) {
+	if s.replicas.Host == nil {
+		return nil
+	}
+	status, _ := s.replicas.Host.Status(context.WithoutCancel(ctx)) // A host that has stopped lists none.
+	for _, r := range status.Ranges {
+		if slices.Contains(r.Diverged, s.config.Node) || r.Leader == 0 && !s.stopped.Load() {
+			entries = append(entries, LiveEntries(r.Data)...)
+		}
+	}
+	return entries
 }
 
 // isMuch reports whether some bytes are a good part of all.

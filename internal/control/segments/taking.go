@@ -53,6 +53,12 @@ func (s *Service) report(ctx context.Context, stamp topology.Stamp) ([]byte, err
 		})
 	}
 	fencing.Wait()
+	// The node sees to their files on disk itself.
+	for _, e := range s.entriesOfOtherHistories(ctx) {
+		if e.Bin.IsArchive() {
+			report.Retired = append(report.Retired, e.File)
+		}
+	}
 	// Copies come last, as a file has them by the time that it is named.
 	report.Copies = s.copies(callTimeout / 20)
 	return report.encode(), nil

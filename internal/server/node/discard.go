@@ -118,7 +118,7 @@ func discardReplicas(config Config) error {
 
 func (f *folder) removeDiscarded() (err error) {
 	for _, name := range replicaNames {
-		err = errors.Join(err, f.fs.RemoveAll(f.path(name+discardedSuffix)))
+		err = errors.Join(err, durable.DiscardFolder(f.fs, f.path(name+discardedSuffix)))
 	}
 	return err
 }

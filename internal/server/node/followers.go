@@ -13,6 +13,7 @@ import (
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/durable"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/topology"
 )
@@ -83,7 +84,7 @@ type copyStore struct {
 	diskFull func() bool
 }
 
-func (c *copyStore) clear() error { return c.options.FS.RemoveAll(c.options.Dir) }
+func (c *copyStore) clear() error { return durable.DiscardFolder(c.options.FS, c.options.Dir) }
 
 func (c *copyStore) Reset() {
 	if c.store != nil {

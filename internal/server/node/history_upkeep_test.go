@@ -122,3 +122,38 @@ func TestANodeThatIsNoLongerAVoterGivesUpItsCopies(t *testing.T) {
 	c.Await(0, "", "SELECT shoal.move(range_id, 3, 4) FROM shoal.ranges WHERE start_key = '/' AND 3 = ANY (voters)")
 	c.Await(0, "t", "SELECT bool_and(holders::text = '{1,2,4}') FROM shoal.segments")
 }
+
+func TestAReplicaThatHasDivergedKeepsItsSegments(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon, func(config *node.Config) { config.Segments.KeepRetired, config.DeadAfter = time.Second, 2*time.Second })
+	awaitGone := func(slot int, gone func(map[string]int) bool) {
+		c.Eventually(func(context.Context) error {
+			if held := c.SegmentCopies(slot); !gone(held) {
+				return fmt.Errorf("slot %d still has %v", slot, held)
+			}
+			return nil
+		})
+	}
+	c.Crash(2)
+	old := c.CopyDisk(1)
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	c.Crash(0, 1)
+	c.RollBackVolume(1, old)
+	c.Restart(1)
+	c.Restart(2)
+	c.Add()
+	c.Await(1, "0", "SELECT count(*) FROM shoal.ranges WHERE 1 = ANY (voters)")
+	c.AwaitReplication()
+	// Once a later file has gone, those of the first history are past their deadlines.
+	c.SealHistory(1, "readings", "d", "2024-02-01")
+	c.Await(1, "", "DELETE FROM readings")
+	awaitGone(1, func(held map[string]int) bool { return len(held) == 0 })
+	disk := c.CopyDisk(0)
+	unnamed := disk.PathBase(addUnnamedSegment(t, disk))
+	c.RollBackVolume(0, disk)
+	c.Restart(0)
+	awaitGone(0, func(held map[string]int) bool { return held[unnamed] == 0 })
+	if c.Stop(0); len(c.SegmentCopies(0)) == 0 {
+		t.Error("a census has deleted the first history")
+	}
+}

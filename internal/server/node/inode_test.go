@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -24,6 +26,15 @@ func (u unreplaceable) Rename(from, to string) error {
 		return syscall.EBADMSG
 	}
 	return u.FS.Rename(from, to)
+}
+
+func (u unreplaceable) RemoveAll(dir string) error {
+	for _, path := range u.paths {
+		if _, err := u.Stat(path); err == nil && strings.HasPrefix(path, dir+"/") {
+			return syscall.EBADMSG
+		}
+	}
+	return u.FS.RemoveAll(dir)
 }
 
 func withDamagedInodes(disk vfs.FS, paths []string) vfs.FS {
@@ -75,4 +86,25 @@ func TestANodeWithDamagedInodesOfBothIdentitiesJoinsAsANewOne(t *testing.T) {
 		}
 	}()
 	c.Await(0, "1", "SELECT count(*) FROM shoal.nodes WHERE node_id = 4 AND state = 'live'")
+}
+
+func TestANodeStartsWithDamagedInodesOfFilesThatNothingNeeds(t *testing.T) {
+	t.Parallel()
+	paths := []string{"node/copies/pebble/MANIFEST-000001", "node/data/recent/00000000ffffffff", "node/log/0000000000000000.seal"}
+	var last *node.Config
+	c := nodetest.Start(t, 3, func(config *node.Config) { last = config })
+	c.Stop(2)
+	config, disk := *last, c.CopyDisk(2)
+	for _, path := range paths {
+		if err := errors.Join(disk.MkdirAll(disk.PathDir(path), 0o700), vfs.Copy(disk, "node/view", path)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	config.FS = withDamagedInodes(disk, paths)
+	damaged, err := node.Start(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = damaged.Abort() }() // Its disk is a copy.
+	c.Eventually(damaged.Ready)
 }

@@ -57,7 +57,7 @@ func (l *Log) makeDir() error {
 
 func (l *Log) setAside() error {
 	disk, aside := l.options.FS, l.options.Dir+damagedSuffix
-	if err := disk.RemoveAll(aside); err != nil {
+	if err := durable.DiscardFolder(disk, aside); err != nil {
 		return err
 	}
 	if err := disk.Rename(l.options.Dir, aside); err != nil {
@@ -81,7 +81,7 @@ func (l *Log) load(replay func([]byte) error) (copied bool, err error) {
 		}
 	}
 	identity, err := l.identify(l.path(header.first, segmentSuffix), l.path(header.first, sealSuffix))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err != nil && durable.HasDamagedInode(l.options.FS, l.path(header.first, sealSuffix)) {
 		return true, nil
 	}
 	return identity != header.identity, err
@@ -111,14 +111,14 @@ func (l *Log) findSegments() error {
 			return fmt.Errorf("%s is missing, so the log is %w", l.path(first, segmentSuffix), errDamaged)
 		}
 		if first != newest {
-			if err := errors.Join(l.options.FS.Remove(l.path(first, sealSuffix)), l.syncDir()); err != nil {
+			if err := errors.Join(durable.Discard(l.options.FS, l.path(first, sealSuffix)), l.syncDir()); err != nil {
 				return err
 			}
 		}
 	}
 	for _, suffix := range [...]string{draftSuffix, spareSuffix} {
 		for _, first := range files[suffix] {
-			if err := l.options.FS.Remove(l.path(first, suffix)); err != nil {
+			if err := durable.Discard(l.options.FS, l.path(first, suffix)); err != nil {
 				return err
 			}
 		}

@@ -128,7 +128,7 @@ func (l *Log) startSegment(batch []byte) error {
 	if len(l.segments) == 1 {
 		return nil
 	}
-	return fs.RemoveAll(l.path(l.segments[len(l.segments)-2], sealSuffix))
+	return durable.Discard(fs, l.path(l.segments[len(l.segments)-2], sealSuffix))
 }
 
 // openDraft takes a spare if there is one, since that needs no zeros. Its batches all have lower positions, so they read as a torn tail.

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/durable"
 	"shoal/internal/values/topology"
 )
 
@@ -244,7 +245,7 @@ func (w *Writer) write(jobs []*Job) error {
 		}
 	}
 	for _, file := range obsolete {
-		err = errors.Join(err, w.options.FS.Remove(w.checkpoints.Path(file)))
+		err = errors.Join(err, durable.Discard(w.options.FS, w.checkpoints.Path(file)))
 	}
 	if len(final) > 0 {
 		w.Measure()

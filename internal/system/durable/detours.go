@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"slices"
@@ -69,4 +70,21 @@ func (f File) Disown() error { return f.replace([]byte(disowned)) }
 func HasDamagedInode(disk vfs.FS, path string) bool {
 	usable, err := UsablePath(disk, path)
 	return err == nil && usable != path
+}
+
+// Discard deletes a file that nothing needs, unless its inode is damaged.
+func Discard(disk vfs.FS, path string) error {
+	err := disk.Remove(path)
+	if errors.Is(err, fs.ErrNotExist) || isMediumError(err) && HasDamagedInode(disk, path) {
+		return nil
+	}
+	return err
+}
+
+// DiscardFolder frees the name of a folder that nothing needs. One that holds a damaged inode gets another name.
+func DiscardFolder(disk vfs.FS, dir string) error {
+	if err := disk.RemoveAll(dir); !isMediumError(err) {
+		return err
+	}
+	return disk.Rename(dir, dir+".undeletable-"+rand.Text())
 }
