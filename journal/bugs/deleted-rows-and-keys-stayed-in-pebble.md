@@ -18,3 +18,5 @@ So the store writes one key again as it is, which makes the first happen. For th
 **Test.** `TestDeletedValuesOfEveryKindLeaveAllFiles`: twelve kinds of value, among saves, seals, splits, merges, crashes and snapshots.
 
 **Cost.** No format changes. Pebble starts a manifest whenever as many tables have come and gone as it has. A pass takes up to about as many small flushes as there are tables. Neither was timed.
+
+**On three real nodes,** with default settings, a rejected reading was still in a manifest after 63 minutes, and four texts in their dictionaries. With the fixes, two runs found nothing left after 20 and 21 minutes.
