@@ -55,12 +55,23 @@ func (v *View) After(registered []Node) []Node {
 
 // RestoreCommand returns the command that puts the newest View that survives, and the newest keepers, back into
 // a meta range that is recovered from a minority. The range must take no other before it.
-func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery) []byte {
-	survivor := newest.since(0)
-	if keepers.Epoch > survivor.Keepers.Epoch {
-		survivor.Keepers, survivor.NextKeepers = keepers, nil
+//
+// If the range has two histories, that View may be of the other, so the replica keeps its own catalog.
+func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery, diverged bool) []byte {
+	survivor := newest.whole(keepers)
+	if diverged {
+		survivor.Catalog, survivor.CatalogRevision, survivor.Patches = nil, 0, nil
 	}
 	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, Recovery: recovery, AllocateRanges: rangeIDLeap})
+}
+
+// whole returns all of a View, with the given keepers if they are newer.
+func (v *View) whole(keepers clock.Set) *delta {
+	all := v.since(0)
+	if keepers.Epoch > all.Keepers.Epoch {
+		all.Keepers, all.NextKeepers = keepers, nil
+	}
+	return all
 }
 
 // restoreView marks everything as changed, since the same revisions may by now mean

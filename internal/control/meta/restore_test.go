@@ -13,7 +13,7 @@ func TestARestoreKeepsTheIntentToSealTheKeepers(t *testing.T) {
 	surveyed := s.currentView()
 	intent := []topology.NodeID{2}
 	s.apply(command{ID: 2, Keepers: &keeperChange{Epoch: surveyed.Keepers.Epoch, Intent: intent}})
-	restore, err := decodeCommand(RestoreCommand(surveyed, surveyed.Keepers, Recovery{}))
+	restore, err := decodeCommand(RestoreCommand(surveyed, surveyed.Keepers, Recovery{}, false))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,9 +3,11 @@ package meta
 import (
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/network/transport"
+	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -24,8 +26,12 @@ var ErrRefused = errors.New("the meta range did not take the command")
 
 // Log is this node's way into the meta range's Raft group.
 type Log interface {
-	// Append commits and applies a command, and returns its result.
-	Append(ctx context.Context, command []byte) ([]byte, error)
+	// Append commits and applies a command in the given term, and returns its result.
+	Append(ctx context.Context, term uint64, command []byte) ([]byte, error)
+	// Tenure fails unless this node leads the range.
+	Tenure(ctx context.Context) (replica.Tenure, error)
+	// Diverged reports whether the local replica has stopped with a history of its own.
+	Diverged(ctx context.Context) bool
 	// Leader returns the node that the local replica takes to lead, or 0.
 	Leader() topology.NodeID
 	// Absent reports whether the node is no part of a majority of the meta range.
@@ -58,10 +64,11 @@ type reply struct {
 	Catalog []byte
 }
 
-// Serve makes the node answer its peers' Clients.
-func Serve(client *Client, store *Store, log Log) {
+// Serve makes the node answer its peers' Clients. wall is the machine's time.
+func Serve(client *Client, store *Store, log Log, wall func() time.Time) *Leader {
+	leader := &Leader{client: client, store: store, log: log, wall: wall}
 	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
-		answer, err := answerRequest(ctx, store.current.Load(), log, r)
+		answer, err := answerRequest(ctx, store.current.Load(), leader, r)
 		if err == nil && r.CatalogVersion != 0 {
 			answer.Catalog, err = client.encodeRecent(r.CatalogVersion)
 		}
@@ -73,11 +80,12 @@ func Serve(client *Client, store *Store, log Log) {
 		return reply{View: client.View().since(r.Revision)}, err
 	})
 	transport.ServeValues(client.transport, kindJoin, client.admit)
+	return leader
 }
 
-func answerRequest(ctx context.Context, local *state, log Log, r request) (reply, error) {
+func answerRequest(ctx context.Context, local *state, leader *Leader, r request) (reply, error) {
 	switch {
-	case local == nil:
+	case local == nil || leader.log.Diverged(ctx):
 		return reply{Declined: true}, nil
 	case r.Command != nil:
 		c, err := decodeCommand(r.Command)
@@ -88,14 +96,14 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 			// Its id is enough to get the outcome. The whole could be as slow as the try that was given up.
 			r.Command = encodeCommand(command{ID: c.ID})
 		}
-		result, err := log.Append(ctx, r.Command)
+		result, err := leader.append(ctx, r.Command)
 		if errors.Is(err, ErrRefused) {
 			return reply{Declined: true}, nil
 		}
 		return reply{Outcome: result}, err
 	case r.Events && r.Log == backend.AuditedChanges:
 		// Once it has applied a command of its own, the replica has every entry that was stored before.
-		_, err := log.Append(ctx, encodeCommand(command{}))
+		_, err := leader.append(ctx, encodeCommand(command{}))
 		if errors.Is(err, ErrRefused) {
 			return reply{Declined: true}, nil
 		}

@@ -202,7 +202,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan) error {
 	if plan.revivesMeta() {
 		order := meta.Recovery{Lost: plan.Lost, LastNode: slices.Max(append(found.mentioned(), plan.Lost...)), At: time.Now().UnixMicro()}
-		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order)}, done); err != nil {
+		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order, plan.Revive[0].Diverged)}, done); err != nil {
 			return err
 		}
 		if err := s.syncView(ctx, plan.Revive[0].Node); err != nil {

@@ -21,6 +21,9 @@ import (
 
 // cluster runs Hosts on one goroutine, with simulated time, network and disks.
 type cluster struct {
+	// wallBehind is how far all wall clocks have been put back.
+	wallBehind time.Duration
+
 	t       testing.TB
 	random  *rand.Rand
 	now     time.Duration
@@ -281,6 +284,7 @@ func (c *cluster) start(id topology.NodeID) {
 	host, err := Open(Config{
 		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, Shared: n.shared, TrustFiles: n.trustFiles,
 		Anchors:   c.openAnchors(n),
+		Wall:      func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.now - c.wallBehind) },
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: inode}, nil },
 		Scheduler: n.process, Network: n.process, Clock: &c.keepers, Seed: c.random.Uint64(), Tuning: c.tuning,
 		OnVerdict: func(epoch Epoch) { n.verdicts = append(n.verdicts, epoch) },

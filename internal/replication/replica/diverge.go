@@ -24,25 +24,6 @@ func (r *replica) contradicts(index, term uint64) bool {
 	return term > l.baseTerm
 }
 
-// noteLeap is for the entry that is about to be applied. Two histories can part only where a term leaps, and a
-// replica that has the other one may return long after that entry has left the log.
-func (s *state) noteLeap(index, term uint64) {
-	if term >= s.term+termLeap/2 {
-		s.leaps = s.leaps.with(splitEntry{s.desc.ID, index, term})
-	}
-}
-
-// learnLeaps stops the replicas whose committed entries are not in the history of a peer's state.
-func (h *Host) learnLeaps(other *state, on topology.NodeID) {
-	for _, leap := range other.leaps {
-		r := h.replicas[leap.parent]
-		if r != nil && r.usable() && r.contradicts(leap.index, leap.term) &&
-			!MayBeRecoveredSince(r.state.desc, other.desc) && !MayBeRecoveredSince(other.desc, r.state.desc) {
-			r.diverge(on)
-		}
-	}
-}
-
 // commitLoggedWithin is how long a commit index waits for a write of the log to go with.
 const commitLoggedWithin = 4 * tickInterval
 
@@ -76,6 +57,8 @@ func (r *replica) diverge(other topology.NodeID) {
 
 // handleDiverged notes that a member has stopped for that reason.
 func (r *replica) handleDiverged(m *message) {
+	// The leaps tell it which of its splits are lost too.
+	r.sendNews(m.node)
 	if r.state.members.withID(m.from) == nil {
 		return
 	}

@@ -40,6 +40,8 @@ const (
 // Proposal is a write to one range.
 type Proposal struct {
 	Range topology.RangeID
+	// Term, unless it is 0, is the only one in which the write may enter the log.
+	Term uint64
 	// Floor is a clock value that was read after the write arrived.
 	Floor topology.Stamp
 	// Command must not change until the proposal is answered.
@@ -147,6 +149,8 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	case r != nil && !request.Span.Empty() && !r.state.desc.Span.Covers(request.Span):
 		refusal = r.refuse(WrongSpan)
 	case refusal != nil:
+	case request.Term != 0 && request.Term != r.leading.term:
+		refusal = r.refuse(Stale)
 	case r.state.frozen:
 		refusal = r.refuse(Frozen)
 	case h.disk.backlogged():

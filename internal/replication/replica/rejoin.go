@@ -149,7 +149,7 @@ func (r *replica) tickRejoin() {
 func (r *replica) stopWaiting() {
 	r.rejoin.waited = true
 	if r.mayHaveActedUnseen() {
-		r.log.term, r.log.vote, r.log.termAtPosition = r.log.term+termLeap, 0, r.host.disk.next
+		r.log.term, r.log.vote, r.log.termAtPosition = r.host.leapFrom(r.log.term), 0, r.host.disk.next
 		r.host.disk.record(r.log, r.log.lastIndex())
 		r.restartRaft()
 	}

@@ -82,6 +82,8 @@ type replica struct {
 	// diverged says that the range has lost committed entries that this replica holds. divergedMembers have said that of themselves.
 	diverged        bool
 	divergedMembers []topology.ReplicaID
+	// keptUntil, unless it is 0, is when a replica that has missed a leap may be deleted.
+	keptUntil time.Duration
 	// lastWrite is the index of the newest entry that has writes, and was applied at lastWriteAt.
 	lastWrite   uint64
 	lastWriteAt time.Duration

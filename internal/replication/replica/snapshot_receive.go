@@ -59,7 +59,10 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 // replicas. If it should not, admit answers the sender.
 func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
 	h := rcv.host
-	h.learnLeaps(s, offer.node)
+	if !h.compareHistories(s, offer.node) {
+		h.frames.send(offer.node, offer.reply(kindDecline))
+		return nil, false
+	}
 	h.learnSplits(s.lineage)
 	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.disk.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {
@@ -97,7 +100,7 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 			continue
 		}
 		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) || other.keptFrom(s.desc) ||
-			other != r && !rcv.supersedes(s.desc, other) {
+			other != r && (!rcv.supersedes(s.desc, other) || other.mayBeChosen(s)) {
 			return answer(kindDecline)
 		}
 		replaces = append(replaces, other)

@@ -152,7 +152,7 @@ func (h *Host) handleProbe(m *message) {
 	if local := h.Lookup(keys.Key(m.payload)); holder == nil && local != nil && m.rangeID != topology.MetaRange {
 		holder = h.replicas[local.Range.ID]
 	}
-	if holder != nil && holder.condition == running && holder.state.desc.Generation > m.number {
+	if holder != nil && holder.condition == running && (holder.state.desc.Generation > m.number || holder.mayHaveLeft(m)) {
 		holder.sendNews(m.node)
 	}
 	switch r := h.addressee(m); {
@@ -164,21 +164,27 @@ func (h *Host) handleProbe(m *message) {
 	}
 }
 
+// mayHaveLeft reports whether a probe may come from another history, whose generations say nothing of this one's.
+func (r *replica) mayHaveLeft(probe *message) bool {
+	return len(r.state.leaps) > 0 && (r.id != probe.rangeID || r.nodeOf(probe.from) != probe.node || r.state.members.on(probe.node) == nil)
+}
+
 func (r *replica) sendNews(node topology.NodeID) {
-	r.host.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
+	if !r.diverged {
+		r.host.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
+	}
 }
 
 func (h *Host) handleNews(m *message) {
 	news, err := decodeState(m.payload)
-	if err != nil {
+	if err != nil || !h.compareHistories(&news, m.node) {
 		return
 	}
-	h.learnLeaps(&news, m.node)
 	h.learnSplits(news.lineage)
 	h.remnants.release(news.desc)
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.
-		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) {
+		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) && !r.mayBeChosen(&news) {
 			r.end(&news)
 		}
 	}

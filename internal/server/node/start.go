@@ -201,7 +201,7 @@ func (n *Node) startReplicas() (err error) {
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
 		Anchors: anchors, Shared: n.openSharedMemory(), TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
-		Clock: n.clock, Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
+		Clock: n.clock, Wall: n.config.wallClock(), Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.segments.HasHistory,
 		OnChange:   n.rangeChanged,
 		OnEntry:    func(entry replica.Entry) { n.followers.Committed(entry) },
@@ -223,7 +223,7 @@ func (n *Node) startReplicas() (err error) {
 	})
 	n.transport.Handle(transport.ReplicaKinds, func(m transport.Message) { n.host.Receive(m.From, m.Payload) })
 	n.transport.OnDisconnect(n.host.Disconnected)
-	meta.Serve(n.meta, ranges, metaLog{n.host})
+	n.metaLeader = meta.Serve(n.meta, ranges, metaLog{n.host}, n.config.wallClock())
 	return nil
 }
 

@@ -141,7 +141,7 @@ func (s *server) open() (err error) {
 	s.host, err = replica.Open(replica.Config{
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Shared: n.shared, Bootstrap: n.id == 1,
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
-		Scheduler: steps{s}, Clock: s.clock,
+		Scheduler: steps{s}, Clock: s.clock, Wall: func() time.Time { return time.UnixMicro(clockEnv{s}.Wall()) },
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		HasHistory: hasHistory,

@@ -1,0 +1,159 @@
+package meta
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+)
+
+// idSkip is the least number of table and range ids that are left to a history which may exist. Up to as
+// many again are skipped by chance, since that history may have begun with a skip too.
+const idSkip = 1 << 10
+
+// Leader admits commands to the meta range while this node leads it.
+//
+// A range that goes on after a leap of its term may have lost entries, whose holder can return. Nodes and the clock
+// take the highest revision and version for the newest, and ids name stored data. So before any other command,
+// the Leader moves all those counters beyond the ones that the lost entries can have reached.
+type Leader struct {
+	client *Client
+	store  *Store
+	log    Log
+	wall   func() time.Time
+
+	// mu is held for reading while a command waits for the Log, and for writing while the counters are moved.
+	mu sync.RWMutex
+	// term is the last one in which they were known to be beyond all others.
+	term uint64
+}
+
+// hearsay is what a node knows of the meta range from its peers and the clock.
+type hearsay struct {
+	view    *View
+	version uint64
+	keepers clock.Set
+}
+
+func (l *Leader) hearsay() hearsay {
+	return hearsay{l.client.View(), l.client.clock.Version(), l.client.clock.Keepers()}
+}
+
+// outruns reports whether counters may be in use that a View has not reached. A history that
+// a recovery gave up may have skipped to any version up to the time of that, which is its era.
+func (h hearsay) outruns(own *View) bool {
+	return h.view.Era == own.Era &&
+		(h.view.Revision > own.Revision || max(h.version, own.Era) > own.Catalog.Version || h.keepers.Epoch > own.Keepers.Epoch)
+}
+
+// Tend moves the counters if that is due, without waiting for a command.
+func (l *Leader) Tend(ctx context.Context) error {
+	return wait.ForError(ctx, func(done func(error)) {
+		go func() { done(l.prepare(ctx)) }()
+	})
+}
+
+func (l *Leader) append(ctx context.Context, command []byte) ([]byte, error) {
+	return wait.For(ctx, func(done func([]byte, error)) {
+		go func() {
+			err := l.prepare(ctx)
+			l.mu.RLock()
+			defer l.mu.RUnlock()
+			if err != nil || ctx.Err() != nil {
+				done(nil, ErrRefused)
+				return
+			}
+			done(l.write(ctx, l.term, command))
+		}()
+	})
+}
+
+// write outlasts ctx, so that no command can enter the log once mu has been released.
+func (l *Leader) write(ctx context.Context, term uint64, command []byte) ([]byte, error) {
+	if term == 0 {
+		return nil, ErrRefused
+	}
+	return l.log.Append(context.WithoutCancel(ctx), term, command)
+}
+
+// prepare returns nil once the range may take commands in its present term.
+func (l *Leader) prepare(ctx context.Context) error {
+	tenure, err := l.log.Tenure(ctx)
+	if err != nil {
+		return err
+	}
+	local := l.store.current.Load()
+	if local == nil {
+		return ErrRefused
+	}
+	prepared := func() bool { return l.term == tenure.Term && !l.hearsay().outruns(local.currentView()) }
+	l.mu.RLock()
+	ready := prepared()
+	l.mu.RUnlock()
+	if ready {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ctx.Err() != nil || prepared() {
+		return ctx.Err()
+	}
+	l.term = 0
+	if err := l.passOthers(ctx, local, tenure.Term); err != nil {
+		return err
+	}
+	l.term = tenure.Term
+	return nil
+}
+
+func (l *Leader) passOthers(ctx context.Context, local *state, term uint64) error {
+	heard := l.hearsay()
+	// Once it has applied a command of its own, the replica has all of its history that anyone had heard of.
+	if _, err := l.write(ctx, term, encodeCommand(command{})); err != nil {
+		return err
+	}
+	tenure, err := l.log.Tenure(ctx)
+	if err != nil {
+		return err
+	}
+	own := local.currentView()
+	id, kept := rand.Uint64(), own
+	switch {
+	case own.Catalog.Version == 0 || heard.view.Era > own.Era:
+		return nil
+	case tenure.LeapTerm != 0 && tenure.SinceLeap < rememberedCommands && !local.remembers(tenure.LeapTerm, rememberedCommands):
+		// The range has changed nothing since the leap, so a newer View has lost changes, which are thus kept.
+		if id = tenure.LeapTerm; heard.view.Revision > own.Revision {
+			kept = heard.view
+		}
+	case !heard.outruns(own):
+		return nil
+	}
+	next := *kept
+	next.Meta = own.Meta
+	highest := max(own.Revision, own.Catalog.Version, heard.view.Revision, heard.view.Catalog.Version, heard.version)
+	// The time passes a history that has itself skipped from here.
+	if err := next.skipTo(max(highest+revisionLeap+rand.Uint64N(revisionLeap), uint64(max(l.wall().UnixMicro(), 0)))); err != nil {
+		return err
+	}
+	_, err = l.write(ctx, term, encodeCommand(command{ID: id, Restore: next.whole(heard.keepers), AllocateRanges: idSkip + rand.N(idSkip)}))
+	return err
+}
+
+// skipTo makes a number both the revision and the catalog's version.
+func (v *View) skipTo(revision uint64) error {
+	skipped := v.Catalog.Clone()
+	v.Revision, skipped.Version = revision, revision
+	skipped.NextTableID += idSkip + rand.N[catalog.TableID](idSkip)
+	encoded, err := json.Marshal(skipped)
+	if err != nil {
+		return fmt.Errorf("cannot store the catalog: %w", err)
+	}
+	return v.setCatalog(encoded, revision, nil)
+}

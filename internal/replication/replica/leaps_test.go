@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// fork has nodes 1 and 2 make one history. Node 2 is then rolled back, and all but node 1 make another. Node 1 returns.
+func (c *cluster) fork(first, second func()) {
+	c.settle()
+	c.run(time.Second)
+	c.crash(3)
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+	old := c.image(2)
+	first()
+	c.run(100 * time.Millisecond)
+	c.crashAll()
+	c.restore(2, old, false)
+	for _, n := range c.nodes[2:] {
+		c.start(n.id)
+	}
+	c.run(rejoinWait + 2*time.Second)
+	second()
+	c.start(1)
+	for range 2 {
+		c.run(2 * rejoinWait)
+		c.spreadDirectory()
+	}
+	c.run(time.Second)
+}
+
+func (c *cluster) mustKeep(node topology.NodeID, id topology.RangeID, w *writeResult, stopped bool) {
+	c.t.Helper()
+	if r := c.replica(node, id); r == nil || r.diverged != stopped || !slices.Contains(r.data.(*testRange).records, w.record) {
+		c.t.Fatalf("node %d should hold a write of range %d, with stopped %t\n%s", node, id, stopped, c)
+	}
+}
+
+func TestTwoHistoriesThatBothBeganWithALeapAreToldApart(t *testing.T) {
+	for _, timeRolledBack := range []bool{false, true} {
+		for seed := range uint64(4) {
+			c := newCluster(t, seed, 3, 3)
+			c.settle()
+			c.crashAll()
+			old, began := c.image(2), c.now
+			c.start(1)
+			c.start(2)
+			c.run(rejoinWait)
+			lost := c.mustWrite(devices, testKey(1))
+			c.crashAll()
+			if timeRolledBack {
+				c.wallBehind = c.now - began
+			}
+			c.restore(2, old, false)
+			c.start(3)
+			c.run(rejoinWait)
+			later := c.mustWrite(devices, testKey(2))
+			c.start(1)
+			c.run(2 * rejoinLimit)
+			// With the same time, either history may be the one that stops.
+			firstStops := !timeRolledBack || c.replica(1, devices).diverged
+			c.mustKeep(1, devices, lost, firstStops)
+			c.mustKeep(3, devices, later, !firstStops)
+		}
+	}
+}
+
+func TestAPieceOfALostSplitStopsAndEndsNoOther(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		for _, splits := range [][2]int{{1, 0}, {1, 1}, {1, 3}, {8, 0}, {8, 1}} {
+			t.Run(fmt.Sprint(replaced, splits), func(t *testing.T) {
+				c := newCluster(t, 1, 4, 3)
+				var pieces [2]topology.RangeID
+				var writes [2]*writeResult
+				history := func(i int) {
+					pieces[i] = devices
+					for left := splits[i]; left > 0; left-- {
+						pieces[i] = c.split(devices, testKey(4+left))
+					}
+					writes[i] = c.mustWrite(pieces[i], testKey(5))
+				}
+				c.fork(func() { history(0) }, func() {
+					if replaced {
+						c.mustChange(devices, Move{From: 1, To: 4})
+					}
+					history(1)
+				})
+				c.mustKeep(1, pieces[0], writes[0], true)
+				c.mustKeep(3, pieces[1], writes[1], false)
+			})
+		}
+	}
+}
+
+func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	right := c.split(devices, testKey(5))
+	shared := c.mustWrite(devices, testKey(1))
+	var lost *writeResult
+	c.fork(func() { lost = c.mustWrite(right, testKey(6)) }, func() {
+		c.mustChange(devices, Move{From: 1, To: 4})
+		c.mustChange(right, Move{From: 1, To: 4})
+	})
+	c.mustKeep(1, right, lost, true)
+	c.mustKeep(1, devices, shared, false)
+}
