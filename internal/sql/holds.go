@@ -105,15 +105,21 @@ func (x *execution) endHold() {
 	x.session.held.noteIdle()
 }
 
+// HeldSnapshot is a snapshot, and for how long a session has held it.
+type HeldSnapshot struct {
+	backend.Snapshot
+	Age time.Duration
+}
+
 // OldestSnapshot returns the oldest snapshot that a session is still making progress with.
 // Its Stamp is 0 if there is none. Any goroutine may call it.
-func (e *Engine) OldestSnapshot(now time.Time) (oldest backend.Snapshot) {
+func (e *Engine) OldestSnapshot(now time.Time) (oldest HeldSnapshot) {
 	for key := range e.holds.Range {
 		h := key.(*hold)
 		age, idleFrom := now.Sub(h.since), time.Duration(h.idleFrom.Load())
 		older := cmp.Or(cmp.Compare(h.snapshot.Stamp, oldest.Stamp), cmp.Compare(h.snapshot.Now, oldest.Now)) < 0
 		if age < maxHoldAge && (idleFrom == 0 || age-idleFrom < maxHoldIdle) && (oldest.Stamp == 0 || older) {
-			oldest = h.snapshot
+			oldest = HeldSnapshot{h.snapshot, age}
 		}
 	}
 	return oldest

@@ -39,8 +39,8 @@ func (s Snapshot) Cutoff(table catalog.TableID) int64 {
 	return s.Catalog.Retention(table).Cutoff(s.Now)
 }
 
-// CheckKeeping fails if a table of some readings has given up the present, as after a long spell of clocks that were ahead.
-// It could neither save them nor keep them as rejected.
+// CheckKeeping fails if a table of some readings has given up the present, as after a long spell of clocks that were ahead,
+// or while they are behind. It could neither save them nor keep them as rejected.
 func (s Snapshot) CheckKeeping(readings []Reading) error {
 	for id, r := range s.Catalog.Retentions {
 		if r.Freed <= s.Now {
@@ -48,8 +48,9 @@ func (s Snapshot) CheckKeeping(readings []Reading) error {
 		}
 		for _, written := range TablesOf(nil, readings) {
 			if table := s.Catalog.TableByID(written); table != nil && (id == written || id == table.Rejected) {
-				return sqlstate.Errorf(sqlstate.Unavailable, "table %q was freed up to %s while the cluster's clocks were ahead, and can keep nothing before then; truncate it",
-					s.Catalog.TableByID(id).Name, time.UnixMicro(r.Freed).UTC().Format(time.RFC3339))
+				return sqlstate.Errorf(sqlstate.Unavailable, "table %q keeps nothing before %s, and the cluster's time is %s; if that is wrong, put the clocks right; "+
+					"if it is right, they were ahead earlier, and the table takes readings again only once it is truncated",
+					s.Catalog.TableByID(id).Name, time.UnixMicro(r.Freed).UTC().Format(time.RFC3339), time.UnixMicro(s.Now).UTC().Format(time.RFC3339))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,5 +14,15 @@ func TestASlowKeeperBringsNoExpiredReadingsBack(t *testing.T) {
 	s.Catalog.SetRetention(table, catalog.Retention{Period: time.Hour, Freed: catalog.NoCutoff})
 	if got := s.Cutoff(table); got != 99*hour {
 		t.Errorf("readings are hidden before hour %d", got/hour)
+	}
+}
+
+func TestATableThatIsFreedPastThePresentAsksForTheClocksToBeChecked(t *testing.T) {
+	const table, hour = 1, int64(time.Hour / time.Microsecond)
+	s := Snapshot{Now: hour, Catalog: &catalog.Catalog{Tables: map[string]*catalog.Table{"t": {ID: table, Name: "t"}}}}
+	s.Catalog.SetRetention(table, catalog.Retention{Period: time.Hour, Freed: 2 * hour})
+	err := s.CheckKeeping([]Reading{{Table: table}})
+	if err == nil || !strings.Contains(err.Error(), "1970-01-01T01:00:00Z; if that is wrong, put the clocks right") {
+		t.Errorf("the refusal is %v", err)
 	}
 }

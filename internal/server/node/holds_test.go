@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 )
 
 func TestACursorOutlastsTheUsualLifeOfASnapshot(t *testing.T) {
@@ -29,4 +31,24 @@ func TestACursorOutlastsTheUsualLifeOfASnapshot(t *testing.T) {
 	if err != nil || seen != 0 {
 		t.Fatalf("the cursor saw %d later writes, with the error %v", seen, err)
 	}
+}
+
+func TestADeadNodesLockEndsThoughTheClocksStepBack(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	for slot := range 3 {
+		c.SetFaults(slot, fault.Plan{WallOffsetMillis: (24 * time.Hour).Milliseconds()})
+	}
+	c.Await(2, "ahead", "SELECT CASE WHEN now() > '"+time.Now().Add(time.Hour).Format(time.RFC3339)+"' THEN 'ahead' ELSE 'right' END")
+	if _, err := c.Connect(2).Exec(t.Context(), "BEGIN; LOCK TABLE readings"); err != nil {
+		t.Fatal(err)
+	}
+	c.Crash(2)
+	c.SetFaults(0, fault.Plan{})
+	c.SetFaults(1, fault.Plan{})
+	writer := c.Connect(0)
+	c.Eventually(func(ctx context.Context) error {
+		_, err := writer.Exec(ctx, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+		return err
+	})
 }

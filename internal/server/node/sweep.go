@@ -26,11 +26,12 @@ func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	deleted := purger{node: n}
+	var leases leaseWatch
 	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.settleLapsed(ctx), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+				deleted.run(ctx, status.Ranges), n.endLapsed(ctx, &leases), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))
@@ -76,16 +77,6 @@ func (n *Node) forgetVerdicts(ctx context.Context) error {
 		return err
 	}
 	return n.meta.ForgetVerdicts(ctx, floor)
-}
-
-// settleLapsed has the meta range's leader end the transactions that died with locks, or before they stored their definitions.
-func (n *Node) settleLapsed(ctx context.Context) (err error) {
-	if n.leads(topology.MetaRange) {
-		for _, key := range n.meta.Catalog().Lapsed(n.meta.Now()) {
-			err = errors.Join(err, n.engine.Settle(ctx, key))
-		}
-	}
-	return err
 }
 
 // checkLeaderless shows the host what the directory says of its replicas that have no leader.

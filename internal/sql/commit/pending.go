@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// A pending transaction is taken to have died pendingLease after its last renewal.
-	pendingLease, renewEvery = 10 * time.Second, 2500 * time.Millisecond
+	// PendingLease is how long after its last renewal a pending transaction is taken to have died.
+	PendingLease = 10 * time.Second
+	renewEvery   = 2500 * time.Millisecond
 	// settleWait is how long a transaction that a fault has ended waits to be tidied away. Its refusal must not be late.
 	settleWait = 100 * time.Millisecond
 	// abandonRetry is the pause between attempts to remove an entry. The client's retry may be waiting for that.
@@ -79,7 +80,7 @@ func updatePending(c *catalog.Catalog, key uint64, mustExist bool, now int64, ch
 		return errLapsed
 	}
 	change(&entry)
-	entry.Until = now + pendingLease.Microseconds()
+	entry.Until = now + PendingLease.Microseconds()
 	c.SetPending(key, &entry)
 	return nil
 }
@@ -118,7 +119,7 @@ func (e *Committer) Abandon(t *Work, patience time.Duration) {
 			_ = e.Settle(own(), p.key)
 			return
 		}
-		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < pendingLease; time.Sleep(abandonRetry) {
+		for began := time.Now(); e.endPending(own(), p.key, false) != nil && time.Since(began) < PendingLease; time.Sleep(abandonRetry) {
 			noteTried()
 		}
 	}()

@@ -14,6 +14,9 @@ type Hold struct {
 	Taken, Until int64
 }
 
+// LongestAge is the snapshot's age when the hold lapses. Unlike its present age, no step of the clocks changes that.
+func (h Hold) LongestAge() time.Duration { return time.Duration(h.Until-h.Taken) * time.Microsecond }
+
 // OldestHold returns the hold with the lowest stamp that has not lapsed, or the zero Hold.
 func (c *Catalog) OldestHold(now int64) (oldest Hold) {
 	for _, h := range c.Holds {
