@@ -166,7 +166,7 @@ func (h *Host) handleProbe(m *message) {
 
 // mayHaveLeft reports whether a probe may come from another history, whose generations say nothing of this one's.
 func (r *replica) mayHaveLeft(probe *message) bool {
-	return len(r.state.leaps) > 0 && (r.id != probe.rangeID || r.nodeOf(probe.from) != probe.node || r.state.members.on(probe.node) == nil)
+	return len(r.state.leaps) > 0 && (r.id != probe.rangeID || r.state.members.on(probe.node) == nil)
 }
 
 func (r *replica) sendNews(node topology.NodeID) {
