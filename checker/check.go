@@ -249,7 +249,7 @@ func (h *history) checkOutage(f *fault) {
 		}
 	}
 	for _, r := range h.cursors {
-		if f.meets(r) {
+		if !slices.Contains(f.victims, r.node) {
 			h.checkCursor(o, r)
 		}
 	}

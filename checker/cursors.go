@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,8 +38,9 @@ func (r *run) cursor(ctx context.Context, what string, n *node, sql string, part
 			step := cursorStep{sent: r.now(), reached: pastRows}
 			res, err = q("FETCH %d FROM %s", part, name)
 			if step.replied, step.err = r.now(), code(err); len(res.rows) == part {
-				step.reached, _ = strconv.Atoi(strings.TrimPrefix(res.rows[part-1][2], "d")) // Only listings use it, whose rows are judged.
+				step.reached = deviceOf(res.rows[part-1])
 			}
+			r.checkFetch(name+" on "+r.place(n), steps[len(steps)-1], len(res.rows), part)
 			rows, steps = append(rows, res.rows...), append(steps, step)
 		}
 		return err
@@ -46,16 +48,46 @@ func (r *run) cursor(ctx context.Context, what string, n *node, sql string, part
 	return rows, steps, err
 }
 
+// checkFetch wants no rows after a FETCH that came short, which a client takes for the end, and no more than were asked for.
+func (h *history) checkFetch(where string, previous cursorStep, rows, asked int) {
+	if rows > asked || rows > 0 && previous.reached == pastRows {
+		h.violate("partial", "cursor %s gave %d rows for %d, after %+v", where, rows, asked, previous)
+	}
+}
+
+// wholeDevices narrows a listing whose cursor has failed to the devices that it had passed, and returns their rows.
+func (r *read) wholeDevices(rows [][]string) [][]string {
+	reached := r.lo
+	for _, s := range r.cursor {
+		if s.err == "" {
+			reached = max(reached, s.reached)
+		}
+	}
+	if reached >= r.hi {
+		return rows
+	}
+	r.hi = reached
+	return slices.DeleteFunc(rows, func(row []string) bool { return deviceOf(row) >= reached })
+}
+
+// deviceOf takes a row of a listing. One that is malformed is reported by fold.
+func deviceOf(row []string) int {
+	d, _ := strconv.Atoi(strings.TrimPrefix(row[2], "d"))
+	return d
+}
+
 // checkCursor judges each step of a listing, whose rows come in the order of their devices, by that step's own times.
 // With a snapshot from before the outage a step may be answered, as its rows may have been read ahead.
 // With a later one it may only give rows that lie before every lost range.
 func (h *history) checkCursor(o *outage, r *read) {
 	firstLost := r.lo
-	for firstLost < o.device && !o.lost[firstLost] {
+	for firstLost < r.hi && firstLost != o.device && !o.lost[firstLost] {
 		firstLost++
 	}
 	if o.clock {
 		firstLost = beforeRows
+	} else if firstLost == r.hi {
+		return
 	}
 	older := r.sent <= o.from+outageGrace
 	for i, s := range r.cursor {

@@ -59,3 +59,57 @@ func TestNoCursorMayBeDeclaredWithoutTheClock(t *testing.T) {
 	h.checkCursor(&outage{from: 1000 * ms, to: 7000 * ms, clock: true}, &read{sent: 1600 * ms, cursor: []cursorStep{{1600 * ms, 1610 * ms, "", beforeRows}}})
 	h.expect(t, "DECLARE", "answered")
 }
+
+func TestACursorIsJudgedOnEveryLineThatAnOutageReaches(t *testing.T) {
+	for name, c := range map[string]struct {
+		outage
+		want string
+	}{
+		"another lost range": {outage{lost: map[int]bool{perLine + 1: true}}, "answered"},
+		"the clock":          {outage{clock: true}, "answered answered"},
+		"a sound line":       {outage{lost: map[int]bool{2 * perLine: true}}, ""},
+	} {
+		c.from, c.to = 1000*ms, 7000*ms
+		steps := []cursorStep{{1600 * ms, 1610 * ms, "", beforeRows}, {1700 * ms, 1710 * ms, "", pastRows}}
+		h := &history{cursors: []*read{{lo: perLine, hi: 2 * perLine, sent: 1600 * ms, cursor: steps}}}
+		h.checkOutage(&fault{outage: &c.outage})
+		h.expect(t, name, c.want)
+	}
+}
+
+func TestNoRowsFollowAShortFetch(t *testing.T) {
+	var h history
+	h.checkFetch("c", cursorStep{reached: 2}, 3, 50)
+	h.checkFetch("c", cursorStep{reached: pastRows}, 0, 50)
+	h.expect(t, "the end", "")
+	h.checkFetch("c", cursorStep{reached: pastRows}, 3, 50)
+	h.expect(t, "rows after the end", "partial")
+}
+
+func TestTheRowsOfACursorThatFailedAreJudged(t *testing.T) {
+	const f = fleet("f")
+	list := func(value int, of ...int) (rows [][]string) {
+		for _, d := range of {
+			plant, line, device := f.key(d)
+			for i := range 2 * sensors {
+				rows = append(rows, cells(plant, line, device, []string{"s0", "s1"}[i/2], value, 1+i%2, 1))
+			}
+		}
+		return rows
+	}
+	for _, c := range []struct {
+		name, want string
+		reached    int
+		rows       [][]string
+	}{
+		{"a prefix", "", 2, list(1, 0, 1, 2)[:9]},
+		{"a skipped device", "partial", 2, list(1, 0, 2)},
+		{"a skipped reading", "prefix", 0, list(2, 0)},
+		{"an early end", "partial", pastRows, list(1, 0, 1)},
+	} {
+		var h history
+		steps := []cursorStep{{reached: beforeRows}, {reached: c.reached}, {err: "58000", reached: pastRows}}
+		h.recordListing(f, &read{hi: perLine, cursor: steps}, c.rows, false)
+		h.expect(t, c.name, c.want)
+	}
+}
