@@ -54,8 +54,13 @@ func (s *Session) Reserve(use memory.Use) memory.Reservation { return s.entry.Me
 // Pause gives up the running statement's core. A Sink calls it before it waits for its client.
 func (s *Session) Pause() { s.task.Pause() }
 
-// Yield lets other work run if the running statement has had its turn.
-func (s *Session) Yield() error { return s.task.Yield() }
+// Yield lets other work run if the running statement has had its turn. It fails once that is canceled or has timed out.
+func (s *Session) Yield() error {
+	if err := s.task.Yield(); err != nil || s.running == nil {
+		return err
+	}
+	return s.running.ctx.Err()
+}
 
 // TakeTurn waits until the node has time for a piece of a large input, and returns what ends the turn.
 func (s *Session) TakeTurn(ctx context.Context) (end func()) {

@@ -69,7 +69,7 @@ func (p *planner) planCopyOut(node *pg.CopyStmt) error {
 		if err != nil {
 			return "", err
 		}
-		if err := x.divert(query, func(row []types.Value) error { return encoder.Write(row) }); err != nil {
+		if err := x.divert(query, func(row []types.Value) error { return cmp.Or(encoder.Write(row), x.ctx.Err()) }); err != nil {
 			return "", err
 		}
 		if err := encoder.Finish(); err != nil {

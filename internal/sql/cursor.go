@@ -70,6 +70,10 @@ func (c *cursor) fail(err error) {
 	c.err = err
 }
 
+func (c *cursor) cutShort() {
+	c.fail(sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "cursor %q cannot go on, since an earlier fetch was cut short", c.name))
+}
+
 // closeCursors closes the cursors that match.
 func (t *transaction) closeCursors(matches func(*cursor) bool) {
 	t.cursors = slices.DeleteFunc(t.cursors, func(c *cursor) bool {
@@ -193,7 +197,7 @@ func (p *planner) planFetch(node *pg.FetchStmt) error {
 	return nil
 }
 
-func (x *execution) fetch(node *pg.FetchStmt) error {
+func (x *execution) fetch(node *pg.FetchStmt) (err error) {
 	c := x.session.transaction.cursor(node.Portalname)
 	if c == nil {
 		return errNoCursor(node.Portalname)
@@ -202,7 +206,14 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 	if err := x.reauthorize(c.role); err != nil {
 		return err
 	}
-	defer context.AfterFunc(x.ctx, c.cancel)()
+	spare := context.AfterFunc(x.ctx, c.cancel)
+	defer func() {
+		// What has ended the cursor's query is this fetch's error, and not a later one's.
+		if !spare() && err == nil {
+			c.cutShort()
+			err = x.ctx.Err()
+		}
+	}()
 	defer c.settle(x)
 	c.fetches++
 	own := c.fetches
@@ -231,7 +242,7 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 			c.unwanted += node.HowMany - x.rows
 			return err
 		} else if err != nil {
-			c.fail(sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "cursor %q cannot go on, since an earlier fetch ended before all its rows were sent", c.name))
+			c.cutShort()
 			return err
 		}
 	}
