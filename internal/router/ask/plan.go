@@ -51,12 +51,14 @@ type share struct {
 	// onCopy means that a hub waits for its own follower of the range.
 	onCopy bool
 	relay  bool
+	// aside means that the read is in trouble over another range. That has a call of its own, whose refusal no scan can put off or outdate.
+	aside bool
 }
 
 // shareOf returns nil if the plan has nothing for node.
-func (p *plan) shareOf(node topology.NodeID) *share {
+func (p *plan) shareOf(node topology.NodeID, aside bool) *share {
 	for i := range p.shares {
-		if p.shares[i].node == node {
+		if p.shares[i].node == node && p.shares[i].aside == aside {
 			return &p.shares[i]
 		}
 	}
@@ -172,7 +174,8 @@ func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Du
 // place reports whether it added a piece to the plan.
 func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Duration) bool {
 	node, ready := j.choose(next.Span.Start, entry, now)
-	assigned, note := j.plan.shareOf(node), j.asker.ranges.of(entry.Range)
+	aside := j.isAside(entry)
+	assigned, note := j.plan.shareOf(node, aside), j.asker.ranges.of(entry.Range)
 	switch {
 	case assigned == nil && j.query.Ordered && len(j.plan.shares) > 0:
 		return false
@@ -184,12 +187,16 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
-		assigned.note = note
+		assigned.note, assigned.aside = note, aside
 	}
 	assigned.pieces = append(assigned.pieces, next)
 	assigned.mayWait = assigned.mayWait || !ready
 	assigned.onCopy = assigned.onCopy || (!ready && node == j.asker.config.Node && j.staysOn(j.asker.config.Copies.Lookup(next.Span.Start)))
 	return true
+}
+
+func (j *readJob) isAside(entry directory.Entry) bool {
+	return !j.query.Ordered && j.inTrouble() && !entry.Span.Contains(j.trouble.Start)
 }
 
 // holdsBack reports whether a hub should wait before it first asks for a range.
@@ -313,7 +320,7 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		if onDemand && member.Node == entry.Leader() && a.currentStanding() == nil {
 			cost /= leaderDiscount
 		}
-		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {
+		if assigned := j.plan.shareOf(member.Node, j.isAside(entry)); assigned != nil && spread {
 			cost *= time.Duration(1 + len(assigned.pieces))
 		} else if assigned != nil {
 			cost /= sharingDiscount

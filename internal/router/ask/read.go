@@ -199,7 +199,7 @@ func (j *readJob) consume(served protocol.Part) error {
 
 // runsInline reports whether a share is best served on the caller's goroutine.
 func (j *readJob) runsInline(assigned *share) bool {
-	return assigned.node == j.asker.config.Node && !assigned.mayWait && !assigned.relay &&
+	return assigned.node == j.asker.config.Node && !assigned.mayWait && !assigned.relay && !assigned.aside &&
 		(!j.query.Heavy || len(j.plan.shares) == 1)
 }
 
@@ -353,7 +353,10 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	}
 	for _, refused := range reply.Refusals {
 		j.pass(node, refused.Span)
-		j.noteTrouble(refused.Span, since)
+		// An ordered read may take any time to reach later keys, and does not wait for them until then.
+		if missing := j.tiling.Missing; !j.query.Ordered || len(missing) > 0 && refused.Span.Contains(missing[0].Start) {
+			j.noteTrouble(refused.Span, since)
+		}
 		refused.Lasting = j.noteRefusal(node, refused.Span.Start, refused.Lasting, refused.Absence)
 		// A relay that reaches no majority may yet, or another may.
 		j.transient = j.transient || refused.Lasting == nil || refused.Lasting.Code == sqlstate.Unavailable
