@@ -575,3 +575,14 @@ Nobody but their author has read these yet.
 | `sim` `TestAdoptions`, `TestBarrings` | A bulk step may be refused after over 2 s only within 1.5 s of a fault's start. That was 2 s | Stricter, but **not restored.** Counting from the arrival failed 2 seeds of 500. One was a bug: the write blamed an outage that had long ended. In the other the outage began 1 s after the arrival, and its evidence takes a second more |
 | `sim` `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown`, `TestABulkLoadIsRefusedWithinTwoSecondsOfMeetingAnOutage`; `sql` `TestAShortMessageOfSerialInsertsOutlastsABusySequence` | No longer expected to fail, and each tries many moments in place of one | Stricter |
 | The simulation's contexts | Canceling one now ends it, as in a real process | The same |
+
+## The checker's cursors
+
+A model that did not write it read the change by which the checker judges each `FETCH` by its own times. Other reads are judged exactly as before. A `DECLARE` reads no range, so it rightly counts as no answer unless the clock is lost.
+A cursor from before an outage may go on, since a client cannot tell which rows were read ahead. **The change is right, but was not as strict as the promises allow.** These gaps are now closed, each with a test of hand-made records:
+
+| It let pass | Now |
+| --- | --- |
+| Wrong or missing rows from a cursor that later failed | They must be a prefix, and its whole devices join the record as a read |
+| A short `FETCH`, which a client takes for the end, followed by more rows or by an error | The rows up to it must be the whole answer |
+| Any step on a line other than the one that the fault aimed at, though its range or the clock was lost too | Those are judged alike |

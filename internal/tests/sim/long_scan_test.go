@@ -48,6 +48,22 @@ func TestAnotherRangesScanDoesNotPutOffARefusal(t *testing.T) {
 	}
 }
 
+// This is a known issue, so the test is expected to fail. A read times only the first range that fails it, and here that one recovers.
+func TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds(t *testing.T) {
+	var took time.Duration
+	stage(t, 6, func(s *scene) {
+		through := s.loseTwoRanges(false, 400*time.Millisecond)[0]
+		// The refusal's time is judged below, and not by the simulation.
+		s.after(time.Millisecond, func() { s.node(through).server.disturbances++ })
+		took, _ = s.scanSlowly(through, backend.Read{}, deviceCount)
+		s.clients.sleep(10 * time.Second)
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	if took > 2*time.Second {
+		t.Skipf("expected to fail: it was refused after %v", took)
+	}
+	t.Errorf("this now ends within %v: make it a plain test, and remove the known issue", took)
+}
+
 func TestAnOrderedScanIsNotRefusedForARangeThatRecoveredBeforeItGotThere(t *testing.T) {
 	for _, gateway := range []int{0, 4} {
 		stage(t, 6, func(s *scene) {
