@@ -57,6 +57,11 @@ func widened(one, other string) string {
 	return strings.Join(a, "/")
 }
 
+// isCovered reports whether one of some filters takes all the topics of another.
+func isCovered(filter string, by []string) bool {
+	return slices.ContainsFunc(by, func(wide string) bool { return overlap(wide, filter) && widened(wide, filter) == wide })
+}
+
 // disjoint returns filters that cover the given ones, and of which no topic fits two. A broker may send a message once for each that it fits.
 func disjoint(filters []string) (apart []string) {
 	for _, filter := range filters {

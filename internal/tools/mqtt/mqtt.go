@@ -141,12 +141,15 @@ func Run(ctx context.Context, config Config) (_ Counts, err error) {
 
 // begin takes up where the last run ended.
 func (s *subscriber) begin(ctx context.Context, destination ingest.Destination) error {
-	s.ClientID = s.session.ClientID
+	s.ClientID, s.maxFuture = s.session.ClientID, destination.MaxFuture
 	s.topics.addFormer(s.session.FormerTopics)
 	if s.session.isSameCluster {
 		s.session.read(savedFile, &s.saved.topics)
 	}
 	s.saved.hasChanged = !s.session.isSameCluster
+	if slices.ContainsFunc(s.session.outdatedFilters(s.topics), func(filter string) bool { return !isCovered(filter, s.topics.subscribed) }) {
+		s.saved.noteGap()
+	}
 	s.session.write(s.saved.files(true))
 	switch s.Format {
 	case "json":

@@ -21,6 +21,8 @@ type intake struct {
 	host    *sparkplugHost
 	repeats repeats
 	saved   lastSaved
+	// maxFuture is how far ahead the cluster saves a reading.
+	maxFuture time.Duration
 	// lastArrival is that of the last message.
 	lastArrival int64
 }
@@ -98,10 +100,10 @@ func (q *queue) add(m *message) bool {
 		}
 		b.deliveries = append(b.deliveries, d)
 		q.repeats.noteDecoded(m.packetID, decoded)
-	} else if mayBeSaved {
-		// One of QoS 0 that is older than its topic's newest was never promised to a session that was away.
-		b.lines = b.lines[:from]
 	} else if q.host == nil {
+		if mayBeSaved {
+			b.deliveries = append(b.deliveries, delivery{span: span{from, len(b.lines)}, doubtful: anyTime})
+		}
 		b.unkept = append(b.unkept, decoded)
 	}
 	signal(q.added)
@@ -117,10 +119,21 @@ func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
 	before := *b
 	q.format.decode(m, b)
 	b.counts.Messages++
-	decoded.time = b.timeOf(span{from, len(b.lines)})
-	decoded.isTimed, mayBeSaved = decoded.time != m.arrived, m.retained && q.saved.mayBeReplay(decoded)
-	// One that is resent may have been deferred while later ones were saved.
-	if mayBeSaved && !m.mayBeQueued && !m.isResent && !q.saved.topics[decoded.topic].HasGap {
+	if q.host != nil {
+		return decoded, false
+	}
+	decoded.isTimed = true
+	for _, entry := range b.entriesOf(span{from, len(b.lines)}) {
+		// One wrong clock must not make all later messages look old.
+		if at := b.timeOf(entry); at == m.arrived {
+			decoded.isTimed = false
+		} else if time.Duration(at-m.arrived) <= q.maxFuture {
+			decoded.time = max(decoded.time, at)
+		}
+	}
+	mayBeSaved = m.retained && q.saved.mayBeReplay(decoded)
+	// One that is resent may have been deferred while later ones were saved, and one of QoS 0 is not queued for a session that is away.
+	if mayBeSaved && m.packetID != 0 && !m.mayBeQueued && !m.isResent && !q.saved.topics[decoded.topic].HasGap {
 		*b = before
 	}
 	return decoded, mayBeSaved
@@ -131,7 +144,7 @@ func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.repeats = repeats{}
-	q.saved.forgetSession()
+	q.saved.noteGap()
 }
 
 // record adds a note to the refused lines.
@@ -201,7 +214,11 @@ func (q *queue) deliveries() (count int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, b := range q.batches {
-		count += len(b.deliveries)
+		for _, d := range b.deliveries {
+			if d.isOwed {
+				count++
+			}
+		}
 	}
 	return count
 }

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,6 +125,59 @@ func TestAnOlderRetainedMessageIsKeptIfTheSessionMayNotHaveHadIt(t *testing.T) {
 			if b, _ := q.take(t.Context()); len(b.lines) == 0 || (b.deliveries[0].doubtful == anyTime) != (i == 0) {
 				t.Errorf("message %d that is %s gives %q and %v", i, name, b.lines, b.deliveries)
 			}
+		}
+	}
+}
+
+func TestARetainedMessageThatTheSessionNeverHadIsKept(t *testing.T) {
+	r := newRig(t, "json", "kept/{plant}/{line}/{device}", "back/{plant}/{line}/{device}")
+	r.config.Broker.Host, r.config.ClientID = r.broker.Old(""), "one"
+	other := func(second int) string { return strings.Replace(sample(second), `"a"`, `"b"`, 1) }
+	topics := []struct {
+		name, earlier, retained string
+		qos                     byte
+	}{
+		{"back/p/l/again", sample(1), other(0), 1},
+		{"kept/p/l/clock", `{"ts": 4070908800, "a": 1}`, other(1), 0},
+		{"kept/p/l/older", sample(1), other(0), 0},
+		{"kept/p/l/same", sample(1), other(1), 0},
+		{"kept/p/l/untimed", `{"a": 1}`, other(1), 0},
+		{"kept/p/l/window", sample(1), "[" + other(2) + "," + other(0) + "]", 0},
+	}
+	client := r.mustStart()
+	for _, topic := range topics {
+		client.Send(topic.name, topic.earlier)
+	}
+	r.await("SELECT count(*)::text FROM readings", "5")
+	r.mustStop()
+	r.config.Topics = r.config.Topics[:1]
+	r.mustStart().Send("kept/p/l/last", sample(0))
+	r.await("SELECT count(*)::text FROM readings", "6")
+	r.mustStop()
+	for _, topic := range topics {
+		if _, err := client.Publish(t.Context(), &paho.Publish{Topic: topic.name, Payload: []byte(topic.retained), QoS: topic.qos, Retain: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	client.Send("unheard", "The broker has the others once it has this.")
+	r.config.Topics = r.config.Topics[:2]
+	r.mustStart()
+	r.await("SELECT line FROM ("+everything+") t (line) WHERE line LIKE '% b %' ORDER BY 1", "p/l/again b 0 repeat:0", "p/l/clock b 1 1",
+		"p/l/older b 0 repeat:0", "p/l/same b 1 1", "p/l/untimed b 1 1", "p/l/window b 0 0", "p/l/window b 2 2")
+}
+
+func TestOnlyAMessageThatWasSavedIsDoubtedAtItsTopicsNewestTime(t *testing.T) {
+	for sensor, want := range map[string]int64{"a": anyTime, "b": anyTime, "new": 0} {
+		q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+		of := func(sensor string) []byte { return []byte(`{"ts": 1710324000, "` + sensor + `": 1}`) }
+		for i, earlier := range []string{"a", "b", "c"} {
+			q.add(&message{topic: "p/l/d", payload: of(earlier), packetID: uint16(1 + i)})
+		}
+		q.noteAcknowledged([]uint16{1, 2, 3})
+		q = newQueue(q.intake)
+		q.add(&message{topic: "p/l/d", payload: of(sensor), packetID: 4, retained: true, mayBeQueued: true})
+		if b, _ := q.take(t.Context()); len(b.lines) == 0 || b.deliveries[0].doubtful != want {
+			t.Errorf("%s gives %q and %v", sensor, b.lines, b.deliveries)
 		}
 	}
 }

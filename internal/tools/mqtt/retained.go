@@ -3,6 +3,7 @@ package mqtt
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,6 +13,8 @@ const (
 	savedFile = "saved"
 	// mostSavedTopics bounds how many topics are remembered. Each adds pausePerTopic to the time between two files.
 	mostSavedTopics, pausePerTopic = 1 << 20, 100 * time.Microsecond
+	// mostTies bounds the messages of one time that are remembered for a topic.
+	mostTies = 1024
 )
 
 // fingerprint stands for a message in any run.
@@ -21,7 +24,7 @@ func (m *message) fingerprint() fingerprint {
 	return fingerprint{xxhash.Sum64String(m.topic), xxhash.Sum64(m.payload)}
 }
 
-// trace stands for a message that has been decoded. Its time is that of its last line, or 0. isTimed says that its sender gave that.
+// trace stands for a message that has been decoded. Its time is the newest that its sender gave, or 0. isTimed says that each line has such a time.
 type trace struct {
 	fingerprint
 	time                int64
@@ -40,12 +43,35 @@ type lastSaved struct {
 type savedTopic struct {
 	Payload  uint64
 	Retained uint64 `json:",omitzero"`
-	// Newest is the newest time of its messages, or 0. HasGap says that the broker has lost a session since one was last marked.
-	Newest int64
+	frontier
+	// HasGap says that the session may have lacked the topic at some time since one of its messages was last marked.
 	HasGap bool `json:",omitzero"`
-	// passed is what Newest was when the connection began. marked is the hash of its first message that was marked as retained.
-	passed int64
+	// passed is what the frontier was when the connection began. marked is the hash of its first message that was marked as retained.
+	passed frontier
 	marked uint64
+}
+
+// frontier is the newest time of some messages, or 0, and part of the hash of each that has it.
+type frontier struct {
+	Newest int64
+	Ties   []uint32
+}
+
+// mayCover reports whether a message can be one of them.
+func (f frontier) mayCover(t trace) bool {
+	return t.time < f.Newest || t.time == f.Newest && (len(f.Ties) == mostTies || slices.Contains(f.Ties, uint32(t.payload)))
+}
+
+// advance adds a message, and reports whether that is a change. It leaves copies as they are.
+func (f *frontier) advance(t trace) bool {
+	if t.time == 0 || f.mayCover(t) {
+		return false
+	}
+	if t.time > f.Newest {
+		*f = frontier{Newest: t.time}
+	}
+	f.Ties = append(f.Ties, uint32(t.payload))
+	return true
 }
 
 func (l *lastSaved) has(f fingerprint) bool {
@@ -55,7 +81,7 @@ func (l *lastSaved) has(f fingerprint) bool {
 
 func (l *lastSaved) connect() {
 	for topic, last := range l.topics {
-		last.passed, last.marked = last.Newest, 0
+		last.passed, last.marked = last.frontier, 0
 		l.topics[topic] = last
 	}
 }
@@ -67,7 +93,7 @@ func (l *lastSaved) mayBeReplay(t trace) bool {
 	if last.marked = cmp.Or(last.marked, t.payload); isKnown {
 		l.topics[t.topic] = last
 	}
-	return t.time > 0 && t.time <= last.passed && last.marked == t.payload
+	return t.time > 0 && last.passed.mayCover(t) && last.marked == t.payload
 }
 
 func (l *lastSaved) note(t trace) {
@@ -76,15 +102,16 @@ func (l *lastSaved) note(t trace) {
 	}
 	last, isKnown := l.topics[t.topic]
 	next := last
-	if next.Payload, next.Newest = t.payload, max(last.Newest, t.time); t.isRetained {
+	if next.Payload = t.payload; t.isRetained {
 		next.Retained, next.HasGap = t.payload, false
 	}
-	if next != last && (isKnown || len(l.topics) < mostSavedTopics) {
+	differs := next.advance(t) || next.Payload != last.Payload || next.Retained != last.Retained || next.HasGap != last.HasGap
+	if differs && (isKnown || len(l.topics) < mostSavedTopics) {
 		l.topics[t.topic], l.hasChanged = next, true
 	}
 }
 
-func (l *lastSaved) forgetSession() {
+func (l *lastSaved) noteGap() {
 	for topic, last := range l.topics {
 		last.HasGap = true
 		l.topics[topic], l.hasChanged = last, true
