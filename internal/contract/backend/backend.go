@@ -229,7 +229,7 @@ const (
 	RejectedBad RejectReason = "bad"
 	// RejectedInexact is for one whose value would change if it were stored.
 	RejectedInexact RejectReason = "inexact"
-	// RejectedStray is for one whose table does not exist. Another table keeps it.
+	// RejectedStray is for one whose table does not exist. Another table keeps it, under a longer name.
 	RejectedStray RejectReason = "stray"
 	// RejectedRepeat is for one that its sender may have sent before, and that would then be doubled or undo a deletion.
 	RejectedRepeat RejectReason = "repeat"

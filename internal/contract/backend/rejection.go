@@ -1,6 +1,9 @@
 package backend
 
-import "cmp"
+import (
+	"cmp"
+	"strings"
+)
 
 // MaxListedLines is how many bad lines or rows a reply names. The rest are only counted.
 const MaxListedLines = 10
@@ -11,7 +14,7 @@ func (rejection Rejection) Explain() string {
 		rejection.Status = false
 		return rejection.Explain() + " (this is of the quality tag, which is kept as a text sensor of its own)"
 	}
-	switch rejection.Reason {
+	switch rejection.Reason.Main() {
 	case RejectedLate:
 		return "late: " + cmp.Or(rejection.Why, "the sensor already has a newer reading; if requests overlap, set the table's reorder_window, and to keep older data, its late_readings = 'store'")
 	case RejectedConflict:
@@ -57,4 +60,28 @@ func Reject(reading *Reading, reason RejectReason, why string) {
 	case old.Reject == "":
 		reading.Detail = &Detail{Text: old.Text, IsText: old.IsText, Status: old.Status, Reject: reason, Why: why}
 	}
+}
+
+// Main returns a reason without the one that Lodge has added to it.
+func (r RejectReason) Main() RejectReason {
+	main, _, _ := strings.Cut(string(r), ",")
+	return RejectReason(main)
+}
+
+// Lodge marks a reading that is kept in another's place, where it must never be saved. The names of its own place start its sensor's, in a spelling
+// that no other names share. A reason that it has already follows the new one, as in "stray, bad".
+func Lodge(reading *Reading, reason RejectReason, why string, names ...string) {
+	var sensor strings.Builder
+	for _, name := range names {
+		if strings.ContainsAny(name, `."`) {
+			name = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+		}
+		sensor.WriteString(name + ".")
+	}
+	detail := *cmp.Or(reading.Detail, new(Detail))
+	if detail.Reject != "" {
+		reason += ", " + detail.Reject
+	}
+	detail.Reject, detail.Why = reason, why
+	reading.Sensor, reading.Detail = sensor.String()+reading.Sensor, &detail
 }

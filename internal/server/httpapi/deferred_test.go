@@ -1,7 +1,9 @@
 package httpapi_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -77,9 +79,9 @@ func TestLinesThatHaveWaitedInVainForTheirTableAreKeptAsRejected(t *testing.T) {
 		}
 	}
 	queryText(t, admin, "CREATE TABLE power (LIKE readings INCLUDING ALL)")
-	queryText(t, admin, "INSERT INTO power SELECT plant, line, device, substr(sensor, length('power.') + 1), ts, value FROM rejected_readings WHERE reason = 'stray' AND sensor LIKE 'power.%' ORDER BY ts")
+	queryText(t, admin, "INSERT INTO power SELECT plant, line, device, substr(sensor, length('power.') + 1), ts, value FROM rejected_readings WHERE reason = 'stray' AND starts_with(sensor, 'power.') ORDER BY ts")
 	expect(t, admin, [][2]string{
-		{strays, "flow.quality Bad stray, flow.s 1 stray, flow.t on stray, flow.u 2 bad, power.s 1 stray, power.s.quality Good stray"},
+		{strays, "flow.quality Bad stray, flow.s 1 stray, flow.t on stray, flow.u 2 stray, bad, power.s 1 stray, power.s.quality Good stray"},
 		{"SELECT count(*) FROM readings", "1"}, {"SELECT sensor || value FROM power", "s1"}}...)
 }
 
@@ -95,4 +97,32 @@ func TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable(t *testing.T) {
 		}
 	}
 	expect(t, admin, [][2]string{{strays, "power.a 2 stray, power.b 2 stray"}, {"SELECT count(*) FROM readings", "2"}}...)
+}
+
+func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
+	for _, keeper := range []string{"readings", "temps"} {
+		cluster := nodetest.Start(t, 1)
+		admin := cluster.Connect(0)
+		token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+		if keeper != "readings" {
+			queryText(t, admin, "ALTER TABLE readings RENAME TO "+keeper)
+		}
+		const device = ",plant=p,line=l,device=d "
+		body := keeper + device + "s=1\npower" + device + "l1.volts=230\npower.l1" + device + "volts=230"
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body, "Authorization", token); got.status != 400 || !strings.Contains(got.body, "2 kept in rejected_"+keeper) {
+			t.Errorf("got %d %s", got.status, got.body)
+		}
+		kept := [2]string{"SELECT string_agg(sensor, ' ' ORDER BY length(sensor)) FROM rejected_" + keeper, `power.l1.volts "power.l1".volts`}
+		queryText(t, admin, "ALTER TABLE "+keeper+" SET (backfill = on)")
+		expect(t, admin, kept, [2]string{"SELECT shoal.backfill('" + keeper + "', 'true')", "0"})
+		queryText(t, admin, "INSERT INTO rejected_"+keeper+" VALUES ('p', 'l', 'd', 'own', now(), 1, 'late', now())")
+		queryText(t, admin, "ALTER TABLE "+keeper+" SET (retention = '1 second')")
+		cluster.Eventually(func(context.Context) error {
+			if queryText(t, admin, "SELECT count(*) FROM rejected_"+keeper+" WHERE sensor = 'own'") != "0" {
+				return errors.New("its own row has not expired")
+			}
+			return nil
+		})
+		expect(t, admin, kept)
+	}
 }

@@ -84,8 +84,18 @@ func (s *Saver) strayKeeper(p *Post, last *lineproto.Batch) *catalog.Table {
 	if !p.Itemized {
 		isOverdue = !last.Forbidden && (isOverdue && p.Deferred == 0 || !p.CanBeResent())
 	}
-	if keeper := p.Tables.Tables[catalog.ReadingsTable]; isOverdue && keeper != nil && keeper.Rejected != 0 && keeper.Text != 0 {
-		return keeper
+	if !isOverdue {
+		return nil
 	}
-	return nil
+	var first *catalog.Table
+	for name, table := range p.Tables.Tables {
+		switch {
+		case table.Rejected == 0 || table.Text == 0:
+		case name == catalog.ReadingsTable:
+			return table
+		case first == nil || name < first.Name:
+			first = table
+		}
+	}
+	return first
 }

@@ -33,10 +33,8 @@ func (d *Decoder) keepIfStray(first int) bool {
 	}
 	why := errNoTable(d.table.Name).Error()
 	for i := first; i < len(d.batch.Readings); i++ {
-		reading := &d.batch.Readings[i]
-		d.scratch = append(append(append(d.scratch[:0], d.table.Name...), '.'), reading.Sensor...)
-		reading.Sensor = d.keep(d.scratch)
-		backend.Reject(reading, backend.RejectedStray, why)
+		backend.Lodge(&d.batch.Readings[i], backend.RejectedStray, why, d.table.Name)
+		d.nameBytes += len(d.batch.Readings[i].Sensor)
 	}
 	return true
 }
