@@ -10,5 +10,4 @@
 
 **Test.** `TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable`.
 
-**Cost.** None. Lines of such a post that lack memory are still only named in its 400, as `TestAPostWithNoTimestampsLosesNoLineToFullMemory` shows.
-There is no room to keep them, and the other lines are saved by the time that this is known, so a 503 would double those at each try.
+**Cost.** None. Lines of such a post that lack memory [were fixed later](a-post-with-no-times-lost-new-sensors-at-full-memory.md).

@@ -202,6 +202,8 @@ type Rejection struct {
 	// Why and Status are those of the reading's Detail.
 	Why    string
 	Status bool
+	// Refused is the reading, if there was no room for it and the write ReturnsRefused.
+	Refused *Reading
 }
 
 // CountRefused returns how many of the rejections were not kept.
@@ -225,6 +227,10 @@ const (
 	RejectedExpired  RejectReason = "expired"
 	// RejectedNoRoom is for a reading of a new sensor, which a node had no memory for. It is not kept at all.
 	RejectedNoRoom RejectReason = "memory"
+	// RejectedNewSensor is for such a reading that is kept, since its sender cannot send it again.
+	// With RejectedStrayDevice its device is new too, and another device keeps it, under a longer name.
+	RejectedNewSensor   RejectReason = "new sensor"
+	RejectedStrayDevice RejectReason = "stray device"
 	// RejectedBad is for a reading that its sender marked as bad.
 	RejectedBad RejectReason = "bad"
 	// RejectedInexact is for one whose value would change if it were stored.

@@ -21,6 +21,8 @@ type WriteOptions struct {
 	FromRejected bool
 	// WithStatuses says that each reading which has a status comes with it, under the same Line.
 	WithStatuses bool
+	// ReturnsRefused asks for Rejection.Refused, which WriteTogether never gives.
+	ReturnsRefused bool
 }
 
 // Turn is a request's place among those that a node lets in at a time. The zero value is none.

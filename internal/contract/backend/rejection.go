@@ -2,6 +2,7 @@ package backend
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 )
 
@@ -23,6 +24,9 @@ func (rejection Rejection) Explain() string {
 		return "expired: the time is older than the table's retention keeps"
 	case RejectedNoRoom:
 		return "out of memory: the sensor is new, or needs another layer to take deleted times again, and a node that would hold it has no memory for more; the reading was not kept; " +
+			"check that names do not change with each reading, or add nodes"
+	case RejectedNewSensor, RejectedStrayDevice:
+		return string(rejection.Reason) + ": out of memory for new sensors, and a post with no timestamps cannot be sent again; " +
 			"check that names do not change with each reading, or add nodes"
 	case RejectedBad:
 		return "bad: its sender marked the quality as bad"
@@ -68,6 +72,11 @@ func (r RejectReason) Main() RejectReason {
 	return RejectReason(main)
 }
 
+// Has reports whether another is the main reason, or was added to it.
+func (r RejectReason) Has(other RejectReason) bool {
+	return slices.Contains(strings.Split(string(r), ", "), string(other))
+}
+
 // Lodge marks a reading that is kept in another's place, where it must never be saved. The names of its own place start its sensor's, in a spelling
 // that no other names share. A reason that it has already follows the new one, as in "stray, bad".
 func Lodge(reading *Reading, reason RejectReason, why string, names ...string) {
@@ -79,7 +88,7 @@ func Lodge(reading *Reading, reason RejectReason, why string, names ...string) {
 		sensor.WriteString(name + ".")
 	}
 	detail := *cmp.Or(reading.Detail, new(Detail))
-	if detail.Reject != "" {
+	if detail.Reject != "" && detail.Reject != RejectedNewSensor {
 		reason += ", " + detail.Reject
 	}
 	detail.Reject, detail.Why = reason, why

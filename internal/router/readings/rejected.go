@@ -59,13 +59,19 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		}
 		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
 		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
-		if k.reason.Main() == backend.RejectedStray {
+		if k.reason.Has(backend.RejectedStray) {
 			// A row expires by this time, and the retention is not that of a stray's own table.
 			terms.Received = time.UnixMicro(snapshot.Now).UTC().AddDate(100, 0, 0).UnixMicro()
 		}
 		var err error
+		first := len(rejections)
 		if rejections, err = s.reject(ctx, terms, readings[i], rejections); err != nil {
 			return nil, err
+		}
+		for _, r := range rejections[first:] {
+			if r.Refused != nil {
+				r.Refused.Table = k.table
+			}
 		}
 	}
 	refused := backend.CountRefused(rejections)
@@ -86,7 +92,7 @@ func (s *readingStream) reject(ctx context.Context, terms command.Rejection, rea
 	}
 	floor := terms.Since
 	for wave, rest := asRejected.firstChunks(readings); len(wave) > 0; {
-		work := rejects{appends: appends{readings: wave, scale: asRejected}, terms: terms}
+		work := rejects{appends: appends{readings: wave, scale: asRejected, returnsRefused: s.options.ReturnsRefused}, terms: terms}
 		if err := s.log(ctx, &work, floor, spanOf(wave)); err != nil {
 			return nil, err
 		}
@@ -143,7 +149,7 @@ func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
 		}
 	}
 	for _, position := range r.noRoom {
-		dst[first+position].Reason, dst[first+position].KeptIn = backend.RejectedNoRoom, 0
+		dst[first+position] = r.refusalOf(&r.readings[position])
 	}
 	return dst
 }

@@ -165,7 +165,7 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for rest, hold := readings, s.window(snapshot.Catalog); len(rest) > 0; hold = 0 {
-		wave := appends{task: cpu.From(ctx), terms: terms, small: small}
+		wave := appends{task: cpu.From(ctx), terms: terms, small: small, returnsRefused: s.options.ReturnsRefused}
 		if wave.readings, rest = rest, nil; !small {
 			wave.readings, rest = asSaved.firstChunks(wave.readings)
 		}
@@ -288,7 +288,8 @@ type appends struct {
 	// held holds those of the devices that had a late one, under command.Unchecked, or that must wait for a DELETE.
 	held []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
-	refused []backend.Rejection
+	refused        []backend.Rejection
+	returnsRefused bool
 }
 
 func readingsFrom(sorted []backend.Reading, key keys.Key) []backend.Reading {
@@ -334,7 +335,15 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 		a.skipped = append(a.skipped, sent[position])
 	}
 	for _, position := range result.Refused {
-		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom, Status: sent[position].IsStatus()})
+		a.refused = append(a.refused, a.refusalOf(&sent[position]))
 	}
 	return nil
+}
+
+func (a *appends) refusalOf(reading *backend.Reading) backend.Rejection {
+	refusal := backend.Rejection{Line: reading.Line, Reason: backend.RejectedNoRoom, Status: reading.IsStatus()}
+	if a.returnsRefused {
+		refusal.Refused = new(*reading)
+	}
+	return refusal
 }

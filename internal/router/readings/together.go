@@ -37,6 +37,9 @@ type staging struct {
 
 // WriteTogether implements backend.ReadingStream.
 func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) (all []backend.Rejection, err error) {
+	// The names of all the batches do not fit in memory.
+	defer func(was bool) { s.options.ReturnsRefused = was }(s.options.ReturnsRefused)
+	s.options.ReturnsRefused = false
 	timely := true
 	outcome, err := s.together(ctx, func(st *staging) error {
 		for batch, err := range batches {

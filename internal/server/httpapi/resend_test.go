@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -36,23 +37,72 @@ func TestAResendIsCalledSafeOnlyIfEveryLineHasATimestamp(t *testing.T) {
 	}
 }
 
-// halfFull has no memory for the second line.
-type halfFull struct{ backend.Writer }
+// slow takes seconds for a write, as for a large one, and refuses one whose time has run out before it starts.
+type slow struct{ backend.Writer }
 
-func (halfFull) WriteReadings(context.Context, []backend.Reading, backend.WriteOptions) ([]backend.Rejection, error) {
-	return []backend.Rejection{{Line: 2, Reason: backend.RejectedNoRoom}}, nil
+func (slow) WriteReadings(ctx context.Context, _ []backend.Reading, _ backend.WriteOptions) ([]backend.Rejection, error) {
+	if backend.TimesheetOf(ctx).Age() > time.Second {
+		return nil, sqlstate.Errorf(sqlstate.Unavailable, "too slow")
+	}
+	time.Sleep(5 * time.Second)
+	return nil, nil
 }
 
-// This is a known issue, so the test is expected to fail. If the gateway kept the post, each try would store its first line again.
-func TestAPostWithNoTimestampsLosesNoLineToFullMemory(t *testing.T) {
+func TestAPostThatTakesLongStillHasTimeForItsStrays(t *testing.T) {
+	cluster := sqltest.New(t)
+	synctest.Test(t, func(t *testing.T) {
+		a := &api{Config: Config{Saver: &ingest.Saver{Writer: slow{}}, Reader: cluster, Schema: cluster, Memory: memory.New(1 << 30), Monitor: monitor.New(nil)}}
+		a.posts.New = func() any { return new(post) }
+		got, body := httptest.NewRecorder(), strings.NewReader("readings,plant=a,line=l,device=d a=1\nraedings,plant=a,line=l,device=d a=1")
+		a.serveWrite(got, httptest.NewRequest("POST", "/write", body), caller{Arrival: ingest.Arrival{Snapshot: backend.Snapshot{Catalog: cluster.Catalog()}, Taken: time.Now()}})
+		if got.Code == 503 {
+			t.Errorf("got %s", got.Body)
+		}
+	})
+}
+
+// full has memory only for the device "known".
+type full struct {
+	backend.Writer
+	saved *int
+}
+
+func (f full) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
+	for _, r := range readings {
+		if _, _, device := r.Device.Names(); device != "known" {
+			refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom, Refused: &r})
+		}
+	}
+	*f.saved += len(readings) - len(refused)
+	return refused, nil
+}
+
+// postForANewPlant sends lines with no timestamp, of which one has no known device in its plant.
+func postForANewPlant(t *testing.T, saved *int) *httptest.ResponseRecorder {
 	cluster, got := sqltest.New(t), httptest.NewRecorder()
-	saver := &ingest.Saver{Writer: halfFull{}, Record: func(context.Context, ...backend.Event) {}}
+	saver := &ingest.Saver{Writer: full{saved: saved}, Record: func(context.Context, ...backend.Event) {}}
 	a := &api{Config: Config{Saver: saver, Reader: cluster, Schema: cluster, Memory: memory.New(1 << 30), Monitor: monitor.New(nil)}}
 	a.posts.New = func() any { return new(post) }
-	body := strings.NewReader("readings,plant=a,line=l,device=known a=1\nreadings,plant=a,line=l,device=new a=1")
+	body := strings.NewReader("readings,plant=a,line=l,device=known a=1\nreadings,plant=b,line=l,device=new a=1")
 	a.serveWrite(got, httptest.NewRequest("POST", "/write", body), caller{Arrival: ingest.Arrival{Snapshot: backend.Snapshot{Catalog: cluster.Catalog()}, Taken: time.Now()}})
-	if got.Code == 400 {
-		t.Skip("expected to fail: the gateway is told to drop the post")
+	return got
+}
+
+func TestALineThatNoDeviceOfItsPlantCanKeepStaysWithItsSender(t *testing.T) {
+	saved := 0
+	if got := postForANewPlant(t, &saved); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
+		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
-	t.Errorf("got %d; if no line is lost or doubled now, make this a plain test, and remove the known issue", got.Code)
+}
+
+// This is a known issue, so the test is expected to fail. A further try cannot be told from a new post with the same values.
+func TestAPostWithNoTimestampsIsNotDoubledByFullMemory(t *testing.T) {
+	saved := 0
+	if postForANewPlant(t, &saved).Code == 503 {
+		postForANewPlant(t, &saved)
+	}
+	if saved == 2 {
+		t.Skip("expected to fail: each try stores the first line again")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -97,7 +97,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 }
 
 // answerInPart answers a post whose good lines are saved. A gateway is told to keep one that has deferred lines,
-// unless every further try would store its lines with no timestamp once more.
+// unless it keeps just those, and a further try of all would store its lines with no timestamp once more.
 func (a *api) answerInPart(w http.ResponseWriter, r *http.Request, p *post) (status int) {
 	message := p.Describe()
 	switch status = http.StatusBadRequest; {
@@ -107,6 +107,9 @@ func (a *api) answerInPart(w http.ResponseWriter, r *http.Request, p *post) (sta
 	case p.Deferred > 0 && p.CanBeResent():
 		status, message = http.StatusServiceUnavailable, message+"; "+safeToResend
 	case p.Deferred > 0:
+		if !p.Itemized {
+			status = http.StatusServiceUnavailable
+		}
 		message += "; " + p.fate(status)
 	}
 	if status == http.StatusBadRequest || !wroteToKeep(w, r, status, message) {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
 )
 
 // Saver saves one node's posts.
@@ -70,19 +71,20 @@ type Post struct {
 	Outcome
 	// linesBefore counts the lines of earlier parts.
 	linesBefore int
+	// hosts has, for some plants, a device that has taken one of its readings.
+	hosts map[string]keys.Key
 }
 
 // Save decodes whole entries, and writes their readings. After an error, some of the readings may be saved.
 func (s *Saver) Save(ctx context.Context, p *Post, decoder *lineproto.Decoder, text []byte) error {
 	s.absences.update(p.Tables)
 	ctx = backend.NamedIn(ctx, p.Snapshot.Catalog)
-	rules, began := p.Rules, time.Now()
+	rules := p.Rules
 	last, refused, err := s.write(ctx, p, decoder.Pieces(p.Task, text, rules), nil)
 	if err != nil {
 		return err
 	}
 	if rules.StraysInto = s.strayKeeper(p, last); rules.StraysInto != nil {
-		p.Waited += time.Since(began)
 		if last, refused, err = s.write(ctx, p, decoder.Pieces(p.Task, text, rules), refused); err != nil {
 			return err
 		}
@@ -99,10 +101,11 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
 	for piece := range pieces {
 		var rejections []backend.Rejection
+		p.Untimed = untimedBefore + piece.Untimed
+		options.ReturnsRefused = p.Untimed > 0 && !p.Itemized
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = s.Writer.StreamReadings(options)
 		}
-		p.Untimed = untimedBefore + piece.Untimed
 		switch {
 		case piece.Parts != nil:
 			rejections, err = stream.WriteTogether(ctx, piece.Parts)
@@ -113,6 +116,9 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 				options.Snapshot = &p.Snapshot
 			}
 			rejections, err = s.Writer.WriteReadings(p.Timed(ctx), piece.Readings, options)
+		}
+		if err == nil && options.ReturnsRefused {
+			rejections, err = s.keepRefused(ctx, p, piece, rejections)
 		}
 		if err == nil && piece.Last && stream != nil {
 			err = stream.Finish(ctx)

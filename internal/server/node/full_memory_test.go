@@ -50,11 +50,20 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 	go c.Node(0).Memory().Run(t.Context(), func() int64 { return limit })
 	await(func(try int) string { return fmt.Sprintf("readings,plant=p,line=l,device=d%d s=1", try) }, postReply{http.StatusServiceUnavailable, 0, 0, 1})
 
-	await(func(int) string {
-		return known + " s=2\n" + known + ",quality=Bad s=3\n" +
-			"readings,plant=p,line=l,device=bad,quality=Bad s=1\nreadings,plant=p,line=l,device=future s=1 9000000000\n" +
-			"readings,plant=p,line=l,device=inexact s=9007199254740993i\n"
-	}, postReply{http.StatusBadRequest, 1, 1, 4})
+	const mixed = known + " s=2@\n" + known + ",quality=Bad s=3@\n" +
+		"readings,plant=p,line=l,device=bad,quality=Bad s=1@\nreadings,plant=p,line=l,device=future s=1 9000000000\n" +
+		"readings,plant=p,line=l,device=inexact s=9007199254740993i@\n"
+	await(func(int) string { return strings.ReplaceAll(mixed, "@", " 1000000001") }, postReply{http.StatusServiceUnavailable, 1, 1, 4})
+
+	// With no timestamps it cannot be sent again, so all of it is kept.
+	await(func(int) string { return strings.ReplaceAll(mixed, "@", "") }, postReply{http.StatusBadRequest, 1, 5, 0})
+	await(func(int) string { return known + " s=4,fresh=7\nreadings,plant=p,line=m,device=new motor.rpm=7" }, postReply{http.StatusBadRequest, 1, 2, 0})
+	var kept string
+	err := c.Connect(0).QueryRow(t.Context(), `SELECT string_agg(DISTINCT concat_ws(' ', device, sensor, reason), '; ' ORDER BY concat_ws(' ', device, sensor, reason))
+		FROM rejected_readings WHERE value = 7`).Scan(&kept)
+	if want := "known fresh new sensor; known m.new.motor.rpm stray device"; err != nil || kept != want {
+		t.Errorf("got %q and %v, want %q", kept, err, want)
+	}
 
 	// These are more than one command, and appear together.
 	var texts strings.Builder
