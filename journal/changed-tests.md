@@ -586,3 +586,20 @@ A cursor from before an outage may go on, since a client cannot tell which rows 
 | Wrong or missing rows from a cursor that later failed | They must be a prefix, and its whole devices join the record as a read |
 | A short `FETCH`, which a client takes for the end, followed by more rows or by an error | The rows up to it must be the whole answer |
 | Any step on a line other than the one that the fault aimed at, though its range or the clock was lost too | Those are judged alike |
+
+## MQTT's repeats and filters, and stray lines
+
+A model that tested those fixes checked these.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestABacklogIsSavedWholeWhileMessagesKeepComing` | It drives `backlog.drain`, and no queue. Its two brokers keep their 5,000 messages and 20 s, and there are four more | As strict. Only the new brokers that withhold messages get longer |
+| `TestAnEqualMessageUnderAReusedIDIsNoRepeat` | Each acknowledgement is now confirmed by a round trip | Weaker, and rightly changed with its behaviour. Without that trip, no client can tell the message from a resent one. `TestAMessageWithNoTimeIsStoredOnceIfItsIDIsReusedAndItsAcknowledgementLost` checks that it is then kept as rejected |
+| `TestAFilterIsKeptUntilItsQueueBehindADeferredMessageIsSaved` | It was expected to fail, and must now pass. Its new filter overlaps the old, since only then does a start wait | Stricter |
+| The tests of a followed retained message and of a reused id | They were expected to fail, and must now pass | Stricter |
+| `TestAMessageIsSavedBehindAnyAmountOfDeferredLines` | Its lines lack a right, and not a table | Rightly changed. It still shows the stall |
+| The MQTT rig, `TestAGatewayKeepsWhatAnAdminCanStillLetIn` | Nodes wait an hour for a table | As strict, and free of the wall clock |
+| `TestLinesThatShareAFormDecodeAsTheyDoAlone` | It compares the missing tables too | Stricter |
+
+The second has a cost. In one run for each broker, about 1,470 equal messages with no timestamp came in 45 s, and the connection broke about every 2 s.
+Mosquitto's were all saved. With RabbitMQ 25, with NATS 72 and with Aedes 77 were only in `rejected_readings`, as `repeat`.
