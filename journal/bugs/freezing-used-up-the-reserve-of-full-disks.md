@@ -12,4 +12,4 @@ A first attempt went by the room for replicas. It froze 14 days where about two 
 
 **Tests.** `TestFullDisksFreezeNoMoreThanTheyCanBearUntilThatIsFreed`, `TestANodeWhoseDiskIsNearlyFullFreesWithoutWaitingForItsTurn`, `TestFreezingWaitsWhileFullDisksHaveNothingToLend` and `TestAFullDiskLendsItsFreeSpaceAndHalfOfItsReserve`.
 
-**Cost.** A backlog on tight disks takes several rounds. A roll-up that is larger than its readings frees nothing, so writes then stay refused, while reads and `TRUNCATE` go on.
+**Cost.** A backlog on tight disks takes several rounds, and a later one may fill them again for a while. Writes resumed after 20, 20 and 60 s where merges had left files to delete, and after 307 s in one run with none. A roll-up that is larger than its readings frees nothing, so writes then stay refused, while reads and `TRUNCATE` go on.
