@@ -563,7 +563,7 @@ A model that wrote none of these changes read each of them.
 | The young snapshot | **Still weaker than its first form,** as the table says. It excuses only the error of a lost snapshot, after a start on an old disk while majorities were not assured. That includes snapshots taken before the start |
 
 `TestACursorSkipsNoRowsAfterAFetchThatWasCutShort` now wants the exact next rows after an [abandoned fetch](bugs/an-abandoned-fetch-ended-its-cursor.md), in place of `55000`.
-In `TestRowsAreSavedAsMeantOrNotAtAll`, the [exported mark](bugs/import-kept-a-joined-files-mark.md) now has the quotes that `COPY` writes. Neither change has had a second reading.
+In `TestRowsAreSavedAsMeantOrNotAtAll`, the [exported mark](bugs/import-kept-a-joined-files-mark.md) now has the quotes that `COPY` writes. A second reader found both as strict: the first now demands exact rows, and the second the same stored value.
 
 ## With the fixes to refusals
 
