@@ -143,7 +143,8 @@ func (c *commit) decideParts(ctx context.Context) (decision command.Decision, do
 	case err == nil && decision.Outcome == command.Aborted:
 		// Another attempt would wait for the same trouble again.
 		return decision, false, trouble
-	case err == nil && decision.Outcome == command.Undecided:
+	case err == nil && !decision.Outcome.Final():
+		// A commit that readers have only put off can still go either way.
 		err = cmp.Or(trouble, errRecordGone)
 	}
 	return decision, err != nil, err

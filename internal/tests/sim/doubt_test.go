@@ -237,6 +237,34 @@ func TestACoordinatorAgreesWithWhatItsPartsSettledWithoutIt(t *testing.T) {
 	}
 }
 
+// The coordinator hears from neither range in its last step. One has confirmed the commit, and the other's reader has put it off.
+func TestACoordinatorDoesNotTakeAPostponementForAnAbort(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		var told error
+		d.coordinator.networkDelay = 20 * time.Millisecond
+		d.clients.Go(func() { told = d.commit() })
+		d.awaitRecord(1, command.Ready)
+		mendFirst := d.cut(func(from, to topology.NodeID) bool {
+			return from == d.coordinator.id && slices.Contains(d.voters[1], to)
+		})
+		d.awaitRecord(5, command.Ready)
+		d.clients.sleep(30 * time.Millisecond)
+		mendSecond := d.cut(func(from, to topology.NodeID) bool { return to == d.coordinator.id && from != d.bystander.id })
+		d.awaitRecord(5, command.Confirmed)
+		d.clients.sleep(300 * time.Millisecond)
+		d.expect("a read of the row that is not confirmed", d.querying(d.bystander.id, 1, 1))
+		d.clients.sleep(2 * time.Second)
+		if !sqlstate.Is(told, sqlstate.OutcomeUnknown) {
+			t.Errorf("the commit can still go either way, and its client was told: %v", told)
+		}
+		d.expect("a read of the other", d.querying(d.bystander.id, 5, 5))
+		mendFirst()
+		mendSecond()
+		d.clients.sleep(time.Second)
+		d.expect("a read of both", d.querying(d.bystander.id, 1, 5))
+	})
+}
+
 // This is a known issue, so the test is expected to fail. The two lost ranges may have committed or aborted it, and the third cannot tell which.
 func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeAndItsOtherRangeAreDown(t *testing.T) {
 	var refusal error
