@@ -30,6 +30,9 @@ type repeats struct {
 	allotments map[string]*sequence.Allotment
 }
 
+// repeatShape is what a statement and its repeats have in common.
+func repeatShape(s *parse.Statement) []byte { return bytes.TrimSpace(s.Shape) }
+
 // HasText reports whether the statement was prepared from a text like this one.
 func (p *Prepared) HasText(text string) bool {
 	const around = "; \t\r\n"
@@ -39,7 +42,7 @@ func (p *Prepared) HasText(text string) bool {
 // takeRepeats starts a statement with what the one before has drawn for it.
 func (x *execution) takeRepeats() {
 	m := &x.session.message
-	if left := m.repeats; left.count > 0 && x.source != nil && left.shape == string(x.source.Shape) {
+	if left := m.repeats; left.count > 0 && x.source != nil && left.shape == string(repeatShape(x.source)) {
 		x.repeated, x.repeats = left, left.count-1
 	}
 	m.repeats = repeats{}
@@ -48,7 +51,7 @@ func (x *execution) takeRepeats() {
 // leaveRepeats ends a statement that has succeeded.
 func (x *execution) leaveRepeats() {
 	if x.repeats > 0 {
-		x.session.message.repeats, x.allotments = repeats{x.repeats, string(x.source.Shape), x.allotments}, nil
+		x.session.message.repeats, x.allotments = repeats{x.repeats, string(repeatShape(x.source)), x.allotments}, nil
 	}
 }
 
@@ -85,7 +88,7 @@ type restOfText struct {
 func (r *restOfText) Repeats(most int) (count int) {
 	var later parse.Statement
 	for next, found := r.next, false; count < most; count++ {
-		if next, found = later.Scan(r.text, next); !found || !bytes.Equal(bytes.TrimSpace(later.Shape), bytes.TrimSpace(r.running.Shape)) {
+		if next, found = later.Scan(r.text, next); !found || !bytes.Equal(repeatShape(&later), repeatShape(r.running)) {
 			break
 		}
 	}

@@ -202,9 +202,11 @@ func TestAShortMessageOfSerialInsertsOutlastsABusySequence(t *testing.T) {
 
 func TestRepeatedInsertsShareADrawAndLeaveNoGap(t *testing.T) {
 	const insert, reading = "INSERT INTO t (v) VALUES (%d::int2);", "INSERT INTO t (v) VALUES (%d + (SELECT max(id) FROM t));"
+	spaced := strings.Replace(insert, ";", " ;", 1)
 	for message, want := range map[string]struct{ first, used int64 }{
 		fmt.Sprintf(insert+insert+insert, 1, 2, 3):               {3, 3},
 		fmt.Sprintf(insert+insert+"TABLE t;"+insert, 1, 2, 3):    {2, 3},
+		fmt.Sprintf(insert+spaced+insert, 1, 2, 3):               {3, 3},
 		fmt.Sprintf(insert+"COMMIT;"+insert, 1, 2):               {1, 2},
 		fmt.Sprintf(reading+reading, 1, 2):                       {1, 2},
 		fmt.Sprintf(insert+insert+insert+insert, 1, 99999, 3, 4): {4, 0},
