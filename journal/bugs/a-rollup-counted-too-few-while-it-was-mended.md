@@ -8,6 +8,6 @@
 
 **Fix.** While the catalog announces a mending, queries and backups of roll-ups that have frozen parts get `58000`.
 
-**Tests.** `TestARollupRefusesQueriesWhileItIsBeingMended`.
+**Tests.** `TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt`.
 
-**Cost.** That includes the devices of healthy ranges. If the survivor stays down, the refusal lasts for an hour, and its ranges then answer without the parts. It needs cluster version 6.
+**Cost.** It needs cluster version 6.

@@ -30,6 +30,6 @@ The lost values stay in their rows, and count toward the limits on columns and o
 Its recovery left no mark, so they were covered only by the next recovery of the meta range. To look at each `ADD COLUMN` would read the whole table every time.
 
 **Fix.** Finalizing the upgrade to version 6 reads each table of rows once, and covers them in the same way (`TestANewColumnShowsNoValueOfOneThatAnEarlierReleaseLost`, which was expected to fail).
-If a range is down it warns and goes on, since that range's recovery may need the new version. A column that was added before then already has the lost values, and nothing tells those from its own.
+If a range is down it leaves that to `shoal recover` and goes on, since that range's recovery may need the new version. A column that was added before then already has the lost values, and nothing tells those from its own.
 
 **Cost.** Finalizing takes as long as those reads.

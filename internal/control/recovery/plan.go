@@ -68,6 +68,8 @@ type Plan struct {
 	// LostHistory lists the segments that are given up, and SetAside the nodes that keep files which no range names any more.
 	LostHistory []LostHistory
 	SetAside    []topology.NodeID
+	// Unmendable lists what the revived ranges cannot freeze again.
+	Unmendable []Unmendable
 	// LeftArchives are the places in a bucket where the cluster no longer writes or deletes.
 	LeftArchives []string
 	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.

@@ -91,6 +91,7 @@ type service struct {
 	claims    *claims
 	rows      Rows
 	files     *segments.Service
+	rollups   Rollups
 	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
 	claim        claim
 	lastSurveyed topology.NodeID
@@ -112,9 +113,9 @@ func (r revival) spans(host *replica.Host) (spans []keys.Span) {
 	return spans
 }
 
-// Serve makes a node take orders, and its part in those that other nodes take. It calls revived with the keys of each range that restarts from this node, before and after.
-func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, revived func(keys.Span)) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files}
+// Serve makes a node take orders, and its part in those that other nodes take.
+func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, rollups Rollups) {
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files, rollups: rollups}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
@@ -126,8 +127,8 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
 		for _, span := range r.spans(host) {
-			revived(span)
-			defer revived(span)
+			rollups.Revived(span)
+			defer rollups.Revived(span)
 		}
 		err := host.Change(ctx, r.Range, r.Recover)
 		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
@@ -185,6 +186,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return plan, err
 	}
 	if !order.Apply {
+		plan.Unmendable = found.unmendable(plan.Revive)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
@@ -276,9 +278,13 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		if err := s.setAside(ctx, found, due, done); err != nil {
 			return err
 		}
+		if err := s.announceMendings(ctx, found, due); err != nil {
+			return err
+		}
 		for _, survivor := range due {
 			err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.knownTo(survivor), done))
 		}
+		done.Unmendable = append(done.Unmendable, found.unmendable(done.Revive[before:])...)
 		for _, running := range plan.halt {
 			if slices.ContainsFunc(earlier, running.sameDescription) {
 				s.halt(ctx, running)

@@ -4,10 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/control/recovery"
+	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 func TestARevivedRangeFreezesAgainWhatItHadMissed(t *testing.T) {
@@ -53,7 +59,7 @@ func (c scene) recoverAndMend() {
 	c.recover(2, 1, 2)
 	c.Eventually(func(ctx context.Context) error {
 		snapshot, err := c.Node(2).Router().Snapshot(ctx)
-		if err == nil && len(snapshot.Catalog.Mending) > 0 {
+		if err == nil && len(snapshot.Catalog.Mendings) > 0 {
 			return errors.New("the roll-ups are still being mended")
 		}
 		return err
@@ -89,11 +95,7 @@ func TestNoOtherRangeFreesTheReadingsThatARecoveryMustFreezeAgain(t *testing.T) 
 	t.Parallel()
 	for name, whileDown := range map[string]time.Duration{"while the survivor is down": freeingTime, "while the majority is gone": 0} {
 		t.Run(name, func(t *testing.T) {
-			c := withIdleNodes(t, 2)
-			c.run(0, "SELECT shoal.split('p', 'l', 'm')")
-			c.move("a", 1, 4)
-			c.move("a", 2, 5)
-			c.rollUp("v", "1 min")
+			c := withTwoRanges(t)
 			c.Stop(2)
 			c.freezeThrough(3000)
 			time.Sleep(whileDown)
@@ -102,6 +104,88 @@ func TestNoOtherRangeFreesTheReadingsThatARecoveryMustFreezeAgain(t *testing.T) 
 			time.Sleep(freeingTime - whileDown)
 			c.recoverAndMend()
 			c.Await(2, "a2000 m2000 z2000", countsByDevice)
+		})
+	}
+}
+
+// withTwoRanges has device a on nodes 3 to 5, and the others on 1 to 3. The meta range outlasts any two.
+func withTwoRanges(t *testing.T) scene {
+	c := withIdleNodes(t, 2)
+	c.run(0, "SELECT shoal.split('p', 'l', 'm')")
+	c.move("a", 1, 4)
+	c.move("a", 2, 5)
+	c.rollUp("v", "1 min")
+	return c
+}
+
+func TestASnapshotFromBeforeARecoveryReadsNoUnmendedRollup(t *testing.T) {
+	c := withTwoRanges(t)
+	c.Stop(2)
+	c.freezeThrough(3000)
+	held := c.Connect(3)
+	c.Eventually(func(ctx context.Context) error {
+		_, err := held.Exec(ctx, "ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; "+countsByDevice)
+		return err
+	})
+	c.Crash(0, 1)
+	c.Restart(2)
+	c.recoverAndMend()
+	c.Await(3, "a2000 m2000 z2000", countsByDevice)
+	var got string
+	if err := held.QueryRow(t.Context(), countsByDevice).Scan(&got); err == nil {
+		t.Errorf("the older snapshot counts %s", got)
+	}
+}
+
+func TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt(t *testing.T) {
+	c := withTwoRanges(t)
+	c.run(0, "CREATE MATERIALIZED VIEW IF NOT EXISTS byname WITH (timescaledb.continuous) AS SELECT plant, line, device, time_bucket('1 min', ts), count(*) FROM readings GROUP BY 1, 2, 3, 4")
+	// No mending gets past a roll-up that cannot be bound.
+	c.rollUp("unbound", "1 min")
+	c.freezeThrough(3600)
+	c.editCatalog(3, func(edited *catalog.Catalog) {
+		edited.Views["unbound"].Query = "SELECT nothing"
+		edited.BeginMending(keys.Span{Start: keys.Device("p", "l", "m"), End: keys.Max})
+	})
+	c.Eventually(func(ctx context.Context) error {
+		_, err := c.Connect(3).Exec(ctx, countsByDevice)
+		if err == nil {
+			t.Fatal("the roll-up answers while it is being mended")
+		} else if client.Code(err) == sqlstate.Unavailable {
+			return nil
+		}
+		return err
+	})
+	c.Await(3, "2000", "SELECT sum(count) FROM byname WHERE plant = 'p' AND line = 'l' AND device = 'a'")
+	var leader int
+	c.Eventually(func(ctx context.Context) error {
+		return c.Connect(3).QueryRow(ctx, "SELECT leader FROM shoal.ranges WHERE end_key = 'max' AND leader > 0").Scan(&leader)
+	})
+	c.Crash(leader - 1)
+	c.run(3, "DROP MATERIALIZED VIEW IF EXISTS unbound")
+	c.Await(3, "a2000 m2000 z2000", countsByDevice)
+}
+
+// Freeing does not always wait for a replica that is down.
+func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
+	c := withIdleNodes(t, 0)
+	c.rollUp("v", "1 min")
+	c.freezeThrough(3000)
+	known := c.Node(0).Meta().Catalog()
+	readings := known.Tables["readings"].ID
+	for began := time.Now(); c.Node(2).Freed(readings) == catalog.NoCutoff; time.Sleep(time.Second) {
+		if time.Since(began) > 5*freeingTime {
+			t.Fatal("node 3 frees nothing")
+		}
+	}
+	c.Crash(0, 1)
+	for _, apply := range []bool{false, true} {
+		c.Eventually(func(context.Context) error {
+			plan, err := c.order(2, recovery.Order{Lost: []topology.NodeID{1, 2}, Apply: apply})
+			if err == nil && !slices.ContainsFunc(plan.Unmendable, func(u recovery.Unmendable) bool { return u.Rollup == "v" && u.Before == known.Deletable(readings) }) {
+				return fmt.Errorf("the plan is %+v", plan)
+			}
+			return err
 		})
 	}
 }

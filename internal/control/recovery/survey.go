@@ -18,6 +18,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -43,6 +44,8 @@ type holdings struct {
 	// Named has the segments that each of those reads, or may once it has applied its log.
 	Named   map[topology.RangeID][]sealed.Entry
 	Keepers clock.Set
+	// Freed has Rollups.Freed for each table of which the node has freed anything.
+	Freed map[catalog.TableID]int64
 	// Keeping says that the node is one of those keepers, and answers.
 	Keeping bool
 	// Registered lists the nodes that its log of the meta range has yet to register, and Logged those in any
@@ -63,8 +66,9 @@ type survey struct {
 	keepers clock.Set
 	keeping []topology.NodeID
 	copies  []Copy
-	// named has the holdings' Named, for every node that answered.
+	// named and freed have those of the holdings, for every node that answered.
 	named map[topology.NodeID]map[topology.RangeID][]sealed.Entry
+	freed map[topology.NodeID]map[catalog.TableID]int64
 	// registered, logged and joining gather those of the holdings.
 	registered map[topology.NodeID][]meta.Node
 	logged     []topology.NodeID
@@ -96,7 +100,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		err = s.readLogs(ctx, status.Ranges, &held)
 	}
 	// By now the View has whatever has left the log.
-	held.Revision = s.meta.View().Revision
+	held.Revision, held.Freed = s.meta.View().Revision, s.freedHere()
 	held.Keeping = held.Keepers.Contains(held.Node) && s.clock.Ready()
 	switch failure := s.host.Failure(); {
 	case failure != nil:
@@ -167,6 +171,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, topology.NodeID, []error) {
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers(), registered: map[topology.NodeID][]meta.Node{}}
 	found.named = map[topology.NodeID]map[topology.RangeID][]sealed.Entry{}
+	found.freed = map[topology.NodeID]map[catalog.TableID]int64{}
 	var (
 		mu       sync.Mutex
 		newest   = holdings{Revision: found.view.Revision}
@@ -184,7 +189,7 @@ func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, t
 			defer mu.Unlock()
 			found.add(held)
 			if held.Node != 0 {
-				found.named[held.Node] = held.Named
+				found.named[held.Node], found.freed[held.Node] = held.Named, held.Freed
 			}
 			if held.Revision > newest.Revision {
 				newest = held

@@ -55,6 +55,9 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 			}
 		}
 	}
+	if read.Frozen {
+		consume = a.onceMended(read, consume)
+	}
 	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, consumer{result: consume})
 	if sqlstate.Is(err, sqlstate.Overloaded) {
 		a.admission.PaceRefusal(ctx, err)
@@ -62,6 +65,16 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	a.counters.reads.Add(1)
 	a.counters.nodes.Add(uint64(stats.Nodes))
 	return stats, err
+}
+
+func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func([]byte) error {
+	return func(result []byte) error {
+		// A guess has no stamp of its own, but is no older than its catalog.
+		if err := a.NewestCatalog().CheckMended(max(read.Snapshot.Stamp, read.Snapshot.Catalog.Mended), read.Spans...); err != nil {
+			return err
+		}
+		return consume(result)
+	}
 }
 
 // costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.

@@ -32,9 +32,6 @@ func errForeignExport(what string) error {
 }
 
 func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table) ([]byte, error) {
-	if err := snapshot.Catalog.CheckMended(table.ID, snapshot.Now); err != nil {
-		return nil, err
-	}
 	from := snapshot.Cutoff(table.ID)
 	if snapshot.Catalog.FrozenTables(table.ID) != nil {
 		from = snapshot.Catalog.Deletable(table.ID)
@@ -42,7 +39,17 @@ func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, ta
 	cursors, err := x.router.ExportLines(ctx, export.Cursor{
 		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: from, Span: keys.Prefix(),
 	})
+	err = cmp.Or(err, x.checkMended(table.ID, snapshot.Stamp, keys.Prefix()))
 	return append(wire.AppendBytes(nil, fmt.Sprintf("%s/%d/%d", x.identity.Cluster, x.meta.View().Era, table.ID)), cursors...), err
+}
+
+// checkMended follows a read of a table.
+func (x exporter) checkMended(table catalog.TableID, stamp topology.Stamp, span keys.Span) error {
+	newest := x.meta.Catalog()
+	if _, isFrozen := newest.Freezes[table]; !isFrozen {
+		return nil
+	}
+	return newest.CheckMended(stamp, span)
 }
 
 func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -55,7 +62,8 @@ func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
 	if in.Err() != nil || in.Len() > 0 || cursor.Done() || !keys.Prefix().Covers(cursor.Span) || cursor.Stamp == 0 || cursor.Stamp > now.Stamp {
 		return nil, errForeignExport("cursor")
 	}
-	return x.router.Export(ctx, cursor)
+	page, err := x.router.Export(ctx, cursor)
+	return page, cmp.Or(err, x.checkMended(cursor.Table, cursor.Stamp, cursor.Span))
 }
 
 func (x exporter) Outline(ctx context.Context, encoded []byte) ([]byte, error) {

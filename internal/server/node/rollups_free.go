@@ -56,7 +56,7 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 		}
 	}
 	snapshot, err := n.router.Snapshot(ctx)
-	if err == nil && snapshot.Catalog.IsMending(snapshot.Now) {
+	if err == nil && len(snapshot.Catalog.Mendings) > 0 {
 		return errMendingAhead
 	}
 	return err

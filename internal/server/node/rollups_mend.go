@@ -1,10 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -14,7 +14,6 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
@@ -26,55 +25,68 @@ import (
 const mendPatience = time.Hour
 
 func (n *Node) mendRollups(ctx context.Context) {
+	var led map[keys.Span]time.Time
 	for wait.Tick(ctx, freezeInterval) {
-		n.announceMending(ctx)
+		led = n.mendLed(ctx, led)
 		for span, since := range n.revived.list() {
-			if err := n.mendSpan(ctx, span); err != nil && time.Since(since) < mendPatience {
-				n.log.Info("mending the roll-ups of a recovered range is put off", "span", span, "error", err)
-				wait.Sleep(ctx, freezeInterval)
-				continue
-			} else if err != nil {
-				n.meta.Record(backend.Event{Kind: "recover", Node: n.ID(), Span: span, Reason: fmt.Sprintf("buckets that it had missed could not be frozen again: %v", err)})
-			}
-			if err := n.revived.remove(span, since); err != nil {
-				n.log.Warn("the roll-ups of a recovered range may be mended once more", "error", err)
+			if n.tryMending(ctx, span, since) {
+				n.revived.remove(span, since)
 			}
 		}
 	}
 }
 
-// noteRevival has a span's roll-ups mended, if there are any.
-func (n *Node) noteRevival(span keys.Span) {
-	c := n.meta.Catalog()
-	if len(c.Freezes) == 0 {
-		return
+// mendLed mends the spans that start in a range which this node leads. It takes and returns since when each has done so.
+func (n *Node) mendLed(ctx context.Context, earlier map[keys.Span]time.Time) map[keys.Span]time.Time {
+	led := map[keys.Span]time.Time{}
+	for _, mending := range n.meta.Catalog().Mendings {
+		span := mending.Span()
+		if local := n.host.Lookup(span.Start); local == nil || local.Leader() != n.ID() {
+			continue
+		}
+		if led[span] = cmp.Or(earlier[span], time.Now()); !n.tryMending(ctx, span, led[span]) {
+			continue
+		}
+		if err := n.endMending(ctx, mending); err != nil {
+			n.log.Info("cannot tell other nodes yet that roll-ups are mended", "span", span, "error", err)
+		}
 	}
-	if err := n.revived.add(span, c.ClusterVersion >= version.V6); err != nil {
-		n.log.Warn("a restart now would leave the roll-ups of a recovered range without the buckets that it had missed", "error", err)
-	}
-	n.announceMending(n.healthy)
+	return led
 }
 
-// announceMending has the catalog say whether this node has spans to mend.
-func (n *Node) announceMending(ctx context.Context) {
-	c := n.meta.Catalog()
-	if _, announced := c.Mending[n.ID()]; announced == (len(n.revived.list()) > 0) || c.ClusterVersion < version.V6 {
-		return
-	}
+func (n *Node) endMending(ctx context.Context, mending catalog.Mending) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepInterval)
 	defer cancel()
-	err := n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		now, mending := n.meta.Now(), map[topology.NodeID]int64{}
-		if len(n.revived.list()) > 0 {
-			mending[n.ID()] = now + mendPatience.Microseconds()
-		}
-		maps.DeleteFunc(c.Mending, func(node topology.NodeID, until int64) bool { return node == n.ID() || until <= now })
-		maps.Copy(mending, c.Mending)
-		c.Mending = mending
+	snapshot, err := n.router.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return n.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.EndMending(mending, snapshot.Stamp)
 		return nil
 	})
-	if err != nil {
-		n.log.Info("cannot tell other nodes yet whether roll-ups are being mended here", "error", err)
+}
+
+// tryMending reports whether a span is mended, or given up.
+func (n *Node) tryMending(ctx context.Context, span keys.Span, since time.Time) bool {
+	err := n.mendSpan(ctx, span)
+	if err != nil && time.Since(since) < mendPatience {
+		n.log.Info("mending the roll-ups of a recovered range is put off", "span", span, "error", err)
+		wait.Sleep(ctx, freezeInterval)
+		return false
+	} else if err != nil {
+		n.meta.Record(backend.Event{Kind: "recover", Node: n.ID(), Span: span, Reason: fmt.Sprintf("buckets that it had missed could not be frozen again: %v", err)})
+	}
+	return true
+}
+
+// Freed implements recovery.Rollups.
+func (n *Node) Freed(table catalog.TableID) int64 { return n.store.Expired(table) }
+
+// Revived implements recovery.Rollups.
+func (n *Node) Revived(span keys.Span) {
+	if c := n.meta.Catalog(); len(c.Freezes) > 0 && c.ClusterVersion < version.V6 {
+		n.revived.add(span)
 	}
 }
 

@@ -34,7 +34,6 @@ import (
 	"shoal/internal/sql/spool"
 	"shoal/internal/storage"
 	"shoal/internal/system/cpu"
-	"shoal/internal/system/durable"
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/lobby"
 	"shoal/internal/system/monitor"
@@ -79,10 +78,7 @@ func (n *Node) start(ctx context.Context) error {
 		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
 	})
 	n.startEngine()
-	if err := n.revived.load(durable.File{FS: n.folder.fs, Path: n.folder.path(revivedName), Version: revivedVersion}); err != nil {
-		n.log.Warn("the roll-ups of a recovered range may lack the buckets that it had missed", "error", err)
-	}
-	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n.noteRevival)
+	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {

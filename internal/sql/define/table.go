@@ -313,7 +313,7 @@ func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) 
 	case position(table, c.Name) >= 0:
 		return e.skipIf(command.MissingOk, sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", c.Name, table.Name))
 	case e.catalog.ColumnsInDoubt && table.ID < catalog.FirstPrivateID:
-		return sqlstate.Errorf(sqlstate.Unavailable, "no column can be added until shoal recover has looked for the values of lost ones; if it has stopped, run it again")
+		return sqlstate.Errorf(sqlstate.Unavailable, "no column can be added until shoal recover has looked for the values of lost ones; unless it is running, run it with --apply")
 	}
 	missing, err := bind.Missing(c)
 	if err != nil {

@@ -166,7 +166,7 @@ func (b builder) gather(n *plan.Gather) operator {
 func (g *gather) run(next sink) (err error) {
 	read := &g.read
 	defer func() { g.read = backend.Read{Spans: read.Spans[:0]} }()
-	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
+	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered, Frozen: len(g.rollups) > 0}
 	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
 		return err
 	}
@@ -292,11 +292,6 @@ func (g *gather) aim(read *backend.Read) error {
 // encodeArgs returns the position to start at (one byte, for the start), the functions' Env, the memory
 // limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
 func (g *gather) encodeArgs() ([]byte, error) {
-	for _, rollup := range g.rollups {
-		if err := g.x.env.Snapshot.Catalog.CheckMended(rollup.Table, g.x.env.Snapshot.Now); err != nil {
-			return nil, err
-		}
-	}
 	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
 	g.encoded = wire.AppendUint(appendCutoffs(appendFrozenTimes(g.encoded, g.rollups, g.x.env.Snapshot), g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {

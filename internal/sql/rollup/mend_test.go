@@ -2,7 +2,6 @@ package rollup_test
 
 import (
 	"context"
-	"math"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"shoal/internal/sql/rollup"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // absentReplica acknowledges parts, and stores none.
@@ -53,17 +52,34 @@ func TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed(t *tes
 	}
 }
 
-func TestARollupRefusesQueriesWhileItIsBeingMended(t *testing.T) {
+// This is a known issue, so the test is expected to fail. Below cluster version 6 nothing records where a roll-up began, or where its steps cut buckets.
+func TestAMendingOfStepsFromBeforeAnUpgradeCountsEachReadingOnce(t *testing.T) {
 	p := newPlant(t, "'1 day', ts", "count(*)")
-	p.giveUp("readings", 30)
-	p.mustFreeze()
-	for until, want := range map[int64]string{math.MaxInt64: "58000", 1: "2304"} {
+	p.Must("CREATE MATERIALIZED VIEW other WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
+	setVersion := func(to version.Cluster) {
 		if err := p.cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
-			c.Mending = map[topology.NodeID]int64{1: until}
+			c.ClusterVersion = to
 			return nil
 		}); err != nil {
 			t.Fatal(err)
 		}
-		p.expect("SELECT sum(count) FROM v", want)
 	}
+	setVersion(version.V6 - 1)
+	const counted = "SELECT sum(count) FROM v"
+	want := p.Must(counted).String()
+	p.giveUp("readings", 30)
+	err := p.freeze()
+	p.giveUp("readings", 60)
+	freezer, frozen := rollup.Freezer{Reader: p.cluster, Writer: absentReplica{p.cluster}, Schema: p.cluster}, p.cluster.Catalog().FrozenTable("v")
+	if taken, failed := freezer.Step(t.Context(), frozen); err != nil || !taken {
+		t.Fatal(err, failed)
+	}
+	setVersion(version.V6)
+	freezer.Writer = overwriting{p.cluster}
+	if err := freezer.Mend(t.Context(), frozen, start.Add(30*time.Hour).UnixMicro(), noDeletions); err != nil {
+		t.Fatal(err)
+	} else if got := p.Must(counted).String(); got != want {
+		t.Skipf("expected to fail: the roll-up counted %s readings, and now counts %s", want, got)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

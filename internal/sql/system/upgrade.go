@@ -29,7 +29,11 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 		}
 	}
 	stored, err := kindsBeforeVersion6(s)
-	if err != nil {
+	// A range that is down must not stop an upgrade, which its recovery may need.
+	unsearched := sqlstate.Is(err, sqlstate.Unavailable)
+	if unsearched {
+		s.Warn("no column can be added until shoal recover has looked for the values of lost ones: " + err.Error())
+	} else if err != nil {
 		return types.Null(), err
 	}
 	return types.NewInt(int64(next)), s.ChangeCatalog(func(c *catalog.Catalog) error {
@@ -37,6 +41,7 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 			table.CoverLostColumns(stored[table.ID])
 		}
 		if c.ClusterVersion != next {
+			c.ColumnsInDoubt = c.ColumnsInDoubt || unsearched
 			c.Note("upgrade", "the cluster went from version %d to %d", c.ClusterVersion, next)
 		}
 		c.ClusterVersion = next
@@ -45,7 +50,6 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 }
 
 // kindsBeforeVersion6 looks for the values of columns that a recovery by release 0.2.0 or earlier lost, since that left no mark.
-// A range that is down must not stop an upgrade, which its recovery may need.
 func kindsBeforeVersion6(s Session) (map[catalog.TableID][]types.Kind, error) {
 	known, stored := s.Catalog(), map[catalog.TableID][]types.Kind{}
 	for _, table := range known.Tables {
@@ -53,10 +57,7 @@ func kindsBeforeVersion6(s Session) (map[catalog.TableID][]types.Kind, error) {
 			continue
 		}
 		kinds, err := s.StoredKinds(table)
-		if sqlstate.Is(err, sqlstate.Unavailable) {
-			s.Warn("not every table was searched for the values of lost columns: " + err.Error())
-			break
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		stored[table.ID] = kinds

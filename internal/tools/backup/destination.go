@@ -44,7 +44,7 @@ func listData(ctx context.Context, store objects.Store) ([]objects.Info, error) 
 	return append(parts, segments...), err
 }
 
-// listManifests returns their names, oldest first.
+// listManifests returns their names, in the order in which their backups were taken.
 func listManifests(ctx context.Context, store objects.Store) (names []string, hasOtherFiles bool, _ error) {
 	top, err := store.List(ctx, "")
 	if err != nil {
@@ -56,7 +56,28 @@ func listManifests(ctx context.Context, store objects.Store) (names []string, ha
 			names = append(names, info.Name)
 		}
 	}
-	return names, len(top) > 0, err
+	return inSuccession(ctx, store, names), len(top) > 0, err
+}
+
+// inSuccession moves behind the last of some names those that have come since. Release 0.4.0 gives them
+// their own times, even after one in the future. A manifest that cannot be read stays last, and fails whoever needs it.
+func inSuccession(ctx context.Context, store objects.Store, names []string) []string {
+	if len(names) < 2 {
+		return names
+	}
+	last, err := readManifest(ctx, store, names[len(names)-1])
+	if err != nil || last.Follows == nil {
+		return names
+	}
+	since := slices.DeleteFunc(namedFrom(last.TakenAt, names[:len(names)-1]), func(name string) bool { return slices.Contains(last.Follows, name) })
+	return append(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(since, name) }), since...)
+}
+
+func namedFrom(at time.Time, names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		named, _ := namedFor(name)
+		return named.Before(at)
+	})
 }
 
 // namedFor returns the time in a manifest's name. That is the backup's own, or a later one if the clocks have been put back.
@@ -134,8 +155,8 @@ type destination struct {
 	lock  *lock
 	// cluster is the id of the one that is being backed up.
 	cluster string
-	// follows is the time in the name of the newest manifest at the start.
-	follows time.Time
+	// follows has the names of the manifests at the start.
+	follows []string
 	// present has the size of each object, by its name.
 	present sync.Map
 	// doubted has the last parts of the names that a pruning's requests may yet delete.
@@ -183,7 +204,7 @@ func (o Options) openDestination(ctx context.Context, address string) (_ *destin
 		}
 	}
 	if len(manifests) > 0 {
-		d.follows, _ = namedFor(manifests[len(manifests)-1])
+		d.follows = manifests
 		d.noteEarlier(ctx, manifests[len(manifests)-1])
 	}
 	return d, nil
@@ -276,6 +297,7 @@ func (d *destination) put(ctx context.Context, name string, data io.ReaderAt, si
 
 // finish makes the backup count.
 func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
+	manifest.Follows = namedFrom(manifest.TakenAt, d.follows)
 	text, err := json.MarshalIndent(manifest, "", " ")
 	if err != nil {
 		return err
@@ -286,9 +308,10 @@ func (d *destination) finish(ctx context.Context, manifest *Manifest) error {
 	text = durable.File{Version: format}.Encode(text)
 	manifest.Added = d.added.Load() + int64(len(text))
 	named := manifest.TakenAt
-	if !named.After(d.follows) {
+	if len(manifest.Follows) > 0 {
+		named, _ = namedFor(slices.Max(manifest.Follows))
 		// Two backups that run at once must not take one name.
-		named = d.follows.Add(time.Microsecond + rand.N(time.Second))
+		named = named.Add(time.Microsecond + rand.N(time.Second))
 	}
 	return d.lock.whileHeld(ctx, func(ctx context.Context) error {
 		return objects.Write(ctx, d.store, path.Join(manifestsDir, named.UTC().Format(nameLayout)), text)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,4 +89,32 @@ func TestABackupUnderAFastClockDoesNotStayTheNewest(t *testing.T) {
 		t.Errorf("the pruning gave %+v, %v", done, err)
 	}
 	expect(time.Time{}, "2")
+}
+
+func TestABackupThatAnEarlierReleaseNamesAfterAFastClockIsTheNewest(t *testing.T) {
+	t.Parallel()
+	c, dir := nodetest.Start(t, 1), t.TempDir()
+	var last time.Time
+	// That release names a manifest for the cluster's time, wherever that sorts.
+	for _, clockAhead := range []*time.Duration{new(30 * 24 * time.Hour), nil, new(time.Duration(0))} {
+		before, _ := filepath.Glob(filepath.Join(dir, "backups", "*"))
+		manifest, err := backup.Write(t.Context(), client.Target{c.SQLURL(0)}, dir, backup.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if last = manifest.TakenAt; clockAhead != nil {
+			added, _ := filepath.Glob(filepath.Join(dir, "backups", "*"))
+			added = slices.DeleteFunc(added, func(name string) bool { return slices.Contains(before, name) })
+			if err := os.Rename(added[0], filepath.Join(dir, "backups", last.Add(*clockAhead).UTC().Format("20060102T150405.000000Z"))); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if _, err := backup.Prune(t.Context(), dir, last.Add(time.Hour), backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	var kept []time.Time
+	if err := backup.List(t.Context(), dir, backup.Options{}, func(m *backup.Manifest) { kept = append(kept, m.TakenAt) }); err != nil || len(kept) != 2 || !kept[1].Equal(last) {
+		t.Errorf("the last backup is of %v, and a pruning has kept %v, %v", last, kept, err)
+	}
 }

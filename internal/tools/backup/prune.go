@@ -34,8 +34,17 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 	}
 	var old []string
 	needed := map[string]bool{}
+	var latest string
+	for _, name := range names {
+		if name != oldManifest {
+			latest = max(latest, name)
+		}
+	}
 	for i, name := range names {
-		if at, timed := namedFor(name); timed && at.Before(before) && i < len(names)-1 {
+		// The one with the latest name tells which is the newest.
+		at, timed := namedFor(name)
+		mayGo := i < len(names)-1 && (at.Before(before) || name != latest)
+		if timed && at.Before(before) && mayGo {
 			old = append(old, name)
 			continue
 		}
@@ -43,7 +52,7 @@ func Prune(ctx context.Context, address string, before time.Time, options Option
 		if err != nil {
 			return done, err
 		}
-		isOld := manifest.TakenAt.Before(before) && i < len(names)-1
+		isOld := manifest.TakenAt.Before(before) && mayGo
 		if isOld && name != oldManifest {
 			old = append(old, name)
 			continue

@@ -2,12 +2,17 @@ package backup_test
 
 import (
 	"context"
+	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestARollupIsRestoredWithWhatIsFrozenHiddenAndLive(t *testing.T) {
@@ -66,4 +71,37 @@ func TestRestoringATableNeverDropsARollupThatJoinsIt(t *testing.T) {
 		t.Errorf("a restore that must replace the table gave %v", err)
 	}
 	mustRun(t, connection, "TABLE by_model")
+}
+
+func TestNoBackupIsTakenOfARollupThatIsUnmendedAtItsSnapshot(t *testing.T) {
+	t.Parallel()
+	// Each backup retries for a minute.
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for name, edit := range map[string]func(*catalog.Catalog){
+		"the mending goes on": func(c *catalog.Catalog) {
+			c.Views["v"].Query += " HAVING nothing"
+			c.BeginMending(keys.Prefix())
+		},
+		"it has ended later": func(c *catalog.Catalog) { c.Mended = math.MaxInt64 },
+	} {
+		test := func(t *testing.T) {
+			c := nodetest.Start(t, 1)
+			mustRun(t, c.Connect(0), "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2020-01-01', 1)",
+				"CREATE MATERIALIZED VIEW v WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', ts), count(*) FROM readings GROUP BY 1",
+				"ALTER TABLE readings SET (retention = '5 days')", "SELECT shoal.free_expired('readings')")
+			c.Await(0, "1", "SELECT count(*) FROM frozen_v")
+			c.Eventually(func(ctx context.Context) error {
+				return c.Node(0).Meta().ChangeCatalog(ctx, func(edited *catalog.Catalog) error {
+					edit(edited)
+					return nil
+				})
+			})
+			_, err := backup.Write(t.Context(), client.Target{c.SQLURL(0)}, t.TempDir(), backup.Options{})
+			if client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), "a recovered range") {
+				t.Errorf("the backup gave %v", err)
+			}
+		}
+		cases.Go(func() { t.Run(name, test) })
+	}
 }

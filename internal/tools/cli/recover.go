@@ -129,6 +129,10 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	if slices.ContainsFunc(plan.Revive, func(c recovery.Copy) bool { return c.Range.ID != topology.MetaRange && !c.Current }) {
 		fmt.Fprintln(out, "If a restarted range has missed frozen buckets of a roll-up, it freezes them again from its readings.")
 	}
+	for _, lost := range plan.Unmendable {
+		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings.\n",
+			lost.Range, lost.Rollup, time.UnixMicro(lost.Before).UTC().Format(time.RFC3339))
+	}
 	for _, lost := range plan.LostHistory {
 		fmt.Fprintf(out, "Segment %s has no whole copy, and is given up: %s.\n", lost.ID, lost)
 	}

@@ -34,9 +34,9 @@ type Catalog struct {
 	Freezes map[TableID]Freeze `json:",omitempty"`
 	// Cuts has those of the same roll-ups. It needs cluster version 6.
 	Cuts map[TableID]Cuts `json:",omitempty"`
-	// Mending has the nodes that have yet to mend the roll-ups of recovered ranges, each with the time until which
-	// freeing waits for that, in Unix microseconds. It needs cluster version 6.
-	Mending map[topology.NodeID]int64 `json:",omitempty"`
+	// Mendings is replaced, not changed. The parts of all that have ended were stored at or below Mended. Both need cluster version 6.
+	Mendings []Mending      `json:",omitempty"`
+	Mended   topology.Stamp `json:",omitzero"`
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.
@@ -238,7 +238,7 @@ func (c *Catalog) NewID() TableID {
 // but those that it has are shared.
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
-	clone.byID, clone.Freezes, clone.Cuts, clone.Mending = nil, maps.Clone(c.Freezes), maps.Clone(c.Cuts), maps.Clone(c.Mending)
+	clone.byID, clone.Freezes, clone.Cuts = nil, maps.Clone(c.Freezes), maps.Clone(c.Cuts)
 	clone.Retentions, clone.Holds, clone.Pending = maps.Clone(c.Retentions), maps.Clone(c.Holds), maps.Clone(c.Pending)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
 )
@@ -134,24 +133,6 @@ func (c *Catalog) FrozenAt(table TableID, time int64) *Table {
 		if frozen := c.TableByID(id); frozen != nil && f.Source == table && time < f.Next {
 			return frozen
 		}
-	}
-	return nil
-}
-
-// IsMending reports whether a recovered range may lack frozen parts at a time.
-func (c *Catalog) IsMending(now int64) bool {
-	for _, until := range c.Mending {
-		if until > now {
-			return true
-		}
-	}
-	return false
-}
-
-// CheckMended fails while a recovered range may lack some parts of a frozen table.
-func (c *Catalog) CheckMended(frozen TableID, now int64) error {
-	if _, started := c.Freezes[frozen]; started && c.IsMending(now) {
-		return sqlstate.Errorf(sqlstate.Unavailable, "a recovered range is freezing again the buckets of roll-ups that it had missed; try again")
 	}
 	return nil
 }

@@ -1,0 +1,81 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
+)
+
+// Rollups is a node's part in mending them.
+type Rollups interface {
+	// Freed returns the time below which the node has given up a table's readings.
+	Freed(catalog.TableID) int64
+	// Revived is called with the keys of each range that restarts from this node, before and after.
+	Revived(keys.Span)
+}
+
+// Unmendable says that the buckets which a range has missed of a roll-up are lost if they lie before a time, as their readings are freed.
+type Unmendable struct {
+	Range  topology.RangeID
+	Rollup string
+	Before int64
+}
+
+func (c Copy) mayLackParts() bool {
+	return !c.Current && c.Range.ID != topology.MetaRange && c.Range.Span.End > keys.FirstDevice
+}
+
+func (s service) freedHere() map[catalog.TableID]int64 {
+	freed := map[catalog.TableID]int64{}
+	for _, table := range s.meta.Catalog().Tables {
+		if before := s.rollups.Freed(table.ID); before != catalog.NoCutoff {
+			freed[table.ID] = before
+		}
+	}
+	return freed
+}
+
+func (found *survey) unmendable(survivors []Copy) (all []Unmendable) {
+	known := found.view.Catalog
+	for _, survivor := range survivors {
+		for _, frozen := range known.FrozenTables(0) {
+			if before, freed := found.freed[survivor.Node][frozen.Source]; freed && survivor.mayLackParts() {
+				all = append(all, Unmendable{survivor.Range.ID, frozen.RollupName(), before})
+			}
+		}
+	}
+	return all
+}
+
+// announceMendings comes before survivors are revived, so that every node knows what they may lack by the time that they answer.
+func (s service) announceMendings(ctx context.Context, found *survey, survivors []Copy) error {
+	survivors = slices.DeleteFunc(slices.Clone(survivors), func(c Copy) bool { return !c.mayLackParts() })
+	if known := s.meta.Catalog(); len(survivors) == 0 || len(known.Freezes) == 0 || known.ClusterVersion < version.V6 {
+		return nil
+	}
+	if err := s.awaitClock(ctx); err != nil {
+		return err
+	}
+	var announced uint64
+	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		announced = c.Version + 1
+		for _, survivor := range survivors {
+			for _, revived := range found.revivals(survivor) {
+				c.BeginMending(revived.Span)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = s.meta.CatalogAt(ctx, announced)
+	}
+	if err != nil {
+		return fmt.Errorf("noting that roll-ups must be mended: %w", err)
+	}
+	return s.spreadView(ctx)
+}
