@@ -16,4 +16,4 @@ Drawing for any later statement would leave gaps, and could give a row a lower v
 **Still open.** A short message of different statements, whose healthy steps take over 1.85 s in all, is still refused. `TestAShortMessageOfDifferentInsertsOutlastsSlowSequences` is expected to fail.
 It cannot both run on and be refused within 2 s of its arrival, [as any request cannot](../one-deadline.md#one-rule-for-late-refusals).
 
-**Cost.** If one of the repeats fails while others draw, the values of the rest are skipped.
+**Cost.** If one of the repeats fails while others draw, or cannot be bound, the values of the rest are skipped.

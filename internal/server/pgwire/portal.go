@@ -110,7 +110,7 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 	if later, known := c.in.executesBeforeSync(); known {
 		c.session.Expect(1 + later)
 	}
-	c.ahead = pipeline{&c.in, p}
+	c.ahead = pipeline{c, p}
 	c.session.SetLookahead(&c.ahead)
 	defer func() {
 		c.ahead.running = nil

@@ -8,35 +8,59 @@ import (
 
 // pipeline is the sql.Lookahead of the extended protocol.
 type pipeline struct {
-	in      *input
-	running *portal
+	connection *connection
+	running    *portal
 }
 
 // Repeats counts only unnamed portals, which is how drivers send their batches. Some parse the statement again for each.
 func (p *pipeline) Repeats(most int) (count int) {
-	var parse pgproto3.Parse
-	var bind pgproto3.Bind
-	var execute pgproto3.Execute
-	rest, bound := p.in.buffer[p.in.start:p.in.end], false
-	for repeats := true; repeats && count < most && len(rest) > lengthBytes; {
-		end := 1 + int(binary.BigEndian.Uint32(rest[1:]))
-		if end <= lengthBytes || end > len(rest) {
-			break
-		}
-		switch body := rest[1+lengthBytes : end]; rest[0] {
-		case 'P':
-			repeats = parse.Decode(body) == nil && parse.Name == p.running.statementName && p.running.statement.HasText(parse.Query)
-		case 'B':
-			repeats, bound = bind.Decode(body) == nil && bind.DestinationPortal == "" && bind.PreparedStatement == p.running.statementName, true
-		case 'E':
-			if repeats, bound = bound && execute.Decode(body) == nil && execute.Portal == "", false; repeats {
+	bound := false
+	for message := range p.arrived {
+		repeats := true
+		switch message := message.(type) {
+		case *pgproto3.Parse:
+			repeats = message.Name == p.running.statementName && p.running.statement.HasText(message.Query)
+		case *pgproto3.Bind:
+			repeats, bound = message.DestinationPortal == "" && message.PreparedStatement == p.running.statementName, true
+		case *pgproto3.Execute:
+			if repeats, bound = bound && message.Portal == "", false; repeats {
 				count++
 			}
-		case 'D', 'H':
+		case *pgproto3.Describe, *pgproto3.Flush:
 		default:
 			repeats = false
 		}
-		rest = rest[end:]
+		if !repeats || count == most {
+			break
+		}
 	}
 	return count
+}
+
+// arrived yields the message that the connection has peeked at, and then the Parses, Binds and Executes that wait in its input.
+// It passes over Describes and Flushes there, and ends at anything else.
+func (p *pipeline) arrived(yield func(pgproto3.FrontendMessage) bool) {
+	c := p.connection
+	if c.peeked != nil && !yield(c.peeked) {
+		return
+	}
+	for rest, end := c.in.buffer[c.in.start:c.in.end], 0; len(rest) > lengthBytes; rest = rest[end:] {
+		if end = 1 + int(binary.BigEndian.Uint32(rest[1:])); end <= lengthBytes || end > len(rest) {
+			return
+		}
+		var message pgproto3.FrontendMessage
+		switch rest[0] {
+		case 'P':
+			message = &pgproto3.Parse{}
+		case 'B':
+			message = &pgproto3.Bind{}
+		case 'E':
+			message = &pgproto3.Execute{}
+		case 'D', 'H':
+			continue
+		}
+		if message == nil || message.Decode(rest[1+lengthBytes:end]) != nil || !yield(message) {
+			return
+		}
+	}
 }

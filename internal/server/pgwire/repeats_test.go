@@ -29,9 +29,13 @@ func TestOnlyRepeatsThatHaveArrivedAndFollowAtOnceAreCounted(t *testing.T) {
 			if end == len(once) || end == len(twice) {
 				want++
 			}
-			if got := (&pipeline{&input{buffer: stream, end: end}, &portal{statement: statement}}).Repeats(9); got != want {
+			if got := (&pipeline{&connection{in: input{buffer: stream, end: end}}, &portal{statement: statement}}).Repeats(9); got != want {
 				t.Errorf("%d bytes with a %T show %d repeats, want %d", end, other, got, want)
 			}
 		}
+	}
+	peeking := connection{peeked: run[0], in: input{buffer: twice, start: len(encode(nil, run[:1])), end: len(twice)}}
+	if got := (&pipeline{&peeking, &portal{statement: statement}}).Repeats(9); got != 2 {
+		t.Errorf("with the first Bind already read, there are %d repeats, want 2", got)
 	}
 }

@@ -58,8 +58,9 @@ func (a *Allotment) Next() (value int64, _ error) {
 	return value, nil
 }
 
-// ReturnUnused gives back the values that are left, if nobody has taken later ones or set the counter.
+// ReturnUnused empties the allotment, and gives back the values that were left if nobody has taken later ones or set the counter.
 func (a *Allotment) ReturnUnused(ctx context.Context) {
+	defer func() { a.next = a.end }()
 	if a.Empty() || !a.saving.TryLock() {
 		return
 	}
