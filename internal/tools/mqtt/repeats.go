@@ -21,7 +21,9 @@ type repeats struct {
 	// newest is the id of the last new message, and heardOn the connection of the last of any kind.
 	newest  uint16
 	heardOn int
-	// renumbered has the last connection's messages that may come again under other ids, as from RabbitMQ and Aedes.
+	// resumed is what heardOn was before, and newOn the last connection that brought a message which was surely new.
+	resumed, newOn int
+	// renumbered has earlier connections' messages that may come again under other ids, as from RabbitMQ and Aedes.
 	renumbered map[fingerprint][]receipt
 }
 
@@ -79,12 +81,22 @@ func (r *repeats) judge(m *message) novelty {
 	if r.count, r.newest, r.reusesIDs = r.count+1, m.packetID, r.reusesIDs || isRecent; !isOwed || last.connection != r.connection {
 		r.last[m.packetID] = receipt{hash: hash, packetID: m.packetID, number: r.count, connection: r.connection}
 	}
+	if judged == isNew {
+		r.newOn = r.connection
+	}
 	return judged
 }
 
 // resume takes a connection's first message. keepsIDs says that its id follows from those before.
 func (r *repeats) resume(keepsIDs bool) {
-	r.renumbered = map[fingerprint][]receipt{}
+	// The last connection may have broken before it had brought them all. One that was never acknowledged must still come.
+	awaited := map[fingerprint][]receipt{}
+	for hash, equal := range r.renumbered {
+		if equal = slices.DeleteFunc(equal, func(each receipt) bool { return r.newOn == r.heardOn && !each.acknowledgedAt.IsZero() }); len(equal) > 0 {
+			awaited[hash] = equal
+		}
+	}
+	r.renumbered, r.resumed = awaited, r.heardOn
 	for _, last := range r.last {
 		if !keepsIDs && last.connection == r.heardOn && !last.isConfirmed {
 			r.renumbered[last.hash] = append(r.renumbered[last.hash], last)
@@ -107,7 +119,7 @@ func (r *repeats) judgeByHash(m *message, hash fingerprint) novelty {
 	switch r.settle(first); {
 	case !first.isSaved:
 		return isTwin
-	case m.isResent && first.acknowledgedAt.IsZero():
+	case m.isResent && first.acknowledgedAt.IsZero() && first.connection == r.resumed:
 		return isRepeat
 	}
 	return isDoubtful

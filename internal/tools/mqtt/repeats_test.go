@@ -181,3 +181,25 @@ func TestOnlyAMessageThatWasSavedIsDoubtedAtItsTopicsNewestTime(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondBreakDuringAResendDoublesNoMessage(t *testing.T) {
+	for broker, test := range map[string]struct {
+		again    message
+		firstIDs [2]uint16
+	}{"RabbitMQ": {message{isResent: true}, [2]uint16{1, 1}}, "Aedes": {message{mayBeQueued: true}, [2]uint16{900, 500}}} {
+		var r repeats
+		for i := range uint16(3) {
+			r.judge(&message{packetID: 100 + i, payload: []byte{byte(i)}})
+			r.noteSaved(100 + i)
+		}
+		r.acknowledge([]uint16{101})
+		for try, count := range []uint16{1, 3} {
+			r.connection++
+			for i := range count {
+				if test.again.packetID, test.again.payload = test.firstIDs[try]+i, []byte{byte(i)}; r.judge(&test.again) == isNew {
+					t.Errorf("message %d of resend %d from %s is taken for new", i, try, broker)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A second break during a resend doubled readings
+
+**How it showed.** A connection broke with ten messages in flight that had no timestamp, and again when the broker had resent three. At RabbitMQ and at Aedes, the other seven were stored twice.
+
+**Found by** a model that tested the third fixes to MQTT.
+
+**Cause.** Messages that are [resent under other ids](reused-packet-ids-doubled-readings.md) were compared only with those of the last connection.
+
+**Fix.** One that was never acknowledged is awaited until it has come again, or the session is lost. One whose acknowledgement may have been lost is awaited until the end of a connection that brings a new message. A match with either is kept as a `repeat`.
+
+**Not chosen.** Awaiting the second kind for ever. Most never come, and each would make a later, equal message a `repeat`.
+
+**Test.** `TestASecondBreakDuringAResendDoublesNoMessage`.
+
+**Cost.** None. Aedes lets live messages pass queued ones, so there the wait for the second kind may end too soon. That was not shown.
