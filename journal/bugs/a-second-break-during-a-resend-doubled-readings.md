@@ -13,3 +13,6 @@
 **Test.** `TestASecondBreakDuringAResendDoublesNoMessage`.
 
 **Cost.** None. Aedes lets live messages pass queued ones, so there the wait for the second kind may end too soon. That was not shown.
+
+**What stays.** In two of seven runs at Aedes, one of about 1,470 messages was still doubled. In the run that was traced, the broker had sent it twice on one connection.
+No client can tell that from two equal messages. `TestAMessageWithNoTimeIsStoredOnceIfItsBrokerSendsTwoUnmarkedCopies` shows it.

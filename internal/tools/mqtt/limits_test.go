@@ -49,3 +49,13 @@ func TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue(t *testing.T) {
 	}
 	t.Error(nowPasses)
 }
+
+// This is a known issue, so the test is expected to fail. Aedes can send a message twice as a connection starts, and two equal messages give the same bytes.
+func TestAMessageWithNoTimeIsStoredOnceIfItsBrokerSendsTwoUnmarkedCopies(t *testing.T) {
+	var r repeats
+	r.judge(&message{packetID: 1, mayBeQueued: true})
+	if r.judge(&message{packetID: 2, mayBeQueued: true}) == isNew {
+		t.Skip("expected to fail: the copy is taken for a new message")
+	}
+	t.Error(nowPasses)
+}
