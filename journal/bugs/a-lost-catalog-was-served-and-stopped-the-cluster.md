@@ -12,4 +12,4 @@ Two other ways were rejected. A new era at each leap would end exports and shut 
 
 **Tests.** `TestALostCatalogIsUsedOnlyOnceItIsChosen`.
 
-**Cost.** One empty entry for each term of the meta range. Each restart with a bare majority, and each recovery, sends the whole catalog to all nodes and skips 1,024 to 2,047 table and range ids. The version then takes eight bytes in the clock's messages.
+**Cost.** One empty entry for each term of the meta range. Each restart with a bare majority, and each recovery, sends the whole catalog to all nodes. Such a restart skips 1,024 to 2,047 table and range ids. At first every move skipped them, with which two rival leaders could have used up the table ids in hours. The version then takes eight bytes in the clock's messages.

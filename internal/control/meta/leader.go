@@ -1,9 +1,9 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -122,38 +122,43 @@ func (l *Leader) passOthers(ctx context.Context, local *state, term uint64) erro
 	if err != nil {
 		return err
 	}
-	own := local.currentView()
-	id, kept := rand.Uint64(), own
-	switch {
-	case own.Catalog.Version == 0 || heard.view.Era > own.Era:
-		return nil
-	case tenure.LeapTerm != 0 && tenure.SinceLeap < rememberedCommands && !local.remembers(tenure.LeapTerm, rememberedCommands):
-		// The range has changed nothing since the leap, so a newer View has lost changes, which are thus kept.
-		if id = tenure.LeapTerm; heard.view.Revision > own.Revision {
-			kept = heard.view
-		}
-	case !heard.outruns(own):
+	own, leapTerm := local.currentView(), tenure.LeapTerm
+	if tenure.SinceLeap >= rememberedCommands || local.remembers(leapTerm, rememberedCommands) {
+		leapTerm = 0
+	}
+	// The cluster may have yet to be founded, or a recovery may have given this history up.
+	if own.Catalog.Version == 0 || heard.view.Era > own.Era || leapTerm == 0 && !heard.outruns(own) {
 		return nil
 	}
-	next := *kept
-	next.Meta = own.Meta
-	highest := max(own.Revision, own.Catalog.Version, heard.view.Revision, heard.view.Catalog.Version, heard.version)
-	// The time passes a history that has itself skipped from here.
-	if err := next.skipTo(max(highest+revisionLeap+rand.Uint64N(revisionLeap), uint64(max(l.wall().UnixMicro(), 0)))); err != nil {
-		return err
+	pass, err := heard.passing(own, leapTerm, l.wall())
+	if err == nil {
+		_, err = l.write(ctx, term, encodeCommand(pass))
 	}
-	_, err = l.write(ctx, term, encodeCommand(command{ID: id, Restore: next.whole(heard.keepers), AllocateRanges: idSkip + rand.N(idSkip)}))
 	return err
 }
 
-// skipTo makes a number both the revision and the catalog's version.
-func (v *View) skipTo(revision uint64) error {
-	skipped := v.Catalog.Clone()
-	v.Revision, skipped.Version = revision, revision
-	skipped.NextTableID += idSkip + rand.N[catalog.TableID](idSkip)
-	encoded, err := json.Marshal(skipped)
-	if err != nil {
-		return fmt.Errorf("cannot store the catalog: %w", err)
+// passing returns the command that moves a View's counters beyond what has been heard.
+// leapTerm, unless it is 0, is a leap that has yet to be followed by one. It serves as the command's id.
+func (h hearsay) passing(own *View, leapTerm uint64, now time.Time) (command, error) {
+	next, pass := *own, command{ID: cmp.Or(leapTerm, rand.Uint64())}
+	if leapTerm != 0 && h.view.Revision > own.Revision {
+		// The range has changed nothing since the leap, so this View adds only lost changes, which are thus kept.
+		next = *h.view
+		next.Meta = own.Meta
 	}
-	return v.setCatalog(encoded, revision, nil)
+	highest := max(own.Revision, own.Catalog.Version, h.view.Revision, h.view.Catalog.Version, h.version)
+	// The time passes a history that has itself skipped from here.
+	next.Revision = max(highest+revisionLeap+rand.Uint64N(revisionLeap), uint64(max(now.UnixMicro(), 0)))
+	skipped := next.Catalog.Clone()
+	skipped.Version, skipped.NextTableID = next.Revision, max(own.Catalog.NextTableID, h.view.Catalog.NextTableID)
+	if leapTerm != 0 {
+		skipped.NextTableID += idSkip + rand.N[catalog.TableID](idSkip)
+		pass.AllocateRanges = idSkip + rand.N(idSkip)
+	}
+	encoded, err := json.Marshal(skipped)
+	if err == nil {
+		err = next.setCatalog(encoded, next.Revision, nil)
+	}
+	pass.Restore = next.whole(h.keepers)
+	return pass, err
 }

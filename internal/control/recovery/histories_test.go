@@ -83,3 +83,21 @@ func TestALostCatalogIsUsedOnlyOnceItIsChosen(t *testing.T) {
 	}
 	c.Await(0, "pumps", "SELECT name FROM pumps")
 }
+
+// This is a known issue, so the test is expected to fail. A leap skips no node ids.
+func TestTwoHistoriesGiveNoTwoNodesOneID(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	c.Crash(2)
+	old := c.CopyDisk(1)
+	joined := c.Add()
+	lost := c.Node(joined).ID()
+	c.Crash(0, 1, joined)
+	c.RollBackVolume(1, old)
+	c.Restart(1)
+	c.Restart(2)
+	if c.Node(c.Add()).ID() == lost {
+		t.Skip("expected to fail: the id has been given out again")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
