@@ -567,7 +567,9 @@ In `TestRowsAreSavedAsMeantOrNotAtAll`, the [exported mark](bugs/import-kept-a-j
 
 ## With the fixes to refusals
 
-Nobody but their author has read these yet.
+A model that tested these fixes, and wrote none of them, has read each change, and agrees with the table. None is weaker than in 0.4.0, and the bulk steps' limit is indeed not restored.
+It found one change that is not listed: the helper of `router`'s rivalry tests can let a rival's reading be rejected. That is off in the older tests, which are as strict as before.
+The new tests of interrupted commits missed [one order](bugs/a-postponement-was-taken-for-an-abort.md), which now has its own.
 
 | Test | Change | Strictness |
 | --- | --- | --- |
