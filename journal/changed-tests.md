@@ -605,3 +605,8 @@ A model that tested those fixes checked these.
 
 The second has a cost. In one run for each broker, about 1,470 equal messages with no timestamp came in 45 s, and the connection broke about every 2 s.
 Mosquitto's were all saved. With RabbitMQ 25, with NATS 72 and with Aedes 77 were only in `rejected_readings`, as `repeat`.
+
+## Memory of one session, and strays
+
+`TestBudgetRefusesAndRecovers` gives each of its three queries a session of its own, since a session is no longer told to wait for its own memory. Its sizes and codes are the same.
+`TestStraysAreNoReadingsOfTheTableThatKeepsThem` no longer demands that strays outlast a retention that is shortened afterwards, and demands a true `received_at`.

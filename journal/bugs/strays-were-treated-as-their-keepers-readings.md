@@ -6,11 +6,11 @@
 
 **Cause.** A stray was a row of `rejected_readings` like any other. One that was also bad or inexact had only that reason.
 
-**Fix.** Its `received_at` is 100 years ahead, its reason always starts with `stray`, and `shoal.backfill` leaves it.
+**Fix.** A table with a retention under 30 days keeps no stray that could stay with its sender. A stray's reason always starts with `stray`, and `shoal.backfill` leaves it.
 
-**Not chosen.** Leaving the lines deferred where there is a retention, which brings the jam back to most clusters. Sparing rows by their reason, which changes what replicas free and so would wait for the cluster's version.
+**Not chosen.** The first fix put `received_at` 100 years ahead. That is a false value, which would match every query for recent rejections for good. Leaving the lines deferred where there is a retention, which brings the jam back to most clusters. Sparing rows by their reason, which changes what replicas free and so would wait for the cluster's version.
 A table of their own, which a token that may only write would have to create.
 
-**Test.** `TestStraysAreNoReadingsOfTheTableThatKeepsThem`.
+**Test.** `TestStraysAreNoReadingsOfTheTableThatKeepsThem` and `TestNoShortRetentionTakesStraysFromTheirSender`.
 
-**Cost.** A stray's `received_at` is not its arrival, so strays lead any list of the newest rejected readings, the console's too, until they are deleted. Dropping `readings` drops them.
+**Cost.** Strays still expire by their keeper's retention, and go if it is dropped. Where every table has a short retention, a mistyped measurement holds up its sender.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/deadline"
@@ -59,10 +58,6 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		}
 		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
 		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
-		if k.reason.Has(backend.RejectedStray) {
-			// A row expires by this time, and the retention is not that of a stray's own table.
-			terms.Received = time.UnixMicro(snapshot.Now).UTC().AddDate(100, 0, 0).UnixMicro()
-		}
 		var err error
 		first := len(rejections)
 		if rejections, err = s.reject(ctx, terms, readings[i], rejections); err != nil {

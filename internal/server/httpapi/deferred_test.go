@@ -1,9 +1,7 @@
 package httpapi_test
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -115,14 +113,6 @@ func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
 		kept := [2]string{"SELECT string_agg(sensor, ' ' ORDER BY length(sensor)) FROM rejected_" + keeper, `power.l1.volts "power.l1".volts`}
 		queryText(t, admin, "ALTER TABLE "+keeper+" SET (backfill = on)")
 		expect(t, admin, kept, [2]string{"SELECT shoal.backfill('" + keeper + "', 'true')", "0"})
-		queryText(t, admin, "INSERT INTO rejected_"+keeper+" VALUES ('p', 'l', 'd', 'own', now(), 1, 'late', now())")
-		queryText(t, admin, "ALTER TABLE "+keeper+" SET (retention = '1 second')")
-		cluster.Eventually(func(context.Context) error {
-			if queryText(t, admin, "SELECT count(*) FROM rejected_"+keeper+" WHERE sensor = 'own'") != "0" {
-				return errors.New("its own row has not expired")
-			}
-			return nil
-		})
-		expect(t, admin, kept)
+		expect(t, admin, [2]string{"SELECT count(*) FROM rejected_" + keeper + " WHERE received_at <= now()", "2"})
 	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// defaultTableWait is how long a missing table's lines are left with their senders, whose other lines may wait behind them.
 	defaultTableWait = 30 * time.Second
+	// leastRetention is what a table must have to keep strays that could stay with their sender, since they expire with its own readings.
+	leastRetention = 30 * 24 * time.Hour
 	// A table that no line has named for forgetAfter is waited for again.
 	forgetAfter = 24 * time.Hour
 	// mostAbsences bounds how many are remembered. Once mostInVain have been waited for, no other is, or a sender who makes up names would wait for each.
@@ -91,6 +93,7 @@ func (s *Saver) strayKeeper(p *Post, last *lineproto.Batch) *catalog.Table {
 	for name, table := range p.Tables.Tables {
 		switch {
 		case table.Rejected == 0 || table.Text == 0:
+		case catalog.Shorter(p.Tables.Retention(table.Rejected).Period, leastRetention) && (p.Itemized || p.CanBeResent()):
 		case name == catalog.ReadingsTable:
 			return table
 		case first == nil || name < first.Name:

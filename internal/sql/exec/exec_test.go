@@ -221,11 +221,12 @@ func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 func TestBudgetRefusesAndRecovers(t *testing.T) {
 	// The rows share one string, so this holds far less than it is charged for.
 	query, env := prepare(t, sqltest.New(t), "SELECT s FROM unnest(ARRAY[repeat('x', 4000)]) s, generate_series(1, 100000) n ORDER BY n")
-	env.Memory = &memory.Owner{Budget: memory.New(3 << 30)}
-	done := errors.New("done")
+	budget, done := memory.New(3<<30), errors.New("done")
 	var nest func(depth int) error
 	nest = func(depth int) error {
-		return query.Run(t.Context(), env, func([][]types.Value) error {
+		ofSession := *env
+		ofSession.Memory = &memory.Owner{Budget: budget}
+		return query.Run(t.Context(), &ofSession, func([][]types.Value) error {
 			if depth == 1 {
 				return done
 			}
