@@ -65,10 +65,10 @@ func (r *Range) deletedFrom(ctx context.Context, through topology.Stamp) (sensor
 	for _, layers := range v.contents.tables {
 		if table := keyspace.LayerOwner(layers); table != layers && err == nil {
 			err = cmp.Or(cpu.Yield(ctx), eachCorrectedLayer(v, table, func(id layerID, row *corrections.Row, _ int) {
-				if s := (namedSensor{id.device, table, id.sensor}); row.Deleted > last.through || last.again[s] {
-					sensors, mark.settled = append(sensors, s), mark.settled && row.Deleted <= through
+				if s, lost := (namedSensor{id.device, table, id.sensor}), row.LastLoss(); lost > last.through || last.again[s] {
+					sensors, mark.settled = append(sensors, s), mark.settled && lost <= through
 					// The log may yet bring another deletion at the same stamp, but none below it.
-					mark.through = max(mark.through, min(through, max(row.Deleted, 1)-1))
+					mark.through = max(mark.through, min(through, max(lost, 1)-1))
 				}
 			}))
 		}
@@ -163,7 +163,7 @@ func (f *redactor) searchIn(b *batch, s namedSensor) (found command.UnusedTexts,
 		return found, nil
 	}
 	row, err := b.storedCorrections(s)
-	if err != nil || row.Deleted == 0 {
+	if err != nil || row.LastLoss() == 0 {
 		return found, err
 	}
 	store, through := b.view.store, min(f.through, row.Deleted)

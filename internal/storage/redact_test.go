@@ -2,10 +2,13 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"testing"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/export"
 )
 
 const secretText = "a text that must go"
@@ -39,6 +42,40 @@ func TestADeletedTextLeavesTheDictionaryOfOtherReadings(t *testing.T) {
 		t.Errorf("the text is still in %v", left)
 	}
 	w.nodes[0].store = w.open(w.nodes[0].fs)
+}
+
+func TestATextThatConflictsWithinItsWriteEntersNoDictionary(t *testing.T) {
+	w := startWorld(t, 1, true)
+	defer w.close()
+	r, readings := w.nodes[0].ranges[0], steady(deviceA, epoch, 4)
+	for i, text := range []string{"first", secretText, "next", "next"} {
+		readings[i].Detail = &backend.Detail{Text: text, IsText: true}
+	}
+	readings[1].Time, readings[2].Time, readings[3].Detail = epoch, epoch, readings[2].Detail
+	r.Apply(1, command.EncodeForStoring(nil, command.Terms{}, readings))
+	expectTexts(t, r, 1, deviceA, 0, []string{"first", "next"})
+	settledDisk(t, r)
+	if found := filesWith(w.nodes[0].fs, "data", []byte(secretText)); len(found) > 0 {
+		t.Errorf("the text is in %v", found)
+	}
+}
+
+func TestARestoredRangeErasesTheTextsThatWereDeletedBeforeItsBackup(t *testing.T) {
+	_, original := rangeWithDeletedText(t)
+	view := openAt(original, 2)
+	r := restorePages(t, view.store, must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true, Extended: true}, exportPageBytes)))
+	view.Close()
+	deleted := command.BarredSensor{Device: deviceA, Name: "s", Stretches: []scan.Window{{From: epoch, To: epoch}}}
+	apply(r, restoredAt+1, (&command.Barring{Table: readingsTable, Sensors: []command.BarredSensor{deleted}}).Encode(nil))
+	settledDisk(t, r)
+	check(t, r.Redact(t.Context(), restoredAt+1, func(encoded []byte) error {
+		r.Apply(restoredAt+2, encoded)
+		return nil
+	}))
+	expectTexts(t, r, restoredAt+2, deviceA, 0, []string{"another"})
+	if left := filesLeftWith(t, r, restoredAt+2, []byte(secretText)); len(left) > 0 {
+		t.Errorf("the text is still in %v", left)
+	}
 }
 
 func TestATextThatIsWrittenAgainWhileItIsRedactedStays(t *testing.T) {

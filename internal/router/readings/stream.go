@@ -305,7 +305,7 @@ func (a *appends) First(from keys.Key) keys.Key {
 
 func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	sent := a.leading(within)
-	inTurn(a.task, func() { dst = command.EncodeWrite(dst, a.terms, sent) })
+	inTurn(a.task, func() { dst = command.EncodeForStoring(dst, a.terms, sent) })
 	return dst, spanOf(sent), len(sent)
 }
 

@@ -188,7 +188,7 @@ func (s *readingStream) stage(ctx context.Context, st *staging, floor topology.S
 	err := st.count(sorted)
 	for len(sorted) > 0 && err == nil {
 		length, _ := asSaved.measure(sorted)
-		err = s.stageChunk(ctx, st, floor, sorted[0].Device, length, func() []byte { return command.EncodeWrite(nil, terms, sorted[:length]) })
+		err = s.stageChunk(ctx, st, floor, sorted[0].Device, length, func() []byte { return command.EncodeForStoring(nil, terms, sorted[:length]) })
 		sorted = sorted[length:]
 	}
 	return err

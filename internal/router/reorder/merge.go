@@ -40,7 +40,7 @@ func merge(writes []*write) *merged {
 		m.origins = append(m.origins, origins[readings[i].Line])
 	}
 	// The next command waits for this one, so it does not wait for the range's tick.
-	m.request.Count, m.request.Urgent, m.request.Interim, m.encoded = len(readings), true, true, command.EncodeWrite(nil, terms, readings)
+	m.request.Count, m.request.Urgent, m.request.Interim, m.encoded = len(readings), true, true, command.EncodeForStoring(nil, terms, readings)
 	return m
 }
 

@@ -78,13 +78,22 @@ func readDeletes(in *wire.Reader, count int) (deletes [][]byte) {
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
 // overwrites the Value of those that are text.
 func EncodeWrite(dst []byte, terms Terms, readings []backend.Reading) []byte {
+	return encodeWrite(dst, terms, nil, readings, textList{})
+}
+
+// EncodeForStoring is EncodeWrite for readings that a range is to store, and not to compare or to keep as rejected. Of those with one sensor
+// and time, only the first brings its text. The range skips the others, but would leave their texts in its dictionaries.
+func EncodeForStoring(dst []byte, terms Terms, readings []backend.Reading) []byte {
 	return EncodeBackfill(dst, terms, nil, readings)
 }
 
-// EncodeBackfill is EncodeWrite with some late readings, each of which was older than its sensor's
+// EncodeBackfill is EncodeForStoring with some late readings, each of which was older than its sensor's
 // newest at terms.Checked. Either list may be empty. A Result counts the late ones first.
 func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []byte {
-	var texts textList
+	return encodeWrite(dst, terms, late, ahead, textList{onlyFirsts: true})
+}
+
+func encodeWrite(dst []byte, terms Terms, late, ahead []backend.Reading, texts textList) []byte {
 	texts.add(late)
 	texts.add(ahead)
 	kind := terms.kind()
@@ -117,6 +126,8 @@ type textList struct {
 	tables    []catalog.TableID
 	positions map[string]int
 	encoded   []byte
+	// onlyFirsts gives a reading the text of the one before, if they have the same sensor and time.
+	onlyFirsts bool
 }
 
 // add gives each reading that is text its position in the list as its Value.
@@ -126,6 +137,10 @@ func (l *textList) add(readings []backend.Reading) {
 		r := &readings[i]
 		text, isText := r.Text()
 		if !isText {
+			continue
+		}
+		if before := &readings[max(i-1, 0)]; l.onlyFirsts && i > 0 && before.Time == r.Time && before.Sensor == r.Sensor && before.Table == r.Table && before.Device == r.Device {
+			r.Value = before.Value
 			continue
 		}
 		if last != nil && last.Detail == r.Detail && last.Table == r.Table {

@@ -28,6 +28,14 @@ func (c *Row) Bar(stretches []scan.Window, stamp topology.Stamp) bool {
 	return true
 }
 
+// LastLoss is Deleted, but also counts the deletions that a restore has brought, which have left only their stretches.
+func (c *Row) LastLoss() topology.Stamp {
+	if c.Deleted == 0 && len(c.stretches()) > 0 {
+		return c.Flattened
+	}
+	return c.Deleted
+}
+
 // stretches returns Barred without AllListed.
 func (c *Row) stretches() DeadTimes { return c.Barred[:c.Barred.firstReaching(AllListed.From)] }
 
