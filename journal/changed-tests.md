@@ -610,3 +610,18 @@ Mosquitto's were all saved. With RabbitMQ 25, with NATS 72 and with Aedes 77 wer
 
 `TestBudgetRefusesAndRecovers` gives each of its three queries a session of its own, since a session is no longer told to wait for its own memory. Its sizes and codes are the same.
 `TestStraysAreNoReadingsOfTheTableThatKeepsThem` no longer demands that strays outlast a retention that is shortened afterwards, and demands a true `received_at`.
+
+## With the erasing of deleted values
+
+A model that did not write these changes has read them.
+
+| Test | Change | Strictness |
+| --- | --- | --- |
+| `storage` `TestADeletedTextLeavesTheDictionaryOfOtherReadings` | No longer expected to fail, and it also checks the texts that stay | Stricter |
+| `storage`'s random histories of texts | They also redact, with a write before each command | Stricter. The added writes draw random numbers, so each seed has another history than before |
+| `storage`'s searches of files for deleted values | They run the whole periodic pass, in place of the compaction that it replaced | The same |
+| The tests of merges in `storage` | They pass no limit of room | The same |
+| The pinned formats of `command` and `segments` | They gain the two commands and the message on abandoned files | The same |
+| `node` `TestSealedHistorySurvivesTheLossOfEveryDiskInTurn` | A file must have exactly three copies, unless ranges share it | Stricter |
+| `node`'s tests of damaged inodes, and of a zone that returns | A damaged file cannot be renamed either, and the zone also returns to a new leader | Stricter |
+| The harness that cuts the power | Its sweep also redacts | Its checks are the same, and its workload is wider. No run is required to redact anything |
