@@ -12,7 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/contract/backend"
@@ -154,12 +156,20 @@ func (c *Cluster) awaitReplicas(ctx context.Context) error {
 	if len(serving) == 0 {
 		return errRemoved
 	}
-	if len(serving) < c.config.Nodes {
-		if err := poll(ctx, nil, func(ctx context.Context) error { return c.nameDrained(ctx, serving[0]) }); err != nil {
-			return err
+	return poll(ctx, nil, func(ctx context.Context) (err error) {
+		if len(serving) < c.config.Nodes {
+			err = c.nameDrained(ctx, serving[0])
 		}
-	}
-	return poll(ctx, nil, func(ctx context.Context) error { return checkReplicas(ctx, serving) })
+		if err == nil {
+			err = checkReplicas(ctx, serving)
+		}
+		// Only a cluster that has served can have another password, and each of its nodes has said that it is ready.
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == pgerrcode.InvalidPassword && c.config.OnOldPassword != nil {
+			c.config.OnOldPassword(c.layout.keysDir())
+			return nil
+		}
+		return err
+	})
 }
 
 // nameDrained notes the ids of the nodes that left instead of serving. Each was the last to join from its machine.
