@@ -80,7 +80,7 @@ func (s *Service) archiveRange(ctx context.Context, r led, returned map[topology
 			err = errNoEffect
 		default:
 			uploading.Go(func() error {
-				if err := s.upload(ctx, e, bin); err != nil {
+				if err := s.upload(ctx, e.Ref, bin); err != nil {
 					failures.Add(1)
 					return err
 				}
@@ -100,8 +100,8 @@ func (s *Service) isOld(table *catalog.Table, e sealed.Entry) bool {
 	return table != nil && table.ArchiveAfter > 0 && e.Window.To < s.Now()-table.ArchiveAfter.Microseconds()
 }
 
-func (s *Service) upload(ctx context.Context, e sealed.Entry, bin segment.Bin) error {
-	return s.archive.Upload(ctx, s, e.Ref, bin, func(bytes int) error {
+func (s *Service) upload(ctx context.Context, ref segment.Ref, bin segment.Bin) error {
+	return s.archive.Upload(ctx, s, ref, bin, func(bytes int) error {
 		s.pace(ctx, bytes)
 		return ctx.Err()
 	})

@@ -45,6 +45,8 @@ type Findings struct {
 	Backups
 	// Whole says that every range has answered.
 	Whole bool
+	// twins has the objects in buckets of which nodes have copies.
+	twins map[segment.Ref]bool
 
 	*tally
 }
@@ -63,7 +65,7 @@ func Judge(stamp topology.Stamp, members []Member, placements []Placement, repor
 
 // judge uses up the tally's room.
 func (t *tally) judge(stamp topology.Stamp, members []Member, backups Backups) Findings {
-	f := Findings{Orders: map[topology.NodeID]*Orders{}, Settled: true, tally: t}
+	f := Findings{Orders: map[topology.NodeID]*Orders{}, Settled: true, twins: t.onDiskToo(), tally: t}
 	f.Backups = Backups{backups.Ended, backups.Began, map[segment.ID]topology.Stamp{}}
 	for node := range t.room {
 		f.Orders[node] = new(Orders)

@@ -134,6 +134,8 @@ type Service struct {
 	// uploadFailure and swept are those of the last round of each.
 	uploadFailure atomic.Pointer[error]
 	swept         atomic.Pointer[swept]
+	// confirmed has the objects that the bucket has given since copies of them were found on nodes. A stored map never changes.
+	confirmed atomic.Pointer[map[segment.Ref]bool]
 	// arriving has an *arriving for each id.
 	arriving sync.Map
 	// limit paces all the node's copying but that of new files.
@@ -154,6 +156,8 @@ type Service struct {
 	abandoned atomic.Pointer[map[segment.ID]bool]
 	// repaired says that Ready has seen all repairs end, and counted that its last census had an answer.
 	repaired, counted atomic.Bool
+	// awaitsSites says that only a silent node can tell whether the cluster is a copy.
+	awaitsSites atomic.Bool
 	// reportedBytes is what the node held at its last report.
 	reportedBytes atomic.Int64
 	spareBytes    atomic.Int64
@@ -212,7 +216,7 @@ func (s *Service) Serve(replicas Replicas) {
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.confirmObjects, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

@@ -24,6 +24,9 @@ type signer struct {
 	takenAt time.Time
 	// alone says that the cluster's earlier signs are gone. Until then it takes no other, or the catalog might forget them.
 	alone bool
+	// waitingSince is when signMeanwhile was first called or last failed, and signedMeanwhile that it has succeeded.
+	waitingSince    time.Time
+	signedMeanwhile bool
 }
 
 // takeSign must succeed before each sweep.
@@ -40,6 +43,25 @@ func (s *signer) takeSign(ctx context.Context) error {
 		s.sign, s.takenAt, s.alone = sign, time.Now(), false
 	}
 	return err
+}
+
+// signMeanwhile is for a cluster that serves, but cannot sweep until it knows whether it is a copy. Nodes that start together know that first.
+func (s *signer) signMeanwhile(ctx context.Context, archives []catalog.Archive) {
+	const steps = 10
+	if s.waitingSince.IsZero() {
+		s.waitingSince = time.Now()
+	}
+	if s.signedMeanwhile || time.Since(s.waitingSince) < steps*s.config.Tuning.Step || s.takeSign(ctx) != nil {
+		return
+	}
+	s.waitingSince, s.signedMeanwhile = time.Time{}, true
+	for i, a := range archives {
+		brief, cancel := context.WithTimeout(ctx, callTimeout)
+		if a.Use != catalog.LeftArchive && a.Owner != "" && s.archive.SetSign(brief, segment.ArchiveBin(i), s.sign, true) != nil {
+			s.signedMeanwhile = false
+		}
+		cancel()
+	}
 }
 
 // clearSigns deletes the cluster's earlier ones, and those from before an operator's claim. It reports whether another is left

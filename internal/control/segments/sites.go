@@ -2,6 +2,7 @@ package segments
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -64,10 +65,13 @@ func anyStayed(recorded, present map[topology.NodeID]string) bool {
 func (s *Service) followSites(ctx context.Context) {
 	for wait.Tick(ctx, s.config.Tuning.Step) {
 		if len(s.config.Meta.Catalog().Archives) > 0 && s.Now() != 0 && s.leadsMeta() {
-			_ = s.tendSites(ctx) // The next tick tries again.
+			// After any failure, the next tick tries again.
+			s.awaitsSites.Store(errors.Is(s.tendSites(ctx), errSiteUnknown))
 		}
 	}
 }
+
+var errSiteUnknown = errors.New("a node that does not answer may be at its old site")
 
 // tendSites records where the voters are now, and how long the original keeps history.
 // While none has stayed, it waits for those that may only be slow to start.
@@ -79,7 +83,7 @@ func (s *Service) tendSites(ctx context.Context) error {
 	for node, site := range c.ArchiveSites {
 		if m, exists := find(s.knownMembers(), node); sites[node] == "" && exists && (!m.Going || m.Awaited) {
 			if !original {
-				return nil
+				return errSiteUnknown
 			}
 			sites[node] = site
 		}

@@ -51,6 +51,9 @@ func (s *Service) sweepArchive(ctx context.Context) {
 		} else if w == nil {
 			w = &sweeper{signer: signer{Service: s}, done: map[segment.Bin]bool{}}
 		}
+		if s.awaitsSites.Load() {
+			w.signMeanwhile(ctx, c.Archives)
+		}
 		if found := s.swept.Load(); found == nil || found.failure != nil || s.isFreeing() {
 			due /= 10
 		}

@@ -138,6 +138,7 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	}
 	reports.restoring = wasRestoring || len(s.config.Meta.Catalog().Restoring) > 0
 	findings := reports.judge(stamp, members, backups)
+	s.spareUnconfirmed(&findings)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}

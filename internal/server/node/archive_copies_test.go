@@ -3,13 +3,18 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/control/recovery"
+	"shoal/internal/server/node"
+	"shoal/internal/storage/archive"
 	"shoal/internal/system/objects"
 	"shoal/internal/system/objects/s3test"
 )
@@ -76,4 +81,25 @@ func TestACopyThatHasNotRunFindsAllItsHistoryInTheBucket(t *testing.T) {
 	}
 	defer body.Close()
 	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestACloneSignsItsBucketWhileItWaitsForANode(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None), func(config *node.Config) { config.DeadAfter = time.Hour })
+	store := a.awaitMoved()
+	a.Crash(0, 1, 2)
+	before, err := store.List(t.Context(), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Restart(0)
+	a.Restart(1)
+	a.Eventually(func(ctx context.Context) error {
+		listed, err := store.List(ctx, "")
+		for _, object := range listed {
+			if strings.HasPrefix(object.Name, archive.SignPrefix) && !slices.ContainsFunc(before, func(old objects.Info) bool { return old.Name == object.Name }) {
+				return nil
+			}
+		}
+		return errors.Join(errors.New("the bucket has no new sign"), err)
+	})
 }

@@ -50,11 +50,11 @@ func useServer(server *s3test.Server) func(*node.Config) {
 }
 
 // startArchiving returns three nodes with history that is due for a bucket, which has some faults.
-func startArchiving(t *testing.T, faults func(*http.Request) s3test.Fault) archiving {
+func startArchiving(t *testing.T, faults func(*http.Request) s3test.Fault, adjust ...func(*node.Config)) archiving {
 	t.Parallel()
 	server := s3test.Start(t)
 	server.SetFaults(faults)
-	c := nodetest.Start(t, 3, useServer(server))
+	c := nodetest.Start(t, 3, append(adjust, useServer(server))...)
 	c.SealHistory(0, "readings", "d", "2024-01-01")
 	c.Await(0, "", "ALTER SYSTEM SET shoal.archive = '"+s3test.Address+"/old'")
 	c.Await(0, "", "ALTER TABLE readings SET (archive_after = '30 days')")

@@ -43,6 +43,12 @@ func (a *Archive) Recheck(ctx context.Context, ref segment.Ref) error {
 	return err
 }
 
+// CheckEnd reads an object's last frame from the bucket.
+func (a *Archive) CheckEnd(ref segment.Ref) error {
+	offset := (ref.Bytes - 1) / segment.FrameBytes * segment.FrameBytes
+	return a.download(ref, make([]byte, ref.Bytes-offset), offset)
+}
+
 // RecheckDamage reads each damaged stretch again, since its object may have been put right or deleted.
 func (a *Archive) RecheckDamage() {
 	a.mu.Lock()

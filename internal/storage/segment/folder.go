@@ -77,6 +77,9 @@ func OpenFolder(disk vfs.FS, dir string) (*Folder, error) {
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
 		err = f.load(names[i])
 	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		_ = f.takeIn(names[i]) // A file that is damaged, or has no room, leaves its segment as it was.
+	}
 	// A name that an earlier process gave and did not sync must not count as held until it is.
 	return f, errors.Join(err, durable.SyncDir(disk, dir))
 }

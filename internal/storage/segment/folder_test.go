@@ -171,3 +171,30 @@ func TestACheckFindsThatACopyHasBeenDeleted(t *testing.T) {
 		t.Error("the folder still lists it")
 	}
 }
+
+func TestAFileFromABackupIsTakenInIfItIsSoundAndNeeded(t *testing.T) {
+	source, info, file := someSegment(t)
+	disk, given := vfs.NewMem(), "segments/"+file.ID.String()
+	folder := openFolder(t, disk, "segments")
+	check(t, folder.Fetch(file, source, unpacedBytes))
+	check(t, vfs.Copy(disk, folder.path(file), given))
+	damage := func(path string) error {
+		opened, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		check(t, err)
+		_, err = opened.WriteAt([]byte("damage"), FrameBytes+9)
+		return errors.Join(err, opened.Close())
+	}
+	for _, harm := range []func() error{
+		func() error { return damage(folder.path(file)) },
+		func() error { return disk.Remove(folder.path(file)) },
+		func() error { return damage(given) },
+	} {
+		check(t, harm())
+		check(t, openFolder(t, disk, "segments").Scrub(info.Ref, unpacedBytes))
+	}
+	check(t, openFolder(t, disk, "segments").Remove(file.ID))
+	held := openFolder(t, disk, "segments").List()
+	if names, _ := disk.List("segments"); len(held) > 0 || !slices.Equal(names, []string{file.ID.String()}) {
+		t.Errorf("given a damaged file, the folder holds %v in %v", held, names)
+	}
+}

@@ -2,14 +2,18 @@ package nodetest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/control/segments"
 	"shoal/internal/server/node"
+	"shoal/internal/system/durable"
 )
 
 // SegmentsDir is where a slot's disk has its segments.
@@ -68,4 +72,14 @@ func (c *Cluster) SealHistory(slot int, table, device, day string) {
 func (c *Cluster) LoseSegments(slot int) {
 	c.t.Helper()
 	c.check(c.slots[slot].disk.RemoveAll(SegmentsDir))
+}
+
+// PutSegment writes a file among those of a slot that is down.
+func (c *Cluster) PutSegment(slot int, name string, content []byte) {
+	c.t.Helper()
+	disk := c.slots[slot].disk
+	file, err := disk.Create(disk.PathJoin(SegmentsDir, name), vfs.WriteCategoryUnspecified)
+	c.check(err)
+	_, err = file.Write(slices.Clone(content))
+	c.check(errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(disk, SegmentsDir)))
 }

@@ -1,0 +1,90 @@
+package segments
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/wait"
+)
+
+// A node's copy of a file that has moved to a bucket may have been put back by an operator, because its object is lost.
+// So such a copy goes only once the bucket has been asked for the object, and has been given it again if need be.
+
+// onDiskToo returns the objects of which nodes have copies.
+func (t *tally) onDiskToo() map[segment.Ref]bool {
+	objects := map[segment.Ref]bool{}
+	for _, ref := range t.archived {
+		if sound, _ := t.holdersOf(ref); len(sound) > 0 {
+			objects[ref] = true
+		}
+	}
+	return objects
+}
+
+// spareUnconfirmed takes back a census's orders to delete the copies whose objects may be lost.
+func (s *Service) spareUnconfirmed(f *Findings) {
+	spared, confirmed := map[segment.ID]bool{}, s.confirmed.Load()
+	for ref := range f.twins {
+		if confirmed == nil || !(*confirmed)[ref] {
+			spared[ref.ID], f.Settled = true, false
+		}
+	}
+	for _, orders := range f.Orders {
+		orders.Unnamed = slices.DeleteFunc(orders.Unnamed, func(id segment.ID) bool { return spared[id] })
+	}
+}
+
+// confirmObjects follows the node's censuses until ctx ends. It may wait for a bucket, which they must not.
+func (s *Service) confirmObjects(ctx context.Context) {
+	var last *Findings
+	for wait.Tick(ctx, s.config.Tuning.Step) {
+		if found := s.findings.Load(); found == nil || len(found.twins) == 0 {
+			s.confirmed.Store(nil)
+			last = nil
+		} else if found != last {
+			s.confirmed.Store(new(s.confirmAll(ctx, found)))
+			last = found
+		}
+	}
+}
+
+func (s *Service) confirmAll(ctx context.Context, found *Findings) map[segment.Ref]bool {
+	const atOnce = 8
+	var mu sync.Mutex
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	confirmed, earlier, spoiled := map[segment.Ref]bool{}, s.confirmed.Load(), s.gatherSpoiled(ctx)
+	for ref := range found.twins {
+		asking.Go(func() (err error) {
+			if earlier == nil || !(*earlier)[ref] || spoiled[ref] {
+				err = s.confirm(ctx, ref, spoiled[ref])
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			confirmed[ref] = err == nil
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil && ctx.Err() == nil {
+		s.config.Log.Warn("history that has moved to the bucket stays on disk too", "error", err)
+	}
+	return confirmed
+}
+
+// confirm returns nil once the bucket has an object. It reads all of one that is under suspicion.
+func (s *Service) confirm(ctx context.Context, ref segment.Ref, suspect bool) error {
+	if !suspect {
+		if err := s.archive.CheckEnd(ref); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
+			return err
+		}
+	}
+	onDisk := ref
+	onDisk.Bin = 0
+	return s.upload(ctx, onDisk, ref.Bin)
+}

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path"
+	"strings"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/objects"
+	"shoal/internal/system/objects/s3test"
+)
+
+func TestAFileThatIsPutBackMendsItsObject(t *testing.T) {
+	for how, spoil := range map[string]func(context.Context, objects.Store, objects.Info) error{
+		"missing": func(ctx context.Context, store objects.Store, object objects.Info) error {
+			return store.Delete(ctx, object.Name)
+		},
+		"damaged": func(ctx context.Context, store objects.Store, object objects.Info) error {
+			return objects.Write(ctx, store, object.Name, make([]byte, object.Bytes))
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			a := startArchiving(t, s3test.Always(s3test.None))
+			store := a.awaitMoved()
+			object := a.awaitObjects(store, 1)[0]
+			body, err := store.Get(t.Context(), object.Name, 0, -1)
+			content := readWhole(t, body, err)
+			a.Eventually(func(ctx context.Context) error { return spoil(ctx, store, object) })
+			a.Crash(0, 1, 2)
+			a.PutSegment(1, "00000000-0000000000000001-"+object.Name, content)
+			for slot := range 3 {
+				a.Restart(slot)
+			}
+			a.awaitMoved()
+			a.awaitObjects(store, 1)
+			a.Await(0, wholeHistory, readHistory)
+		})
+	}
+}
+
+func readWhole(t *testing.T, opened io.ReadCloser, err error) (content []byte) {
+	t.Helper()
+	if err == nil {
+		content, err = io.ReadAll(opened)
+		err = errors.Join(err, opened.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
+
+// This is a known issue, so the test is expected to fail. A copy counts as sound until a read or a scrub finds that it is not.
+func TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3, nodetest.SealSoon)
+	c.Await(0, "", "ALTER SYSTEM SET shoal.balancing = off")
+	c.SealHistory(0, "readings", "d", "2024-01-01")
+	other := c.Add()
+	c.Await(other, "{1,2,3}", "SELECT DISTINCT holders FROM shoal.segments")
+	c.Crash(0, 1, 2, other)
+	for name := range c.SegmentCopies(0) {
+		file, err := c.CopyDisk(0).Open(path.Join(nodetest.SegmentsDir, name))
+		content := readWhole(t, file, err)
+		c.PutSegment(other, name, content)
+		content[segment.FrameBytes+9]++
+		for voter := range 3 {
+			c.PutSegment(voter, name, content)
+		}
+	}
+	for slot := range other + 1 {
+		c.Restart(slot)
+	}
+	c.Eventually(func(context.Context) error {
+		if len(c.SegmentCopies(other)) > 0 {
+			return errors.New("the file stays, so this may now pass: make it a plain test, and remove the known issue")
+		}
+		return nil
+	})
+	var failure error
+	c.Eventually(func(ctx context.Context) error {
+		if _, failure = c.Connect(0).Exec(ctx, readHistory); failure != nil && !strings.Contains(failure.Error(), "damaged") {
+			return failure
+		}
+		return nil
+	})
+	if failure != nil {
+		t.Skip("expected to fail: the sound copy has been deleted as surplus")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
