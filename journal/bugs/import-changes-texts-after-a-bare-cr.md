@@ -1,0 +1,11 @@
+# An import changes texts after a bare CR
+
+**Found by** a model that tested the manual's procedures and earlier fixes.
+
+**How it showed.** In a CR LF file whose title has a bare CR, a quoted text's CR LF was saved as LF. Release 0.4.0 kept it.
+
+**Cause.** The first line break decides that the file ends its lines in CR, and every break then becomes LF, in quotes too.
+
+**Fix.** Open, and not tried. That step would have to know the quotes, before the delimiter is known.
+
+**Tests.** `TestABareCRInATitleChangesNoText`, which is expected to fail.

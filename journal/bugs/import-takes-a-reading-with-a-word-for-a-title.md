@@ -1,0 +1,11 @@
+# An import takes a reading with a word for a title
+
+**Found by** a model that tested the manual's procedures and earlier fixes.
+
+**How it showed.** The row `2024-07-01 10:00,1,ERR,3` above the header `ts,a,b` was left out, with exit 0.
+
+**Cause.** A word in a column of numbers marks a wider row as a title.
+
+**Fix.** Open, and not tried. A title such as `2024-07-01,Plant North,3,x` has the same shape, and [refusing those](import-took-a-title-for-a-table.md) was a bug too.
+
+**Tests.** `TestAWiderReadingWithAWordIsNotTakenForATitle`, which is expected to fail.
