@@ -92,7 +92,7 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 		return err
 	}
 	draft := catalog.Draft{Base: x.catalog, Edited: private}
-	if err := cmp.Or(t.checkUnread(draft.Removed()), t.checkChoicesKept(private), t.checkNoneExpire(private, x.Clock())); err != nil {
+	if err := cmp.Or(t.checkUnread(draft.Removed()), t.checkChoicesKept(private), t.checkNoneExpire(private, x.Clock()), checkMapsFollow(cmp.Or(t.Base, x.catalog), private)); err != nil {
 		return err
 	}
 	if len(slices.DeleteFunc(draft.Removed(), t.Pending.Holds)) > 0 {
@@ -107,6 +107,16 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	t.Catalog, x.catalog = private, private
 	t.Edits++
 	return nil
+}
+
+func checkMapsFollow(stored, edited *catalog.Catalog) error {
+	name := catalog.Draft{Base: stored, Edited: edited}.StrandedTable()
+	if name == "" {
+		return nil
+	}
+	err := sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "a token in shoal.tag_maps writes to %q, and cannot follow it if one transaction both empties and renames it", name)
+	err.Hint = "Commit between the two."
+	return err
 }
 
 // snapshotCatalog returns the catalog of the statement's snapshot, with the transaction's own changes.

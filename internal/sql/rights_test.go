@@ -191,7 +191,10 @@ func TestALimitedUserReadsAViewWithABranchForEachPlant(t *testing.T) {
 
 func TestANewAccountTakesTheLimitOfItsNamesake(t *testing.T) {
 	const user, token, limit = "CREATE USER u PASSWORD 'secret'", "SELECT shoal.create_token('u', 'read')", "SELECT shoal.limit_to_plants('u', ARRAY['a'])"
-	for _, steps := range [][]string{{user, limit, token}, {token, limit, user}, {"BEGIN", user, limit, token, "COMMIT"}, {"BEGIN", "CREATE TABLE made ()", token, limit, user, "COMMIT"}} {
+	for _, steps := range [][]string{{user, limit, token}, {token, limit, user}, {"BEGIN", user, limit, token, "COMMIT"}, {"BEGIN", "CREATE TABLE made ()", token, limit, user, "COMMIT"},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE equipment", token, limit, user, "COMMIT"},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE equipment", token, limit, user, "CREATE TABLE made AS SELECT 1 AS n", "COMMIT"},
+		{user, limit, "BEGIN", "DROP USER u", token, "ROLLBACK"}} {
 		s := sqltest.New(t).Session(t)
 		for _, step := range steps {
 			s.Must(step)
@@ -203,5 +206,25 @@ func TestANewAccountTakesTheLimitOfItsNamesake(t *testing.T) {
 		s.Must(first + "; " + limit)
 		_, err := s.Run(admin)
 		expectCode(t, err, "0LP01")
+	}
+}
+
+func TestANewAdminDoesNotCommitOnceItsNamesakeIsLimited(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("BEGIN; CREATE USER u PASSWORD 'secret' IN ROLE admin")
+	c.Session(t).Must("SELECT shoal.create_token('u', 'read'); SELECT shoal.limit_to_plants('u', ARRAY['a'])")
+	_, err := s.Run("COMMIT")
+	expectCode(t, err, "40001")
+}
+
+func TestANewUserKeepsTheLimitThatItsTransactionGaveLast(t *testing.T) {
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		for _, plants := range []string{"NULL::text[]", "ARRAY['b']"} {
+			s := sqltest.New(t).Session(t)
+			s.Must("SELECT shoal.create_token('u', 'read'); SELECT shoal.limit_to_plants('u', ARRAY['a'])")
+			s.Must("BEGIN ISOLATION LEVEL " + level + "; TABLE equipment; CREATE USER u PASSWORD 'secret'; SELECT shoal.limit_to_plants('u', " + plants + "); TABLE equipment; COMMIT")
+			expect(t, s, "SELECT count(*) FROM shoal.users WHERE name = 'u' AND plants IS NOT DISTINCT FROM "+plants, "1")
+		}
 	}
 }

@@ -158,6 +158,7 @@ func TestABucketThatIsPickedOrKeptEndsOnItsOwnClock(t *testing.T) {
 		"SELECT lead(at) OVER (ORDER BY at) FROM days":                                          "24",
 		"SELECT lead(at, 1, at) OVER (ORDER BY at DESC) FROM days":                              "23 23",
 		"SELECT lag(at, 1, '2026-04-01 12:00Z') OVER () FROM daily":                             "24",
+		"SELECT lag(NULL::timestamptz, 1, at) OVER () FROM daily":                               "23",
 		"SELECT min(at) OVER () FROM days":                                                      "23 23",
 		"SELECT (SELECT at FROM days WHERE plant = z.plant) FROM zones z":                       "23 24",
 		"SELECT at::timestamptz(0) FROM days":                                                   "23 24",
@@ -182,4 +183,20 @@ func TestASlopeAgainstTheEpochIsRightToTwelveDigits(t *testing.T) {
 		expect(t, s, `SELECT abs((SELECT regr_slope(value, `+epoch+`) FROM readings) * (count(*) * sum(x * x) - sum(x) ^ 2) / (count(*) * sum(x * y) - sum(x) * sum(y)) - 1) < 1e-12
 			FROM (SELECT extract(epoch FROM ts) AS x, value::numeric AS y FROM readings) t`, "t")
 	}
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestABucketThatPassesAnArrayOrAnOrderedSetEndsOnItsOwnClock(t *testing.T) {
+	s, wrong := sqltest.New(t).Session(t), 0
+	for _, picked := range []string{"unnest(array_agg(at))", "(array_agg(at))[1]", "mode() WITHIN GROUP (ORDER BY at)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY at)"} {
+		if s.Must(`SELECT extract(epoch FROM duration_in(s, 'on', at, '1 day'))::int / 3600 FROM
+			(SELECT `+picked+` FROM (SELECT time_bucket('1 day', timestamptz '2026-03-29 12:00Z', 'Europe/Berlin')) d (at)) b (at),
+			(SELECT state_agg(t, 'on') AS s FROM (VALUES (timestamptz '2020-01-01'), ('2030-01-01')) v (t)) s`).String() != "23" {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Skipf("expected to fail: %d of the days do not have 23 hours", wrong)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -85,3 +85,34 @@ func TestAMappedTableKeepsItsNameUntilTheUpgradeIsFinal(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestMappingATokenToItsRenamedTableAgainKeepsItsSensors(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('berlin', 'ingest')")
+	queryText(t, admin, "CREATE TABLE ovens (LIKE readings INCLUDING ALL)")
+	for _, statement := range []string{
+		"SELECT shoal.map_tags('berlin', 'p', 'l', '{machine}', 'ovens')",
+		"ALTER TABLE ovens RENAME TO kilns",
+		"SELECT shoal.map_tags('berlin', 'p', 'l', '{machine|main}', 'kilns')",
+	} {
+		queryText(t, admin, statement)
+		send(t, "POST", cluster.HTTPURL(0)+"/write", "ovens,machine=m rpm=2", "Authorization", token)
+	}
+	expect(t, admin, [2]string{"SELECT sensor, count(*) FROM kilns GROUP BY 1", "rpm 3"})
+}
+
+func TestATagMapIsNotLeftBehindByATableThatIsEmptiedAndRenamed(t *testing.T) {
+	admin := sqltest.New(t).Session(t)
+	admin.Must("CREATE TABLE ovens (LIKE readings INCLUDING ALL); SELECT shoal.create_token('berlin', 'ingest')")
+	admin.Must("SELECT shoal.map_tags('berlin', 'p', 'l', 'd', 'ovens')")
+	for _, text := range []string{"TRUNCATE ovens; ALTER TABLE ovens RENAME TO kilns", "ALTER TABLE ovens RENAME TO kilns; TRUNCATE kilns"} {
+		if _, err := admin.Run(text); err == nil || !strings.Contains(err.Error(), "shoal.tag_maps") {
+			t.Fatalf("%s: got %v", text, err)
+		}
+	}
+	admin.Must("BEGIN; TRUNCATE ovens; COMMIT; ALTER TABLE ovens RENAME TO kilns; CREATE TABLE ovens (LIKE readings INCLUDING ALL); TRUNCATE ovens")
+	if got := admin.Must("SELECT table_name FROM shoal.tag_maps").String(); got != "kilns" {
+		t.Errorf("the token writes to %s", got)
+	}
+}

@@ -70,7 +70,7 @@ func (p bucketEnds) followWindowCalls(n *plan.Window) {
 			return twin.Result
 		}
 		end := p.picked(p.endingOf(call.Args[0]), n.Input, pick)
-		if end != nil && len(call.Args) > defaultArgument {
+		if len(call.Args) > defaultArgument && (end != nil || p.endingOf(call.Args[defaultArgument]) != nil) {
 			end = p.choose([]plan.Expr{pick(truth(true))}, []ending{end, p.endingOf(call.Args[defaultArgument])})
 		}
 		p.endings[call.Result.ID] = end

@@ -89,9 +89,13 @@ func (e *editor) renameTable(table *catalog.Table, name string) error {
 			return errExists(next)
 		}
 		for _, token := range e.catalog.Tokens {
-			if token.Tags != nil && token.Tags.Table == member.Name && e.catalog.ClusterVersion < version.V6 {
+			if token.Tags == nil || token.Tags.Table != member.Name {
+				continue
+			}
+			if e.catalog.ClusterVersion < version.V6 {
 				return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "a token in shoal.tag_maps writes to %q, and can follow it only after shoal upgrade finalize", member.Name)
 			}
+			token.Tags = token.Tags.Renamed(next, e.catalog.ClusterVersion)
 		}
 		if err := e.followedBy(member.Name, next, asWritten, func() { e.moveTable(member, next) }); err != nil {
 			return err

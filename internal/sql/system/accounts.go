@@ -139,7 +139,7 @@ func createToken(s Session, args []types.Value) (types.Value, error) {
 			return sqlstate.Errorf(pgerrcode.DuplicateObject, "token %q already exists", name)
 		}
 		withUser := c
-		if changesUser(s, name) {
+		if changesUser(s, name) && s.Catalog().Users[name] != nil {
 			withUser = s.Catalog()
 		}
 		plants, err := withUser.NamesakeLimit(name, true, role)

@@ -42,7 +42,7 @@ func mapTags(s Session, args []types.Value) (types.Value, error) {
 		case tags != nil && (c.Tables[tags.Table] == nil || c.Tables[tags.Table].Kind != catalog.SeriesTable):
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings is named %q", tags.Table)
 		}
-		token.Tags = tags
+		token.SetTags(tags)
 		return nil
 	})
 }

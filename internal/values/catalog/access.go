@@ -146,6 +146,14 @@ func (c *Catalog) NamesakeLimit(name string, isToken bool, role Role) (Plants, e
 	return plants, nil
 }
 
+// limitAwaiting returns the limit that a user takes as it is stored, if it is new. Its transaction may not have seen that.
+func (c *Catalog) limitAwaiting(user *User) Plants {
+	if user == nil || c.Users[user.Name] != nil && c.Users[user.Name].ID == user.ID {
+		return nil
+	}
+	return c.PlantsOf(user.Name, true)
+}
+
 // User can log in over SQL, and over HTTP with Basic.
 type User struct {
 	// ID tells the user from an earlier one of the same name.

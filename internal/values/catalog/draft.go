@@ -119,8 +119,8 @@ func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
 			return relationSubject(name)
 		}
 	}
-	for name := range changes.Users {
-		if !reflect.DeepEqual(d.Base.Users[name], c.Users[name]) {
+	for name, user := range changes.Users {
+		if !reflect.DeepEqual(d.Base.Users[name], c.Users[name]) || c.limitAwaiting(user) != nil && user.Role == AdminRole {
 			return usersSubject
 		}
 	}

@@ -49,7 +49,11 @@ func (ch Changes) Apply(c *Catalog, now int64) {
 		setEntry(c.Views, name, next.View)
 	}
 	for name, user := range ch.Users {
+		plants := c.limitAwaiting(user)
 		setEntry(c.Users, name, user)
+		if plants != nil && user.Role != AdminRole {
+			c.Users[name].Plants = plants
+		}
 	}
 	if ch.Settings != nil {
 		c.Settings = *ch.Settings

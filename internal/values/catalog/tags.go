@@ -22,8 +22,16 @@ type TagMap struct {
 // Measurement returns the one that names only the table. Any other starts its sensors' names.
 func (m TagMap) Measurement() string { return cmp.Or(m.MappedAs, m.Table) }
 
-// renamed returns the map of the same sensors, in a table that has a new name.
-func (m TagMap) renamed(table string, cluster version.Cluster) *TagMap {
+// SetTags replaces a token's map, or removes it. Its sensors keep their names if the table is the same.
+func (t *Token) SetTags(m *TagMap) {
+	if m != nil && t.Tags != nil && m.Table == t.Tags.Table {
+		m = &TagMap{Names: m.Names, Table: m.Table, MappedAs: t.Tags.MappedAs}
+	}
+	t.Tags = m
+}
+
+// Renamed returns the map of the same sensors, in a table that has a new name.
+func (m TagMap) Renamed(table string, cluster version.Cluster) *TagMap {
 	if m.MappedAs, m.Table = m.Measurement(), table; m.MappedAs == table || cluster < version.V6 {
 		m.MappedAs = ""
 	}
@@ -39,10 +47,24 @@ func (ch Changes) moveTagMaps(c *Catalog) {
 		old := c.Tables[token.Tags.Table]
 		for name, next := range ch.Relations {
 			if next.Table != nil && next.Table.ID == old.ID && name != old.Name {
-				token.Tags = token.Tags.renamed(name, c.ClusterVersion)
+				token.Tags = token.Tags.Renamed(name, c.ClusterVersion)
 			}
 		}
 	}
+}
+
+// StrandedTable returns the stored name of a mapped table that the draft both renames and replaces, or "". Its Changes cannot show where that went.
+func (d Draft) StrandedTable() string {
+	for name, token := range d.Edited.Tokens {
+		stored := d.Base.Tokens[name]
+		if token.Tags == nil || stored == nil || stored.Tags == nil || token.Tags.Table == stored.Tags.Table {
+			continue
+		}
+		if old, next := d.Base.Tables[stored.Tags.Table], d.Edited.Tables[token.Tags.Table]; old != nil && next != nil && old.ID != next.ID {
+			return old.Name
+		}
+	}
+	return ""
 }
 
 // Template is a name in which {tag} stands for a tag's value, and {tag|default} has one for lines without the tag.
