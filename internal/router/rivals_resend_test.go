@@ -61,3 +61,20 @@ func TestAReadingIsNotLateForOneThatWasDeletedBeforeItsWrite(t *testing.T) {
 		r.expect("t=0")
 	}
 }
+
+// This is a known issue, so the test is expected to fail. The check sees the readings of its stamp, but the deleted stretches of now.
+func TestALoneReadingIsNotLateForThoseThatWereDeletedDuringItsWrite(t *testing.T) {
+	r := newRivalry(t)
+	run(t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', to_timestamp(1), 0)")
+	snapshot := r.snapshotAs(version.V6)
+	r.meanwhile = []string{"DELETE FROM readings"}
+	between := backend.Reading{Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: "a", Time: 1, Value: 1}
+	// An overwrite of another device has the request start with its check.
+	other := between
+	other.Device, other.Detail = keys.Device("p", "l", "other"), &backend.Detail{Overwrites: true}
+	rejections, err := r.WriteReadings(t.Context(), []backend.Reading{between, other}, backend.WriteOptions{Snapshot: &snapshot})
+	if len(rejections) > 0 {
+		t.Skipf("expected to fail: either order stores it, and it was rejected: %v", rejections)
+	}
+	t.Errorf("the write gave %v; if this now passes, make it a plain test, and remove the known issue", err)
+}
