@@ -1,9 +1,13 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"shoal/internal/control/segments"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 )
 
 // Host returns the node's replicas.
@@ -29,3 +33,10 @@ func (n *Node) NoteAbsence() {
 
 // ReturnTimeout bounds the wait that follows.
 const ReturnTimeout = returnTimeout
+
+// EndLapsedIn is a sweep of leases by a node that has just woken with an old catalog, and takes itself to lead the meta range.
+func (n *Node) EndLapsedIn(ctx context.Context, old *catalog.Catalog) error {
+	var watch leaseWatch
+	watch.note(old, time.Now().Add(-time.Hour))
+	return n.endLapsed(ctx, &watch, old)
+}

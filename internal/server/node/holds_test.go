@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -51,4 +52,26 @@ func TestADeadNodesLockEndsThoughTheClocksStepBack(t *testing.T) {
 		_, err := writer.Exec(ctx, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
 		return err
 	})
+}
+
+func TestALeaderThatSleptThroughItsRenewalsEndsNoLock(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	holder, leader := c.Connect(0), c.Node(0)
+	if _, err := holder.Exec(t.Context(), "CREATE TABLE pumps (id int PRIMARY KEY); COMMIT; BEGIN; LOCK TABLE pumps"); err != nil {
+		t.Fatal(err)
+	}
+	old := leader.Meta().Catalog()
+	c.Eventually(func(context.Context) error {
+		for key, renewed := range leader.Meta().Catalog().Pending {
+			if renewed.Until != old.Pending[key].Until {
+				return nil
+			}
+		}
+		return errors.New("the lock has not been renewed")
+	})
+	c.Eventually(func(ctx context.Context) error { return leader.EndLapsedIn(ctx, old) })
+	if _, err := holder.Exec(t.Context(), "INSERT INTO pumps VALUES (1); COMMIT"); err != nil {
+		t.Error(err)
+	}
 }

@@ -76,8 +76,8 @@ func withoutHolds[Holder comparable](holds map[Holder]catalog.Hold, ends map[Hol
 
 // endLapsed has the meta range's leader end the holds of the dead, and the transactions that died
 // with locks, or before they stored their definitions.
-func (n *Node) endLapsed(ctx context.Context, w *leaseWatch) (err error) {
-	current, now := n.meta.Catalog(), time.Now()
+func (n *Node) endLapsed(ctx context.Context, w *leaseWatch, current *catalog.Catalog) (err error) {
+	now := time.Now()
 	if w.note(current, now); !n.leads(topology.MetaRange) {
 		return nil
 	}
@@ -85,11 +85,27 @@ func (n *Node) endLapsed(ctx context.Context, w *leaseWatch) (err error) {
 	for _, key := range current.Lapsed(n.meta.Now()) {
 		lapsed[key] = current.Pending[key].Until
 	}
-	for key := range lapsed {
-		err = errors.Join(err, n.engine.Settle(ctx, key))
-	}
+	err = n.settleUnrenewed(ctx, lapsed)
 	if release := w.releaseHolds(now); release != nil {
 		err = errors.Join(err, n.meta.ChangeCatalog(ctx, release))
+	}
+	return err
+}
+
+// settleUnrenewed ends the transactions whose leases still have the given ends. A node that has been paused
+// has missed their renewals, so it first takes a snapshot, which brings its catalog up to date.
+func (n *Node) settleUnrenewed(ctx context.Context, ends map[uint64]int64) error {
+	if len(ends) == 0 {
+		return nil
+	}
+	_, err := n.router.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for key, until := range ends {
+		if pending := n.meta.Catalog().Pending[key]; pending != nil && pending.Until == until {
+			err = errors.Join(err, n.engine.Settle(ctx, key))
+		}
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func (n *Node) sweep(ctx context.Context) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.endLapsed(ctx, &leases), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+				deleted.run(ctx, status.Ranges), n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))
