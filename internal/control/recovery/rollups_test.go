@@ -173,11 +173,7 @@ func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
 	c.freezeThrough(3000)
 	known := c.Node(0).Meta().Catalog()
 	readings := known.Tables["readings"].ID
-	for began := time.Now(); c.Node(2).Freed(readings) == catalog.NoCutoff; time.Sleep(time.Second) {
-		if time.Since(began) > 5*freeingTime {
-			t.Fatal("node 3 frees nothing")
-		}
-	}
+	c.awaitFreeing(2)
 	c.Crash(0, 1)
 	for _, apply := range []bool{false, true} {
 		c.Eventually(func(context.Context) error {
@@ -188,4 +184,38 @@ func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
 			return err
 		})
 	}
+}
+
+func (c scene) awaitFreeing(slot int) {
+	c.t.Helper()
+	readings := c.Node(slot).Meta().Catalog().Tables["readings"].ID
+	for began := time.Now(); c.Node(slot).Freed(readings) == catalog.NoCutoff; time.Sleep(time.Second) {
+		if time.Since(began) > 5*freeingTime {
+			c.t.Fatalf("node %d frees nothing", slot+1)
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. While a disk is full, freeing waits for no node that is down.
+func TestASurvivorFreezesAgainWhatWasFreedWhileADiskWasFull(t *testing.T) {
+	c := withTwoRanges(t)
+	c.Stop(2)
+	c.freezeThrough(3000)
+	c.SetFreeDisk(0, 0)
+	c.awaitFreeing(3)
+	c.awaitFreeing(4)
+	time.Sleep(freeingTime / 5)
+	c.Crash(0, 1)
+	c.Restart(2)
+	c.Await(2, "t", "SELECT count(*) > 0 FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'a'")
+	if time.Sleep(freeingTime / 5); c.Node(2).Freed(c.Node(2).Meta().Catalog().Tables["readings"].ID) == catalog.NoCutoff {
+		t.Skip("the healthy range was too slow to make the survivor free anything")
+	}
+	c.recoverAndMend()
+	var got string
+	c.Eventually(func(ctx context.Context) error { return c.Connect(2).QueryRow(ctx, countsByDevice).Scan(&got) })
+	if got != "a2000 m2000 z2000" {
+		t.Skipf("expected to fail: the roll-up counts %s", got)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
