@@ -6,8 +6,8 @@
 
 **Cause.** It checked the replicas by logging in with the password in `admin.json`, and tried that for five minutes before it stopped the nodes.
 
-**Fix.** If that password is refused, it goes by the nodes' `/ready`, and says where to put the new one.
+**Fix.** If that password is refused, or its user has been limited to plants, it goes by the nodes' `/ready`, and says where to put the new one.
 
-**Tests.** `TestALocalClusterReopensAfterItsAdminHasANewPassword`.
+**Tests.** `TestALocalClusterReopensAfterItsAdminHasANewPassword` and `TestALocalClusterReopensAfterItsFirstUserIsLimitedToAPlant`.
 
 **Cost.** Such a start does not wait for three voters in every range.

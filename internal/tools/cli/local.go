@@ -35,8 +35,8 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 					command.PrintErrf("the node in %s has stopped (%v); see %s\n", node.Dir, err, node.Log)
 				}
 			}
-			config.OnOldPassword = func(keysDir string) {
-				command.PrintErrf("the admin's password has changed, so the one in %s is refused; put the new one into %s, and start again\n", local.ManifestName, filepath.Join(keysDir, "admin.json"))
+			config.OnOldLogin = func(keysDir string) {
+				command.PrintErrf("the login in %s is out of date; put an admin's name and password into %s, and start again\n", local.ManifestName, filepath.Join(keysDir, "admin.json"))
 			}
 			cluster, err := local.Start(command.Context(), config)
 			if err != nil {

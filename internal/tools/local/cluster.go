@@ -43,8 +43,8 @@ type Config struct {
 	ExtraArgs func(index int, addresses Addresses) []string
 	// OnExit, if set, is told of a process that ends before Stop.
 	OnExit func(node Node, err error)
-	// OnOldPassword, if set, lets a cluster reopen whose admin no longer has the password in its keys folder. Start then waits only for the nodes.
-	OnOldPassword func(keysDir string)
+	// OnOldLogin, if set, lets a cluster reopen whose keys folder no longer has an admin's login. Start then waits only for the nodes.
+	OnOldLogin func(keysDir string)
 }
 
 // Cluster is a running local cluster.

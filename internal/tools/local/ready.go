@@ -163,9 +163,9 @@ func (c *Cluster) awaitReplicas(ctx context.Context) error {
 		if err == nil {
 			err = checkReplicas(ctx, serving)
 		}
-		// Only a cluster that has served can have another password, and each of its nodes has said that it is ready.
-		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == pgerrcode.InvalidPassword && c.config.OnOldPassword != nil {
-			c.config.OnOldPassword(c.layout.keysDir())
+		// Only a cluster that has served can have changed its admin, and each of its nodes has said that it is ready.
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && (refusal.Code == pgerrcode.InvalidPassword || refusal.Code == pgerrcode.InsufficientPrivilege) && c.config.OnOldLogin != nil {
+			c.config.OnOldLogin(c.layout.keysDir())
 			return nil
 		}
 		return err
