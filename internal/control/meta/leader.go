@@ -150,11 +150,13 @@ func (h hearsay) passing(own *View, leapTerm uint64, now time.Time) (command, er
 	// The time passes a history that has itself skipped from here.
 	next.Revision = max(highest+revisionLeap+rand.Uint64N(revisionLeap), uint64(max(now.UnixMicro(), 0)))
 	skipped := next.Catalog.Clone()
-	skipped.Version, skipped.NextTableID = next.Revision, max(own.Catalog.NextTableID, h.view.Catalog.NextTableID)
+	skipped.Version = next.Revision
+	nextTable := max(own.Catalog.NextTableID, h.view.Catalog.NextTableID)
 	if leapTerm != 0 {
-		skipped.NextTableID += idSkip + rand.N[catalog.TableID](idSkip)
+		nextTable += idSkip + rand.N[catalog.TableID](idSkip)
 		pass.AllocateRanges = idSkip + rand.N(idSkip)
 	}
+	skipped.SkipIDs(nextTable)
 	encoded, err := json.Marshal(skipped)
 	if err == nil {
 		err = next.setCatalog(encoded, next.Revision, nil)

@@ -3,6 +3,9 @@ package meta
 import (
 	"testing"
 	"time"
+
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 func TestOnlyALeapUsesUpTableIDs(t *testing.T) {
@@ -34,4 +37,38 @@ func TestALeapKeepsTheLostChangesThatANodeHasHeardOf(t *testing.T) {
 	if v := s.view; v.Catalog.Views["v"] == nil || len(v.Nodes) != 2 || v.Revision < revisionLeap || v.Catalog.NextTableID < idSkip || s.nextRange < idSkip {
 		t.Fatalf("the view is %+v, and the next range %d", v, s.nextRange)
 	}
+}
+
+// afterTwoLeaps returns what becomes of a catalog whose next table id is 5.
+func afterTwoLeaps(t *testing.T, cluster version.Cluster) *catalog.Catalog {
+	s := newState()
+	s.run(command{Register: []Node{{Folder: "a"}}, Catalog: []byte(`{"Version":1,"NextTableID":5}`)})
+	s.view.Catalog.ClusterVersion = cluster
+	for _, term := range []uint64{1 << 24, 2 << 24} {
+		pass, err := hearsay{view: s.view}.passing(s.view, term, time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.apply(pass)
+	}
+	return s.view.Catalog
+}
+
+func TestNoTableOfALostHistoryCountsAsDropped(t *testing.T) {
+	c := afterTwoLeaps(t, version.V6)
+	for id := range c.NextTableID {
+		if c.Dropped(id) != (id < 5) {
+			t.Fatalf("table %d of %d is dropped: %t", id, c.NextTableID, c.Dropped(id))
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog cannot name the ids that it has skipped.
+func TestNoTableOfALostHistoryCountsAsDroppedBeforeAnUpgradeIsFinalized(t *testing.T) {
+	if c := afterTwoLeaps(t, version.V6-1); c.Skipped != nil {
+		t.Fatal("release 0.4.0 cannot read the catalog")
+	} else if c.Dropped(5) {
+		t.Skip("expected to fail: the table's data would be deleted")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -107,7 +107,7 @@ func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, dro
 	for _, r := range ranges {
 		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
 			for _, id := range data.Tables() {
-				dropped[id] = current.Issued(id) && current.TableByID(id) == nil
+				dropped[id] = current.Dropped(id)
 			}
 		}
 	}

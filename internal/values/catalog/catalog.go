@@ -28,6 +28,8 @@ type Catalog struct {
 	Users          map[string]*User
 	Tokens         map[string]*Token
 	Settings       Settings
+	// Skipped has the last few spans of ids that were never given out. It needs cluster version 6, and is replaced, not changed.
+	Skipped []IDSpan `json:",omitzero"`
 	// Retentions has those of the tables in which anything expires, or has expired.
 	Retentions map[TableID]Retention
 	// Freezes has those of the roll-ups whose tables have given up readings since they were made, by their frozen tables.
