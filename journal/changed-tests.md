@@ -611,6 +611,17 @@ Mosquitto's were all saved. With RabbitMQ 25, with NATS 72 and with Aedes 77 wer
 `TestBudgetRefusesAndRecovers` gives each of its three queries a session of its own, since a session is no longer told to wait for its own memory. Its sizes and codes are the same.
 `TestStraysAreNoReadingsOfTheTableThatKeepsThem` no longer demands that strays outlast a retention that is shortened afterwards, and demands a true `received_at`.
 
+A model that wrote none of them read those two changes, and the others below.
+
+| Test | Verdict |
+| --- | --- |
+| `TestBudgetRefusesAndRecovers` | As strict. Three queries still share one budget and are refused, and two then fit |
+| `TestStraysAreNoReadingsOfTheTableThatKeepsThem` | Weaker, and rightly changed with its behaviour: strays expire, as the manual says. Only a unit test shows that a short retention keeps none. Its check of `received_at` had no lower bound, and now has one |
+| `TestANodeWithNoRoomLeavesNewSensorsWithTheirSender` | Stricter. The old counts are checked with timestamps and a 503. Without them nothing may be refused, and two kept rows are read back |
+| `TestLinesThatHaveWaitedInVainForTheirTableAreKeptAsRejected` | As strict. One reason is now `stray, bad`, and the comparison is still exact |
+| `TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt`, in place of `TestARollupRefusesQueriesWhileItIsBeingMended` | Stricter on the refusal: it uses real nodes, fails at any answer, and checks the counts after the leader's crash. It fails with the check left out. The old test also showed that a mending lapses. That is now up to its leader, and the new test does not cover it |
+| The tests and the simulation, with the fixes to two histories and to leases | As strict. They gained a wall clock and one argument, and no limit, seed or workload changed |
+
 ## With the erasing of deleted values
 
 A model that did not write these changes has read them.

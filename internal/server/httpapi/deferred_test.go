@@ -113,6 +113,6 @@ func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
 		kept := [2]string{"SELECT string_agg(sensor, ' ' ORDER BY length(sensor)) FROM rejected_" + keeper, `power.l1.volts "power.l1".volts`}
 		queryText(t, admin, "ALTER TABLE "+keeper+" SET (backfill = on)")
 		expect(t, admin, kept, [2]string{"SELECT shoal.backfill('" + keeper + "', 'true')", "0"})
-		expect(t, admin, [2]string{"SELECT count(*) FROM rejected_" + keeper + " WHERE received_at <= now()", "2"})
+		expect(t, admin, [2]string{"SELECT count(*) FROM rejected_" + keeper + " WHERE received_at BETWEEN now() - interval '1 hour' AND now()", "2"})
 	}
 }
