@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"shoal/internal/replication/replica"
@@ -29,6 +30,8 @@ type expirer struct {
 	room int64
 	// pressed says that the disk is full or nearly so. It then waits for no turn.
 	pressed bool
+	// diverged says that a replica here keeps a lost history, whose retentions may be longer than the catalog's.
+	diverged bool
 }
 
 // forgetting is a cutoff that has been carried out below a key.
@@ -64,6 +67,7 @@ func newExpirer(node topology.NodeID) *expirer {
 func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeStatus) error {
 	err := n.advanceFreed(ctx)
 	current := n.meta.Catalog()
+	e.noteDiverged(ranges)
 	err = errors.Join(err, n.followFreezing(ctx, &e.frozen, current, ranges))
 	kept, _ := n.keptSnapshots()
 	e.room = math.MaxInt64
@@ -125,9 +129,17 @@ func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]cata
 	return due
 }
 
+func (e *expirer) noteDiverged(ranges []replica.RangeStatus) {
+	e.diverged = slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return slices.Contains(r.Diverged, e.node) })
+}
+
 // expireBlocks frees the disk up to each freed cutoff, once the snapshots that may lie below it
 // have ended. A snapshot lasts for kept.
 func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, now time.Time, kept time.Duration, expire expireFunc) (err error) {
+	if e.diverged {
+		clear(e.waiting)
+		return nil
+	}
 	retentions := current.Retentions
 	maps.DeleteFunc(e.waiting, func(id catalog.TableID, _ dueCutoff) bool { _, exists := retentions[id]; return !exists })
 	maps.DeleteFunc(e.reached, func(id catalog.TableID, _ int64) bool { _, exists := retentions[id]; return !exists })

@@ -240,3 +240,22 @@ func TestANodeWhoseDiskIsNearlyFullFreesWithoutWaitingForItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatKeepsALostHistoryFreesNothing(t *testing.T) {
+	for holder, frees := range map[topology.NodeID]bool{1: false, 2: true} {
+		e, start, freed := newExpirer(1), time.Now(), false
+		e.noteDiverged([]replica.RangeStatus{{}, {Diverged: []topology.NodeID{holder}}})
+		for _, after := range []time.Duration{0, time.Hour} {
+			err := e.expireBlocks(t.Context(), expiringCatalog(100), start.Add(after), time.Minute, func(context.Context, catalog.TableID, int64) error {
+				freed = true
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if freed != frees {
+			t.Errorf("with a stopped replica on node %d, freed is %t", holder, freed)
+		}
+	}
+}
