@@ -13,3 +13,5 @@ but a question can also be answered with a reader's postponement. The coordinato
 **Test.** `TestACoordinatorDoesNotTakeAPostponementForAnAbort`, in the simulation. The 600 seeds that were run for the first fix had not met this order.
 
 **Cost.** The client gets `40003`.
+
+**Later** the mechanism was [removed](a-sweep-aborted-half-of-a-commit.md), and this fix with it. The coordinator proposes its commit again, so the test now expects success.

@@ -1,5 +1,8 @@
 # An interrupted commit waited for the meta range
 
+**This bug is open, and the fix below was removed.** It left commits half done in [one](a-postponement-was-taken-for-an-abort.md) way and then [another](a-sweep-aborted-half-of-a-commit.md).
+`TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown` is expected to fail again. The rest describes the attempt.
+
 **Found by** the model that fixed [the rows of a commit in doubt](rows-of-a-commit-in-doubt.md), as what that fix left.
 
 **How it showed.** A node died in the last steps of a commit across ranges, as the meta range lost its majority. The commit's rows got `58000`, although all their ranges were healthy.

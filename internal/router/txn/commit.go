@@ -18,7 +18,6 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 const (
@@ -69,8 +68,6 @@ type commit struct {
 	step func() error
 	// holder is the prelude's, and admitted the version of the catalog in which the tables were last checked.
 	holder, admitted uint64
-	// linked says that the cluster is at version.V6, so that the parts' records form a ring.
-	linked bool
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
@@ -129,7 +126,6 @@ func (c *commit) checkTables(ctx context.Context) error {
 
 func (c *commit) admit(ctx context.Context, snapshot *backend.Snapshot) error {
 	c.floor, c.admitted = max(c.floor, snapshot.Stamp), snapshot.Catalog.Version
-	c.linked = snapshot.Catalog.ClusterVersion >= version.V6
 	return backend.AdmitWrite(ctx, snapshot.Catalog, c.holder, c.tables...)
 }
 

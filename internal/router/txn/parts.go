@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -56,10 +55,6 @@ func (c *commit) addPart(span keys.Span) command.Request {
 type poll struct {
 	parts    parts
 	proposal command.Decision
-	// links says that each record is to name the next.
-	links bool
-	// dissent is the record that ended the poll, if one did.
-	dissent command.Decision
 	// agreed counts the records that now have the proposed outcome, and highest is the highest of their stamps.
 	agreed  int
 	highest topology.Stamp
@@ -73,11 +68,7 @@ func (p *poll) First(from keys.Key) keys.Key {
 }
 
 func (p *poll) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
-	i := p.parts.position(within.Start)
-	change := command.Change{Kind: command.Decide, Request: p.parts[i].request, Decision: p.proposal, Limit: resolveRows}
-	if next := p.parts[(i+1)%len(p.parts)].request; p.links {
-		change.Decision.Next = command.Link{Anchor: next.Anchor, Part: next.ID.Number()}
-	}
+	change := command.Change{Kind: command.Decide, Request: p.parts[p.parts.position(within.Start)].request, Decision: p.proposal, Limit: resolveRows}
 	return change.Encode(dst), keys.Point(within.Start), 0
 }
 
@@ -86,43 +77,38 @@ var errDissent = errors.New("a part did not take the proposal")
 
 func (p *poll) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
 	if result.Decision.Outcome != p.proposal.Outcome {
-		p.dissent = result.Decision
 		return errDissent
 	}
 	p.agreed, p.highest = p.agreed+1, max(p.highest, result.Decision.Stamp)
 	return nil
 }
 
-func (p *poll) do(ctx context.Context, co *Coordinator, floor topology.Stamp) error {
-	large := waitsForSlowLeaders(ctx)
-	j := ask.Write{Commands: p, Floor: floor, Urgent: true, Interim: p.proposal.Outcome != command.Ready, Large: large, Bulk: large}
-	err := j.Do(ctx, co.asker, keys.Span{Start: p.parts[0].request.Anchor, End: p.parts[len(p.parts)-1].request.Anchor.Next()})
+// pollParts reports whether all parts took a proposal, and the highest stamp of their records.
+func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agreed bool, highest topology.Stamp, err error) {
+	work, large := poll{parts: c.parts, proposal: proposal}, waitsForSlowLeaders(ctx)
+	j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
+	err = j.Do(ctx, c.coordinator.asker, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
 	if errors.Is(err, errDissent) {
-		return nil
+		err = nil
 	}
-	return err
+	return work.agreed == len(c.parts), work.highest, err
 }
-
-func (p *poll) unanimous() bool { return p.agreed == len(p.parts) }
 
 // decideParts commits a prepared attempt of several parts, unless it returns another decision. With
 // an error, doubtful says whether the attempt may commit all the same.
 func (c *commit) decideParts(ctx context.Context) (decision command.Decision, doubtful bool, err error) {
-	ready := poll{parts: c.parts, proposal: command.Decision{Outcome: command.Ready}, links: c.linked}
-	if err := ready.do(ctx, c.coordinator, c.floor); !ready.unanimous() {
+	ready, stamp, err := c.pollParts(ctx, command.Decision{Outcome: command.Ready})
+	if !ready {
 		// Nobody proposes to commit what no part has confirmed.
 		return command.Decision{Outcome: command.Aborted}, false, err
 	}
-	decision = command.Decision{Outcome: command.Committed, Stamp: ready.highest}
+	decision = command.Decision{Outcome: command.Committed, Stamp: stamp}
 	// Nobody proposes to abort what no part disputes. Whatever else has become of the parts, a verdict covers it.
 	scheduler := c.coordinator.scheduler
 	began := scheduler.Now()
-	confirmed := poll{parts: c.parts, proposal: command.Decision{Outcome: command.Confirmed, Stamp: ready.highest}}
-	trouble := confirmed.do(ctx, c.coordinator, c.floor)
-	if confirmed.unanimous() {
+	confirmed, _, trouble := c.pollParts(ctx, command.Decision{Outcome: command.Confirmed, Stamp: stamp})
+	if confirmed {
 		return decision, false, nil
-	} else if confirmed.dissent.Outcome.Final() {
-		return confirmed.dissent, false, nil
 	}
 	if trouble != nil && deadline.Of(ctx).Long() {
 		// The Judge may be down in the same outage, for which even a long request waits only once.
@@ -130,22 +116,13 @@ func (c *commit) decideParts(ctx context.Context) (decision command.Decision, do
 		ctx, cancel = scheduler.WithTimeout(ctx, max(deadline.EndAfter-(scheduler.Now()-began), deadline.ElectionTime))
 		defer cancel()
 	}
-	switch dissent := confirmed.dissent; {
-	case dissent.Outcome == command.Withdrawn:
-		decision, err = c.coordinator.appealOrConfer(ctx, c.request, dissent, command.Decision{Outcome: command.Aborted, Stamp: dissent.Stamp})
-	case c.linked && confirmed.agreed == 0 && dissent.Outcome != command.Disputed:
-		// All may have been withdrawn, so it can only ask.
-		decision, err = c.coordinator.verdict(ctx, c.request, command.Decision{})
-	default:
-		decision, err = c.coordinator.verdict(ctx, c.request, decision)
-	}
+	decision, err = c.coordinator.verdict(ctx, c.request, decision)
 	switch {
 	case err == nil && decision.Outcome == command.Aborted:
 		// Another attempt would wait for the same trouble again.
 		return decision, false, trouble
-	case err == nil && !decision.Outcome.Final():
-		// A commit that readers have only put off can still go either way.
-		err = cmp.Or(trouble, errRecordGone)
+	case err == nil && decision.Outcome == command.Undecided:
+		err = errRecordGone
 	}
 	return decision, err != nil, err
 }

@@ -64,7 +64,7 @@ func (co *Coordinator) settle(ctx context.Context, request command.Request) (com
 		return record, err
 	}
 	abort := command.Decision{Outcome: command.Aborted, Stamp: record.Stamp}
-	if verdict, err := co.appealOrConfer(ctx, request, record, abort); err != nil || verdict.Outcome.Final() {
+	if verdict, err := co.appeal(ctx, request, record, abort); err != nil || verdict.Outcome.Final() {
 		return verdict, err
 	}
 	if record, _, err = co.decide(ctx, request, command.Disputed, 0); record.Outcome.Pending() {
@@ -89,7 +89,7 @@ func (co *Coordinator) appeal(ctx context.Context, request command.Request, reco
 	return co.verdict(ctx, request, proposalFor(record, ifDisputed))
 }
 
-// proposalFor takes a record that is Confirmed, Disputed or Withdrawn. If it is Confirmed, the client may have been told of the commit.
+// proposalFor takes a record that is Confirmed or Disputed. If it is Confirmed, the client may have been told of the commit.
 func proposalFor(record, ifDisputed command.Decision) command.Decision {
 	if record.Outcome == command.Confirmed {
 		return command.Decision{Outcome: command.Committed, Stamp: record.Stamp}
@@ -162,15 +162,14 @@ func (co *Coordinator) awaitDecision(ctx context.Context, request command.Reques
 		}
 	case age >= clock.Ticks(readerPatience):
 		// If the Judge is silent, a young record's coordinator may still settle it.
-		young, asking, appeal := age < clock.Ticks(blockerTimeout), ctx, co.appealOrConfer
+		young, asking := age < clock.Ticks(blockerTimeout), ctx
 		if young {
 			var cancel context.CancelFunc
 			asking, cancel = co.scheduler.WithTimeout(ctx, blockerTimeout)
 			defer cancel()
-			appeal = co.appeal
 		}
 		until := min(stamp+1+min(age/4, clock.Ticks(maxPostponement)), request.Deadline)
-		verdict, err := appeal(asking, request, record, command.Decision{Outcome: command.Ready, Stamp: until})
+		verdict, err := co.appeal(asking, request, record, command.Decision{Outcome: command.Ready, Stamp: until})
 		if err == nil && verdict.Outcome == command.Ready {
 			co.postponed.note(request.ID.Commit(), verdict.Stamp)
 		}

@@ -120,7 +120,7 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 	request := Request{ID: RequestID{1, 2}, Anchor: keys.Global, Deadline: 9}
 	row := []types.Value{types.NewText("open"), {}}
 	change := &Change{
-		Kind: Prepare, Request: request, Decision: Decision{Ready, 7, Link{keys.Device("p", "l", "d"), 2}}, Span: keys.Prefix("p"), Table: 3, Limit: 5,
+		Kind: Prepare, Request: request, Decision: Decision{Committed, 7}, Span: keys.Prefix("p"), Table: 3, Limit: 5,
 		Mutations: []backend.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}, Seen: 8, Moves: true}},
 	}
 	if got, err := DecodeChange(change.Encode(nil)); err != nil || !reflect.DeepEqual(got, change) {

@@ -15,15 +15,12 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	redaction.Kind = Redact
 	var results []byte
 	result := wiretest.Sample[Result]()
-	change := wiretest.Sample[Change]()
-	linked := change.Decision
-	change.Decision.Next, result.Decision.Next = Link{}, Link{}
 	for result.Status = range Outdated + 1 {
 		results = append(results, result.Encode()...)
 	}
 	wiretest.Pin(t,
 		wiretest.Constants(t, "flagMoves", "Append", "Done", "hasCount", "Undecided"),
-		wiretest.Encoded((*Adoption).Encode), wiretest.Bytes("command.Change", change.Encode(nil)), wiretest.Bytes("linked decision", linked.Append(nil)),
+		wiretest.Encoded((*Adoption).Encode), wiretest.Encoded((*Change).Encode),
 		wiretest.Bytes("command.Deletion", (&Deletion{Table: deletion.Table, Sensors: deletion.Sensors}).Encode(nil)),
 		wiretest.Bytes("checked delete", deletion.Encode(nil)),
 		wiretest.Encoded((*Eviction).Encode), wiretest.Encoded((*Reclamation).Encode), wiretest.Encoded((*Sealing).Encode),

@@ -27,9 +27,6 @@ func (id CommitID) Part(n int) RequestID {
 // Commit returns the commit that a request is part of.
 func (id RequestID) Commit() CommitID { return CommitID(id[:]) }
 
-// Number undoes CommitID.Part.
-func (id RequestID) Number() int { return int(binary.BigEndian.Uint32(id[len(CommitID{}):])) }
-
 // Contender is what the attempts of one client's request have in common. Two requests may share it by chance, so only the order of commits may depend on it.
 type Contender [4]byte
 
@@ -80,8 +77,6 @@ const (
 	Confirmed
 	// Disputed is Ready that can no longer be Confirmed, so the commit needs a verdict.
 	Disputed
-	// Withdrawn is Disputed, except that it entitles nobody to propose the commit. It needs version.V6.
-	Withdrawn
 )
 
 // Pending reports whether the request's own range can no longer decide it alone.
@@ -95,30 +90,19 @@ type Decision struct {
 	Outcome Outcome
 	// Stamp is when a committed request's changes become visible, or as a pending Outcome says.
 	Stamp topology.Stamp
-	// Next is set in the pending records of a commit from version.V6 on, which so form a ring. No verdict has one.
-	Next Link `cbor:"-" json:"-"`
 }
-
-// Link names another request of the same commit.
-type Link struct {
-	Anchor keys.Key
-	Part   int
-}
-
-// Linked reports whether Next is set.
-func (d Decision) Linked() bool { return d.Next != Link{} }
 
 // After returns what a record is after a Decide with the given proposal, whose entry has the given stamp.
 func (d Decision) After(proposal Decision, stamp topology.Stamp) Decision {
 	switch {
 	case d.Outcome == Undecided && (proposal.Outcome == Committed || proposal.Outcome == Ready):
-		return Decision{proposal.Outcome, stamp, proposal.Next}
+		return Decision{proposal.Outcome, stamp}
 	case d.Outcome == Undecided:
 		return Decision{Outcome: Aborted}
 	case d.Outcome == Ready && proposal.Outcome == Confirmed:
-		return Decision{Confirmed, proposal.Stamp, d.Next}
-	case d.Outcome == Ready && (proposal.Outcome == Disputed || proposal.Outcome == Withdrawn):
-		return Decision{proposal.Outcome, d.Stamp, d.Next}
+		return proposal
+	case d.Outcome == Ready && proposal.Outcome == Disputed:
+		return Decision{Disputed, d.Stamp}
 	}
 	return d
 }
@@ -131,24 +115,12 @@ func (d Decision) Expiry(request Request) topology.Stamp {
 	return 0
 }
 
-// linkedBit is added to the outcome of a decision that has a Next.
-const linkedBit = 0x80
-
 // Append appends the encoding of d to dst.
 func (d Decision) Append(dst []byte) []byte {
-	if !d.Linked() {
-		return wire.AppendUint(append(dst, byte(d.Outcome)), d.Stamp)
-	}
-	dst = wire.AppendUint(append(dst, byte(d.Outcome)|linkedBit), d.Stamp)
-	return wire.AppendUint(wire.AppendBytes(dst, d.Next.Anchor), d.Next.Part)
+	return wire.AppendUint(append(dst, byte(d.Outcome)), d.Stamp)
 }
 
 // ReadDecision reads what Decision.Append wrote.
 func ReadDecision(in *wire.Reader) Decision {
-	head := in.Byte()
-	d := Decision{Outcome: Outcome(head &^ linkedBit), Stamp: topology.Stamp(in.Uint())}
-	if head&linkedBit != 0 {
-		d.Next = Link{keys.Key(in.Text()), int(uint32(in.Uint()))}
-	}
-	return d
+	return Decision{Outcome: Outcome(in.Byte()), Stamp: topology.Stamp(in.Uint())}
 }
