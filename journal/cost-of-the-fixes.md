@@ -85,3 +85,15 @@ The same kind of machine, in turn, with the command of the main job in the manua
 
 No run had a failed query or a wrong answer, and no difference is larger than that between runs. The host was short of CPU during the first run of `b7ec44c3`.
 These runs seal no history, so they do not show what its new placement costs moves and repairs. That has not been timed.
+
+`bbf3342c` also has the fixes to erasing, mending, two histories and commits. The host was short of CPU during its third run or the run under faults that followed, which were measured together.
+
+| Measure | `b7ec44c3` | `bbf3342c` |
+| --- | --- | --- |
+| Query p99, ms | 6.9, 6.8, 6.8 | 6.7, 6.9, 9.5 |
+| Query p99, worst 10 s | 7.1, 7.3, 7.0 | 7.1, 7.6, 11.3 |
+| Write acknowledgement p99 | 20.5, 19.8, 20.2 | 19.8, 20.2, 29.6 |
+| Cores | 8.5, 8.1, 7.7 | 8.3, 8.2, 9.5 |
+
+No run had a failed query or a wrong answer. One run of `scripts/bench-faults` at full load then exited with 0, with a p99 of at most 41 ms in the worst second of each fault.
+It had failed requests, such as 233 queries on broken connections and 13 with `58000`.

@@ -6,6 +6,6 @@
 
 **Cause.** The first line break decides that the file ends its lines in CR, and every break then becomes LF, in quotes too.
 
-**Fix.** Open, and not tried. That step would have to know the quotes, before the delimiter is known.
+**Fix.** Such a file is refused, with the cause, unless at least half of its line breaks are bare CRs. To keep the quoted ones, that step would have to know the quotes before the delimiter is known.
 
-**Tests.** `TestABareCRInATitleChangesNoText`, which is expected to fail.
+**Tests.** `TestABareCRInATitleChangesNoText`, which was expected to fail.

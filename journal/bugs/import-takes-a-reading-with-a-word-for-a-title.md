@@ -6,6 +6,6 @@
 
 **Cause.** A word in a column of numbers marks a wider row as a title.
 
-**Fix.** Open, and not tried. A title such as `2024-07-01,Plant North,3,x` has the same shape, and [refusing those](import-took-a-title-for-a-table.md) was a bug too.
+**Fix.** A wider row that starts like the data, with a time and the same delimiter, refuses the file if it has a number, as a narrower one does. So a title such as `2024-07-01,Plant North,3,x` needs `--header-line`.
 
-**Tests.** `TestAWiderReadingWithAWordIsNotTakenForATitle`, which is expected to fail.
+**Tests.** `TestAWiderReadingWithAWordIsNotTakenForATitle`, which was expected to fail.

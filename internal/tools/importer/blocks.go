@@ -38,6 +38,9 @@ func openText(raw *bufio.Reader, from encoding.Encoding) (file io.Reader, sample
 	}
 	text := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(cmp.Or(from, encoding.Nop).NewDecoder())), blockBytes)
 	if sample, _ = text.Peek(blockBytes); firstEndsInCR.Match(sample) || bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
+		if bare := bytes.Count(sample, []byte("\r")) - bytes.Count(sample, []byte("\r\n")); bare < bytes.Count(sample, []byte("\n")) {
+			return nil, nil, errors.New("the first line ends in a bare CR, and most others do not; save the file with all its lines ending in LF or CR LF")
+		}
 		text = bufio.NewReaderSize(&macLines{source: text}, blockBytes)
 	}
 	return peekSample(text)

@@ -66,7 +66,8 @@ func (s *sheet) checkTablesAbove(sample string) error {
 				continue
 			}
 			startsWithTime := isSurelyTime(r.cell(0))
-			isReading := s.time >= 0 && (startsWithTime || isSurelyTime(r.cell(s.time))) && slices.ContainsFunc(r.cells, looksNumeric) && (isUnderTime || !s.hasLabel(r))
+			startsLikeData := startsWithTime && s.time == 0 && delimiter == s.delimiter
+			isReading := s.time >= 0 && (startsWithTime || isSurelyTime(r.cell(s.time))) && slices.ContainsFunc(r.cells, looksNumeric) && (isUnderTime || startsLikeData || !s.hasLabel(r))
 			if isReading || isUnderHeader && len(r.cells) > 1 && (s.time < 0 || slices.ContainsFunc(r.cells, looksLikeTime)) {
 				return errDataAbove(r.line, s.header.line)
 			}

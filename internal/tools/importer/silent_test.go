@@ -138,21 +138,10 @@ func TestAConstantThatReadingsCannotTakeIsRefused(t *testing.T) {
 	expect(t, "", reading{"time,flow\n2024-07-01 10:00,1\n", "!--set", func(o *importer.Options) { o.Constants["quality"] = "Bad" }})
 }
 
-// This is a known issue, so the test is expected to fail.
 func TestAWiderReadingWithAWordIsNotTakenForATitle(t *testing.T) {
-	report, err := load(t, start(t), "2024-07-01 10:00,1,ERR,3\nts,a,b\n2024-07-01 10:01,1,2\n", forDevice("d"))
-	if err == nil && report.Saved == 2 && report.Malformed == 0 {
-		t.Skip("expected to fail: the first row is left out")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	expect(t, "", reading{"2024-07-01 10:00,1,ERR,3\nts,a,b\n2024-07-01 10:01,1,2\n", "!--header-line", nil})
 }
 
-// This is a known issue, so the test is expected to fail.
 func TestABareCRInATitleChangesNoText(t *testing.T) {
-	cluster := start(t)
-	_, err := load(t, cluster, "Pump\rlog\r\ntime,tag,value\r\n2024-07-01 10:00,mode,\"a\r\nb\"\r\n", forDevice("d"))
-	if err == nil && column(t, cluster.Connect(0), "SELECT value FROM text_readings") == "a\nb" {
-		t.Skip("expected to fail: the text has lost its CR")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	expect(t, "", reading{"Pump\rlog\r\ntime,tag,value\r\n2024-07-01 10:00,mode,\"a\r\nb\"\r\n", "!bare CR", nil})
 }
