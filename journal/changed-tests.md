@@ -636,3 +636,8 @@ A model that did not write these changes has read them.
 | `node` `TestSealedHistorySurvivesTheLossOfEveryDiskInTurn` | A file must have exactly three copies, unless ranges share it | Stricter |
 | `node`'s tests of damaged inodes, and of a zone that returns | A damaged file cannot be renamed either, and the zone also returns to a new leader | Stricter |
 | The harness that cuts the power | Its sweep also redacts | Its checks are the same, and its workload is wider. No run is required to redact anything |
+
+## After commits stopped settling themselves
+
+`router/txn` is as it was before that attempt, and `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown` is expected to fail again. A commit that was only put off must now succeed.
+A second reader found the simulation's tests of commits no weaker than before the attempt.
