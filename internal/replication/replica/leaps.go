@@ -110,7 +110,12 @@ func (r *replica) mayBeChosen(newer *state) bool {
 	if MayBeRecoveredSince(r.state.desc, newer.desc) {
 		return false
 	}
-	if r.keptUntil == 0 && newer.highestTerm() >= r.state.highestTerm()+termLeap/2 {
+	known := r.state.highestTerm()
+	// A range that has absorbed this one may have leapt long before, with this node in it.
+	if absorber := h.replicas[newer.desc.ID]; absorber != nil {
+		known = max(known, absorber.state.highestTerm())
+	}
+	if r.keptUntil == 0 && newer.highestTerm() >= known+termLeap/2 {
 		r.keptUntil = h.now + rejoinWait
 	}
 	return h.now < r.keptUntil || slices.ContainsFunc(h.ordered, func(other *replica) bool { return other.diverged })
