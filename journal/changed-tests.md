@@ -589,6 +589,13 @@ A cursor from before an outage may go on, since a client cannot tell which rows 
 | A short `FETCH`, which a client takes for the end, followed by more rows or by an error | The rows up to it must be the whole answer |
 | Any step on a line other than the one that the fault aimed at, though its range or the clock was lost too | Those are judged alike |
 
+A second reader, who wrote neither change, read this tightening (`8523d2c6`) and ran its tests. **It is stricter, and excuses nothing that failed before.** A cursor on the fault's own line is judged as it was.
+Another line counts as lost only if its range lacked a majority in the layouts from both before and after the outage. Three older gaps remain:
+
+- A cursor's error never counts as `bystander` or `unavailable`, so a needless refusal of a `FETCH` on a sound line passes.
+- The order of a listing's devices and sensors is assumed, and not checked. Only each sensor's values must count up.
+- In the device where a cursor failed, a sensor that ends early passes. The rows of a failed cursor over the table of `pages` are not judged.
+
 ## MQTT's repeats and filters, and stray lines
 
 A model that tested those fixes checked these.

@@ -114,6 +114,14 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check from `26939c73` on
+
+A tester who wrote none of the store made these standard runs of [the checker](../checker/README.md), unchanged, on eight cores and a real disk. Every run that was begun is listed.
+
+| Commit | Seed | Run | Result |
+| --- | --- | --- | --- |
+| `26939c73` | 88101646 | `first` | Passed: 289,504 writes, 149,485 answers, 28 faults |
+
 ## The check at `c1e8650d`
 
 A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [those for release 0.5.0](independent-check-0.5.0.md).
