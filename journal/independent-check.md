@@ -121,6 +121,7 @@ A tester who wrote none of the store made these standard runs of [the checker](.
 | Commit | Seed | Run | Result |
 | --- | --- | --- | --- |
 | `26939c73` | 88101646 | `first` | Passed: 289,504 writes, 149,485 answers, 28 faults |
+| `26939c73` | 88101646 | `later` | Passed: 253,583 writes, 58,762 answers, 28 faults |
 
 ## The check at `c1e8650d`
 
