@@ -124,6 +124,7 @@ A tester who wrote none of the store made these standard runs of [the checker](.
 | `26939c73` | 88101646 | `later` | Passed: 253,583 writes, 58,762 answers, 28 faults |
 | `26939c73` | 88101646 | `hubs` | Passed: 252,044 writes, 59,258 answers, 28 faults |
 | `26939c73` | 88101646 | `tables` | Passed: 237,898 writes, 14,493 answers, 28 faults |
+| `26939c73` | 88101646 | `cursors` | Passed: 185,049 writes, 9,594 answers, 23 faults, and 814 fetches judged in outages |
 
 ## The check at `c1e8650d`
 
