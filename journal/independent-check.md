@@ -126,6 +126,16 @@ A tester who wrote none of the store made these standard runs of [the checker](.
 | `26939c73` | 88101646 | `tables` | Passed: 237,898 writes, 14,493 answers, 28 faults |
 | `26939c73` | 88101646 | `cursors` | Passed: 185,049 writes, 9,594 answers, 23 faults, and 814 fetches judged in outages |
 
+The tester also read the fixes to timeouts while rows are sent (`1345458a`) and to refusals behind another range's scan (`acab4851`), and found no way to a partial answer.
+A read still succeeds only once its results cover every key. Two suspicions were tried at `26939c73`, between the runs:
+
+| Suspicion | Trial | Result |
+| --- | --- | --- |
+| A `FETCH` that times out lets a later one skip rows | 15 s of fetches and queries under timeouts of 1 to 3 ms | No. 2,041 fetches and 231 queries were right, and no fetch succeeded after one had failed |
+| Each page of a listing in key order waits for a later range that has no majority, which puts off the refusal | Three clusters of six nodes, with one or two million readings before that range. Release 0.4.0 ran beside each | Not shown. Listings that take under 0.8 s got `58000` within 1.6 s |
+
+That fix has a cost, which the promise allows to a long scan. Two listings that take 1.8 s got `58000` after 3.2 s, since they wait only once they reach the lost range. Release 0.4.0 refused them after 1.6 s.
+
 ## The check at `c1e8650d`
 
 A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [those for release 0.5.0](independent-check-0.5.0.md).
