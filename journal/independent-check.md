@@ -116,7 +116,7 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 
 ## The check from `26939c73` on
 
-A tester who wrote none of the store made these standard runs of [the checker](../checker/README.md), unchanged, on eight cores and a real disk. Every run that was begun is listed.
+A tester who wrote none of the store made these standard runs of [the checker](../checker/README.md), unchanged, on eight cores and a real disk. Every run that was begun is listed. The last two had fewer cores than the checker asks for, and no time was left for a second `first`.
 
 | Commit | Seed | Run | Result |
 | --- | --- | --- | --- |
