@@ -126,7 +126,7 @@ A tester who wrote none of the store made these standard runs of [the checker](.
 | `26939c73` | 88101646 | `tables` | Passed: 237,898 writes, 14,493 answers, 28 faults |
 | `26939c73` | 88101646 | `cursors` | Passed: 185,049 writes, 9,594 answers, 23 faults, and 814 fetches judged in outages |
 | `92e7029e` | 585726941 | `byhand` | Passed, on four cores beside the next run: 260,881 writes, 14,461 answers, 21 faults |
-| `92e7029e` | 585726941 | `machines` | **Failed**, on the other four cores, with nothing lost or wrong. Four young snapshots got the known `72000` after reboots. While two nodes took 600 ms for each sync, four posts got 503 after 2.4 s and an increment `40003` after 3.0 s. All five were saved, and ran out of time in the wait to be visible. Why that ended late is not proven, and the run was not repeated |
+| `92e7029e` | 585726941 | `machines` | **Failed**, on the other four cores, with nothing lost or wrong. Four young snapshots got the known `72000` after reboots. While two nodes took 600 ms for each sync, four posts got 503 after 2.4 s and an increment `40003` after 3.0 s. All five were saved, and ran out of time in the wait to be visible. The likely cause is that `awaitStamp` does not count its first second: the increment waited 1.43 s for the clock, which is that second and the usual 400 ms. It was not repeated |
 
 The tester also read the fixes to timeouts while rows are sent (`1345458a`) and to refusals behind another range's scan (`acab4851`), and found no way to a partial answer.
 A read still succeeds only once its results cover every key. Two suspicions were tried at `26939c73`, between the runs:
