@@ -648,3 +648,8 @@ A model that did not write these changes has read them.
 
 `router/txn` is as it was before that attempt, and `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown` is expected to fail again. A commit that was only put off must now succeed.
 A second reader found the simulation's tests of commits no weaker than before the attempt.
+
+## A subscriber that ends before it has subscribed
+
+`TestNothingIsAcknowledgedThatNoTableTakes` failed once on a crowded machine. The broker's queued message ended the subscriber, with the very error that the test wants, before it had logged `subscribed`.
+The test now allows that order, and demands the same error, refused line and later reading. Nobody else has read this change.

@@ -288,7 +288,7 @@ func TestNothingIsAcknowledgedThatNoTableTakes(t *testing.T) {
 			t.Fatal(err)
 		}
 		r.rows("CREATE TABLE power (ts timestamptz, value float8)")
-		r.mustStart()
+		_ = r.start() // The queued message can end it before it has subscribed. stop gives the same error.
 		r.await("SELECT count(*)::text FROM shoal.refused_lines", "2")
 		if _, err := r.stop(); !strings.Contains(fmt.Sprint(err), "LIKE readings") {
 			t.Fatal(err)
