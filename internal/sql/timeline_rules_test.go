@@ -185,18 +185,33 @@ func TestASlopeAgainstTheEpochIsRightToTwelveDigits(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail.
 func TestABucketThatPassesAnArrayOrAnOrderedSetEndsOnItsOwnClock(t *testing.T) {
-	s, wrong := sqltest.New(t).Session(t), 0
-	for _, picked := range []string{"unnest(array_agg(at))", "(array_agg(at))[1]", "mode() WITHIN GROUP (ORDER BY at)", "percentile_disc(0.5) WITHIN GROUP (ORDER BY at)"} {
-		if s.Must(`SELECT extract(epoch FROM duration_in(s, 'on', at, '1 day'))::int / 3600 FROM
-			(SELECT `+picked+` FROM (SELECT time_bucket('1 day', timestamptz '2026-03-29 12:00Z', 'Europe/Berlin')) d (at)) b (at),
-			(SELECT state_agg(t, 'on') AS s FROM (VALUES (timestamptz '2020-01-01'), ('2030-01-01')) v (t)) s`).String() != "23" {
-			wrong++
-		}
+	s := sqltest.New(t).Session(t)
+	const hours = `WITH d (at) AS (SELECT time_bucket('1 day', timestamptz '2026-03-29 12:00Z', %s) FROM (VALUES ('Europe/Berlin')) z (zone))
+		SELECT extract(epoch FROM duration_in(s, 'on', at, '1 day'))::int / 3600 FROM (SELECT %s) b (at),
+		(SELECT state_agg(t, 'on') AS s FROM (VALUES (timestamptz '2020-01-01'), ('2030-01-01')) v (t)) s`
+	for _, pooled := range []string{
+		"unnest(array_agg(at)) FROM d",
+		"(array_agg(at))[1] FROM d",
+		"(array_agg(at) OVER ())[1] FROM d",
+		"((array_agg(at) || min(at))[2:])[1] FROM d",
+		"* FROM unnest(ARRAY(TABLE d))",
+		"mode() WITHIN GROUP (ORDER BY at) FROM d",
+		"percentile_disc(0.5) WITHIN GROUP (ORDER BY at) FROM d",
+		"time FROM unnest((SELECT lttb(at, 1, 5) FROM d))",
+	} {
+		expect(t, s, fmt.Sprintf(hours, "'Europe/Berlin'", pooled), "23")
+		_, err := s.Run(fmt.Sprintf(hours, "zone", pooled))
+		expectCode(t, err, pgerrcode.InvalidParameterValue)
 	}
-	if wrong > 0 {
-		t.Skipf("expected to fail: %d of the days do not have 23 hours", wrong)
+	for inRow, want := range map[string]string{
+		"(ARRAY[at])[1] FROM d":                              "23",
+		"u FROM d, unnest(ARRAY[at]) u":                      "23",
+		"(array_append('{}', at))[1] FROM d":                 "23",
+		"(any_value(ARRAY[at]))[1] FROM d":                   "23",
+		"(ARRAY[at, '2026-03-28 12:00Z'])[2] FROM d":         "24",
+		"unnest(ARRAY[at]::timestamp[])::timestamptz FROM d": "24",
+	} {
+		expect(t, s, fmt.Sprintf(hours, "zone", inRow), want)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -4,8 +4,10 @@
 
 **How it showed.** `duration_in` gave 24 hours for Berlin's day of 23, whose start had passed `array_agg`, `mode` or `percentile_disc`.
 
-**Cause.** A bucket's clock is not carried through arrays and ordered sets, so it ends in the session's zone.
+**Cause.** A bucket's clock was not carried through arrays and ordered sets, so it ended in the session's zone.
 
-**Fix.** Open, and not tried.
+**Fix.** An array, a time vector or an ordered set has one ending for all its buckets. Every function that makes or takes one passes that on, so there is no list of functions to keep. Where the buckets' zones may differ from row to row, the query is refused with `22023`.
 
-**Tests.** `TestABucketThatPassesAnArrayOrAnOrderedSetEndsOnItsOwnClock`, which is expected to fail.
+**Tests.** `TestABucketThatPassesAnArrayOrAnOrderedSetEndsOnItsOwnClock`.
+
+**Cost.** That refusal, also where a column of zones happens to hold only one.

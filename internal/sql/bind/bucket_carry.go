@@ -52,6 +52,8 @@ func (p bucketEnds) carry(n plan.Node) plan.Node {
 		if n.Rollup != nil {
 			p.endings[n.Columns[catalog.TimeColumn].ID] = p.endingOf(n.Rollup.Bucket)
 		}
+	case *plan.FunctionScan:
+		p.endings[n.Columns[0].ID] = p.throughCollection(n.Columns[0].Type, n.Args)
 	case *plan.Values:
 		p.carryValues(n)
 	case *plan.Window:

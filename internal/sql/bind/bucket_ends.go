@@ -62,7 +62,7 @@ func (p bucketEnds) fit(e plan.Expr) plan.Expr {
 		*width = p.charged(&plan.Coalesce{Args: []plan.Expr{p.timeBetween(start, end), *width}})
 	case len(plan.ExprTraits(*width).Free) == 0:
 		p.failWithHint(nowhere, pgerrcode.InvalidParameterValue, "Give each bucket's own width, as in extract(epoch FROM finish - start) * interval '1 second'.",
-			"%s cannot tell where its buckets end, since the columns that shape them do not pass INTERSECT, EXCEPT or a recursion", call.Func.Name)
+			"%s cannot tell where its buckets end, since what shapes each does not pass INTERSECT, EXCEPT, a recursion, an array or an ordered set", call.Func.Name)
 	}
 	return call
 }
@@ -74,7 +74,10 @@ func (p bucketEnds) charged(e plan.Expr) plan.Expr {
 }
 
 func (p bucketEnds) endingOf(e plan.Expr) ending {
-	if e == nil || e.ResultType().Kind() != types.KindTimestamp {
+	if e == nil {
+		return nil
+	}
+	if _, ok := timesIn(e.ResultType()); !ok {
 		return nil
 	}
 	switch e := e.(type) {
@@ -88,6 +91,8 @@ func (p bucketEnds) endingOf(e plan.Expr) ending {
 	case *plan.Case:
 		conditions := plan.Map(e.Whens, func(w plan.When) plan.Expr { return w.Condition })
 		return p.choose(conditions, append(plan.Map(e.Whens, func(w plan.When) ending { return p.endingOf(w.Result) }), p.endingOf(e.Else)))
+	case *plan.Array:
+		return p.pooled(e.Type, e.Elems)
 	case *plan.Call:
 		return p.endingOfCall(e)
 	case *plan.Subquery:
@@ -173,7 +178,7 @@ func (p bucketEnds) endingOfCall(call *plan.Call) ending {
 			return of(f, 1, plan.Substitute(local, map[plan.ColumnID]plan.Expr{start.ID: p.earliestLocal(call.Args[0], start)}))
 		}
 	}
-	return nil
+	return p.throughCollection(call.Type, call.Args)
 }
 
 // earliestLocal returns a moment's time on a zone's clock. Where the clock springs forward, that is the time before it does.

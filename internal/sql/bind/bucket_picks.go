@@ -21,6 +21,9 @@ func (p bucketEnds) picked(end ending, from plan.Node, pick func(plan.Expr) plan
 
 func (p bucketEnds) endingOfSubquery(e *plan.Subquery) ending {
 	wide := p.narrowed[e.Input]
+	if e.Kind == plan.ArraySubquery {
+		return p.pooledOver(wide, e.Type, e.Input.Output()[0])
+	}
 	return p.picked(p.endingOf(e.Input.Output()[0]), wide, func(c plan.Expr) plan.Expr {
 		return &plan.Subquery{Input: &plan.Project{Input: wide, Columns: []plan.Projection{p.project(c)}}, Type: c.ResultType()}
 	})
@@ -44,6 +47,11 @@ func (p bucketEnds) followAggregateCalls(n *plan.Aggregate) {
 	for _, call := range n.Calls {
 		f, order, picks := ofSameRow(call.Func, call.Args)
 		if !picks {
+			operands := call.Args
+			if call.Func.OrderedSet() {
+				operands = []plan.Expr{call.Order[0].Expr}
+			}
+			p.endings[call.Result.ID] = p.pooledOver(n.Input, call.Result.Type, operands...)
 			continue
 		}
 		p.endings[call.Result.ID] = p.picked(p.endingOf(call.Args[0]), n.Input, func(c plan.Expr) plan.Expr {
@@ -61,6 +69,7 @@ func (p bucketEnds) followWindowCalls(n *plan.Window) {
 		if call.Func >= plan.Lag {
 			further = call.Args[1:min(len(call.Args), defaultArgument)]
 		} else if !picks {
+			p.endings[call.Result.ID] = p.pooledOver(n.Input, call.Result.Type, call.Args...)
 			continue
 		}
 		pick := func(e plan.Expr) plan.Expr {
