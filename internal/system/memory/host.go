@@ -20,6 +20,8 @@ const (
 	sparePercent = 10
 	// A limit on data or address space also counts thread stacks, and heap that was given back.
 	rlimitPercent = 75
+
+	kib = 1 << 10
 )
 
 // Finding the default limit reads a dozen files. One that the process is far from is kept for longer.
@@ -43,18 +45,28 @@ func DefaultLimit() func() int64 {
 }
 
 func findLimit() int64 {
-	limit := limitUnder(os.DirFS("/"))
+	root := os.DirFS("/")
+	limit := limitUnder(root)
 	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
 		var set unix.Rlimit
 		if unix.Getrlimit(resource, &set) == nil && set.Cur < math.MaxInt64 {
-			limit = min(limit, int64(set.Cur)/100*rlimitPercent)
+			limit = min(limit, limitWithin(root, resource, int64(set.Cur)))
 		}
 	}
 	return max(limit, MinLimit)
 }
 
+// limitWithin returns what a limit on one of the process's resources allows.
+func limitWithin(root fs.FS, resource int, bytes int64) int64 {
+	if resource == unix.RLIMIT_AS {
+		// Go and the C library reserve gigabytes of addresses that hold no data.
+		status := read(root, "proc/self/status")
+		bytes -= kib * (field(status, "VmSize:") - field(status, "VmData:"))
+	}
+	return bytes / 100 * rlimitPercent
+}
+
 func limitUnder(root fs.FS) int64 {
-	const kib = 1 << 10
 	machine := read(root, "proc/meminfo")
 	spare := kib * (field(machine, "MemAvailable:") - field(machine, "MemTotal:")/100*sparePercent)
 	for line := range strings.Lines(read(root, "proc/self/cgroup")) {

@@ -3,6 +3,8 @@ package memory
 import (
 	"testing"
 	"testing/fstest"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestTheDefaultLimitFollowsTheMachineAndItsCgroups(t *testing.T) {
@@ -33,6 +35,15 @@ func TestTheDefaultLimitFollowsTheMachineAndItsCgroups(t *testing.T) {
 		}
 		if got := limitUnder(root) / mib; got != test.wantMiB {
 			t.Errorf("%s: got %d MiB, want %d", name, got, test.wantMiB)
+		}
+	}
+}
+
+func TestReservedAddressesComeOffALimitOnAddressSpace(t *testing.T) {
+	root := fstest.MapFS{"proc/self/status": {Data: []byte("VmSize:\t 2000000 kB\nVmData:\t  200000 kB\n")}}
+	for resource, want := range map[int]int64{unix.RLIMIT_DATA: 2250000, unix.RLIMIT_AS: 900000} {
+		if got := limitWithin(root, resource, 3000000*kib) / kib; got != want {
+			t.Errorf("resource %d allows %d KiB, want %d", resource, got, want)
 		}
 	}
 }

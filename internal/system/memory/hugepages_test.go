@@ -1,6 +1,8 @@
 package memory
 
 import (
+	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"unsafe"
@@ -44,5 +46,20 @@ func TestTheHeapGrowsIntoTheStock(t *testing.T) {
 			t.Fatal("new memory is not zero")
 		}
 		kept = append(kept, grown)
+	}
+}
+
+func TestAnEmptyShelfDoesNotCountAgainstALimitOnData(t *testing.T) {
+	if os.Getenv("SHOAL_TEST_NEW_PROCESS") == "" {
+		t.Setenv("SHOAL_TEST_NEW_PROCESS", "1")
+		if output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	dataMiB := func() int64 { return field(read(os.DirFS("/"), "proc/self/status"), "VmData:") >> 10 }
+	before := dataMiB()
+	if added := addToStock(hugePageBytes); !added || dataMiB()-before > 128 {
+		t.Errorf("added a page: %v, and the process's data went from %d to %d MiB", added, before, dataMiB())
 	}
 }

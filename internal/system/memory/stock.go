@@ -7,9 +7,10 @@ package memory
 #include <stdint.h>
 #include <sys/mman.h>
 
-enum { page = 2 << 20, shelf = 256 << 20, anonymous = MAP_PRIVATE | MAP_ANONYMOUS };
+enum { page = 2 << 20, shelf = 32 << 20, anonymous = MAP_PRIVATE | MAP_ANONYMOUS };
 
 // The stock is [next, filled), in a mapping that goes on to end. It is unused while end is 0.
+// The rest of that mapping is not writable, or it would count against a limit on the process's data.
 static char *next, *filled, *_Atomic end;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 
@@ -36,7 +37,7 @@ void *__wrap_mmap(void *at, size_t bytes, int access, int flags, int file, off_t
 static _Bool shoal_stock(size_t wanted) {
 	pthread_mutex_lock(&lock);
 	if (next == end) {
-		char *room = __real_mmap(0, shelf + page, PROT_READ | PROT_WRITE, anonymous | MAP_NORESERVE, -1, 0);
+		char *room = __real_mmap(0, shelf + page, PROT_NONE, anonymous | MAP_NORESERVE, -1, 0);
 		if (room != MAP_FAILED) {
 			madvise(room, shelf + page, MADV_HUGEPAGE);
 			next = filled = room + -(uintptr_t)room % page;
@@ -45,7 +46,7 @@ static _Bool shoal_stock(size_t wanted) {
 	}
 	_Bool adds = filled < end && (size_t)(filled - next) < wanted;
 	pthread_mutex_unlock(&lock);
-	if (adds) {
+	if ((adds = adds && !mprotect(filled, page, PROT_READ | PROT_WRITE))) {
 		*(volatile char *)filled = 0;
 		pthread_mutex_lock(&lock);
 		filled += page;
