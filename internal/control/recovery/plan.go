@@ -70,6 +70,8 @@ type Plan struct {
 	SetAside    []topology.NodeID
 	// Unmendable lists what the revived ranges cannot freeze again.
 	Unmendable []Unmendable
+	// Gaps names the buckets that earlier recoveries have left in doubt, and that are no longer refused.
+	Gaps []string
 	// LeftArchives are the places in a bucket where the cluster no longer writes or deletes.
 	LeftArchives []string
 	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.

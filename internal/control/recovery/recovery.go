@@ -186,7 +186,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return plan, err
 	}
 	if !order.Apply {
-		plan.Unmendable = found.unmendable(plan.Revive)
+		plan.Unmendable, plan.Gaps = found.unmendable(plan.Revive), describeGaps(known)
 		return s.planLosses(ctx, found, plan)
 	}
 	if plan.MetaGone {
@@ -238,7 +238,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 	if err := errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx)); err != nil {
 		return err
 	}
-	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.meta.Flush(ctx), s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
+	return errors.Join(s.giveUpLost(ctx, plan.Lost, done), s.acceptGaps(ctx, found.view.Catalog, done), s.meta.Flush(ctx), s.raiseSequences(ctx, done), s.coverLostColumns(ctx, done.Gone))
 }
 
 // spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -15,6 +16,8 @@ import (
 type Rollups interface {
 	// Freed returns the time below which the node has given up a table's readings.
 	Freed(catalog.TableID) int64
+	// Whole returns how far all the node's replicas are known to have the frozen parts.
+	Whole() catalog.FrozenTimes
 	// Revived is called with the keys of each range that restarts from this node, before and after.
 	Revived(keys.Span)
 }
@@ -52,6 +55,40 @@ func (found *survey) unmendable(survivors []Copy) (all []Unmendable) {
 	return all
 }
 
+// wholeIn knows nothing of a remnant, as its node has gone on without it.
+func (found *survey) wholeIn(survivor Copy) catalog.FrozenTimes {
+	if survivor.Remnant {
+		return nil
+	}
+	return found.whole[survivor.Node]
+}
+
+func describeGaps(c *catalog.Catalog) (all []string) {
+	for _, gap := range c.OpenGaps() {
+		all = append(all, c.DescribeGap(gap))
+	}
+	return all
+}
+
+// acceptGaps ends the refusal of those that the catalog had when the order began.
+func (s service) acceptGaps(ctx context.Context, known *catalog.Catalog, done *Plan) error {
+	if len(known.Gaps) == 0 {
+		return nil
+	}
+	err := s.meta.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		c.Gaps = slices.DeleteFunc(c.OpenGaps(), func(gap catalog.Gap) bool { return slices.ContainsFunc(known.Gaps, gap.Equal) })
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("accepting what roll-ups lack: %w", err)
+	}
+	done.Gaps = describeGaps(known)
+	for _, gap := range done.Gaps {
+		s.meta.Record(backend.Event{Kind: "recover", Reason: gap + " are read as they are"})
+	}
+	return nil
+}
+
 // announceMendings comes before survivors are revived, so that every node knows what they may lack by the time that they answer.
 func (s service) announceMendings(ctx context.Context, found *survey, survivors []Copy) error {
 	survivors = slices.DeleteFunc(slices.Clone(survivors), func(c Copy) bool { return !c.mayLackParts() })
@@ -66,7 +103,7 @@ func (s service) announceMendings(ctx context.Context, found *survey, survivors 
 		announced = c.Version + 1
 		for _, survivor := range survivors {
 			for _, revived := range found.revivals(survivor) {
-				c.BeginMending(revived.Span)
+				c.BeginMending(revived.Span, found.wholeIn(survivor))
 			}
 		}
 		return nil

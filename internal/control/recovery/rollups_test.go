@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -139,13 +140,13 @@ func TestASnapshotFromBeforeARecoveryReadsNoUnmendedRollup(t *testing.T) {
 
 func TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt(t *testing.T) {
 	c := withTwoRanges(t)
-	c.run(0, "CREATE MATERIALIZED VIEW IF NOT EXISTS byname WITH (timescaledb.continuous) AS SELECT plant, line, device, time_bucket('1 min', ts), count(*) FROM readings GROUP BY 1, 2, 3, 4")
+	c.run(0, createByName)
 	// No mending gets past a roll-up that cannot be bound.
 	c.rollUp("unbound", "1 min")
 	c.freezeThrough(3600)
 	c.editCatalog(3, func(edited *catalog.Catalog) {
 		edited.Views["unbound"].Query = "SELECT nothing"
-		edited.BeginMending(keys.Span{Start: keys.Device("p", "l", "m"), End: keys.Max})
+		edited.BeginMending(keys.Span{Start: keys.Device("p", "l", "m"), End: keys.Max}, nil)
 	})
 	c.Eventually(func(ctx context.Context) error {
 		_, err := c.Connect(3).Exec(ctx, countsByDevice)
@@ -157,6 +158,7 @@ func TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt(t *testing.T
 		return err
 	})
 	c.Await(3, "2000", "SELECT sum(count) FROM byname WHERE plant = 'p' AND line = 'l' AND device = 'a'")
+	c.expectRefusal(3, "freezing again", "SELECT count(*) FROM frozen_v", "SELECT * FROM frozen_v WHERE device = 'z' LIMIT 1", "DELETE FROM frozen_v WHERE device = 'z'")
 	var leader int
 	c.Eventually(func(ctx context.Context) error {
 		return c.Connect(3).QueryRow(ctx, "SELECT leader FROM shoal.ranges WHERE end_key = 'max' AND leader > 0").Scan(&leader)
@@ -186,19 +188,27 @@ func TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain(t *testing.T) {
 	}
 }
 
+func (c scene) hasFreed(slot int) bool {
+	known := c.Node(slot).Meta().Catalog()
+	readings := known.Tables["readings"].ID
+	return c.Node(slot).Freed(readings) >= max(known.Retention(readings).Freed, catalog.NoCutoff+1)
+}
+
 func (c scene) awaitFreeing(slot int) {
 	c.t.Helper()
-	readings := c.Node(slot).Meta().Catalog().Tables["readings"].ID
-	for began := time.Now(); c.Node(slot).Freed(readings) == catalog.NoCutoff; time.Sleep(time.Second) {
+	for began := time.Now(); !c.hasFreed(slot); time.Sleep(time.Second) {
 		if time.Since(began) > 5*freeingTime {
 			c.t.Fatalf("node %d frees nothing", slot+1)
 		}
 	}
 }
 
-// This is a known issue, so the test is expected to fail. While a disk is full, freeing waits for no node that is down.
-func TestASurvivorFreezesAgainWhatWasFreedWhileADiskWasFull(t *testing.T) {
+// While a disk is full, freeing waits for no node that is down.
+func TestBucketsThatASurvivorCannotFreezeAgainAreRefusedUntilTheirLossIsAccepted(t *testing.T) {
 	c := withTwoRanges(t)
+	c.run(0, createByName)
+	c.freezeThrough(2400)
+	c.awaitWhole(2)
 	c.Stop(2)
 	c.freezeThrough(3000)
 	c.SetFreeDisk(0, 0)
@@ -208,14 +218,81 @@ func TestASurvivorFreezesAgainWhatWasFreedWhileADiskWasFull(t *testing.T) {
 	c.Crash(0, 1)
 	c.Restart(2)
 	c.Await(2, "t", "SELECT count(*) > 0 FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'a'")
-	if time.Sleep(freeingTime / 5); c.Node(2).Freed(c.Node(2).Meta().Catalog().Tables["readings"].ID) == catalog.NoCutoff {
+	if time.Sleep(freeingTime / 5); !c.hasFreed(2) {
 		t.Skip("the healthy range was too slow to make the survivor free anything")
 	}
 	c.recoverAndMend()
-	var got string
-	c.Eventually(func(ctx context.Context) error { return c.Connect(2).QueryRow(ctx, countsByDevice).Scan(&got) })
-	if got != "a2000 m2000 z2000" {
-		t.Skipf("expected to fail: the roll-up counts %s", got)
+	const total = "SELECT sum(count) FROM v WHERE time_bucket "
+	c.expectRefusal(2, "run shoal recover once more", countsByDevice, total+"= '2020-01-01 00:40Z'", total+">= '2020-01-01 00:49Z'", "SELECT count(*) FROM frozen_v",
+		"SELECT * FROM byname WHERE plant = 'p' AND line = 'l' AND device = 'unknown'")
+	c.Await(2, "1200", total+"< '2020-01-01 00:40Z'")
+	c.Await(2, "3000", total+">= (SELECT '2020-01-01 00:50Z'::timestamptz)")
+	c.Await(2, "2000", "SELECT sum(count) FROM byname WHERE plant = 'p' AND line = 'l' AND device = 'a'")
+	c.run(2, "DELETE FROM readings WHERE ts > '2020-01-02'")
+	if plan, err := c.order(2, recovery.Order{}); err != nil || len(plan.Gaps) != 2 {
+		t.Errorf("the plan is %+v, %v", plan, err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	c.recover(2)
+	c.Await(2, "a2000 m1400 z1400", countsByDevice)
+}
+
+const createByName = "CREATE MATERIALIZED VIEW IF NOT EXISTS byname WITH (timescaledb.continuous) AS SELECT plant, line, device, time_bucket('1 min', ts), count(*) FROM readings GROUP BY 1, 2, 3, 4"
+
+// awaitWhole waits until a node knows that it has all the frozen parts.
+func (c scene) awaitWhole(slot int) {
+	c.t.Helper()
+	c.Eventually(func(context.Context) error {
+		for id, state := range c.Node(0).Meta().Catalog().Freezes {
+			if c.Node(slot).Whole().Of(id) != state.Before {
+				return fmt.Errorf("node %d has %v", slot+1, c.Node(slot).Whole())
+			}
+		}
+		return nil
+	})
+}
+
+func (c scene) expectRefusal(slot int, reason string, statements ...string) {
+	c.t.Helper()
+	for _, statement := range statements {
+		c.Eventually(func(ctx context.Context) error {
+			_, err := c.Connect(slot).Exec(ctx, statement)
+			if err == nil {
+				c.t.Errorf("%s is not refused", statement)
+			} else if client.Code(err) != sqlstate.Unavailable || !strings.Contains(err.Error(), reason) {
+				return err
+			}
+			return nil
+		})
+	}
+}
+
+func TestASurvivorThatHasMissedNothingThatItFreedRefusesNoBucket(t *testing.T) {
+	c := withIdleNodes(t, 0)
+	c.rollUp("v", "1 min")
+	c.freezeThrough(3000)
+	c.awaitFreeing(2)
+	c.awaitWhole(2)
+	c.Stop(2)
+	c.freezeThrough(3600)
+	c.Crash(0, 1)
+	c.Restart(2)
+	c.recoverAndMend()
+	c.Await(2, "a2000 m2000 z2000", countsByDevice)
+}
+
+func TestAMendingThatItsLeadersHaveFailedForAnHourInAllLeavesItsBucketsRefused(t *testing.T) {
+	c := withIdleNodes(t, 0)
+	c.rollUp("v", "1 min")
+	c.rollUp("unbound", "1 min")
+	c.freezeThrough(3600)
+	c.editCatalog(0, func(edited *catalog.Catalog) {
+		edited.Views["unbound"].Query = "SELECT nothing"
+		edited.BeginMending(keys.Span{Start: keys.Device("p", "l", "m"), End: keys.Max}, nil)
+		edited.NoteFailedMending(edited.Mendings[0], time.Hour-time.Second)
+	})
+	for began := time.Now(); len(c.Node(0).Meta().Catalog().Gaps) == 0 && time.Since(began) < 5*freeingTime; {
+		time.Sleep(time.Second)
+	}
+	c.Await(0, "a2000 m2000 z2000", countsByDevice)
+	c.expectRefusal(0, "run shoal recover once more", "SELECT count(*) FROM frozen_unbound")
 }

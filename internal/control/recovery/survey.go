@@ -46,6 +46,8 @@ type holdings struct {
 	Keepers clock.Set
 	// Freed has Rollups.Freed for each table of which the node has freed anything.
 	Freed map[catalog.TableID]int64
+	// Whole is Rollups.Whole.
+	Whole catalog.FrozenTimes
 	// Keeping says that the node is one of those keepers, and answers.
 	Keeping bool
 	// Registered lists the nodes that its log of the meta range has yet to register, and Logged those in any
@@ -66,9 +68,10 @@ type survey struct {
 	keepers clock.Set
 	keeping []topology.NodeID
 	copies  []Copy
-	// named and freed have those of the holdings, for every node that answered.
+	// named, freed and whole have those of the holdings, for every node that answered.
 	named map[topology.NodeID]map[topology.RangeID][]sealed.Entry
 	freed map[topology.NodeID]map[catalog.TableID]int64
+	whole map[topology.NodeID]catalog.FrozenTimes
 	// registered, logged and joining gather those of the holdings.
 	registered map[topology.NodeID][]meta.Node
 	logged     []topology.NodeID
@@ -100,7 +103,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		err = s.readLogs(ctx, status.Ranges, &held)
 	}
 	// By now the View has whatever has left the log.
-	held.Revision, held.Freed = s.meta.View().Revision, s.freedHere()
+	held.Revision, held.Freed, held.Whole = s.meta.View().Revision, s.freedHere(), s.rollups.Whole()
 	held.Keeping = held.Keepers.Contains(held.Node) && s.clock.Ready()
 	switch failure := s.host.Failure(); {
 	case failure != nil:
@@ -172,6 +175,7 @@ func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, t
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers(), registered: map[topology.NodeID][]meta.Node{}}
 	found.named = map[topology.NodeID]map[topology.RangeID][]sealed.Entry{}
 	found.freed = map[topology.NodeID]map[catalog.TableID]int64{}
+	found.whole = map[topology.NodeID]catalog.FrozenTimes{}
 	var (
 		mu       sync.Mutex
 		newest   = holdings{Revision: found.view.Revision}
@@ -189,7 +193,7 @@ func (s service) askAll(ctx context.Context, lost []topology.NodeID) (*survey, t
 			defer mu.Unlock()
 			found.add(held)
 			if held.Node != 0 {
-				found.named[held.Node], found.freed[held.Node] = held.Named, held.Freed
+				found.named[held.Node], found.freed[held.Node], found.whole[held.Node] = held.Named, held.Freed, held.Whole
 			}
 			if held.Revision > newest.Revision {
 				newest = held

@@ -55,7 +55,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 			}
 		}
 	}
-	if read.Frozen {
+	if len(read.Frozen) > 0 {
 		consume = a.onceMended(read, consume)
 	}
 	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, consumer{result: consume})
@@ -70,7 +70,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func([]byte) error {
 	return func(result []byte) error {
 		// A guess has no stamp of its own, but is no older than its catalog.
-		if err := a.NewestCatalog().CheckMended(max(read.Snapshot.Stamp, read.Snapshot.Catalog.Mended), read.Spans...); err != nil {
+		if err := a.NewestCatalog().CheckMended(max(read.Snapshot.Stamp, read.Snapshot.Catalog.Mended), read.Frozen, read.Spans...); err != nil {
 			return err
 		}
 		return consume(result)

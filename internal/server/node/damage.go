@@ -38,7 +38,7 @@ func mend(ctx context.Context, config Config, damage error) (err error) {
 	log := config.Logger.With("folder", f.path(damagedName))
 	if !errors.Is(damage, storage.ErrDamaged) {
 		log.Error("both copies of the node's identity are damaged; setting everything aside, to join as a new node", "error", damage)
-		return f.setAside(dataName, metaName, logName, clockName, viewName, spareName, identityName)
+		return f.setAside(dataName, metaName, logName, clockName, frozenName, viewName, spareName, identityName)
 	}
 	log.Error("the store is damaged; copying all that can be read, and setting the old files aside", "error", damage)
 	for err = f.rescue(ctx, config); isPassing(err); err = f.rescue(ctx, config) {

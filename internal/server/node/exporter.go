@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -39,17 +40,17 @@ func (x exporter) ExportLines(ctx context.Context, snapshot backend.Snapshot, ta
 	cursors, err := x.router.ExportLines(ctx, export.Cursor{
 		Table: table.ID, Text: table.HoldsText(), Stamp: snapshot.Stamp, From: from, Span: keys.Prefix(),
 	})
-	err = cmp.Or(err, x.checkMended(table.ID, snapshot.Stamp, keys.Prefix()))
+	err = cmp.Or(err, x.checkMended(table.ID, snapshot.Stamp, from, keys.Prefix()))
 	return append(wire.AppendBytes(nil, fmt.Sprintf("%s/%d/%d", x.identity.Cluster, x.meta.View().Era, table.ID)), cursors...), err
 }
 
 // checkMended follows a read of a table.
-func (x exporter) checkMended(table catalog.TableID, stamp topology.Stamp, span keys.Span) error {
+func (x exporter) checkMended(table catalog.TableID, stamp topology.Stamp, from int64, span keys.Span) error {
 	newest := x.meta.Catalog()
 	if _, isFrozen := newest.Freezes[table]; !isFrozen {
 		return nil
 	}
-	return newest.CheckMended(stamp, span)
+	return newest.CheckMended(stamp, []catalog.Buckets{{Frozen: table, From: from, To: math.MaxInt64}}, span)
 }
 
 func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
@@ -63,7 +64,7 @@ func (x exporter) Export(ctx context.Context, encoded []byte) ([]byte, error) {
 		return nil, errForeignExport("cursor")
 	}
 	page, err := x.router.Export(ctx, cursor)
-	return page, cmp.Or(err, x.checkMended(cursor.Table, cursor.Stamp, cursor.Span))
+	return page, cmp.Or(err, x.checkMended(cursor.Table, cursor.Stamp, cursor.From, cursor.Span))
 }
 
 func (x exporter) Outline(ctx context.Context, encoded []byte) ([]byte, error) {

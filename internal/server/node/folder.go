@@ -27,6 +27,7 @@ const (
 	siteName   = "site"
 	viewName   = "view"
 	clockName  = "clock"
+	frozenName = "frozen"
 	metaName   = "meta"
 	logName    = "log"
 	anchorName = "anchor"

@@ -59,6 +59,7 @@ type Node struct {
 	folder   *folder
 	identity identity
 	revived  revivedSpans
+	whole    wholeParts
 
 	peerPort, sqlPort, httpPort *port
 

@@ -86,7 +86,7 @@ func (n *Node) followFreezing(ctx context.Context, f *frozenHere, current *catal
 			n.host.AwaitClosed(r.Range.ID, f.stamp, func() {})
 		}
 	}
-	return err
+	return errors.Join(err, n.whole.follow(current, f.reached))
 }
 
 func (f *frozenHere) lags(r replica.RangeStatus) bool {
@@ -98,7 +98,7 @@ func (f *frozenHere) follow(current *catalog.Catalog, ranges []replica.RangeStat
 	if f.awaited != nil && !slices.ContainsFunc(ranges, f.lags) {
 		f.reached, f.awaited = f.awaited, nil
 	}
-	if f.awaited == nil && len(current.Freezes) > 0 && (f.reached == nil || !maps.Equal(current.Freezes, f.reached.Freezes)) {
+	if f.awaited == nil && len(current.Freezes) > 0 && (f.reached == nil || current.Mended != f.reached.Mended || !maps.Equal(current.Freezes, f.reached.Freezes)) {
 		if f.stamp, err = now(); err == nil {
 			f.awaited = current
 		}

@@ -78,6 +78,9 @@ func (n *Node) start(ctx context.Context) error {
 		Kept: func() time.Duration { kept, _ := n.keptSnapshots(); return kept },
 	})
 	n.startEngine()
+	if err := n.whole.load(n.folder); err != nil {
+		n.log.Warn("cannot read how far this node has the frozen buckets of roll-ups, and will find that out again", "error", err)
+	}
 	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {

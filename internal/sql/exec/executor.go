@@ -153,7 +153,8 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 }
 
 func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment) (*fragmentTree, error) {
-	t := &fragmentTree{scanned: tablesOf(f), rollups: rollupsOf(f)}
+	scanned, _ := scansOf(f)
+	t := &fragmentTree{scanned: scanned, rollups: rollupsOf(f)}
 	t.operators = held
 	t.replica, t.functions.Meter = &t.state, &t.execution
 	t.state.prepare(f)

@@ -38,22 +38,25 @@ func (b builder) cutoff(n *plan.Cutoff) operator {
 	}}
 }
 
-// tablesOf lists the tables that a fragment scans.
-func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
+// scansOf lists the tables that a fragment scans, and its scans of series.
+func scansOf(f plan.Fragment) (tables []catalog.TableID, series []*plan.Series) {
 	plan.Visitor{Node: func(n plan.Node) {
 		switch n := n.(type) {
 		case *plan.RowScan:
 			tables = append(tables, n.Table)
 		case *plan.ReadingScan:
-			tables = append(tables, n.Table)
+			series = append(series, &n.Series)
 		case *plan.RollupScan:
-			tables = append(tables, n.Table)
+			series = append(series, &n.Series)
 		case *plan.SummaryScan:
-			tables = append(tables, n.Table)
+			series = append(series, &n.Series)
 		}
 	}}.WalkNode(f.Root)
+	for _, s := range series {
+		tables = append(tables, s.Table)
+	}
 	slices.Sort(tables)
-	return slices.Compact(tables)
+	return slices.Compact(tables), series
 }
 
 // Reads implements scan.Scope.

@@ -128,7 +128,7 @@ func (s *rollupScan) readHalves(f *frozenState, name string, device int32, first
 }
 
 func (s *rollupScan) errFailedState(name string, device int32, time int64) error {
-	err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow or a value that its functions do not take",
+	err := sqlstate.Errorf(pgerrcode.DataException, "the roll-up %q could not compute %q for %s at %s, because of an overflow, a value that its functions do not take, or a recovery",
 		s.node.Devices.Table, name, s.x.replica.key(device), types.Format(types.Timestamptz, types.NewTimestamp(time), nil))
 	err.Hint = "To leave those readings out, delete that device's rows with that time from " + catalog.FrozenPrefix + s.node.Devices.Table + "."
 	return err

@@ -128,6 +128,7 @@ type gather struct {
 	node     *plan.Gather
 	fragment []byte
 	scanned  []catalog.TableID
+	series   []*plan.Series
 	rollups  []*plan.RollupScan
 	args     operands
 	tables   []operator
@@ -151,10 +152,11 @@ func (b builder) gather(n *plan.Gather) operator {
 	fragment := n.Fragment
 	fragment.Stops = b.stops
 	g := &gather{
-		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), scanned: tablesOf(n.Fragment), rollups: rollupsOf(n.Fragment),
+		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: fragment.Encode(), rollups: rollupsOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}), union: b.unionReads,
 	}
+	g.scanned, g.series = scansOf(n.Fragment)
 	for i, table := range n.Tables {
 		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))
 	}
@@ -166,14 +168,14 @@ func (b builder) gather(n *plan.Gather) operator {
 func (g *gather) run(next sink) (err error) {
 	read := &g.read
 	defer func() { g.read = backend.Read{Spans: read.Spans[:0]} }()
-	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered, Frozen: len(g.rollups) > 0}
+	*read = backend.Read{Spans: read.Spans[:0], Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
 	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
 		return err
 	}
 	if read.Args, err = g.encodeArgs(); err != nil {
 		return err
 	}
-	g.next = next
+	g.next, read.Frozen = next, g.frozenBuckets()
 	stats, err := g.ask(read, g.consume)
 	g.rounds++
 	g.asked.Ranges += stats.Ranges

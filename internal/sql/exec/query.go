@@ -39,7 +39,9 @@ type Env struct {
 	// KeepsTurn leaves the context's task running, for a caller that runs many queries in a row.
 	KeepsTurn bool
 	// InParts says that the rows are fetched in parts, so that those after some part may never be wanted.
-	InParts   bool
+	InParts bool
+	// Freezes says that the query is the freezer's own, which reads frozen parts even where some are missing.
+	Freezes   bool
 	Functions *builtin.Env
 	// Reader and Snapshot are needed only if the query reads tables.
 	Reader   backend.Reader

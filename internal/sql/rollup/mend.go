@@ -11,48 +11,95 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/version"
 )
 
 // Deletions visits the stretches that have been deleted from each of a table's sensors in a span, as of a snapshot.
 type Deletions func(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, span keys.Span, visit func(device keys.Key, sensor string, stretches []scan.Window)) error
 
-// Mend freezes again the parts of a roll-up that a recovered range lacks. The Reader must show only that range, whose
-// readings must be there from a time on. No part is replaced by one of fewer readings, and none that was deleted comes back.
-func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, from int64, deleted Deletions) error {
+// Survivor says what a recovered range has of a roll-up. Either time may be catalog.NoCutoff.
+type Survivor struct {
+	// Whole is the end of a step, below which it has all the parts.
+	Whole int64
+	// Freed is the time from which it has the readings.
+	Freed int64
+}
+
+// Mend freezes again the parts of a roll-up that a recovered range lacks. The Reader must show only that range. No part is replaced
+// by one of fewer readings, and none that was deleted comes back. Also if it fails, it returns the buckets that it cannot vouch for.
+func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, has Survivor, deleted Deletions) ([]catalog.Buckets, error) {
+	s := &step{Freezer: f, ctx: ctx, mends: true, deleted: deleted, progress: progress{buckets: firstBuckets}}
 	snapshot, err := f.Reader.Snapshot(ctx)
 	if err != nil {
-		return err
+		return s.between(frozen.ID, has.Whole, f.Schema.Catalog().Freeze(frozen.ID, frozen.Source).Next), err
 	}
 	c := snapshot.Catalog
 	state, started := c.Freezes[frozen.ID]
 	if frozen = c.TableByID(frozen.ID); frozen == nil || !started {
-		return nil
+		return nil, nil
 	}
 	recorded, hasRecord := c.Cuts[frozen.ID]
-	if hasRecord {
-		from = max(from, recorded.Start)
+	// Readings from before the roll-up's start may still be there, and are not its own.
+	start, doubted := has.Whole, has.Freed
+	if hasRecord && (recorded.Start != catalog.NoCutoff || recorded.Times[0] == catalog.NoCutoff) {
+		start = recorded.Start
+	} else if has.Whole == catalog.NoCutoff {
+		doubted = state.Before
 	}
-	// Readings are freed up to the end of some roll-up's step. Where the record does not say whose, it is taken for that of the only one.
-	startsPart := from == catalog.NoCutoff || (!hasRecord || from < recorded.Times[0]) && len(c.FrozenTables(state.Source)) == 1
-	s := &step{Freezer: f, ctx: ctx, mends: true, deleted: deleted, progress: progress{Freeze: catalog.Freeze{Source: state.Source, Before: from}, buckets: firstBuckets}}
+	from, whole := max(has.Freed, start), max(has.Whole, start)
+	// Readings are freed up to the end of some roll-up's step. Where nothing says whose, it is taken for that of the only one, and its bucket is doubted.
+	unsure := from > whole && (!hasRecord || from < recorded.Times[0])
+	first := firstPart{
+		startsAtOnce: from == catalog.NoCutoff || unsure && len(c.FrozenTables(state.Source)) == 1,
+		marked:       unsure && c.ClusterVersion < version.V6,
+	}
+	s.Freeze = catalog.Freeze{Source: state.Source, Before: from}
 	if err = s.prepare(c, c.Views[frozen.RollupName()]); err == nil {
-		err = s.mend(state, recorded.Times, startsPart)
+		err = s.mend(state, append(slices.Clip(recorded.Times), min(whole, state.Next)), first)
 	}
 	if errors.Is(err, errSuperseded) {
+		return nil, nil
+	} else if err != nil {
+		doubted = state.Next
+	}
+	return s.between(frozen.ID, whole, doubted), err
+}
+
+// between returns the buckets that have the times from one up to another. If the roll-up could not be bound, it adds all earlier ones.
+func (s *step) between(frozen catalog.TableID, from, end int64) []catalog.Buckets {
+	if from >= end {
 		return nil
 	}
-	return err
+	buckets := catalog.Buckets{Frozen: frozen, From: catalog.NoCutoff, To: end - 1}
+	if from != catalog.NoCutoff && s.grid.Func != nil {
+		buckets.From = s.grid.AppendStarts(&s.env, nil, []int64{from})[0]
+	}
+	return []catalog.Buckets{buckets}
+}
+
+// firstPart says what a mending does if it begins within a bucket, where no step is known to have ended.
+type firstPart struct {
+	// startsAtOnce takes that time for a step's end. marked makes the bucket's queries fail, in a cluster whose catalog can have no gaps.
+	startsAtOnce, marked bool
 }
 
 // mend includes the step that is under way, which may have passed the range already.
-func (s *step) mend(state catalog.Freeze, recorded []int64, startsPart bool) error {
+func (s *step) mend(state catalog.Freeze, recorded []int64, first firstPart) error {
 	cuts, err := s.findCuts(state, recorded)
 	if err != nil || len(cuts) == 0 {
 		return err
 	}
+	partEnd := func() int64 { return min(s.grid.End(&s.env, s.Before-1), cuts[0]) }
+	if first.marked && s.Before < partEnd() {
+		marker := *s
+		marker.marks, marker.Next = true, partEnd()
+		if err := marker.storeParts(); err != nil {
+			return err
+		}
+	}
 	// A part of which some readings are freed is stored whole.
-	if !startsPart {
-		s.Before = min(s.grid.End(&s.env, s.Before-1), cuts[0])
+	if !first.startsAtOnce {
+		s.Before = partEnd()
 	}
 	for _, cut := range cuts {
 		for ; s.Before < cut; s.Before, s.below, s.stored = s.Next, keys.Min, 0 {
@@ -79,6 +126,15 @@ func (s *step) findCuts(state catalog.Freeze, recorded []int64) ([]int64, error)
 	}
 	slices.Sort(cuts)
 	return slices.DeleteFunc(cuts, func(cut int64) bool { return cut < s.Before }), err
+}
+
+// marksFor returns a failed part just before each of those of some states. Deleting it loses nothing.
+func marksFor(states []backend.Reading) []backend.Reading {
+	marks := slices.DeleteFunc(states, func(r backend.Reading) bool { return !strings.HasPrefix(r.Sensor, plan.CountState) })
+	for i := range marks {
+		marks[i].Time, marks[i].Value = marks[i].Time-1, plan.FailedState()
+	}
+	return marks
 }
 
 // partID names a part.

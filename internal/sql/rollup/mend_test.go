@@ -2,6 +2,7 @@ package rollup_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,7 +45,7 @@ func TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed(t *tes
 				}
 			}
 			freezer.Writer = overwriting{p.cluster}
-			if err := freezer.Mend(t.Context(), frozen, start.Add(freed*time.Hour).UnixMicro(), noDeletions); err != nil {
+			if _, err := freezer.Mend(t.Context(), frozen, rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(freed)}, noDeletions); err != nil {
 				t.Fatal(err)
 			}
 			p.expect(all, want)
@@ -52,34 +53,85 @@ func TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed(t *tes
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Below cluster version 6 nothing records where a roll-up began, or where its steps cut buckets.
-func TestAMendingOfStepsFromBeforeAnUpgradeCountsEachReadingOnce(t *testing.T) {
-	p := newPlant(t, "'1 day', ts", "count(*)")
-	p.Must("CREATE MATERIALIZED VIEW other WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
-	setVersion := func(to version.Cluster) {
-		if err := p.cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
-			c.ClusterVersion = to
-			return nil
-		}); err != nil {
-			t.Fatal(err)
-		}
+func hour(n time.Duration) int64 { return start.Add(n * time.Hour).UnixMicro() }
+
+func (p *plant) setVersion(to version.Cluster) {
+	if err := p.cluster.ChangeCatalog(p.t.Context(), func(c *catalog.Catalog) error {
+		c.ClusterVersion = to
+		return nil
+	}); err != nil {
+		p.t.Fatal(err)
 	}
-	setVersion(version.V6 - 1)
-	const counted = "SELECT sum(count) FROM v"
-	want := p.Must(counted).String()
+}
+
+// beforeUpgrade has stored the parts of 30 hours, and missed those of the next 30.
+func beforeUpgrade(t *testing.T, hasOther bool) *plant {
+	p := newPlant(t, "'1 day', ts", "count(*)")
+	if hasOther {
+		p.Must("CREATE MATERIALIZED VIEW other WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
+	}
+	p.setVersion(version.V6 - 1)
 	p.giveUp("readings", 30)
 	err := p.freeze()
 	p.giveUp("readings", 60)
-	freezer, frozen := rollup.Freezer{Reader: p.cluster, Writer: absentReplica{p.cluster}, Schema: p.cluster}, p.cluster.Catalog().FrozenTable("v")
-	if taken, failed := freezer.Step(t.Context(), frozen); err != nil || !taken {
+	freezer := rollup.Freezer{Reader: p.cluster, Writer: absentReplica{p.cluster}, Schema: p.cluster}
+	if taken, failed := freezer.Step(t.Context(), p.cluster.Catalog().FrozenTable("v")); err != nil || !taken {
 		t.Fatal(err, failed)
 	}
-	setVersion(version.V6)
-	freezer.Writer = overwriting{p.cluster}
-	if err := freezer.Mend(t.Context(), frozen, start.Add(30*time.Hour).UnixMicro(), noDeletions); err != nil {
-		t.Fatal(err)
-	} else if got := p.Must(counted).String(); got != want {
-		t.Skipf("expected to fail: the roll-up counted %s readings, and now counts %s", want, got)
+	return p
+}
+
+func (p *plant) mend(has rollup.Survivor) []catalog.Buckets {
+	p.t.Helper()
+	freezer := rollup.Freezer{Reader: p.cluster, Writer: overwriting{p.cluster}, Schema: p.cluster}
+	lacking, err := freezer.Mend(p.t.Context(), p.cluster.Catalog().FrozenTable("v"), has, noDeletions)
+	if err != nil {
+		p.t.Fatal(err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	return lacking
+}
+
+const counted = "SELECT sum(count) FROM v"
+
+func TestAMendingOfStepsFromBeforeAnUpgradeCountsEachReadingOnce(t *testing.T) {
+	for _, hasOther := range []bool{false, true} {
+		for _, freed := range []time.Duration{10, 24, 27, 30} {
+			p := beforeUpgrade(t, hasOther)
+			p.setVersion(version.V6)
+			if lacking := p.mend(rollup.Survivor{Whole: hour(30), Freed: hour(freed)}); lacking != nil {
+				t.Errorf("with %d hours freed, it doubts %v", freed, lacking)
+			}
+			p.expect(counted, "2304")
+		}
+	}
+}
+
+func TestAMendingNamesTheBucketsThatItCannotVouchFor(t *testing.T) {
+	for has, want := range map[rollup.Survivor]catalog.Buckets{
+		{Whole: hour(30), Freed: hour(50)}:         {From: hour(24), To: hour(50) - 1},
+		{Whole: catalog.NoCutoff, Freed: hour(30)}: {From: catalog.NoCutoff, To: hour(60) - 1},
+	} {
+		p := beforeUpgrade(t, true)
+		p.setVersion(version.V6)
+		want.Frozen = p.cluster.Catalog().FrozenTable("v").ID
+		if got := p.mend(has); !slices.Equal(got, []catalog.Buckets{want}) {
+			t.Errorf("of %+v it doubts %v; want %v", has, got, want)
+		}
+	}
+}
+
+func TestABucketThatMayBeMiscountedIsRefusedBeforeAnUpgradeIsFinalized(t *testing.T) {
+	for _, hasOther := range []bool{false, true} {
+		for freed, want := range map[time.Duration]string{24: "2304", 27: "or a recovery", 30: "or a recovery"} {
+			p := beforeUpgrade(t, hasOther)
+			has := rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(freed)}
+			if freed == 24 {
+				has.Whole = hour(30)
+			}
+			p.mend(has)
+			p.expect(counted, want)
+			p.expect(counted+" WHERE bucket < '2024-10-26'", "576")
+			p.expect(counted+" WHERE bucket > '2024-10-26'", "1152")
+		}
+	}
 }

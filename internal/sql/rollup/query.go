@@ -69,7 +69,7 @@ func (s *step) query(logical plan.Node) (all [][]types.Value, _ error) {
 		return nil, err
 	}
 	s.env.Now = snapshot.Now
-	err = compiled.Run(s.ctx, &exec.Env{Functions: &s.env, Reader: s.Reader, Snapshot: snapshot}, func(rows [][]types.Value) error {
+	err = compiled.Run(s.ctx, &exec.Env{Freezes: true, Functions: &s.env, Reader: s.Reader, Snapshot: snapshot}, func(rows [][]types.Value) error {
 		all = slices.AppendSeq(all, slices.Chunk(slices.Concat(rows...), len(rows[0])))
 		return nil
 	})

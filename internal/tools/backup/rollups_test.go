@@ -81,7 +81,11 @@ func TestNoBackupIsTakenOfARollupThatIsUnmendedAtItsSnapshot(t *testing.T) {
 	for name, edit := range map[string]func(*catalog.Catalog){
 		"the mending goes on": func(c *catalog.Catalog) {
 			c.Views["v"].Query += " HAVING nothing"
-			c.BeginMending(keys.Prefix())
+			c.BeginMending(keys.Prefix(), nil)
+		},
+		"it has left a gap": func(c *catalog.Catalog) {
+			c.BeginMending(keys.Prefix(), nil)
+			c.EndMending(c.Mendings[0], 0, []catalog.Buckets{{Frozen: c.FrozenTable("v").ID, From: catalog.NoCutoff}})
 		},
 		"it has ended later": func(c *catalog.Catalog) { c.Mended = math.MaxInt64 },
 	} {

@@ -30,7 +30,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Removes nodes that will never return, and restarts each range that they leave without
 a majority from its best surviving replica. Acknowledged writes that had not reached
 that replica are lost, and a transaction across ranges may be left half applied.
-It also gives up history of which no node has a copy, so that reads of it are no longer refused.
+It also gives up history of which no node has a copy, and buckets of roll-ups that an earlier
+recovery has lost, so that reads of them are no longer refused.
 
 Start every node that can still be started first. Without --apply this only shows the plan.`,
 		Example: `  shoal recover --keys ./keys --peer db1.example:7402 --lost 2,3
@@ -130,8 +131,11 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		fmt.Fprintln(out, "If a restarted range has missed frozen buckets of a roll-up, it freezes them again from its readings.")
 	}
 	for _, lost := range plan.Unmendable {
-		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings.\n",
+		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings. Queries of those are then refused until you run this once more.\n",
 			lost.Range, lost.Rollup, time.UnixMicro(lost.Before).UTC().Format(time.RFC3339))
+	}
+	for _, gap := range plan.Gaps {
+		fmt.Fprintf(out, "A recovery may have lost some of %s. They are read as they are from now on.\n", gap)
 	}
 	for _, lost := range plan.LostHistory {
 		fmt.Fprintf(out, "Segment %s has no whole copy, and is given up: %s.\n", lost.ID, lost)

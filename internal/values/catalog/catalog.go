@@ -39,6 +39,8 @@ type Catalog struct {
 	// Mendings is replaced, not changed. The parts of all that have ended were stored at or below Mended. Both need cluster version 6.
 	Mendings []Mending      `json:",omitempty"`
 	Mended   topology.Stamp `json:",omitzero"`
+	// Gaps has what mendings could not bring back. It needs cluster version 6, and is replaced, not changed.
+	Gaps []Gap `json:",omitempty"`
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Backups has the running ones, for which segments are kept. It is replaced, not changed.

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"sync/atomic"
+
+	"shoal/internal/system/durable"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
+)
+
+const frozenVersion = 1
+
+// wholeParts remembers how far all of a node's replicas have had the frozen parts. A part does not say where it
+// ends, and an absent one leaves no trace, so nothing else tells a recovery what its survivor has missed.
+type wholeParts struct {
+	times atomic.Pointer[catalog.FrozenTimes]
+	// The rest belongs to the sweep.
+	file  durable.File
+	saved catalog.FrozenTimes
+}
+
+// load must come first. If it fails, nothing is known.
+func (w *wholeParts) load(f *folder) error {
+	w.file = durable.File{FS: f.fs, Path: f.path(frozenName), Version: frozenVersion}
+	encoded, err := w.file.Read()
+	if err == nil {
+		err = json.Unmarshal(encoded, &w.saved)
+	}
+	if w.times.Store(new(w.saved)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// follow takes the newest catalog, and frozenHere.reached.
+func (w *wholeParts) follow(current, reached *catalog.Catalog) error {
+	times := *w.times.Load()
+	if reached != nil && reached.Mended == current.Mended {
+		times = catalog.FrozenTimes{}
+		for id, state := range reached.Freezes {
+			times[id] = state.Before
+		}
+	}
+	// The node may be given a replica of any range that is being mended.
+	for _, m := range current.Mendings {
+		times = times.Min(m.Whole)
+	}
+	if w.times.Store(&times); maps.Equal(times, w.saved) || current.ClusterVersion < version.V6 {
+		return nil
+	}
+	encoded, err := json.Marshal(times)
+	if err == nil {
+		err = w.file.Write(encoded)
+	}
+	if err == nil {
+		w.saved = times
+	}
+	return err
+}
+
+// Whole implements recovery.Rollups.
+func (n *Node) Whole() catalog.FrozenTimes { return *n.whole.times.Load() }
