@@ -62,19 +62,26 @@ func TestAReadingIsNotLateForOneThatWasDeletedBeforeItsWrite(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The check sees the readings of its stamp, but the deleted stretches of now.
 func TestALoneReadingIsNotLateForThoseThatWereDeletedDuringItsWrite(t *testing.T) {
 	r := newRivalry(t)
-	run(t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', to_timestamp(1), 0)")
-	snapshot := r.snapshotAs(version.V6)
-	r.meanwhile = []string{"DELETE FROM readings"}
-	between := backend.Reading{Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: "a", Time: 1, Value: 1}
-	// An overwrite of another device has the request start with its check.
-	other := between
-	other.Device, other.Detail = keys.Device("p", "l", "other"), &backend.Detail{Overwrites: true}
-	rejections, err := r.WriteReadings(t.Context(), []backend.Reading{between, other}, backend.WriteOptions{Snapshot: &snapshot})
-	if len(rejections) > 0 {
-		t.Skipf("expected to fail: either order stores it, and it was rejected: %v", rejections)
+	r.mayReject = true
+	const insert = "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', "
+	for _, c := range []struct{ before, meanwhile, want string }{
+		{"SELECT", "DELETE FROM readings", "a=1 t=0 a=1"},
+		// A reading that was deleted earlier stays out.
+		{insert + "to_timestamp(1), 1)", "DELETE FROM readings WHERE ts < to_timestamp(3)", "a=3 t=0 a=1"},
+	} {
+		run(t, r.rival, insert+"to_timestamp(2), 0)", insert+"to_timestamp(3), 3)", c.before, "DELETE FROM readings WHERE value = 1")
+		snapshot := r.snapshotAs(version.V6)
+		r.meanwhile = []string{c.meanwhile}
+		between := backend.Reading{Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: "a", Time: 1e6, Value: 1}
+		// An overwrite of another device has the request start with its check.
+		other := between
+		other.Device, other.Detail = keys.Device("p", "l", "other"), &backend.Detail{Overwrites: true}
+		if _, err := r.WriteReadings(t.Context(), []backend.Reading{between, other}, backend.WriteOptions{Snapshot: &snapshot}); err != nil {
+			t.Fatal(err)
+		}
+		r.expect(c.want)
+		r.reset()
 	}
-	t.Errorf("the write gave %v; if this now passes, make it a plain test, and remove the known issue", err)
 }

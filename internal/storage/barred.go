@@ -51,16 +51,52 @@ func (b *batch) Barred(table catalog.TableID, sensor int, device int32, window s
 	if row == nil {
 		return nil, err
 	}
+	stretches := row.BarredAt(b.view.stamp)
+	// Only a backfill's tombstones can be an overwrite's.
+	if row.Deleted > b.view.stamp && row.Backfilled <= b.view.stamp && stretches.Touches(window) {
+		reopened, err := b.reopened(row, table, sensor, device, window.From)
+		if err != nil {
+			return nil, err
+		}
+		stretches = stretches.Without(reopened)
+	}
 	old, err := b.oldDeletions(row.Row, table, name, device, window)
 	if len(old) == 0 {
-		return row.Barred, err
+		return stretches, err
 	}
-	return append(old, row.Barred...).Joined(), err
+	return append(old, stretches...).Joined(), err
+}
+
+// reopened returns the times after which the DELETEs that follow the view's stamp have left no reading. A stretch
+// there may be theirs, and bars nothing once they are done. It leaves out the tombstones of earlier ones.
+func (b *batch) reopened(row *corrections.Sensor, table catalog.TableID, sensor int, device int32, from int64) (corrections.DeadTimes, error) {
+	empty := scan.Window{From: from, To: math.MaxInt64 - 1}
+	layers, err := b.correctedSensor(table, sensor, device, empty)
+	if layers == nil {
+		return nil, err
+	}
+	var tombstones []scan.Window
+	for i, l := range layers {
+		tombstones, layers[i].dead = append(tombstones, l.dead...), row.AllDead[l.number]
+	}
+	left, err := b.lastOfLayers(layers, device, empty)
+	if err != nil {
+		return nil, err
+	} else if left.Count > 0 {
+		empty.From = left.LastTime + 1
+	}
+	earlier, err := b.deletionsAmong(slices.DeleteFunc(tombstones, func(w scan.Window) bool { return w.To < empty.From }), table, b.Sensors(table)[sensor], device)
+	return corrections.DeadTimes{empty}.Without(earlier.Joined()), err
 }
 
 // oldDeletions returns those of a sensor that touch a window, and that its row does not yet list as barred.
 func (b *batch) oldDeletions(row *corrections.Row, table catalog.TableID, name string, device int32, window scan.Window) (corrections.DeadTimes, error) {
-	return corrections.Deletions(row.Unbarred(b.view.stamp, window), func(ends scan.Window, visit func([]int64) bool) error {
+	return b.deletionsAmong(row.Unbarred(b.view.stamp, window), table, name, device)
+}
+
+// deletionsAmong is corrections.Deletions for one of the batch's sensors.
+func (b *batch) deletionsAmong(tombstones []scan.Window, table catalog.TableID, name string, device int32) (corrections.DeadTimes, error) {
+	return corrections.Deletions(tombstones, func(ends scan.Window, visit func([]int64) bool) error {
 		sensor, found := slices.BinarySearch(b.Sensors(table), name)
 		if !found {
 			return nil

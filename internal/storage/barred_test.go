@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/corrections"
 	"shoal/internal/storage/export"
 	"shoal/internal/values/topology"
 )
@@ -55,6 +56,21 @@ func TestAnOldDeletionBarsItsStretchAndAnOverwriteDoesNot(t *testing.T) {
 	}
 	if got := barredAt(r, stamp); stamp != 4 || !slices.Equal(got, want) {
 		t.Errorf("after %d commands, %v are barred, and not %v", stamp-3, got, want)
+	}
+}
+
+func TestALaterDeleteOfAllNewerReadingsBarsNothingInAViewOfARestoredSensor(t *testing.T) {
+	for last, wantBarred := range map[int64]bool{98: true, 99: false} {
+		r := newWhole(t, vfs.NewMem())
+		appendReadings(r, 1, steady(deviceA, epoch, 100))
+		restored := scan.Window{From: nthReadings(90, 91).From + 1, To: nthReadings(90, 91).To - 1}
+		apply(r, 2, (&command.Barring{Table: readingsTable, Sensors: []command.BarredSensor{{Device: deviceA, Name: steady(deviceA, epoch, 1)[0].Sensor, Stretches: []scan.Window{restored}}}}).Encode(nil))
+		deleteWindow(r, 3, sensorA, nthReadings(60, 69))
+		deleteWindow(r, 4, sensorA, nthReadings(50, last))
+		got := corrections.DeadTimes(barredAt(r, 3))
+		if got.Touches(nthReadings(70, 80)) != wantBarred || !got.Touches(nthReadings(61, 68)) {
+			t.Errorf("before a DELETE through reading %d, %v are barred", last, got)
+		}
 	}
 }
 

@@ -76,6 +76,7 @@ type Batch interface {
 	// are in order. Times before cutoff are neither read nor deleted.
 	Tombstones(table catalog.TableID, sensor int, device int32, windows []Window, cutoff int64) ([]Tombstone, error)
 	// Barred returns the stretches of readings that a DELETE has taken from one device's sensor, in order. It may leave out those outside a window.
+	// One of a DELETE after the view's stamp is there only if that may have left newer readings.
 	Barred(table catalog.TableID, sensor int, device int32, window Window) ([]Window, error)
 	// LastCorrections raises each table's entry to the stamp of its last deletion or backfill in
 	// the batch or near it. That may be above the view's.
