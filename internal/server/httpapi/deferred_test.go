@@ -83,6 +83,19 @@ func TestLinesThatHaveWaitedInVainForTheirTableAreKeptAsRejected(t *testing.T) {
 		{"SELECT count(*) FROM readings", "1"}, {"SELECT sensor || value FROM power", "s1"}}...)
 }
 
+func TestStraysAreJudgedByTheQualityCodesOfTheTableThatKeepsThem(t *testing.T) {
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.TableWait = time.Nanosecond })
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	queryText(t, admin, "ALTER TABLE readings SET (quality_codes = 'da')")
+	const device = "readngs,plant=p,line=l,device=d"
+	for range 2 {
+		send(t, "POST", cluster.HTTPURL(0)+"/api/v2/write", device+",quality=0 a=1 1000\n"+device+" b=2,quality=0i 1000\n"+device+",quality=192 c=3 1000", "Authorization", token)
+	}
+	expect(t, admin, [2]string{strays,
+		"readngs.a 1 stray, bad, readngs.a.quality 0 stray, readngs.b 2 stray, bad, readngs.c 3 stray, readngs.c.quality 192 stray, readngs.quality 0 stray"})
+}
+
 func TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	admin := cluster.Connect(0)
