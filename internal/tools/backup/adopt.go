@@ -159,10 +159,15 @@ func (a adopter) adoptFile(ctx context.Context, table int64, file export.File) e
 
 // run waits a while for nodes that are full. A file's next try goes to others, and ranges move to those.
 func (a adopter) run(ctx context.Context, work func(*pgx.Conn) error) error {
+	return awaitRoom(ctx, a.diskPatience, func() error { return a.streams.run(ctx, work) })
+}
+
+// awaitRoom repeats work for a while if nodes are too full for it. Memory is also full for as long as a large save takes.
+func awaitRoom(ctx context.Context, diskPatience time.Duration, work func() error) error {
 	const pause, memoryPatience = 250 * time.Millisecond, 2 * time.Minute
-	patience := map[sqlstate.Code]time.Duration{pgerrcode.DiskFull: a.diskPatience, pgerrcode.OutOfMemory: memoryPatience}
+	patience := map[sqlstate.Code]time.Duration{pgerrcode.DiskFull: diskPatience, pgerrcode.OutOfMemory: memoryPatience}
 	for began := time.Now(); ; {
-		if err := a.streams.run(ctx, work); time.Since(began) >= patience[client.Code(err)] || !wait.Sleep(ctx, pause) {
+		if err := work(); time.Since(began) >= patience[client.Code(err)] || !wait.Sleep(ctx, pause) {
 			return err
 		}
 	}

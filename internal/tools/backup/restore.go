@@ -132,7 +132,8 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 		}
 		var saved int64
 		return part.eachRecord(ctx, store, func(record []byte) error {
-			return retry(ctx, i, joined(ctx, copyRecord(ctx, part.Table, record, &saved)))
+			save := joined(ctx, copyRecord(ctx, part.Table, record, &saved))
+			return awaitRoom(ctx, 0, func() error { return retry(ctx, i, save) })
 		})
 	})
 }
