@@ -6,8 +6,9 @@
 
 **Cause.** Each frozen state is a new sensor.
 
-**Fix.** Open. Letting them in would multiply the sensors of a node that is already full, and could stop it. They need a form that takes no memory.
+**Fix.** Letting them all in could stop a node that is already full. So they borrow the memory that a node keeps for new replicas, from 50% to 70% of its limit, which it already gossips.
+A leader lends an eighth of what is left, and then waits 15 s for that to be measured. The freezer's next try goes on from there.
 
-**Tests.** `TestFullMemoryDoesNotKeepARollupFromBeingFrozen` is expected to fail.
+**Tests.** `TestFullMemoryDoesNotKeepARollupFromBeingFrozen`.
 
-**Cost.** None.
+**Cost.** A full node can get fuller, which leaves less for queries and repairs. Past 70% the roll-up still waits, until the node has more memory.

@@ -25,6 +25,8 @@ type Shortage struct {
 	Reserve bool
 	// Spare is what is left for a large write.
 	Spare backend.Room
+	// Sensors is how many a node with full memory could still take with new replicas.
+	Sensors int64
 }
 
 // A staged request stores up to stagedCopies times its weight for a while: once in the range's log, and in both
@@ -70,6 +72,9 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		}
 		if kind != command.Reject && srv.isBehind(local.Range.ID) {
 			return whole, errUnsealed(pgerrcode.OutOfMemory, local.Range.ID)
+		}
+		if kind == command.Write && srv.freezes(encoded) {
+			data = srv.lending(local.Range, data)
 		}
 		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:

@@ -86,6 +86,7 @@ type Server struct {
 	busy    busyMeter
 	serving servingTable
 	staged  stagedLedger
+	lent    lentSensors
 	queues  queues.Queues
 	held    *reorder.Buffer
 	late    latePace

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/storage"
+	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -69,7 +70,7 @@ func (n *Node) fill() (float64, backend.Room) {
 	held.Data = max(held.Data-copied, 0)
 	fill, room := held.Fill(), backend.Room{Measured: true, Bytes: math.MaxInt64, Sensors: math.MaxInt64}
 	if held.Limit > 0 {
-		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
+		room.Sensors = sensorRoom(held)
 	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
 		spare := n.segments.SpareBytes()
@@ -79,6 +80,10 @@ func (n *Node) fill() (float64, backend.Room) {
 		room.Bytes = max(0, int64(usage.AvailBytes)-n.owedBytes()-diskMargin(usage))/5*4 + spare
 	}
 	return fill, room
+}
+
+func sensorRoom(held memory.Usage) int64 {
+	return max(0, held.Limit/100*replicaMemoryPercent-held.Data) / backend.BytesPerSensor
 }
 
 func diskMargin(usage vfs.DiskUsage) int64 {

@@ -2,7 +2,7 @@ package node_test
 
 import (
 	"fmt"
-	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,25 +60,22 @@ func TestLostHistoryDoesNotKeepOtherDevicesFromBeingFrozen(t *testing.T) {
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
-// This is a known issue, so the test is expected to fail. Frozen states are new sensors.
 func TestFullMemoryDoesNotKeepARollupFromBeingFrozen(t *testing.T) {
-	const limit = 512 << 20
 	c := nodetest.Start(t, 1)
 	c.Await(0, "", createHourly)
 	c.Await(0, "", "INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)")
 	c.Await(0, "", "ALTER TABLE readings SET (retention = '1 minute')")
-	ballast := make([]byte, limit*6/10)
-	defer runtime.KeepAlive(ballast)
-	runtime.GC()
-	go c.Node(0).Memory().Run(t.Context(), func() int64 { return limit })
+	var limit atomic.Int64
+	held := holdBallast(t)
+	// At first the node has nothing to lend.
+	limit.Store(held / 9 * 10)
+	go c.Node(0).Memory().Run(t.Context(), limit.Load)
 	c.Await(0, "memory full", "SELECT problem FROM shoal.nodes")
 	c.Await(0, "", "SELECT shoal.free_expired('readings')")
 	time.Sleep(3 * time.Second)
-	var frozen bool
-	if err := c.Connect(0).QueryRow(t.Context(), fmt.Sprintf(frozenPast, "2024-04-01")).Scan(&frozen); err != nil {
-		t.Fatal(err)
-	} else if !frozen {
-		t.Skip("expected to fail: the node has no room for the states")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	c.Await(0, "0", "SELECT count(*) FROM frozen_hourly")
+	limit.Store(held / 6 * 10)
+	c.Await(0, "t", fmt.Sprintf(frozenPast, "2024-04-01"))
+	c.Await(0, "memory full", "SELECT problem FROM shoal.nodes")
+	c.Await(0, "1", "SELECT sum(count) FROM hourly")
 }

@@ -36,9 +36,9 @@ func (n *Node) newRoom() *room {
 
 func (r *room) of(id topology.NodeID) serve.Shortage {
 	lacks := (*r.gossiped.Load())[id]
-	if spare := lacks.Spare; id == r.node.ID() {
+	if told := lacks; id == r.node.ID() {
 		lacks = r.node.ownShortage()
-		lacks.Spare = spare
+		lacks.Spare, lacks.Sensors = told.Spare, told.Sensors
 	}
 	return lacks
 }
@@ -56,6 +56,9 @@ func (r *room) run(ctx context.Context) {
 			lacks := serve.Shortage{Down: true}
 			if member.State == backend.NodeLive || member.State == backend.NodeDraining {
 				lacks = serve.Shortage{Memory: member.MemoryFull, Disk: member.DiskFull, Reserve: member.Room.IsSpent()}
+				if member.MemoryFull {
+					lacks.Sensors = member.Room.Sensors
+				}
 				if member.Replicas > 0 && !member.DiskFull {
 					lacks.Spare = member.Room
 				}

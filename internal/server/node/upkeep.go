@@ -46,6 +46,9 @@ func (n *Node) load(farthest time.Duration) backend.NodeLoad {
 	load.Cores, load.FarthestPeerMillis = cpu.Cores(), farthest.Seconds()*1000
 	lacks := n.ownShortage()
 	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
+	if lacks.Memory {
+		load.Room.Sensors = sensorRoom(n.config.memory.Usage())
+	}
 	if lacks.Disk {
 		load.Room = load.Room.WithFullDisk(n.config.reserve.Lendable())
 	}
