@@ -10,4 +10,4 @@
 
 **Tests.** `TestARollupIsRefusedUntilWhicheverNodeLeadsItsRangeHasMendedIt`.
 
-**Cost.** A mending that always fails, in a range whose leader changes within each hour, is never given up.
+**Cost.** At first, [a mending that always failed never ended](a-failing-mending-never-ended.md).

@@ -12,4 +12,4 @@
 
 **Tests.** `TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed`, `TestARevivedRangeFreezesNoBucketThatWasDeletedOrOlderThanItsRollup`.
 
-**Cost.** Up to 600 bytes of catalog for a roll-up. It needs cluster version 6: for earlier steps, or a survivor that is over 32 cuts behind, the mending still guesses.
+**Cost.** Up to 600 bytes of catalog for a roll-up. It needs cluster version 6: for earlier steps, or a survivor that is over 32 cuts behind, [the survivor's own record](a-recovered-rollup-lacked-buckets-silently.md) serves.

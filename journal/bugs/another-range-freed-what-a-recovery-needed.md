@@ -14,4 +14,4 @@
 
 **Cost.** Each node reads the directory once for each step of freeing such a table. The announcement needs cluster version 6.
 
-**What remains.** A survivor that freeing has stopped waiting for loses those parts, as it does any other write that had not reached it. The plan names the time before which it cannot freeze them again (`TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain`), but does not find out whether it missed any.
+**What remains.** A survivor that freeing has stopped waiting for loses those parts, as it does any other write that had not reached it. The plan names the time before which it cannot freeze them again (`TestAPlanNamesTheBucketsThatASurvivorCannotFreezeAgain`), and [those that it has missed are refused](a-recovered-rollup-lacked-buckets-silently.md).

@@ -55,6 +55,13 @@ func (found *survey) unmendable(survivors []Copy) (all []Unmendable) {
 	return all
 }
 
+func (s service) wholeHere() catalog.FrozenTimes {
+	if s.meta.Catalog().ClusterVersion < version.V6 {
+		return nil
+	}
+	return s.rollups.Whole()
+}
+
 // wholeIn knows nothing of a remnant, as its node has gone on without it.
 func (found *survey) wholeIn(survivor Copy) catalog.FrozenTimes {
 	if survivor.Remnant {

@@ -135,3 +135,13 @@ func TestABucketThatMayBeMiscountedIsRefusedBeforeAnUpgradeIsFinalized(t *testin
 		}
 	}
 }
+
+// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog can have no gaps.
+func TestBucketsThatAreLostBeforeAnUpgradeIsFinalizedAreRefused(t *testing.T) {
+	p := beforeUpgrade(t, false)
+	p.mend(rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(48)})
+	if got, err := p.Run(counted); err == nil {
+		t.Skipf("expected to fail: the roll-up counts %v of 2304 readings", got)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
