@@ -162,7 +162,7 @@ func (u *unsealed) read(ctx context.Context, r *Range) error {
 		return err
 	}
 	// Batches can be read only during a visit. They go a line at a time, so that each of its sensor names lies together.
-	return v.Batches(func(scan.Batch) (err error) {
+	err = v.Batches(func(scan.Batch) (err error) {
 		for len(batches) > 0 && err == nil {
 			n := 1
 			for n < len(batches) && batches[n].group.Line.Prefix == batches[0].group.Line.Prefix {
@@ -172,6 +172,14 @@ func (u *unsealed) read(ctx context.Context, r *Range) error {
 		}
 		return err
 	})
+	// A view does not hold the columns' sealed times still. Only a seal raises them, which ends the cut first, or one of a range that follows this one.
+	switch {
+	case r.Retired():
+		return ErrRetired
+	case r.Sealed().Cut != u.terms.Cut:
+		return ErrCutAgain
+	}
+	return err
 }
 
 func (u *unsealed) readLine(ctx context.Context, line []batch) error {
