@@ -63,7 +63,7 @@ func (a *appender) adoptSensors(stamp topology.Stamp, c *command.Adoption, senso
 		}
 		for _, d := range s.Dictionaries {
 			prefix := a.group.SensorPrefix(c.Table, a.group.Current().Names[a.device], s.Name)
-			r.setHidden(a.group, group.DictionaryKey(prefix, d.First), new(group.Dictionary(d)).Encode())
+			r.setHidden(a.group, group.DictionaryKey(prefix, d.First), (&group.Dictionary{First: d.First, Texts: d.Texts, LastUse: d.LastUse}).Encode())
 		}
 		if s.Window.From <= s.Window.To {
 			last, firsts = append(last, backend.Reading{Table: c.Table, Device: s.Device, Sensor: s.Name, Time: s.Window.To, Value: s.Last}), append(firsts, s.Window.From)

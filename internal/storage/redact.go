@@ -26,19 +26,22 @@ func (a *appender) applyRedaction(stamp topology.Stamp, encoded []byte) (command
 		return status(command.Done), nil
 	}
 	defer a.end()
-	apply := a.withdraw
 	if c.Kind == command.Redact {
 		a.r.noteOmitted(c.Omission, stamp)
 		a.r.noteFreedRows(freeing{c.Table, allTimes, c.Deleted})
-		apply = a.redact
 	}
 	for _, named := range c.Sensors {
 		if _, found := a.enter([]byte(named.Device)); !found {
 			continue
 		}
-		s, err := a.loadCorrections(c.Table, named.Sensor)
-		if err == nil {
-			err = apply(s, a.group.SensorPrefix(c.Table, a.group.Current().Names[a.device], named.Sensor), named)
+		prefix := slices.Clip(a.group.SensorPrefix(c.Table, a.group.Current().Names[a.device], named.Sensor))
+		d, err := a.r.findDictionary(prefix, named.Highest)
+		switch {
+		case err != nil || !d.Holds(named.Highest):
+		case c.Kind == command.Withdraw && d.Withdrawn == 0:
+			err = a.withdraw(correctedSensor{table: c.Table, name: named.Sensor}, prefix, d, stamp)
+		case c.Kind == command.Redact && d.Withdrawn == named.Withdrawn:
+			err = a.redact(prefix, named.Codes)
 		}
 		if err != nil {
 			return command.Result{}, err
@@ -47,23 +50,26 @@ func (a *appender) applyRedaction(stamp topology.Stamp, encoded []byte) (command
 	return status(command.Done), nil
 }
 
-func (a *appender) withdraw(s correctedSensor, prefix []byte, named command.UnusedTexts) error {
-	d, err := a.r.findDictionary(prefix, math.MaxInt64)
-	if err != nil || !slices.ContainsFunc(named.Codes, d.Holds) {
+func (a *appender) withdraw(s correctedSensor, prefix []byte, d *group.Dictionary, stamp topology.Stamp) error {
+	newest, err := a.r.findDictionary(prefix, math.MaxInt64)
+	if err != nil {
 		return err
 	}
-	if d.LastUse = a.newestIn(s, 0); d.LastUse == math.MinInt64 {
-		return nil
+	if d.First == newest.First {
+		if d.LastUse = a.newestIn(s, 0); d.LastUse == math.MinInt64 {
+			return nil
+		}
+		next := d.Next()
+		a.r.setHidden(a.group, group.DictionaryKey(prefix, next.First), next.Encode())
+		a.group.DictionariesOf(a.findLayer(s, 0)).Keep(a.group.Current().Slots[a.device], &next)
 	}
-	next := d.Next()
+	d.Withdrawn = stamp
 	a.r.setHidden(a.group, group.DictionaryKey(prefix, d.First), d.Encode())
-	a.r.setHidden(a.group, group.DictionaryKey(prefix, next.First), next.Encode())
-	a.group.DictionariesOf(a.findLayer(s, 0)).Keep(a.group.Current().Slots[a.device], &next)
 	return nil
 }
 
-func (a *appender) redact(s correctedSensor, prefix []byte, named command.UnusedTexts) error {
-	for codes := named.Codes; len(codes) > 0 && s.Changed == named.Changed; {
+func (a *appender) redact(prefix []byte, codes []int64) error {
+	for len(codes) > 0 {
 		d, err := a.r.findDictionary(prefix, codes[0])
 		if err != nil {
 			return err

@@ -97,8 +97,9 @@ func (f *redactor) add(s namedSensor) error {
 		}
 		f.next, f.codes = command.Redaction{Omission: command.Omission{Table: s.table, Before: math.MinInt64}}, 0
 	}
-	if found := f.search(s); len(found.Codes) > 0 {
-		f.next.Sensors, f.codes, f.again[s] = append(f.next.Sensors, found), f.codes+len(found.Codes), true
+	if codes := f.search(s); len(codes) > 0 {
+		found := command.UnusedTexts{Device: s.device, Sensor: s.name, Highest: codes[len(codes)-1]}
+		f.next.Sensors, f.codes, f.again[s] = append(f.next.Sensors, found), f.codes+len(codes), true
 	}
 	return cpu.Yield(f.ctx)
 }
@@ -106,16 +107,18 @@ func (f *redactor) add(s namedSensor) error {
 // flush withdraws the codes that have been found, and then redacts those that are still unused.
 func (f *redactor) flush() error {
 	found, c := f.next.Sensors, &f.next
-	c.Kind, c.Sensors = command.Withdraw, slices.Clone(found)
-	for i, s := range found {
-		c.Sensors[i].Codes = s.Codes[len(s.Codes)-1:]
-	}
+	c.Kind = command.Withdraw
 	if err := f.send(); err != nil {
 		return err
 	}
 	c.Kind = command.Redact
 	for _, s := range found {
-		still := slices.DeleteFunc(f.search(namedSensor{s.Device, c.Table, s.Sensor}).Codes, func(code int64) bool { return code > s.Codes[len(s.Codes)-1] })
+		sensor := namedSensor{s.Device, c.Table, s.Sensor}
+		// If the Redact finds the stamp from before the search, the codes have meant the same throughout.
+		if s.Withdrawn = f.withdrawnAt(sensor, s.Highest); s.Withdrawn == 0 {
+			continue
+		}
+		still := slices.DeleteFunc(f.search(sensor), func(code int64) bool { return code > s.Highest })
 		for s.Codes = range slices.Chunk(still, redactCodes) {
 			if c.Sensors = append(c.Sensors, s); len(s.Codes) == redactCodes {
 				if err := f.send(); err != nil {
@@ -136,35 +139,54 @@ func (f *redactor) send() error {
 	return f.propose(encoded)
 }
 
-// search returns a sensor's texts that no reading uses now. History that is out of reach must not hold up the other sensors.
-func (f *redactor) search(s namedSensor) (found command.UnusedTexts) {
+// read visits a sensor's device as it is now, and reports whether that has worked. History that is out of reach must not hold up the other sensors.
+func (f *redactor) read(s namedSensor, visit func(*batch) error) bool {
 	v, err := f.r.Open(Read{Span: keys.Point(s.device), Stamp: noStamp, Task: cpu.From(f.ctx)})
 	if err == nil {
 		defer v.Close()
-		err = v.Batches(func(b scan.Batch) (err error) {
-			found, err = f.searchIn(b.(*batch), s)
-			return err
-		})
+		err = v.Batches(func(b scan.Batch) error { return visit(b.(*batch)) })
 	}
 	if err != nil {
 		f.unread, f.again[s] = err, true
-		return command.UnusedTexts{}
 	}
-	return found
+	return err == nil
+}
+
+// withdrawnAt returns the stamp of the dictionary that holds a code, or 0.
+func (f *redactor) withdrawnAt(s namedSensor, code int64) (stamp topology.Stamp) {
+	f.read(s, func(b *batch) error {
+		return b.eachDictionary(b.group.SensorPrefix(s.table, b.Devices()[0], s.name), func(d *group.Dictionary) {
+			if d.Holds(code) {
+				stamp = d.Withdrawn
+			}
+		})
+	})
+	return stamp
+}
+
+// search returns the codes of a sensor's texts that no reading uses now.
+func (f *redactor) search(s namedSensor) (codes []int64) {
+	if !f.read(s, func(b *batch) (err error) {
+		codes, err = f.searchIn(b, s)
+		return err
+	}) {
+		return nil
+	}
+	return codes
 }
 
 // searchIn is search for a batch of the sensor's device. It notes in the next command which readings it has not counted.
-func (f *redactor) searchIn(b *batch, s namedSensor) (found command.UnusedTexts, _ error) {
+func (f *redactor) searchIn(b *batch, s namedSensor) ([]int64, error) {
 	unused, err := b.listTexts(s)
 	if err != nil || unused.count == 0 {
-		return found, err
+		return nil, err
 	}
 	if _, exists := slices.BinarySearch(b.Sensors(s.table), s.name); !exists {
-		return found, nil
+		return nil, nil
 	}
 	row, err := b.storedCorrections(s)
 	if err != nil || row.LastLoss() == 0 {
-		return found, err
+		return nil, err
 	}
 	store, through := b.view.store, min(f.through, row.Deleted)
 	window := scan.Window{From: max(store.Expired(s.table), corrections.Earliest), To: corrections.EveryTime.To}
@@ -183,7 +205,7 @@ func (f *redactor) searchIn(b *batch, s namedSensor) (found command.UnusedTexts,
 	// This replica may have purged or blanked later deletions, which others still show.
 	gone := max(through, store.purgedThrough(s.table), store.erasableBelow(store.pins.floorOf(f.r)))
 	f.next.Before, f.next.Deleted = max(f.next.Before, store.Expired(s.table)), max(f.next.Deleted, min(gone, row.Deleted))
-	return command.UnusedTexts{Device: s.device, Sensor: s.name, Changed: row.Changed, Codes: unused.list()}, err
+	return unused.list(), err
 }
 
 // storedCorrections passes by the readers' cache, whose stamps of change may be old.

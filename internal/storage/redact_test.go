@@ -124,13 +124,11 @@ func TestAViewThatARedactOvertakesShowsNoEmptyText(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Nothing else tells a Redact that the sensor's codes have not started again.
 func TestADeletedTextLeavesASensorThatIsCorrectedDuringEverySearch(t *testing.T) {
 	w, r := rangeWithDeletedText(t)
 	redactAfter(t, r, func(command.Kind) { deleteWindow(r, 9, sensorA, allTime) })
-	left := filesLeftWith(t, r, 10, []byte(secretText))
-	if w.nodes[0].store = w.open(w.nodes[0].fs); len(left) > 0 {
-		t.Skipf("expected to fail: the text is still in %v", left)
+	if left := filesLeftWith(t, r, 10, []byte(secretText)); len(left) > 0 {
+		t.Errorf("the text is still in %v", left)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	w.nodes[0].store = w.open(w.nodes[0].fs)
 }

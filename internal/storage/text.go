@@ -101,12 +101,6 @@ func (r *Range) findDictionary(prefix []byte, code int64) (d *group.Dictionary, 
 	return d, errors.Join(err, scanErr)
 }
 
-// dictionaryExpired reports whether only readings before a time use a dictionary's row.
-func dictionaryExpired(row []byte, before int64) bool {
-	in := wire.NewReader(row)
-	return in.Int() < before
-}
-
 // A view remembers up to so many bytes of the dictionaries of the sensor that it is reading.
 const loadedDictionaryBytes = 512 << 10
 

@@ -34,7 +34,7 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 		g, l := r.groups[i].Group, r.groups[i].Current()
 		x := group.Expiry{First: l.Below(g.Line, span.Start), End: l.Below(g.Line, span.End), Before: before, Table: table}
 		err := r.sweepHidden(g, table, x.First, x.End, func(device int, sensor string, row []byte) bool {
-			return !r.appender.hasReading(g, table, sensor, device, before) || dictionaryExpired(row, before)
+			return !r.appender.hasReading(g, table, sensor, device, before) || group.DictionaryExpired(row, before)
 		})
 		err = errors.Join(err, r.sweepHidden(g, keyspace.LayerTable(table), x.First, x.End, func(_ int, _ string, row []byte) bool {
 			return corrections.Expired(row, before)

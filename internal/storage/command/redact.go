@@ -9,7 +9,7 @@ import (
 
 // These have a Redaction for their body, and need version.V6.
 const (
-	// Withdraw keeps some codes from being given out again. If a sensor's newest dictionary has one, an empty one follows it.
+	// Withdraw keeps a sensor's codes up to one from being given out again, and stamps that one's dictionary. If it is the newest, an empty one follows it.
 	Withdraw Kind = 51
 	// Redact empties the texts of some codes that have been withdrawn.
 	Redact Kind = 52
@@ -27,9 +27,12 @@ type Redaction struct {
 type UnusedTexts struct {
 	Device keys.Key
 	Sensor string
-	// Changed is the stamp of the sensor's last correction. If it has had another since, its codes may have started again, and a Redact passes over it.
-	Changed topology.Stamp
-	// Codes rise.
+	// Highest is the last of the codes that are withdrawn.
+	Highest int64
+	// Withdrawn is the stamp that its dictionary had before the search for Codes. If that has another, the
+	// sensor's codes have started again, and a Redact passes over it.
+	Withdrawn topology.Stamp
+	// Codes rise, up to Highest at most. A Withdraw has none.
 	Codes []int64
 }
 
@@ -37,7 +40,8 @@ type UnusedTexts struct {
 func (r *Redaction) Encode(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendInt(wire.AppendUint(append(dst, formatVersion, byte(r.Kind)), r.Table), r.Before), r.Deleted)
 	for _, s := range r.Sensors {
-		dst = wire.AppendUint(wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), s.Changed), len(s.Codes))
+		dst = wire.AppendInt(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), s.Highest)
+		dst = wire.AppendUint(wire.AppendUint(dst, s.Withdrawn), len(s.Codes))
 		var last int64
 		for _, code := range s.Codes {
 			dst, last = wire.AppendInt(dst, code-last), code
@@ -51,7 +55,7 @@ func DecodeRedaction(command []byte) (*Redaction, error) {
 	in := wire.NewReader(command[2:])
 	r := &Redaction{Kind: Kind(command[1]), Omission: Omission{Table: catalog.TableID(in.Uint()), Before: in.Int(), Deleted: topology.Stamp(in.Uint())}}
 	for in.Len() > 0 {
-		s := UnusedTexts{Device: keys.Key(in.Text()), Sensor: in.Text(), Changed: topology.Stamp(in.Uint())}
+		s := UnusedTexts{Device: keys.Key(in.Text()), Sensor: in.Text(), Highest: in.Int(), Withdrawn: topology.Stamp(in.Uint())}
 		var code int64
 		for range in.Count() {
 			code += in.Int()

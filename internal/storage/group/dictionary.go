@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -23,7 +24,13 @@ type Dictionary struct {
 	Texts []string
 	// LastUse is at or after the time of every reading with one of its codes.
 	LastUse int64
+	// Withdrawn is 0, or the stamp of the first Withdraw that named one of its codes. It tells the dictionary
+	// from one that has the same codes after its sensor was freed.
+	Withdrawn topology.Stamp
 }
+
+// withdrawnHead starts the row of a dictionary that has such a stamp. It is no time of a reading, and no bound of one.
+const withdrawnHead = math.MinInt64 + 2
 
 // DictionaryKey orders a sensor's dictionaries newest first. So the first key at or after
 // that of a code is the one that holds it.
@@ -33,7 +40,11 @@ func DictionaryKey(prefix []byte, code int64) []byte {
 
 // Encode returns the dictionary's row.
 func (d *Dictionary) Encode() []byte {
-	row := wire.AppendInt(make([]byte, 0, binary.MaxVarintLen64+d.Bytes()+3*len(d.Texts)), d.LastUse)
+	row := make([]byte, 0, binary.MaxVarintLen64+d.Bytes()+3*len(d.Texts))
+	if d.Withdrawn != 0 {
+		row = wire.AppendUint(wire.AppendInt(row, withdrawnHead), d.Withdrawn)
+	}
+	row = wire.AppendInt(row, d.LastUse)
 	for _, text := range d.Texts {
 		row = wire.AppendBytes(row, text)
 	}
@@ -43,11 +54,26 @@ func (d *Dictionary) Encode() []byte {
 // Decode replaces the dictionary with that of a row.
 func (d *Dictionary) Decode(key, row []byte) error {
 	in := wire.NewReader(row)
-	d.First, d.LastUse, d.Texts = int64(^binary.BigEndian.Uint64(key[len(key)-8:])), in.Int(), d.Texts[:0]
+	d.First, d.Texts = int64(^binary.BigEndian.Uint64(key[len(key)-8:])), d.Texts[:0]
+	d.readHead(&in)
 	for in.Len() > 0 {
 		d.Texts = append(d.Texts, in.Text())
 	}
 	return in.Err()
+}
+
+func (d *Dictionary) readHead(in *wire.Reader) {
+	if d.Withdrawn, d.LastUse = 0, in.Int(); d.LastUse == withdrawnHead {
+		d.Withdrawn, d.LastUse = topology.Stamp(in.Uint()), in.Int()
+	}
+}
+
+// DictionaryExpired reports whether only readings before a time use a dictionary's row.
+func DictionaryExpired(row []byte, before int64) bool {
+	var d Dictionary
+	in := wire.NewReader(row)
+	d.readHead(&in)
+	return d.LastUse < before
 }
 
 // Bytes returns the length of all the texts.
