@@ -62,20 +62,28 @@ func (s *Service) searchAbandoned(ctx context.Context) {
 // findAbandoned also returns the spans of the objects that it has looked at, given those from before.
 func (s *Service) findAbandoned(ctx context.Context, found *censused, objectSpans map[segment.ID]keys.Span) (map[segment.ID]bool, map[segment.ID]keys.Span) {
 	abandoned, spans, began := map[segment.ID]bool{}, map[segment.ID]keys.Span{}, time.Now()
-	for id, f := range sharingsOf(found.names, found.stamp) {
-		span, known := found.copies.spanOf(id)
+	// A new census taker may need several rounds to look at every object once. Those that a split may have cut go first.
+	var cut, others []sharing
+	for _, f := range sharingsOf(found.names, found.stamp) {
+		if f.cut {
+			cut = append(cut, f)
+		} else {
+			others = append(others, f)
+		}
+	}
+	for _, f := range append(cut, others...) {
+		span, known := found.copies.spanOf(f.ID)
 		if !known && f.Bin.IsArchive() {
-			// Each look at an object costs requests, so only those that a split may have cut get one.
-			if span, known = objectSpans[id]; !known && f.cut && time.Since(began) < s.config.Tuning.CensusEvery && ctx.Err() == nil {
+			if span, known = objectSpans[f.ID]; !known && time.Since(began) < s.config.Tuning.CensusEvery && ctx.Err() == nil {
 				part, err := segment.Files{Source: s, Cache: new(segment.Cache)}.Describe(f.Ref)
 				span, known = part.Span, err == nil
 			}
-			if known {
-				spans[id] = span
-			}
+		}
+		if known && f.Bin.IsArchive() {
+			spans[f.ID] = span
 		}
 		if named := f.named.Union(nil); len(named) > 1 || known && !named[0].Covers(span) {
-			abandoned[id] = true
+			abandoned[f.ID] = true
 		}
 	}
 	return abandoned, spans
@@ -110,13 +118,14 @@ func (s *Service) serveAbandoned(_ context.Context, files []segment.ID) (struct{
 }
 
 // leaveAbandoned writes a range's part of one such file again, and reports whether it has.
-func (s *Service) leaveAbandoned(ctx context.Context, task *cpu.Task, r led) (left bool, failures error) {
+func (s *Service) leaveAbandoned(ctx context.Context, task *cpu.Task, r led, room func() int64) (left bool, failures error) {
 	abandoned := s.abandoned.Load()
 	if abandoned == nil {
 		return false, nil
 	}
+	policy := sealed.Policy{Fits: func(bytes int64) bool { return bytes <= room() }}
 	for _, e := range entriesOf(r.data) {
-		if e.Retired == 0 && (*abandoned)[e.ID] {
+		if e.Retired == 0 && (*abandoned)[e.ID] && policy.Affords(e) {
 			err := s.takeStep(ctx, task, r, sealed.Rewrite(e))
 			if err == nil {
 				return true, failures

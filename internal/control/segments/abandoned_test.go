@@ -51,10 +51,9 @@ func TestAnObjectIsWrittenAgainOnlyOnceAPieceHasLeftIt(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Nothing but reading every object would show it.
 func TestAnObjectThatAPieceHasLeftIsWrittenAgainAfterThePiecesMerge(t *testing.T) {
-	if !isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): rightPiece}) {
-		t.Skip("expected to fail: no range's bound cuts the object")
+	whole := isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): keys.Prefix()})
+	if part := isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): rightPiece}); whole || !part {
+		t.Errorf("it counts as abandoned while its range names all of it: %t, and a part: %t", whole, part)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

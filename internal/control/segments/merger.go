@@ -38,9 +38,10 @@ func (s *Service) merge(ctx context.Context, r led) (merged bool, _ error) {
 	if flattened {
 		return true, failures
 	}
-	merged, err := s.leaveAbandoned(ctx, task, r)
+	room := sync.OnceValue(func() int64 { return s.roomOf(r.Range) })
+	merged, err := s.leaveAbandoned(ctx, task, r, room)
 	failures = errors.Join(failures, err)
-	steps, err := r.data.NextMerges(sync.OnceValue(func() int64 { return s.roomOf(r.Range) }), s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
+	steps, err := r.data.NextMerges(room, s.unusedThrough(), func(table catalog.TableID) time.Duration { return retentions[table].Period })
 	failures = errors.Join(failures, err)
 	for _, next := range steps {
 		err := s.takeStep(ctx, task, r, next)

@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/version"
 )
@@ -25,6 +26,20 @@ type purger struct {
 
 // Such a search may read all of a sensor's history. So searches take a part in redactShare of the time, unless that puts one off for over longestRedactRest.
 const redactShare, longestRedactRest = 20, 10 * time.Minute
+
+// purge runs until ctx ends. It may wait long for history, which the sweep must not.
+func (n *Node) purge(ctx context.Context) {
+	p := purger{node: n}
+	for wait.Tick(ctx, sweepInterval) {
+		status, err := n.host.Status(ctx)
+		if err == nil {
+			err = p.run(ctx, status.Ranges)
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Info("freeing deleted readings is put off", "error", err)
+		}
+	}
+}
 
 func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
 	var corrected []replica.RangeStatus

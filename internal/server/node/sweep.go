@@ -21,17 +21,16 @@ const (
 )
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
-// readings that have expired or been deleted, sensors that have no others, and the data of dropped tables.
+// readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
-	deleted := purger{node: n}
 	var leases leaseWatch
 	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+				n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))

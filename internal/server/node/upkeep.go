@@ -33,7 +33,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 		return hubs.addTo(n.load(farthest))
 	}
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.warmRows, n.sweepRemnants, n.newFreezing().run, n.mendRollups, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	n.background(n.healthy, n.balancer.Run, n.segments.Run, n.sweep, n.purge, n.warmRows, n.sweepRemnants, n.newFreezing().run, n.mendRollups, n.publishHolds, n.watchCertificate, n.awaitRebuilt, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	n.background(n.healthy, func(ctx context.Context) {
 		if err := n.introduce(ctx, isNew); err != nil {
 			n.fail(err)

@@ -68,7 +68,7 @@ func (d *DB) compactFreed() {
 		<-d.closing
 		cancel()
 	})
-	erase := time.NewTicker(cmp.Or(d.options.ErasePeriod, erasePeriod))
+	erase := time.NewTicker(cmp.Or(d.options.ErasePeriod, firstErase))
 	defer erase.Stop()
 	for {
 		compact := d.compactWorthwhile
@@ -76,6 +76,7 @@ func (d *DB) compactFreed() {
 		case <-d.compactor.wake:
 		case <-erase.C:
 			compact = d.EraseFreed
+			erase.Reset(cmp.Or(d.options.ErasePeriod, erasePeriod))
 		case <-ctx.Done():
 			return
 		}

@@ -15,8 +15,8 @@ import (
 // A deleted row leaves more than its old versions: undo records have those too, and its key is in its marker, in Pebble's
 // tombstones, and in the manifest if a table ever began or ended with it. The key of a rejected reading holds its value.
 
-// erasePeriod is how often all of that is taken off the disk.
-const erasePeriod = 20 * time.Minute
+// erasePeriod is how often all of that is taken off the disk. The first time is sooner, so that restarts cannot keep putting it off.
+const erasePeriod, firstErase = 20 * time.Minute, time.Minute
 
 // EraseFreed leaves in no file any of what NoteFreed was told of.
 func (d *DB) EraseFreed(ctx context.Context) error {

@@ -56,8 +56,8 @@ type Policy struct {
 	Fits func(bytes int64) bool
 }
 
-// affords reports whether a step may write some segments again, which then take their room twice until a census. Small ones must not pile up.
-func (p Policy) affords(inputs ...Entry) bool {
+// Affords reports whether a step may write some segments again, which then take their room twice until a census. Small ones must not pile up.
+func (p Policy) Affords(inputs ...Entry) bool {
 	bytes := totalBytes(inputs)
 	return p.Fits == nil || bytes <= int64(len(inputs))*leastPieceBytes || p.Fits(bytes)
 }
@@ -102,7 +102,7 @@ func (p Policy) Next(live []Entry) Merge {
 	for joined := 4 * length; joined <= longest; joined *= 4 {
 		for own, entries := range byStretch(live, joined) {
 			within := slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Window.To > own.To })
-			if ended(own) && len(within) > 1 && totalBytes(within) < leastStretchBytes && p.affords(within...) {
+			if ended(own) && len(within) > 1 && totalBytes(within) < leastStretchBytes && p.Affords(within...) {
 				return Merge{within, []scan.Window{everyTime}, own}
 			}
 		}
@@ -139,7 +139,7 @@ func (p Policy) nextIn(entries []Entry, own scan.Window, ended bool) Merge {
 		case e.Final:
 			final = append(final, e)
 		case ended && pieces > 1:
-			if p.affords(e) {
+			if p.Affords(e) {
 				return Merge{[]Entry{e}, cutInto(own, e.Window.To, pieces), noTimes}
 			}
 		default:
@@ -147,7 +147,7 @@ func (p Policy) nextIn(entries []Entry, own scan.Window, ended bool) Merge {
 		}
 	}
 	within := slices.DeleteFunc(slices.Clone(others), func(e Entry) bool { return e.Window.To > own.To+length/lateShare })
-	if ended && len(within) > 0 && (len(within)+len(final) > 1 || within[0].Window.To > own.To) && totalBytes(within) >= totalBytes(final)/rewriteShare && p.affords(slices.Concat(final, within)...) {
+	if ended && len(within) > 0 && (len(within)+len(final) > 1 || within[0].Window.To > own.To) && totalBytes(within) >= totalBytes(final)/rewriteShare && p.Affords(slices.Concat(final, within)...) {
 		return Merge{slices.Concat(final, within), []scan.Window{{From: math.MinInt64, To: own.To}, {From: own.To + 1, To: math.MaxInt64}}, own}
 	}
 	tiers := map[int][]Entry{}
@@ -156,7 +156,7 @@ func (p Policy) nextIn(entries []Entry, own scan.Window, ended bool) Merge {
 			continue
 		}
 		tier := bits.Len64(uint64(e.Bytes/leastPieceBytes)) / 2
-		if tiers[tier] = append(tiers[tier], e); len(tiers[tier]) == tierCount && p.affords(tiers[tier]...) {
+		if tiers[tier] = append(tiers[tier], e); len(tiers[tier]) == tierCount && p.Affords(tiers[tier]...) {
 			return Merge{tiers[tier], []scan.Window{everyTime}, noTimes}
 		}
 	}
