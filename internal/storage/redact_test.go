@@ -62,11 +62,28 @@ func TestATextThatConflictsWithinItsWriteEntersNoDictionary(t *testing.T) {
 
 func TestARestoredRangeErasesTheTextsThatWereDeletedBeforeItsBackup(t *testing.T) {
 	_, original := rangeWithDeletedText(t)
+	expectRestoreToErase(t, original)
+}
+
+func TestARestoredRangeErasesTheTextsThatWereOverwrittenBeforeItsBackup(t *testing.T) {
+	w := startWorld(t, 1, true)
+	defer w.close()
+	original, reading := w.nodes[0].ranges[0], steady(deviceA, epoch, 1)
+	writeTexts(original, 1, deviceA, 0, []string{secretText})
+	replaced := tombstonesOf(original, sensorA, 1, math.MinInt64, scan.Window{From: epoch, To: epoch})
+	replaced.Sensors[0].Tombstones[0].Barred, reading[0].Detail = 0, &backend.Detail{Text: "another", IsText: true}
+	original.Apply(2, command.EncodeBackfill(nil, command.Terms{Since: 1, Checked: 1, Whole: true, Replaced: [][]byte{replaced.Encode(nil)}}, reading, nil))
+	expectRestoreToErase(t, original)
+}
+
+// expectRestoreToErase is for a range that has only the text "another" at stamp 2.
+func expectRestoreToErase(t *testing.T, original *Range) {
 	view := openAt(original, 2)
-	r := restorePages(t, view.store, must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true, Extended: true}, exportPageBytes)))
+	pages := must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true, Extended: true}, exportPageBytes))
+	r := restorePages(t, view.store, pages)
 	view.Close()
-	deleted := command.BarredSensor{Device: deviceA, Name: "s", Stretches: []scan.Window{{From: epoch, To: epoch}}}
-	apply(r, restoredAt+1, (&command.Barring{Table: readingsTable, Sensors: []command.BarredSensor{deleted}}).Encode(nil))
+	pages[0].MarkOverwrittenTexts()
+	apply(r, restoredAt+1, (&command.Barring{Table: readingsTable, Sensors: pages[0].Barred}).Encode(nil))
 	settledDisk(t, r)
 	check(t, r.Redact(t.Context(), restoredAt+1, func(encoded []byte) error {
 		r.Apply(restoredAt+2, encoded)

@@ -18,15 +18,22 @@ const (
 // scrub reads all of the store's data again and again until the store closes, so that damage
 // to old data is found while peers still have good copies.
 func (s *Store) scrub() {
+	s.scrubWhile(func(pause time.Duration) bool {
+		select {
+		case <-s.closing:
+			return false
+		case <-time.After(pause):
+			return true
+		}
+	})
+}
+
+// scrubWhile calls rest before each step.
+func (s *Store) scrubWhile(rest func(time.Duration) bool) {
 	from := s.db.ScrubStart()
 	partial := from != nil
 	var checkpointsDue time.Time
-	for pause := scrubInterval; s.Err() == nil; {
-		select {
-		case <-s.closing:
-			return
-		case <-time.After(pause):
-		}
+	for pause := scrubInterval; s.Err() == nil && rest(pause); {
 		next, err := s.db.ScrubStep(from)
 		if time.Now().After(checkpointsDue) {
 			err, checkpointsDue = errors.Join(err, s.scrubCheckpoints()), time.Now().Add(scrubRest)

@@ -2,12 +2,15 @@ package segments
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/command"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -55,5 +58,22 @@ func TestAnObjectThatAPieceHasLeftIsWrittenAgainAfterThePiecesMerge(t *testing.T
 	whole := isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): keys.Prefix()})
 	if part := isFoundAbandoned(t, map[keys.Span]keys.Span{keys.Prefix(): rightPiece}); whole || !part {
 		t.Errorf("it counts as abandoned while its range names all of it: %t, and a part: %t", whole, part)
+	}
+}
+
+func TestAnAbandonedFileIsWrittenAgainOnlyIfTheDisksHaveRoom(t *testing.T) {
+	s, r := leadRangeWithReadings(t, 1)
+	e := sealed.Entry{File: segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 1 << 20}, Deadline: math.MaxInt64}, Table: 1, Span: r.Span}
+	if err := s.propose(t.Context(), r.ID, 0, &command.Sealing{Kind: command.Replace, Span: r.Span, Added: []sealed.Entry{e}}); err != nil {
+		t.Fatal(err)
+	}
+	s.abandoned.Store(&map[segment.ID]bool{e.ID: true})
+	task := cpu.New(1, cpu.RealRuntime()).Background(t.Context())
+	defer task.Pause()
+	for _, room := range []int64{e.Bytes - 1, e.Bytes} {
+		// No disk has the file, so a step fails once it begins to read.
+		if _, err := s.leaveAbandoned(t.Context(), task, r, func() int64 { return room }); (err != nil) != (room == e.Bytes) {
+			t.Errorf("with room for %d bytes of %d, the step ends with %v", room, e.Bytes, err)
+		}
 	}
 }

@@ -23,7 +23,7 @@ import (
 // leadIdleRange returns the Service of a lone node, and a range that it leads and nobody uses.
 func leadIdleRange(t *testing.T, stamps *clocktest.Clock) (*Service, led) {
 	disk, log, loop := vfs.NewMem(), slog.New(slog.DiscardHandler), replica.NewLoop()
-	store, err := storage.Open(storage.Options{FS: disk, Dir: "/data", Logger: log})
+	store, err := storage.Open(storage.Options{FS: disk, Dir: "/data", Logger: log, Segments: holders{ctx: t.Context()}})
 	if err != nil {
 		t.Fatal(err)
 	}

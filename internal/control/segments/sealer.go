@@ -16,6 +16,7 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -56,7 +57,7 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		if err != nil {
 			return err
 		}
-		if terms, err = r.data.SealTerms(s.config.Meta.Catalog().Deletable); err != nil && tries > 0 {
+		if terms, err = r.sealTerms(s.config.Meta.Catalog()); err != nil && tries > 0 {
 			return err
 		}
 		floor = r.data.Sealed().Copy().Cut.Since
@@ -92,6 +93,11 @@ func (s *Service) cutAndSeal(ctx context.Context, r led, span keys.Span, bytes i
 		return err
 	}
 	return s.name(ctx, r, terms.Cut.Stamp, seal)
+}
+
+// sealTerms has voters compare all that a query or a roll-up may still read.
+func (r led) sealTerms(c *catalog.Catalog) (storage.SealTerms, error) {
+	return r.data.SealTerms(c.Deletable)
 }
 
 // task takes what clients leave, unless a backlog is outrunning the seals. It then competes as a user does.

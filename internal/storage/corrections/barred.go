@@ -12,6 +12,9 @@ import (
 // AllListed is a stretch that no reading is in. It ends a Barred that has all its sensor's deletions, so that no tombstone stands for one.
 var AllListed = scan.Window{From: math.MaxInt64, To: math.MaxInt64}
 
+// Overwritten is another. A restore bars it for a sensor that may have lost texts with no deletion, so that they are searched for.
+var Overwritten = scan.Window{From: Earliest, To: Earliest}
+
 // Bar adds some stretches to Barred, and reports whether any of their times was new.
 func (c *Row) Bar(stretches []scan.Window, stamp topology.Stamp) bool {
 	joined := slices.Concat(c.Barred, stretches).Joined()

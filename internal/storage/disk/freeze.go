@@ -2,11 +2,14 @@ package disk
 
 import (
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
 )
 
 // tablePause slows Pebble, which tries a table that it could not write again at once.
@@ -53,6 +56,10 @@ func (f freezingFS) create(open func() (vfs.File, error)) (file vfs.File, err er
 
 // Create leaves tables alone. Pebble reads them back, and survives their errors.
 func (f freezingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble syncs a new manifest's name only together with the marker that points to it.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		_ = f.change(func() error { return durable.SyncDir(f.FS, f.PathDir(name)) })
+	}
 	if filepath.Ext(name) != ".sst" {
 		return f.create(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	}

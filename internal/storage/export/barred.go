@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,6 +23,16 @@ func (s *Sensor) tombstones() (all []scan.Window) {
 // HasDeletions reports whether the page has any Barred, or may derive some.
 func (p *Page) HasDeletions() bool {
 	return len(p.Barred) > 0 || slices.ContainsFunc(p.Sensors, func(s Sensor) bool { return len(s.tombstones()) > 0 })
+}
+
+// MarkOverwrittenTexts adds to Barred the sensors whose dictionaries may have texts that only their tombstones' readings used.
+func (p *Page) MarkOverwrittenTexts() {
+	for i := range p.Sensors {
+		if s := &p.Sensors[i]; len(s.Texts) > 0 && len(s.tombstones()) > 0 {
+			p.Barred = append(p.Barred, command.BarredSensor{Device: s.Device, Name: s.Name, Stretches: []scan.Window{corrections.Overwritten}})
+		}
+	}
+	slices.SortStableFunc(p.Barred, func(a, b command.BarredSensor) int { return cmp.Compare(a.Device, b.Device) })
 }
 
 // DeriveBarred gives a page that is not extended the Barred that its tombstones stand for.

@@ -31,6 +31,8 @@ func (a adopter) bar(ctx context.Context, table int64, parts []Part, extended bo
 				return err
 			} else if len(page.Barred) > 0 && !able {
 				return errNotFinalized
+			} else if able {
+				page.MarkOverwrittenTexts()
 			}
 			for step := range command.Barrings(0, page.Barred) {
 				if err := a.exec(ctx, adoptCall, table, step.Encode(nil)); err != nil {

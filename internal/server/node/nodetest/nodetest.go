@@ -33,6 +33,8 @@ const waitTimeout = 90 * time.Second
 type Cluster struct {
 	// Keys holds the first administrator's password and token.
 	Keys *pki.Keys
+	// WrapDisk, if set, lies between each node that starts from then on and its disk.
+	WrapDisk func(vfs.FS) vfs.FS
 
 	t testing.TB
 	// host is a loopback address of the cluster's own. On a shared one, any connection
@@ -105,6 +107,9 @@ func (c *Cluster) Restart(i int) {
 	c.t.Helper()
 	s := c.slots[i]
 	s.config.FS, s.config.Join = s.disk, nil
+	if c.WrapDisk != nil {
+		s.config.FS = c.WrapDisk(s.disk)
+	}
 	identity := wal.FileIdentity{Inode: 1, Changed: s.restores}
 	s.config.Identify = func(string) (wal.FileIdentity, error) { return identity, nil }
 	s.config.SiteMemory = cmp.Or(s.config.SiteMemory, new([node.SiteBytes]byte))
