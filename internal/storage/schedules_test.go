@@ -213,11 +213,15 @@ func (w *scheduledWorld) describeHidden(r *Range, b *batch, table catalog.TableI
 		}
 		// Each replica joins old tombstones in its own way.
 		c := must(corrections.Decode(row))
-		for layer := range c.Layers {
+		for layer, tombstones := range c.Layers {
 			note(id, "lacks", layer, c.Dead(layer, noStamp))
+			for _, t := range tombstones {
+				if t.Stamp == 0 || t.Stamp+command.DeletionMemory > c.Deleted {
+					note(id, "lost", layer, t)
+				}
+			}
 		}
-		recent := c.DeletedSince(c.Deleted-min(c.Deleted, command.DeletionMemory), func(int, scan.Window) bool { return true })
 		c.Layers = nil
-		note(id, *c, recent)
+		note(id, *c)
 	})
 }
