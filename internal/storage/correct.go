@@ -130,10 +130,11 @@ func (a *appender) eachDeletion(deletes [][]byte, visit func(*command.Deletion) 
 	return nil
 }
 
-// eachNamed passes over the sensors that have expired meanwhile, or whose table has been dropped.
+// eachNamed passes over the sensors whose table has been dropped. It brings back a device that has expired meanwhile,
+// since other replicas may have yet to vacate that.
 func (a *appender) eachNamed(d *command.Deletion, visit func(correctedSensor, command.SensorTombstones)) error {
 	for _, named := range d.Sensors {
-		if _, found := a.enter([]byte(named.Device)); !found || !slices.Contains(a.r.tables, d.Table) {
+		if !slices.Contains(a.r.tables, d.Table) || !a.seek([]byte(named.Device)) {
 			continue
 		}
 		s, err := a.loadCorrections(d.Table, named.Sensor)

@@ -138,6 +138,10 @@ func (w *scheduledWorld) someWrite(r *Range, id sensorID, at int64) []byte {
 	}
 	terms.Checked, terms.PassesOverwrites = w.stamp, w.random.IntN(2) == 0
 	terms.Replaced = [][]byte{tombstonesOf(r, id, w.stamp, w.cutoff, scan.Window{From: at, To: readings[len(readings)-1].Time}).Encode(nil)}
+	if w.random.IntN(4) == 0 {
+		terms.Kept, terms.Replaced = terms.Replaced, nil
+		return command.EncodeForStoring(nil, terms, readings[1:])
+	}
 	late := 0
 	for _, all := range tombstonesOf(r, id, w.stamp, w.cutoff, scan.Window{From: at, To: math.MaxInt64 - 1}).Sensors[0].Tombstones {
 		for late < len(readings) && readings[late].Time <= all.To {

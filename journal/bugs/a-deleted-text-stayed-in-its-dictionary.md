@@ -14,4 +14,4 @@ Readers share a cache of dictionaries, so one that meets an empty text checks th
 The simulation's store has no dictionaries, so it does not.
 
 **Cost.** It needs cluster version 6. A deletion can have a sensor's whole history read twice, also from a bucket, and a new leader searches every text sensor that has had one. Searches rest for twenty times as long as they take, up to ten minutes.
-A sensor that is corrected during every search keeps its deleted texts until that pauses.
+A sensor that is corrected during every search kept its deleted texts, until [a later fix](a-corrected-sensor-kept-its-deleted-texts.md).

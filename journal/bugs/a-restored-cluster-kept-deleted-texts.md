@@ -11,4 +11,4 @@
 **Test.** `TestARestoredRangeErasesTheTextsThatWereDeletedBeforeItsBackup`.
 
 **Cost.** After a restore, a leader may read the whole history of such a sensor. No format changes.
-A text that was overwritten leaves no stretch, so a restored one stays until its sensor's next deletion or overwrite.
+A text that was overwritten leaves no stretch, and has [a later fix](a-restored-cluster-kept-overwritten-texts.md).

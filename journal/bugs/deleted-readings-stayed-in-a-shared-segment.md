@@ -11,4 +11,4 @@ Writing every shared file again after a split would need no message, but a cut i
 
 **Test.** `TestDeletedReadingsLeaveAFileThatAnotherRangeShares`.
 
-**Cost.** A new message, which nodes of 0.4.0 are not sent. Such readings stay up to five minutes longer than others. An object in a bucket is looked at only while a range's bound cuts it, so one is missed if its two ranges merge before the next census.
+**Cost.** A new message, which nodes of 0.4.0 are not sent. Such readings stay up to five minutes longer than others. An object in a bucket was looked at only while a range's bound cut it, until [a later fix](a-merge-hid-an-abandoned-object.md).

@@ -30,3 +30,15 @@ for one whose index is damaged or that is gone.
 (`TestALostTableWithNoSpareOutlineSparesARangeWhoseRowsLieBetweenThem` is expected to fail). So may be a range between two that a full outline has joined.
 
 **Cost.** Up to 32 spans in the index for each block of rows, a key comparison for each row that is flushed or compacted, and at most one small synced file a second. That was not measured.
+
+## An attempt at a table with no spare
+
+[A patch](../attempts/outline-without-footer.patch) finds a table's outline without its footer, by following the blocks' checksums from the start. It makes the expected failure pass, but only because that damages the table's last byte.
+
+| Damage to a table of 1,260 bytes with no spare | Places that cost the range in between | With the patch |
+| --- | --- | --- |
+| One byte, at every seventh | 119 of 180 | 98 of 180 |
+| One sector of 512 bytes | 3 of 3 | 3 of 3 |
+
+The outline lies next to the footer, so a lost sector takes both. The blocks that are left cannot show that no other block of rows or deletions was lost. The patch also depends on Pebble's layout, so it was not kept.
+Syncing the spares before Pebble names each table would close the gap of a second, at a sync for every table. That was not built, and would not help once the spares are lost too.
