@@ -278,6 +278,8 @@ func (a *appender) seek(device []byte) bool {
 	}
 	a.makeRoom(device, l)
 	a.group.AddDevice(a.device, name)
+	// The command may leave it empty.
+	a.group.Occupied = false
 	a.r.memoryChange = a.r.store.nextChange()
 	return true
 }
