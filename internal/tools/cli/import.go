@@ -72,7 +72,7 @@ names the flag that settles it. It exits with 1 if anything was not saved.`,
 	flags.BoolVar(&f.Offsets, "offsets", false, "take the end of a time such as 03:00-05:00 for its offset from UTC, and never for the end of a span")
 	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
 	flags.StringSliceVar(&f.TimeColumns, "time-columns", nil, "headings of all the columns that make the time, such as Day,Clock")
-	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
+	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out, also of those that only folders such as batch=7 name")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.encoding, "encoding", "", "encoding of a file that is not UTF-8, such as windows-1252")

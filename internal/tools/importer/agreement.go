@@ -37,6 +37,8 @@ type (
 	statusCodes string
 	// pointMeaning is what a point is in the numbers of the files with one delimiter.
 	pointMeaning byte
+	// partitionValue is what the name of a folder says of a column.
+	partitionValue string
 	// dateOrder is whether the dates with some separators are in an order.
 	dateOrder struct{ separators, order string }
 )

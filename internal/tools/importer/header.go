@@ -28,7 +28,7 @@ var (
 type candidate struct {
 	*row
 	delimiter byte
-	kinds     []parquetcsv.Kind
+	kinds     []parquetcsv.Column
 	// score counts the columns that it names. Of readings, it is 2 if it names the times, 1 if it only stands above
 	// some, and 0 if it names times that are not there.
 	score int
@@ -200,8 +200,8 @@ func where(end int, test func(int) bool) (passed []int) {
 	return passed
 }
 
-func count(cells []string, test func(string) bool) int {
-	return len(where(len(cells), func(i int) bool { return test(cells[i]) }))
+func count[T any](items []T, test func(T) bool) int {
+	return len(where(len(items), func(i int) bool { return test(items[i]) }))
 }
 
 // matches returns the columns of a header that have a name. Case counts if that leaves some, and so do spaces and punctuation.

@@ -24,9 +24,9 @@ var (
 	remarkHeading = regexp.MustCompile(`^(note|comment|remark|description|message|state|substituted|annotated|annotation)s?$`)
 	// identifierHeading matches a heading whose whole numbers may name things, and not measure them.
 	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
-		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)`)
+		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)|^__index_level_\d+__$`)
 	// numberingHeading matches the plain heading of what numbers rows. What it keeps does so only if it counts them, before the time.
-	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel0|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
+	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel\d+|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
 		`(id|no|nr|n|nº|num|number|index|idx|seq|sequence|item|sn|sno|slno|entry|(?:sample|scan)(?:no|nr|number)?))$`)
 )
 
@@ -53,7 +53,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 	l := &layout{sheet: s, free: slices.Clone(s.headings), isUsed: map[int]bool{}, leftOut: make([]string, len(s.headings)), isSteady: make([]bool, len(s.headings))}
 	chosen, _ := s.findAll(s.SensorColumns...)
 	// Columns that flags name come first, then the time, whose day may be headed "Tag".
-	flagged, err := s.findAll(slices.Concat(s.SensorColumns, s.Ignore, slices.Collect(maps.Values(s.Columns)))...)
+	flagged, err := s.findAll(slices.Concat(s.SensorColumns, s.ignoredHeadings(), slices.Collect(maps.Values(s.Columns)))...)
 	for _, column := range flagged {
 		l.take(column)
 	}
@@ -113,6 +113,8 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 		mayIdentify := heading == "" || identifierHeading.MatchString(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
 		isHarmless := chosen != nil || l.numbersRows(column) || l.mostly(column, isSurelyTime) && !allText
 		switch {
+		case areOpen && !allText && l.isOfKind(column, parquetcsv.Duration):
+			err = fmt.Errorf("the column %[1]q holds durations, and a reading has no unit; make numbers of them, or give --ignore %[1]q", heading)
 		case areOpen && len(l.values) > 0 && column < len(l.header.cells)-1 && l.mostly(column, isSurelyTime) && l.hasClock(column):
 			err = fmt.Errorf("the column %[1]q may have the times of the sensors after it; import those with --column ts=%[1]q and --sensor-columns, or give --ignore %[1]q", heading)
 		case !isHarmless && areOpen && !mayIdentify && (allText || len(cells) == 0 || hasNumber || isOneOf(heading, "status state") || statusHeading.MatchString(heading)):
@@ -147,7 +149,9 @@ func (l *layout) numbersRows(column int) bool {
 	last, _ := strconv.Atoi(cells[len(cells)-1])
 	// Numbers that repeat may be those of devices.
 	areDistinct := len(slices.Compact(slices.Sorted(slices.Values(cells)))) == len(cells)
-	return m[1] == "" && (areDistinct || l.headings[column] != "") || areDistinct && len(cells) > 1 && max(last-first, first-last) == len(cells)-1 && (column < l.time || len(cells) > maxTitleRows)
+	// Of a data frame's indexes with no name, which come last in Parquet, only a lone one may repeat.
+	mayRepeat := l.headings[column] != "" && (!strings.HasPrefix(m[0], "indexlevel") || m[0] == "indexlevel0" && column == len(l.headings)-1)
+	return m[1] == "" && (areDistinct || mayRepeat) || areDistinct && len(cells) > 1 && max(last-first, first-last) == len(cells)-1 && (column < l.time || len(cells) > maxTitleRows)
 }
 
 // identity returns the names that a row gives. In a wide sheet the sensor's is empty.

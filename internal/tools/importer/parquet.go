@@ -62,7 +62,7 @@ func (im *Importer) loadParquet(ctx context.Context, input *io.SectionReader, pr
 	}()
 	text, sample, err := peekSample(bufio.NewReaderSize(io.TeeReader(reader, progress), blockBytes))
 	if err == nil {
-		err = im.loadSheet(ctx, string(sample), text, file.Kinds)
+		err = im.loadSheet(ctx, string(sample), text, file.Columns)
 	}
 	_ = reader.Close() // A pipe's never fails.
 	<-written
@@ -70,7 +70,7 @@ func (im *Importer) loadParquet(ctx context.Context, input *io.SectionReader, pr
 }
 
 // headerOfParquet returns the first row, unless that names no column of a table of rows.
-func (o *Options) headerOfParquet(sample string, kinds []parquetcsv.Kind, columns []string, ofReadings bool) *candidate {
+func (o *Options) headerOfParquet(sample string, kinds []parquetcsv.Column, columns []string, ofReadings bool) *candidate {
 	rows := sampleRows(sample, ',', 0, 2+maxUnitRows)
 	if len(rows) == 0 || rows[0].line != 1 {
 		return nil
@@ -89,7 +89,24 @@ func (s *sheet) isParquet() bool { return s.kinds != nil }
 
 // isOfKind reports whether a column, which may be -1, is one of Parquet with a type of some kind.
 func (s *sheet) isOfKind(column int, kind parquetcsv.Kind) bool {
-	return column >= 0 && column < len(s.kinds) && s.kinds[column] == kind
+	return column >= 0 && column < len(s.kinds) && s.kinds[column].Kind == kind
+}
+
+// zoneOfInstants returns the zone on whose clocks a column of instants has its dates and times of day: the file's, or else the user's.
+func (s *sheet) zoneOfInstants(column int) (*types.Zone, error) {
+	if name := s.kinds[column].Zone; name != "" {
+		return ParseZone(name)
+	}
+	return s.Zone, nil
+}
+
+// onClocksOf writes an instant as a zone's clocks show it.
+func onClocksOf(zone *types.Zone, instant string) (string, error) {
+	value, err := types.ParseText(types.Timestamptz, instant, nil)
+	if err != nil {
+		return "", err
+	}
+	return types.Format(types.Timestamp, types.NewTimestamp(zone.ToLocal(value.Int())), nil), nil
 }
 
 // codeShape matches what reads as a number, but is written as a batch or a part is named: 007, 12E3 or 0x1p4.

@@ -55,7 +55,7 @@ func (im *Importer) loadReadings(ctx context.Context, s *sheet, text io.Reader) 
 	}
 	if d.layout, err = newLayout(s, d.allText); err != nil {
 		return err
-	} else if err := cmp.Or(d.learn(), d.agreeOnUses()); err != nil {
+	} else if err := cmp.Or(d.checkPartitionsOfReadings(), d.learn(), d.agreeOnUses()); err != nil {
 		return err
 	}
 	if d.endUnits(); s.headEnd > s.header.line {

@@ -31,6 +31,8 @@ type field struct {
 	column  int
 	times   *timeReader
 	numbers numberReader
+	// local is set if the file has instants, and the type has no zone.
+	local *types.Zone
 }
 
 func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) error {
@@ -41,6 +43,9 @@ func (im *Importer) loadRows(ctx context.Context, s *sheet, text io.Reader) erro
 	var names []string
 	unused := slices.Clone(s.headings)
 	s.witness, s.takesNulls = im.witness(), true
+	if err := s.checkPartitionsOfRows(); err != nil {
+		return err
+	}
 	for _, column := range s.columns {
 		f, err := newField(s, column)
 		if err != nil {
@@ -100,6 +105,11 @@ func newField(s *sheet, column pgconn.FieldDescription) (f *field, err error) {
 	if f.column, err = s.locate(f.name, free); err != nil {
 		return nil, err
 	}
+	if s.isOfKind(f.column, parquetcsv.Instant) && (f.dataType == types.Timestamp || f.dataType == types.Date || f.dataType == types.Time) {
+		if f.local, err = s.zoneOfInstants(f.column); err != nil {
+			return nil, err
+		}
+	}
 	sample := append(s.cells(f.column), f.constant)
 	if f.dataType == types.Timestamp || f.dataType == types.Date || f.dataType == types.Timestamptz {
 		f.times = &timeReader{Options: s.Options, witness: s.witness, headed: s.headedZones(f.column), asWritten: f.dataType != types.Timestamptz}
@@ -120,6 +130,10 @@ func (f *field) encode(s *sheet, r *row, rowNumber int) (_ []byte, err error) {
 	present := text != ""
 	if f.column >= 0 && (isText || f.dataType == types.JSON && present && s.isExported(r)) {
 		text, present = s.text(r, f.column)
+	} else if present && f.local != nil {
+		if text, err = onClocksOf(f.local, text); err != nil {
+			return nil, err
+		}
 	}
 	var value types.Value
 	switch {

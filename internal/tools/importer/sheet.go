@@ -42,7 +42,7 @@ type sheet struct {
 	// takesNulls is set if the table could hold a row in which all the file's columns are null.
 	takesNulls bool
 	// kinds is set only for Parquet.
-	kinds []parquetcsv.Kind
+	kinds []parquetcsv.Column
 }
 
 // tableColumns asks only once, as a login takes longer than a small file.
@@ -60,7 +60,7 @@ func (im *Importer) tableColumns(ctx context.Context) (_ []pgconn.FieldDescripti
 }
 
 // loadSheet loads CSV. If that was made of a Parquet file, it comes with the kinds of its columns.
-func (im *Importer) loadSheet(ctx context.Context, sample string, text io.Reader, kinds []parquetcsv.Kind) error {
+func (im *Importer) loadSheet(ctx context.Context, sample string, text io.Reader, kinds []parquetcsv.Column) error {
 	o := &im.Options
 	columns, err := im.tableColumns(ctx)
 	if err != nil {

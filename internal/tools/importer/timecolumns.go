@@ -29,6 +29,9 @@ var timeParts = []struct{ clear, short, format string }{
 	{"microsecond microseconds usec", "us µs", ".%06s"},
 }
 
+// wholeHourFormat is that of an hour which no minutes follow.
+const wholeHourFormat = " %02s:00"
+
 // sensorsLikeParts are relative humidity, manganese, specific conductance and suspended solids.
 const sensorsLikeParts = "hr mn sc ss"
 
@@ -88,7 +91,10 @@ func (l *layout) findTime() error {
 	if i := slices.IndexFunc(listed, func(column int) bool { return !l.isUsed[column] }); i >= 0 {
 		err = cmp.Or(err, fmt.Errorf("--time-columns lists %q, which is no date, time of day or part of one that the others lack", l.headings[listed[i]]))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.checkOtherTimes()
 }
 
 func (l *layout) addPiece(column int, format string) {
@@ -130,7 +136,8 @@ func (l *layout) findDate(named []int) error {
 	// The lowest rank wins. The rows of a column with rank 3 will say what is wrong with it.
 	rank := func(c int) int {
 		kind, hasParts := headingKind(l.free[c]), slices.Min(parts) >= 0
-		return slices.Index([]bool{isDated(c) && l.hasClock(c) && (kind == wholeHeading || l.mostly(c, looksNumeric)), isDated(c) && kind <= dateHeading,
+		isOwn := l.free[c] == name && !slices.ContainsFunc(named, func(other int) bool { return headingKind(l.free[other]) == clockHeading })
+		return slices.Index([]bool{isDated(c) && l.hasClock(c) && (kind == wholeHeading || isOwn || l.mostly(c, looksNumeric)), isDated(c) && kind <= dateHeading,
 			isDated(c) && (l.hasClock(c) || !hasParts), !hasParts && (kind <= dateHeading || dated == nil && !l.mostly(c, isSurelyClock)), true}, true)
 	}
 	if ranked := slices.SortedStableFunc(slices.Values(named), func(a, b int) int { return rank(a) - rank(b) }); ranked != nil && rank(ranked[0]) <= 3 {
@@ -239,7 +246,7 @@ func (l *layout) findClock(named []int) error {
 		}
 		isAfterPart = true
 		if l.addPiece(column, timeParts[next].format); next == hourPart && l.findPart(next+1) < 0 {
-			l.when[len(l.when)-1].format += ":00"
+			l.when[len(l.when)-1].format = wholeHourFormat
 		} else if next == milliPart {
 			break
 		}

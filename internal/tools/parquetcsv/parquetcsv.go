@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -28,12 +29,24 @@ const (
 	Number
 	// UTCClock is a time of day that is marked as one in UTC.
 	UTCClock
+	// Instant is a time that is written in UTC.
+	Instant
+	// Duration is written as hours, minutes and seconds.
+	Duration
 )
+
+// Column describes a column of the CSV.
+type Column struct {
+	Kind Kind
+	// Zone is the one that the file names for its instants, if any.
+	Zone string
+}
 
 // File is a Parquet file whose columns can all be written.
 type File struct {
-	// Kinds has one for each column of the CSV.
-	Kinds     []Kind
+	Columns []Column
+	// index, unless it is nil, is the first of them.
+	index     *rangeIndex
 	file      *parquet.File
 	header    []string
 	appenders []appender
@@ -59,10 +72,18 @@ func Open(input io.ReaderAt, size int64, ignored []string, isBinary func(name st
 	if err != nil {
 		return nil, errUnreadable(err)
 	}
-	f := &File{file: file}
+	arrow, err := arrowTypes(file)
+	if err != nil {
+		return nil, errUnreadable(err)
+	}
+	f, pandas := &File{file: file, index: namedRange(file)}, pandasTypes(file)
+	if f.index != nil {
+		f.add(f.index.name, Column{Kind: Number})
+	}
 	for _, path := range file.Schema().Columns() {
 		leaf, _ := file.Schema().Lookup(path...)
-		name, write := strings.Join(path, "."), appenderOf(leaf.Node.Type())
+		name := strings.Join(path, ".")
+		write, column := describe(leaf.Node.Type(), arrow[leaf.ColumnIndex], pandas[name])
 		switch {
 		case leaf.MaxRepetitionLevel > 0 && slices.Contains(ignored, path[0]):
 			name, write = path[0], nil
@@ -72,20 +93,27 @@ func Open(input io.ReaderAt, size int64, ignored []string, isBinary func(name st
 			return nil, fmt.Errorf("the column %[1]q holds lists or maps; give --ignore %[1]q", path[0])
 		case leaf.Node.Type().LogicalType() == nil && leaf.Node.Type().Kind() >= parquet.ByteArray && isBinary(name):
 			write = func(dst []byte, v parquet.Value) []byte { return fmt.Appendf(dst, `\x%x`, v.ByteArray()) }
+		case strings.HasPrefix(pandas[name], "period"):
+			return nil, fmt.Errorf("the column %[1]q holds periods; make times of them, as with to_timestamp() in pandas, or give --ignore %[1]q", name)
 		case write == nil:
 			return nil, fmt.Errorf("the column %[1]q has the type %[2]v, which cannot be imported; give --ignore %[1]q", name, leaf.Node.Type())
-		case name == "__index_level_0__" && strings.HasPrefix(leaf.Node.Type().String(), "TIMESTAMP"):
+		case name == "__index_level_0__" && (column.Kind == Instant || strings.HasPrefix(leaf.Node.Type().String(), "TIMESTAMP")):
 			name = "timestamp" // That is how pandas saves an index with no name.
 		}
-		if strings.ContainsAny(name, ",\"\r\n") {
-			name = string(appendQuoted(nil, []byte(name)))
-		}
-		f.header, f.appenders, f.Kinds = append(f.header, name), append(f.appenders, write), append(f.Kinds, kindOf(leaf.Node.Type()))
+		f.add(name, column)
+		f.appenders = append(f.appenders, write)
 	}
-	if f.header == nil {
+	if f.appenders == nil {
 		return nil, errors.New("the Parquet file has no columns")
 	}
 	return f, nil
+}
+
+func (f *File) add(name string, column Column) {
+	if strings.ContainsAny(name, ",\"\r\n") {
+		name = string(appendQuoted(nil, []byte(name)))
+	}
+	f.header, f.Columns = append(f.header, name), append(f.Columns, column)
 }
 
 // WriteCSV writes the header and every row.
@@ -94,7 +122,7 @@ func (f *File) WriteCSV(output io.Writer) (err error) {
 	out, rows := bufio.NewWriterSize(output, 1<<20), int64(0)
 	_, _ = out.WriteString(strings.Join(f.header, ",") + "\n") // A failure sticks.
 	for _, group := range f.file.RowGroups() {
-		if err := f.writeGroup(out, group); err != nil {
+		if err := f.writeGroup(out, group, rows); err != nil {
 			return err
 		}
 		rows += group.NumRows()
@@ -105,7 +133,27 @@ func (f *File) WriteCSV(output io.Writer) (err error) {
 	return out.Flush()
 }
 
-func (f *File) writeGroup(out *bufio.Writer, group parquet.RowGroup) error {
+// checkDictionaries reads the start of each column. The library tests a dictionary's checksum then, but not when it reads rows.
+func checkDictionaries(group parquet.RowGroup) error {
+	for _, chunk := range group.ColumnChunks() {
+		pages := chunk.Pages()
+		page, err := pages.ReadPage()
+		parquet.Release(page)
+		_ = pages.Close() // It only frees buffers.
+		if err != nil && !errors.Is(err, io.EOF) {
+			return errUnreadable(err)
+		}
+	}
+	return nil
+}
+
+// writeGroup writes the rows of a group, the first of which has a number in the file.
+func (f *File) writeGroup(out *bufio.Writer, group parquet.RowGroup, number int64) error {
+	if group.NumRows() == 0 {
+		return nil
+	} else if err := checkDictionaries(group); err != nil {
+		return err
+	}
 	// The rows that are read together keep their pages in memory.
 	reader, rows := group.Rows(), make([]parquet.Row, 128)
 	defer reader.Close()
@@ -116,14 +164,21 @@ func (f *File) writeGroup(out *bufio.Writer, group parquet.RowGroup) error {
 			return errUnreadable(err)
 		}
 		for _, row := range rows[:count] {
-			line = line[:0]
+			if line = line[:0]; f.index != nil {
+				line = append(strconv.AppendInt(line, f.index.start+number*f.index.step, 10), ',')
+			}
+			number++
+			cells := 0
 			for _, value := range row {
 				if write := f.appenders[value.Column()]; write != nil && !value.IsNull() {
 					line = write(line, value)
 				}
 				if value.RepetitionLevel() == 0 {
-					line = append(line, ',')
+					line, cells = append(line, ','), cells+1
 				}
+			}
+			if cells != len(f.appenders) {
+				return errUnreadable(fmt.Sprintf("row %d has %d of its %d columns", number, cells, len(f.appenders)))
 			}
 			line[len(line)-1] = '\n'
 			if _, err := out.Write(line); err != nil {

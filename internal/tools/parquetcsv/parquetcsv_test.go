@@ -6,6 +6,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/parquet-go/parquet-go"
 )
 
 // The files were written by pyarrow, with made-up values.
@@ -54,4 +56,61 @@ func TestWhatCannotBeReadNamesItsCause(t *testing.T) {
 	if _, err := convert(data, "wave"); !strings.Contains(fmt.Sprint(err), "damaged") {
 		t.Errorf("zeros gave %v", err)
 	}
+}
+
+// misreadings flips each bit of the pages of a file of three columns, and returns the wrong texts that came with no error.
+func misreadings(t *testing.T) (ofDictionary, ofData []string) {
+	t.Helper()
+	type reading struct {
+		Sensor string `parquet:"sensor,dict"`
+		A, B   *float64
+	}
+	var rows []reading
+	for i := range 12 {
+		rows = append(rows, reading{fmt.Sprint("temp", i%3), new(float64(i)), new(float64(-i))})
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, rows); err != nil {
+		t.Fatal(err)
+	}
+	data := file.Bytes()
+	want, err := convert(data)
+	opened, openErr := parquet.OpenFile(bytes.NewReader(data), int64(len(data)))
+	if err != nil || openErr != nil {
+		t.Fatal(err, openErr)
+	}
+	group := opened.Metadata().RowGroups[0]
+	for bit := range 8 * group.TotalCompressedSize {
+		damaged, at := bytes.Clone(data), int64(len(Magic))+bit/8
+		damaged[at] ^= 1 << (bit % 8)
+		switch got, err := convert(damaged); {
+		case err != nil || got == want:
+		case at < group.Columns[0].MetaData.DataPageOffset:
+			ofDictionary = append(ofDictionary, got)
+		default:
+			ofData = append(ofData, got)
+		}
+	}
+	return ofDictionary, ofData
+}
+
+func TestADamagedDictionaryOrAShortColumnIsRefused(t *testing.T) {
+	ofDictionary, ofData := misreadings(t)
+	if ofDictionary != nil {
+		t.Errorf("a damaged dictionary gave %q", ofDictionary[0])
+	}
+	for _, got := range ofData {
+		if strings.Count(got, ",") != 2*strings.Count(got, "\n") {
+			t.Fatalf("rows lack cells: %q", got)
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. No checksum covers a page's header, and the library
+// fills up with zeros a page whose header has a wrong length for its levels.
+func TestADamagedHeaderOfAPageChangesNoValue(t *testing.T) {
+	if _, ofData := misreadings(t); ofData != nil {
+		t.Skipf("%d flipped bits changed values, as in %q", len(ofData), ofData[0])
+	}
+	t.Error("the known issue is gone: make this an ordinary test")
 }

@@ -2,6 +2,7 @@ package parquetcsv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -30,8 +31,29 @@ func logicalType(t parquet.Type) format.LogicalTypeValue {
 	return t.LogicalType().Value
 }
 
+// describe returns how to write a column, given its types in Parquet, Arrow and pandas.
+func describe(t parquet.Type, arrow arrowType, pandas string) (appender, Column) {
+	write := appenderOf(t)
+	_, isClock := logicalType(t).(*format.TimeType)
+	switch {
+	case arrow.perSecond != 0:
+		return appendElapsed(arrow.perSecond), Column{Kind: Duration}
+	case isClock && strings.HasPrefix(pandas, "timedelta"):
+		return write, Column{Kind: Duration}
+	case t.Kind() == parquet.Int96 && arrow.zone != "":
+		return func(dst []byte, v parquet.Value) []byte { return append(write(dst, v), 'Z') }, Column{Instant, arrow.zone}
+	}
+	// fastparquet has no schema for Arrow, and says "datetime64[ns, Europe/Berlin]".
+	_, zone, _ := strings.Cut(strings.TrimSuffix(pandas, "]"), ", ")
+	return write, Column{kindOf(t), cmp.Or(arrow.zone, zone)}
+}
+
 func kindOf(t parquet.Type) Kind {
 	switch logical := logicalType(t).(type) {
+	case *format.TimestampType:
+		if logical.IsAdjustedToUTC {
+			return Instant
+		}
 	case *format.TimeType:
 		if logical.IsAdjustedToUTC {
 			return UTCClock
@@ -50,9 +72,9 @@ func kindOf(t parquet.Type) Kind {
 func appenderOf(t parquet.Type) appender {
 	switch logical := logicalType(t).(type) {
 	case *format.TimestampType:
-		return appendTime(logical.Unit, "2006-01-02 15:04:05.999999999"+map[bool]string{true: "Z"}[logical.IsAdjustedToUTC])
+		return appendTime(perSecondOf(logical.Unit), "2006-01-02 15:04:05.999999999"+map[bool]string{true: "Z"}[logical.IsAdjustedToUTC])
 	case *format.TimeType:
-		return appendTime(logical.Unit, "15:04:05.999999999")
+		return appendElapsed(perSecondOf(logical.Unit))
 	case *format.DateType:
 		return func(dst []byte, v parquet.Value) []byte {
 			if word := infinity(integer(v), math.MaxInt32); word != "" {
@@ -130,14 +152,28 @@ func infinity(count, most int64) string {
 	return ""
 }
 
-func appendTime(unit format.TimeUnit, layout string) appender {
-	perSecond := int64(1e9)
+func perSecondOf(unit format.TimeUnit) int64 {
 	switch unit.Value.(type) {
 	case *format.MilliSeconds:
-		perSecond = 1e3
+		return 1e3
 	case *format.MicroSeconds:
-		perSecond = 1e6
+		return 1e6
 	}
+	return 1e9
+}
+
+// appendElapsed writes a duration or a time of day. Its hours do not wrap round.
+func appendElapsed(perSecond int64) appender {
+	return func(dst []byte, v parquet.Value) []byte {
+		hours, rest := integer(v)/(3600*perSecond), integer(v)%(3600*perSecond)
+		if integer(v) < 0 {
+			dst, hours, rest = append(dst, '-'), -hours, -rest
+		}
+		return time.Unix(0, rest*(1e9/perSecond)).UTC().AppendFormat(fmt.Appendf(dst, "%02d", hours), ":04:05.999999999")
+	}
+}
+
+func appendTime(perSecond int64, layout string) appender {
 	// Rows often repeat the time of the one before.
 	var last int64
 	var text []byte

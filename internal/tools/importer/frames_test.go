@@ -1,0 +1,117 @@
+package importer_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/tools/importer"
+)
+
+// frame returns a file that pandas, pyarrow or polars wrote, with made-up values.
+func frame(t *testing.T, name string) string {
+	t.Helper()
+	data, err := os.ReadFile("../parquetcsv/testdata/" + name + ".parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func TestADataFramesRowsKeepTheirIndexDatesAndDurations(t *testing.T) {
+	cluster := start(t)
+	connection := cluster.Connect(0)
+	exported := run(t, connection, `COPY (SELECT id, due::timestamptz, took FROM
+		(VALUES (100, '2024-03-31 00:00+01', '-90.5s'), (97, '2024-04-01 00:00+02', '26h')) v(id, due, took)) TO STDOUT (FORMAT parquet)`)
+	for dataType, want := range map[string][2]string{
+		"date": {"2024-03-31", "2024-04-01"}, "timestamp": {"2024-03-31 00:00:00", "2024-04-01 00:00:00"},
+		"time": {"00:00:00", "00:00:00"}, "timestamptz": {"2024-03-30 23:00:00+00", "2024-03-31 22:00:00+00"},
+	} {
+		run(t, connection, "DROP TABLE IF EXISTS orders; CREATE TABLE orders (id serial PRIMARY KEY, due "+dataType+", took interval)")
+		for i, file := range []string{frame(t, "orders"), frame(t, "orders-fastparquet"), frame(t, "orders-polars"), exported} {
+			// The file's own zone comes first.
+			options := importer.Options{Table: "orders"}
+			inZone(map[bool]string{false: "Asia/Tokyo", true: "Europe/Berlin"}[file == exported])(&options)
+			report, err := load(t, cluster, file, options)
+			got := run(t, connection, "COPY (SELECT * FROM orders ORDER BY id DESC) TO STDOUT CSV; DELETE FROM orders")
+			if got != "100,"+want[0]+",-00:01:30.5\n97,"+want[1]+",26:00:00\n" || !isClean(report, err) {
+				t.Errorf("file %d as %s: got %q, %+v, %v", i, dataType, got, report, err)
+			}
+		}
+	}
+}
+
+func TestADataFramesReadingsAreReadAsItMeansThemOrRefused(t *testing.T) {
+	expect(t, " DD HH24:MI",
+		reading{frame(t, "zoned-int96"), "flow 30 23:00=1.5; flow 31 22:00=2.5", inZone("Europe/Berlin")},
+		reading{frame(t, "periods"), "!holds periods", inZone("Europe/Berlin")},
+		reading{frame(t, "keys"), "!may be different devices", nil},
+		reading{frame(t, "durations"), `!"motor.cycle" holds durations`, nil},
+		reading{frame(t, "durations"), "motor.rpm 13 00:20=900", func(o *importer.Options) { o.Ignore = []string{"motor.cycle"} }},
+		reading{"ts,v,__index_level_0__\n2024-03-13 10:00,1,0\n2024-03-13 10:01,2,1\n2024-03-13 10:02,3,0\n", "v 13 10:00=1; v 13 10:01=2; v 13 10:02=3", nil})
+}
+
+func TestNoTimeIsLeftOutForACoarserOrAnotherOne(t *testing.T) {
+	const at, right, refused = "2024-03-13 10:17:20", "v 13 10:17:20=1", "!could have the time"
+	expect(t, " DD HH24:MI:SS",
+		reading{"ts,v,date\n" + at + ",1,2024-03-13\n", right, nil},
+		reading{"day,ts,v\n2024-03-13," + at + ",1\n", right, nil},
+		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", refused, nil},
+		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", right, func(o *importer.Options) { o.Columns = map[string]string{"ts": "recorded_at"} }},
+		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", "v 13 00:00:00=1", func(o *importer.Options) { o.TimeColumns = []string{"date"} }},
+		reading{",year,month,day,v\n" + at + ",2024,3,13,1\n", refused, nil},
+		reading{"date,hour,recorded_at,v\n2024-03-13,10," + at + ",1\n", refused, nil},
+		reading{"date,hour,v\n2024-03-13 00:00:00+01:00,10,1\n", "!could have the hour", nil},
+		reading{"date,hour,v\n2024-03-12 23:00:00Z,10,1\n2024-04-12 22:00:00Z,10,1\n", "!could have the hour", nil},
+		reading{"date,hour,v\n2024-03-13 00:00Z,0,0\n2024-03-13 00:10Z,0,0\n2024-03-13 00:20Z,0,1\n", "v 13 00:20:00=1", nil},
+		reading{"ts,system_time,v\n" + at + ",2024-03-15 01:00,1\n", refused, nil},
+		reading{"log_time,event_time,v\n2024-03-13 10:17:25," + at + ",1\n", refused, nil},
+		reading{"timestamp,local time,v\n" + at + ",2024-03-13 15:47,1\n", right, nil},
+		reading{"timestamp,received_at,v\n" + at + ",2024-03-13 10:17:25,1\n", right, nil},
+		reading{"date,calibrated,v\n2024-03-13,2023-01-20 09:30,1\n", "v 13 00:00:00=1", nil})
+}
+
+func TestAColumnThatOnlyFoldersNameIsNotLost(t *testing.T) {
+	const long, single, orders = "ts,sensor,value\n2024-03-13 10:00,a,1\n", "ts,value\n2024-03-13 10:00,1\n", "id,summary\n1,leak\n"
+	cluster := start(t)
+	for _, c := range []struct {
+		file, folders, ignored, set string
+		isRefused                   bool
+	}{
+		{file: single, folders: "sensor=flow", isRefused: true},
+		{file: single, folders: "out/tag%20name=flow/year=2024", isRefused: true},
+		{file: single, folders: "sensor=flow", set: "sensor"},
+		{file: single, folders: "sensor=flow sensor=temp", set: "sensor", isRefused: true},
+		{file: long, folders: "sensor=a sensor=b"},
+		{file: long, folders: "quality=Bad", isRefused: true},
+		{file: long, folders: "device=m1 device=m2", isRefused: true},
+		{file: long, folders: "machine=1 machine=2", isRefused: true},
+		{file: long, folders: "batch=1 batch=2", ignored: "batch"},
+		{file: long, folders: "device=m1/year=2024/month=3 device=m1/year=2025/month=4"},
+		{file: orders, folders: "status=open", isRefused: true},
+		{file: orders, folders: "status=open", set: "status"},
+		{file: orders, folders: "status=open status=closed", set: "status", isRefused: true},
+		{file: orders, folders: "machine=1 machine=2", isRefused: true},
+		{file: orders, folders: "batch=1 batch=2"},
+	} {
+		options := forDevice("d")
+		if options.Ignore = strings.Fields(c.ignored); c.file == orders {
+			options.Table = "work_orders"
+		}
+		if c.set != "" {
+			options.Constants[c.set] = "x"
+		}
+		loader, err := importer.New(t.Context(), client.Target{cluster.SQLURL(0)}, options)
+		for folder := range strings.FieldsSeq(c.folders) {
+			if err == nil {
+				err = loader.Load(t.Context(), folder+"/part.csv", strings.NewReader(c.file))
+			}
+		}
+		loader.Close()
+		if c.isRefused && !strings.Contains(fmt.Sprint(err), "folder") || !c.isRefused && err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

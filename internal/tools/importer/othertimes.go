@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"shoal/internal/values/types"
+)
+
+// zonesApart is the most that the clocks of two zones differ by.
+const zonesApart = 26 * time.Hour
+
+// timePair holds a row's time as it was found, and the one in another column.
+type timePair struct{ found, other time.Time }
+
+// checkOtherTimes fails if a column that would be left out has as good a claim to hold the time: it is headed as one and has
+// other moments, or it has the minutes that the time lacks. A flag that names the time settles that.
+func (l *layout) checkOtherTimes() error {
+	name := l.columns[timeColumn].Name
+	if _, given := l.Columns[name]; given || l.TimeColumns != nil {
+		return nil
+	}
+	lacksMinutes := l.lacksMinutes()
+	for _, column := range l.unused(func(c int) bool { return l.mostly(c, isSurelyTime) && l.hasClock(c) }) {
+		pairs := l.pairTimes(column)
+		near := count(pairs, func(p timePair) bool { return p.other.Sub(p.found.Add(12*time.Hour)).Abs() < zonesApart })
+		if lacksMinutes && 2*near > len(pairs) || headingKind(l.free[column]) != otherHeading && !areSameMoments(pairs) {
+			return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[3]q, or list the time's columns with --time-columns",
+				l.headings[l.when[0].column], column+1, l.headings[column], name)
+		}
+	}
+	if hour := l.findPart(hourPart); hour >= 0 && l.mostly(hour, isDigits) && l.mayBeZonedMidnights() {
+		return fmt.Errorf("%[1]q could have the hour of the dates under %[2]q; write those without a time and a zone, or give --column %[3]s=%[2]q if they are the whole time",
+			l.headings[hour], l.headings[l.when[0].column], name)
+	}
+	return nil
+}
+
+// mayBeZonedMidnights reports whether the time is headed as a date, and has a zone. In UTC, midnights have a time of day for each of two seasons.
+func (l *layout) mayBeZonedMidnights() bool {
+	date, clocks := l.when[0].column, map[string]bool{}
+	if len(l.when) > 1 || l.firstTime().zone == "" || headingKind(l.headings[date]) != dateHeading && plain(l.headings[date]) != "day" {
+		return false
+	}
+	for _, cell := range l.cells(date) {
+		written, _ := splitTime(cell)
+		clocks[written.clock] = true
+	}
+	return len(clocks) <= 2
+}
+
+// lacksMinutes reports whether the time is only a date, or a date with the number of an hour.
+func (l *layout) lacksMinutes() bool {
+	last := l.when[len(l.when)-1]
+	return len(l.when) == 1 && !l.hasClock(last.column) || last.format == timeParts[hourPart-1].format || last.format == wholeHourFormat
+}
+
+// pairTimes has a pair for each row of the sample in which both can be read. Times with no zone are taken for UTC.
+func (l *layout) pairTimes(column int) (pairs []timePair) {
+	options := *l.Options
+	options.Zone = types.FixedZone(0)
+	found := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
+	other := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
+	var texts []string
+	for _, r := range l.sample {
+		texts = append(texts, l.timeText(r))
+	}
+	if found.learn(texts) != nil || other.learn(l.cells(column)) != nil {
+		return nil
+	}
+	for _, r := range l.sample {
+		first, err := found.read(l.timeText(r))
+		if second, otherErr := other.read(r.cell(column)); err == nil && otherErr == nil {
+			pairs = append(pairs, timePair{time.UnixMicro(first.at), time.UnixMicro(second.at)})
+		}
+	}
+	return pairs
+}
+
+// areSameMoments reports whether the times differ only in their zone and their precision.
+func areSameMoments(pairs []timePair) bool {
+	shiftOf := func(p timePair) time.Duration { return p.other.Sub(p.found).Round(15 * time.Minute) }
+	for _, p := range pairs {
+		shift, precision := shiftOf(p), time.Second
+		if p.other.Equal(p.other.Truncate(time.Minute)) {
+			precision = time.Minute
+		}
+		if shift.Abs() > zonesApart || (shift-shiftOf(pairs[0]))%time.Hour != 0 || (p.other.Sub(p.found)-shift).Abs() >= precision {
+			return false
+		}
+	}
+	return true
+}
