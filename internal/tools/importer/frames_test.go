@@ -66,11 +66,21 @@ func TestNoTimeIsLeftOutForACoarserOrAnotherOne(t *testing.T) {
 		reading{"date,hour,v\n2024-03-13 00:00:00+01:00,10,1\n", "!could have the hour", nil},
 		reading{"date,hour,v\n2024-03-12 23:00:00Z,10,1\n2024-04-12 22:00:00Z,10,1\n", "!could have the hour", nil},
 		reading{"date,hour,v\n2024-03-13 00:00Z,0,0\n2024-03-13 00:10Z,0,0\n2024-03-13 00:20Z,0,1\n", "v 13 00:20:00=1", nil},
+		reading{"timestamp,date,sensor,value\n1.710324e+12,2024-03-13,v,1\n", refused, nil},
+		reading{"log_time,event_time,v\n1710325099,1710325040,1\n", refused, nil},
 		reading{"ts,system_time,v\n" + at + ",2024-03-15 01:00,1\n", refused, nil},
 		reading{"log_time,event_time,v\n2024-03-13 10:17:25," + at + ",1\n", refused, nil},
 		reading{"timestamp,local time,v\n" + at + ",2024-03-13 15:47,1\n", right, nil},
 		reading{"timestamp,received_at,v\n" + at + ",2024-03-13 10:17:25,1\n", right, nil},
 		reading{"date,calibrated,v\n2024-03-13,2023-01-20 09:30,1\n", "v 13 00:00:00=1", nil})
+}
+
+func TestAnAbbreviationMeansWhatItDoesInTheGivenZone(t *testing.T) {
+	expect(t, " HH24:MI",
+		reading{"time,v\n2024-03-13 10:00 PST,1\n", "v 02:00=1", inZone("Asia/Manila")},
+		reading{"time,v\n2024-07-13 10:00 CDT,1\n", "v 14:00=1", inZone("America/Havana")},
+		reading{"time,v\n2024-03-13 10:00 PST,1\n", "v 18:00=1", inZone("Europe/Berlin")},
+		reading{"time,v\n2024-10-27 02:30 CEST,1\n2024-10-27 02:30 CET,2\n", "v 00:30=1; v 01:30=2", inZone("Europe/Berlin")})
 }
 
 func TestAColumnThatOnlyFoldersNameIsNotLost(t *testing.T) {

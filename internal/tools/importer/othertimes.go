@@ -22,19 +22,29 @@ func (l *layout) checkOtherTimes() error {
 		return nil
 	}
 	lacksMinutes := l.lacksMinutes()
-	for _, column := range l.unused(func(c int) bool { return l.mostly(c, isSurelyTime) && l.hasClock(c) }) {
-		pairs := l.pairTimes(column)
-		near := count(pairs, func(p timePair) bool { return p.other.Sub(p.found.Add(12*time.Hour)).Abs() < zonesApart })
-		if lacksMinutes && 2*near > len(pairs) || headingKind(l.free[column]) != otherHeading && !areSameMoments(pairs) {
-			return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[3]q, or list the time's columns with --time-columns",
-				l.headings[l.when[0].column], column+1, l.headings[column], name)
-		}
+	if rivals := l.unused(func(column int) bool { return l.mayHoldTime(column, lacksMinutes) }); rivals != nil {
+		return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[3]q, or list the time's columns with --time-columns",
+			l.headings[l.when[0].column], rivals[0]+1, l.headings[rivals[0]], name)
 	}
 	if hour := l.findPart(hourPart); hour >= 0 && l.mostly(hour, isDigits) && l.mayBeZonedMidnights() {
 		return fmt.Errorf("%[1]q could have the hour of the dates under %[2]q; write those without a time and a zone, or give --column %[3]s=%[2]q if they are the whole time",
 			l.headings[hour], l.headings[l.when[0].column], name)
 	}
 	return nil
+}
+
+func (l *layout) mayHoldTime(column int, lacksMinutes bool) bool {
+	kind := headingKind(l.free[column])
+	if !l.mostly(column, isSurelyTime) && (kind == otherHeading || !l.mostly(column, unixTime.MatchString)) {
+		// Its times may be in a form that cannot be read.
+		isLong := func(cell string) bool { return len(cell) >= len("1.7e+09") && !isFraction(cell) }
+		return lacksMinutes && (kind == wholeHeading && l.cells(column) != nil || l.free[column] == l.columns[timeColumn].Name && l.mostly(column, isLong))
+	} else if !l.hasClock(column) || kind == otherHeading && !lacksMinutes {
+		return false
+	}
+	pairs := l.pairTimes(column)
+	near := count(pairs, func(p timePair) bool { return p.other.Sub(p.found.Add(12*time.Hour)).Abs() < zonesApart })
+	return lacksMinutes && 2*near > len(pairs) || kind != otherHeading && !areSameMoments(pairs)
 }
 
 // mayBeZonedMidnights reports whether the time is headed as a date, and has a zone. In UTC, midnights have a time of day for each of two seasons.

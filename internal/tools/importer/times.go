@@ -339,9 +339,24 @@ func (r *timeReader) readDay(text, date string) (day time.Time, _ error) {
 	return day, errNoTime(text)
 }
 
+// ownAbbreviation returns what a name such as PST stands for in the user's zone, which may have it in only one season, or nil.
+func (r *timeReader) ownAbbreviation(name string, wall int64) *types.Zone {
+	if r.Zone == nil || len(name) < len("PST") || !unicode.IsLetter(rune(name[0])) {
+		return nil
+	}
+	for then := wall - r.Zone.Offset(wall); then > wall-365*types.Day; then -= 91 * types.Day {
+		if strings.EqualFold(r.Zone.Abbreviation(then), name) {
+			return types.FixedZone(r.Zone.Offset(then))
+		}
+	}
+	return nil
+}
+
 // zoneOf returns the zone that a time names, or else the user's.
 func (r *timeReader) zoneOf(text, name string, wall int64) (zone *types.Zone, err error) {
-	switch upper := strings.ToUpper(name); {
+	switch own := r.ownAbbreviation(name, wall); {
+	case own != nil:
+		return own, nil
 	case name == "" && r.Zone == nil:
 		return nil, ambiguous("%q names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin", text)
 	case name == "":
@@ -349,12 +364,6 @@ func (r *timeReader) zoneOf(text, name string, wall int64) (zone *types.Zone, er
 	case name == r.lastZoneName:
 		return r.lastZone, nil
 	case isSharedAbbreviation(name):
-		// The user's zone may have the name in only one season.
-		for then := wall; r.Zone != nil && then > wall-365*types.Day; then -= 91 * types.Day {
-			if r.Zone.Abbreviation(then) == upper {
-				return types.FixedZone(r.Zone.Offset(then)), nil
-			}
-		}
 		return nil, ambiguous("the zone of %q has that name in several countries; say which with --time-zone, as in --time-zone America/Chicago", text)
 	}
 	if zone, err = namedZone(name); err != nil {
