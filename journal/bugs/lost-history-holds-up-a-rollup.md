@@ -13,3 +13,5 @@ Two designs were weighed, and not built. Freezing those buckets as failed would 
 **Tests.** `TestARollupIsFrozenUpToLostHistoryAndPastItOnceThatIsGivenUp`. `TestLostHistoryDoesNotKeepOtherDevicesFromBeingFrozen` is expected to fail.
 
 **Cost.** None.
+
+**A later look.** The catalog's [gaps](a-recovered-rollup-lacked-buckets-silently.md) could now refuse just those buckets, and let the freezing go on. But the freeing would follow, so the first objection stands. The stall loses nothing, and `shoal recover` is how an operator accepts the loss.

@@ -86,7 +86,7 @@ type step struct {
 	stored int
 	// givenUp is the time below which the roll-up's own retention had freed its parts, at the last snapshot.
 	givenUp int64
-	// mends and deleted are set in a Mend. counted then has how many readings the stored parts of the current devices have.
+	// mends and deleted are set in a Mend. counted then has the stored states of the current devices.
 	mends   bool
 	deleted Deletions
 	counted map[partID]float64

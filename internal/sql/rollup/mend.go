@@ -137,37 +137,39 @@ func marksFor(states []backend.Reading) []backend.Reading {
 	return marks
 }
 
-// partID names a part.
+// partID names a part, or one of its states.
 type partID struct {
 	device keys.Key
 	sensor string
 	time   int64
 }
 
-// findCounted notes the stored parts of some devices.
+// findCounted notes the stored states of some devices.
 func (s *step) findCounted(devices plan.Expr) error {
 	rows, err := s.query(s.newPartsQuery().readings(s.Before, s.Next, devices))
 	s.counted = map[partID]float64{}
 	for _, row := range rows {
-		if sensor, isCount := strings.CutPrefix(row[catalog.SensorColumn].Text(), plan.CountState); isCount {
-			s.counted[partID{deviceOf(row), sensor, row[catalog.TimeColumn].Int()}] = row[catalog.ValueColumn].Float()
-		}
+		s.counted[partID{deviceOf(row), row[catalog.SensorColumn].Text(), row[catalog.TimeColumn].Int()}] = row[catalog.ValueColumn].Float()
 	}
 	return err
 }
 
-// uncounted keeps the states of those parts that have more readings than the stored ones.
+// uncounted keeps the states of those parts that have more readings than the stored ones, and those that an equal part lacks.
 func (s *step) uncounted(states []backend.Reading) []backend.Reading {
-	fuller := map[partID]bool{}
+	fuller, equal := map[partID]bool{}, map[partID]bool{}
 	for _, r := range states {
 		if strings.HasPrefix(r.Sensor, plan.CountState) {
-			fuller[partOf(r)] = r.Value > s.counted[partOf(r)] || plan.IsFailedState(r.Value)
+			stored := s.counted[partID{r.Device, r.Sensor, r.Time}]
+			fuller[partOf(r)], equal[partOf(r)] = r.Value > stored || plan.IsFailedState(r.Value), r.Value == stored
 		}
 	}
-	return slices.DeleteFunc(states, func(r backend.Reading) bool { return !fuller[partOf(r)] })
+	return slices.DeleteFunc(states, func(r backend.Reading) bool {
+		_, isStored := s.counted[partID{r.Device, r.Sensor, r.Time}]
+		return !fuller[partOf(r)] && (isStored || !equal[partOf(r)])
+	})
 }
 
-// undeleted keeps the states of those parts whose counts no DELETE has taken. They must be in order of device.
+// undeleted keeps the states that no DELETE has taken, nor their parts' counts. They must be in order of device.
 func (s *step) undeleted(states []backend.Reading) ([]backend.Reading, error) {
 	if len(states) == 0 {
 		return nil, nil
@@ -178,12 +180,13 @@ func (s *step) undeleted(states []backend.Reading) ([]backend.Reading, error) {
 	}
 	deleted, span := map[partID][]scan.Window{}, keys.Span{Start: states[0].Device, End: states[len(states)-1].Device.Next()}
 	err = s.deleted(s.ctx, snapshot, s.rollup.Frozen.ID, span, func(device keys.Key, name string, stretches []scan.Window) {
-		if sensor, isCount := strings.CutPrefix(name, plan.CountState); isCount {
-			deleted[partID{device: device, sensor: sensor}] = stretches
-		}
+		deleted[partID{device: device, sensor: name}] = stretches
 	})
 	return slices.DeleteFunc(states, func(r backend.Reading) bool {
-		return slices.ContainsFunc(deleted[partID{device: r.Device, sensor: partOf(r).sensor}], func(w scan.Window) bool { return w.From <= r.Time && r.Time <= w.To })
+		isDeleted := func(name string) bool {
+			return slices.ContainsFunc(deleted[partID{device: r.Device, sensor: name}], func(w scan.Window) bool { return w.From <= r.Time && r.Time <= w.To })
+		}
+		return isDeleted(r.Sensor) || isDeleted(plan.CountState+partOf(r).sensor)
 	}), err
 }
 
