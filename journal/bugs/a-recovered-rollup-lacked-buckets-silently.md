@@ -12,6 +12,7 @@ That time is the end of a step, whichever version took it, so the mending need n
 The receiving node checks that, since a replica runs no scan for a device that it has forgotten.
 
 Below cluster version 6 there is neither file nor gap. A bucket that the mending enters at an unknown place gets a failed part beside its others, which release 0.4.0 refuses too.
+Freeing then waits without limit for a replica that is down (`TestFreeingAlwaysWaitsForANodeThatIsDownUntilAnUpgradeIsFinalized`), which can fill the disks until it is back or replaced, or the upgrade is finalized.
 
 **Not chosen,** all by reasoning.
 
@@ -26,4 +27,4 @@ Below cluster version 6 there is neither file nor gap. A bucket that the mending
 
 **Cost.** A small synced file on each node after each step. A survivor with no such file, as one that was down while the upgrade was finalized, has all its frozen buckets refused. So does a query that bounds its buckets only through a function.
 
-**What remains.** A recovery before the upgrade is finalized can still lack whole buckets silently. `TestBucketsThatAreLostBeforeAnUpgradeIsFinalizedAreRefused` is expected to fail. A failed part cannot stand for those, as nobody knows their sensors.
+**What remains.** A recovery before the upgrade is finalized still counts too few while it mends. It can lack whole buckets for good if a node of 0.4.0 has freed their readings, or the survivor was up but behind. `TestBucketsThatAreLostBeforeAnUpgradeIsFinalizedAreRefused` is expected to fail. A failed part cannot stand for those, as nobody knows their sensors.

@@ -8,11 +8,13 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/control/gossip"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // This file keeps the readings that a recovered range would need to mend its roll-ups.
@@ -36,19 +38,11 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	newest, up, awaited, pressed := directory.New(nil), map[topology.NodeID]bool{}, map[topology.NodeID]bool{}, false
+	newest := directory.New(nil)
 	for _, r := range listed {
 		newest.Learn(r, 0)
 	}
-	for _, m := range n.gossip.Members() {
-		if m.State != backend.NodeRemoved {
-			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && m.DownFor < mendPatience, pressed || m.DiskFull && !m.Silent
-		}
-	}
-	// Where all ranges have the same nodes, one that returns finds all with their majorities, or none.
-	if pressed || len(up) <= backend.WantedVoters {
-		clear(awaited)
-	}
+	up, awaited := awaitedNodes(n.gossip.Members(), n.meta.Catalog().ClusterVersion)
 	for entry := range newest.Overlapping(keys.Prefix()) {
 		if !entry.Range.HasMajority(func(node topology.NodeID) bool { return up[node] }) ||
 			slices.ContainsFunc(entry.Range.Replicas, func(r topology.Replica) bool { return awaited[r.Node] }) {
@@ -60,6 +54,23 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 		return errMendingAhead
 	}
 	return err
+}
+
+// awaitedNodes returns those that are up, and those that freeing waits for. Below cluster version 6
+// nothing could refuse the buckets that a survivor has missed, so it never stops waiting.
+func awaitedNodes(members []gossip.Member, cluster version.Cluster) (up, awaited map[topology.NodeID]bool) {
+	up, awaited = map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
+	pressed, mayGoOn := false, cluster >= version.V6
+	for _, m := range members {
+		if m.State != backend.NodeRemoved {
+			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && (m.DownFor < mendPatience || !mayGoOn), pressed || m.DiskFull && !m.Silent
+		}
+	}
+	// Where all ranges have the same nodes, one that returns finds all with their majorities, or none.
+	if mayGoOn && (pressed || len(up) <= backend.WantedVoters) {
+		clear(awaited)
+	}
+	return up, awaited
 }
 
 // frozenHere follows how far a node's own replicas have the frozen parts.

@@ -3,9 +3,11 @@ package node
 import (
 	"testing"
 
+	"shoal/internal/control/gossip"
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
@@ -23,6 +25,19 @@ func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
 		err := f.follow(c, ranges, func() (topology.Stamp, error) { return stored, nil })
 		if got := f.deletable(c, source); err != nil || got != step.want {
 			t.Errorf("with a replica at %d, readings before %d may go: %v", step.closed, got, err)
+		}
+	}
+}
+
+func TestFreeingAlwaysWaitsForANodeThatIsDownUntilAnUpgradeIsFinalized(t *testing.T) {
+	members := make([]gossip.Member, 3)
+	for i := range members {
+		members[i].ID = topology.NodeID(i + 1)
+	}
+	members[0].DiskFull, members[2].Silent, members[2].DownFor = true, true, 2*mendPatience
+	for cluster, want := range map[version.Cluster]bool{version.V6 - 1: true, version.V6: false} {
+		if _, awaited := awaitedNodes(members, cluster); awaited[3] != want || awaited[1] {
+			t.Errorf("at version %d, it waits for %v", cluster, awaited)
 		}
 	}
 }

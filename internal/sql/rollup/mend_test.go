@@ -156,7 +156,7 @@ func TestAMendingCompletesAPartOfWhichOnlySomeStatesWereStored(t *testing.T) {
 	p.expect(all, want)
 }
 
-// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog can have no gaps.
+// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog can have no gaps, and release 0.4.0 frees readings whoever is down.
 func TestBucketsThatAreLostBeforeAnUpgradeIsFinalizedAreRefused(t *testing.T) {
 	p := beforeUpgrade(t, false)
 	p.mend(rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(48)})
