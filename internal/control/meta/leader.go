@@ -15,7 +15,7 @@ import (
 
 // idSkip is the least number of table and range ids that are left to a history which may exist. Up to as
 // many again are skipped by chance, since that history may have begun with a skip too.
-const idSkip = 1 << 10
+const idSkip = catalog.LeastSkip
 
 // Leader admits commands to the meta range while this node leads it.
 //

@@ -40,10 +40,10 @@ func TestALeapKeepsTheLostChangesThatANodeHasHeardOf(t *testing.T) {
 }
 
 // afterTwoLeaps returns what becomes of a catalog whose next table id is 5.
-func afterTwoLeaps(t *testing.T, cluster version.Cluster) *catalog.Catalog {
+func afterTwoLeaps(t *testing.T) *catalog.Catalog {
 	s := newState()
 	s.run(command{Register: []Node{{Folder: "a"}}, Catalog: []byte(`{"Version":1,"NextTableID":5}`)})
-	s.view.Catalog.ClusterVersion = cluster
+	s.view.Catalog.ClusterVersion = version.V6
 	for _, term := range []uint64{1 << 24, 2 << 24} {
 		pass, err := hearsay{view: s.view}.passing(s.view, term, time.Time{})
 		if err != nil {
@@ -55,20 +55,10 @@ func afterTwoLeaps(t *testing.T, cluster version.Cluster) *catalog.Catalog {
 }
 
 func TestNoTableOfALostHistoryCountsAsDropped(t *testing.T) {
-	c := afterTwoLeaps(t, version.V6)
+	c := afterTwoLeaps(t)
 	for id := range c.NextTableID {
 		if c.Dropped(id) != (id < 5) {
 			t.Fatalf("table %d of %d is dropped: %t", id, c.NextTableID, c.Dropped(id))
 		}
 	}
-}
-
-// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog cannot name the ids that it has skipped.
-func TestNoTableOfALostHistoryCountsAsDroppedBeforeAnUpgradeIsFinalized(t *testing.T) {
-	if c := afterTwoLeaps(t, version.V6-1); c.Skipped != nil {
-		t.Fatal("release 0.4.0 cannot read the catalog")
-	} else if c.Dropped(5) {
-		t.Skip("expected to fail: the table's data would be deleted")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

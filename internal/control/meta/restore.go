@@ -7,14 +7,16 @@ import (
 	"slices"
 
 	"shoal/internal/clock"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 // When a majority is gone for good, nobody knows how far its counters had got. They
 // start again beyond anything that it can have reached.
 const (
-	rangeIDLeap, revisionLeap, epochLeap = 1 << 20, 1 << 20, 1 << 20
+	rangeIDLeap, revisionLeap, epochLeap = 1 << 20, catalog.VersionLeap, 1 << 20
 	// tableIDLeap is smaller, since storage keeps the high bits of an id for itself.
 	tableIDLeap = 1 << 16
 	// stampLeap is 35 years of ticks.
@@ -29,6 +31,13 @@ type Recovery struct {
 	LastNode topology.NodeID
 	// At is the time in Unix microseconds. It orders two recoveries of which the later started from copies that are older than the earlier.
 	At int64
+
+	// The rest needs cluster version 6.
+
+	// Copied says that the folders are old copies, whose original may go on backing up.
+	Copied bool `cbor:",omitzero"`
+	// NextTable is the next table id of another history, whose catalog is not restored. RestoreCommand sets it.
+	NextTable catalog.TableID `cbor:",omitzero"`
 }
 
 // Registered returns the nodes that some commands of the meta range register, in order. Those that are new have no id yet.
@@ -61,6 +70,10 @@ func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery, diverged
 	survivor := newest.whole(keepers)
 	if diverged {
 		survivor.Catalog, survivor.CatalogRevision, survivor.Patches = nil, 0, nil
+		recovery.NextTable = newest.Catalog.NextTableID
+	}
+	if newest.Catalog.ClusterVersion < version.V6 {
+		recovery.Copied, recovery.NextTable = false, 0
 	}
 	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, Recovery: recovery, AllocateRanges: rangeIDLeap})
 }
@@ -98,7 +111,7 @@ func (s *state) restoreView(survivor *delta, leap bool, recovery Recovery) *sqls
 	next.Nodes = append(next.Nodes, s.view.Nodes[min(len(next.Nodes), len(s.view.Nodes)):]...)
 	next.Revision, next.Era = max(next.Revision, s.view.Revision)+1, max(next.Era, s.view.Era)
 	if leap {
-		if err := next.leap(recovery.At); err != nil {
+		if err := next.leap(recovery); err != nil {
 			return sqlstate.From(err)
 		}
 		next.shutOut(recovery, surveyed)
@@ -125,13 +138,16 @@ func (v *View) shutOut(recovery Recovery, surveyed int) {
 
 // leap starts an era. It passes the catalog versions that the clock may carry, and the table ids under which ranges may hold data.
 // The positions of lost columns can be passed only once the rows have been read.
-func (v *View) leap(at int64) error {
-	v.Revision = max(v.Revision+revisionLeap, uint64(max(at, 0)))
+func (v *View) leap(recovery Recovery) error {
+	v.Revision = max(v.Revision+revisionLeap, uint64(max(recovery.At, 0)))
 	v.Era = v.Revision
 	leapt := v.Catalog.Clone()
 	leapt.Version += revisionLeap
-	leapt.NextTableID += tableIDLeap
+	leapt.NextTableID = max(leapt.NextTableID, recovery.NextTable) + tableIDLeap
 	leapt.ColumnsInDoubt = true
+	if recovery.Copied {
+		leapt.BackupTimes = nil
+	}
 	encoded, err := json.Marshal(leapt)
 	if err != nil {
 		return err

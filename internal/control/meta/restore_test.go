@@ -1,10 +1,12 @@
 package meta
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 )
 
 func TestARestoreKeepsTheIntentToSealTheKeepers(t *testing.T) {
@@ -19,5 +21,22 @@ func TestARestoreKeepsTheIntentToSealTheKeepers(t *testing.T) {
 	}
 	if refusal := s.apply(restore).Refusal; refusal != nil || !slices.Equal(s.currentView().NextKeepers, intent) {
 		t.Fatalf("the next keepers are %v, and the refusal is %v", s.currentView().NextKeepers, refusal)
+	}
+}
+
+func TestTheChosenHistoryPassesTheTableIDsOfTheOther(t *testing.T) {
+	chosen, other := newState(), newState()
+	for _, s := range []*state{chosen, other} {
+		s.run(command{Register: []Node{{Folder: "a"}}, Catalog: []byte(`{"Version":1,"NextTableID":5}`)})
+	}
+	reached := other.view.Catalog
+	reached.NextTableID = 3 * tableIDLeap
+	if bytes.Contains(RestoreCommand(other.view, other.view.Keepers, Recovery{}, true), []byte("NextTable")) {
+		t.Error("release 0.4.0 cannot read the command")
+	}
+	reached.ClusterVersion = version.V6
+	restore, err := decodeCommand(RestoreCommand(other.view, other.view.Keepers, Recovery{}, true))
+	if chosen.apply(restore); err != nil || chosen.view.Catalog.NextTableID < reached.NextTableID {
+		t.Fatalf("the next id is %d, with the error %v", chosen.view.Catalog.NextTableID, err)
 	}
 }

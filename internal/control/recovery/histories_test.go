@@ -84,19 +84,44 @@ func TestALostCatalogIsUsedOnlyOnceItIsChosen(t *testing.T) {
 	c.Await(0, "pumps", "SELECT name FROM pumps")
 }
 
-// This is a known issue, so the test is expected to fail. A leap skips no node ids.
-func TestTwoHistoriesGiveNoTwoNodesOneID(t *testing.T) {
-	t.Parallel()
-	c := nodetest.Start(t, 3)
+// joinInTwoHistories returns the slots of a node that joined in a lost history, and is down, and of one that has joined since.
+func joinInTwoHistories(c *nodetest.Cluster) (lost, later int, sameID bool) {
 	c.Crash(2)
 	old := c.CopyDisk(1)
-	joined := c.Add()
-	lost := c.Node(joined).ID()
-	c.Crash(0, 1, joined)
+	lost = c.Add()
+	id := c.Node(lost).ID()
+	c.Crash(0, 1, lost)
 	c.RollBackVolume(1, old)
 	c.Restart(1)
 	c.Restart(2)
-	if c.Node(c.Add()).ID() == lost {
+	later = c.Add()
+	return lost, later, c.Node(later).ID() == id
+}
+
+func TestANodeOfALostHistoryStopsIfAnotherHasItsID(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	lost, later, _ := joinInTwoHistories(c)
+	c.Restart(0)
+	c.Restart(lost)
+	c.Eventually(func(context.Context) error {
+		if err := c.Node(lost).Err(); !errors.Is(err, node.ErrIDTaken) {
+			return errors.Join(errors.New("two nodes run under one id"), err)
+		}
+		return nil
+	})
+	for _, slot := range []int{0, later} {
+		c.Await(slot, c.Node(later).Addresses().Peer, "SELECT peer_address FROM shoal.nodes ORDER BY node_id DESC LIMIT 1")
+	}
+	if err := c.Node(later).Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. A leap skips no node ids, so the earlier node stops, and no recovery can use its data.
+func TestTwoHistoriesGiveNoTwoNodesOneID(t *testing.T) {
+	t.Parallel()
+	if _, _, sameID := joinInTwoHistories(nodetest.Start(t, 3)); sameID {
 		t.Skip("expected to fail: the id has been given out again")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")

@@ -89,6 +89,7 @@ type service struct {
 	meta      *meta.Client
 	clock     *clock.Clock
 	claims    *claims
+	shown     *shownLosses
 	rows      Rows
 	files     *segments.Service
 	rollups   Rollups
@@ -115,7 +116,7 @@ func (r revival) spans(host *replica.Host) (spans []keys.Span) {
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, rollups Rollups) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), rows: rows, files: files, rollups: rollups}
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), shown: new(shownLosses), rows: rows, files: files, rollups: rollups}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
@@ -196,6 +197,8 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 	s.lastSurveyed = topology.NodeID(len(found.view.Nodes))
 	if err := s.apply(ctx, found, plan, &done); err != nil {
 		done.Failure = err.Error()
+	} else {
+		s.shown.forget()
 	}
 	return done, nil
 }
@@ -204,6 +207,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan) error {
 	if plan.revivesMeta() {
 		order := meta.Recovery{Lost: plan.Lost, LastNode: slices.Max(append(found.mentioned(), plan.Lost...)), At: time.Now().UnixMicro()}
+		order.Copied = plan.Revive[0].OutOfDate && !plan.Revive[0].Diverged
 		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order, plan.Revive[0].Diverged)}, done); err != nil {
 			return err
 		}

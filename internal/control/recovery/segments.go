@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,13 +164,15 @@ func (s service) planLosses(ctx context.Context, found *survey, plan Plan) (Plan
 	needed := found.needed(plan)
 	missing, unheard := s.files.MissingFromArchives(ctx, needed)
 	if unheard != nil {
-		plan.Failure = fmt.Sprintf("the bucket did not answer, so --apply may give up history that is not listed here: %v", unheard)
+		plan.Failure = fmt.Sprintf("the bucket did not answer, so history may be lost that is not listed here: %v", unheard)
 	}
 	lost, err := s.lostFromDisks(ctx, found, needed)
 	if err == nil {
 		lost, err = s.withoutArchived(ctx, append(lost, missing...))
 	}
-	plan.LostHistory = s.describeLost(lost)
+	if plan.LostHistory = s.describeLost(lost); err == nil {
+		s.shown.note(plan.LostHistory)
+	}
 	return plan, err
 }
 
@@ -239,7 +242,7 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		if lost, err = s.withoutArchived(ctx, lost); err != nil {
 			return err
 		} else if len(lost) > 0 {
-			if refusal = s.files.CheckGiveUp(); refusal != nil {
+			if refusal = cmp.Or(s.files.CheckGiveUp(), s.shown.check(s.describeLost(lost))); refusal != nil {
 				return nil
 			}
 		}

@@ -40,7 +40,7 @@ func isFoundAbandoned(t *testing.T, parts map[keys.Span]keys.Span) bool {
 	file.Bin = segment.ArchiveBin(0)
 	found := &censused{copies: newTally(0)}
 	for own, part := range parts {
-		found.names = append(found.names, naming{topology.Range{Span: own}, true, sealed.AppendEntries(nil, []sealed.Entry{{File: file, Span: info.Span.Intersect(part)}})})
+		found.names = append(found.names, naming{topology.Range{Span: own}, true, sealed.AppendEntries(nil, []sealed.Entry{{File: file, Span: info.Span.Intersect(part)}}), false})
 	}
 	s := &Service{config: Config{Folder: folder, Tuning: DefaultTuning()}}
 	abandoned, _ := s.findAbandoned(t.Context(), found, nil)

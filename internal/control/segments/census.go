@@ -45,8 +45,12 @@ type Findings struct {
 	Backups
 	// Whole says that every range has answered.
 	Whole bool
-	// twins has the objects in buckets of which nodes have copies.
-	twins map[segment.Ref]bool
+	// mayMissHistory says that a node which has not answered may hold a lost history.
+	mayMissHistory bool
+	// twins has the objects in buckets of which nodes have copies, and justMoved those of them that were uploaded since the census before.
+	twins, justMoved map[segment.Ref]bool
+	// reliedOn has each node's copies that make others surplus.
+	reliedOn map[topology.NodeID][]segment.Ref
 
 	*tally
 }
@@ -65,7 +69,7 @@ func Judge(stamp topology.Stamp, members []Member, placements []Placement, repor
 
 // judge uses up the tally's room.
 func (t *tally) judge(stamp topology.Stamp, members []Member, backups Backups) Findings {
-	f := Findings{Orders: map[topology.NodeID]*Orders{}, Settled: true, twins: t.onDiskToo(), tally: t}
+	f := Findings{Orders: map[topology.NodeID]*Orders{}, Settled: true, twins: t.onDiskToo(), reliedOn: map[topology.NodeID][]segment.Ref{}, tally: t}
 	f.Backups = Backups{backups.Ended, backups.Began, map[segment.ID]topology.Stamp{}}
 	for node := range t.room {
 		f.Orders[node] = new(Orders)
@@ -167,9 +171,18 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 		f.Settled = f.Settled && len(h.sound) == 0
 	}
 	// A damaged copy counts, since it may have been mended before its node obeys.
+	if !h.adoptable && len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 {
+		f.drop(h, slices.DeleteFunc(slices.Clone(h.all), func(node topology.NodeID) bool { return slices.Contains(wanted, node) }))
+	}
+}
+
+// drop has some nodes delete their copies of a file, on the strength of the others.
+func (f *Findings) drop(h *holding, surplus []topology.NodeID) {
 	for _, node := range h.all {
-		if !h.adoptable && len(lacking) == 0 && len(wanted) >= min(len(h.all), backend.WantedVoters) && len(wanted) > 0 && !slices.Contains(wanted, node) {
+		if slices.Contains(surplus, node) {
 			f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
+		} else if len(surplus) > 0 && slices.Contains(h.sound, node) {
+			f.reliedOn[node] = append(f.reliedOn[node], h.file.Ref)
 		}
 	}
 }
@@ -179,7 +192,5 @@ func (f *Findings) keep(h *holding, members []Member, live bool) {
 func (f *Findings) thin(h *holding) {
 	others := slices.DeleteFunc(slices.Clone(h.sound), func(node topology.NodeID) bool { return slices.Contains(h.voters, node) })
 	slices.SortFunc(others, func(a, b topology.NodeID) int { return cmp.Compare(f.room[a], f.room[b]) })
-	for _, node := range others[:min(len(others), max(0, len(h.sound)-backend.WantedVoters))] {
-		f.Orders[node].Surplus = append(f.Orders[node].Surplus, h.file.ID)
-	}
+	f.drop(h, others[:min(len(others), max(0, len(h.sound)-backend.WantedVoters))])
 }

@@ -36,6 +36,8 @@ type naming struct {
 	// Current says that it leads a majority. Any other may be far behind.
 	Current bool
 	Entries []byte
+	// Leapt is as in replica.RangeStatus, and true if that is not known.
+	Leapt bool
 }
 
 func (n naming) entries() []sealed.Entry { return sealed.ReadEntries(new(wire.NewReader(n.Entries))) }
@@ -53,7 +55,7 @@ func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ e
 			current := r.Range.HasMajority(func(node topology.NodeID) bool {
 				return slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Node == node && m.Live })
 			})
-			all = append(all, naming{*r.Range, current, sealed.AppendEntries(nil, LiveEntries(r.Data))})
+			all = append(all, naming{*r.Range, current, sealed.AppendEntries(nil, LiveEntries(r.Data)), r.Leapt})
 		}
 	}
 	return all, err
@@ -108,7 +110,7 @@ func (s *Service) gatherOldNames(ctx context.Context, members []Member) (all []n
 	after, _ := s.replicas.Ranges(ctx) // Likewise.
 	for _, r := range ledThroughout(before, after) {
 		if entries, answered := named[r.Leader]; answered {
-			all = append(all, naming{*r.Range, true, sealed.AppendEntries(nil, (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries)})
+			all = append(all, naming{*r.Range, true, sealed.AppendEntries(nil, (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries), true})
 		}
 	}
 	return all

@@ -14,17 +14,29 @@ import (
 )
 
 // A node's copy of a file that has moved to a bucket may have been put back by an operator, because its object is lost.
-// So such a copy goes only once the bucket has been asked for the object, and has been given it again if need be.
+// So such a copy goes only once the object has been read through, and has been uploaded again if need be.
 
 // onDiskToo returns the objects of which nodes have copies.
 func (t *tally) onDiskToo() map[segment.Ref]bool {
 	objects := map[segment.Ref]bool{}
 	for _, ref := range t.archived {
-		if sound, _ := t.holdersOf(ref); len(sound) > 0 {
+		if sound, damaged := t.holdersOf(ref); len(sound)+len(damaged) > 0 {
 			objects[ref] = true
 		}
 	}
 	return objects
+}
+
+// noteMoves is given the census before, or nil.
+func (f *Findings) noteMoves(last *Findings) {
+	if last == nil {
+		return
+	}
+	f.justMoved = map[segment.Ref]bool{}
+	for ref := range f.twins {
+		position, known := last.positions[ref.ID]
+		f.justMoved[ref] = known && last.files[position].live && last.files[position].lastCopy != 0 && !last.twins[ref]
+	}
 }
 
 // spareUnconfirmed takes back a census's orders to delete the copies whose objects may be lost.
@@ -63,7 +75,7 @@ func (s *Service) confirmAll(ctx context.Context, found *Findings) map[segment.R
 	for ref := range found.twins {
 		asking.Go(func() (err error) {
 			if earlier == nil || !(*earlier)[ref] || spoiled[ref] {
-				err = s.confirm(ctx, ref, spoiled[ref])
+				err = s.confirm(ctx, ref, found.justMoved[ref] && !spoiled[ref])
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -77,9 +89,9 @@ func (s *Service) confirmAll(ctx context.Context, found *Findings) map[segment.R
 	return confirmed
 }
 
-// confirm returns nil once the bucket has an object. It reads all of one that is under suspicion.
-func (s *Service) confirm(ctx context.Context, ref segment.Ref, suspect bool) error {
-	if !suspect {
+// confirm returns nil once the bucket has an object. It reads all of it, unless its upload has just done so.
+func (s *Service) confirm(ctx context.Context, ref segment.Ref, readBack bool) error {
+	if readBack {
 		if err := s.archive.CheckEnd(ref); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, segment.ErrDamaged) {
 			return err
 		}

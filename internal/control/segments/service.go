@@ -47,6 +47,8 @@ const (
 	kindHolds
 	kindSpoiled
 	kindAbandoned
+	// That fills the segments' kinds, so this is the last of gossip's.
+	kindVerify = transport.GossipKinds + 15
 )
 
 // Tuning says when things are due. Only tests change it.
@@ -130,6 +132,7 @@ type Service struct {
 	listed   atomic.Pointer[[]Member]
 	backlog  atomic.Pointer[Backlog]
 	fence    fence
+	verifier *verifier
 	archive  *archive.Archive
 	// uploadFailure and swept are those of the last round of each.
 	uploadFailure atomic.Pointer[error]
@@ -182,7 +185,7 @@ type Service struct {
 // New returns a Service that can only read, until Serve is called.
 func New(config Config) *Service {
 	s := &Service{config: config, repairs: make(chan struct{}, 1), behind: make(chan struct{}, 1), setbacks: map[segment.ID]setback{}}
-	s.rolls.all = map[topology.RangeID]*rangeRoll{}
+	s.rolls.all, s.verifier = map[topology.RangeID]*rangeRoll{}, newVerifier(2*config.Tuning.CensusEvery)
 	config.Archive.Address, config.Archive.Room = s.archiveAddress, config.Room
 	s.archive, s.limit = archive.Open(config.Archive), rate.NewLimiter(1, burstBytes)
 	s.backlog.Store(new(Backlog))
@@ -211,12 +214,13 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindHolds, s.serveHolds)
 	transport.ServeValues(t, kindSpoiled, s.serveSpoiled)
 	transport.ServeValues(t, kindAbandoned, s.serveAbandoned)
+	transport.ServeValues(t, kindVerify, s.serveVerify)
 }
 
 // Run does the node's part until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.confirmObjects, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
+	for _, part := range [...]func(context.Context){s.archiveRanges, s.sweepArchive, s.confirmObjects, s.verifyCopies, s.followSites, s.repair, s.catchUp, s.scrub, s.watchDisk, s.takeCensuses, s.callCensuses, s.sealRanges, s.mergeRanges, s.searchAbandoned, s.evictIdle, s.uncacheUnnamed, s.followSnapshots} {
 		running.Go(func() { part(ctx) })
 	}
 	for wait.Tick(ctx, s.config.Tuning.Step) {

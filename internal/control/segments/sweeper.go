@@ -16,6 +16,7 @@ import (
 //
 // Only a file that a range names is uploaded, and one that no range names is never named again. So an object may go if a census
 // that began after it was listed has heard from all ranges, and not of its id. However late that deletion comes, it is right.
+// A lost history counts as a range, since an operator can choose it.
 type sweeper struct {
 	signer
 	unnamed map[segment.ID]unnamedObject
@@ -129,7 +130,7 @@ func (w *sweeper) sweep(ctx context.Context, archives []catalog.Archive) (found 
 				o = unnamedObject{last: o.last}
 			case o.due.IsZero():
 				o.due, o.found = began.Add(grace), after.Ended
-			case found.failure == nil && began.After(o.due) && !after.mayList(0, o.found):
+			case found.failure == nil && began.After(o.due) && !after.mayList(0, o.found) && !after.mayMissHistory:
 				found.failure = w.archive.Delete(ctx, bin, id)
 			}
 			w.unnamed[id] = o

@@ -138,7 +138,11 @@ func (s *Service) takeCensus(ctx context.Context, asker topology.NodeID) error {
 	}
 	reports.restoring = wasRestoring || len(s.config.Meta.Catalog().Restoring) > 0
 	findings := reports.judge(stamp, members, backups)
+	findings.mayMissHistory = slices.ContainsFunc(members, func(m Member) bool { return findings.Orders[m.ID] == nil }) &&
+		(len(unknown) > 0 || slices.ContainsFunc(names, func(n naming) bool { return n.Leapt }))
+	findings.noteMoves(s.findings.Load())
 	s.spareUnconfirmed(&findings)
+	s.spareUnverified(ctx, members, &findings)
 	if len(findings.Lost) > 0 {
 		s.config.Log.Error("no node that answers has some segments; reads that need them fail", "count", len(findings.Lost), "first", findings.Lost[0].ID)
 	}

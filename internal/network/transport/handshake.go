@@ -40,6 +40,8 @@ type verdict struct {
 	Refusal string
 	// Removed says that the dialler is no member of the cluster.
 	Removed bool
+	// Taken says that the listener knows another folder by the dialler's id.
+	Taken bool `json:",omitzero"`
 	// Introduction answers the dialler's. Younger says that the listener has the dialler's id, and has run for less long.
 	Introduction *introduction `json:",omitempty"`
 	Younger      bool          `json:",omitempty"`
@@ -71,6 +73,9 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		// A node that has not heard of the last recovery may be of the history that was given up.
 		if answer.Removed && answer.Era >= t.standing().Era && t.config.OnRemoved != nil {
 			t.config.OnRemoved()
+		}
+		if own := t.standing(); answer.Taken && answer.Era >= own.Era && answer.Revision > own.Revision && t.config.OnIDTaken != nil {
+			t.config.OnIDTaken()
 		}
 		if err := t.checkMember(answer.Node, answer.Standing); err != nil {
 			return fmt.Errorf("%w: %w", ErrRefused, err)
@@ -104,7 +109,8 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 		c.peer, c.standing = hello.Node, hello.Standing
 		outsider := t.checkMember(hello.Node, hello.Standing)
 		refusal := t.refusal(hello, outsider)
-		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Removed: outsider != nil}
+		answer := verdict{Program: version.Own(), Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Taken: errors.Is(outsider, errIDTaken)}
+		answer.Removed = outsider != nil && !answer.Taken
 		if hello.Cluster == t.Cluster() && hello.Era > answer.Era {
 			t.askStanding(hello.Address)
 		}

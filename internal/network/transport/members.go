@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"shoal/internal/values/topology"
@@ -17,6 +19,8 @@ type Standing struct {
 	Joined, Era uint64
 	// ClusterVersion is the newest that it knows of.
 	ClusterVersion version.Cluster
+	// Revision is that of its list of members. Release 0.4.0 gives none.
+	Revision uint64 `json:",omitzero"`
 }
 
 // Members is what a node knows of who belongs to its cluster. Its methods must be quick.
@@ -27,7 +31,12 @@ type Members interface {
 	Removed(topology.NodeID) bool
 	// Disowned reports whether a node joined in a history that has been given up.
 	Disowned(topology.NodeID, Standing) bool
+	// FolderOf returns the folder that has an id, or "" if none is known to.
+	FolderOf(topology.NodeID) string
 }
+
+// errIDTaken is no proof that a node is not a member: of two histories that gave out its id, this node may know only the lost one.
+var errIDTaken = errors.New("another data folder has its id")
 
 func (t *Transport) standing() Standing {
 	if t.config.Members == nil {
@@ -44,6 +53,8 @@ func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
 		return fmt.Errorf("node %d has been removed from the cluster", node)
 	case members.Disowned(node, said):
 		return fmt.Errorf("node %d joined in a history that a recovery has given up", node)
+	case said.Folder != "" && !slices.Contains([]string{"", said.Folder}, members.FolderOf(node)):
+		return fmt.Errorf("node %d joined in another history: %w", node, errIDTaken)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ func (h *history) Removed(id topology.NodeID) bool { return h.hostile && id != 0
 
 func (h *history) Disowned(_ topology.NodeID, said Standing) bool { return said.Joined < h.era.Load() }
 
+func (h *history) FolderOf(topology.NodeID) string { return "" }
+
 func (h *history) setUp(t *Transport) {
 	h.removed = make(chan struct{}, 16)
 	t.config.Members, t.config.OnRemoved = h, func() { h.removed <- struct{}{} }

@@ -97,6 +97,8 @@ type Config struct {
 	Members Members
 	// OnRemoved, if set, is called when a peer refuses this node as no member.
 	OnRemoved func()
+	// OnIDTaken is called when a peer with a newer list of members has another folder under this node's id.
+	OnIDTaken func()
 	Logger    *slog.Logger
 	// Memory is what the queues draw on. It may be nil.
 	Memory *memory.Budget

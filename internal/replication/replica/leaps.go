@@ -81,6 +81,12 @@ func (h *Host) compareHistories(other *state, on topology.NodeID) bool {
 	return true
 }
 
+// mayRival reports whether a description of any generation puts the replica's keys on other nodes.
+func (r *replica) mayRival(desc *topology.Range) bool {
+	_, listed := desc.ReplicaOn(r.host.node)
+	return r.usable() && !listed && (r.id == desc.ID || r.state.desc.Span.Overlaps(desc.Span))
+}
+
 // witnessAgainst returns a local replica that has gone on without an entry from which a peer's state follows, or nil.
 func (h *Host) witnessAgainst(other *state) *replica {
 	for _, entry := range other.descent() {

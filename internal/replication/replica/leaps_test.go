@@ -109,31 +109,45 @@ func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c.mustKeep(1, devices, shared, false)
 }
 
-// This is a known issue, so the test is expected to fail. The two groups have no member in common, and never meet.
+// The directory keeps the higher generation, which may be either's.
 func TestALostHistoryThatHasItsOwnMajorityStops(t *testing.T) {
-	c := newCluster(t, 1, 6, 3)
-	c.settle()
-	c.crash(3)
-	c.crash(6)
-	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
-	old := c.image(2)
-	c.mustChange(devices, Move{From: 3, To: 4})
-	c.mustChange(devices, Move{From: 2, To: 5})
-	c.await("node 2 to leave", rejoinLimit, func() bool { return len(c.replica(1, devices).state.members) == 3 })
-	c.run(time.Second)
-	c.crashAll()
-	c.restore(2, old, false)
-	c.start(3)
-	c.start(6)
-	c.run(rejoinWait + 2*time.Second)
-	c.mustChange(devices, Move{From: 1, To: 6})
-	for _, node := range []topology.NodeID{1, 4, 5} {
-		c.start(node)
+	for _, published := range []topology.NodeID{1, 3} {
+		c := newCluster(t, 1, 6, 3)
+		c.settle()
+		c.crash(3)
+		c.crash(6)
+		c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+		old := c.image(2)
+		c.mustChange(devices, Move{From: 3, To: 4})
+		c.mustChange(devices, Move{From: 2, To: 5})
+		c.await("node 2 to leave", rejoinLimit, func() bool { return len(c.replica(1, devices).state.members) == 3 })
+		lost := c.mustWrite(devices, testKey(1))
+		c.run(time.Second)
+		c.crashAll()
+		c.restore(2, old, false)
+		c.start(3)
+		c.start(6)
+		c.run(rejoinWait + 2*time.Second)
+		c.mustChange(devices, Move{From: 1, To: 6})
+		later := c.mustWrite(devices, testKey(2))
+		for _, node := range []topology.NodeID{1, 4, 5} {
+			c.start(node)
+		}
+		c.run(2 * rejoinLimit)
+		described := c.replica(published, devices).state.desc
+		for range 3 {
+			for _, n := range c.nodes {
+				if r := c.replica(n.id, devices); r != nil && r.status().MayLearnFrom(described, n.id) {
+					n.host.Observe(described)
+				}
+			}
+			c.run(rejoinWait)
+		}
+		for _, node := range []topology.NodeID{1, 4, 5} {
+			c.mustKeep(node, devices, lost, true)
+		}
+		for _, node := range []topology.NodeID{3, 6} {
+			c.mustKeep(node, devices, later, false)
+		}
 	}
-	// A node shows the directory only to replicas that have no leader.
-	c.run(2 * rejoinLimit)
-	if first, second := c.replica(1, devices), c.replica(3, devices); first == nil || second == nil || !first.diverged && !second.diverged {
-		t.Skip("expected to fail: neither history has stopped with its data")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

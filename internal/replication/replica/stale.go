@@ -18,13 +18,19 @@ const (
 // Observe takes a description that some range once had, such as the directory's. If it shows that a local replica
 // was removed or merged away, its members are asked, and the replica is deleted once one of them confirms that. Until then
 // it may be the last copy. Observe is needed only when none of the replica's old peers can say so.
+// It also has two histories meet that have no member in common.
 func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
 		h.remnants.observe(desc)
 		for _, r := range h.ordered {
-			if r.endedBy(desc) {
-				for _, m := range desc.Replicas {
-					h.frames.send(m.Node, r.probeMessage())
+			rival := r.mayRival(desc)
+			if !rival && !r.endedBy(desc) {
+				continue
+			}
+			for _, m := range desc.Replicas {
+				h.frames.send(m.Node, r.probeMessage())
+				if rival && len(r.state.leaps) > 0 {
+					r.sendNews(m.Node)
 				}
 			}
 		}

@@ -68,6 +68,8 @@ type RangeStatus struct {
 	// Diverged lists the members, this one included, that are known to hold committed entries which the range
 	// has lost. Each is Lost, and keeps its data until an operator has chosen a history.
 	Diverged []topology.NodeID
+	// Leapt says that the range has at some time gone on without voters that may have held other entries.
+	Leapt bool
 	// Busy says that a merge or a change of members is under way.
 	Busy bool
 	// Absorbs lists the right neighbours that the replica may yet be merged with, by what it has applied or holds.
@@ -76,6 +78,12 @@ type RangeStatus struct {
 	Frozen, Thawing bool
 	// Members is set on the leader only.
 	Members []MemberStatus
+}
+
+// MayLearnFrom reports whether a node's replica has any use for Host.Observe with a description of its first key.
+func (r RangeStatus) MayLearnFrom(desc *topology.Range, node topology.NodeID) bool {
+	_, listed := desc.ReplicaOn(node)
+	return r.Leader == 0 || !listed
 }
 
 // MemberStatus is a member as its leader sees it.
@@ -133,7 +141,7 @@ func (r *replica) status() RangeStatus {
 	status := RangeStatus{
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
 		Closed: r.closed(), Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
-		LastTerm: r.log.termAt(r.log.lastIndex()), Broken: r.condition == broken,
+		LastTerm: r.log.termAt(r.log.lastIndex()), Broken: r.condition == broken, Leapt: len(r.state.leaps) > 0,
 		Lost: r.condition == broken || r.diverged || r.epoch != r.host.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
 			return m.leaving || m.Role != topology.Voter

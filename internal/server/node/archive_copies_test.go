@@ -65,6 +65,55 @@ func TestARestoreOfEveryNodeNamesTheObjectsThatAreGoneBeforeItGivesThemUp(t *tes
 	a.Await(0, wholeHistory, readHistory)
 }
 
+func TestARecoveryGivesUpNoObjectThatVanishedAfterItsPlanWasShown(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	store := a.awaitMoved()
+	name := a.awaitObjects(store, 1)[0].Name
+	a.order(0, recovery.Order{})
+	a.Eventually(func(ctx context.Context) error { return store.Delete(ctx, name) })
+	for range 2 {
+		if plan := a.recover(); plan.LostHistory != nil || !strings.Contains(plan.Failure, name) {
+			t.Fatalf("the recovery was %+v", plan)
+		}
+	}
+	a.order(0, recovery.Order{})
+	if plan := a.recover(); len(plan.LostHistory) != 1 || plan.Failure != "" {
+		t.Fatalf("after a new plan, the recovery was %+v", plan)
+	}
+}
+
+func TestNoObjectIsDeletedWhileANodeThatMayHoldALostHistoryIsDown(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None), func(config *node.Config) { config.DeadAfter = 2 * time.Second })
+	store := a.awaitMoved()
+	a.Crash(0, 1, 2)
+	a.Restart(0)
+	a.Restart(1)
+	a.deleteAll()
+	a.Await(0, "t", someUnclaimed)
+	a.Await(0, "", "SELECT shoal.claim_archive()")
+	a.Await(0, "f", someUnclaimed)
+	// A sweeper takes fewer signs than this in an object's grace.
+	const sweeps = 6
+	signs := map[string]bool{}
+	for range sweeps {
+		a.Eventually(func(ctx context.Context) error {
+			listed, err := store.List(ctx, "")
+			if err == nil && !slices.ContainsFunc(listed, func(i objects.Info) bool { return !strings.HasPrefix(i.Name, archive.SignPrefix) }) {
+				t.Fatal("the object has been deleted")
+			}
+			for _, object := range listed {
+				if strings.HasPrefix(object.Name, archive.SignPrefix) && !signs[object.Name] {
+					signs[object.Name] = true
+					return nil
+				}
+			}
+			return errors.Join(errors.New("the bucket has no new sign"), err)
+		})
+	}
+	a.Restart(2)
+	a.awaitObjects(store, 0)
+}
+
 // This is a known issue, so the test is expected to fail. The running nodes stand for a clone that resumed at once, or for
 // the original of one that has not run. Either sees just what a cluster with no copy would.
 func TestACopyThatHasNotRunFindsAllItsHistoryInTheBucket(t *testing.T) {

@@ -15,12 +15,17 @@ type members struct {
 
 func (m members) Standing() transport.Standing {
 	view := m.node.meta.View()
-	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, view.Era), ClusterVersion: view.Catalog.ClusterVersion}
+	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, view.Era), ClusterVersion: view.Catalog.ClusterVersion, Revision: view.Revision}
 }
 
 func (m members) Removed(id topology.NodeID) bool {
 	peer, _ := m.node.meta.View().Node(id)
 	return peer.State == meta.Removed
+}
+
+func (m members) FolderOf(id topology.NodeID) string {
+	peer, _ := m.node.meta.View().Node(id)
+	return peer.Folder
 }
 
 func (m members) Disowned(id topology.NodeID, said transport.Standing) bool {

@@ -46,6 +46,10 @@ const (
 	saveGrace = 20 * time.Second
 )
 
+// ErrIDTaken means that the node joined in a history that the meta range has lost, and that another has its id now.
+var ErrIDTaken = errors.New("this node joined in a history that the cluster lost when a machine was rolled back, and its id has been given to another; " +
+	"it stops and keeps its data, as docs/operate/recovery.md says")
+
 // ErrRemoved means that the node has been drained and removed from the cluster.
 var ErrRemoved = errors.New("this node has been removed from the cluster; empty its data folder to start a new node")
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"path"
-	"strings"
 	"testing"
 
 	"shoal/internal/server/node/nodetest"
@@ -21,6 +20,12 @@ func TestAFileThatIsPutBackMendsItsObject(t *testing.T) {
 		},
 		"damaged": func(ctx context.Context, store objects.Store, object objects.Info) error {
 			return objects.Write(ctx, store, object.Name, make([]byte, object.Bytes))
+		},
+		"damaged in one frame": func(ctx context.Context, store objects.Store, object objects.Info) error {
+			body, err := store.Get(ctx, object.Name, 0, -1)
+			content := readWhole(t, body, err)
+			content[segment.FrameBytes+9]++
+			return objects.Write(ctx, store, object.Name, content)
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
@@ -54,7 +59,6 @@ func readWhole(t *testing.T, opened io.ReadCloser, err error) (content []byte) {
 	return content
 }
 
-// This is a known issue, so the test is expected to fail. A copy counts as sound until a read or a scrub finds that it is not.
 func TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 3, nodetest.SealSoon)
@@ -77,19 +81,12 @@ func TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage(t *testing.T) {
 	}
 	c.Eventually(func(context.Context) error {
 		if len(c.SegmentCopies(other)) > 0 {
-			return errors.New("the file stays, so this may now pass: make it a plain test, and remove the known issue")
+			return errors.New("the file stays on a node that is no voter")
 		}
 		return nil
 	})
-	var failure error
 	c.Eventually(func(ctx context.Context) error {
-		if _, failure = c.Connect(0).Exec(ctx, readHistory); failure != nil && !strings.Contains(failure.Error(), "damaged") {
-			return failure
-		}
-		return nil
+		_, err := c.Connect(0).Exec(ctx, readHistory)
+		return err
 	})
-	if failure != nil {
-		t.Skip("expected to fail: the sound copy has been deleted as surplus")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -76,7 +76,7 @@ func runOnce(ctx context.Context, config Config) error {
 	case <-n.Failed():
 	}
 	failure := n.Err()
-	if isDamage(failure) || errors.Is(failure, ErrRemoved) || errors.Is(failure, transport.ErrWrongCluster) || errors.Is(failure, transport.ErrTwin) {
+	if isDamage(failure) || errors.Is(failure, ErrRemoved) || errors.Is(failure, ErrIDTaken) || errors.Is(failure, transport.ErrWrongCluster) || errors.Is(failure, transport.ErrTwin) {
 		_ = n.Close() // It can only repeat the failure.
 		return failure
 	}

@@ -140,6 +140,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 		},
 		Members:   members{n, n.identity.Folder, n.identity.Era},
 		OnRemoved: func() { n.fail(ErrRemoved) },
+		OnIDTaken: func() { n.fail(ErrIDTaken) },
 	}
 	if n.config.Faults != nil {
 		network.Faults = n.config.Faults

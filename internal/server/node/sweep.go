@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"shoal/internal/replication/replica"
@@ -18,19 +17,21 @@ import (
 const (
 	sweepInterval     = 5 * time.Second
 	abandonedInterval = time.Minute
+	rivalInterval     = time.Minute
 )
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
 // readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
-	droppedAt := map[catalog.TableID]time.Time{}
+	checkedAt := map[topology.RangeID]time.Time{}
+	var dropped dropWatch
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	var leases leaseWatch
 	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+			err = errors.Join(n.checkReplicas(ctx, status.Ranges, checkedAt), n.expire(ctx, expiry, status.Ranges),
+				n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, &dropped))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))
@@ -78,47 +79,36 @@ func (n *Node) forgetVerdicts(ctx context.Context) error {
 	return n.meta.ForgetVerdicts(ctx, floor)
 }
 
-// checkLeaderless shows the host what the directory says of its replicas that have no leader.
-func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus) error {
+// checkReplicas shows the host what the directory says of its replicas that have no leader. So it does now and then for those
+// that it leads, which may be of a lost history with a majority of its own. checkedAt says when it last did.
+func (n *Node) checkReplicas(ctx context.Context, ranges []replica.RangeStatus, checkedAt map[topology.RangeID]time.Time) error {
+	maps.DeleteFunc(checkedAt, func(_ topology.RangeID, at time.Time) bool { return time.Since(at) > rivalInterval })
 	for _, r := range ranges {
-		switch {
-		case r.Leader != 0:
-		case r.Range.ID == topology.MetaRange:
-			n.host.Observe(n.meta.View().Meta)
-		default:
+		switch id := r.Range.ID; {
+		case id == topology.MetaRange:
+			n.observe(r, n.meta.View().Meta)
+		case r.Leader == 0 || r.Leader == n.ID() && checkedAt[id].IsZero():
 			known, err := n.meta.Ranges(ctx, keys.Point(r.Range.Span.Start), 1)
-			if err != nil {
+			if err != nil && r.Leader != 0 {
+				return nil // The rest of a leader's sweep needs no directory.
+			} else if err != nil {
 				return err
 			}
 			for _, described := range known {
-				n.host.Observe(described)
+				if !n.observe(r, described) {
+					checkedAt[id] = time.Now()
+				}
 			}
 		}
 	}
 	return nil
 }
 
-// dropTables deletes tables that the led ranges hold, once the catalog has lacked them
-// for longer than any snapshot lasts. droppedAt says when each was first missed.
-func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, droppedAt map[catalog.TableID]time.Time) error {
-	kept, _ := n.keptSnapshots()
-	current, dropped := n.meta.Catalog(), map[catalog.TableID]bool{}
-	for _, r := range ranges {
-		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
-			for _, id := range data.Tables() {
-				dropped[id] = current.Dropped(id)
-			}
-		}
+// observe reports whether the description concerns the replica.
+func (n *Node) observe(r replica.RangeStatus, described *topology.Range) bool {
+	concerns := r.MayLearnFrom(described, n.ID())
+	if concerns {
+		n.host.Observe(described)
 	}
-	maps.DeleteFunc(droppedAt, func(id catalog.TableID, _ time.Time) bool { return !dropped[id] })
-	for _, id := range slices.Sorted(maps.Keys(dropped)) {
-		since, seen := droppedAt[id]
-		switch {
-		case dropped[id] && !seen:
-			droppedAt[id] = time.Now()
-		case seen && time.Since(since) > kept+replica.DefaultSettings().KeepStamps:
-			return n.router.DropTable(ctx, id)
-		}
-	}
-	return nil
+	return concerns
 }

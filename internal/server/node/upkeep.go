@@ -96,6 +96,8 @@ func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	case outdated != nil:
 		n.fail(outdated)
 	case !known:
+	case recorded.Folder != "" && recorded.Folder != n.identity.Folder:
+		n.fail(ErrIDTaken)
 	case recorded.Node != actual.Node || recorded.Displaced:
 		if err := n.checkFormerAddress(ctx); err != nil {
 			n.fail(err)

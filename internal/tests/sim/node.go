@@ -219,7 +219,7 @@ func (s *server) observe() {
 	s.clock.Adopt(c.keepers)
 	s.host.Inspect(func(status replica.Status) {
 		for _, held := range status.Ranges {
-			if entry, found := c.published.Lookup(held.Range.Span.Start); found && held.Leader == 0 && !held.Range.Span.Empty() {
+			if entry, found := c.published.Lookup(held.Range.Span.Start); found && held.MayLearnFrom(entry.Range, s.node.id) && !held.Range.Span.Empty() {
 				s.host.Observe(entry.Range)
 			}
 		}

@@ -1,0 +1,150 @@
+package segments
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/network/transport"
+	"shoal/internal/storage/segment"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
+)
+
+// A node reports a copy as sound until a read meets its damage. So a surplus copy goes only once those that stay have been read through.
+
+// spareUnverified takes back a census's orders to delete the copies that may be the last sound ones.
+func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Findings) {
+	var mu sync.Mutex
+	unverified := maps.Clone(f.reliedOn)
+	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
+		refs := f.reliedOn[node]
+		if len(refs) == 0 {
+			return
+		}
+		if m, _ := find(members, node); m.isOld() {
+			refs = s.verifier.unverified(ctx, node, refs)
+		} else if left, err := transport.CallValue[[]segment.Ref](ctx, s.config.Transport, node, kindVerify|transport.Bulk, refs); err == nil {
+			refs = left
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		unverified[node] = refs
+	})
+	spared := map[segment.ID]bool{}
+	for _, refs := range unverified {
+		for _, ref := range refs {
+			spared[ref.ID], f.Settled = true, false
+		}
+	}
+	for _, orders := range f.Orders {
+		orders.Surplus = slices.DeleteFunc(orders.Surplus, func(id segment.ID) bool { return spared[id] })
+	}
+}
+
+// serveVerify returns those of some copies that the node cannot vouch for yet.
+func (s *Service) serveVerify(ctx context.Context, refs []segment.Ref) ([]segment.Ref, error) {
+	left := s.verifier.unverified(ctx, s.config.Node, refs)
+	return append(left, slices.DeleteFunc(refs, s.hasSound)...), s.checkDisk()
+}
+
+// verifyCopies reads the copies that censuses have asked about, until ctx ends. A node marks its own if it meets damage, whoever reads.
+func (s *Service) verifyCopies(ctx context.Context) {
+	pace := func(bytes int) error {
+		s.pace(ctx, bytes)
+		return ctx.Err()
+	}
+	s.verifier.run(ctx, func(c placedCopy) error {
+		if c.node == s.config.Node {
+			return s.config.Folder.Scrub(c.Ref, pace)
+		}
+		holder := holders{ctx, s.config.Transport, []topology.NodeID{c.node}, callTimeout, callTimeout, nil}
+		return segment.EachTransfer(holder, c.Ref, 0, func(frames []byte) error { return pace(len(frames)) })
+	})
+}
+
+type placedCopy struct {
+	segment.Ref
+	node topology.NodeID
+}
+
+// verifier has copies read in the background, as that may take far longer than a census.
+type verifier struct {
+	// life is how long a read counts.
+	life  time.Duration
+	asked chan struct{}
+
+	mu sync.Mutex
+	// queue starts with the copy that is being read.
+	queue  []placedCopy
+	readAt map[placedCopy]time.Time
+}
+
+func newVerifier(life time.Duration) *verifier {
+	return &verifier{life: life, asked: make(chan struct{}, 1), readAt: map[placedCopy]time.Time{}}
+}
+
+// unverified returns those of a node's copies that have not lately been read whole, after a short wait for that.
+// They take the place of that node's in the queue.
+func (v *verifier) unverified(ctx context.Context, node topology.NodeID, refs []segment.Ref) []segment.Ref {
+	const patience, pause = 500 * time.Millisecond, 5 * time.Millisecond
+	isRead := func(ref segment.Ref) bool { return !v.readAt[placedCopy{ref, node}].IsZero() }
+	v.forgetOld()
+	v.mu.Lock()
+	refs = slices.DeleteFunc(slices.Clone(refs), isRead)
+	v.queue = slices.DeleteFunc(v.queue, func(c placedCopy) bool { return c.node == node })
+	for _, ref := range refs {
+		v.queue = append(v.queue, placedCopy{ref, node})
+	}
+	v.mu.Unlock()
+	signal(v.asked)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, busy := v.next(); busy && wait.Sleep(ctx, pause); {
+		_, busy = v.next()
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.DeleteFunc(refs, isRead)
+}
+
+func (v *verifier) run(ctx context.Context, read func(placedCopy) error) {
+	for ctx.Err() == nil {
+		if c, found := v.next(); found {
+			v.note(c, read(c) == nil)
+			continue
+		}
+		select {
+		case <-v.asked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (v *verifier) next() (_ placedCopy, found bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) == 0 {
+		return placedCopy{}, false
+	}
+	return v.queue[0], true
+}
+
+func (v *verifier) note(c placedCopy, sound bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queue) > 0 && v.queue[0] == c {
+		v.queue = v.queue[1:]
+	}
+	if sound {
+		v.readAt[c] = time.Now()
+	}
+}
+
+func (v *verifier) forgetOld() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.readAt, func(_ placedCopy, at time.Time) bool { return time.Since(at) > v.life })
+}
