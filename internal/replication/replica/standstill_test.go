@@ -78,3 +78,23 @@ func TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused(t *testing
 		c.check()
 	}
 }
+
+func TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.run(time.Second)
+	c.lose = func(_, to topology.NodeID, m message) bool { return to == 1 && m.kind == kindRaft }
+	c.propose(1, devices, testKey(1))
+	c.run(50 * time.Millisecond)
+	c.crash(1)
+	c.run(time.Millisecond)
+	c.lose = nil
+	c.standStill(2, 2*time.Second, 0)
+	c.run(time.Second)
+	readAt := c.clock()
+	c.run(3 * time.Second)
+	c.mustWrite(devices, testKey(2))
+	c.canRead(3, testKey(1))
+	if _, result := c.tryRead(3, testKey(1), readAt); result != Readable {
+		t.Errorf("the snapshot has ended with %v", result)
+	}
+}
