@@ -649,6 +649,12 @@ A model that did not write these changes has read them.
 `router/txn` is as it was before that attempt, and `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown` is expected to fail again. A commit that was only put off must now succeed.
 A second reader found the simulation's tests of commits no weaker than before the attempt.
 
+## Known issues of two histories that became plain tests
+
+`TestALostHistoryThatHasItsOwnMajorityStops` now shows the directory to the replicas by the rule that a node uses, and demands that all three lost replicas stop with their write, and that the others go on.
+The simulation's nodes follow the same rule. `TestNoTableOfALostHistoryCountsAsDroppedBeforeAnUpgradeIsFinalized` moved to `node`, and asks the sweep in place of the catalog.
+`TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage` demands that the history can be read once the extra file has gone. Nobody else has read these changes.
+
 ## A subscriber that ends before it has subscribed
 
 `TestNothingIsAcknowledgedThatNoTableTakes` failed once on a crowded machine. The broker's queued message ended the subscriber, with the very error that the test wants, before it had logged `subscribed`.

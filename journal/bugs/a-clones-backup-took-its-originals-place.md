@@ -10,4 +10,8 @@
 
 **Tests.** `TestACopyFromBeforeTheNewestBackupMustTakeItsPlaceOver`.
 
-**Cost.** A field of the catalog, from cluster version 6. If the clone backs up first, nothing tells the two apart, and it is the original's next backup that is refused.
+**Cost.** A field of the catalog, from cluster version 6.
+
+**If the clone backs up first,** it knew the newest backup too, and it was the original that was refused from then on. Copied folders serve only after `shoal recover`, so a recovery from an old copy of the meta range now forgets the times.
+`TestRecoveredCopiesOfFoldersMustTakeTheirBackupsPlaceOver` shows it. A cluster that is put back on purpose must then give `--take-over` once as well.
+That leaves a clone of whole machines, or one started with `--trust-files`. It sees just what a cluster does that was switched off or moved, whose backups must go on.

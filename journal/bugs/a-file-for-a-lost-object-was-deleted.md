@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFileThatIsPutBackMendsItsObject`.
 
-**Cost.** One small request for each object that moves. Its copies stay for one more census, and for as long as the bucket does not answer, so a drain then waits for them too. Damage that no read has met is [not seen](a-sound-file-is-deleted-as-surplus.md), and neither is an object that is lost between that request and the deletion of its first copies.
+**Cost.** One small request for each object that moves. Its copies stay for one more census, and for as long as the bucket does not answer, so a drain then waits for them too. Damage that no read has met needed [a further fix](a-sound-file-is-deleted-as-surplus.md). An object that is lost between that request and the deletion of its first copies is not seen.

@@ -24,3 +24,7 @@ Peer protocol 4 gains two kinds of message, and the replica's state a list.
 **What is left.** The loss itself: `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent` is expected to fail.
 
 **Checked again.** The reason holds. The two that answer have the same disks as after a power cut before the write, when they must serve. [Comparing timers](restored-memory-forgets-marks.md) tells nothing across a start.
+
+**A refusal was tried.** With replicas that never stop waiting for a silent voter, the range took no write without the lost one. But no restarted majority served while one node stayed away, with no rollback at all:
+`TestWithoutAMajorityARangeRefuses`, `TestARestartWaitsOnlyWhileAVoterIsSilent` and `TestNothingIsAcknowledgedBeforeItIsSynced` found no leader. The first promise says that such a majority serves.
+If that node is gone for good, the only way on would be `shoal recover`, which loses the same write. So it was undone.

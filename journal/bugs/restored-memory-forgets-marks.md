@@ -10,7 +10,8 @@ The next leader applied the write under the read, and the same snapshot then sho
 **Fix.** A restored machine's timer has missed the time between. Each frame already has its sender's time and an echo of the receiver's, which bound the difference between the two timers from both sides.
 If a later lower bound passes an earlier upper one by 100 ms and an eighth of the time between, the node stops leading, and allows for lost marks as after a reboot. No delay or pause can cause that.
 
-**What lost.** Counting every pause as a restart would make a paused voter and a lost leader, two ordinary faults, end young snapshots. That was not built.
+**What failed.** [A patch](../attempts/every-pause-is-a-restore.patch) counts every pause of over a second as a restore. The snapshot then keeps its answer even if the timer is put forward.
+But a paused voter and a lost leader, two ordinary faults, then end a snapshot that is promised for 30 s: `TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader` fails with it. The voter cannot tell the two runs apart, so it must refuse in both or in neither. The patch was not merged.
 
 **Tests.** `replica`: `TestAVoterThatIsRestoredWithItsMemoryChangesNoSnapshot`, `TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused`. `sim`: `TestStallsWithTimersThatStandStill`.
 
