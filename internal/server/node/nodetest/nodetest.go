@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/url"
 	"testing"
 	"time"
@@ -88,9 +89,8 @@ func (c *Cluster) check(err error) {
 func (c *Cluster) Add() int {
 	c.t.Helper()
 	i := len(c.slots)
-	anyPort := c.host + ":0"
 	s := &slot{disk: vfs.NewCrashableMem(), config: node.Config{
-		Dir: "node", KeysDir: c.keysDir, Listen: node.Addresses{Peer: anyPort, SQL: anyPort, HTTP: anyPort},
+		Dir: "node", KeysDir: c.keysDir, Listen: c.freeAddresses(),
 		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector), Env: func(string) string { return "" },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}}
@@ -100,6 +100,28 @@ func (c *Cluster) Add() int {
 	c.slots = append(c.slots, s)
 	c.Restart(i)
 	return i
+}
+
+// freeAddresses returns ports that no slot has. The system may offer those of a node that is down.
+func (c *Cluster) freeAddresses() node.Addresses {
+	c.t.Helper()
+	taken := map[string]bool{}
+	for _, s := range c.slots {
+		own := s.config.Listen
+		taken[own.Peer], taken[own.SQL], taken[own.HTTP] = true, true, true
+	}
+	next := func() string {
+		for {
+			listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", c.host+":0")
+			c.check(err)
+			c.check(listener.Close())
+			if address := listener.Addr().String(); !taken[address] {
+				taken[address] = true
+				return address
+			}
+		}
+	}
+	return node.Addresses{Peer: next(), SQL: next(), HTTP: next()}
 }
 
 // Restart starts the node of a slot that is down, on the same ports.
