@@ -87,6 +87,14 @@ func (h *history) check() {
 		if f.gentle || f.minor {
 			h.checkGentle(f)
 		}
+		if f.kind == "lone" {
+			h.checkLone(f)
+		}
+	}
+	for _, r := range h.refusedSteps() {
+		if h.quiet(r.sent, r.replied) {
+			h.violate("unavailable", "%v: refused with no fault: %v", r, r.why)
+		}
 	}
 }
 
@@ -224,6 +232,16 @@ func (f *fault) meets(r *read) bool {
 	return r.sent < f.outage.to && r.lo <= f.outage.device && f.outage.device < r.hi && !slices.Contains(f.victims, r.node)
 }
 
+// spares reports whether all the ranges of a read are known to have kept their majority.
+func (o *outage) spares(r *read) bool {
+	for d := r.lo; d < r.hi; d++ {
+		if !o.spared[d] {
+			return false
+		}
+	}
+	return !o.crossed[[2]int{r.lo, r.hi}]
+}
+
 // checkRefusal judges one request that met an outage. It reports false if the outage ended too soon to tell.
 func (h *history) checkRefusal(o *outage, r *read, mayAnswer bool) (judged bool) {
 	late := min(r.replied, o.to) > max(r.sent, o.from)+refuseWithin && r.kind != "backup" // That command retries what is refused.
@@ -253,12 +271,8 @@ func (h *history) checkOutage(f *fault) {
 			h.checkCursor(o, r)
 		}
 	}
-	for _, r := range h.reads {
-		spared := r.err == "58000" && r.sent > o.from && r.replied < o.to && !slices.Contains(f.victims, r.node) && !o.crossed[[2]int{r.lo, r.hi}]
-		for d := r.lo; d < r.hi; d++ {
-			spared = spared && o.spared[d]
-		}
-		if spared {
+	for _, r := range slices.Concat(h.reads, h.refusedSteps()) {
+		if r.err == "58000" && r.sent > o.from && r.replied < o.to && !slices.Contains(f.victims, r.node) && o.spares(r) {
 			kind := "bystander"
 			underWay := func(w write) bool { return w.sent < o.from+outageGrace && w.acked > o.from-outageGrace }
 			if strings.HasSuffix(r.kind, "join") && slices.ContainsFunc(h.writes[plantOrder(r.lo)], underWay) {
@@ -282,7 +296,7 @@ func (h *history) checkOutage(f *fault) {
 // checkGentle demands that no query is told of a lost majority during a drain or a rolling restart,
 // or during another node's fault.
 func (h *history) checkGentle(f *fault) {
-	for _, r := range h.reads {
+	for _, r := range slices.Concat(h.reads, h.refusedSteps()) {
 		if r.err == "58000" && r.sent > f.start && r.replied < f.end && (f.gentle || !slices.Contains(f.victims, r.node)) {
 			h.violate("unavailable", "%v: refused during %s: %v", r, f.kind, r.why)
 		}

@@ -87,15 +87,34 @@ func (h *history) checkCursor(o *outage, r *read) {
 	if o.clock {
 		firstLost = beforeRows
 	} else if firstLost == r.hi {
+		if o.spares(r) && slices.ContainsFunc(r.cursor[1:], func(s cursorStep) bool { return s.sent > o.from && s.replied < o.to }) {
+			h.count("cursor on a sound line in an outage")
+		}
 		return
 	}
 	older := r.sent <= o.from+outageGrace
 	for i, s := range r.cursor {
-		request := &read{kind: fmt.Sprint("step ", i, " of a cursor's"), node: r.node, lo: r.lo, hi: r.hi, sent: s.sent, replied: s.replied, err: s.err}
-		if s.sent < o.to && s.replied > o.from && h.checkRefusal(o, request, older || s.reached < firstLost) && i > 0 {
+		if s.sent < o.to && s.replied > o.from && h.checkRefusal(o, r.step(i), older || s.reached < firstLost) && i > 0 {
 			h.count(strings.TrimSpace(map[bool]string{true: "older fetch in an outage ", false: "fetch in an outage "}[older] + s.err))
 		}
 	}
+}
+
+// refusedSteps gives each DECLARE or FETCH that was told of a lost majority, as a query of its cursor's line.
+func (h *history) refusedSteps() (steps []*read) {
+	for _, r := range h.cursors {
+		for i, s := range r.cursor {
+			if s.err == "58000" {
+				steps = append(steps, r.step(i))
+			}
+		}
+	}
+	return steps
+}
+
+func (r *read) step(i int) *read {
+	s := r.cursor[i]
+	return &read{kind: fmt.Sprint("step ", i, " of a cursor's join"), node: r.node, lo: r.lo, hi: r.hi, sent: s.sent, replied: s.replied, err: s.err, why: r.why}
 }
 
 // newCursors keeps slow cursors open on every line, so that an outage finds some under way, and opens more during it.

@@ -45,7 +45,7 @@ func TestEachStepOfACursorIsJudgedByItsOwnTimes(t *testing.T) {
 		for _, s := range c.steps {
 			r.cursor = append(r.cursor, cursorStep{s.sent * ms, s.replied * ms, s.err, s.reached})
 		}
-		h := &history{cursors: []*read{r}, faults: []*fault{{outage: &outage{device: 4, from: 1000 * ms, to: 7000 * ms, lost: map[int]bool{3: true}}}}}
+		h := &history{cursors: []*read{r}, faults: []*fault{{start: 1000 * ms, end: 7000 * ms, outage: &outage{device: 4, from: 1000 * ms, to: 7000 * ms, lost: map[int]bool{3: true}}}}}
 		if c.steps[len(c.steps)-1].err == "" {
 			h.reads = h.cursors
 		}
@@ -110,6 +110,37 @@ func TestTheRowsOfACursorThatFailedAreJudged(t *testing.T) {
 		var h history
 		steps := []cursorStep{{reached: beforeRows}, {reached: c.reached}, {err: "58000", reached: pastRows}}
 		h.recordListing(f, &read{hi: perLine, cursor: steps}, c.rows, false)
+		h.expect(t, c.name, c.want)
+	}
+}
+
+// The first line keeps its majority. The fault strikes node 2 from 1 s to 7 s.
+func TestACursorOnASoundLineMayNotBeRefused(t *testing.T) {
+	spared := map[int]bool{}
+	for d := range perLine {
+		spared[d] = true
+	}
+	elsewhere := func(crossed bool) fault {
+		return fault{outage: &outage{device: perLine, from: 1000 * ms, to: 7000 * ms, spared: spared, crossed: map[[2]int]bool{{0, perLine}: crossed}}}
+	}
+	for _, c := range []struct {
+		name, want string
+		fault      fault
+		node       int
+		sent       instant
+	}{
+		{"another range's outage", "bystander", elsewhere(false), 3, 2000},
+		{"that range has keys of the line", "", elsewhere(true), 3, 2000},
+		{"another node's fault", "unavailable", fault{minor: true}, 3, 2000},
+		{"its own node's fault", "", fault{minor: true}, 2, 2000},
+		{"a rolling restart", "unavailable", fault{gentle: true}, 2, 2000},
+		{"no fault", "unavailable", fault{}, 3, 9000},
+		{"a fault that may cost a majority", "", fault{}, 3, 2000},
+	} {
+		c.fault.start, c.fault.end, c.fault.victims = 1000*ms, 7000*ms, []int{2}
+		steps := []cursorStep{{500 * ms, 510 * ms, "", beforeRows}, {c.sent * ms, (c.sent + 1500) * ms, "58000", pastRows}}
+		h := &history{faults: []*fault{&c.fault}, cursors: []*read{{node: c.node, hi: perLine, sent: 500 * ms, cursor: steps}}}
+		h.check()
 		h.expect(t, c.name, c.want)
 	}
 }

@@ -62,7 +62,7 @@ func (m *nemesis) inject(ctx context.Context, kinds []string, until instant) {
 			m.rng.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 		}
 		f := &fault{kind: kinds[i%len(kinds)], start: m.now()}
-		f.minor = slices.Contains([]string{"kill", "pause", "wipe", "olddisk", "reshape", "churn", "slownet", "slowdisk", "fulldisk", "wallclock"}, f.kind)
+		f.minor = slices.Contains([]string{"kill", "pause", "wipe", "olddisk", "reshape", "churn", "slownet", "slowdisk", "fulldisk", "wallclock", "lone", "nobucket"}, f.kind)
 		m.faults = append(m.faults, f)
 		var before []shard // Set when a disk is lost: its copies must be replaced before the next fault.
 		if losesDisk(f.kind) {
@@ -141,6 +141,16 @@ func (m *nemesis) strike(ctx context.Context, f *fault) error {
 		return m.byHand(ctx)
 	case "nocopy":
 		return m.noCopy(ctx, f)
+	case "lone":
+		return m.lone(ctx, f)
+	case "flood":
+		return m.flood(ctx, f)
+	case "ownreplicas":
+		return m.fromOwnReplicas(ctx, func() error { return waitFor(ctx, outageTime) })
+	case "powercut":
+		return m.powerCut(ctx, f, length/4)
+	case "nobucket":
+		return m.noBucket(ctx)
 	case "stutter":
 		return m.stutter(ctx, f)
 	case "keepers":

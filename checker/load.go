@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -56,7 +57,9 @@ type run struct {
 	retention, duration time.Duration
 	benchFlags          string
 	works               map[string]*work
-	net                 *network     // nil unless a fault cuts it
+	net                 *network    // nil unless a fault cuts it
+	bucket              *os.Process // the S3 server, if a fault needs one
+	flooded             atomic.Bool
 	stalled             atomic.Int64 // when this program last overslept by 100 ms
 	stopped             atomic.Bool  // the clients should finish
 	stopTime            atomic.Int64

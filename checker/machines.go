@@ -14,12 +14,16 @@ import (
 )
 
 // machineFaults are no part of "all", so that a seed keeps its choice of faults.
-var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy"}
+var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket"}
 
 var sharedFile = regexp.MustCompile(`(?m)/dev/shm/\S+$`)
 
 // reboot kills nodes, and deletes the shared memory that they had mapped.
 func (m *nemesis) reboot(ctx context.Context, f *fault, length time.Duration, victims ...*node) error {
+	return m.rebootWith(f, func() error { return waitFor(ctx, length) }, victims...)
+}
+
+func (m *nemesis) rebootWith(f *fault, whileDown func() error, victims ...*node) error {
 	var files []string
 	for _, n := range victims {
 		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.process.Pid))
@@ -31,7 +35,7 @@ func (m *nemesis) reboot(ctx context.Context, f *fault, length time.Duration, vi
 				m.count("fault shared memory lost")
 			}
 		}
-		return waitFor(ctx, length)
+		return whileDown()
 	}, victims...)
 }
 

@@ -43,6 +43,7 @@ var workloads = map[string]func(*run) *work{
 	"late": newLate, "frozen": newFrozen, "sealed": newSealed, "reorder": newReorder, "locks": newLocks, "plants": newPlants, "increments": newIncrements,
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
 	"cursors": newCursors, "local": newLocal, "unblocked": newUnblocked,
+	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase,
 }
 
 func workKinds() []string { return slices.Sorted(maps.Keys(workloads)) }
@@ -165,7 +166,7 @@ var (
 	expected = map[string][]string{"claim": {"23505"}, "ddl": {"42P01"}, "catalog read": {"42P01", "0A000"},
 		"access post": {"401"}, script + "message": {"22012"}, long + "hold": {"72000"},
 		long + "roll-up step": {"55000", "42P01"}, "rename": {"42P01", "42P07"}, "old name": {"42P01"}, "renamed insert": {"23000", "42P01"},
-		"copy read": {"42P01"}, "hasty write": {"57014"}}
+		"copy read": {"42P01"}, "hasty write": {"57014"}, "unheld": {"0A000"}}
 )
 
 // largeWrite names the requests that promises.md exempts from the time limits.
@@ -269,6 +270,10 @@ func (r *run) auditWork(ctx context.Context) error {
 			}
 		}
 	}
+	return nil
+}
+
+func (r *run) finishWork(ctx context.Context) error {
 	for name, w := range r.works {
 		if w.finish != nil {
 			if err := w.finish(ctx); err != nil {
