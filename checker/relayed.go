@@ -115,7 +115,7 @@ func (l *relay) audit(ctx context.Context, n *node) error {
 		if err != nil {
 			return err
 		}
-		l.ledger.check(&l.history, what, firstColumn(res.rows))
+		l.check(&l.history, what, firstColumn(res.rows))
 	}
 	for team := range teams {
 		if err := l.read(ctx, n, team); err != nil {
