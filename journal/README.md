@@ -145,7 +145,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Checking every answer at 20,000 queries a second](answer-checker.md)
 - [Comparing answers with PostgreSQL's](differential-test.md)
 - [The seeded simulation](simulation.md)
-- [An independent check of the promises](independent-check.md), and [that of 0.5.0](independent-check-0.5.0.md)
+- [An independent check of the promises](independent-check.md), [that of 0.5.0](independent-check-0.5.0.md), and [one with power cuts, buckets and floods](independent-check-power-and-floods.md)
 - [Keeping history on its range's voters](history-on-voters.md)
 - [Each bug that was fixed after `8c18952`](bugs), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
