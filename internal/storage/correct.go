@@ -134,7 +134,7 @@ func (a *appender) eachDeletion(deletes [][]byte, visit func(*command.Deletion) 
 // since other replicas may have yet to vacate that.
 func (a *appender) eachNamed(d *command.Deletion, visit func(correctedSensor, command.SensorTombstones)) error {
 	for _, named := range d.Sensors {
-		if !slices.Contains(a.r.tables, d.Table) || !a.seek([]byte(named.Device)) {
+		if !a.seek([]byte(named.Device)) || !slices.Contains(a.r.tables, d.Table) {
 			continue
 		}
 		s, err := a.loadCorrections(d.Table, named.Sensor)

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 )
 
 // vacateOnOneReplica has sensorA expire, and only one replica drop its device.
@@ -46,10 +47,14 @@ func TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *test
 }
 
 func TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *testing.T) {
-	w, r := worldWithFlattenedSensor(t)
-	kept := tombstonesOf(r, sensorA, w.stamp, w.cutoff, scan.Window{From: epoch, To: epoch})
-	terms := command.Terms{Since: w.stamp, Checked: w.stamp, Whole: true, Kept: [][]byte{kept.Encode(nil)}}
-	w.vacateOnOneReplica()
-	w.correct(sensorA, command.EncodeForStoring(nil, terms, steady(deviceB, epoch+400*second, 1)))
-	w.compareReplicas()
+	// The range holds only the first.
+	for _, table := range []catalog.TableID{readingsTable, textsTable} {
+		w, r := worldWithFlattenedSensor(t)
+		kept := tombstonesOf(r, sensorA, w.stamp, w.cutoff, scan.Window{From: epoch, To: epoch})
+		kept.Table = table
+		terms := command.Terms{Since: w.stamp, Checked: w.stamp, Whole: true, Kept: [][]byte{kept.Encode(nil)}}
+		w.vacateOnOneReplica()
+		w.correct(sensorA, command.EncodeForStoring(nil, terms, steady(deviceB, epoch+400*second, 1)))
+		w.compareReplicas()
+	}
 }

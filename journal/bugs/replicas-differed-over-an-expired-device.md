@@ -9,6 +9,6 @@ The readings of the command's other sensors were then deleted on only one.
 
 **Fix.** They add the device again, as writes do. So every replica does what one that has yet to drop it does, which is the usual outcome in 0.4.0.
 
-**Test.** `TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice` and `TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice`. The property test met the second in one history of 300.
+**Test.** `TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice` and `TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice`. The property test met the second in one history of 300. A first fix missed a table that the range no longer holds, which showed in one of 1,200.
 
 **Cost.** No format changes. A replica that still runs 0.4.0 can go either way, as before.

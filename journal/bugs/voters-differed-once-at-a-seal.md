@@ -10,7 +10,7 @@ Nothing could be lost that way, since the range refuses a Seal whose cut has end
 A build that recorded every digest ran that load for 15 minutes, with more faults. Of 5,711 digests, five differed from their peers'. In each the cut had ended during the read, and the digest only lacked readings.
 The 5,705 whose cut stood agreed, and so did the replicas' sealed times at every seal. Those five were late votes. The logged case, with the smaller count at the leader, was repeated only by the test.
 
-**Fix.** A digest fails unless the cut still stands at its end, and the range has not been retired. The pieces of a split share its columns.
+**Fix.** A digest fails unless the cut still stands at its end, and the range has not been retired. The pieces of a split share its columns. In 14 minutes of the same load, all 5,494 digests then agreed.
 
 **Test.** `TestASealThatAnotherOvertakesReportsNoDifference`. The search for real differences led to `TestReplicasOfOneLogStayEqualWhateverTheirSchedules`, and to [another bug](replicas-differed-over-an-expired-device.md). That needs a retention, which this load did not have.
 
