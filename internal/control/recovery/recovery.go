@@ -341,7 +341,11 @@ func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, 
 			return fmt.Errorf("stopping the sequences: %w", err)
 		}
 	}
-	change := replica.Recover{Known: known}
+	now, err := s.readClock(ctx)
+	if err != nil {
+		return err
+	}
+	change := replica.Recover{Known: known, Answered: now.Stamp}
 	for _, span := range survivor.Pieces {
 		// The copy's own id may live on in another piece.
 		id, err := s.meta.AllocateRangeIDs(ctx, 1)
@@ -381,11 +385,16 @@ func (s service) revive(ctx context.Context, survivor Copy, change replica.Recov
 	return nil
 }
 
-func (s service) awaitClock(ctx context.Context) (err error) {
+func (s service) awaitClock(ctx context.Context) error {
+	_, err := s.readClock(ctx)
+	return err
+}
+
+func (s service) readClock(ctx context.Context) (now clock.Reading, err error) {
 	for range clockTries {
-		if _, err = s.clock.Read(ctx); err == nil {
+		if now, err = s.clock.Read(ctx); err == nil {
 			break
 		}
 	}
-	return err
+	return now, err
 }

@@ -339,6 +339,26 @@ func TestAnOperatorRecoversARangeFromOneSurvivor(t *testing.T) {
 	}
 }
 
+func TestARecoveredRangeRefusesTheSnapshotsThatItsSurvivorMissed(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.settle()
+	c.crash(3)
+	c.mustWrite(devices, testKey(1))
+	c.run(time.Second)
+	readAt := c.clock()
+	c.crashAll()
+	c.start(3)
+	c.run(rejoinWait)
+	c.must(c.changeAt(3, devices, Recover{Answered: c.clock()}))
+	c.mustWrite(devices, testKey(2))
+	if !c.canRead(3, testKey(1)) {
+		t.Error("a new snapshot is refused")
+	}
+	if _, result := c.tryRead(3, testKey(1), readAt); result != Lost {
+		t.Errorf("a snapshot that had a lost write gets %v", result)
+	}
+}
+
 func TestNoWriteWaitsForLogFilesToBeDeleted(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	disk := &c.node(1).host.disk

@@ -57,6 +57,8 @@ type Recover struct {
 	Pieces []Piece
 	// First, unless it is nil, is a command that is applied before any other, and saved with the recovery.
 	First []byte
+	// Answered is at or above every stamp at which the lost replicas have answered. The range refuses those that this one has not closed.
+	Answered topology.Stamp
 }
 
 // Unapplied is what a replica's log holds beyond its state, and a recovery would apply.
@@ -262,6 +264,9 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 	h := r.host
 	r.finishJob()
 	last := r.applyRemainingWrites()
+	if closed := r.closed(); closed < c.Answered {
+		last.uncertain, last.closed = last.uncertain.with(Uncertain{{closed, c.Answered}}), max(last.closed, c.Answered)
+	}
 	var revived []*replica
 	var parts []statemachine.Part
 	for _, s := range r.revivedStates(last, c) {
