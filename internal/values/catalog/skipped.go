@@ -10,7 +10,10 @@ import (
 const rememberedSkips = 32
 
 // When the meta range may have lost a history, the Version rises by at least VersionLeap, and at least LeastSkip ids are skipped.
-const VersionLeap, LeastSkip = 1 << 20, 1 << 10
+const (
+	VersionLeap = 1 << 20
+	LeastSkip   = 1 << 10
+)
 
 // IDSpan is the table ids from From to below To.
 type IDSpan struct{ From, To TableID }
