@@ -18,8 +18,6 @@ const (
 	MinLimit = 256 << 20
 	// sparePercent of a machine or cgroup is left to the kernel and the page cache.
 	sparePercent = 10
-	// A limit on data or address space also counts thread stacks, and heap that was given back.
-	rlimitPercent = 75
 
 	kib = 1 << 10
 )
@@ -50,20 +48,10 @@ func findLimit() int64 {
 	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
 		var set unix.Rlimit
 		if unix.Getrlimit(resource, &set) == nil && set.Cur < math.MaxInt64 {
-			limit = min(limit, limitWithin(root, resource, int64(set.Cur)))
+			limit = min(limit, limitWithin(root, resource, int64(set.Cur), threadStackBytes()))
 		}
 	}
 	return max(limit, MinLimit)
-}
-
-// limitWithin returns what a limit on one of the process's resources allows.
-func limitWithin(root fs.FS, resource int, bytes int64) int64 {
-	if resource == unix.RLIMIT_AS {
-		// Go and the C library reserve gigabytes of addresses that hold no data.
-		status := read(root, "proc/self/status")
-		bytes -= kib * (field(status, "VmSize:") - field(status, "VmData:"))
-	}
-	return bytes / 100 * rlimitPercent
 }
 
 func limitUnder(root fs.FS) int64 {

@@ -41,9 +41,19 @@ func TestTheDefaultLimitFollowsTheMachineAndItsCgroups(t *testing.T) {
 
 func TestReservedAddressesComeOffALimitOnAddressSpace(t *testing.T) {
 	root := fstest.MapFS{"proc/self/status": {Data: []byte("VmSize:\t 2000000 kB\nVmData:\t  200000 kB\n")}}
-	for resource, want := range map[int]int64{unix.RLIMIT_DATA: 2250000, unix.RLIMIT_AS: 900000} {
-		if got := limitWithin(root, resource, 3000000*kib) / kib; got != want {
+	for resource, want := range map[int]int64{unix.RLIMIT_DATA: 2250000, unix.RLIMIT_AS: 850847} {
+		if got := limitWithin(root, resource, 3000000*kib, 0) / kib; got != want {
 			t.Errorf("resource %d allows %d KiB, want %d", resource, got, want)
+		}
+	}
+}
+
+func TestTheStacksOfAllThreadsFitBesideTheBudgetWithinALimit(t *testing.T) {
+	root := fstest.MapFS{"proc/self/status": {Data: []byte("Threads:\t100\n")}}
+	stack := threadStackBytes()
+	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
+		if got := limitWithin(root, resource, 200*stack, stack); got >= 100*stack {
+			t.Errorf("resource %d allows %d bytes, with stacks of %d", resource, got, stack)
 		}
 	}
 }
