@@ -12,7 +12,7 @@ That time is the end of a step, whichever version took it, so the mending need n
 The receiving node checks that, since a replica runs no scan for a device that it has forgotten.
 
 Below cluster version 6 there is neither file nor gap. A bucket that the mending enters at an unknown place gets a failed part beside its others, which release 0.4.0 refuses too.
-Freeing then waits without limit for a replica that is down (`TestFreeingAlwaysWaitsForANodeThatIsDownUntilAnUpgradeIsFinalized`), which can fill the disks until it is back or replaced, or the upgrade is finalized.
+With over three nodes, freeing then waits without limit for a replica that is down (`TestFreeingWaitsForOneOfOverThreeNodesUntilAnUpgradeIsFinalized`), which can fill the disks until it is back or replaced, or the upgrade is finalized.
 
 **Not chosen,** all by reasoning.
 

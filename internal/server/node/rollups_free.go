@@ -67,7 +67,7 @@ func awaitedNodes(members []gossip.Member, cluster version.Cluster) (up, awaited
 		}
 	}
 	// Where all ranges have the same nodes, one that returns finds all with their majorities, or none.
-	if mayGoOn && (pressed || len(up) <= backend.WantedVoters) {
+	if mayGoOn && pressed || len(up) <= backend.WantedVoters {
 		clear(awaited)
 	}
 	return up, awaited

@@ -29,8 +29,8 @@ func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
 	}
 }
 
-func TestFreeingAlwaysWaitsForANodeThatIsDownUntilAnUpgradeIsFinalized(t *testing.T) {
-	members := make([]gossip.Member, 3)
+func TestFreeingWaitsForOneOfOverThreeNodesUntilAnUpgradeIsFinalized(t *testing.T) {
+	members := make([]gossip.Member, 4)
 	for i := range members {
 		members[i].ID = topology.NodeID(i + 1)
 	}
@@ -38,6 +38,10 @@ func TestFreeingAlwaysWaitsForANodeThatIsDownUntilAnUpgradeIsFinalized(t *testin
 	for cluster, want := range map[version.Cluster]bool{version.V6 - 1: true, version.V6: false} {
 		if _, awaited := awaitedNodes(members, cluster); awaited[3] != want || awaited[1] {
 			t.Errorf("at version %d, it waits for %v", cluster, awaited)
+		}
+		// Three nodes can neither replace the replica nor, if it has the old program, be finalized.
+		if _, awaited := awaitedNodes(members[:3], cluster); awaited[3] {
+			t.Errorf("at version %d, three nodes wait for %v", cluster, awaited)
 		}
 	}
 }

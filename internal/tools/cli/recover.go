@@ -131,7 +131,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		fmt.Fprintln(out, "If a restarted range has missed frozen buckets of a roll-up, it freezes them again from its readings.")
 	}
 	for _, lost := range plan.Unmendable {
-		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings. Queries of those are then refused until you run this once more.\n",
+		fmt.Fprintf(out, "  Any that range %d has missed of %s from before %s are lost, as its node has freed their readings. Unless an upgrade is yet to be finalized, queries of those are then refused until you run this once more.\n",
 			lost.Range, lost.Rollup, time.UnixMicro(lost.Before).UTC().Format(time.RFC3339))
 	}
 	for _, gap := range plan.Gaps {
