@@ -129,6 +129,11 @@ func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]cata
 	return due
 }
 
+// isFreedByCommand reports whether a freed cutoff is none that dueRetentions would have set.
+func isFreedByCommand(r catalog.Retention) bool {
+	return r.UndoUntil == 0 && storage.ExpiryPoint(r.Freed, r.Period) != r.Freed
+}
+
 func (e *expirer) noteDiverged(ranges []replica.RangeStatus) {
 	e.diverged = slices.ContainsFunc(ranges, func(r replica.RangeStatus) bool { return slices.Contains(r.Diverged, e.node) })
 }

@@ -26,7 +26,7 @@ type freezing struct {
 }
 
 func (n *Node) newFreezing() *freezing {
-	f := &freezing{node: n, freezer: rollup.Freezer{Reader: n.router, Writer: n.router, Schema: n.meta}}
+	f := &freezing{node: n, freezer: rollup.Freezer{Reader: n.router, Writer: n.router, Schema: n.meta, IsUrgent: isFreedByCommand}}
 	n.monitor.Gauge("shoal_rollup_delay_seconds", "For how long this node has been trying to freeze roll-ups, whose tables' expired readings stay on disk meanwhile.", func() float64 {
 		if since := f.since.Load(); since != 0 {
 			return time.Since(time.Unix(0, since)).Truncate(time.Second).Seconds()

@@ -36,6 +36,8 @@ type Freezer struct {
 	Schema backend.Schema
 	// MostStates, if set, makes steps smaller than stepStates.
 	MostStates int
+	// IsUrgent, if set, reports whether a table's readings cannot wait for the end of their bucket.
+	IsUrgent func(catalog.Retention) bool
 	// Stored counts the states that have been written.
 	Stored int
 
@@ -150,7 +152,7 @@ func (s *step) prepare(c *catalog.Catalog, view *catalog.View) (err error) {
 // chooseEnd prefers the edge of a bucket, since a bucket that is cut has one more part for every query to read.
 func (s *step) chooseEnd(source catalog.Retention) (int64, error) {
 	end := max(s.Before, s.grid.AppendStarts(&s.env, nil, []int64{source.Freed})[0])
-	if source.Freed-end > source.Period.Microseconds()/waitShare {
+	if source.Freed-end > source.Period.Microseconds()/waitShare || s.IsUrgent != nil && s.IsUrgent(source) {
 		end = source.Freed
 	}
 	return s.limitEnd(end)
