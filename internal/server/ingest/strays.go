@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,6 +94,7 @@ func (s *Saver) strayKeeper(p *Post, last *lineproto.Batch) *catalog.Table {
 	for name, table := range p.Tables.Tables {
 		switch {
 		case table.Rejected == 0 || table.Text == 0:
+		case len(p.Tables.Restoring) > 0 && slices.ContainsFunc(p.Tables.Family(table), func(t *catalog.Table) bool { return slices.Contains(p.Tables.Restoring, t.ID) }):
 		case catalog.Shorter(p.Tables.Retention(table.Rejected).Period, leastRetention) && (p.Itemized || p.CanBeResent()):
 		case name == catalog.ReadingsTable:
 			return table

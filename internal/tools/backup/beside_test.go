@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
@@ -68,4 +69,35 @@ func TestABackupsUsersAreThoseOfItsSnapshot(t *testing.T) {
 			t.Errorf("after a change just before %s, the users and rows are %s, and not %s", before, got, want)
 		}
 	}
+}
+
+func TestARestoreUndoesNoChangeToAView(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE VIEW a AS SELECT count(*) FROM readings", "CREATE VIEW b AS SELECT 1")
+	dir := backUp(t, c)
+	for change, holds := range map[string]string{
+		"CREATE VIEW c AS TABLE a": "SELECT count(*) FROM shoal.definitions WHERE name = 'c'",
+		"DROP VIEW b":              "SELECT 1 - count(*) FROM shoal.definitions WHERE name = 'b'",
+		"CREATE OR REPLACE VIEW a AS SELECT count(*) + 1 AS count FROM readings": "TABLE a",
+	} {
+		target, outcome := interrupted(t, c, connection, change, "LOCK TABLE")
+		_, err := backup.Restore(t.Context(), target, dir, backup.Options{Tables: []string{"readings"}})
+		if len(outcome) == 0 || <-outcome != nil || valueOf(t, connection, holds) != "1" {
+			t.Errorf("%s does not hold after a restore that gave %v", change, err)
+		}
+		mustRestore(t, c, dir, "readings")
+	}
+}
+
+func TestATableThatIsBeingRestoredKeepsNoStrays(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "CREATE TABLE power (LIKE readings INCLUDING ALL)", "SELECT shoal.begin_restore('readings')")
+	if status := post(t, c, "power,plant=p,line=l,device=d kw=1\npowr,plant=p,line=l,device=d kw=1"); status != http.StatusBadRequest {
+		t.Fatalf("a post that must not be sent again got %d", status)
+	}
+	c.Await(0, "powr.kw", "SELECT sensor FROM rejected_power")
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/tools/client"
-	"shoal/internal/values/catalog"
 )
 
 // closedTables holds the ids of those that only the restore can use, by their names.
@@ -19,13 +18,18 @@ func (s *schemaMaker) closes(d client.Definition) bool {
 	if slices.ContainsFunc(s.manifest.Parts, func(p Part) bool { return p.Series && !p.hasSegments() }) {
 		return false
 	}
-	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.FrozenTable || d.Kind == client.RowTable && s.closesAtOnce
+	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.FrozenTable || isTable(d) && s.closesAtOnce
 }
 
 // closing returns what must follow a definition's statement, for its tables to be closed from their first moment.
 func (s *schemaMaker) closing(made client.Definition) (statements string) {
+	kinds := tableKinds{}
 	for _, d := range s.manifest.Definitions {
-		if isTable(made) && (d.Name == made.Name || d.Kind == client.TextTable && d.Name == catalog.TextPrefix+made.Name) && s.closes(d) {
+		if !isTable(made) || !isTable(d) {
+			continue
+		}
+		// A companion follows its owner.
+		if kinds[d.Name] = d.Kind; kinds.head(d.Name) == made.Name && s.closes(d) {
 			statements += "; SELECT shoal.begin_restore(" + literal(d.Name) + ")"
 		}
 	}

@@ -23,7 +23,8 @@ func (run afterEach) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEnd
 func TestARestoredTableIsClosedFromItsFirstMoment(t *testing.T) {
 	t.Parallel()
 	for _, isPartial := range []bool{false, true} {
-		ctx, writer := t.Context(), nodetest.Start(t, 1).Connect(0)
+		c := nodetest.Start(t, 1)
+		ctx, writer := t.Context(), c.Connect(0)
 		_, made := writer.Exec(ctx, "CREATE TABLE power (LIKE readings INCLUDING ALL); CREATE TABLE jobs (LIKE readings)")
 		definitions, listed := client.Definitions(ctx, writer)
 		_, dropped := writer.Exec(ctx, "DROP TABLE power, jobs")
@@ -39,7 +40,7 @@ func TestARestoredTableIsClosedFromItsFirstMoment(t *testing.T) {
 		if err := errors.Join(made, listed, dropped, err); err != nil {
 			t.Fatal(err)
 		}
-		schema := schemaMaker{manifest: &Manifest{Definitions: definitions}, isPartial: isPartial}
+		schema := schemaMaker{target: client.Target{c.SQLURL(0)}, manifest: &Manifest{Definitions: definitions}, isPartial: isPartial}
 		if err := errors.Join(schema.try(ctx, restorer), restorer.Close(ctx)); err != nil {
 			t.Fatal(err)
 		}

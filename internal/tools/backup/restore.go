@@ -33,7 +33,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		remedy = "drop its tables, and start again"
 	}
 	target.Await(ctx)
-	schema := schemaMaker{manifest: manifest, isPartial: isPartial}
+	schema := schemaMaker{target: target, manifest: manifest, isPartial: isPartial}
 	// A paused node could drop a table long after the restore had succeeded without it.
 	if err := target.RetryUnlessSilent(ctx, 0, joined(ctx, func(connection *pgx.Conn) error { return schema.try(ctx, connection) })); err != nil {
 		return nil, err
@@ -86,6 +86,11 @@ func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manife
 	if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
 		return err
 	}
+	return raiseCounters(ctx, connection, manifest, had)
+}
+
+// raiseCounters moves the sequences of the backup's tables up to where the cluster had those of the same columns.
+func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter) error {
 	counters, err := readCounters(ctx, connection)
 	for _, c := range counters {
 		restored := slices.ContainsFunc(manifest.Definitions, func(d client.Definition) bool { return isTable(d) && d.Name == c.table })

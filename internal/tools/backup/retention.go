@@ -97,7 +97,7 @@ func wouldHide(ctx context.Context, connection *pgx.Conn, kinds tableKinds, head
 		if periods[member] == "" || periods[member] == "0" {
 			continue
 		}
-		columns := "plant, line, device, sensor, since"
+		columns := "plant, line, device, sensor, since, value"
 		if kinds[member] == client.RejectedTable {
 			columns = "plant, line, device, sensor, ts, value, reason, since"
 		}

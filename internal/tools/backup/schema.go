@@ -19,6 +19,7 @@ import (
 
 // schemaMaker does all that comes before a restore's data.
 type schemaMaker struct {
+	target    client.Target
 	manifest  *Manifest
 	isPartial bool
 	// found has the cluster's definitions before the first try that could change them.
@@ -142,7 +143,7 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 		tables, quoted = append(tables, definition.Name), append(quoted, client.Table(definition.Name))
 	}
 	if len(tables) == 0 {
-		return then()
+		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error { return then() })
 	}
 	if err := checkNothingHidden(ctx, connection, tables); err != nil {
 		return err

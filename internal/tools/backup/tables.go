@@ -89,7 +89,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 	names = append(names, familiesOf(names, before)...)
 	replaced := slices.DeleteFunc(slices.Clone(before), func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
 	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
-		return fmt.Errorf("the cluster's roll-up %s would be lost; drop it first, or rename it and its table", client.Quote(replaced[i].Name))
+		return fmt.Errorf("the cluster's roll-up %s would be lost; rename it and its table first", client.Quote(replaced[i].Name))
 	}
 	// A table of rows that is as the backup has it stays, and with it the roll-ups that join it.
 	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
@@ -107,16 +107,11 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 		isLeft := func(name string) bool {
 			return slices.ContainsFunc(left, func(d client.Definition) bool { return d.Name == name })
 		}
-		needed := slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) })
-		for _, d := range before {
-			if isLeft(d.Name) {
-				continue
-			} else if d.Kind == client.Rollup {
-				return fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first", client.Quote(d.Name))
-			} else if d.Kind == client.View {
-				needed = append(needed, slices.DeleteFunc(slices.Clone(before), func(other client.Definition) bool { return !belongsTo(other, d.Name) })...)
-			}
+		views, err := s.droppedViews(ctx, before, isLeft)
+		if err != nil {
+			return err
 		}
+		needed := append(slices.DeleteFunc(inCreationOrder(manifest.Definitions), func(d client.Definition) bool { return slices.Contains(kept, d) }), views...)
 		// A table that was renamed keeps the names of its sequences.
 		sequences := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return isLeft(d.Name) })
 		for _, d := range needed {
@@ -127,6 +122,10 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 			if err != nil {
 				return fmt.Errorf("%s cannot be made again: %w", client.Quote(d.Name), err)
 			}
+		}
+		// A restore that is run again finds only what this one has stored.
+		if err := raiseCounters(ctx, connection, manifest, s.counters); err != nil {
+			return err
 		}
 		// The locks keep writers out of those that stay only until the commit.
 		return s.closeTables(ctx, connection, kept)

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -64,7 +65,8 @@ func TestNoOtherClientUsesATableUntilItsRestoreHasEnded(t *testing.T) {
 	c := nodetest.Start(t, 1)
 	connection, target := c.Connect(0), client.Target{c.SQLURL(0)}
 	uses := []string{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "INSERT INTO jobs DEFAULT VALUES", "SELECT nextval('jobs_id_seq')",
-		"TABLE jobs", "TABLE readings", "TABLE daily", "COPY jobs TO STDOUT", "CREATE TABLE copied AS TABLE jobs", "EXECUTE listing", "DECLARE c CURSOR WITH HOLD FOR TABLE jobs; FETCH c"}
+		"TABLE jobs", "TABLE readings", "TABLE daily", "TABLE rejected_readings", "TABLE rejected_text_readings",
+		"COPY jobs TO STDOUT", "CREATE TABLE copied AS TABLE jobs", "EXECUTE listing", "DECLARE c CURSOR WITH HOLD FOR TABLE jobs; FETCH c"}
 	mustRun(t, connection, "CREATE TABLE jobs (id serial)", "PREPARE listing AS TABLE jobs", uses[0], uses[1],
 		"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', ts), count(*) FROM readings GROUP BY 1")
 	dir := backUp(t, c)
@@ -83,4 +85,51 @@ func TestNoOtherClientUsesATableUntilItsRestoreHasEnded(t *testing.T) {
 		t.Fatal(err)
 	}
 	mustRun(t, connection, uses...)
+}
+
+func TestARestoreThatIsRunAgainSetsNoSequenceBack(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	const add = "INSERT INTO notes DEFAULT VALUES"
+	mustRun(t, connection, "CREATE TABLE notes (id serial PRIMARY KEY)", add)
+	dir := backUp(t, c)
+	mustRun(t, connection, add, "ALTER TABLE notes ADD added int", "TRUNCATE notes")
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	if _, err := backup.Restore(ctx, client.Target{c.SQLURL(0)}, dir, backup.Options{Tables: []string{"notes"}, Progress: func(int, int) { interrupt() }}); err == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	mustRun(t, connection, "TRUNCATE notes")
+	mustRestore(t, c, dir, "notes")
+	mustRun(t, connection, add)
+	if got := valueOf(t, connection, "SELECT max(id) FROM notes"); got != "3" {
+		t.Errorf("the next id is %s", got)
+	}
+}
+
+func TestARefusedRestoreOfATableCostsNothing(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", `CREATE MATERIALIZED VIEW by_model WITH (timescaledb.continuous) AS
+		SELECT model, time_bucket('1 day', ts), count(*) FROM readings JOIN equipment USING (plant, line, device) GROUP BY 1, 2`)
+	dir := backUp(t, c)
+	if err := restoreInto(t, c, dir, "by_model"); err == nil || strings.Contains(err.Error(), "drop") {
+		t.Errorf("no drop of the roll-up would help, and the restore gave %v", err)
+	}
+	mustRun(t, connection, "DROP TABLE readings, equipment CASCADE")
+	if err := restoreInto(t, c, dir, "readings"); err == nil {
+		t.Error("the roll-up was restored without the table that it joins")
+	}
+	if got := answer(t, connection, "TABLE readings"); got != "error 42P01" {
+		t.Errorf("the table then gives %s", got)
+	}
+}
+
+func TestATableWithARetentionIsRestoredWhateverItsValueIsCalled(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	mustRun(t, c.Connect(0), "ALTER TABLE readings RENAME value TO since", "ALTER TABLE readings SET (retention = '1 year')")
+	mustRestore(t, c, backUp(t, c), "readings")
 }

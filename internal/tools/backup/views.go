@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,34 @@ import (
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 )
+
+// droppedViews returns those that the open transaction has dropped, with their comments. It fails unless they were as in some
+// definitions from before, which only another session can still see. Any change from now on fails the commit.
+func (s *schemaMaker) droppedViews(ctx context.Context, before []client.Definition, isLeft func(name string) bool) ([]client.Definition, error) {
+	var stored []client.Definition
+	err := s.target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		stored, err = client.Definitions(ctx, connection)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	droppedOf := func(all []client.Definition) (dropped []client.Definition) {
+		for _, d := range all {
+			if (d.Kind == client.View || d.Kind == client.Rollup) && !isLeft(d.Name) {
+				dropped = append(dropped, slices.DeleteFunc(slices.Clone(all), func(other client.Definition) bool { return !belongsTo(other, d.Name) })...)
+			}
+		}
+		return dropped
+	}
+	views := droppedOf(before)
+	if !slices.Equal(views, droppedOf(stored)) {
+		return nil, errors.New("another session has just changed a view, so nothing was restored; run this again")
+	} else if i := slices.IndexFunc(views, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
+		return nil, fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first", client.Quote(views[i].Name))
+	}
+	return views, nil
+}
 
 type column struct {
 	name   string
