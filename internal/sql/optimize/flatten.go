@@ -30,24 +30,36 @@ type flattener struct {
 	replaced map[plan.ColumnID]plan.Expr
 	// repeating holds the columns that make a volatile subquery run for each row, as a constant would not.
 	repeating map[plan.ColumnID]bool
+	// outer is that of the enclosing query, or nil.
+	outer *flattener
 }
 
 func (f *flattener) expr(e plan.Expr) plan.Expr {
 	switch e := e.(type) {
 	case plan.Column:
-		if replacement := f.replaced[e.ID]; replacement != nil {
-			return replacement
+		for query := f; query != nil; query = query.outer {
+			if replacement := query.replaced[e.ID]; replacement != nil {
+				return replacement
+			}
 		}
 		return e
 	case *plan.Subquery:
-		if e.Kind == plan.ExistsSubquery {
-			return plan.Rewriter{Node: f.node}.InExpr(e)
-		}
-		if e.Kind == plan.AnySubquery {
-			return plan.Rewriter{Node: f.asColumns, Expr: f.expr}.InExpr(e)
-		}
+		return f.subquery(e)
 	}
-	return plan.Rewriter{Node: f.exact, Expr: f.expr}.InExpr(e)
+	return plan.Rewriter{Expr: f.expr}.InExpr(e)
+}
+
+// subquery forgets the replacements that it makes, since a copy of e elsewhere in the plan has the same columns.
+func (f *flattener) subquery(e *plan.Subquery) plan.Expr {
+	inner := &flattener{replaced: map[plan.ColumnID]plan.Expr{}, repeating: f.repeating, outer: f}
+	switch e.Kind {
+	case plan.ExistsSubquery:
+		return plan.Rewriter{Node: inner.node}.InExpr(e)
+	case plan.AnySubquery:
+		return plan.Rewriter{Node: inner.asColumns, Expr: inner.expr}.InExpr(e)
+	default:
+		return plan.Rewriter{Node: inner.exact, Expr: inner.expr}.InExpr(e)
+	}
 }
 
 // exact flattens n, and keeps its columns and their order.

@@ -15,6 +15,8 @@ func (o *optimizer) joinAggregates(n plan.Node) plan.Node {
 		return o.joinLateralAggregate(n)
 	case *plan.Filter, *plan.Project, *plan.Aggregate:
 		input := plan.Inputs(n)[0]
+		// Copies of a subquery have the same columns, so they must share one join.
+		joined := map[plan.ColumnID]plan.Expr{}
 		var r plan.Rewriter
 		r.Expr = func(e plan.Expr) plan.Expr {
 			subquery, ok := e.(*plan.Subquery)
@@ -22,15 +24,19 @@ func (o *optimizer) joinAggregates(n plan.Node) plan.Node {
 				return r.InExpr(e)
 			}
 			item, _ := subquery.Input.(*plan.Project)
-			if _, isEnd := item.Input.(*plan.Limit); isEnd && !isStrict(item.Columns[0].Expr, item.Input.Output()) {
+			result := item.Columns[0]
+			if known := joined[result.ID]; known != nil {
+				return known
+			}
+			if _, isEnd := item.Input.(*plan.Limit); isEnd && !isStrict(result.Expr, item.Input.Output()) {
 				return e
 			}
 			join, counts := o.groupJoin(input, item.Input, withInputs(n, input))
 			if join == nil {
 				return e
 			}
-			input = join
-			return plan.Substitute(item.Columns[0].Expr, replacementsOf(counts))
+			input, joined[result.ID] = join, plan.Substitute(result.Expr, replacementsOf(counts))
+			return joined[result.ID]
 		}
 		n = r.InNode(n)
 		return withInputs(n, input)
