@@ -146,7 +146,7 @@ type builder struct {
 	withs map[int]*withRows
 	// fusion is that of the nearest EachBatch above.
 	fusion *fusion
-	// contest is that of the nearest sort above, or nil.
+	// contest is that of the nearest sort above, unless a limit lies between. It may be nil.
 	contest *contest
 	// unionReads is that of the outermost union above, or nil.
 	unionReads *unionReads

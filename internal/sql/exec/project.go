@@ -105,6 +105,8 @@ func (b builder) limit(n *plan.Limit) operator {
 	if n.Count != nil {
 		b = b.stopping()
 	}
+	// A row that a sort above has no use for still counts here.
+	b.contest = nil
 	l := &limit{operator: b.operator(n.Input), count: b.scalar(n.Count), offset: b.scalar(n.Offset)}
 	l.sorter, _ = unmeasured(l.operator).(*sorter)
 	return l
