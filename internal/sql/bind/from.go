@@ -193,6 +193,9 @@ func (b *binder) expandView(view *catalog.View) (r relation) {
 	b.views = append(b.views, view.Name)
 	b.inStored(view.Query, view.Uses, func(tree *pg.Node) { r = b.innerQuery(tree.GetSelectStmt(), nil) })
 	b.views = b.views[:len(b.views)-1]
+	if len(r.columns) < len(view.Columns) {
+		b.fail(nowhere, pgerrcode.InvalidObjectDefinition, "the query of view %q no longer has all its columns", view.Name)
+	}
 	return named(r.node, plan.Map(view.Columns, func(c catalog.Column) string { return c.Name }))
 }
 
