@@ -86,7 +86,9 @@ func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored commit
 		return proposed, c.addReturning(x, proposed)
 	}
 	var changes []*rowChange
-	var pairs [][]types.Value
+	// Each round has at most one pair of a stored row and a proposed one for a key.
+	var rounds [][][]types.Value
+	pairs := map[commit.RowID]int{}
 	positions := make(map[commit.RowID]int, len(proposed))
 	for i, r := range proposed {
 		_, seen := positions[r.newID]
@@ -95,17 +97,27 @@ func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored commit
 			changes = append(changes, r)
 		case c.OnConflict == bind.ConflictFails:
 			return nil, c.errDuplicate(x, r.new)
-		case c.OnConflict == bind.DoUpdate && seen:
-			return nil, sqlstate.Errorf(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+		case c.OnConflict == bind.DoUpdate && taken == nil:
+			return nil, errAffectedTwice()
 		case c.OnConflict == bind.DoUpdate:
-			pairs = append(pairs, slices.Concat(taken, r.new))
+			round := pairs[r.newID]
+			if pairs[r.newID]++; round == len(rounds) {
+				rounds = append(rounds, nil)
+			}
+			rounds[round] = append(rounds[round], slices.Concat(taken, r.new))
 		}
 		positions[r.newID] = i
 	}
 	inserted := len(changes)
-	changes, err := c.withRevisions(x, changes, bind.Update, pairs)
-	if err != nil {
-		return nil, err
+	for round, input := range rounds {
+		updated, err := c.withRevisions(x, nil, bind.Update, input)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(updated, func(r *rowChange) bool { return pairs[r.oldID] > round+1 }) {
+			return nil, errAffectedTwice()
+		}
+		changes = append(changes, updated...)
 	}
 	if slices.ContainsFunc(changes[inserted:], func(r *rowChange) bool { return r.moves() }) {
 		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
@@ -115,6 +127,10 @@ func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored commit
 		slices.SortFunc(changes, func(a, b *rowChange) int { return positions[a.newID] - positions[b.newID] })
 	}
 	return changes, c.addReturning(x, changes)
+}
+
+func errAffectedTwice() error {
+	return sqlstate.Errorf(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
 }
 
 // addReturning works out RETURNING for the changes that lack it, if the statement leaves that to the end.
