@@ -17,4 +17,4 @@ Over 3.1.1 the subscriber also waits 35 s after a connection that left messages 
 **Test.** `TestABacklogIsSavedWholeWhileMessagesKeepComing`, `TestAFilterIsKeptUntilItsQueueBehindADeferredMessageIsSaved`, and runs against NATS 2.9.
 
 **Cost.** A filter that overlaps an old one can start a minute or two later over 3.1.1, and waits for as long as deferred messages may fill the window.
-MQTT lets a broker drop the queue, and has no sign for its end, so no client can be sure. A broker that answers, and yet withholds messages for over 35 s, still loses them, as `TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue` shows.
+MQTT lets a broker drop the queue, and has no sign for its end, so no client can be sure. A broker that withheld messages for over 35 s still lost them, until [that time was measured](nats-withheld-a-queue-for-longer-than-a-filter-was-kept.md).

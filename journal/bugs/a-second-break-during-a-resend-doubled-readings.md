@@ -16,3 +16,8 @@
 
 **What stays.** In two of seven runs at Aedes, one of about 1,470 messages was still doubled. In the run that was traced, the broker had sent it twice on one connection.
 No client can tell that from two equal messages. `TestAMessageWithNoTimeIsStoredOnceIfItsBrokerSendsTwoUnmarkedCopies` shows it.
+
+**Why no fix is possible.** By its source, Aedes 0.51 restores a session's filters before it reads its queue, both while it handles `CONNECT`, so a client cannot keep a message from falling between them.
+That message is sent live and again from the queue, each time under a new id and unmarked. Two equal messages that were published just before and after give the same bytes, and must make two readings. Any rule is wrong for one of the two.
+
+**What failed.** Keeping an equal message as a `repeat` while a connection's first queue lasts. The test passed, but of 100 queued messages `{"parts": 1}` at Aedes, 99 were rejected. That is plain use, so it was not kept.

@@ -10,7 +10,11 @@ import (
 
 // acknowledge tells the broker, in one write, that some messages are saved. If that fails, it sends them again.
 func (c *connection) acknowledge(packetIDs []uint16) {
-	if len(packetIDs) > 0 && c.queue.noteAcknowledged(packetIDs) {
+	c.sendAcks(c.queue.noteAcknowledged(packetIDs))
+}
+
+func (c *connection) sendAcks(packetIDs []uint16) {
+	if len(packetIDs) > 0 {
 		c.writeAcks(packetIDs...)
 		c.acknowledged.Add(int64(len(packetIDs)))
 	}
@@ -39,13 +43,14 @@ func (c *connection) keepConfirming() {
 	}
 }
 
+const unusedLevel = "shoal-none"
+
 // unusedFilter returns one that no session has, and that the right to a given filter most likely covers.
 func unusedFilter(filter string) string {
-	const level = "shoal-none"
 	if !strings.ContainsAny(filter, "+#") {
-		return filter + "/" + level
+		return filter + "/" + unusedLevel
 	}
-	return strings.NewReplacer("+", level, "#", level).Replace(filter)
+	return strings.NewReplacer("+", unusedLevel, "#", unusedLevel).Replace(filter)
 }
 
 // roundTrip returns once the broker has read all that was sent to it. Paho keeps pings to itself.

@@ -12,9 +12,9 @@ const (
 	fillTime, sendTime = time.Second, time.Millisecond
 	// probes is how many holds in a row must leave the window open. Each lasts leastHold or more.
 	probes, leastHold = 3, 20 * time.Millisecond
-	// resendTime covers NATS, which speaks only 3.1.1. For 30 s it withholds what an earlier connection left in flight,
+	// NATS speaks only 3.1.1. For its ack_wait, which resendTime covers by default, it withholds what an earlier connection left in flight,
 	// and what found the window full of another filter's messages. That window is taken to have leastWindow or more.
-	resendTime, leastWindow = 35 * time.Second, 10
+	resendTime, resendSlack, leastWindow = 30*time.Second + resendSlack, 5 * time.Second, 10
 )
 
 // backlog is a broker's queue for some filters, which it may drop once they are given up.
@@ -22,9 +22,13 @@ const (
 // No broker says when that is empty. But one with a queue fills its window as soon as it may, which live messages take longer to do.
 type backlog struct {
 	filters []string
-	// mayWithhold says that the broker may be NATS. It has sent what was left in flight by resentBy.
+	// mayWithhold says that the broker may be NATS. By default, that has sent what was left in flight by resentBy.
 	mayWithhold bool
 	resentBy    time.Time
+	// withholdsFor is 0 until the broker is known to have resent what was left in flight. Then it covers its ack_wait.
+	withholdsFor atomic.Int64
+	// onLull, if set, is called whenever the queue seems empty before that.
+	onLull func()
 	// isShared says that a message has come which one of the filters does not fit, and wasWithheld that one has just come late.
 	isShared, wasWithheld atomic.Bool
 	heard                 atomic.Int64
@@ -34,10 +38,8 @@ type backlog struct {
 
 // hear is told of each new message. Any goroutine may call it.
 func (b *backlog) hear(m *message) {
-	select {
-	case <-b.drained:
+	if isClosed(b.drained) {
 		return
-	default:
 	}
 	if slices.ContainsFunc(b.filters, func(filter string) bool { return !overlap(filter, m.topic) }) {
 		b.isShared.Store(true)
@@ -45,6 +47,11 @@ func (b *backlog) hear(m *message) {
 	if b.heard.Add(1); m.isResent {
 		b.wasWithheld.Store(true)
 	}
+}
+
+// learnAckWait takes the time after which the broker has resent a message of this connection, or 0 if it withholds none.
+func (b *backlog) learnAckWait(ackWait time.Duration) {
+	b.withholdsFor.Store(int64(max(ackWait+resendSlack, resendTime)))
 }
 
 // drain saves messages until the queue is empty, or the connection is over.
@@ -55,7 +62,7 @@ func (b *backlog) drain(hold func(time.Duration) (inFlight int, isHeard bool), s
 	// pace is twice the time for a message that the broker has been seen to need.
 	pace, filledAt := sendTime, time.Time{}
 	for length := tick; ; length = min(2*length, 4*fillTime) {
-		began := time.Now()
+		began, withholdsFor := time.Now(), time.Duration(b.withholdsFor.Load())
 		full, isEmpty := hold(fillTime)
 		heard, released := b.heard.Load(), time.Now()
 		sent, goesOn := full, save(length)
@@ -71,11 +78,24 @@ func (b *backlog) drain(hold func(time.Duration) (inFlight int, isHeard bool), s
 		switch {
 		case !goesOn:
 			return
-		case !isEmpty, began.Before(b.resentBy), b.mayWithhold && b.isShared.Load() && began.Before(filledAt.Add(resendTime)):
+		case !isEmpty, began.Before(b.resentBy), b.mayWithhold && b.isShared.Load() && began.Before(filledAt.Add(max(withholdsFor, resendTime))):
+		case b.mayWithhold && withholdsFor == 0:
+			if b.onLull != nil && b.withholdsFor.Load() == 0 {
+				b.onLull()
+			}
 		default:
 			close(b.drained)
 			return
 		}
+	}
+}
+
+func isClosed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -86,12 +106,25 @@ func holdFor(messages int, each time.Duration) time.Duration {
 // saveBacklog saves the queue of a connection's outdated filters. isOver says that the connection has ended first.
 func (s *subscriber) saveBacklog(ctx context.Context, c *connection, saveNext func() (isOver bool, _ error)) (isOver bool, err error) {
 	reportedAt := time.Now()
+	c.backlog.onLull = func() {
+		// New topics cannot wait for a marker, which only they may bring.
+		if !isClosed(c.mayOverlap) {
+			c.backlog.isShared.Store(true)
+			s.session.HasOverlap = true
+			s.session.store()
+			close(c.mayOverlap)
+		}
+	}
 	c.backlog.drain(func(length time.Duration) (int, bool) {
 		isHeard := c.answersAround(ctx, length)
 		return c.queue.deliveries() + len(s.poster.waiting.deliveries), isHeard
 	}, func(length time.Duration) bool {
 		if time.Since(reportedAt) > reportEvery {
-			s.Log.Warn("former topics are kept while the broker may hold their messages, and new ones that overlap them wait", "former", c.outdated)
+			warning := "former topics are kept while the broker may hold their messages"
+			if !isClosed(c.mayOverlap) {
+				warning += ", and new ones that overlap them wait"
+			}
+			s.Log.Warn(warning, "former", c.outdated)
 			reportedAt = time.Now()
 		}
 		for left, began := c.queue.length(), time.Now(); !isOver && (left > 0 || time.Since(began) < length); left-- {

@@ -26,7 +26,7 @@ func TestABacklogIsSavedWholeWhileMessagesKeepComing(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			b, began, saved := backlog{filters: []string{"old"}, mayWithhold: true, drained: make(chan struct{})}, time.Now(), 0
-			if broker.wasInFlight {
+			if b.learnAckWait(0); broker.wasInFlight {
 				b.resentBy = began.Add(resendTime)
 			}
 			limit := broker.goesOnAt + 20*time.Second

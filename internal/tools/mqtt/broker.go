@@ -50,6 +50,8 @@ type connection struct {
 	// outdated has the filters that its session may have, and should not.
 	outdated []string
 	backlog  backlog
+	// mayOverlap is closed once filters that overlap the outdated ones need not wait for the backlog's end.
+	mayOverlap chan struct{}
 	// unusedFilter serves round trips.
 	unusedFilter string
 	// presence is nil unless the format is Sparkplug.
@@ -124,6 +126,10 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 	_, isOld := p.(*version3)
 	c.outdated = s.session.outdatedFilters(s.topics)
 	c.backlog = backlog{filters: c.outdated, mayWithhold: isOld, drained: make(chan struct{})}
+	c.mayOverlap, c.queue.marker.isWanted = make(chan struct{}), isOld && len(c.outdated) > 0
+	if s.session.HasOverlap {
+		c.queue.expectTwins(c.outdated)
+	}
 	if s.host != nil {
 		c.presence = newPresence(c, &s.Config)
 		s.host.connect(c.publish)
@@ -144,6 +150,7 @@ func (s *subscriber) connectBy(ctx context.Context, p protocol) (*connection, er
 		s.session.write(c.queue.noteSaved(nil, true))
 		s.session.unsettle()
 		c.outdated = nil
+		c.sendAcks(c.queue.dropMarker())
 	} else if s.session.AwaitsResend {
 		c.backlog.resentBy = time.Now().Add(resendTime)
 	}
@@ -189,8 +196,12 @@ func (c *connection) receive(m *message) {
 	if c.presence != nil {
 		c.presence.hear(m)
 	}
+	ackWait, isMarker := c.queue.timeMarker(m)
 	if c.queue.add(m) {
 		c.backlog.hear(m)
+	}
+	if isMarker {
+		c.learnAckWait(ackWait)
 	}
 }
 
@@ -219,6 +230,10 @@ func (c *connection) write(whole []byte) {
 
 // disconnect closes a connection, and notes if it leaves no message in flight.
 func (s *subscriber) disconnect(c *connection, allSaved bool) {
+	if marker := c.queue.dropMarker(); marker != nil {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(closeTimeout))
+		c.sendAcks(marker)
+	}
 	isClean := allSaved && s.session.AwaitsResend && time.Now().After(c.backlog.resentBy) && c.answers(context.Background(), closeTimeout)
 	if c.close(); isClean && !c.queue.hasLeftAny() {
 		s.session.awaitResend(false)

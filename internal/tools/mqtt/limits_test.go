@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -27,25 +26,6 @@ func TestAMessageIsSavedBehindAnyAmountOfDeferredLines(t *testing.T) {
 	}
 	if r.rows(everything) == "" {
 		t.Skip("expected to fail: the sound message was not saved")
-	}
-	t.Error(nowPasses)
-}
-
-// This is a known issue, so the test is expected to fail. A broker that withholds its queue looks like one that has none.
-func TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue(t *testing.T) {
-	var took time.Duration
-	const ackWait = 5 * time.Minute
-	synctest.Test(t, func(*testing.T) {
-		began := time.Now()
-		b := backlog{mayWithhold: true, resentBy: began.Add(resendTime), drained: make(chan struct{})}
-		b.drain(func(length time.Duration) (int, bool) {
-			time.Sleep(length)
-			return 0, true
-		}, func(time.Duration) bool { return time.Since(began) < ackWait })
-		took = time.Since(began)
-	})
-	if took < ackWait {
-		t.Skipf("expected to fail: the filter was given up after %v", took)
 	}
 	t.Error(nowPasses)
 }

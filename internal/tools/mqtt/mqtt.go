@@ -92,6 +92,8 @@ type subscriber struct {
 	session *session
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
+	// inquiries counts the connections in a row that have not ruled out NATS.
+	inquiries atomic.Int64
 }
 
 // Run saves messages until ctx ends. It outlasts any outage of the broker or the cluster, and fails only for a setting that cannot work.

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +21,7 @@ type intake struct {
 	// host is nil unless the format is Sparkplug.
 	host    *sparkplugHost
 	repeats repeats
+	twins   twins
 	saved   lastSaved
 	// maxFuture is how far ahead the cluster saves a reading.
 	maxFuture time.Duration
@@ -34,7 +36,7 @@ type queue struct {
 	batches []*batch
 	// isLost says that the connection has ended, and hasLeft that a message came too late.
 	closed, isLost, hasLeft bool
-	twins                   twins
+	marker                  marker
 	// unconfirmed has the acknowledgements that no round trip has followed.
 	unconfirmed []uint16
 	// These each hold a signal that the queue has changed so.
@@ -143,7 +145,7 @@ func (q *queue) decodeLocked(m *message, b *batch) (_ trace, mayBeSaved bool) {
 func (q *queue) forgetSession() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.repeats = repeats{}
+	q.repeats, q.twins = repeats{}, twins{}
 	q.saved.noteGap()
 }
 
@@ -154,8 +156,8 @@ func (q *queue) record(subject string, problem error) {
 	q.lastLocked().record(&message{topic: subject}, nil, problem)
 }
 
-// noteAcknowledged takes messages that are saved, and reports whether their acknowledgements may be sent. If not, the broker surely sends them again.
-func (q *queue) noteAcknowledged(packetIDs []uint16) bool {
+// noteAcknowledged takes messages that are saved, and returns those whose acknowledgements may be sent. The broker surely sends the others again.
+func (q *queue) noteAcknowledged(packetIDs []uint16) []uint16 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	allTimed := true
@@ -164,14 +166,18 @@ func (q *queue) noteAcknowledged(packetIDs []uint16) bool {
 		q.saved.note(decoded)
 		allTimed = allTimed && decoded.isTimed
 	}
+	return q.acknowledgeLocked(q.marker.withhold(packetIDs), allTimed)
+}
+
+func (q *queue) acknowledgeLocked(packetIDs []uint16, allTimed bool) []uint16 {
 	if q.isLost {
-		return false
+		return nil
 	}
 	if q.repeats.acknowledge(packetIDs); !allTimed {
 		q.unconfirmed = append(q.unconfirmed, packetIDs...)
 		signal(q.acknowledged)
 	}
-	return true
+	return packetIDs
 }
 
 func (q *queue) takeUnconfirmed() (packetIDs []uint16) {
@@ -190,12 +196,12 @@ func (q *queue) confirm(packetIDs []uint16, by time.Time) {
 	}
 }
 
-// expectTwins says whether two of the session's filters overlap.
-func (q *queue) expectTwins(expects bool) {
+// expectTwins names the outdated filters that the session has beside all of this run's.
+func (q *queue) expectTwins(outdated []string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.twins = nil; expects {
-		q.twins = twins{}
+	if !slices.Equal(q.twins.outdated, outdated) {
+		q.twins = twins{outdated: outdated, current: q.topics.subscribed, single: map[fingerprint]bool{}}
 	}
 }
 

@@ -173,15 +173,23 @@ func (r *repeats) confirm(packetIDs []uint16, by time.Time) {
 	}
 }
 
-// twins has the messages that have come once while two filters overlap. It is nil at other times.
-type twins map[fingerprint]bool
+// twins knows the messages that fit both an outdated and a current filter. It is zero unless the session has both.
+type twins struct {
+	outdated, current []string
+	// single has those that have come once.
+	single map[fingerprint]bool
+}
 
 // pair reports whether a message may be the second copy of one.
 func (t twins) pair(m *message) bool {
-	if t == nil || m.retained {
+	if m.retained || !fitsAny(t.outdated, m.topic) || !fitsAny(t.current, m.topic) {
 		return false
 	}
 	hash := m.fingerprint()
-	t[hash] = !t[hash]
-	return !t[hash]
+	if t.single[hash] {
+		delete(t.single, hash)
+		return true
+	}
+	t.single[hash] = true
+	return false
 }

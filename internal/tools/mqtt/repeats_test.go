@@ -76,7 +76,7 @@ func TestAMessageThatIsResentUnderAnotherIDIsStoredOnce(t *testing.T) {
 
 func TestAMessageThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
 	q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
-	q.expectTwins(true)
+	q.expectTwins([]string{"#"})
 	for i, payload := range []string{`{"parts": 1}`, `{"parts": 1}`, sample(1), sample(1), `{"parts": 1}`} {
 		q.add(&message{topic: "p/l/d", payload: []byte(payload), packetID: uint16(1 + i)})
 	}

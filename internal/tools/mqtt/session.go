@@ -33,6 +33,8 @@ type session struct {
 	Filters, Settled []string
 	// AwaitsResend says that messages may have been left in flight at a broker of MQTT 3.1.1.
 	AwaitsResend bool
+	// HasOverlap says that the broker may have been given filters beside outdated ones that they overlap.
+	HasOverlap bool `json:",omitzero"`
 
 	dir string
 	// lock is nil if nothing can be remembered.
@@ -145,7 +147,7 @@ func (s *session) outdatedFilters(t *topics) []string {
 // settle notes that the broker has just these filters, and has sent their retained messages.
 func (s *session) settle(filters []string) {
 	if !slices.Equal(s.Settled, filters) || !slices.Equal(s.Filters, filters) {
-		s.Filters, s.Settled = filters, filters
+		s.Filters, s.Settled, s.HasOverlap = filters, filters, false
 		s.store()
 	}
 }

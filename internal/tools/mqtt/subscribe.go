@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -18,7 +19,10 @@ func (s *subscriber) subscribe(c *connection) error {
 			}
 		}
 	}
-	switch granted, err := c.changeFilters(filters); {
+	if err := s.ruleOutNATS(c); err != nil {
+		return err
+	}
+	switch granted, err := c.addFilters(filters); {
 	case err != nil:
 		return err
 	case c.presence != nil:
@@ -31,42 +35,68 @@ func (s *subscriber) subscribe(c *connection) error {
 		}
 		s.Log.Error(problem)
 	}
-	s.hasWorked.Store(true)
+	announce := sync.OnceFunc(func() {
+		s.hasWorked.Store(true)
+		s.Log.Info("subscribed", "broker", s.Broker.Redacted(), "mqtt", c.version(), "client_id", s.ClientID, "topics", filters)
+	})
+	if isClosed(c.mayOverlap) {
+		announce()
+	}
+	if err := c.giveUpOutdated(filters); err != nil {
+		return err
+	}
 	c.isSubscribed.Store(true)
-	s.Log.Info("subscribed", "broker", s.Broker.Redacted(), "mqtt", c.version(), "client_id", s.ClientID, "topics", filters)
+	announce()
 	return nil
 }
 
-// changeFilters puts some in the place of the outdated ones, and returns the QoS that each is granted.
-// One that overlaps an outdated filter waits for its backlog, since a broker may send a message once for each.
-func (c *connection) changeFilters(filters []string) (granted []byte, err error) {
-	add := func(overlapping bool) (added bool) {
-		some := slices.DeleteFunc(slices.Clone(filters), func(filter string) bool { return fitsAny(c.outdated, filter) != overlapping })
-		if len(some) == 0 {
-			return false
+// addFilters returns the QoS that each is granted. One that overlaps an outdated filter waits for its backlog, since a broker may send a message once for each.
+func (c *connection) addFilters(filters []string) (granted []byte, err error) {
+	var apart, overlapping []string
+	for _, filter := range filters {
+		if fitsAny(c.outdated, filter) {
+			overlapping = append(overlapping, filter)
+		} else {
+			apart = append(apart, filter)
 		}
-		c.queue.expectTwins(overlapping)
-		var more []byte
-		more, err = c.subscribe(some)
-		granted = append(granted, more...)
-		return true
 	}
-	if add(false); err != nil || len(c.outdated) == 0 {
+	if len(apart) > 0 {
+		granted, err = c.subscribe(apart)
+	}
+	if err != nil || len(c.outdated) == 0 {
 		return granted, err
 	}
 	select {
 	case <-c.backlog.drained:
+	case <-c.mayOverlap:
 	case <-c.ended:
 		return nil, net.ErrClosed
 	}
-	overlaps := add(true)
-	if err == nil {
-		err = c.unsubscribe(c.outdated)
+	if len(overlapping) == 0 {
+		return granted, nil
 	}
-	if overlaps {
+	c.queue.expectTwins(c.outdated)
+	more, err := c.subscribe(overlapping)
+	return append(granted, more...), err
+}
+
+// giveUpOutdated leaves the session only the given filters, once the backlog of the others is saved.
+func (c *connection) giveUpOutdated(filters []string) error {
+	if len(c.outdated) == 0 {
+		return nil
+	}
+	select {
+	case <-c.backlog.drained:
+	case <-c.ended:
+		return net.ErrClosed
+	}
+	if err := c.unsubscribe(c.outdated); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(filters, func(filter string) bool { return fitsAny(c.outdated, filter) }) {
 		// The last twins may follow the broker's reply.
 		time.Sleep(tick)
-		c.queue.expectTwins(false)
 	}
-	return granted, err
+	c.queue.expectTwins(nil)
+	return nil
 }

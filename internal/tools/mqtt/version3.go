@@ -83,10 +83,14 @@ func (v *version3) watchQueue() {
 }
 
 func (v *version3) subscribe(filters []string) ([]byte, error) {
-	const failure = 0x80
 	if v.c.queue.hasSavedAny() {
 		v.watched.Do(v.watchQueue)
 	}
+	return v.subscribeAtOnce(filters)
+}
+
+func (v *version3) subscribeAtOnce(filters []string) ([]byte, error) {
+	const failure = 0x80
 	wanted := map[string]byte{}
 	for _, filter := range filters {
 		wanted[filter] = 1

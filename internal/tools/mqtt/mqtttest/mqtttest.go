@@ -56,17 +56,22 @@ func (b *Broker) Stop() {
 	}
 }
 
+// find returns the path of a broker's program.
+func find(t testing.TB, name string) string {
+	program, err := exec.LookPath(name)
+	if err != nil {
+		program = "/usr/sbin/" + name
+	}
+	if _, err := os.Stat(program); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("%s is missing; .ci/install-clients installs it", name)
+	}
+	return program
+}
+
 // Restart starts a broker that was stopped.
 func (b *Broker) Restart() {
 	b.t.Helper()
-	program, err := exec.LookPath("mosquitto")
-	if err != nil {
-		program = "/usr/sbin/mosquitto"
-	}
-	if _, err := os.Stat(program); err != nil && os.Getenv("CI") == "" {
-		b.t.Skip("Mosquitto is missing; .ci/install-clients installs it")
-	}
-	process := exec.Command(program, "-c", b.config)
+	process := exec.Command(find(b.t, "mosquitto"), "-c", b.config)
 	process.Stderr = b.t.Output()
 	b.check(process.Start())
 	b.process = process
