@@ -19,4 +19,4 @@ What is left after that gets 503 and a warning, and never 400. No format changes
 **Cost.** Up to two more writes for such a post. A sender that makes up names and gives no times now fills the disk with rejected readings.
 In one run, a full node of 256 MiB kept 2.35 million of them in a minute. Its peak resident size rose from 356 to 433 MiB within the first 540,000, and no further.
 
-**What stays.** If a new device's plant has no known device in the post, each try stores the post's other lines with no timestamp again. `TestAPostWithNoTimestampsIsNotDoubledByFullMemory` shows it.
+A new device whose plant has no known device in the post [was fixed later](a-new-plant-doubled-a-post-at-full-memory.md).

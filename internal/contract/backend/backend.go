@@ -230,9 +230,10 @@ const (
 	// RejectedNoRoom is for a reading of a new sensor, which a node had no memory for. It is not kept at all.
 	RejectedNoRoom RejectReason = "memory"
 	// RejectedNewSensor is for such a reading that is kept, since its sender cannot send it again.
-	// With RejectedStrayDevice its device is new too, and another device keeps it, under a longer name.
+	// With RejectedStrayDevice its device is new too, and another device keeps it, under a longer name. With RejectedStrayPlant that is StrayHost.
 	RejectedNewSensor   RejectReason = "new sensor"
 	RejectedStrayDevice RejectReason = "stray device"
+	RejectedStrayPlant  RejectReason = "stray plant"
 	// RejectedBad is for a reading that its sender marked as bad.
 	RejectedBad RejectReason = "bad"
 	// RejectedInexact is for one whose value would change if it were stored.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"shoal/internal/values/keys"
 )
 
 // MaxListedLines is how many bad lines or rows a reply names. The rest are only counted.
@@ -25,7 +27,7 @@ func (rejection Rejection) Explain() string {
 	case RejectedNoRoom:
 		return "out of memory: the sensor is new, or needs another layer to take deleted times again, and a node that would hold it has no memory for more; the reading was not kept; " +
 			"check that names do not change with each reading, or add nodes"
-	case RejectedNewSensor, RejectedStrayDevice:
+	case RejectedNewSensor, RejectedStrayDevice, RejectedStrayPlant:
 		return string(rejection.Reason) + ": out of memory for new sensors, and a post with no timestamps cannot be sent again; " +
 			"check that names do not change with each reading, or add nodes"
 	case RejectedBad:
@@ -76,6 +78,10 @@ func (r RejectReason) Main() RejectReason {
 func (r RejectReason) Has(other RejectReason) bool {
 	return slices.Contains(strings.Split(string(r), ", "), string(other))
 }
+
+// StrayHost is the one device whose rejected readings are taken at full memory even if it is new.
+// Its plant is its own, so that nobody who is limited to some plants reads those of others there.
+var StrayHost = keys.Device("(strays)", "(strays)", "(strays)")
 
 // Lodge marks a reading that is kept in another's place, where it must never be saved. The names of its own place start its sensor's, in a spelling
 // that no other names share. A reason that it has already follows the new one, as in "stray, bad".

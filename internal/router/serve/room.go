@@ -145,7 +145,9 @@ func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left scr
 		left.command, err = command.FilterStage(encoded, data.Fits)
 	case command.Reject:
 		// Rejected readings are rows, and take lasting memory only for their device.
-		left.command, left.removed, err = command.Filter(encoded, func(o command.Offer) bool { return data.Knows(o.Device, 0, "") })
+		left.command, left.removed, err = command.Filter(encoded, func(o command.Offer) bool {
+			return data.Knows(o.Device, 0, "") || string(o.Device) == string(backend.StrayHost)
+		})
 	default:
 		left.command, left.removed, err = command.Filter(encoded, data.Fits)
 	}

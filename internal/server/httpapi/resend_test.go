@@ -13,6 +13,7 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -61,26 +62,32 @@ func TestAPostThatTakesLongStillHasTimeForItsStrays(t *testing.T) {
 	})
 }
 
-// full has memory only for the device "known".
+// full has memory only for the device "known". A leader of an older release does not take the strays' host either.
 type full struct {
 	backend.Writer
-	saved *int
+	saved   *int
+	isOlder bool
+	tables  *catalog.Catalog
 }
 
 func (f full) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
 	for _, r := range readings {
-		if _, _, device := r.Device.Names(); device != "known" {
+		if _, _, device := r.Device.Names(); device == "known" {
+			*f.saved++
+		} else if f.isOlder || r.Device != backend.StrayHost {
 			refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom, Refused: &r})
+		} else {
+			refused = append(refused, backend.Rejection{Line: r.Line, Reason: r.Detail.Reject, KeptIn: f.tables.TableByID(r.Table).Rejected})
 		}
 	}
-	*f.saved += len(readings) - len(refused)
 	return refused, nil
 }
 
 // postForANewPlant sends lines with no timestamp, of which one has no known device in its plant.
-func postForANewPlant(t *testing.T, saved *int) *httptest.ResponseRecorder {
+func postForANewPlant(t *testing.T, writer full) *httptest.ResponseRecorder {
 	cluster, got := sqltest.New(t), httptest.NewRecorder()
-	saver := &ingest.Saver{Writer: full{saved: saved}, Record: func(context.Context, ...backend.Event) {}}
+	writer.tables = cluster.Catalog()
+	saver := &ingest.Saver{Writer: writer, Record: func(context.Context, ...backend.Event) {}}
 	a := &api{Config: Config{Saver: saver, Reader: cluster, Schema: cluster, Memory: memory.New(1 << 30), Monitor: monitor.New(nil)}}
 	a.posts.New = func() any { return new(post) }
 	body := strings.NewReader("readings,plant=a,line=l,device=known a=1\nreadings,plant=b,line=l,device=new a=1")
@@ -88,21 +95,16 @@ func postForANewPlant(t *testing.T, saved *int) *httptest.ResponseRecorder {
 	return got
 }
 
-func TestALineThatNoDeviceOfItsPlantCanKeepStaysWithItsSender(t *testing.T) {
+func TestALineThatNoDeviceCanKeepStaysWithItsSender(t *testing.T) {
 	saved := 0
-	if got := postForANewPlant(t, &saved); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
+	if got := postForANewPlant(t, full{saved: &saved, isOlder: true}); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
 		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A further try cannot be told from a new post with the same values.
 func TestAPostWithNoTimestampsIsNotDoubledByFullMemory(t *testing.T) {
 	saved := 0
-	if postForANewPlant(t, &saved).Code == 503 {
-		postForANewPlant(t, &saved)
+	if got := postForANewPlant(t, full{saved: &saved}); got.Code != 400 || saved != 1 || !strings.Contains(got.Body.String(), "1 readings saved, 1 kept in rejected_readings") {
+		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
-	if saved == 2 {
-		t.Skip("expected to fail: each try stores the first line again")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

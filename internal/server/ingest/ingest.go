@@ -118,7 +118,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 			rejections, err = s.Writer.WriteReadings(p.Timed(ctx), piece.Readings, options)
 		}
 		if err == nil && options.ReturnsRefused {
-			rejections, err = s.keepRefused(ctx, p, piece, rejections)
+			rejections, err = s.keepRefused(ctx, p, stream, piece, rejections)
 		}
 		if err == nil && piece.Last && stream != nil {
 			err = stream.Finish(ctx)

@@ -13,24 +13,50 @@ import (
 // of a piece that there was no memory for, and returns what has then become of the piece's.
 //
 // A rejected reading takes lasting memory only for its device. So those of a new device go to a known one, which has the same plant and thus the same readers.
-func (s *Saver) keepRefused(ctx context.Context, p *Post, piece *lineproto.Batch, rejections []backend.Rejection) ([]backend.Rejection, error) {
+// If the post has none, they go to backend.StrayHost.
+func (s *Saver) keepRefused(ctx context.Context, p *Post, stream backend.ReadingStream, piece *lineproto.Batch, rejections []backend.Rejection) ([]backend.Rejection, error) {
 	refused := backend.CountRefused(rejections)
-	if piece.Last && len(piece.MissingTables) == 0 && (refused == 0 || refused == len(piece.Readings) && p.CanBeResent()) {
+	if piece.Last && len(piece.MissingTables) == 0 && (refused == 0 || refused == len(piece.Readings)+piece.InParts && p.CanBeResent()) {
 		return rejections, nil
 	}
-	p.noteHosts(piece.Readings, rejections)
-	rejections, err := s.rewrite(ctx, p, rejections, func(reading *backend.Reading) bool {
+	if piece.Parts == nil || refused == 0 {
+		return s.keepRefusedOf(ctx, p, piece.Readings, rejections)
+	}
+	// Only a write of one part tells which of its readings are refused. The others are repeats, and add nothing.
+	rejections = nil
+	for part, err := range piece.Parts {
+		var own []backend.Rejection
+		if err == nil {
+			own, err = stream.Write(ctx, part)
+		}
+		if err == nil {
+			own, err = s.keepRefusedOf(ctx, p, part, own)
+		}
+		if err != nil {
+			return nil, err
+		}
+		rejections = append(rejections, own...)
+	}
+	return rejections, nil
+}
+
+func (s *Saver) keepRefusedOf(ctx context.Context, p *Post, readings []backend.Reading, rejections []backend.Rejection) ([]backend.Rejection, error) {
+	p.noteHosts(readings, rejections)
+	rejections, err := s.rewrite(ctx, p, rejections, func(reading *backend.Reading) {
 		backend.Reject(reading, backend.RejectedNewSensor, "")
-		return true
 	})
 	if err != nil {
 		return nil, err
 	}
-	return s.rewrite(ctx, p, rejections, func(reading *backend.Reading) (hasHost bool) {
+	return s.rewrite(ctx, p, rejections, func(reading *backend.Reading) {
 		plant, line, device := reading.Device.Names()
-		backend.Lodge(reading, backend.RejectedStrayDevice, "", line, device)
-		reading.Device, hasHost = p.hosts[plant]
-		return hasHost
+		if host, hasHost := p.hosts[plant]; hasHost {
+			reading.Device = host
+			backend.Lodge(reading, backend.RejectedStrayDevice, "", line, device)
+		} else {
+			reading.Device = backend.StrayHost
+			backend.Lodge(reading, backend.RejectedStrayPlant, "", plant, line, device)
+		}
 	})
 }
 
@@ -55,13 +81,14 @@ func (p *Post) noteHosts(readings []backend.Reading, rejections []backend.Reject
 	}
 }
 
-// rewrite writes the refused readings again as mark changes them, if that returns true. Their new rejections take the place of the old.
-func (s *Saver) rewrite(ctx context.Context, p *Post, rejections []backend.Rejection, mark func(*backend.Reading) bool) ([]backend.Rejection, error) {
+// rewrite writes the refused readings again as mark changes them. Their new rejections take the place of the old.
+func (s *Saver) rewrite(ctx context.Context, p *Post, rejections []backend.Rejection, mark func(*backend.Reading)) ([]backend.Rejection, error) {
 	var readings []backend.Reading
 	rejections = slices.DeleteFunc(rejections, func(r backend.Rejection) bool {
-		if r.Refused == nil || !mark(r.Refused) {
+		if r.Refused == nil {
 			return false
 		}
+		mark(r.Refused)
 		readings = append(readings, *r.Refused)
 		return true
 	})

@@ -65,10 +65,24 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 		t.Errorf("got %q and %v, want %q", kept, err, want)
 	}
 
+	// No device of another plant may keep it, whose readers are others.
+	await(func(int) string { return known + " s=5\nreadings,plant=q,line=m,device=new rpm=8" }, postReply{http.StatusBadRequest, 1, 1, 0})
+	err = c.Connect(0).QueryRow(t.Context(), `SELECT string_agg(DISTINCT concat_ws(' ', plant, sensor, reason), '; ') FROM rejected_readings WHERE value = 8`).Scan(&kept)
+	if want := "(strays) q.m.new.rpm stray plant"; err != nil || kept != want {
+		t.Errorf("got %q and %v, want %q", kept, err, want)
+	}
+
 	// These are more than one command, and appear together.
 	var texts strings.Builder
 	for i := range 1200 {
 		fmt.Fprintf(&texts, "%s t=\"%d%s\",new=\"x\" %d\n", known, i, strings.Repeat("x", 4000), 1000000001+i)
 	}
 	await(func(int) string { return texts.String() }, postReply{http.StatusServiceUnavailable, 1200, 0, 1200})
+
+	// These have so many bytes of names that they are decoded in parts.
+	var named strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&named, "%s,sensor=%s a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1 %d\n", known, strings.Repeat("x", 240), 1000000001+i)
+	}
+	await(func(int) string { return named.String() + known + " s=6" }, postReply{http.StatusBadRequest, 1, 40_000, 0})
 }
