@@ -186,17 +186,27 @@ func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
 func (a *Asker) awaitStamp(ctx context.Context, stamp topology.Stamp) error {
 	p, began := deadline.Of(ctx), a.now()
 	defer a.charge(ctx, waits.Clock, began)
+	// The wait may rightly last a whole lead, but not for a clock that has stopped.
+	// A request that is too old to be refused in time gets the longest that any range can have.
+	lead, charged := replica.MaxLead, time.Duration(0)
+	if p.Age() < backend.RefusalLimit {
+		lead = a.NewestCatalog().Settings.Lead
+	}
 	for {
 		limit := max(min(p.Left(), deadline.ElectionTime), minPause)
 		bounded, cancel := a.config.Scheduler.WithTimeout(ctx, limit)
 		err := a.config.Clock.Await(bounded, stamp)
 		timedOut := bounded.Err() != nil
 		cancel()
+		if err == nil && charged > 0 {
+			p.NoteStep(charged)
+		}
 		if err == nil || !timedOut {
 			return err
 		}
-		// The wait may rightly last a whole lead, but not for a clock that has stopped.
-		p.NoteWait(min(limit, a.now()-began-replica.MaxLead))
+		late := max(min(limit, a.now()-began-lead), 0)
+		charged += late
+		p.NoteWait(late)
 		if p.Ended() {
 			return deadline.OutOfTime()
 		}

@@ -102,3 +102,55 @@ func TestReadingTheClockAgainAndAgainCountsTowardTheDeadline(t *testing.T) {
 		}
 	})
 }
+
+// lateClock answers promptly, but reaches a stamp only at a given time.
+type lateClock struct {
+	behindClock
+	reaches time.Time
+}
+
+func (lateClock) Version() uint64 { return 0 }
+
+func (c lateClock) Await(ctx context.Context, _ topology.Stamp) error {
+	select {
+	case <-time.After(time.Until(c.reaches)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type catalogWithLead struct {
+	Catalogs
+	lead time.Duration
+}
+
+func (c catalogWithLead) Catalog() *catalog.Catalog {
+	return &catalog.Catalog{Settings: catalog.Settings{Lead: c.lead}}
+}
+
+func TestASavedWriteWaitsForALateClockOnlyUntilItsDeadline(t *testing.T) {
+	const ms = time.Millisecond
+	// A write's age went to no fault, as in a reorder window.
+	for name, write := range map[string]struct {
+		age, lead, wait time.Duration
+		isRefused       bool
+	}{
+		"a clock that has stopped":      {1000 * ms, 75 * ms, time.Hour, true},
+		"the same, met later":           {1400 * ms, 75 * ms, time.Hour, true},
+		"a clock that is late":          {0, 75 * ms, 1700 * ms, false},
+		"the longest lead":              {1700 * ms, 500 * ms, 500 * ms, false},
+		"a late clock in a long script": {time.Minute, 75 * ms, 1200 * ms, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			scheduler, late := sched.New(), lateClock{reaches: time.Now().Add(write.age + write.wait)}
+			r := New(Config{Clock: late, Catalogs: catalogWithLead{lead: write.lead}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
+			defer r.Close()
+			request := backend.WithArrival(t.Context(), oldRequest(time.Now()))
+			time.Sleep(write.age)
+			if err := r.AwaitVisible(request, 10); (err != nil) != write.isRefused || err != nil && request.Age() > backend.RefusalLimit {
+				t.Errorf("%s: the write ended at %v with %v", name, request.Age(), err)
+			}
+		})
+	}
+}
