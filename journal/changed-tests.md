@@ -659,3 +659,13 @@ The simulation's nodes follow the same rule. `TestNoTableOfALostHistoryCountsAsD
 
 `TestNothingIsAcknowledgedThatNoTableTakes` failed once on a crowded machine. The broker's queued message ended the subscriber, with the very error that the test wants, before it had logged `subscribed`.
 The test now allows that order, and demands the same error, refused line and later reading. Nobody else has read this change.
+
+## Three known issues of posts, filters and reads became plain tests
+
+| Test | Change |
+| --- | --- |
+| `TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue` | Its broker now resends after five minutes. The filter must be kept until then, and given up afterwards. `TestABacklogIsSavedWholeWhileMessagesKeepComing` starts with that time known, and keeps its limits |
+| `TestAPostWithNoTimestampsIsNotDoubledByFullMemory` | Its model of a full leader takes the strays' device, as the real one does in `node`'s test. The old model stays, for `TestALineThatNoDeviceCanKeepStaysWithItsSender` |
+| `TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds` | It has 48 cases, which include the old one, and demands `58000` |
+
+Nobody else has read these changes.

@@ -67,3 +67,12 @@ Refusing a message at once for an outage that a later statement will meet was no
 Refusing from the memory of an outage would gain at most 0.4 s, and [would refuse a range that has just come back](bugs/backlogs-were-refused-late.md).
 
 A statement that locks a table is one of many steps, as a `TRUNCATE` is. By reading, that is why one got `53000` after 2.5 s while every disk kept stalling. It was not reproduced.
+
+### Two more rules
+
+| Rule | What it mended | What it broke |
+| --- | --- | --- |
+| An old request may wait 150 ms in place of 400, so that one which meets an outage at 1.85 s ends by 2 s | The tests of the long script and of the distant `TRUNCATE`. The query of serials took 2.05 s, and the contended write 2.74 s | With no fault, it refused a `TRUNCATE` over links of 30 ms, a script of 30 statements of 180 ms, and a load of serials beside five others |
+| Every message is a script, whose statements each have their own waits | The test of different serial `INSERT`s | A short message's waits no longer add up, so it loses its 2 s |
+
+Neither was kept. The rows of [two outages](bugs/a-recovered-range-put-off-anothers-refusal.md) and of [slow syncs](bugs/a-saved-write-waited-a-second-too-long-for-the-clock.md) were bugs: those requests met their trouble early, and did not count it.

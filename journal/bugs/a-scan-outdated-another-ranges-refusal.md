@@ -14,7 +14,7 @@ An ordered read also started that time for a range that it had not reached, and 
 
 **What lost.** One more round after a long scan turned the false refusal into an answer, but a true one still came when the scan ended. Asking only for a range that is known to lack its majority did not help in the simulation, as the other's scan had begun before that was known.
 
-**Still open.** A read times only the first range that fails it. If that one recovers and is scanned for long, another that is still down is refused when the scan ends: after 2.5 s in `TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds`. To mend that, a fetch must time each range by itself.
+**Left.** A read timed only the first range that failed it, which [was fixed later](a-recovered-range-put-off-anothers-refusal.md).
 
 **Tests.** `TestAnotherRangesScanDoesNotPutOffARefusal`, `TestAnOrderedScanIsNotRefusedForARangeThatRecoveredBeforeItGotThere`.
 

@@ -51,14 +51,22 @@ type share struct {
 	// onCopy means that a hub waits for its own follower of the range.
 	onCopy bool
 	relay  bool
-	// aside means that the read is in trouble over another range. That has a call of its own, whose refusal no scan can put off or outdate.
+	lane   lane
+}
+
+// lane says which pieces may share a request. A range that has failed a read has a call of its own, whose refusal no scan can put off or outdate.
+type lane struct {
+	// aside means that the read is in trouble and has another range to watch, so that it cannot scan this one itself.
 	aside bool
+	// failed is the first key of this range's trouble, if hasFailed.
+	failed    keys.Key
+	hasFailed bool
 }
 
 // shareOf returns nil if the plan has nothing for node.
-func (p *plan) shareOf(node topology.NodeID, aside bool) *share {
+func (p *plan) shareOf(node topology.NodeID, in lane) *share {
 	for i := range p.shares {
-		if p.shares[i].node == node && p.shares[i].aside == aside {
+		if p.shares[i].node == node && p.shares[i].lane == in {
 			return &p.shares[i]
 		}
 	}
@@ -174,20 +182,21 @@ func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Du
 // place reports whether it added a piece to the plan.
 func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Duration) bool {
 	node, ready := j.choose(next.Span.Start, entry, now)
-	aside := j.isAside(entry)
-	assigned, note := j.plan.shareOf(node, aside), j.asker.ranges.of(entry.Range)
+	in := j.laneOf(entry)
+	assigned, note := j.plan.shareOf(node, in), j.asker.ranges.of(entry.Range)
 	switch {
 	case assigned == nil && j.query.Ordered && len(j.plan.shares) > 0:
 		return false
 	case node == 0 || (assigned == nil && node != j.asker.config.Node && !j.afford(next.Span.Start, note, now)):
 		j.exhaust(next.Span, entry.Range, now)
+		j.noteSetback(next.Span, entry.Range, now)
 		return false
 	case assigned == nil && node != j.asker.config.Node && j.holdsBack(note, now):
 		j.noteLate(next.Span.Start)
 		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
-		assigned.note, assigned.aside = note, aside
+		assigned.note, assigned.lane = note, in
 	}
 	assigned.pieces = append(assigned.pieces, next)
 	assigned.mayWait = assigned.mayWait || !ready
@@ -195,8 +204,17 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	return true
 }
 
-func (j *readJob) isAside(entry directory.Entry) bool {
-	return !j.query.Ordered && j.inTrouble() && !entry.Span.Contains(j.trouble.Start)
+func (j *readJob) laneOf(entry directory.Entry) lane {
+	switch {
+	case j.query.Ordered || !j.inTrouble():
+		return lane{}
+	case entry.Span.Contains(j.trouble.Start):
+		missing := j.tiling.Missing
+		isLast := entry.Span.Covers(keys.Span{Start: missing[0].Start, End: missing[len(missing)-1].End})
+		return lane{aside: !isLast, failed: j.trouble.Start, hasFailed: true}
+	}
+	failed, hasFailed := j.setbackIn(entry.Span)
+	return lane{aside: true, failed: failed, hasFailed: hasFailed}
 }
 
 // holdsBack reports whether a hub should wait before it first asks for a range.
@@ -320,7 +338,7 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		if onDemand && member.Node == entry.Leader() && a.currentStanding() == nil {
 			cost /= leaderDiscount
 		}
-		if assigned := j.plan.shareOf(member.Node, j.isAside(entry)); assigned != nil && spread {
+		if assigned := j.plan.shareOf(member.Node, j.laneOf(entry)); assigned != nil && spread {
 			cost *= time.Duration(1 + len(assigned.pieces))
 		} else if assigned != nil {
 			cost /= sharingDiscount

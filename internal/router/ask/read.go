@@ -134,8 +134,9 @@ type readJob struct {
 	useInline func(*protocol.ReadReply) error
 	plan      plan
 	// direct means that a relay has failed, so no more are used.
-	direct  bool
-	verdict verdict
+	direct   bool
+	verdict  verdict
+	setbacks []setback
 	// transient means that some refusal was not lasting.
 	transient bool
 	// heldSince is when a pacer first held the read back, or 0.
@@ -156,6 +157,7 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 	if j.query.Ordered && (len(unasked) == 0 || unasked[0].Start != j.tiling.Missing[0].Start) {
 		return nil
 	}
+	j.turnToSetback()
 	// A read that needs further pages after so much work is no cheap one.
 	j.query.Costly = j.query.Costly || j.work >= cpu.CheapWork && !j.inTrouble() && j.hedges == 0
 	j.assign(unasked)
@@ -212,7 +214,7 @@ func (j *readJob) consume(served protocol.Part) error {
 
 // runsInline reports whether a share is best served on the caller's goroutine.
 func (j *readJob) runsInline(assigned *share) bool {
-	return assigned.node == j.asker.config.Node && !assigned.mayWait && !assigned.relay && !assigned.aside &&
+	return assigned.node == j.asker.config.Node && !assigned.mayWait && !assigned.relay && !assigned.lane.aside &&
 		(!j.query.Heavy || len(j.plan.shares) == 1)
 }
 

@@ -132,7 +132,7 @@ func (srv *Server) returnServing(s *serving) {
 
 // park waits for the local replicas that have not closed the stamp. Meanwhile
 // the read leaves its gate, so that one stuck range does not fill that. It reports whether
-// the read is inside again.
+// the read is inside again, and may leave the request fewer pieces.
 func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool {
 	srv := s.server
 	var behind []*replica.Local
@@ -153,10 +153,11 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 	}
 	s.ticket.StepAside()
 	waitedFor := slices.Clone(behind[:min(len(behind), maxHints)])
+	hasClosed := func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }
 	began := srv.now()
 	for until := began + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
 		before := len(behind)
-		behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp })
+		behind = slices.DeleteFunc(behind, hasClosed)
 		if len(behind) == before {
 			break
 		}
@@ -167,7 +168,27 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 	for _, local := range waitedFor {
 		s.reply.Hints = append(s.reply.Hints, protocol.Hint{Described: local.Range, Leader: local.Leader()})
 	}
+	if behind = slices.DeleteFunc(behind, hasClosed); len(behind) > 0 && s.reply.Waited >= deadline.ElectionTime && !s.query.Ordered {
+		// These may have no majority, and a scan of the others would put off the refusal. Those are asked for again, as a further page is.
+		request.Pieces = piecesOf(request.Pieces, behind)
+	}
 	return ctx.Err() == nil && s.enter()
+}
+
+// piecesOf returns what is asked of some replicas. Both are in key order.
+func piecesOf(pieces []protocol.Piece, replicas []*replica.Local) (theirs []protocol.Piece) {
+	for _, local := range replicas {
+		for len(pieces) > 0 && pieces[0].Span.End <= local.Range.Span.Start {
+			pieces = pieces[1:]
+		}
+		for _, asked := range pieces {
+			if asked.Span = asked.Span.Intersect(local.Range.Span); asked.Span.Empty() {
+				break
+			}
+			theirs = append(theirs, asked)
+		}
+	}
+	return theirs
 }
 
 func (s *serving) enter() bool {

@@ -48,20 +48,21 @@ func TestAnotherRangesScanDoesNotPutOffARefusal(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A read times only the first range that fails it, and here that one recovers.
+// The range that fails the read first is the one that recovers.
 func TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds(t *testing.T) {
-	var took time.Duration
-	stage(t, 6, func(s *scene) {
-		through := s.loseTwoRanges(false, 400*time.Millisecond)[0]
-		// The refusal's time is judged below, and not by the simulation.
-		s.after(time.Millisecond, func() { s.node(through).server.disturbances++ })
-		took, _ = s.scanSlowly(through, backend.Read{}, deviceCount)
-		s.clients.sleep(10 * time.Second)
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
-	if took > 2*time.Second {
-		t.Skipf("expected to fail: it was refused after %v", took)
+	for gateway := range 2 {
+		for _, page := range []byte{1, deviceCount} {
+			for outage := 100 * time.Millisecond; outage < 1800*time.Millisecond; outage += 150 * time.Millisecond {
+				stage(t, 6, func(s *scene) {
+					through := s.loseTwoRanges(false, outage)[gateway]
+					if took, err := s.scanSlowly(through, backend.Read{}, page); took > 2*time.Second || !sqlstate.Is(err, sqlstate.Unavailable) {
+						t.Errorf("through node %d, in pages of %d, with a range that recovered at %v, the read ended after %v with %v", through, page, outage, took, err)
+					}
+					s.clients.sleep(10 * time.Second)
+				}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}
+		}
 	}
-	t.Errorf("this now ends within %v: make it a plain test, and remove the known issue", took)
 }
 
 func TestAnOrderedScanIsNotRefusedForARangeThatRecoveredBeforeItGotThere(t *testing.T) {
