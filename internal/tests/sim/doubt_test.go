@@ -20,15 +20,17 @@ import (
 // awaitRecord returns as soon as the leader of a device's range has a record with the given outcome there.
 func (s *scene) awaitRecord(device int, outcome command.Outcome) {
 	leader := s.node(s.rangeOf(device).Leader()).server
-	for found := false; ; s.clients.sleep(100 * time.Microsecond) {
-		held := &leader.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
-		held.records(keys.Point(deviceKey(device)), ^topology.Stamp(0), func(_ command.Request, record command.Decision) {
-			found = found || record.Outcome == outcome
-		})
-		if found {
-			return
-		}
+	for !leader.hasRecord(device, outcome) {
+		s.clients.sleep(100 * time.Microsecond)
 	}
+}
+
+func (s *server) hasRecord(device int, outcome command.Outcome) (found bool) {
+	held := &s.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
+	held.records(keys.Point(deviceKey(device)), ^topology.Stamp(0), func(_ command.Request, record command.Decision) {
+		found = found || record.Outcome == outcome
+	})
+	return found
 }
 
 // doubt is a cluster in which devices 1 and 5, a commit's coordinator and the clock share no node.
@@ -40,7 +42,12 @@ type doubt struct {
 
 func stageDoubt(t *testing.T, script func(doubt)) {
 	t.Helper()
-	stage(t, 8, func(s *scene) {
+	stageDoubtFrom(t, *firstSeed, script)
+}
+
+func stageDoubtFrom(t *testing.T, seed uint64, script func(doubt)) {
+	t.Helper()
+	stageFrom(t, seed, 8, func(s *scene) {
 		others := s.others(s.keepers.Keepers[0])
 		d := doubt{s, s.node(others[6]), s.node(s.keepers.Keepers[0]), map[int][]topology.NodeID{1: others[:3], 5: others[3:6]}}
 		s.splitAt(4)
@@ -256,14 +263,7 @@ func TestASweepDoesNotTakeAnExpiredRecordForAnAbort(t *testing.T) {
 		d.expect("a write of readings", func() error { return d.write(d.bystander.id, 5) })
 		d.clients.sleep(35 * time.Second)
 		heal := d.stopMeta(nil)
-		var swept []command.Request
-		_ = d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error {
-			now, err := r.ReadClock(ctx)
-			return errors.Join(err, r.FinishAbandoned(ctx, now.Stamp, func(before topology.Stamp) ([]command.Request, error) {
-				swept = d.unreleased(d.node(d.rangeOf(1).Leader()).server, 1, before)
-				return swept, nil
-			}))
-		})
+		swept := d.sweep(1)
 		if heal(); len(swept) != 1 {
 			t.Errorf("the sweep met %v, want one request", swept)
 		}

@@ -28,11 +28,16 @@ type scene struct {
 // stage runs script as a client, and then audits the cluster as Run does.
 func stage(t *testing.T, nodes int, script func(*scene), adjust ...func(*setup)) {
 	t.Helper()
+	stageFrom(t, *firstSeed, nodes, script, adjust...)
+}
+
+func stageFrom(t *testing.T, seed uint64, nodes int, script func(*scene), adjust ...func(*setup)) {
+	t.Helper()
 	var trace io.Writer
 	if *narrate {
 		trace = os.Stdout
 	}
-	s := &scene{newSimulation(*firstSeed, trace), t}
+	s := &scene{newSimulation(seed, trace), t}
 	s.setup = setup{nodes: nodes, keepers: min(nodes-1+nodes%2, 5), settings: replica.DefaultSettings(), length: time.Minute}
 	for _, change := range adjust {
 		change(&s.setup)
