@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -16,6 +17,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -26,27 +28,42 @@ import (
 // GiveUp hands propose the commands with which the range goes on without some live entries. Snapshots of their tables
 // below a stamp fail from then on. It is for the range's leader, and can be repeated after a failure.
 func (r *Range) GiveUp(ctx context.Context, lost []sealed.Entry, now topology.Stamp, propose func(command []byte) error) error {
-	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
+	for rest := r.span; ; {
+		if err := r.deleteLostEnds(ctx, &rest, lost, now, propose); err == nil {
+			break
+		} else if !errors.Is(err, errSealedMeanwhile) {
+			return err
+		}
+	}
+	omitted := omissions{}
+	for _, e := range lost {
+		omitted.note(e.Table, math.MinInt64, now)
+	}
+	return propose((&command.Sealing{Kind: command.GiveUp, Span: r.span, Retired: lost, Omitted: omitted.list()}).Encode(nil))
+}
+
+var errSealedMeanwhile = errors.New("the range's segments have changed")
+
+// deleteLostEnds goes through some of the range in one view. If it fails, rest is what it has left.
+func (r *Range) deleteLostEnds(ctx context.Context, rest *keys.Span, lost []sealed.Entry, now topology.Stamp, propose func([]byte) error) error {
+	v, err := r.Open(Read{Span: *rest, Stamp: noStamp})
 	if err != nil {
 		return err
 	}
 	defer v.Close()
-	omitted, left := omissions{}, v.contents.sealed.Change(nil, now, func(e *sealed.Entry) bool { return slices.Contains(lost, *e) })
-	for _, e := range lost {
-		omitted.note(e.Table, math.MinInt64, now)
-	}
-	err = v.Batches(func(visited scan.Batch) (err error) {
+	left := v.contents.sealed.Change(nil, now, func(e *sealed.Entry) bool { return slices.Contains(lost, *e) })
+	return v.Batches(func(visited scan.Batch) (err error) {
+		b := visited.(*batch)
 		for _, table := range v.contents.tables {
 			if own := slices.DeleteFunc(slices.Clone(lost), func(e sealed.Entry) bool { return e.Table != table }); len(own) > 0 && err == nil {
-				err = visited.(*batch).deleteLostEnds(ctx, table, own, left, propose)
+				err = b.deleteLostEnds(ctx, table, own, left, propose)
 			}
+		}
+		if devices := b.Devices(); err == nil && len(devices) > 0 {
+			rest.Start = b.group.Line.Device(devices[len(devices)-1]).Next()
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return propose((&command.Sealing{Kind: command.GiveUp, Span: r.span, Retired: lost, Omitted: omitted.list()}).Encode(nil))
 }
 
 // deleteLostEnds deletes each sensor's sealed readings after the last that is left, if a lost entry may have had some. A backfill can bring them again.
@@ -91,6 +108,12 @@ func (b *batch) deleteLostEnds(ctx context.Context, table catalog.TableID, lost 
 				found = append(found, command.SensorTombstones{Device: key, Sensor: sensor, Tombstones: []scan.Tombstone{end}})
 			}
 		}
+	}
+	// A view does not hold the columns' sealed times still. A seal publishes its segments before it raises them.
+	if r := b.view.source; r.Retired() {
+		return ErrRetired
+	} else if !slices.Equal(r.Sealed().Entries, b.view.contents.sealed.Entries) {
+		return errSealedMeanwhile
 	}
 	slices.SortStableFunc(listed, func(x, y command.BarredSensor) int { return cmp.Compare(x.Device, y.Device) })
 	for c := range command.Barrings(keyspace.LayerOwner(table), listed) {
