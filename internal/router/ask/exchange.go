@@ -51,7 +51,9 @@ func (a *Asker) farCost(node topology.NodeID, now time.Duration) time.Duration {
 func (a *Asker) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
 	now := a.now()
 	a.peers.heard(from, now)
-	a.calls.deliver(delivery{id: id, at: now, reply: body})
+	if a.calls.deliver(delivery{id: id, at: now, reply: body}) {
+		a.peers.replied(from, id)
+	}
 }
 
 // ReceiveAlive takes the answer to a probe.
@@ -112,7 +114,8 @@ func (t *callTable) close(id uint64) {
 	delete(t.waiting, id)
 }
 
-func (t *callTable) deliver(word delivery) {
+// deliver reports whether the call is open.
+func (t *callTable) deliver(word delivery) bool {
 	t.mutex.Lock()
 	box := t.waiting[word.id]
 	if box != nil {
@@ -122,6 +125,7 @@ func (t *callTable) deliver(word delivery) {
 	if box != nil && word.reply != nil {
 		box.signal.Notify()
 	}
+	return box != nil
 }
 
 func (t *callTable) collect(box *inbox) []delivery {

@@ -1,0 +1,56 @@
+package ask
+
+import (
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// A node whose link has become slow keeps delivering old answers, so it is neither quiet nor a suspect. Only an
+// answer to something that was sent after a call shows that the call's own could have come by now.
+
+// linkWatch is kept for a read that may take any time, until there has been such an answer.
+type linkWatch struct {
+	// allowance is how long a round trip may take, or 0 if the link is not watched.
+	allowance time.Duration
+	// doubted means that the call has been given a time to be hedged.
+	doubted bool
+}
+
+// watchLink has a call hedged if its link is much slower than was known when its node was chosen.
+func (e *fetch) watchLink(c *call, now time.Duration) {
+	if c.link.allowance == 0 {
+		return
+	}
+	switch seen := e.asker.peers.link(c.node); {
+	case seen.newestReply > c.id || seen.newestEcho >= c.sent:
+		c.link, c.hedgeAt, c.hedged = linkWatch{}, 0, false
+	case c.link.doubted:
+	case seen.farness > c.link.allowance:
+		c.link.doubted, c.hedgeAt = true, now
+	case now-c.sent < c.link.allowance:
+	case seen.probedAt >= c.sent || e.asker.probe(c.node, c.id, now):
+		c.link.doubted, c.hedgeAt = true, now+c.link.allowance
+	}
+}
+
+// linkState has the fields of a peer that say how quick its link is.
+type linkState struct {
+	newestReply                   uint64
+	newestEcho, probedAt, farness time.Duration
+}
+
+func (p *peers) link(node topology.NodeID) linkState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	return linkState{seen.newestReply, seen.newestEcho, seen.probedAt, seen.farness}
+}
+
+// replied records the reply to a call that was still open.
+func (p *peers) replied(node topology.NodeID, id uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.newestReply = max(seen.newestReply, id)
+}
