@@ -658,7 +658,7 @@ The simulation's nodes follow the same rule. `TestNoTableOfALostHistoryCountsAsD
 ## A subscriber that ends before it has subscribed
 
 `TestNothingIsAcknowledgedThatNoTableTakes` failed once on a crowded machine. The broker's queued message ended the subscriber, with the very error that the test wants, before it had logged `subscribed`.
-The test now allows that order, and demands the same error, refused line and later reading. Nobody else has read this change.
+The test now allows that order, and demands the same error, refused line and later reading. A second reader found it as strict: the only error that `start` can give is the one that `stop` gives, which is checked.
 
 ## Three known issues of posts, filters and reads became plain tests
 

@@ -44,7 +44,7 @@ Each check but the last also has hand-made answers that fail it.
 | A power cut loses no acknowledged write | `powercut` | A build that does not sync its log (7111). Its cluster never recovered |
 
 The hand-made outage of `TestEachStepOfACursorIsJudgedByItsOwnTimes` now has a fault with the same start and end, or its refusals would count as outside faults. What it expects is unchanged.
-No second person has read these changes yet. A needless `53000` of a `FETCH` still passes, as that of a query does.
+A model that did not write them has read the changes to existing checks and tests, and found each at least as strict as before. A needless `53000` of a `FETCH` still passes, as that of a query does.
 
 ## Finds
 
