@@ -37,7 +37,7 @@ func (p *plant) review(b *testing.B, line, turn int, out []scan.Summary) {
 }
 
 // seal moves all that the plant has to segments.
-func (p *plant) seal(b *testing.B) {
+func (p *plant) seal(b testing.TB) {
 	apply := func(c *command.Sealing) {
 		p.stamp++
 		p.Apply(p.stamp, c.Encode(nil))

@@ -54,10 +54,12 @@ type plant struct {
 	readings int
 }
 
-func newPlant(b *testing.B, devices int) *plant {
+func newPlant(b testing.TB, devices int) *plant { return newPlantOn(b, vfs.Default, devices) }
+
+func newPlantOn(b testing.TB, segments vfs.FS, devices int) *plant {
 	p := &plant{dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
 	p.round = func(value float64) float64 { return math.Round(value*1000) / 1000 }
-	p.folder = must(segment.OpenFolder(vfs.Default, filepath.Join(p.dir, "segments")))
+	p.folder = must(segment.OpenFolder(segments, filepath.Join(p.dir, "segments")))
 	p.Range = must(Open(Options{FS: vfs.Default, Dir: p.dir, Logger: slog.New(slog.DiscardHandler), Segments: p.folder})).Create(statemachine.Part{ID: 1, Span: keyspace.Everything}, ignore).(*Range)
 	b.Cleanup(func() { check(b, p.store.Close()) })
 	for i := range devices {
@@ -102,7 +104,7 @@ func (p *plant) appendDue(readings []backend.Reading, device int, until int64) [
 
 func (p *plant) lineSpan(line int) keys.Span { return keys.Prefix("p01", fmt.Sprintf("l%03d", line)) }
 
-func (p *plant) read(b *testing.B, span keys.Span, visit func(scan.Batch) error) {
+func (p *plant) read(b testing.TB, span keys.Span, visit func(scan.Batch) error) {
 	view := must(p.Open(Read{Span: span, Stamp: p.stamp}))
 	check(b, view.Batches(visit))
 	view.Close()
