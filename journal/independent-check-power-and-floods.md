@@ -1,7 +1,7 @@
 # The independent check with power cuts, buckets and floods
 
 A tester who wrote none of the store made these runs with [the checker](../checker/README.md), on eight cores and a real disk, after [the earlier ones](independent-check.md).
-**None showed a lost write or a wrong answer of the unchanged program. Two promises that had never been checked are broken.**
+**None showed a lost write or a wrong answer of the unchanged program. Two promises that had never been checked were broken.**
 
 ## Every run that was begun
 
@@ -26,6 +26,8 @@ A name stands for the flags of that standard run. Most runs shared their cores w
 | `1576cf15` | 7117 | `tables` | Passed |
 | `1576cf15` | 7118 | `erase,late,tickets` for five minutes with `--seal-soon`, under pauses, stutters, storms and reshaping, starved | Passed. [The voters that once differed](bugs/voters-differed-once-at-a-seal.md) did not do so again |
 | `1576cf15` | 7119 | `relayed,tickets` on 18 nodes under `zombie,hubs,naps,churn`, starved | Passed |
+| `8ed1438c` with both fixes | 7113 | `flood`, by the fixes' author, on four crowded cores | Passed, in five floods. One slow reply was not judged, as the run is starved |
+| `094bc599` | 7104 | `lone`, by the fixes' author, on four cores | Passed, with ten lone faults, of which three were slow links |
 | Broken on purpose | 7110, 7111, 7112, 7121 | Short runs | Failed, as they should |
 | Broken on purpose | 7120 | A short run of `relayed` | Passed, because the break did nothing: its caller ignores an error beside a commit |
 
@@ -48,7 +50,7 @@ A model that did not write them has read the changes to existing checks and test
 
 ## Finds
 
-Both are open.
+Both are now fixed: [the slow link](bugs/heavy-queries-waited-for-one-slow-link.md) and [the flood](bugs/a-flood-of-queries-got-an-insert-refused.md).
 
 - **Heavy queries wait for one node whose link has become slow.** Its first delayed message ends the suspicion, before any probe has measured it, and heavy reads are not hedged. On three nodes, queries through the other two waited 0.75 s for a delay of 700 ms, and got `53000` after 1.85 s for one of 2 s. Release 0.4.0 does the same. With a pause in its place, no query failed. The delay came from the faults file, as this kernel cannot add one.
 - **A flood of queries gets an `INSERT` in a transaction refused.** By reading, it looks its key up through the gate of queries. A script showed it in three of eight runs of various sizes, and in neither of two with no flood. Lone inserts, readings and posts were never refused.
