@@ -80,7 +80,7 @@ func New(log *slog.Logger) *Monitor {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(registry)
 	buckets := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10}
-	return &Monitor{
+	m := &Monitor{
 		log:      log,
 		registry: registry,
 		started:  time.Now(),
@@ -101,6 +101,14 @@ func New(log *slog.Logger) *Monitor {
 		refusedLines: factory.NewCounter(prometheus.CounterOpts{
 			Name: "shoal_refused_lines_total", Help: "Lines of line protocol that were refused for good."}),
 	}
+	// An alert sees a rise only from a sample, so the series that deploy/alerts.yml names start at zero.
+	for _, status := range []int{http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType} {
+		m.writeReplies.WithLabelValues(strconv.Itoa(status))
+	}
+	for _, code := range []string{sqlstate.Unavailable, sqlstate.Overloaded} {
+		m.statementErrors.WithLabelValues(code)
+	}
+	return m
 }
 
 // Gauge adds a metric whose value is read at each scrape.

@@ -82,3 +82,13 @@ func TestShapesThatNeverRepeatLeaveTheCostlyOnesCounted(t *testing.T) {
 		t.Errorf("%d shapes are counted, first %+v", len(totals), totals[0])
 	}
 }
+
+func TestTheCountsThatAlertsWatchStartAtZero(t *testing.T) {
+	reply := httptest.NewRecorder()
+	New(slog.New(slog.DiscardHandler)).Metrics().ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), "GET", "/metrics", nil))
+	for _, label := range []string{`status="413"`, `status="415"`, `sqlstate="58000"`} {
+		if !strings.Contains(reply.Body.String(), "{"+label+"} 0\n") {
+			t.Errorf("no count with %s is 0", label)
+		}
+	}
+}
