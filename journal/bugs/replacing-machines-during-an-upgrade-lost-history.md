@@ -10,4 +10,4 @@
 
 **Test.** `TestANewcomerBesideAnOlderReleaseWaitsForEveryCopyThatCanBeMade` covers the rule alone, since the suite has no program of 0.4.0. The whole procedure was run by hand beside that program.
 
-**Cost.** Such a replacement takes ten minutes more, unless the old node is drained. Each `/ready` lists the weak segments meanwhile. A new node that restarts during that wait may no longer know that it is new.
+**Cost.** Such a replacement takes ten minutes more, unless the old node is drained. Each `/ready` lists the weak segments meanwhile.

@@ -57,7 +57,7 @@ type identity struct {
 	Node    topology.NodeID
 	// Era is the cluster's when the node joined. See meta.View.
 	Era uint64 `json:",omitzero"`
-	// Newcomer is set from joining until the node has seen that no range waits for an older node that it may have been.
+	// Newcomer is set from joining until the node has seen that no range waits for an older node that it may have been, and that history has its copies.
 	Newcomer bool `json:",omitzero"`
 	// Founding and Admin are set until this node has finished making the cluster.
 	Founding bool

@@ -39,7 +39,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err := n.checkRebuilt(context.WithoutCancel(ctx)); err != nil {
 		return err
 	}
-	if err := n.segments.Ready(ctx, n.isNew || n.identity.Newcomer); err != nil {
+	if err := n.checkHistory(ctx); err != nil {
 		return err
 	}
 	if err := n.checkZone(context.WithoutCancel(ctx)); err != nil {

@@ -37,6 +37,8 @@ type surveys struct {
 	until   time.Time
 	// passed is the uptime at which the last that did not fail began.
 	passed time.Duration
+	// settled says that the node's folder no longer calls it a newcomer.
+	settled bool
 }
 
 // checkRebuilt surveys, unless that has just failed. Once the node has had all its replicas, its own status will do until it is paused or cut off.
@@ -98,7 +100,8 @@ func (n *Node) surveyRebuilt(ctx context.Context) error {
 	if err := n.awaitEntries(ctx, ranges); err != nil {
 		return err
 	}
-	return n.noteRebuilt()
+	n.rebuilt.Store(true)
+	return nil
 }
 
 // surveyMissed asks the cluster what this node's voters have missed while it was away. That may name history which takes hours to copy.
@@ -173,22 +176,31 @@ func votersOf(r *topology.Range) (voters []topology.NodeID) {
 	return voters
 }
 
-// noteRebuilt also tells later runs, which would otherwise wait for any older node that has since stopped.
-func (n *Node) noteRebuilt() error {
-	if settled := n.identity; settled.Newcomer {
-		settled.Newcomer = false
-		if err := n.folder.saveIdentity(settled); err != nil {
-			return err
-		}
+// checkHistory follows checkRebuilt. A newcomer stays one across restarts until it has passed both.
+func (n *Node) checkHistory(ctx context.Context) error {
+	rebuilt := n.rebuilt.Load()
+	if err := n.segments.Ready(ctx, n.isNew || n.identity.Newcomer); err != nil || !rebuilt || !n.identity.Newcomer {
+		return err
 	}
-	n.rebuilt.Store(true)
-	return nil
+	return n.noteSettled()
+}
+
+// noteSettled tells later runs, which would otherwise wait for any older node that has since stopped.
+func (n *Node) noteSettled() (err error) {
+	n.surveys.mu.Lock()
+	defer n.surveys.mu.Unlock()
+	if settled := n.identity; !n.surveys.settled {
+		settled.Newcomer = false
+		err = n.folder.saveIdentity(settled)
+		n.surveys.settled = err == nil
+	}
+	return err
 }
 
 // awaitRebuilt makes a newcomer's check, in case nobody asks whether it is ready.
 func (n *Node) awaitRebuilt(ctx context.Context) {
 	for n.identity.Newcomer && wait.Sleep(ctx, upkeepInterval+rand.N(time.Duration(1+len(n.meta.View().Nodes))*rebuiltPausePerNode)) {
-		if n.checkRebuilt(ctx) == nil && n.rebuilt.Load() {
+		if n.checkRebuilt(ctx) == nil && n.rebuilt.Load() && n.checkHistory(ctx) == nil {
 			return
 		}
 	}
