@@ -2,19 +2,38 @@ package sql
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
 // JoinRestore implements system.BackupSource.
-func (x *execution) JoinRestore() { x.session.restores = true }
+func (x *execution) JoinRestore(only catalog.TableID) {
+	x.session.restores, x.session.restored = true, only
+}
+
+// NoteClosed implements commit.Session.
+func (s committing) NoteClosed(tables map[string]catalog.TableID) {
+	if s.closed == nil {
+		s.closed = map[string]catalog.TableID{}
+	}
+	maps.Copy(s.closed, tables)
+}
+
+// TakeClosed implements system.BackupSource.
+func (x *execution) TakeClosed(name string) catalog.TableID {
+	id := x.session.closed[name]
+	delete(x.session.closed, name)
+	return id
+}
 
 // writing returns the context of the session's writes.
 func (s *Session) writing(ctx context.Context) context.Context {
 	if s.restores {
-		return backend.Restoring(ctx)
+		return backend.Restoring(ctx, s.restored)
 	}
 	return ctx
 }

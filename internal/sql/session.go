@@ -35,6 +35,10 @@ type Session struct {
 	console bool
 	// restores lets the session use the tables that a restore has closed.
 	restores bool
+	// restored, unless it is 0, is the only table that the session may write.
+	restored catalog.TableID
+	// closed has the tables that its commits have closed, until it has asked for their ids.
+	closed map[string]catalog.TableID
 	// rounded is what parsing has rounded in the running statement's parameters.
 	rounded load.RoundedIntegers
 	// address is the client's.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -57,9 +59,35 @@ func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
 
 type restorerKey struct{}
 
-// Restoring returns the context of a restore's own writes, which its closed tables of rows take.
-func Restoring(ctx context.Context) context.Context {
-	return context.WithValue(ctx, restorerKey{}, true)
+// Restoring returns the context of a restore's own writes, which its closed tables of rows take. Unless only is 0, no other table takes them.
+func Restoring(ctx context.Context, only catalog.TableID) context.Context {
+	return context.WithValue(ctx, restorerKey{}, only)
+}
+
+// ErrRestoreEnded is the error of a restore whose table is no longer the one that it closed.
+func ErrRestoreEnded() error {
+	return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the table is no longer being restored, or has been dropped or truncated")
+}
+
+// checkOpen keeps a restore's writes and all others apart. A table of readings is closed with the one that keeps those which it rejects.
+func checkOpen(ctx context.Context, c *catalog.Catalog, id catalog.TableID) error {
+	only, restores := ctx.Value(restorerKey{}).(catalog.TableID)
+	if only != 0 && only != id {
+		return ErrRestoreEnded()
+	}
+	if len(c.Restoring) == 0 {
+		return nil
+	}
+	table := c.TableByID(id)
+	if table == nil || restores && table.Kind != catalog.SeriesTable {
+		return nil
+	}
+	for _, written := range [...]catalog.TableID{id, table.Rejected} {
+		if slices.Contains(c.Restoring, written) {
+			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(written).Name)
+		}
+	}
+	return nil
 }
 
 type holderKey struct{}
@@ -83,8 +111,8 @@ func AdmitReadings(ctx context.Context, c *catalog.Catalog, tables ...catalog.Ta
 // of the tables. Every write is checked against a catalog that was read after the write arrived.
 func AdmitWrite(ctx context.Context, c *catalog.Catalog, holder uint64, tables ...catalog.TableID) error {
 	for _, id := range tables {
-		if slices.Contains(c.Restoring, id) && c.TableByID(id) != nil && (ctx.Value(restorerKey{}) == nil || c.TableByID(id).Kind == catalog.SeriesTable) {
-			return sqlstate.Errorf(sqlstate.Unavailable, "table %q takes no writes until its restore has ended; if that has stopped, drop or truncate it", c.TableByID(id).Name)
+		if err := checkOpen(ctx, c, id); err != nil {
+			return err
 		}
 		if key := c.LockHolder(id); key != 0 && key != holder {
 			return errLocked("table %q is locked by another transaction's DROP, TRUNCATE, RENAME or LOCK TABLE", c.TableByID(id).Name)

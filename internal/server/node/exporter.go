@@ -142,7 +142,7 @@ func (x exporter) bar(ctx context.Context, b *command.Barring) error {
 func (x exporter) restoring(ctx context.Context, table catalog.TableID) (backend.Snapshot, error) {
 	now, err := x.router.Snapshot(ctx)
 	if err == nil && (!slices.Contains(now.Catalog.Restoring, table) || now.Catalog.TableByID(table) == nil) {
-		err = sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the table is no longer being restored, or has been dropped or truncated")
+		err = backend.ErrRestoreEnded()
 	}
 	return now, err
 }

@@ -39,6 +39,8 @@ type Session interface {
 	// Authorize fails unless the session may, under a catalog, do all that its transaction did.
 	Authorize(*catalog.Catalog) error
 	NewestCatalog() *catalog.Catalog
+	// NoteClosed takes the ids, by name, of the tables that a commit with no rows has made and closed for a restore.
+	NoteClosed(map[string]catalog.TableID)
 	// Mutations returns the transaction's changes to rows, given the newest versions of those that others have changed.
 	Mutations(ctx context.Context, newest StoredRows) ([]backend.Mutation, error)
 	// ListRows visits each stored row of a table, with its Mutation.StoredExcess, and charges the transaction for its deletion.

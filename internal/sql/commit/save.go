@@ -110,13 +110,17 @@ func (v *saver) begin(ctx context.Context) error {
 		return err
 	}
 	if v.Writes.Empty() {
+		var closed map[string]catalog.TableID
 		err := v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			if v.Pending != nil && !c.EndPending(v.Pending.key, false, 0) {
 				return errLapsed
 			}
-			return ApplyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.Schema.Now())
+			ids := v.draft.IssueIDs(c)
+			closed = v.draft.Closed(ids)
+			return ApplyDraft(c, v.draft.Renumbered(ids), v.Schema.Now())
 		})
 		if err == nil {
+			v.session.NoteClosed(closed)
 			v.forgetPending()
 		}
 		return err

@@ -194,6 +194,12 @@ func Truncate(c *catalog.Catalog, name string, cascade bool) error {
 		return errFrozenTable(table)
 	}
 	old := table.ID
+	// Its closed rejected readings are only a part of the same backup, and would keep it from taking writes.
+	if slices.Contains(c.Restoring, old) && slices.Contains(c.Restoring, table.Rejected) {
+		if err := Truncate(c, c.TableByID(table.Rejected).Name, cascade); err != nil {
+			return err
+		}
+	}
 	c.Empty(table)
 	c.Note("truncate", "%s was emptied", name)
 	return emptyRollups(c, table, old, cascade)

@@ -28,8 +28,10 @@ type BackupSource interface {
 	IsFirstReleaseBackup() bool
 	// NextValues returns the value that each sequence would give out next, now.
 	NextValues([]*catalog.Sequence) ([]Counter, error)
-	// JoinRestore lets the session use the tables that a restore has closed.
-	JoinRestore()
+	// JoinRestore lets the session use the tables that a restore has closed. Unless only is 0, it can then write no table but that.
+	JoinRestore(only catalog.TableID)
+	// TakeClosed returns, once, the id of a table that a commit of the session has closed, or else 0.
+	TakeClosed(name string) catalog.TableID
 	// Exporter may return nil.
 	Exporter() backend.Exporter
 	// ExportedSnapshot returns that of the transaction, which must keep it.

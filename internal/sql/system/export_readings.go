@@ -25,6 +25,7 @@ var backupFunctions = map[string]struct {
 	"write_segment": {writeSegment, types.Bytea, []types.Type{types.Bytea, types.Bytea}},
 	"adopt":         {adopt, types.Bool, []types.Type{types.Int8, types.Bytea}},
 	"join_restore":  {joinRestore, types.Bool, nil},
+	"load_restore":  {loadRestore, types.Bool, []types.Type{types.Int8}},
 	"note_backup":   {noteBackup, types.Bool, []types.Type{types.Timestamptz}},
 	"owns_backup":   {ownsBackup, types.Bool, []types.Type{types.Timestamptz}},
 	"end_restore":   {endRestore, types.Bool, []types.Type{types.Int8}},

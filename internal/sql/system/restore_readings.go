@@ -14,10 +14,13 @@ import (
 
 // beginRestore returns the table's id, so that no later step reaches another of the same name.
 // It acts at once, except that a table which its transaction has made is closed by the commit.
+// The session's next call then returns that table's id, whichever has the name by then.
 func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	change := s.ChangeCatalog
 	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID && s.Catalog().ClusterVersion >= version.V6 {
 		change = s.ChangeDraft
+	} else if own := s.TakeClosed(args[0].Text()); own != 0 {
+		return types.NewInt(int64(own)), nil
 	}
 	err = change(func(c *catalog.Catalog) error {
 		table := c.Tables[args[0].Text()]
@@ -31,7 +34,17 @@ func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 }
 
 func joinRestore(s Session, _ []types.Value) (types.Value, error) {
-	s.JoinRestore()
+	s.JoinRestore(0)
+	return types.NewBool(true), nil
+}
+
+// loadRestore is joinRestore for one table, so that the session writes to no other that has taken its name.
+func loadRestore(s Session, args []types.Value) (types.Value, error) {
+	table := catalog.TableID(args[0].Int())
+	if backend.CheckTables(s.Catalog(), table) != nil {
+		return types.Null(), backend.ErrRestoreEnded()
+	}
+	s.JoinRestore(table)
 	return types.NewBool(true), nil
 }
 

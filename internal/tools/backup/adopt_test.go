@@ -78,6 +78,7 @@ func TestATableThatIsHalfRestoredTakesNoWritesUntilItIsEmptied(t *testing.T) {
 	}
 	mustRun(t, connection, "TRUNCATE readings", insert)
 	c.Await(0, "1", "SELECT count(*) FROM readings")
+	mustRun(t, connection, "TABLE rejected_readings")
 }
 
 func TestManyLinesShareParts(t *testing.T) {

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -18,12 +19,19 @@ import (
 // The channel then has its outcome.
 func interrupted(t *testing.T, c *nodetest.Cluster, other *pgx.Conn, statement string, texts ...string) (client.Target, chan error) {
 	t.Helper()
+	return interruptedBy(t, c, func() error {
+		_, err := other.Exec(t.Context(), statement)
+		return err
+	}, texts...)
+}
+
+func interruptedBy(t *testing.T, c *nodetest.Cluster, work func() error, texts ...string) (client.Target, chan error) {
+	t.Helper()
 	var seen atomic.Int32
 	outcome := make(chan error, 1)
 	return watched(t, c.SQLURL(0), func(sent []byte) bool {
 		if n := seen.Load(); int(n) < len(texts) && bytes.Contains(sent, []byte(texts[n])) && seen.CompareAndSwap(n, n+1) && int(n) == len(texts)-1 {
-			_, err := other.Exec(t.Context(), statement)
-			outcome <- err
+			outcome <- work()
 		}
 		return false
 	}), outcome
@@ -100,4 +108,37 @@ func TestATableThatIsBeingRestoredKeepsNoStrays(t *testing.T) {
 		t.Fatalf("a post that must not be sent again got %d", status)
 	}
 	c.Await(0, "powr.kw", "SELECT sensor FROM rejected_power")
+}
+
+func TestOfTwoRestoresOfATableOnlyOneLoadsIt(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection, notes := c.Connect(0), backup.Options{Tables: []string{"notes"}}
+	mustRun(t, connection, "CREATE TABLE notes (id serial)", "INSERT INTO notes DEFAULT VALUES")
+	dir := backUp(t, c)
+	// One overtakes the other just before that sends the last of some texts.
+	for _, texts := range [][]string{{"FROM STDIN"}, {"commit\x00", ""}} {
+		mustRun(t, connection, "TRUNCATE notes")
+		slow, outcome := interruptedBy(t, c, func() error {
+			_, err := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, notes)
+			return err
+		}, texts...)
+		if _, err := backup.Restore(t.Context(), slow, dir, notes); err == nil || !strings.Contains(err.Error(), "another restore") || len(outcome) == 0 {
+			t.Fatalf("the restore that was overtaken at %q gave %v", texts, err)
+		}
+		if err, got := <-outcome, valueOf(t, connection, "SELECT count(*) FROM notes"); err != nil || got != "1" {
+			t.Errorf("the other gave %v, and the table has %s rows", err, got)
+		}
+	}
+}
+
+func TestATableTakesNoPartOfAPostWhileItsRejectedReadingsAreClosed(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection := c.Connect(0)
+	mustRun(t, connection, "INSERT INTO readings VALUES ('p', 'l', 'd', 'late', now(), 1)", "SELECT shoal.begin_restore('rejected_readings')")
+	status := post(t, c, "readings,plant=p,line=l,device=d kw=1\nreadings,plant=p,line=l,device=d late=2 1700000000000000000")
+	if got := valueOf(t, connection, "SELECT count(*) FROM readings"); status != http.StatusServiceUnavailable || got != "1" {
+		t.Errorf("the post got %d, and the table has %s readings", status, got)
+	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -53,8 +54,20 @@ func (s *schemaMaker) closeTables(ctx context.Context, connection *pgx.Conn, def
 
 // joined returns work whose connection can use closed tables. A node of release 0.4.0 needs no telling.
 func joined(ctx context.Context, work func(*pgx.Conn) error) func(*pgx.Conn) error {
+	return afterCall(ctx, "join_restore()", work)
+}
+
+// confined is joined for work on one table. It fails if another has taken the closed one's place.
+func (c closedTables) confined(ctx context.Context, table string, work func(*pgx.Conn) error) func(*pgx.Conn) error {
+	if c[table] == 0 {
+		return joined(ctx, work)
+	}
+	return afterCall(ctx, fmt.Sprintf("load_restore(%d)", c[table]), work)
+}
+
+func afterCall(ctx context.Context, call string, work func(*pgx.Conn) error) func(*pgx.Conn) error {
 	return func(connection *pgx.Conn) error {
-		if _, err := connection.Exec(ctx, "SELECT shoal.join_restore()"); err != nil && client.Code(err) != pgerrcode.UndefinedFunction {
+		if _, err := connection.Exec(ctx, "SELECT shoal."+call); err != nil && client.Code(err) != pgerrcode.UndefinedFunction {
 			return err
 		}
 		return work(connection)

@@ -41,7 +41,10 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
 	unloaded, err := options.loadParts(ctx, target, store, manifest, schema.closed)
 	if omitted = append(omitted, unloaded...); err == nil {
-		err = checkCounts(ctx, target, manifest, options.Streams)
+		err = checkCounts(ctx, target, manifest, schema.closed, options.Streams)
+	}
+	if client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
+		remedy = "unless another restore has taken its place, " + remedy
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; %s: %w", remedy, err)
@@ -137,7 +140,7 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 		}
 		var saved int64
 		return part.eachRecord(ctx, store, func(record []byte) error {
-			save := joined(ctx, copyRecord(ctx, part.Table, record, &saved))
+			save := closed.confined(ctx, part.Table, copyRecord(ctx, part.Table, record, &saved))
 			return awaitRoom(ctx, 0, func() error { return retry(ctx, i, save) })
 		})
 	})
@@ -185,14 +188,14 @@ func putBackMaxFuture(ctx context.Context, connection *pgx.Conn, old string) (er
 
 // checkCounts confirms that each table has as many rows as the backup. One with no primary key takes
 // a repeated statement's rows twice, and one of readings does not report a repeat.
-func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, streams int) error {
+func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, closed closedTables, streams int) error {
 	want := map[string]int64{}
 	for _, part := range manifest.Parts {
 		want[part.Table] += part.Rows
 	}
 	tables := slices.Sorted(maps.Keys(want))
 	return Options{Streams: streams}.each(ctx, len(tables), func(ctx context.Context, i int) error {
-		return target.Retry(ctx, i, joined(ctx, func(connection *pgx.Conn) error {
+		return target.Retry(ctx, i, closed.confined(ctx, tables[i], func(connection *pgx.Conn) error {
 			var rows int64
 			err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Table(tables[i])).Scan(&rows)
 			if err == nil && rows != want[tables[i]] {

@@ -127,6 +127,15 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 		if err := raiseCounters(ctx, connection, manifest, s.counters); err != nil {
 			return err
 		}
+		// Those that stay get new ids, so that any other restore of them stops.
+		for _, d := range kept {
+			if !s.closes(d) {
+				continue
+			}
+			if _, err := connection.Exec(ctx, "TRUNCATE "+client.Table(d.Name)); err != nil {
+				return err
+			}
+		}
 		// The locks keep writers out of those that stay only until the commit.
 		return s.closeTables(ctx, connection, kept)
 	})

@@ -269,6 +269,17 @@ func (d Draft) IssueIDs(c *Catalog) map[TableID]TableID {
 	return ids
 }
 
+// Closed returns the issued ids, by name, of the draft's new tables that start in Catalog.Restoring.
+func (d Draft) Closed(issued map[TableID]TableID) map[string]TableID {
+	closed := map[string]TableID{}
+	for _, id := range d.Edited.Restoring {
+		if table := d.Edited.TableByID(id); table != nil && issued[id] != 0 {
+			closed[table.Name] = issued[id]
+		}
+	}
+	return closed
+}
+
 // Renumbered returns the draft with some of its ids replaced.
 func (d Draft) Renumbered(ids map[TableID]TableID) Draft {
 	d.Edited = d.Edited.Clone()
