@@ -669,3 +669,43 @@ The test now allows that order, and demands the same error, refused line and lat
 | `TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds` | It has 48 cases, which include the old one, and demands `58000` |
 
 Nobody else has read these changes.
+
+The test now allows that order, and demands the same error, refused line and later reading. Nobody else has read this change.
+
+## The last two loosened tests
+
+These rows replace the earlier ones that say "not restored". Nobody else has read the two changes, which only remove excuses.
+
+| Test | Change | Runs |
+| --- | --- | --- |
+| `shoal torture`, a young snapshot | **Restored.** Every `72000` within 30 s is a violation, whose text names the known issue. That issue needs two voters of a range to forget their marks, and no fault of a local run does that to two at once. So nothing was left to excuse | `old-disk`, `old-volume`, `empty-disk`, `kill-all`, `random` and `repair` passed. A run of the whole package before the change had never used the excuse |
+| `sim` `TestAdoptions`, `TestBarrings` | **Restored.** `callInBulk` is gone, so each `58000` is timed from its request's arrival | Both passed seeds 1 to 300, of which they usually run 25. `TestAdoptions` also passed the 500 from 5002000, among them the one for which it had been loosened |
+
+The system was not changed for either, so a longer search may still fail them:
+
+- By its code, a range can also lose a snapshot if one voter has just started on an old disk, and the old leader is then out of reach. That is wider than the known issue, and torture would report it. It was not seen.
+- The simulation's rule is stricter than the promise, which times a bulk load from when it meets an outage. A step that has waited 3 s for slow disks gets its `58000` 1.7 s into a later outage.
+  `TestARestoreThatWaitsForSlowDisksIsRefusedWithinTwoSecondsOfALaterOutage` holds that case to the promise. The excuse had started the time again at every fault, even a harmless one.
+
+## Tests that have gone since 0.4.0
+
+A model that wrote neither them nor their successors compared all eight. Seven went with the bins, since history now lies on its range's voters.
+Each test that is marked as new was seen to fail with the rule that it guards broken on purpose.
+
+| Gone | Successor | Verdict |
+| --- | --- | --- |
+| `TestCensusesDeleteNothingThatIsNeededAndEndWithEveryFileInItsBin` | `...OnItsVoters` | As strict: the same seeds, steps and odds, and each disk must end with exactly its files |
+| `TestANodeWithNoRoomAnswersEveryPostForGood` | `TestANodeWithNoRoomLeavesNewSensorsWithTheirSender` | Rightly changed from 400 to 503. It has every old count, and more cases |
+| `TestBinsSpanZonesShareFewSetsAndSpreadARepair` | `TestARepairSpreadsOverAllSourcesThatAreUp`, and the balancer's simulations of zones, peers and a loss | Covered |
+| `TestAFileIsPlacedOnThreeMachinesWhileThreeWork` | New: `TestAFileWithNoVotersIsPlacedOnThreeMachinesInThreeZonesWhileThoseWork` | The rule still places files that only backups need, and had no test of its own |
+| `TestFullDisksTakeAFileOnlyIfTooFewOthersCan` | New, under that name | The rule had moved to `takers`, and had no test of its own |
+| `TestRepairNeverFillsADiskAndItsBinGoesElsewhere` | New: `TestRepairNeverFillsADisk`. `TestRepairGoesOnlyWhereThereIsRoom` has the second half | It also counts the room that earlier orders take |
+| `TestALostNodesHistoryIsSharedOutByItsSize` | New in `policy`, under that name | The same sizes and even shares, but **only with the largest first.** Bins were shared out together, and each range is repaired by itself |
+| `TestOldHistorySpreadsOverNewDisksByTheirSizeAndThenRests` | New: `TestOldHistorySpreadsOverNewDisksAndThenRests` and `TestHistoryLeavesSmallDisksForLargerOnesThatAlreadyHoldMore` | Spreading, zones and rest are guarded again. **Shares in proportion to the disks went with the bins.** Nodes now get even shares, until a disk is 65% full and takes no more, or 80% and gives some away |
+
+The same model read two more changes.
+
+| Test | Verdict |
+| --- | --- |
+| `TestFreeingWaitsForOneOfOverThreeNodesUntilAnUpgradeIsFinalized` (`3b6a86a6`) | As strict for four nodes. For three it demands the opposite of before, rightly with [its behaviour](bugs/one-dead-node-in-an-upgrade-stopped-freeing.md). It checks only whom freeing waits for, and not that it is safe for three to go on |
+| `TestReservedAddressesComeOffALimitOnAddressSpace` (`fbc4e1eb`) | As strict. It is still exact, and its figure fell by three quarters of the 64 MiB that is now set aside. Neither test of that change covers the bound on the C library's arenas |

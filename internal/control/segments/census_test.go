@@ -37,6 +37,37 @@ func TestAFileThatOneVoterHasNoRoomForKeepsThreeCopiesAndFreesTheFullestDisks(t 
 	}
 }
 
+func TestRepairNeverFillsADisk(t *testing.T) {
+	var files []segment.File
+	var copies []Copy
+	for range 2 {
+		file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 1000}}
+		files, copies = append(files, file), append(copies, Copy{segment.Copy{File: file}, keyspace.Everything})
+	}
+	for room, fit := range map[int64]int{999: 0, 1999: 1, 2000: 2} {
+		reports := []Report{{Node: 1, Room: room}, {Node: 2, Spans: keyspace.Runs{keyspace.Everything}, Named: files, Copies: copies}, {Node: 3, Copies: copies}}
+		found := Judge(1, someMembers(3), []Placement{{[]topology.NodeID{1, 2, 3}, files}}, reports, Backups{})
+		if orders := found.Orders[1]; len(orders.Fetch) != fit || len(orders.Move) > 0 || found.Unplaced != len(files)-fit {
+			t.Errorf("with room for %d bytes, the orders are %+v and %d copies have no place", room, orders, found.Unplaced)
+		}
+	}
+}
+
+func TestAFileWithNoVotersIsPlacedOnThreeMachinesInThreeZonesWhileThoseWork(t *testing.T) {
+	for _, test := range []struct{ nodes, down, want int }{{1, 0, 1}, {3, 0, 3}, {3, 1, 2}, {4, 1, 3}, {6, 3, 3}, {12, 1, 3}} {
+		members := someMembers(test.nodes)
+		for i := range test.down {
+			members[i].Up = false
+		}
+		for choice := range uint64(20) {
+			holders := fill(nil, members, wantedCopies, choice)
+			if len(holders) != test.want || slices.ContainsFunc(holders, func(m Member) bool { return !m.Up || inZone(holders, m.Zone) > 1 }) {
+				t.Fatalf("%+v: the holders are %v", test, ids(holders))
+			}
+		}
+	}
+}
+
 // Nodes 1 to 3 have adopted the file, and 4 to 6 have been given it for the next range.
 func TestARestoredFileKeepsItsCopiesWhileAnotherRangeMayAdoptIt(t *testing.T) {
 	file := segment.File{Ref: segment.Ref{ID: segment.NewID(), Bytes: 10}, Deadline: 100}

@@ -53,7 +53,7 @@ func (c *simulation) adopt(upload *segmentFile) error {
 		c.finishFile(upload, snapshot.Stamp+pick[topology.Stamp](c.world, 0, 3000, 3000))
 	}
 	step := &command.Adoption{Table: restoredTable, Deadline: snapshot.Stamp + 1000, Entries: []sealed.Entry{{File: upload.File, Span: upload.span}}}
-	return c.callInBulk(c.anyServer(), func(ctx context.Context, r *router.Router) error { return r.Adopt(ctx, snapshot.Stamp, step) })
+	return c.call(c.anyServer(), func(ctx context.Context, r *router.Router) error { return r.Adopt(ctx, snapshot.Stamp, step) })
 }
 
 func (r *storedRange) applyAdoption(encoded []byte) command.Result {

@@ -21,7 +21,7 @@ func (c *simulation) restoreStretch() {
 	for ; !c.windingDown; c.clients.sleep(10 * time.Millisecond) {
 		_, snapshot, err := c.takeSnapshot(c.anyServer())
 		if err == nil {
-			err = c.callInBulk(c.anyServer(), func(ctx context.Context, r *router.Router) error { return r.Bar(ctx, snapshot.Stamp, step) })
+			err = c.call(c.anyServer(), func(ctx context.Context, r *router.Router) error { return r.Bar(ctx, snapshot.Stamp, step) })
 		}
 		c.logf("time %d is barred in %s: %v", at, step.Span(), err)
 		if c.judge(err) != acknowledged {

@@ -31,17 +31,6 @@ func (a arrival) Age() time.Duration { return a.process.Now() - a.at }
 
 // call runs body as a task of a server, and blocks the calling client until it ends.
 func (c *simulation) call(s *server, body func(context.Context, *router.Router) error) error {
-	return c.callTimed(s, arrival.Age, body)
-}
-
-// callInBulk is call for a bulk load. That may wait for a slow leader until it meets an outage, which then takes a second to show.
-// So it may be refused late only just after a fault.
-func (c *simulation) callInBulk(s *server, body func(context.Context, *router.Router) error) error {
-	const sooner = 500 * time.Millisecond
-	return c.callTimed(s, func(request arrival) time.Duration { return min(request.Age(), c.now-c.struckAt+sooner) }, body)
-}
-
-func (c *simulation) callTimed(s *server, ageOf func(arrival) time.Duration, body func(context.Context, *router.Router) error) error {
 	err := errLost
 	if s.dead {
 		return err
@@ -51,7 +40,7 @@ func (c *simulation) callTimed(s *server, ageOf func(arrival) time.Duration, bod
 		s.scheduler().Go(func() {
 			request := arrival{s.process, s.Now(), s.disturbances}
 			err = body(backend.WithArrival(context.Background(), request), s.router)
-			if age := ageOf(request); s.timerRate == 1 && s.disturbances == request.disturbances && age > 2*time.Second && sqlstate.Is(err, sqlstate.Unavailable) {
+			if age := request.Age(); s.timerRate == 1 && s.disturbances == request.disturbances && age > 2*time.Second && sqlstate.Is(err, sqlstate.Unavailable) {
 				c.failf("node %d took %v to say: %v", s.node.id, age, err)
 			}
 			done()

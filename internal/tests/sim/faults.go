@@ -33,7 +33,6 @@ func (c *simulation) strike(victim *node) {
 func (c *simulation) inflict(kind fault, victim *node, length time.Duration) {
 	c.report.Faults++
 	c.faults++
-	c.struckAt = c.now
 	end := kind(c, victim)
 	c.after(length, func() {
 		end()

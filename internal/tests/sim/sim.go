@@ -163,8 +163,6 @@ type simulation struct {
 	clients tasks
 	// busy counts the clients that have not ended, and faults the faults.
 	busy, faults int
-	// struckAt is when the last fault began.
-	struckAt time.Duration
 	// No fault starts while calm or windingDown is set, and no change to a range while healing is.
 	calm, windingDown, healing bool
 

@@ -47,8 +47,6 @@ type arena struct {
 	// majorityKept says that every range has its majority, so that only a node
 	// which is itself in trouble may say otherwise.
 	majorityKept atomic.Bool
-	// rolledBack is when a node last started on an old disk while that was not so.
-	rolledBack atomic.Pointer[time.Time]
 	// flooded lasts while the cluster gets more than it can do, and may refuse late.
 	flooded spell
 	// retention is the cluster's, or 0 if nothing expires.

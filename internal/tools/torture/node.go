@@ -32,8 +32,6 @@ type node struct {
 	stopped atomic.Bool
 	// starts counts those after the first.
 	starts atomic.Int64
-	// restored says that the next start is on an old disk.
-	restored atomic.Bool
 	// upgraded says that its program is the NextProgram.
 	upgraded atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
@@ -108,9 +106,6 @@ func (n *node) start() {
 		return
 	}
 	n.starts.Add(1)
-	if n.restored.Swap(false) && !n.arena.majorityKept.Load() {
-		n.arena.rolledBack.Store(new(time.Now()))
-	}
 	if err := n.arena.cluster.Restart(n.index); err != nil {
 		n.arena.violated("%v did not start: %v", n, err)
 		return
@@ -155,7 +150,6 @@ func (n *node) copyDisk() {
 
 // restoreDisk puts the copy in place of a stopped node's folder.
 func (n *node) restoreDisk() {
-	n.restored.Store(true)
 	n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir()))
 }
 

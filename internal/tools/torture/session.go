@@ -15,7 +15,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/torture/history"
@@ -26,9 +25,6 @@ const silenceFactor = 5
 
 // snapshotLife is how long a snapshot is promised to last.
 const snapshotLife = 30 * time.Second
-
-// rejoining is how long after its start a node may first take part. A bare majority waits 10 s.
-const rejoining = 15 * time.Second
 
 // session is a connection on which every reply is held to what errors promise.
 type session struct {
@@ -68,16 +64,10 @@ func (n *node) expectDocumented(err error, what string, expected ...string) {
 	}
 }
 
-// judgeSnapshot checks that a snapshot has not ended early. No machine loses its power here, so only a node
-// that starts on an old disk forgets its marks, and that matters only while another voter is missing.
+// judgeSnapshot checks that a snapshot has not ended early.
 func (s session) judgeSnapshot(began time.Time, err error) {
-	a, age := s.node.arena, time.Since(began)
-	switch rolledBack := a.rolledBack.Load(); {
-	case client.Code(err) != pgerrcode.SnapshotTooOld || age >= snapshotLife:
-	case rolledBack != nil && began.Sub(*rolledBack) < rejoining && strings.Contains(err.Error(), backend.ErrSnapshotLost.Message):
-		a.tally.add("snapshots lost to restarts")
-	default:
-		a.violated("%v lost a snapshot after only %v: %v", s.node, age, err)
+	if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife {
+		s.node.arena.violated("%v lost a snapshot after only %v, which is a known issue only if a range's leader and another voter have rebooted: %v", s.node, age, err)
 	}
 }
 

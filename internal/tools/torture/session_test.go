@@ -5,6 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/contract/backend"
 )
 
 // endsOnceAsked is a context that ends just after it has first said that it has not.
@@ -40,6 +44,19 @@ func TestOnlyARequestsOwnLimitCountsAsSilence(t *testing.T) {
 		})
 		if len(a.problems) != 1 {
 			t.Errorf("a request with no reply was judged: %v", a.problems)
+		}
+	})
+}
+
+func TestOnlyASnapshotThatHasHadItsTimeMayBeLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lost := &pgconn.PgError{Code: backend.ErrSnapshotLost.Code, Message: backend.ErrSnapshotLost.Message}
+		for age, violations := range map[time.Duration]int{0: 1, snapshotLife - time.Millisecond: 1, snapshotLife: 0} {
+			a := &arena{Config: Config{Output: t.Output()}, tally: newTally(), kinds: map[string]int{}}
+			session{node: &node{arena: a}}.judgeSnapshot(time.Now().Add(-age), lost)
+			if len(a.problems) != violations {
+				t.Errorf("a loss after %v was judged: %v", age, a.problems)
+			}
 		}
 	})
 }
