@@ -83,8 +83,21 @@ func (m *model) row(id keyspace.RowID, stamp topology.Stamp) (row []types.Value)
 }
 
 func (m *model) window(id sensorID, at *pin, window scan.Window) (times []int64, values []float64) {
-	for _, r := range m.readings[id] {
-		if r.stamp <= at.stamp && (r.deleted == 0 || r.deleted > at.stamp) && r.time >= window.From && r.time <= window.To {
+	shows := func(r stampedReading) bool {
+		return r.stamp <= at.stamp && (r.deleted == 0 || r.deleted > at.stamp) && r.time >= window.From && r.time <= window.To
+	}
+	all, count := m.readings[id], 0
+	for _, r := range all {
+		if shows(r) {
+			count++
+		}
+	}
+	if count == 0 {
+		return nil, nil
+	}
+	times, values = make([]int64, 0, count), make([]float64, 0, count)
+	for _, r := range all {
+		if shows(r) {
 			times, values = append(times, r.time), append(values, r.value)
 		}
 	}
@@ -146,9 +159,9 @@ func sameBits(a, b []float64) bool {
 
 // checkSummary compares the needed fields of a summary with the readings.
 func checkSummary(t testing.TB, got scan.Summary, times []int64, values []float64, need scan.Need) {
-	t.Helper()
 	n := len(values)
 	if need&^(scan.NeedEnds|scan.NeedLast) != 0 && got.Count != int64(n) || (got.Count == 0) != (n == 0) {
+		t.Helper() // It costs more than the checks do.
 		t.Fatalf("count is %d, want %d (need %b)", got.Count, n, need)
 	}
 	if n == 0 {
@@ -167,6 +180,7 @@ func checkSummary(t testing.TB, got scan.Summary, times []int64, values []float6
 		need&scan.NeedEnds != 0 && (got.FirstTime != times[0] || got.First != values[0]) ||
 		need&(scan.NeedEnds|scan.NeedLast) != 0 && (got.LastTime != times[n-1] || got.Last != values[n-1])
 	if wrong {
+		t.Helper()
 		t.Fatalf("summary is %+v (need %b), want sum %v and spread %v of %v", got, need, sum, spread, values)
 	}
 }
