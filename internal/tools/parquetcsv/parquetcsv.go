@@ -121,8 +121,12 @@ func (f *File) WriteCSV(output io.Writer) (err error) {
 	defer recoverDamage(&err)
 	out, rows := bufio.NewWriterSize(output, 1<<20), int64(0)
 	_, _ = out.WriteString(strings.Join(f.header, ",") + "\n") // A failure sticks.
-	for _, group := range f.file.RowGroups() {
-		if err := f.writeGroup(out, group, rows); err != nil {
+	for i, group := range f.file.RowGroups() {
+		if group.NumRows() == 0 {
+			continue
+		} else if err := checkPages(f.file, i); err != nil {
+			return err
+		} else if err := f.writeGroup(out, group, rows); err != nil {
 			return err
 		}
 		rows += group.NumRows()
@@ -133,27 +137,8 @@ func (f *File) WriteCSV(output io.Writer) (err error) {
 	return out.Flush()
 }
 
-// checkDictionaries reads the start of each column. The library tests a dictionary's checksum then, but not when it reads rows.
-func checkDictionaries(group parquet.RowGroup) error {
-	for _, chunk := range group.ColumnChunks() {
-		pages := chunk.Pages()
-		page, err := pages.ReadPage()
-		parquet.Release(page)
-		_ = pages.Close() // It only frees buffers.
-		if err != nil && !errors.Is(err, io.EOF) {
-			return errUnreadable(err)
-		}
-	}
-	return nil
-}
-
 // writeGroup writes the rows of a group, the first of which has a number in the file.
 func (f *File) writeGroup(out *bufio.Writer, group parquet.RowGroup, number int64) error {
-	if group.NumRows() == 0 {
-		return nil
-	} else if err := checkDictionaries(group); err != nil {
-		return err
-	}
 	// The rows that are read together keep their pages in memory.
 	reader, rows := group.Rows(), make([]parquet.Row, 128)
 	defer reader.Close()

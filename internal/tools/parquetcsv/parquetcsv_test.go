@@ -59,7 +59,7 @@ func TestWhatCannotBeReadNamesItsCause(t *testing.T) {
 }
 
 // misreadings flips each bit of the pages of a file of three columns, and returns the wrong texts that came with no error.
-func misreadings(t *testing.T) (ofDictionary, ofData []string) {
+func misreadings(t *testing.T, options ...parquet.WriterOption) (ofDictionary, ofData []string) {
 	t.Helper()
 	type reading struct {
 		Sensor string `parquet:"sensor,dict"`
@@ -69,8 +69,9 @@ func misreadings(t *testing.T) (ofDictionary, ofData []string) {
 	for i := range 12 {
 		rows = append(rows, reading{fmt.Sprint("temp", i%3), new(float64(i)), new(float64(-i))})
 	}
+	rows[4].B, rows[9].B = nil, nil
 	var file bytes.Buffer
-	if err := parquet.Write(&file, rows); err != nil {
+	if err := parquet.Write(&file, rows, options...); err != nil {
 		t.Fatal(err)
 	}
 	data := file.Bytes()
@@ -106,11 +107,12 @@ func TestADamagedDictionaryOrAShortColumnIsRefused(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. No checksum covers a page's header, and the library
-// fills up with zeros a page whose header has a wrong length for its levels.
 func TestADamagedHeaderOfAPageChangesNoValue(t *testing.T) {
-	if _, ofData := misreadings(t); ofData != nil {
-		t.Skipf("%d flipped bits changed values, as in %q", len(ofData), ofData[0])
+	for version := 1; version <= 2; version++ {
+		for name, codec := range map[string]parquet.WriterOption{"plain": parquet.Compression(&parquet.Uncompressed), "snappy": parquet.Compression(&parquet.Snappy)} {
+			if ofDictionary, ofData := misreadings(t, parquet.DataPageVersion(version), codec); ofDictionary != nil || ofData != nil {
+				t.Errorf("version %d, %s: flipped bits gave %q and %q", version, name, ofDictionary, ofData)
+			}
+		}
 	}
-	t.Error("the known issue is gone: make this an ordinary test")
 }
