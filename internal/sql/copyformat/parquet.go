@@ -60,14 +60,18 @@ func NewWriter(output io.Writer, layout *Layout, zone *types.Zone, held *memory.
 		return e, err
 	}
 	root := orderedGroup{Group: parquet.Group{}}
+	options := []parquet.WriterOption{parquet.Compression(&parquet.Snappy), parquet.PageBufferSize(pageBytes)}
 	for _, c := range layout.Columns {
+		if c.Type == types.Float4 || c.Type == types.Float8 {
+			options = append(options, parquet.SkipPageBounds(c.Name), parquet.SkipPageStatistics(c.Name))
+		}
 		root.Group[c.Name] = parquet.Optional(parquetNode(c.Type))
 		root.fields = append(root.fields, parquet.Group{c.Name: root.Group[c.Name]}.Fields()...)
 	}
 	if err := held.Grow(int64(len(layout.Columns))*4*pageBytes + 16*partBytes); err != nil {
 		return nil, err
 	}
-	writer := parquet.NewGenericWriter[any](output, parquet.NewSchema("result", root), parquet.Compression(&parquet.Snappy), parquet.PageBufferSize(pageBytes))
+	writer := parquet.NewGenericWriter[any](output, append(options, parquet.NewSchema("result", root))...)
 	return &parquetEncoder{columns: layout.Columns, zone: zone, writer: writer, memory: parquetMemory{held, make([]columnMemory, len(layout.Columns))},
 		values: make([][]parquet.Value, len(layout.Columns))}, nil
 }
@@ -92,9 +96,9 @@ func parquetNode(t types.Type) parquet.Node {
 	case types.Int2, types.Int4, types.Int8:
 		return parquet.Int(map[types.Type]int{types.Int2: 16, types.Int4: 32, types.Int8: 64}[t])
 	case types.Float4:
-		return parquet.Leaf(parquet.FloatType)
+		return parquet.Leaf(unbounded{parquet.FloatType})
 	case types.Float8:
-		return parquet.Leaf(parquet.DoubleType)
+		return parquet.Leaf(unbounded{parquet.DoubleType})
 	case types.Numeric:
 		return parquet.Decimal(decimalScale, decimalDigits, parquet.FixedLenByteArrayType(decimalBytes))
 	case types.Date:

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -37,6 +38,32 @@ func TestParquetRoundsNoNumeric(t *testing.T) {
 		err := newWriter(t, Parquet, io.Discard, new(memory.Reservation), types.Numeric).Write([]types.Value{value})
 		if fits && err != nil || !fits && !strings.Contains(fmt.Sprint(err), "round it to 18 decimals") {
 			t.Errorf("%s gave %v", text, err)
+		}
+	}
+}
+
+func TestNoBoundsHideAFloatFromAFilter(t *testing.T) {
+	var output bytes.Buffer
+	writer := newWriter(t, Parquet, &output, new(memory.Reservation), types.Float4, types.Float8)
+	for _, value := range []float64{-1, math.NaN(), 2} {
+		if err := writer.Write([]types.Value{types.NewFloat(value), types.NewFloat(value)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	finishErr := writer.Finish()
+	file, err := parquet.OpenFile(bytes.NewReader(output.Bytes()), int64(output.Len()))
+	if err != nil || finishErr != nil {
+		t.Fatal(err, finishErr)
+	}
+	for i, chunk := range file.RowGroups()[0].ColumnChunks() {
+		if s := file.Metadata().RowGroups[0].Columns[i].MetaData.Statistics; s.MaxValue != nil || s.Max != nil {
+			t.Errorf("column %d has bounds that leave NaN out: %+v", i, s)
+		}
+		index, err := chunk.ColumnIndex()
+		if err != nil {
+			t.Fatal(err)
+		} else if got := fmt.Sprint(index.MinValue(0), index.MaxValue(0)); got != "-Inf +Inf" || index.NullPage(0) {
+			t.Errorf("the page of column %d has the bounds %s", i, got)
 		}
 	}
 }
