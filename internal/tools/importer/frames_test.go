@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/importer"
+	"shoal/internal/tools/naming"
 )
 
 // frame returns a file that pandas, pyarrow or polars wrote, with made-up values.
@@ -75,6 +76,36 @@ func TestNoTimeIsLeftOutForACoarserOrAnotherOne(t *testing.T) {
 		reading{"date,calibrated,v\n2024-03-13,2023-01-20 09:30,1\n", "v 13 00:00:00=1", nil})
 }
 
+func TestATimeOfLoadingDoesNotReplaceTheDate(t *testing.T) {
+	const refused = "!could have the time"
+	expect(t, " DD HH24:MI",
+		reading{"date,v,ts\n2024-03-13,1,2024-03-14 02:30\n", refused, nil},
+		reading{"date,v,ts\n20240313,1,2024-06-01 09:30Z\n", refused, nil},
+		reading{"timestamp,v,ts\n2024-06-01 00:00,1,2024-06-01 09:30\n2024-03-13 00:00,1,2024-06-01 09:31\n", refused, nil},
+		reading{"date,v,ts\n2024-03-14,1,2024-03-13 23:30Z\n", "v 13 23:30=1", nil})
+}
+
+func TestWhatIsDerivedFromTheTimeIsNoRivalToIt(t *testing.T) {
+	const at, right = "2024-03-13 10:17:20Z", "v 10:17:20=1"
+	expect(t, " HH24:MI:SS",
+		reading{"timestamp,v,date\n" + at + ",1,2024-03-13 00:00:00+01:00\n", right, nil},
+		reading{"timestamp,v,date\n" + at + ",1,2024-03-01 00:00:00+01:00\n", "!could have the time", nil},
+		reading{"timestamp,v,hour\n" + at + ",1,2024-03-13 10:00:00Z\n", right, nil},
+		reading{"timestamp,time,v\n" + at + ",1899-12-30 10:17:20,1\n", right, nil},
+		reading{"date,hour,v\n" + at + ",10,1\n", "hour 10:17:20=10; " + right, nil},
+		reading{"timestamp,data\n" + at + ",3123456789\n", "data 10:17:20=3123456789", nil})
+}
+
+func TestAColumnOfBooleansOrInfinitiesIsNotLeftOut(t *testing.T) {
+	expect(t, "",
+		reading{"ts,v,on\n2024-03-13 10:00,1,t\n", "!only t or f", nil},
+		reading{"ts,v,unit\n2024-03-13 10:00,1,t\n", "v=1", nil},
+		reading{"ts,v,ratio\n2024-03-13 10:00:00+00,1,Infinity\n", "ratio=Infinity; v=1", nil})
+	if report, err := load(t, start(t), "time,v,ratio\n2024-03-13 10:00,1,inf\n", forDevice("d")); report.Saved != 1 || report.Malformed != 1 {
+		t.Errorf("inf gave %+v, %v", report, err)
+	}
+}
+
 func TestAnAbbreviationMeansWhatItDoesInTheGivenZone(t *testing.T) {
 	expect(t, " HH24:MI",
 		reading{"time,v\n2024-03-13 10:00 PST,1\n", "v 02:00=1", inZone("Asia/Manila")},
@@ -87,14 +118,20 @@ func TestAColumnThatOnlyFoldersNameIsNotLost(t *testing.T) {
 	const long, single, orders = "ts,sensor,value\n2024-03-13 10:00,a,1\n", "ts,value\n2024-03-13 10:00,1\n", "id,summary\n1,leak\n"
 	cluster := start(t)
 	for _, c := range []struct {
-		file, folders, ignored, set string
-		isRefused                   bool
+		file, folders, ignored, set, pattern string
+		isRefused                            bool
 	}{
 		{file: single, folders: "sensor=flow", isRefused: true},
 		{file: single, folders: "out/tag%20name=flow/year=2024", isRefused: true},
 		{file: single, folders: "sensor=flow", set: "sensor"},
 		{file: single, folders: "sensor=flow sensor=temp", set: "sensor", isRefused: true},
 		{file: long, folders: "sensor=a sensor=b"},
+		{file: long, folders: "ds=2024-03-13 ds=2024-03-14"},
+		{file: long, folders: "year_month=202403 year_month=202404"},
+		{file: long, folders: "serial=202403 serial=202404", isRefused: true},
+		{file: "ts,tag,value\n2024-03-13 10:00,m1.a,1\n", folders: "device=m1 device=m2", pattern: "{device}.{sensor}"},
+		{file: "date,v\n2024-03-13,1\n", folders: "hour=10", isRefused: true},
+		{file: long, folders: "hour=10 hour=11"},
 		{file: long, folders: "quality=Bad", isRefused: true},
 		{file: long, folders: "device=m1 device=m2", isRefused: true},
 		{file: long, folders: "machine=1 machine=2", isRefused: true},
@@ -109,6 +146,10 @@ func TestAColumnThatOnlyFoldersNameIsNotLost(t *testing.T) {
 		options := forDevice("d")
 		if options.Ignore = strings.Fields(c.ignored); c.file == orders {
 			options.Table = "work_orders"
+		}
+		if c.pattern != "" {
+			delete(options.Constants, "device")
+			options.TagPattern, _ = naming.Parse(c.pattern)
 		}
 		if c.set != "" {
 			options.Constants[c.set] = "x"

@@ -109,7 +109,7 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 	var withUnits error
 	for _, column := range l.unused(func(int) bool { return true }) {
 		heading, cells := l.headings[column], l.cells(column)
-		hasNumber := slices.ContainsFunc(cells, looksNumeric) || len(cells) > 0 && l.isOfKind(column, parquetcsv.Number)
+		hasNumber := slices.ContainsFunc(cells, looksNumeric) || len(cells) > 0 && (l.isOfKind(column, parquetcsv.Number) || count(cells, isInfinity) == len(cells))
 		mayIdentify := heading == "" || identifierHeading.MatchString(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
 		isHarmless := chosen != nil || l.numbersRows(column) || l.mostly(column, isSurelyTime) && !allText
 		switch {
@@ -119,6 +119,8 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 			err = fmt.Errorf("the column %[1]q may have the times of the sensors after it; import those with --column ts=%[1]q and --sensor-columns, or give --ignore %[1]q", heading)
 		case !isHarmless && areOpen && !mayIdentify && (allText || len(cells) == 0 || hasNumber || isOneOf(heading, "status state") || statusHeading.MatchString(heading)):
 			l.values = append(l.values, column)
+		case !isHarmless && areOpen && !mayIdentify && count(cells, isTruthLetter) == len(cells):
+			err = fmt.Errorf("the column %[1]q has only t or f; write those as true and false, list it among --sensor-columns to keep them as text, or give --ignore %[1]q", heading)
 		case !isHarmless && l.wide && !areOpen && heading != "" && hasNumber:
 			err = fmt.Errorf("beside %q, the column %[2]q could name the sensor or be one; give --column sensor=%[2]q, --sensor-columns or --ignore %[2]q", l.headings[value], heading)
 		default:

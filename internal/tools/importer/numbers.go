@@ -40,6 +40,14 @@ func isAnyNumber(cell string) bool {
 	return math.IsInf(value, 0) || looksNumeric(cell)
 }
 
+// isInfinity reports whether a cell is how programs write an infinite float. INF may be a word, such as a level in a log.
+func isInfinity(cell string) bool {
+	return slices.Contains([]string{"inf", "Inf", "Infinity"}, strings.TrimLeft(cell, "+-"))
+}
+
+// isTruthLetter reports whether a cell is how COPY writes a boolean.
+func isTruthLetter(cell string) bool { return cell == "t" || cell == "f" }
+
 // isQuantity tells a cell such as "1.5 bar" from a unit such as "1/min".
 func isQuantity(cell string) bool {
 	return numberWithUnit.MatchString(cell) && strings.ContainsFunc(cell, unicode.IsDigit) && !strings.HasPrefix(cell, "1/")

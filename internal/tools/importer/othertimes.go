@@ -2,14 +2,19 @@ package importer
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"sync"
 	"time"
 
 	"shoal/internal/values/types"
 )
 
-// zonesApart is the most that the clocks of two zones differ by.
-const zonesApart = 26 * time.Hour
+// zonesApart is the most that the clocks of two zones differ by, and mostAhead the most that one is ahead of UTC.
+const zonesApart, mostAhead = 26 * time.Hour, 14 * time.Hour
+
+// quarterHour matches the times of day at which some zone has midnight.
+var quarterHour = regexp.MustCompile(`^\d\d?:(00|15|30|45)(:00(\.0*)?)?( .m)?$`)
 
 // timePair holds a row's time as it was found, and the one in another column.
 type timePair struct{ found, other time.Time }
@@ -26,7 +31,7 @@ func (l *layout) checkOtherTimes() error {
 		return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[3]q, or list the time's columns with --time-columns",
 			l.headings[l.when[0].column], rivals[0]+1, l.headings[rivals[0]], name)
 	}
-	if hour := l.findPart(hourPart); hour >= 0 && l.mostly(hour, isDigits) && l.mayBeZonedMidnights() {
+	if hour := l.findPart(hourPart); hour >= 0 && l.mostly(hour, isDigits) && len(l.when) == 1 && l.mayBeZonedMidnights(l.when[0].column) {
 		return fmt.Errorf("%[1]q could have the hour of the dates under %[2]q; write those without a time and a zone, or give --column %[3]s=%[2]q if they are the whole time",
 			l.headings[hour], l.headings[l.when[0].column], name)
 	}
@@ -35,29 +40,64 @@ func (l *layout) checkOtherTimes() error {
 
 func (l *layout) mayHoldTime(column int, lacksMinutes bool) bool {
 	kind := headingKind(l.free[column])
-	if !l.mostly(column, isSurelyTime) && (kind == otherHeading || !l.mostly(column, unixTime.MatchString)) {
+	// "Data" is a date in several languages, but over numbers it is a measurement.
+	mayCount := kind != otherHeading && !isOneOf(l.free[column], "data")
+	if kind <= dateHeading && l.mostly(column, looksLikeTime) && !l.hasClock(column) {
+		return l.contradictsTime(column)
+	} else if !l.mostly(column, isSurelyTime) && (!mayCount || !l.mostly(column, unixTime.MatchString)) {
 		// Its times may be in a form that cannot be read.
 		isLong := func(cell string) bool { return len(cell) >= len("1.7e+09") && !isFraction(cell) }
 		return lacksMinutes && (kind == wholeHeading && l.cells(column) != nil || l.free[column] == l.columns[timeColumn].Name && l.mostly(column, isLong))
-	} else if !l.hasClock(column) || kind == otherHeading && !lacksMinutes {
+	} else if !l.hasClock(column) || l.mostly(column, dayZero.MatchString) || kind == otherHeading && !lacksMinutes {
 		return false
 	}
 	pairs := l.pairTimes(column)
 	near := count(pairs, func(p timePair) bool { return p.other.Sub(p.found.Add(12*time.Hour)).Abs() < zonesApart })
-	return lacksMinutes && 2*near > len(pairs) || kind != otherHeading && !areSameMoments(pairs)
+	return lacksMinutes && 2*near > len(pairs) || kind != otherHeading && !areSameMoments(pairs) && !l.startsPeriods(column, pairs)
 }
 
-// mayBeZonedMidnights reports whether the time is headed as a date, and has a zone. In UTC, midnights have a time of day for each of two seasons.
-func (l *layout) mayBeZonedMidnights() bool {
-	date, clocks := l.when[0].column, map[string]bool{}
-	if len(l.when) > 1 || l.firstTime().zone == "" || headingKind(l.headings[date]) != dateHeading && plain(l.headings[date]) != "day" {
+// contradictsTime reports whether a column of dates has a day on which a written time with a weak heading does not fall.
+func (l *layout) contradictsTime(column int) bool {
+	found := l.when[0].column
+	if len(l.when) >= hourPart || headingKind(l.headings[found]) != weakHeading || l.mostly(found, looksNumeric) {
+		return false
+	}
+	earliest, length := time.Duration(0), 24*time.Hour
+	if l.firstTime().zone != "" {
+		earliest, length = -mostAhead, length+zonesApart
+	}
+	return !followWithin(l.pairTimes(column), earliest, length)
+}
+
+// startsPeriods reports whether a column only has the start of each time's hour or day, as its heading says.
+func (l *layout) startsPeriods(column int, pairs []timePair) bool {
+	const longestDay = 25 * time.Hour
+	return isOneOf(l.free[column], "hour") && followWithin(pairs, 0, time.Hour) || l.mayBeZonedMidnights(column) && followWithin(pairs, 0, longestDay)
+}
+
+// followWithin reports whether each time that was found lies in a span, which starts so long after the other time.
+func followWithin(pairs []timePair, start, length time.Duration) bool {
+	return !slices.ContainsFunc(pairs, func(p timePair) bool {
+		into := p.found.Sub(p.other.Add(start))
+		return into < 0 || into >= length
+	})
+}
+
+// mayBeZonedMidnights reports whether a column is headed as a date, and has a zone. In UTC, midnights have a time of day for each of two seasons.
+func (l *layout) mayBeZonedMidnights(date int) bool {
+	clocks := map[string]bool{}
+	if headingKind(l.headings[date]) != dateHeading && plain(l.headings[date]) != "day" {
 		return false
 	}
 	for _, cell := range l.cells(date) {
-		written, _ := splitTime(cell)
-		clocks[written.clock] = true
+		if written, isTime := splitTime(cell); isTime {
+			if written.zone == "" || written.clock != "" && !quarterHour.MatchString(written.clock) {
+				return false
+			}
+			clocks[written.clock] = true
+		}
 	}
-	return len(clocks) <= 2
+	return len(clocks) == 1 || len(clocks) == 2
 }
 
 // lacksMinutes reports whether the time is only a date, or a date with the number of an hour.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,6 +14,9 @@ import (
 
 // partition is a folder such as sensor=flow. Programs that deal a table into those leave that column out of the files.
 type partition struct{ heading, value string }
+
+// periodValue matches a month, a day or a time in a folder's name.
+var periodValue = regexp.MustCompile(`^(19|20)\d\d-?(0[1-9]|1[0-2])(-?[0-3]\d([- T]\d\d.*)?)?$`)
 
 func partitionsOf(file string) (found []partition) {
 	for folder := range strings.SplitSeq(filepath.ToSlash(filepath.Dir(file)), "/") {
@@ -42,9 +46,9 @@ func (s *sheet) ignoredHeadings() []string {
 
 // checkPartitions fails if a folder's name says something that would be lost. A column that a flag fills must have one value for all
 // the files. isNeeded and mustAgree speak of the headings that are no column of the table.
-func (s *sheet) checkPartitions(columns []pgconn.FieldDescription, isNeeded, mustAgree func(heading string) bool) error {
+func (s *sheet) checkPartitions(columns []pgconn.FieldDescription, isNeeded func(heading string) bool, mustAgree func(partition) bool) error {
 	for _, p := range s.lostPartitions() {
-		needed, agreed := isNeeded(p.heading), mustAgree(p.heading)
+		needed, agreed := isNeeded(p.heading), mustAgree(p)
 		for _, column := range columns {
 			if _, isMapped := s.Columns[column.Name]; !isMapped && matches([]string{p.heading}, column.Name) != nil {
 				_, agreed = s.Constants[column.Name]
@@ -63,20 +67,32 @@ func (s *sheet) checkPartitions(columns []pgconn.FieldDescription, isNeeded, mus
 	return nil
 }
 
-// checkPartitionsOfReadings lets folders differ only in parts of the time, which each reading has in full.
+// checkPartitionsOfReadings lets folders differ only in what each reading has anyway: parts of its time, and its names.
 func (l *layout) checkPartitionsOfReadings() error {
 	isNeeded := func(heading string) bool {
 		namesSensor := slices.ContainsFunc(slices.Concat(usualHeadings[sensorColumn], sensorBesideValue), func(usual string) bool { return plain(usual) == plain(heading) })
-		return l.wide && namesSensor || statusHeading.MatchString(heading) || flagWords[plain(heading)] != nil
+		isRestOfTime := l.lacksMinutes() && (isOneOf(heading, "minute") || isOneOf(heading, timeParts[hourPart].clear) && l.when[len(l.when)-1].format != wholeHourFormat)
+		return isRestOfTime || l.wide && namesSensor || statusHeading.MatchString(heading) || flagWords[plain(heading)] != nil
 	}
-	return l.checkPartitions(l.columns[:timeColumn], isNeeded, func(heading string) bool {
-		return headingKind(heading) == otherHeading && !isOneOf(heading, "dt quarter month week minute")
+	var lacking []pgconn.FieldDescription
+	var inTags []string
+	for i, column := range l.columns[:timeColumn] {
+		if l.TagPattern.Gives(i) {
+			inTags = append(inTags, column.Name)
+		} else {
+			lacking = append(lacking, column)
+		}
+	}
+	return l.checkPartitions(lacking, isNeeded, func(p partition) bool {
+		isPeriod := headingKind(p.heading) != otherHeading || isOneOf(p.heading, "dt quarter month week minute") ||
+			periodValue.MatchString(p.value) && !identifierHeading.MatchString(p.heading)
+		return !isPeriod && matches(inTags, p.heading) == nil
 	})
 }
 
 // checkPartitionsOfRows lets folders differ in what the table has no column for, unless a flag may stand in for that.
 func (s *sheet) checkPartitionsOfRows() error {
-	return s.checkPartitions(s.columns, func(string) bool { return false }, func(heading string) bool {
-		return len(s.Constants) > 0 && identifierHeading.MatchString(heading)
+	return s.checkPartitions(s.columns, func(string) bool { return false }, func(p partition) bool {
+		return len(s.Constants) > 0 && identifierHeading.MatchString(p.heading)
 	})
 }

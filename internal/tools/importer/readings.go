@@ -78,7 +78,8 @@ func (d *readingsDecoder) learn() error {
 	for _, r := range d.sample {
 		key := d.identity(r)
 		for _, column := range d.values {
-			if sensor, cell := key, r.cell(column); !isMissing(cell) {
+			// An infinity shows neither kind, unless it is known to be a float or the user wants words.
+			if sensor, cell := key, r.cell(column); !isMissing(cell) && (!isInfinity(cell) || d.Mixed != "" || d.isExportedFloat(r, column)) {
 				sensor[sensorColumn] = d.sensorName(key, column)
 				isText := isWord(cell) && !d.isExportedFloat(r, column) || d.Mixed == "text" && d.mayBeCode(r, column)
 				noteKind(d.ownTexts, sensor, isText, d.Mixed == "text")
