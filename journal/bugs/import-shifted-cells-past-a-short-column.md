@@ -6,7 +6,7 @@
 
 **Cause.** The library returns rows without the column that has ended, and their cells were written one after another.
 
-**Fix.** A row that lacks a column refuses the file. Flipping every bit showed a case that remains: with a wrong length of levels in a page's header, the library fills the page with zeros and reports nothing. `TestADamagedHeaderOfAPageChangesNoValue` shows that, and is expected to fail.
+**Fix.** A row that lacks a column refuses the file. Flipping every bit showed another case: with a wrong length of levels in a page's header, the library fills the page with zeros and reports nothing. That has [its own fix](import-passed-a-damaged-page-header.md).
 
 **Test.** `TestADamagedDictionaryOrAShortColumnIsRefused`.
 
