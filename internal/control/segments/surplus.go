@@ -72,27 +72,33 @@ type placedCopy struct {
 
 // verifier has copies read in the background, as that may take far longer than a census.
 type verifier struct {
-	// life is how long a read counts.
+	// life is how long a read counts once no census asks about it. Until then it must outlast the reads of the file's other copies.
 	life  time.Duration
 	asked chan struct{}
 
 	mu sync.Mutex
 	// queue starts with the copy that is being read.
-	queue  []placedCopy
-	readAt map[placedCopy]time.Time
+	queue []placedCopy
+	// usedAt has the copies that have been read whole, and when each was last read or asked about.
+	usedAt map[placedCopy]time.Time
 }
 
 func newVerifier(life time.Duration) *verifier {
-	return &verifier{life: life, asked: make(chan struct{}, 1), readAt: map[placedCopy]time.Time{}}
+	return &verifier{life: life, asked: make(chan struct{}, 1), usedAt: map[placedCopy]time.Time{}}
 }
 
-// unverified returns those of a node's copies that have not lately been read whole, after a short wait for that.
+// unverified returns those of a node's copies that have not been read whole, after a short wait for that.
 // They take the place of that node's in the queue.
 func (v *verifier) unverified(ctx context.Context, node topology.NodeID, refs []segment.Ref) []segment.Ref {
 	const patience, pause = 500 * time.Millisecond, 5 * time.Millisecond
-	isRead := func(ref segment.Ref) bool { return !v.readAt[placedCopy{ref, node}].IsZero() }
+	isRead := func(ref segment.Ref) bool { return !v.usedAt[placedCopy{ref, node}].IsZero() }
 	v.forgetOld()
 	v.mu.Lock()
+	for _, ref := range refs {
+		if isRead(ref) {
+			v.usedAt[placedCopy{ref, node}] = time.Now()
+		}
+	}
 	refs = slices.DeleteFunc(slices.Clone(refs), isRead)
 	v.queue = slices.DeleteFunc(v.queue, func(c placedCopy) bool { return c.node == node })
 	for _, ref := range refs {
@@ -139,12 +145,12 @@ func (v *verifier) note(c placedCopy, sound bool) {
 		v.queue = v.queue[1:]
 	}
 	if sound {
-		v.readAt[c] = time.Now()
+		v.usedAt[c] = time.Now()
 	}
 }
 
 func (v *verifier) forgetOld() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	maps.DeleteFunc(v.readAt, func(_ placedCopy, at time.Time) bool { return time.Since(at) > v.life })
+	maps.DeleteFunc(v.usedAt, func(_ placedCopy, at time.Time) bool { return time.Since(at) > v.life })
 }
