@@ -653,7 +653,12 @@ A second reader found the simulation's tests of commits no weaker than before th
 
 `TestALostHistoryThatHasItsOwnMajorityStops` now shows the directory to the replicas by the rule that a node uses, and demands that all three lost replicas stop with their write, and that the others go on.
 The simulation's nodes follow the same rule. `TestNoTableOfALostHistoryCountsAsDroppedBeforeAnUpgradeIsFinalized` moved to `node`, and asks the sweep in place of the catalog.
-`TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage` demands that the history can be read once the extra file has gone. Nobody else has read these changes.
+`TestAFileThatIsPutBackOutlastsTheVotersUnnoticedDamage` demands that the history can be read once the extra file has gone.
+
+A model that did not write these changes has read them, and found all three at least as strict as the expected failures were.
+The first was kinder than a node in one way: it showed the directory to followers too. It now shows it only to leaders and to replicas with none, and still passes. Its steps moved into helpers, with the same demands.
+The second checks the sweep's decision, but neither `HasOneHistory` nor the deletion. The third now waits for a read that succeeds, which none can once the only sound copy is gone.
+The simulation's rule for `Observe` only adds calls, and no check, limit or seed changed. It too includes followers, and runs each second, so it tries more stale descriptions than a node meets, but says nothing of how soon a node looks.
 
 ## A subscriber that ends before it has subscribed
 

@@ -48,6 +48,12 @@ func (s *state) wentOnWithout(entry splitEntry) bool {
 	})
 }
 
+// bypassed reports whether the state has applied another entry in the place of one of its range's leaps. It needs no log,
+// but cannot tell once it may have forgotten a leap.
+func (s *state) bypassed(leap splitEntry) bool {
+	return leap.index <= s.index && len(s.leaps) < maxLineage && !slices.Contains(s.leaps, leap)
+}
+
 // recoveryBetween reports whether two states may differ because an operator has given up entries.
 func recoveryBetween(a, b *state) bool {
 	return MayBeRecoveredSince(a.desc, b.desc) || MayBeRecoveredSince(b.desc, a.desc)
@@ -64,7 +70,7 @@ func (h *Host) compareHistories(other *state, on topology.NodeID) bool {
 		return true
 	}
 	for _, leap := range other.leaps {
-		if r := h.replicas[leap.parent]; r != nil && r.usable() && r.contradicts(leap.index, leap.term) && !recoveryBetween(&r.state, other) {
+		if r := h.replicas[leap.parent]; r != nil && r.usable() && (r.contradicts(leap.index, leap.term) || r.state.bypassed(leap)) && !recoveryBetween(&r.state, other) {
 			r.diverge(on)
 		}
 	}

@@ -109,45 +109,81 @@ func TestANodeWithALostHistoryKeepsItsOtherReplicas(t *testing.T) {
 	c.mustKeep(1, devices, shared, false)
 }
 
+// forkMajorities has nodes 1, 4 and 5 make one history of some writes, and go down. Nodes 2, 3 and 6 then make another.
+func (c *cluster) forkMajorities(writes int) (lost, later *writeResult) {
+	c.settle()
+	c.crash(3)
+	c.crash(6)
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+	old := c.image(2)
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.mustChange(devices, Move{From: 2, To: 5})
+	c.await("node 2 to leave", rejoinLimit, func() bool { return len(c.replica(1, devices).state.members) == 3 })
+	for range writes {
+		lost = c.mustWrite(devices, testKey(1))
+	}
+	c.run(time.Second)
+	c.crashAll()
+	c.restore(2, old, false)
+	c.start(3)
+	c.start(6)
+	c.run(rejoinWait + 2*time.Second)
+	c.mustChange(devices, Move{From: 1, To: 6})
+	return lost, c.mustWrite(devices, testKey(2))
+}
+
+// mustStopFirstMajority shows the replicas of forkMajorities a directory that has one node's description.
+func (c *cluster) mustStopFirstMajority(published topology.NodeID, lost, later *writeResult) {
+	c.t.Helper()
+	c.run(2 * rejoinLimit)
+	described := c.replica(published, devices).state.desc
+	for range 3 {
+		for _, n := range c.nodes {
+			// A node looks up no range in which it follows a leader.
+			if r := c.replica(n.id, devices); r != nil && (r.leader == 0 || r.leader == n.id) && r.status().MayLearnFrom(described, n.id) {
+				n.host.Observe(described)
+			}
+		}
+		c.run(rejoinWait)
+	}
+	for _, node := range []topology.NodeID{1, 4, 5} {
+		c.mustKeep(node, devices, lost, true)
+	}
+	for _, node := range []topology.NodeID{3, 6} {
+		c.mustKeep(node, devices, later, false)
+	}
+}
+
 // The directory keeps the higher generation, which may be either's.
 func TestALostHistoryThatHasItsOwnMajorityStops(t *testing.T) {
 	for _, published := range []topology.NodeID{1, 3} {
 		c := newCluster(t, 1, 6, 3)
-		c.settle()
-		c.crash(3)
-		c.crash(6)
-		c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
-		old := c.image(2)
-		c.mustChange(devices, Move{From: 3, To: 4})
-		c.mustChange(devices, Move{From: 2, To: 5})
-		c.await("node 2 to leave", rejoinLimit, func() bool { return len(c.replica(1, devices).state.members) == 3 })
-		lost := c.mustWrite(devices, testKey(1))
-		c.run(time.Second)
-		c.crashAll()
-		c.restore(2, old, false)
-		c.start(3)
-		c.start(6)
-		c.run(rejoinWait + 2*time.Second)
-		c.mustChange(devices, Move{From: 1, To: 6})
-		later := c.mustWrite(devices, testKey(2))
+		lost, later := c.forkMajorities(1)
 		for _, node := range []topology.NodeID{1, 4, 5} {
 			c.start(node)
 		}
-		c.run(2 * rejoinLimit)
-		described := c.replica(published, devices).state.desc
-		for range 3 {
-			for _, n := range c.nodes {
-				if r := c.replica(n.id, devices); r != nil && r.status().MayLearnFrom(described, n.id) {
-					n.host.Observe(described)
-				}
-			}
-			c.run(rejoinWait)
-		}
-		for _, node := range []topology.NodeID{1, 4, 5} {
-			c.mustKeep(node, devices, lost, true)
-		}
-		for _, node := range []topology.NodeID{3, 6} {
-			c.mustKeep(node, devices, later, false)
-		}
+		c.mustStopFirstMajority(published, lost, later)
 	}
+}
+
+// The first history's own leap lies beyond the end of the second's log, and its log no longer reaches back to the second's.
+func TestTwoMajoritiesThatHaveBothLeaptAreToldApartWithoutTheirLogs(t *testing.T) {
+	c := newCluster(t, 1, 6, 3)
+	lost, later := c.forkMajorities(50)
+	c.crashAll()
+	for _, node := range []topology.NodeID{1, 4} {
+		c.start(node)
+		c.node(node).host.tuning.RetainBytes = 1
+	}
+	c.run(rejoinWait + 2*time.Second)
+	c.start(5)
+	c.node(5).host.tuning.RetainBytes = 1
+	c.run(time.Second)
+	c.await("the logs to be cut after the leap", 10*time.Minute, func() bool {
+		return !slices.ContainsFunc([]topology.NodeID{1, 4, 5}, func(node topology.NodeID) bool { return c.replica(node, devices).log.baseTerm < termLeap })
+	})
+	for _, node := range []topology.NodeID{2, 3, 6} {
+		c.start(node)
+	}
+	c.mustStopFirstMajority(1, lost, later)
 }

@@ -3,34 +3,31 @@ package node
 import (
 	"context"
 	"errors"
-	"maps"
 	"time"
 
 	"shoal/internal/replication/replica"
 	"shoal/internal/storage"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
 const (
 	sweepInterval     = 5 * time.Second
 	abandonedInterval = time.Minute
-	rivalInterval     = time.Minute
 )
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
 // readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
-	checkedAt := map[topology.RangeID]time.Time{}
+	var rivals rivalWatch
 	var dropped dropWatch
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	var leases leaseWatch
 	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkReplicas(ctx, status.Ranges, checkedAt), n.expire(ctx, expiry, status.Ranges),
+			err = errors.Join(n.checkReplicas(ctx, status.Ranges, &rivals), n.expire(ctx, expiry, status.Ranges),
 				n.endLapsed(ctx, &leases, n.meta.Catalog()), n.useArchive(ctx), n.dropTables(ctx, status.Ranges, &dropped))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
@@ -77,38 +74,4 @@ func (n *Node) forgetVerdicts(ctx context.Context) error {
 		return err
 	}
 	return n.meta.ForgetVerdicts(ctx, floor)
-}
-
-// checkReplicas shows the host what the directory says of its replicas that have no leader. So it does now and then for those
-// that it leads, which may be of a lost history with a majority of its own. checkedAt says when it last did.
-func (n *Node) checkReplicas(ctx context.Context, ranges []replica.RangeStatus, checkedAt map[topology.RangeID]time.Time) error {
-	maps.DeleteFunc(checkedAt, func(_ topology.RangeID, at time.Time) bool { return time.Since(at) > rivalInterval })
-	for _, r := range ranges {
-		switch id := r.Range.ID; {
-		case id == topology.MetaRange:
-			n.observe(r, n.meta.View().Meta)
-		case r.Leader == 0 || r.Leader == n.ID() && checkedAt[id].IsZero():
-			known, err := n.meta.Ranges(ctx, keys.Point(r.Range.Span.Start), 1)
-			if err != nil && r.Leader != 0 {
-				return nil // The rest of a leader's sweep needs no directory.
-			} else if err != nil {
-				return err
-			}
-			for _, described := range known {
-				if !n.observe(r, described) {
-					checkedAt[id] = time.Now()
-				}
-			}
-		}
-	}
-	return nil
-}
-
-// observe reports whether the description concerns the replica.
-func (n *Node) observe(r replica.RangeStatus, described *topology.Range) bool {
-	concerns := r.MayLearnFrom(described, n.ID())
-	if concerns {
-		n.host.Observe(described)
-	}
-	return concerns
 }
