@@ -675,8 +675,6 @@ The test now allows that order, and demands the same error, refused line and lat
 
 Nobody else has read these changes.
 
-The test now allows that order, and demands the same error, refused line and later reading. Nobody else has read this change.
-
 ## The last two loosened tests
 
 These rows replace the earlier ones that say "not restored". Nobody else has read the two changes, which only remove excuses.
