@@ -77,6 +77,13 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 		return status(command.OutOfSpan), nil
 	}
 	defer a.end()
+	if d.Checked == 0 {
+		// A replica of release 0.4.0 may apply it too, and passes over a device that it has vacated.
+		d.Sensors = slices.DeleteFunc(d.Sensors, func(s command.SensorTombstones) bool {
+			_, found := a.enter([]byte(s.Device))
+			return !found
+		})
+	}
 	outdated := false
 	err = a.eachNamed(d, func(s correctedSensor, named command.SensorTombstones) {
 		outdated = outdated || len(named.Tombstones) > 0 && named.Tombstones[0].Flattened != s.Flattened

@@ -11,4 +11,4 @@ The readings of the command's other sensors were then deleted on only one.
 
 **Test.** `TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice` and `TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice`. The property test met the second in one history of 300. A first fix missed a table that the range no longer holds, which showed in one of 1,200.
 
-**Cost.** No format changes. A replica that still runs 0.4.0 can go either way, as before.
+**Cost.** No format changes. A replica that still runs 0.4.0 can go either way, as before. [The fix now waits for the upgrade to be finalized](a-late-delete-split-mixed-replicas.md).
