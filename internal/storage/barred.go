@@ -39,6 +39,10 @@ func (a *appender) applyBarring(stamp topology.Stamp, encoded []byte) (command.R
 			return command.Result{}, err
 		}
 		if s.Bar(named.Stretches, stamp) {
+			if s.Barred.Touches(corrections.Overwritten) {
+				// The mark has no time of its own, so its row expires with the restored readings.
+				s.Latest = max(s.Latest, a.newestIn(s, 0))
+			}
 			a.saveCorrections(s, stamp)
 		}
 	}

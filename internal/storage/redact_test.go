@@ -9,6 +9,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/export"
+	"shoal/internal/values/topology"
 )
 
 const secretText = "a text that must go"
@@ -62,28 +63,50 @@ func TestATextThatConflictsWithinItsWriteEntersNoDictionary(t *testing.T) {
 
 func TestARestoredRangeErasesTheTextsThatWereDeletedBeforeItsBackup(t *testing.T) {
 	_, original := rangeWithDeletedText(t)
-	expectRestoreToErase(t, original)
+	expectRestoreToErase(t, original, 2)
 }
 
 func TestARestoredRangeErasesTheTextsThatWereOverwrittenBeforeItsBackup(t *testing.T) {
+	expectRestoreToErase(t, rangeWithOverwrittenText(t), 2)
+}
+
+func TestAnOverwrittenTextIsErasedAfterTwoRestoresInARow(t *testing.T) {
+	expectRestoreToErase(t, restoreTexts(t, rangeWithOverwrittenText(t), 2), restoredAt+1)
+}
+
+func TestAStepOfRetentionDoesNotKeepARestoredRangeFromErasing(t *testing.T) {
+	r := restoreTexts(t, rangeWithOverwrittenText(t), 2)
+	apply(r, restoredAt+1, (&command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: r.span, Before: epoch - second}).Encode(nil))
+	expectToErase(t, r)
+}
+
+func rangeWithOverwrittenText(t *testing.T) *Range {
 	w := startWorld(t, 1, true)
-	defer w.close()
+	t.Cleanup(w.close)
 	original, reading := w.nodes[0].ranges[0], steady(deviceA, epoch, 1)
 	writeTexts(original, 1, deviceA, 0, []string{secretText})
 	replaced := tombstonesOf(original, sensorA, 1, math.MinInt64, scan.Window{From: epoch, To: epoch})
 	replaced.Sensors[0].Tombstones[0].Barred, reading[0].Detail = 0, &backend.Detail{Text: "another", IsText: true}
 	original.Apply(2, command.EncodeBackfill(nil, command.Terms{Since: 1, Checked: 1, Whole: true, Replaced: [][]byte{replaced.Encode(nil)}}, reading, nil))
-	expectRestoreToErase(t, original)
+	return original
 }
 
-// expectRestoreToErase is for a range that has only the text "another" at stamp 2.
-func expectRestoreToErase(t *testing.T, original *Range) {
-	view := openAt(original, 2)
+// expectRestoreToErase is for a range that has only the text "another" at a stamp.
+func expectRestoreToErase(t *testing.T, original *Range, stamp topology.Stamp) {
+	expectToErase(t, restoreTexts(t, original, stamp))
+}
+
+func restoreTexts(t *testing.T, original *Range, stamp topology.Stamp) *Range {
+	view := openAt(original, stamp)
 	pages := must(exportPages(view, export.Cursor{From: math.MinInt64, Text: true, Extended: true}, exportPageBytes))
 	r := restorePages(t, view.store, pages)
 	view.Close()
 	pages[0].MarkOverwrittenTexts()
 	apply(r, restoredAt+1, (&command.Barring{Table: readingsTable, Sensors: pages[0].Barred}).Encode(nil))
+	return r
+}
+
+func expectToErase(t *testing.T, r *Range) {
 	settledDisk(t, r)
 	check(t, r.Redact(t.Context(), restoredAt+1, func(encoded []byte) error {
 		r.Apply(restoredAt+2, encoded)

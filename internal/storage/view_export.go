@@ -168,7 +168,7 @@ func (x *exporter) addBarred(b *batch, device int32) error {
 		return err
 	}
 	old, err := b.oldDeletions(row.Row, c.Table, c.Sensor, device, x.window())
-	stretches := slices.DeleteFunc(append(old, row.BarredAt(b.view.stamp)...).Joined(), func(w scan.Window) bool { return w.To < c.From || w == corrections.Overwritten })
+	stretches := slices.DeleteFunc(append(old, row.BarredAt(b.view.stamp)...).Joined(), func(w scan.Window) bool { return w.To < c.From && w != corrections.Overwritten })
 	if len(stretches) > 0 {
 		x.sensors = export.AppendBarred(x.sensors, command.BarredSensor{Device: c.Span.Start, Name: c.Sensor, Stretches: stretches})
 	}

@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoredRangeErasesTheTextsThatWereOverwrittenBeforeItsBackup`. It does not cover the one call in the restore tool.
 
-**Cost.** A leader may read those sensors' history. The mark is not made before an upgrade is finalized, and a step of the table's retention removes it, perhaps before the first search. The text then stays until its sensor's next correction.
+**Cost.** A leader may read those sensors' history. The mark is not made before an upgrade is finalized, and a step of the table's retention removes it, perhaps before the first search. The text then stays until its sensor's next correction. [A later fix](a-restores-mark-was-lost-before-the-search.md) keeps the mark through a retention's steps, and in backups.

@@ -54,7 +54,7 @@ type Row struct {
 	// Changed is the stamp of the last deletion or write to a further layer, deleted that of
 	// the last deletion, and backfilled that of the last backfill.
 	Changed, Deleted, Backfilled topology.Stamp
-	// Latest is the newest time that is in a tombstone or a further layer.
+	// Latest is at or after every time that is in a tombstone or a further layer. The row expires with it.
 	Latest int64
 	// Flattened rises with each Flatten, to at least its stamp. Those have moved no reading after MovedThrough to layer 0, and
 	// have dropped the tombstones of no deletion above Forgotten.

@@ -27,13 +27,15 @@ func (a adopter) bar(ctx context.Context, table int64, parts []Part, extended bo
 			if err == nil && !extended {
 				err = page.DeriveBarred(files)
 			}
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
-			} else if len(page.Barred) > 0 && !able {
+			case !able && page.BarsReadings():
 				return errNotFinalized
-			} else if able {
-				page.MarkOverwrittenTexts()
+			case !able:
+				return nil
 			}
+			page.MarkOverwrittenTexts()
 			for step := range command.Barrings(0, page.Barred) {
 				if err := a.exec(ctx, adoptCall, table, step.Encode(nil)); err != nil {
 					return err
