@@ -673,7 +673,8 @@ The test now allows that order, and demands the same error, refused line and lat
 | `TestAPostWithNoTimestampsIsNotDoubledByFullMemory` | Its model of a full leader takes the strays' device, as the real one does in `node`'s test. The old model stays, for `TestALineThatNoDeviceCanKeepStaysWithItsSender` |
 | `TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds` | It has 48 cases, which include the old one, and demands `58000` |
 
-Nobody else has read these changes.
+A second reader found each as strict as before, or stricter. `TestAPostWithNoTimestampsIsNotDoubledByFullMemory` gets 503 and fails with `ingest` as it was before its fix.
+`TestAMessageThatComesByAnOldAndANewFilterIsStoredOnce` changed only in how it names the former filter.
 
 ## The last two loosened tests
 

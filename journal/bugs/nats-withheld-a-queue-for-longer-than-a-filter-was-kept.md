@@ -21,6 +21,6 @@ Breaking the connection to get the marker back from any broker, which makes live
 **Tests.** `TestAFilterIsKeptHoweverLongItsBrokerWithholdsItsQueue`, `TestAMarkerIsAcknowledgedOnceAndOnlyWhenItIsSaved`, and `TestNATSLosesNoWithheldMessageToAChangeOfFilters` with a real server.
 
 **Cost.** At NATS, every change of filters lasts one `ack_wait` from its first message, and the old topics are saved meanwhile. While both filters are in force, each message with no timestamp leaves a rejected `repeat`: 617 and 574 in those two runs.
-Another broker whose access rules refuse the filter with a space is taken for NATS, and keeps its old filters. The log says so, and a new `--client-id` ends it.
+Another broker whose access rules refuse the filter with a space was taken for NATS, which [was mended](access-rules-made-a-broker-pass-for-nats.md).
 
 **Assumed.** That one session's filters have one `ack_wait`, and that a broker which grants that filter resends when a client connects, as MQTT demands.

@@ -45,9 +45,11 @@ func (c *connection) keepConfirming() {
 
 const unusedLevel = "shoal-none"
 
+func hasWildcard(filter string) bool { return strings.ContainsAny(filter, "+#") }
+
 // unusedFilter returns one that no session has, and that the right to a given filter most likely covers.
 func unusedFilter(filter string) string {
-	if !strings.ContainsAny(filter, "+#") {
+	if !hasWildcard(filter) {
 		return filter + "/" + unusedLevel
 	}
 	return strings.NewReplacer("+", unusedLevel, "#", unusedLevel).Replace(filter)

@@ -1,14 +1,9 @@
 package mqtt
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"time"
 )
-
-// mostInquiries bounds how often a broker is asked what it is, since some refuse a filter by ending the connection.
-const mostInquiries = 3
 
 // marker is a message that is saved like any other, but is not acknowledged until the broker has sent it again.
 // That shows for how long NATS withholds messages, which nothing else tells a client.
@@ -60,23 +55,4 @@ func (q *queue) dropMarker() []uint16 {
 func (c *connection) learnAckWait(ackWait time.Duration) {
 	c.sendAcks(c.queue.dropMarker())
 	c.backlog.learnAckWait(ackWait)
-}
-
-// ruleOutNATS spares other brokers the marker, which they would never send again. They resend at once when a client connects, as MQTT demands.
-// NATS has no subject for a filter with a space, so a broker that grants one is another.
-func (s *subscriber) ruleOutNATS(c *connection) error {
-	old, isOld := c.protocol.(*version3)
-	if !isOld || len(c.outdated) == 0 || s.inquiries.Add(1) > mostInquiries {
-		return nil
-	}
-	spaced := []string{strings.ReplaceAll(c.unusedFilter, unusedLevel, "shoal none")}
-	switch _, err := old.subscribeAtOnce(spaced); {
-	case errors.As(err, new(refusal)):
-		return nil
-	case err != nil:
-		return err
-	}
-	s.inquiries.Store(0)
-	c.learnAckWait(0)
-	return c.unsubscribe(spaced)
 }

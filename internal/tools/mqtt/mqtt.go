@@ -92,7 +92,7 @@ type subscriber struct {
 	session *session
 	// hasWorked says that the broker has taken the subscription once, so that a later refusal is no wrong setting.
 	hasWorked atomic.Bool
-	// inquiries counts the connections in a row that have not ruled out NATS.
+	// inquiries counts the connections in a row that have ended while the broker was asked whether it is NATS.
 	inquiries atomic.Int64
 }
 

@@ -75,9 +75,10 @@ func (q *queue) add(m *message) bool {
 	m.arrived = q.lastArrival
 	novelty := isNew
 	if m.packetID != 0 {
-		if novelty = q.repeats.judge(m); novelty == isNew && q.twins.pair(m) {
-			novelty = isTwin
-		}
+		novelty = q.repeats.judge(m)
+	}
+	if novelty == isNew && q.twins.pair(m) {
+		novelty = isTwin
 	}
 	if novelty == isCopy {
 		return false
@@ -93,18 +94,18 @@ func (q *queue) add(m *message) bool {
 		// Its lines that have a time of their own are those of the other message.
 		b.keepOnly(from, m.arrived)
 	}
+	d := delivery{span: span{from, len(b.lines)}, packetID: m.packetID, isOwed: m.packetID != 0}
+	if mayBeSaved {
+		d.doubtful = anyTime
+	} else if novelty == isDoubtful || novelty == isTwin {
+		d.doubtful = m.arrived
+	}
 	if m.packetID != 0 {
-		d := delivery{span: span{from, len(b.lines)}, packetID: m.packetID, isOwed: true}
-		if mayBeSaved {
-			d.doubtful = anyTime
-		} else if novelty == isDoubtful || novelty == isTwin {
-			d.doubtful = m.arrived
-		}
 		b.deliveries = append(b.deliveries, d)
 		q.repeats.noteDecoded(m.packetID, decoded)
 	} else if q.host == nil {
-		if mayBeSaved {
-			b.deliveries = append(b.deliveries, delivery{span: span{from, len(b.lines)}, doubtful: anyTime})
+		if d.doubtful != 0 {
+			b.deliveries = append(b.deliveries, d)
 		}
 		b.unkept = append(b.unkept, decoded)
 	}

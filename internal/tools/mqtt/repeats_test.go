@@ -88,6 +88,19 @@ func TestAMessageThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
 	}
 }
 
+func TestAMessageOfQoS0ThatComesByAnOldAndANewFilterIsStoredOnce(t *testing.T) {
+	q := newQueue(newJSONIntake(&Config{Table: "readings", Topics: []string{"+/+/+"}}))
+	q.expectTwins([]string{"p/#"})
+	for _, topic := range []string{"p/l/d", "p/l/d", "other/l/d", "other/l/d"} {
+		q.add(&message{topic: topic, payload: []byte(`{"parts": 1}`)})
+	}
+	b, _ := q.take(t.Context())
+	second := b.entries()[1]
+	if len(b.entries()) != 4 || len(b.deliveries) != 1 || b.deliveries[0] != (delivery{span: second, doubtful: b.timeOf(second)}) {
+		t.Errorf("of %q, these are in doubt: %v", b.lines, b.deliveries)
+	}
+}
+
 func TestARetainedMessageThatOthersHaveFollowedBringsNoDeletedReadingBack(t *testing.T) {
 	inEachVersion(t, "json", "+/+/+", func(t *testing.T, r *rig) {
 		client := r.mustStart()

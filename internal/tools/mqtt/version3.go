@@ -86,14 +86,14 @@ func (v *version3) subscribe(filters []string) ([]byte, error) {
 	if v.c.queue.hasSavedAny() {
 		v.watched.Do(v.watchQueue)
 	}
-	return v.subscribeAtOnce(filters)
+	return v.subscribeAtOnce(filters, 1)
 }
 
-func (v *version3) subscribeAtOnce(filters []string) ([]byte, error) {
+func (v *version3) subscribeAtOnce(filters []string, qos byte) ([]byte, error) {
 	const failure = 0x80
 	wanted := map[string]byte{}
 	for _, filter := range filters {
-		wanted[filter] = 1
+		wanted[filter] = qos
 	}
 	reply, _ := v.client.SubscribeMultiple(wanted, nil).(*paho3.SubscribeToken)
 	if err := v.await(reply); err != nil {
