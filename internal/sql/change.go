@@ -369,8 +369,8 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 			known[id] = row
 		}
 		changes, err = c.revise(x, proposed, known)
-		if err != nil && c.returning != nil && c.OnConflict != bind.ConflictFails {
-			// RETURNING may have failed for a row whose key is taken.
+		if err != nil && c.OnConflict != bind.ConflictFails && (c.returning != nil || sqlstate.Is(err, pgerrcode.CardinalityViolation)) {
+			// RETURNING may have failed, or a repeat been refused, for a row whose key is taken.
 			if known, err = c.findTaken(x, proposed); err == nil {
 				maps.Copy(known, newest)
 				changes, err = c.revise(x, proposed, known)
