@@ -33,8 +33,7 @@ func (b *binder) operation(node *pg.A_Expr, s *scope) plan.Expr {
 		return b.operator(at, symbol, b.expr(node.Rexpr, s))
 	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:
 		input := b.subqueryInput(node.Rexpr.GetSubLink(), s)
-		test := b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), input.exprs())
-		return &plan.Subquery{Kind: plan.ScalarSubquery, Input: &plan.Project{Input: input.node, Columns: []plan.Projection{b.project(test)}}, Type: types.Bool}
+		return b.compareWithQuery(at, symbol, b.exprs(b.fields(node.Lexpr), s), input, s)
 	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetRowExpr() != nil:
 		return b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), b.exprs(b.fields(node.Rexpr), s))
 	}
@@ -92,6 +91,27 @@ func (b *binder) checkSameLength(at int32, left, right []plan.Expr) {
 	}
 }
 
+const rowComparison = "a comparison of rows"
+
+// compareWithQuery compares a row with the only row of a query. The comparison becomes a part of the subquery, which
+// must not change how often either side is computed.
+func (b *binder) compareWithQuery(at int32, symbol string, row []plan.Expr, input relation, s *scope) plan.Expr {
+	b.refuseVolatile(at, rowComparison, row...)
+	if traits := plan.NodeTraits(input.node); traits.Volatile && traits.Closed() {
+		id, _ := b.withID(nil, input.node, true)
+		input = b.inFixedWith(id, input)
+	} else if traits.Volatile && !b.usesOwnRow(traits, s) {
+		b.refuse(at, volatileOperand, rowComparison)
+	}
+	test := b.compareRows(at, symbol, row, input.exprs())
+	return &plan.Subquery{Kind: plan.ScalarSubquery, Input: &plan.Project{Input: input.node, Columns: []plan.Projection{b.project(test)}}, Type: types.Bool}
+}
+
+// usesOwnRow reports whether something uses a column of the query that s belongs to.
+func (b *binder) usesOwnRow(traits plan.Traits, s *scope) bool {
+	return slices.ContainsFunc(traits.Free, func(c plan.Column) bool { return b.columns[c.ID].level == s.level })
+}
+
 // compareRows compares two rows field by field, or two single values.
 func (b *binder) compareRows(at int32, symbol string, left, right []plan.Expr) plan.Expr {
 	b.checkSameLength(at, left, right)
@@ -110,6 +130,7 @@ func (b *binder) compareRows(at int32, symbol string, left, right []plan.Expr) p
 		case "<>":
 			result = &plan.Or{Args: []plan.Expr{compare("<>", i), result}}
 		case "<", "<=", ">", ">=":
+			b.refuseVolatile(at, rowComparison, left[i], right[i])
 			b.countCopies(left[i], right[i])
 			result = &plan.Or{Args: []plan.Expr{compare(symbol[:1], i), plan.Conjoin(compare("=", i), result)}}
 		default:
@@ -202,7 +223,7 @@ func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 	// PostgreSQL finds a common type only for the items that have no column of this query, if there are several.
 	var together, apart []plan.Expr
 	for _, item := range list {
-		if slices.ContainsFunc(plan.ExprTraits(item).Free, func(c plan.Column) bool { return b.columns[c.ID].level == s.level }) {
+		if b.usesOwnRow(plan.ExprTraits(item), s) {
 			apart = append(apart, item)
 		} else {
 			together = append(together, item)

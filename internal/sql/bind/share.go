@@ -75,12 +75,26 @@ func (b *binder) shared(node *pg.SelectStmt, r relation) relation {
 	if !fixed {
 		return r
 	}
+	return b.inFixedWith(id, r)
+}
+
+// inFixedWith returns r as the scan of a With that runs once.
+func (b *binder) inFixedWith(id int, r relation) relation {
 	scan := &plan.WithScan{ID: id, Fixed: true, Columns: b.columnsFor(r.exprs())}
 	shared := relation{&plan.With{ID: id, Fixed: true, Definition: r.node, Body: scan}, slices.Clone(r.columns)}
 	for i, c := range scan.Columns {
 		shared.columns[i].expr = c
 	}
 	return shared
+}
+
+const volatileOperand = "a volatile function as the operand of %s"
+
+// refuseVolatile is for operands that the plan may not compute exactly once for each row.
+func (b *binder) refuseVolatile(at int32, construct string, operands ...plan.Expr) {
+	if b.volatile > 0 && plan.ExprTraits(operands...).Volatile {
+		b.refuse(at, volatileOperand, construct)
+	}
 }
 
 // operand is an expression that a construct uses several times, and computes once.
@@ -98,7 +112,7 @@ func (b *binder) repeated(construct string, node *pg.Node, s *scope) plan.Expr {
 	volatile, relations := b.volatile, b.relations
 	e := b.expr(node, s)
 	if b.volatile > volatile {
-		b.refuse(parse.Location(node), "a volatile function as the operand of %s", construct)
+		b.refuse(parse.Location(node), volatileOperand, construct)
 	}
 	if b.relations == relations || plan.ExprDrift(e) < plan.RowsDrift {
 		return e

@@ -185,6 +185,7 @@ func (b *binder) frameBound(unit plan.FrameUnit, options int32, isStart bool, of
 // rangeBound returns the ORDER BY value that lies an offset before or after a row's own.
 func (b *binder) rangeBound(key plan.SortKey, preceding, isStart bool, offset *pg.Node, s *scope) plan.Expr {
 	at, keyType := parse.Location(offset), key.Expr.ResultType()
+	b.refuseVolatile(at, "RANGE with an offset", key.Expr)
 	offsetType := types.Interval
 	switch keyType.Kind() {
 	case types.KindInt:

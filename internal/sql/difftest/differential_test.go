@@ -21,7 +21,7 @@ var (
 	live   = flag.Bool("postgres", os.Getenv("CI") != "", "compare with a PostgreSQL server, and ask every query in every layout")
 	record = flag.Bool("record", false, "record PostgreSQL's answers; implies -postgres")
 	seed   = flag.Uint64("seed", recordedSeed, "the seed of the data and the random queries; any other than the default needs -postgres")
-	count  = flag.Int("queries", 12_000, "the number of random queries of numbers; a quarter as many again have texts, ties and sums that round")
+	count  = flag.Int("queries", 12_000, "the number of random queries of numbers; a quarter as many again have texts, ties and sums that round, and a twentieth copy a subquery")
 	dense  = flag.Int("readings", 0, "give each sensor about this many readings, up to 4320; needs -postgres")
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
 )
@@ -120,7 +120,7 @@ func TestAnswersMatchPostgres(t *testing.T) {
 	if !exploring() {
 		written = writtenQueries(t)
 	}
-	queries := slices.Concat(written, randomQueries(*seed, *count), wideQueries(*seed, *count/4))
+	queries := slices.Concat(written, randomQueries(*seed, *count), wideQueries(*seed, *count/4), queriesWithCopies(*seed, *count/20))
 	data := newFleet(*seed, deviceNames, *dense)
 	data.addWideData(*seed)
 	var right oracle

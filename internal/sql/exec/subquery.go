@@ -89,6 +89,9 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 	}
 	traits := plan.ExprTraits(e)
 	s.volatile = traits.Volatile
+	if plan.ExprTraits(e.Test).Volatile {
+		return operand{s, perRow}
+	}
 	if len(traits.Free) == 0 && !traits.Reruns {
 		// Like PostgreSQL, run it once even if it is volatile.
 		return operand{s, perRun}

@@ -39,10 +39,10 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 		}
 	}}.WalkNode(root)
 	root = o.everywhere(o.settleOrigins(settleWiths(root)), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
-	// Like PostgreSQL, run a volatile subquery once for each outer row that it depends on.
+	// Like PostgreSQL, run a volatile subquery once for each outer row that it depends on, and not for each row that is tested against it.
 	root = cmp.Or(o.shareSubqueries(root, func(e *plan.Subquery) bool {
 		traits := plan.NodeTraits(e.Input)
-		return traits.Volatile && !traits.Closed()
+		return traits.Volatile && (!traits.Closed() || e.Kind == plan.AnySubquery)
 	}), root)
 	planned := o.plan(root)
 	// Rules copy conditions freely. Where that has copied a subquery that can drift, start again.

@@ -225,7 +225,7 @@ func (s *sharer) query(root plan.Node) plan.Node {
 			return plan.Rewriter{Node: s.query}.InNode(n)
 		case *plan.Join:
 			if n.Lateral {
-				return withInputs(plan.Rewriter{Expr: r.Expr}.InNode(n), r.Node(n.Left), s.query(n.Right))
+				return withInputs(plan.Rewriter{Expr: r.Expr}.InNode(n), r.Node(n.Left), s.shareSamples(s.query(n.Right)))
 			}
 		}
 		return r.InNode(n)
@@ -233,6 +233,9 @@ func (s *sharer) query(root plan.Node) plan.Node {
 	r.Expr = func(e plan.Expr) plan.Expr {
 		e = plan.Rewriter{Node: s.query, Expr: r.Expr}.InExpr(e)
 		subquery, ok := e.(*plan.Subquery)
+		if ok && subquery.Kind == plan.ExistsSubquery {
+			subquery.Input = s.shareSamples(subquery.Input)
+		}
 		if !ok || !s.wanted(subquery) {
 			return e
 		}
@@ -251,14 +254,50 @@ func (s *sharer) query(root plan.Node) plan.Node {
 	return around(rewritten, withs)
 }
 
-// share makes a subquery read a With, which has no body yet.
+// shareSamples takes the query of an EXISTS or a LATERAL. If that only joins and filters, it is as good as a join with the
+// outer rows. So the volatile queries in its FROM that refer to no outer row run once, as in PostgreSQL.
+func (s *sharer) shareSamples(n plan.Node) plan.Node {
+	switch n.(type) {
+	case *plan.Project, *plan.Filter, *plan.Join:
+	default:
+		return n
+	}
+	if traits := plan.NodeTraits(n); !traits.Volatile || traits.Closed() || plan.ExprTraits(plan.Exprs(n)...).Volatile {
+		return n
+	}
+	return plan.Rewriter{Node: func(input plan.Node) plan.Node {
+		if traits := plan.NodeTraits(input); !isQueryInFrom(input, n) || !traits.Volatile || !traits.Closed() {
+			return s.shareSamples(input)
+		}
+		with, scan := s.newWith(input, true)
+		s.fixed = append(s.fixed, with)
+		return withColumns(scan, input.Output())
+	}}.InNode(n)
+}
+
+// isQueryInFrom reports whether an input of a projection, filter or join is a query of its own, and not a clause of its parent's.
+func isQueryInFrom(input, parent plan.Node) bool {
+	switch input.(type) {
+	case *plan.Aggregate, *plan.Join:
+		return false
+	default:
+		_, selects := parent.(*plan.Project)
+		return !selects && len(plan.Inputs(input)) > 0
+	}
+}
+
+// share makes a subquery read a new With.
 func (s *sharer) share(subquery *plan.Subquery, fixed bool) *plan.With {
-	s.o.lastWith, s.changed = s.o.lastWith+1, true
-	with, own := &plan.With{ID: s.o.lastWith, Fixed: fixed, Definition: subquery.Input}, subquery.Input.Output()
-	columns := plan.Map(own, func(c plan.Column) plan.Column { return s.o.newColumn(c.Type) })
-	subquery.Input = &plan.WithScan{ID: with.ID, Fixed: fixed, Large: returnsReadings(with.Definition), Columns: columns}
-	subquery.Test = renamed([]plan.Expr{subquery.Test}, own, columns)[0]
+	with, scan := s.newWith(subquery.Input, fixed)
+	subquery.Input, subquery.Test = scan, renamed([]plan.Expr{subquery.Test}, with.Definition.Output(), scan.Columns)[0]
 	return with
+}
+
+// newWith returns a With, which has no body yet, and a scan of it.
+func (s *sharer) newWith(definition plan.Node, fixed bool) (*plan.With, *plan.WithScan) {
+	s.o.lastWith, s.changed = s.o.lastWith+1, true
+	with := &plan.With{ID: s.o.lastWith, Fixed: fixed, Definition: definition}
+	return with, &plan.WithScan{ID: with.ID, Fixed: fixed, Large: returnsReadings(definition), Columns: s.o.newColumns(definition.Output())}
 }
 
 // scanOf returns n if it is a scan of the given With.
