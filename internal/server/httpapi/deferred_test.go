@@ -2,6 +2,8 @@ package httpapi_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -127,5 +129,30 @@ func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
 		queryText(t, admin, "ALTER TABLE "+keeper+" SET (backfill = on)")
 		expect(t, admin, kept, [2]string{"SELECT shoal.backfill('" + keeper + "', 'true')", "0"})
 		expect(t, admin, [2]string{"SELECT count(*) FROM rejected_" + keeper + " WHERE received_at BETWEEN now() - interval '1 hour' AND now()", "2"})
+	}
+}
+
+func TestAPostWithNoTimestampsIsNotDoubledByAForbiddenPlant(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	token := "Token " + queryText(t, admin, "SELECT shoal.create_token('gateway', 'ingest')")
+	var body strings.Builder
+	// The larger is saved in several pieces.
+	for _, devices := range []int{1, 60_000} {
+		body.Reset()
+		for device := range devices {
+			fmt.Fprintf(&body, "readings,plant=p,line=%d,device=%d s=1,t=2\n", devices, device)
+		}
+		fmt.Fprintf(&body, "readings,plant=q,line=%d,device=d s=1 1", devices)
+		for _, try := range []struct {
+			plants string
+			status int
+		}{{"{p}", 403}, {"{p,q}", 204}} {
+			queryText(t, admin, "SELECT shoal.limit_to_plants('gateway', '"+try.plants+"')")
+			if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body.String(), "Authorization", token); got.status != try.status {
+				t.Fatalf("with the plants %s, the post got %d %s", try.plants, got.status, got.body)
+			}
+		}
+		expect(t, admin, [2]string{fmt.Sprintf("SELECT count(*) FROM readings WHERE line = '%d'", devices), strconv.Itoa(2*devices + 1)})
 	}
 }

@@ -103,6 +103,11 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 		var rejections []backend.Rejection
 		p.Untimed = untimedBefore + piece.Untimed
 		options.ReturnsRefused = p.Untimed > 0 && !p.Itemized
+		// Its sender keeps all of it, and the forbidden lines can be kept nowhere. So each try would store the others once more.
+		if (p.Forbidden || piece.Forbidden) && options.ReturnsRefused && p.CanBeResent() {
+			p.withheld = true
+			return piece, refused, nil
+		}
 		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = s.Writer.StreamReadings(options)
 		}

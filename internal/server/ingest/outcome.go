@@ -30,6 +30,8 @@ type Outcome struct {
 	RefusedLines int `json:"-"`
 	// Forbidden says that a line was of a plant which its sender may not write.
 	Forbidden bool `json:"-"`
+	// withheld says that its other lines were left with the sender too.
+	withheld bool
 	// unforeseen says that a reading was rejected which its sender had not marked as bad.
 	unforeseen bool
 	// keptIn names the tables that hold the rejected readings.
@@ -49,6 +51,9 @@ func (o *Outcome) Describe() string {
 	if o.Deferred > 0 {
 		// InfluxDB's clients take the words "partial write" for a reason not to try again.
 		message = fmt.Sprintf("%d lines cannot be saved yet (%s)%s", o.Deferred, o.DeferredFor, strings.TrimPrefix(message, "partial write"))
+	}
+	if o.withheld {
+		message += "; the other lines wait too, since some have no timestamp"
 	}
 	if o.Refused > 0 {
 		message += fmt.Sprintf("; %d readings of new sensors or layers were refused for want of memory", o.Refused)
