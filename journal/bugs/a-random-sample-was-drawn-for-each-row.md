@@ -10,6 +10,6 @@
 
 **Not chosen.** To run every volatile query in `FROM` once. Under an aggregate or a limit that refers to the outer row, PostgreSQL runs it again, and people make random test data that way.
 
-**Tests.** `samples.sql` in `TestAnswersMatchPostgres`.
+**Tests.** `samples.sql` in `TestAnswersMatchPostgres`, and `TestScripts/postgres/samples.txt`.
 
 **Cost.** The receiving node holds the sample. A row cannot be compared with a volatile subquery that refers only to queries further out: that gives `0A000`.

@@ -234,7 +234,7 @@ func (s *sharer) query(root plan.Node) plan.Node {
 		e = plan.Rewriter{Node: s.query, Expr: r.Expr}.InExpr(e)
 		subquery, ok := e.(*plan.Subquery)
 		if ok && subquery.Kind == plan.ExistsSubquery {
-			subquery.Input = s.shareSamples(subquery.Input)
+			subquery.Input = s.shareSamplesOfExists(subquery.Input)
 		}
 		if !ok || !s.wanted(subquery) {
 			return e
@@ -273,6 +273,16 @@ func (s *sharer) shareSamples(n plan.Node) plan.Node {
 		s.fixed = append(s.fixed, with)
 		return withColumns(scan, input.Output())
 	}}.InNode(n)
+}
+
+// shareSamplesOfExists also looks below the query's own order and limit.
+func (s *sharer) shareSamplesOfExists(n plan.Node) plan.Node {
+	switch n.(type) {
+	case *plan.Project, *plan.Sort, *plan.Limit:
+		return plan.Rewriter{Node: s.shareSamplesOfExists}.InNode(n)
+	default:
+		return s.shareSamples(n)
+	}
 }
 
 // isQueryInFrom reports whether an input of a projection, filter or join is a query of its own, and not a clause of its parent's.
