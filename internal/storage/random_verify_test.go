@@ -160,6 +160,11 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
 		}
 	}
+	if len(times) > 0 {
+		if err := b.CheckDurable(readingsTable, sensor, devices[0], times); err != nil {
+			return err
+		}
+	}
 	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})
 	if w.random.IntN(2) == 0 {
 		origin -= origin % (3600 * second)

@@ -165,6 +165,7 @@ type comparer struct {
 	// position is that of the current run's first reading.
 	position int
 	texts    []string
+	repeats  []int64
 	out      []byte
 }
 
@@ -212,6 +213,7 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 	}
 	window := scan.Window{From: times[0], To: times[len(times)-1]}
 	var failure error
+	c.repeats = c.repeats[:0]
 	err := batch.Readings(named.Table, sensor, device, window, false, func(storedTimes []int64, stored []float64) bool {
 		if older > 0 {
 			c.out, older = appendVerdict(c.out, c.position, older, amongOthers), 0
@@ -233,14 +235,18 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 				}
 				v := otherValue
 				if same {
-					v = sameValue
+					v, c.repeats = sameValue, append(c.repeats, times[next])
 				}
 				c.out = appendVerdict(c.out, c.position+next, 1, v)
 			}
 		}
 		return next < len(times)
 	})
-	return cmp.Or(err, failure)
+	if err = cmp.Or(err, failure); err != nil || c.envelope.Checked == 0 || len(c.repeats) == 0 {
+		return err
+	}
+	// A backfill acknowledges these without saving them.
+	return batch.CheckDurable(named.Table, sensor, device, c.repeats)
 }
 
 func (c *comparer) markBarred(stretches corrections.DeadTimes, times []int64) {
