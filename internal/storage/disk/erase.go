@@ -27,7 +27,7 @@ func (d *DB) EraseFreed(ctx context.Context) error {
 		d.NoteFreed([]byte{kind}, []byte{kind + 1}, 0)
 	}
 	d.compactor.unerased.Store(false)
-	for _, step := range []func(context.Context) error{d.flush, d.compactAll, d.dropTombstones, d.renewManifest} {
+	for _, step := range []func(context.Context) error{d.flush, d.compactAll, d.dropTombstones, d.awaitElisions, d.renewManifest} {
 		if err := step(ctx); err != nil {
 			d.compactor.unerased.Store(true)
 			return err
@@ -67,19 +67,47 @@ func (d *DB) flush(ctx context.Context) error {
 	}
 }
 
-// dropTombstones rewrites the tables that Pebble has moved to the lowest level as they were. It does so only for one that a newer key overlaps.
-func (d *DB) dropTombstones(ctx context.Context) error {
+// movedTables returns those that Pebble has moved to the lowest level as they were, with their tombstones.
+func (d *DB) movedTables() ([]pebble.SSTableInfo, error) {
 	levels, err := d.SSTables(pebble.WithKeyRangeFilter([]byte{keyspace.KindUnsettled}, []byte{keyspace.KindRow + 1}), pebble.WithProperties())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	moved := slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool { return table.Properties.NumDeletions == 0 })
+	return slices.DeleteFunc(levels[len(levels)-1], func(table pebble.SSTableInfo) bool { return table.Properties.NumDeletions == 0 }), nil
+}
+
+// dropTombstones rewrites the movedTables. Pebble does so on request only for one that a newer key overlaps.
+func (d *DB) dropTombstones(ctx context.Context) error {
+	moved, err := d.movedTables()
 	for i := 0; i < len(moved) && err == nil; i++ {
 		if err = d.writeAgain(moved[i].Smallest.UserKey); err == nil {
 			err = d.Compact(ctx, moved[i].Smallest.UserKey, endOf(&moved[i]), false)
 		}
 	}
 	return err
+}
+
+// awaitElisions is for when Pebble has dropped one of those by itself, and moved the newer tombstone there in turn.
+// It drops a table of only tombstones after some later flush.
+func (d *DB) awaitElisions(ctx context.Context) error {
+	for pause := time.Millisecond; pause < time.Second; pause *= 2 {
+		moved, err := d.movedTables()
+		if !slices.ContainsFunc(moved, func(table pebble.SSTableInfo) bool {
+			return table.Properties.NumDeletions == table.Properties.NumEntries
+		}) {
+			return err
+		}
+		if err := d.addTable(ctx); err != nil {
+			return err
+		}
+		time.Sleep(pause)
+	}
+	d.compactor.unerased.Store(true)
+	return nil
+}
+
+func (d *DB) addTable(ctx context.Context) error {
+	return errors.Join(d.writeAgain(commitKey(0)), d.flush(ctx))
 }
 
 // writeAgain gives a key the value that it has, or deletes it if it has none. That changes nothing, so it needs no number.
@@ -99,7 +127,7 @@ func (d *DB) writeAgain(key []byte) error {
 // but starts one whenever as many tables have come and gone as it has.
 func (d *DB) renewManifest(ctx context.Context) (err error) {
 	for first := d.manifests.Load(); d.manifests.Load() < first+2 && err == nil; {
-		err = errors.Join(d.writeAgain(commitKey(0)), d.flush(ctx))
+		err = d.addTable(ctx)
 	}
 	return err
 }
