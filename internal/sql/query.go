@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
@@ -89,23 +87,13 @@ func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 	return compiled.Run(x.ctx, env, emit)
 }
 
-// lookUp runs a write's search for its own keys, over the snapshot alone.
-func (x *execution) lookUp(p *program, args []types.Value, emit func([][]types.Value) error) error {
+// queryStored runs a program over the snapshot alone.
+func (x *execution) queryStored(p *program, args []types.Value, emit func([][]types.Value) error) error {
 	compiled, err := x.compile(p)
 	if err != nil {
 		return err
 	}
-	env := x.storedEnv(args)
-	env.Reader = readerForWrite{env.Reader}
-	return compiled.Run(x.ctx, env, emit)
-}
-
-// readerForWrite marks every read as a write's.
-type readerForWrite struct{ backend.Reader }
-
-func (r readerForWrite) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
-	read.ForWrite = true
-	return r.Reader.Read(ctx, read, consume)
+	return compiled.Run(x.ctx, x.storedEnv(args), emit)
 }
 
 // storedEnv returns an Env that is valid until the next is made.

@@ -195,7 +195,7 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (commit.StoredRow
 		lines.add(c.Table, r.new)
 	}
 	for args := range lines.lookups(c.Table) {
-		err := x.lookUp(c.lookup, args, func(found [][]types.Value) error {
+		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
 			for _, row := range found {
 				if id := commit.Identify(c.Table, row); wanted[id] {
 					if err := x.session.chargeFound(row); err != nil {

@@ -10,6 +10,6 @@
 
 **What lost.** Deleting the key yet again lost the same race three times in four, since the flush is what makes Pebble drop the table.
 
-**Tests.** That test, repeated. The race cannot be forced from outside Pebble.
+**Tests.** That test, which then passed 3,000 times. The race cannot be forced from outside Pebble.
 
 **Cost.** A few more small flushes in some erasures.

@@ -83,8 +83,6 @@ type Read struct {
 	Ordered bool
 	// Heavy puts the work in the lane that cannot starve small queries.
 	Heavy bool
-	// ForWrite marks a write's look-up of its own keys, for which queries leave room.
-	ForWrite bool
 	// Frozen has the buckets of which it needs all the frozen parts, so that Catalog.CheckMended must pass for each result.
 	Frozen []catalog.Buckets
 	// Window is how far back from the snapshot it reads, or 0 if it has no bound.

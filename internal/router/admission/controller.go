@@ -56,9 +56,9 @@ func (c *Controller) RefusedAfter(moment time.Duration) bool {
 }
 
 // BeginRead counts a client's read, unless there are too many. EndRead follows.
-func (c *Controller) BeginRead(forWrite bool) error {
+func (c *Controller) BeginRead() error {
 	c.reads.Add(1)
-	return c.admitTo(&c.reading, roomFor(forWrite, maxAsking))
+	return c.admitTo(&c.reading)
 }
 
 // EndRead undoes BeginRead.
@@ -68,7 +68,7 @@ func (c *Controller) EndRead() { c.reading.Add(-1) }
 func (c *Controller) ResumeRead() { c.reading.Add(1) }
 
 // BeginWrite counts a client's write, unless there are too many. EndWrite follows.
-func (c *Controller) BeginWrite() error { return c.admitTo(&c.writing, maxAsking) }
+func (c *Controller) BeginWrite() error { return c.admitTo(&c.writing) }
 
 // EndWrite undoes BeginWrite.
 func (c *Controller) EndWrite() { c.writing.Add(-1) }

@@ -25,17 +25,12 @@ type Work struct {
 	Cost time.Duration
 	// Age is how long ago its request arrived, and Worked what that had cost before.
 	Age, Worked time.Duration
-	// ForWrite means that a write waits for it.
-	ForWrite bool
 }
 
 // AdmitCostly returns code 53000 unless the node has room for work that is not cheap. Like a gate, it refuses
 // only a user who has more than a modest share of a backlog that is too long. Dear work goes before cheap reads do.
 func (c *Controller) AdmitCostly(scheduler *cpu.Scheduler, w Work) error {
 	crowd := scheduler.CrowdFor(w.User, w.Cost)
-	if w.ForWrite && crowd.All < roomFor(true, maxServing*c.cores) {
-		return nil
-	}
 	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
 	full := float64(crowd.All) >= maxServing*crowd.Cores
 	if w.Cost >= cpu.DearWork {

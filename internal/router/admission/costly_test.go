@@ -74,30 +74,3 @@ func TestAFloodOfModerateReadsShowsAsABacklogAndKeepsNoCheapOneOut(t *testing.T)
 		t.Errorf("once it proved dear, it got %v", err)
 	}
 }
-
-func TestQueriesLeaveBoundedRoomForTheReadsOfWrites(t *testing.T) {
-	c := New(1, 1, sched.New())
-	fill := func(enter func() error) (entered int) {
-		for entered <= 2*maxAsking && enter() == nil {
-			entered++
-		}
-		return entered
-	}
-	for _, forWrite := range []bool{false, true} {
-		if got := fill(func() error { return c.BeginRead(forWrite) }); got != maxAsking {
-			t.Errorf("for a write: %v; %d reads began", forWrite, got)
-		}
-	}
-	var last Ticket
-	for _, cost := range []time.Duration{0, cpu.CheapWork} {
-		c.gateFor(cost).work = 5 * time.Millisecond
-		queries := fill(func() error { return new(Ticket).Enter(c, nil, Work{User: "ann", Cost: cost}) })
-		writes := fill(func() error { return last.Enter(c, nil, Work{User: "ann", Cost: cost, ForWrite: true}) })
-		if queries >= maxServing || queries+writes != 2*maxServing {
-			t.Errorf("at a cost of %v, %d queries entered, and then %d reads of writes", cost, queries, writes)
-		}
-	}
-	if err := last.Charge(nil, Work{User: "ann", Cost: cpu.DearWork, ForWrite: true}); err != nil {
-		t.Errorf("one that proved dear got %v", err)
-	}
-}

@@ -49,7 +49,7 @@ func keepQuerying(c *Controller) (stop func()) {
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for ; !stopped.Load(); time.Sleep(time.Millisecond) {
-			_ = c.BeginRead(false)
+			_ = c.BeginRead()
 			c.EndRead()
 		}
 	})

@@ -78,25 +78,6 @@ func (g *gate) enter(now time.Duration, user string) bool {
 	return true
 }
 
-// enterForWrite is enter for a read that a write waits for. No backlog keeps that out.
-func (g *gate) enterForWrite(user string) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.held >= roomFor(true, g.most) {
-		return false
-	}
-	g.addLocked(user, 1)
-	return true
-}
-
-// roomFor gives the reads that writes wait for as much room again as queries can fill.
-func roomFor(write bool, limit int) int {
-	if write {
-		return 2 * limit
-	}
-	return limit
-}
-
 // join is enter for a read that has been admitted otherwise.
 func (g *gate) join(user string) {
 	g.mutex.Lock()
@@ -203,8 +184,8 @@ func (t *timetable) bookedUntil() time.Duration {
 	return t.last
 }
 
-func (c *Controller) admitTo(count *atomic.Int64, room int) error {
-	if count.Add(1) > int64(room) {
+func (c *Controller) admitTo(count *atomic.Int64) error {
+	if count.Add(1) > maxAsking {
 		count.Add(-1)
 		return c.Shed()
 	}

@@ -34,7 +34,7 @@ func (t *Ticket) Enter(c *Controller, scheduler *cpu.Scheduler, w Work) error {
 	switch g := c.gateFor(w.Cost); {
 	case g == nil:
 		return c.AdmitCostly(scheduler, w)
-	case w.ForWrite && g.enterForWrite(w.User), g.enter(c.now(), w.User):
+	case g.enter(c.now(), w.User):
 		t.inside = g
 		return nil
 	case g == &c.gate:

@@ -154,7 +154,7 @@ func (j *readJob) assignHub(spans tiling.SpanSet, now time.Duration) {
 		return
 	}
 	var hub topology.NodeID
-	hub, j.full = j.chooseHub(spans[0].Start, now, j.isBounded())
+	hub, j.full = j.chooseHub(spans[0].Start, now, !j.query.Heavy)
 	note := j.asker.ranges.of(nil)
 	if hub == 0 || !j.afford(spans[0].Start, note, now) {
 		j.exhaust(spans[0], nil, now)
@@ -166,9 +166,6 @@ func (j *readJob) assignHub(spans tiling.SpanSet, now time.Duration) {
 		assigned.pieces = append(assigned.pieces, protocol.Piece{Span: span})
 	}
 }
-
-// isBounded reports whether the read must fit the window of a congested node.
-func (j *readJob) isBounded() bool { return !j.query.Heavy && !j.query.ForWrite() }
 
 // exhaust records that nobody can be asked for span in this round.
 func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Duration) {
@@ -330,7 +327,7 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 		if member.Node == except || !j.mayAsk(member.Node, key, now) {
 			continue
 		}
-		if j.isBounded() && a.peers.full(member.Node, now, work > 0 && work < cpu.CheapWork/2) {
+		if !j.query.Heavy && a.peers.full(member.Node, now, work > 0 && work < cpu.CheapWork/2) {
 			j.full = member.Node
 			continue
 		}

@@ -1,7 +1,6 @@
 package ask
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -32,7 +31,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	if len(read.Spans) == 0 {
 		return backend.ReadStats{}, nil
 	}
-	if err := a.admission.BeginRead(read.ForWrite); err != nil {
+	if err := a.admission.BeginRead(); err != nil {
 		a.admission.PaceRefusal(ctx, err)
 		return backend.ReadStats{}, err
 	}
@@ -45,11 +44,9 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 		Fragment: read.Fragment, Args: read.Args,
 	}
 	waits.Of(ctx).ReachBack(read.Window)
-	if !read.ForWrite {
-		asked.Cost = costKey(read, asked.Extent)
-	}
+	asked.Cost = costKey(read, asked.Extent)
 	// Each page of a costly query may be cheap, and its statement's own part may be most of it.
-	if task := cpu.From(ctx); task != nil && !read.ForWrite {
+	if task := cpu.From(ctx); task != nil {
 		if expected := task.Resemble(asked.Cost); expected > 0 {
 			asked.Costly = expected >= cpu.CostlyWork
 			if err := a.admission.AdmitCostly(task.Scheduler(), admission.Work{User: asked.User, Cost: expected, Worked: asked.Worked}); err != nil {
@@ -80,10 +77,10 @@ func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func(
 	}
 }
 
-// costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others. It is never 0.
+// costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.
 func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
 	key := cpu.CostKey(hashOf(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
-	return cmp.Or(key.With(string(extent.Start)).With(string(extent.End)), 1)
+	return key.With(string(extent.Start)).With(string(extent.End))
 }
 
 // Gather has a query run over spans, and hands consume parts that tile them.

@@ -84,7 +84,7 @@ type Query struct {
 	// User is whom the read is for, and Worked what its statement has cost so far.
 	User   string
 	Worked time.Duration
-	// Cost is the same for queries that should cost the same. It is 0 for a write's look-up of its keys, and for other tasks.
+	// Cost is the same for queries that should cost the same, or 0.
 	Cost cpu.CostKey
 	// Costly says that the query is, over all its parts, or that its like have been.
 	Costly bool
@@ -95,11 +95,6 @@ type Query struct {
 	// Extent runs from the first key of the whole read to its last.
 	Extent         keys.Span
 	Fragment, Args []byte
-}
-
-// ForWrite reports whether a write that only adds data may have to wait for such a read.
-func (q *Query) ForWrite() bool {
-	return q.Task == TaskQuery && q.Cost == 0 || q.Task == TaskSettle || q.Task == TaskDecision || q.Task == TaskPing
 }
 
 // Piece is a span that the asker believes to lie in one range.

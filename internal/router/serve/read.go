@@ -197,7 +197,7 @@ func (s *serving) enter() bool {
 }
 
 func (s *serving) work(cost time.Duration) admission.Work {
-	work := admission.Work{User: s.query.User, Cost: cost, Worked: s.query.Worked, ForWrite: s.query.ForWrite()}
+	work := admission.Work{User: s.query.User, Cost: cost, Worked: s.query.Worked}
 	if cost > 0 {
 		work.Age = s.server.now() - s.arrived
 	}

@@ -19,7 +19,7 @@ var errRelayFull = errors.New("the relay has gathered enough for one reply")
 func (s *serving) relay(ctx context.Context, pieces []protocol.Piece) {
 	srv, request := s.server, deadline.Of(ctx)
 	began, worked := srv.now(), request.Worked()
-	err := srv.admission.BeginRead(s.query.ForWrite())
+	err := srv.admission.BeginRead()
 	if err == nil {
 		err = s.gather(ctx, pieces)
 		srv.admission.EndRead()
