@@ -48,6 +48,8 @@ Each check but the last also has hand-made answers that fail it.
 The hand-made outage of `TestEachStepOfACursorIsJudgedByItsOwnTimes` now has a fault with the same start and end, or its refusals would count as outside faults. What it expects is unchanged.
 A model that did not write them has read the changes to existing checks and tests, and found each at least as strict as before. A needless `53000` of a `FETCH` still passes, as that of a query does.
 
+The standard runs `first`, `later`, `bench`, `tables`, `byhand`, `power`, `bucket` and `flood` were then made at `d7d5d7f8` with the seed 8301, and all passed. That commit still had the fix for the flood.
+
 ## Finds
 
 [The slow link](bugs/heavy-queries-waited-for-one-slow-link.md) is fixed. The fix of [the flood](bugs/a-flood-of-queries-got-an-insert-refused.md) was undone.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -60,6 +61,8 @@ type Log struct {
 	Store func(ctx context.Context, event backend.Event) error
 	// Now returns cluster time in Unix microseconds, or 0 if the node has none yet.
 	Now func() int64
+	// last is the newest time that an entry has been given.
+	last atomic.Int64
 
 	mu      sync.Mutex
 	since   time.Time
@@ -212,11 +215,20 @@ func (l *Log) event(log backend.Log, e Entry) backend.Event {
 }
 
 // now is zero while the node has no cluster time. It then makes no change, and Record dates an attempt later.
+// A node's idea of that time can step back a little, which must not reorder its entries.
 func (l *Log) now() time.Time {
-	if now := l.Now(); now != 0 {
-		return time.UnixMicro(now).UTC()
+	for {
+		last, now := l.last.Load(), l.Now()
+		if now == 0 {
+			return time.Time{}
+		}
+		if now <= last && last-now < time.Second.Microseconds() {
+			now = last + 1
+		}
+		if l.last.CompareAndSwap(last, now) {
+			return time.UnixMicro(now).UTC()
+		}
 	}
-	return time.Time{}
 }
 
 func (l *Log) record(ctx context.Context, wait time.Duration, events ...backend.Event) {
