@@ -52,7 +52,7 @@ The standard runs `first`, `later`, `bench`, `tables`, `byhand`, `power`, `bucke
 
 ## Finds
 
-[The slow link](bugs/heavy-queries-waited-for-one-slow-link.md) is fixed. The fix of [the flood](bugs/a-flood-of-queries-got-an-insert-refused.md) was undone.
+[The slow link](bugs/heavy-queries-waited-for-one-slow-link.md) is open again. The fix of [the flood](bugs/a-flood-of-queries-got-an-insert-refused.md) was undone.
 
 - **Heavy queries wait for one node whose link has become slow.** Its first delayed message ends the suspicion, before any probe has measured it, and heavy reads are not hedged. On three nodes, queries through the other two waited 0.75 s for a delay of 700 ms, and got `53000` after 1.85 s for one of 2 s. Release 0.4.0 does the same. With a pause in its place, no query failed. The delay came from the faults file, as this kernel cannot add one.
 - **A flood of queries gets an `INSERT` in a transaction refused.** By reading, it looks its key up through the gate of queries. A script showed it in three of eight runs of various sizes, and in neither of two with no flood. Lone inserts, readings and posts were never refused.

@@ -16,3 +16,5 @@ A hedge was chosen over a stall, since a fetch may give up on a stalled call, an
 **Tests.** `TestHeavyReadsDoNotWaitForANodeWhoseOldAnswersKeepComing`. Four of its eight cases fail without the fix: a replica that is slow at once, and a hub that slows down gradually, at both delays. With it, the slowest read takes 298 ms.
 
 **Cost.** A node that takes over 100 ms to answer a probe may have a heavy read repeated elsewhere. The retry budget pays for those probes and hedges. The effect on throughput was not measured.
+
+**Open again.** That fix and its test, `8f505b05`, were undone. Two tests of slow reads from a bucket failed once on a crowded machine, and its hedge is the suspected cause.

@@ -39,7 +39,7 @@ type call struct {
 	spans []keys.Span
 	// note is that of the first range that was asked for.
 	note *rangeNote
-	// timed calls are light reads. They are hedged if they are late, and measure the node's speed.
+	// timed calls are light reads. They may be hedged, and measure the node's speed.
 	timed bool
 	// expected is how long such a read usually works.
 	expected time.Duration
@@ -64,7 +64,6 @@ type call struct {
 	hedgeAt time.Duration
 	// Others are asked for the keys of a hedged or stalled call. Its reply still counts.
 	hedged, stalled bool
-	link            linkWatch
 }
 
 func (e *fetch) inbox() *inbox {
@@ -143,8 +142,6 @@ func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte
 			late /= 2
 		}
 		c.hedgeAt = now + c.idle/2 + late + 2*c.expected
-	} else if c.isRead && c.node != a.config.Node {
-		c.link.allowance = farEcho + 2*a.peers.link(c.node).farness
 	}
 	e.calls = append(e.calls, c)
 }
@@ -167,7 +164,6 @@ func (e *fetch) watchCalls(now time.Duration) {
 		if now >= c.nextProbe {
 			e.probe(c, now)
 		}
-		e.watchLink(c, now)
 		if c.hedgeAt != 0 && now >= c.hedgeAt {
 			e.hedge(c, now)
 		}

@@ -51,9 +51,7 @@ func (a *Asker) farCost(node topology.NodeID, now time.Duration) time.Duration {
 func (a *Asker) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
 	now := a.now()
 	a.peers.heard(from, now)
-	if a.calls.deliver(delivery{id: id, at: now, reply: body}) {
-		a.peers.replied(from, id)
-	}
+	a.calls.deliver(delivery{id: id, at: now, reply: body})
 }
 
 // ReceiveAlive takes the answer to a probe.
@@ -114,8 +112,7 @@ func (t *callTable) close(id uint64) {
 	delete(t.waiting, id)
 }
 
-// deliver reports whether the call is open.
-func (t *callTable) deliver(word delivery) bool {
+func (t *callTable) deliver(word delivery) {
 	t.mutex.Lock()
 	box := t.waiting[word.id]
 	if box != nil {
@@ -125,7 +122,6 @@ func (t *callTable) deliver(word delivery) bool {
 	if box != nil && word.reply != nil {
 		box.signal.Notify()
 	}
-	return box != nil
 }
 
 func (t *callTable) collect(box *inbox) []delivery {

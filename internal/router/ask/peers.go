@@ -65,9 +65,6 @@ type peer struct {
 	quietSince time.Duration
 	// heard is when the node last answered a request or a probe.
 	heard time.Duration
-	// newestReply is the id of the latest call that it has answered, and newestEcho when the latest such probe was sent.
-	newestReply uint64
-	newestEcho  time.Duration
 	// owedSince is when the first light read since heard was sent, or 0. It outlasts
 	// the read, which a hedge usually ends long before the node would count as stalled.
 	owedSince time.Duration
@@ -248,7 +245,7 @@ func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Durati
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	seen.farness, seen.newestEcho = 0, max(seen.newestEcho, now-roundTrip)
+	seen.farness = 0
 	if roundTrip >= farEcho {
 		seen.farness = roundTrip
 	}
