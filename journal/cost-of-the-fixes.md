@@ -97,3 +97,14 @@ These runs seal no history, so they do not show what its new placement costs mov
 
 No run had a failed query or a wrong answer. One run of `scripts/bench-faults` at full load then exited with 0, with a p99 of at most 41 ms in the worst second of each fault.
 It had failed requests, such as 233 queries on broken connections and 13 with `58000`.
+
+`57cdf3b4` adds the fixes to mixed releases, recoveries and subqueries. The host was short of CPU during its first run.
+
+| Measure | `b7ec44c3` | `57cdf3b4` |
+| --- | --- | --- |
+| Query p99, ms | 7.0, 6.8, 7.0 | 8.0, 7.0, 6.9 |
+| Query p99, worst 10 s | 7.2, 7.0, 7.5 | 9.0, 7.4, 7.1 |
+| Write acknowledgement p99 | 20.7, 20.1, 20.0 | 23.0, 20.4, 20.4 |
+| Cores | 9.5, 9.1, 8.6 | 9.9, 8.1, 8.3 |
+
+No run had a failed query or a wrong answer. An earlier set gave no figures: all six runs timed out, as the program had not been built.
