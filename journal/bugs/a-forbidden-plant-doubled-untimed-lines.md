@@ -6,7 +6,7 @@
 
 **Cause.** Lines that lack a table or memory are kept as rejected in such a post, which then gets 400. A forbidden line may be kept nowhere, and that case had no rule.
 
-**Fix.** Such a post saves nothing. Its first piece already knows of all its lines. A post to `/write` whose first such line comes after 64 MiB has saved its earlier parts by then, and can still be doubled.
+**Fix.** Such a post saves nothing. Its first piece already knows of all its lines. A post of over 64 MiB [was fixed later](a-long-post-doubled-untimed-lines.md).
 
 **Tests.** `TestAPostWithNoTimestampsIsNotDoubledByAForbiddenPlant`.
 

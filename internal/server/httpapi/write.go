@@ -168,8 +168,7 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 	return a.writeLarge(w, r, p)
 }
 
-// writeLarge keeps the rest of a body out of memory until the node has room for it. One that is over
-// MaxBodyBytes is saved in parts of that size.
+// writeLarge keeps the rest of a body out of memory until the node has room for it.
 func (a *api) writeLarge(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	defer a.dropAside(&p.body)
 	ctx := r.Context()
@@ -183,28 +182,7 @@ func (a *api) writeLarge(w http.ResponseWriter, r *http.Request, p *post) *statu
 			a.decodings.Put(d)
 		}
 	}()
-	for d.text = append(d.text[:0], p.head.text...); ; {
-		// The wait for a turn, and for the part before, was not the sender's doing.
-		if !p.body.sent.ended {
-			allowSending(w)
-		}
-		ended, failed := p.body.fill(&d.text, MaxBodyBytes+1)
-		if failed != nil {
-			return failed
-		} else if ended {
-			return a.save(ctx, p, &d.decoder, d.text)
-		}
-		_ = p.task.Enter() // If the sender has gone, saving fails.
-		whole := d.text[:lineproto.WholeEntries(d.text)]
-		if p.task.Pause(); len(whole) == 0 {
-			return &statusError{http.StatusRequestEntityTooLarge, fmt.Errorf("a line is over the limit of %d MiB", MaxBodyBytes>>20)}
-		}
-		if failed := a.save(ctx, p, &d.decoder, whole); failed != nil {
-			return failed
-		}
-		p.Continue(whole)
-		d.text = d.text[:copy(d.text, d.text[len(whole):])]
-	}
+	return a.saveParts(ctx, w, p, d)
 }
 
 func allowSending(w http.ResponseWriter) {

@@ -99,13 +99,14 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
 	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
+	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection
 		p.Untimed = untimedBefore + piece.Untimed
 		options.ReturnsRefused = p.Untimed > 0 && !p.Itemized
-		// Its sender keeps all of it, and the forbidden lines can be kept nowhere. So each try would store the others once more.
-		if (p.Forbidden || piece.Forbidden) && options.ReturnsRefused && p.CanBeResent() {
-			p.withheld = true
+		// Its sender will keep all of it, so each try would store those lines once more. Later parts wait too, or they would make this one late.
+		if p.withheld || options.ReturnsRefused && (isKeptBySender || piece.Forbidden) {
+			p.withheld, p.Untimed = true, untimedBefore
 			return piece, refused, nil
 		}
 		if stream == nil && (!piece.Last || piece.Parts != nil) {

@@ -24,7 +24,7 @@ type Outcome struct {
 	DeferredFor   string `json:"deferred_for,omitempty"`
 	// Lines holds the first few that went wrong, in order. One that its sender marked as bad has not.
 	Lines []lineproto.BadLine `json:"lines"`
-	// Untimed counts the lines with no timestamp. They would get another time if they were sent again.
+	// Untimed counts the lines with no timestamp that were not withheld. They would get another time if they were sent again.
 	Untimed int `json:"-"`
 	// RefusedLines counts the lines of which something is kept in no table.
 	RefusedLines int `json:"-"`

@@ -120,7 +120,7 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 			t.statuses += d.batch.Statuses
 			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
-		d.batch.Readings, d.batch.Statuses, d.texts = d.batch.Readings[:0], 0, nil
+		d.dropReadings()
 		namesBefore = d.nameBytes
 		return task.Yield() == nil
 	})
@@ -133,6 +133,22 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, tota
 		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.time, b.time), cmp.Compare(a.number, b.number))
 	})
 	return entries, totals, whole
+}
+
+func (d *Decoder) dropReadings() {
+	d.batch.Readings, d.batch.Statuses, d.texts = d.batch.Readings[:0], 0, nil
+}
+
+// Preview reports whether saving a body may give a line the present time, as it may a stray, and whether a line's plant is forbidden.
+// It is the task's work, and ends early if the task's context does.
+func (d *Decoder) Preview(task *cpu.Task, body []byte, rules Rules) (mayBeUntimed, isForbidden bool) {
+	defer task.Pause()
+	d.begin(len(body), rules)
+	d.decodeLines(trimByteOrderMark(body), func(int, int) bool {
+		d.dropReadings()
+		return task.Yield() == nil
+	})
+	return d.batch.Untimed > 0 || len(d.batch.MissingTables) > 0, d.batch.Forbidden
 }
 
 // decodePiece decodes the first few entries again, and returns the rest.
