@@ -14,4 +14,4 @@
 
 **Tests.** `TestAPostWithNoTimestampsIsNotDoubledByFullMemory`, and `TestANodeWithNoRoomLeavesNewSensorsWithTheirSender` with a real node.
 
-**Cost.** One device's memory. A user who is limited to some plants does not see these strays. A leader of 0.4.0 still refuses them, and the post then gets 503 as before.
+**Cost.** One device's memory. A user who is limited to some plants does not see these strays. A leader of 0.4.0 [needed a further fix](an-older-leader-doubled-a-post-at-full-memory.md).

@@ -15,6 +15,7 @@ import (
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // halfSaving stands for a cluster in which one of a post's ranges has no majority.
@@ -67,10 +68,11 @@ type full struct {
 	backend.Writer
 	saved   *int
 	isOlder bool
+	forgets bool
 	tables  *catalog.Catalog
 }
 
-func (f full) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
+func (f *full) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
 	for _, r := range readings {
 		if _, _, device := r.Device.Names(); device == "known" {
 			*f.saved++
@@ -83,11 +85,19 @@ func (f full) WriteReadings(_ context.Context, readings []backend.Reading, _ bac
 	return refused, nil
 }
 
+// Save makes a row's device known, as it does at a real leader.
+func (f *full) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	if m := mutations[0]; m.Device == backend.StrayHost && m.New == nil && !f.forgets {
+		f.isOlder = false
+	}
+	return 0, nil
+}
+
 // postForANewPlant sends lines with no timestamp, of which one has no known device in its plant.
 func postForANewPlant(t *testing.T, writer full) *httptest.ResponseRecorder {
 	cluster, got := sqltest.New(t), httptest.NewRecorder()
 	writer.tables = cluster.Catalog()
-	saver := &ingest.Saver{Writer: writer, Record: func(context.Context, ...backend.Event) {}}
+	saver := &ingest.Saver{Writer: &writer, Record: func(context.Context, ...backend.Event) {}}
 	a := &api{Config: Config{Saver: saver, Reader: cluster, Schema: cluster, Memory: memory.New(1 << 30), Monitor: monitor.New(nil)}}
 	a.posts.New = func() any { return new(post) }
 	body := strings.NewReader("readings,plant=a,line=l,device=known a=1\nreadings,plant=b,line=l,device=new a=1")
@@ -97,7 +107,7 @@ func postForANewPlant(t *testing.T, writer full) *httptest.ResponseRecorder {
 
 func TestALineThatNoDeviceCanKeepStaysWithItsSender(t *testing.T) {
 	saved := 0
-	if got := postForANewPlant(t, full{saved: &saved, isOlder: true}); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
+	if got := postForANewPlant(t, full{saved: &saved, isOlder: true, forgets: true}); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
 		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
 }
@@ -105,6 +115,13 @@ func TestALineThatNoDeviceCanKeepStaysWithItsSender(t *testing.T) {
 func TestAPostWithNoTimestampsIsNotDoubledByFullMemory(t *testing.T) {
 	saved := 0
 	if got := postForANewPlant(t, full{saved: &saved}); got.Code != 400 || saved != 1 || !strings.Contains(got.Body.String(), "1 readings saved, 1 kept in rejected_readings") {
+		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
+	}
+}
+
+func TestAPostWithNoTimestampsIsNotDoubledByAFullLeaderOfAnOlderRelease(t *testing.T) {
+	saved := 0
+	if got := postForANewPlant(t, full{saved: &saved, isOlder: true}); got.Code != 400 || saved != 1 || !strings.Contains(got.Body.String(), "1 readings saved, 1 kept in rejected_readings") {
 		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
 }
