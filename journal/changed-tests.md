@@ -713,3 +713,8 @@ The same model read two more changes.
 | --- | --- |
 | `TestFreeingWaitsForOneOfOverThreeNodesUntilAnUpgradeIsFinalized` (`3b6a86a6`) | As strict for four nodes. For three it demands the opposite of before, rightly with [its behaviour](bugs/one-dead-node-in-an-upgrade-stopped-freeing.md). It checks only whom freeing waits for, and not that it is safe for three to go on |
 | `TestReservedAddressesComeOffALimitOnAddressSpace` (`fbc4e1eb`) | As strict. It is still exact, and its figure fell by three quarters of the 64 MiB that is now set aside. Neither test of that change covers the bound on the C library's arenas |
+
+## The names of strays
+
+Five tests of posts expect [the reason before a stray's name](bugs/a-stray-merged-with-a-sensor-of-its-name.md). Their comparisons are still exact.
+`TestALineThatNoDeviceCanKeepStaysWithItsSender` now has a leader that refuses the strays' device even after a deletion there, and demands the same.

@@ -83,10 +83,11 @@ func (r RejectReason) Has(other RejectReason) bool {
 // Its plant is its own, so that nobody who is limited to some plants reads those of others there.
 var StrayHost = keys.Device("(strays)", "(strays)", "(strays)")
 
-// Lodge marks a reading that is kept in another's place, where it must never be saved. The names of its own place start its sensor's, in a spelling
-// that no other names share. A reason that it has already follows the new one, as in "stray, bad".
+// Lodge marks a reading that is kept in another's place, where it must never be saved. The reason and the names of its own place start its sensor's,
+// as in "stray:power.volts", since a row's key has no reason, and equal keys are one row. A reason that it has already follows the new one, as in "stray, bad".
 func Lodge(reading *Reading, reason RejectReason, why string, names ...string) {
 	var sensor strings.Builder
+	sensor.WriteString(string(reason) + ":")
 	for _, name := range names {
 		if strings.ContainsAny(name, `."`) {
 			name = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`

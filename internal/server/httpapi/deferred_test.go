@@ -79,9 +79,9 @@ func TestLinesThatHaveWaitedInVainForTheirTableAreKeptAsRejected(t *testing.T) {
 		}
 	}
 	queryText(t, admin, "CREATE TABLE power (LIKE readings INCLUDING ALL)")
-	queryText(t, admin, "INSERT INTO power SELECT plant, line, device, substr(sensor, length('power.') + 1), ts, value FROM rejected_readings WHERE reason = 'stray' AND starts_with(sensor, 'power.') ORDER BY ts")
+	queryText(t, admin, "INSERT INTO power SELECT plant, line, device, substr(sensor, length('stray:power.') + 1), ts, value FROM rejected_readings WHERE reason = 'stray' AND starts_with(sensor, 'stray:power.') ORDER BY ts")
 	expect(t, admin, [][2]string{
-		{strays, "flow.quality Bad stray, flow.s 1 stray, flow.t on stray, flow.u 2 stray, bad, power.s 1 stray, power.s.quality Good stray"},
+		{strays, "stray:flow.quality Bad stray, stray:flow.s 1 stray, stray:flow.t on stray, stray:flow.u 2 stray, bad, stray:power.s 1 stray, stray:power.s.quality Good stray"},
 		{"SELECT count(*) FROM readings", "1"}, {"SELECT sensor || value FROM power", "s1"}}...)
 }
 
@@ -95,7 +95,7 @@ func TestStraysAreJudgedByTheQualityCodesOfTheTableThatKeepsThem(t *testing.T) {
 		send(t, "POST", cluster.HTTPURL(0)+"/api/v2/write", device+",quality=0 a=1 1000\n"+device+" b=2,quality=0i 1000\n"+device+",quality=192 c=3 1000", "Authorization", token)
 	}
 	expect(t, admin, [2]string{strays,
-		"readngs.a 1 stray, bad, readngs.a.quality 0 stray, readngs.b 2 stray, bad, readngs.c 3 stray, readngs.c.quality 192 stray, readngs.quality 0 stray"})
+		"stray:readngs.a 1 stray, bad, stray:readngs.a.quality 0 stray, stray:readngs.b 2 stray, bad, stray:readngs.c 3 stray, stray:readngs.c.quality 192 stray, stray:readngs.quality 0 stray"})
 }
 
 func TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable(t *testing.T) {
@@ -109,7 +109,7 @@ func TestAPostThatCannotBeSentAgainLosesNoLineOfAMissingTable(t *testing.T) {
 			t.Errorf("got %d %s", got.status, got.body)
 		}
 	}
-	expect(t, admin, [][2]string{{strays, "power.a 2 stray, power.b 2 stray"}, {"SELECT count(*) FROM readings", "2"}}...)
+	expect(t, admin, [][2]string{{strays, "stray:power.a 2 stray, stray:power.b 2 stray"}, {"SELECT count(*) FROM readings", "2"}}...)
 }
 
 func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
@@ -125,7 +125,7 @@ func TestStraysAreNoReadingsOfTheTableThatKeepsThem(t *testing.T) {
 		if got := send(t, "POST", cluster.HTTPURL(0)+"/write", body, "Authorization", token); got.status != 400 || !strings.Contains(got.body, "2 kept in rejected_"+keeper) {
 			t.Errorf("got %d %s", got.status, got.body)
 		}
-		kept := [2]string{"SELECT string_agg(sensor, ' ' ORDER BY length(sensor)) FROM rejected_" + keeper, `power.l1.volts "power.l1".volts`}
+		kept := [2]string{"SELECT string_agg(sensor, ' ' ORDER BY length(sensor)) FROM rejected_" + keeper, `stray:power.l1.volts stray:"power.l1".volts`}
 		queryText(t, admin, "ALTER TABLE "+keeper+" SET (backfill = on)")
 		expect(t, admin, kept, [2]string{"SELECT shoal.backfill('" + keeper + "', 'true')", "0"})
 		expect(t, admin, [2]string{"SELECT count(*) FROM rejected_" + keeper + " WHERE received_at BETWEEN now() - interval '1 hour' AND now()", "2"})

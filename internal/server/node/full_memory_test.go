@@ -61,15 +61,26 @@ func TestANodeWithNoRoomLeavesNewSensorsWithTheirSender(t *testing.T) {
 	var kept string
 	err := c.Connect(0).QueryRow(t.Context(), `SELECT string_agg(DISTINCT concat_ws(' ', device, sensor, reason), '; ' ORDER BY concat_ws(' ', device, sensor, reason))
 		FROM rejected_readings WHERE value = 7`).Scan(&kept)
-	if want := "known fresh new sensor; known m.new.motor.rpm stray device"; err != nil || kept != want {
+	if want := "known fresh new sensor; known stray device:m.new.motor.rpm stray device"; err != nil || kept != want {
 		t.Errorf("got %q and %v, want %q", kept, err, want)
 	}
 
 	// No device of another plant may keep it, whose readers are others.
 	await(func(int) string { return known + " s=5\nreadings,plant=q,line=m,device=new rpm=8" }, postReply{http.StatusBadRequest, 1, 1, 0})
 	err = c.Connect(0).QueryRow(t.Context(), `SELECT string_agg(DISTINCT concat_ws(' ', plant, sensor, reason), '; ') FROM rejected_readings WHERE value = 8`).Scan(&kept)
-	if want := "(strays) q.m.new.rpm stray plant"; err != nil || kept != want {
+	if want := "(strays) stray plant:q.m.new.rpm stray plant"; err != nil || kept != want {
 		t.Errorf("got %q and %v, want %q", kept, err, want)
+	}
+
+	// These have one time and one value, and their names differ only in where their dots come from.
+	const fresh = ",plant=p,line=l,device=new "
+	await(func(int) string {
+		return known + " s=5,power.x=9,l.new.y=9\npower,plant=p,line=l,device=known x=9\nl,plant=p,line=l,device=known new.y=9\n" +
+			"readings" + fresh + "y=9,power.x=9\npower" + fresh + "x=9"
+	}, postReply{http.StatusBadRequest, 1, 7, 0})
+	var rows int
+	if err := c.Connect(0).QueryRow(t.Context(), `SELECT count(DISTINCT sensor) FROM rejected_readings WHERE value = 9`).Scan(&rows); err != nil || rows != 7 {
+		t.Errorf("%d of 7 readings are kept: %v", rows, err)
 	}
 
 	// These are more than one command, and appear together.
