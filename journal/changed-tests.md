@@ -718,3 +718,8 @@ The same model read two more changes.
 
 Five tests of posts expect [the reason before a stray's name](bugs/a-stray-merged-with-a-sensor-of-its-name.md). Their comparisons are still exact.
 `TestALineThatNoDeviceCanKeepStaysWithItsSender` now has a leader that refuses the strays' device even after a deletion there, and demands the same.
+
+## One row with a date and a time
+
+Three files of `TestNoTimeIsLeftOutForACoarserOrAnotherOne` and `TestATimeOfLoadingDoesNotReplaceTheDate` had one row with a `ts` and its date, and demanded [a guess that can be wrong](bugs/import-took-a-load-time-of-the-same-day.md).
+Each has gained a second row on that date, and demands the same result. `TestDailyRowsWithADateAndATimeNeedAFlag` demands the refusal of the former shape.

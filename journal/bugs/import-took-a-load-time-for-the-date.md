@@ -10,4 +10,4 @@
 
 **Test.** `TestATimeOfLoadingDoesNotReplaceTheDate`.
 
-**Cost.** A shift's date that runs past midnight needs `--column ts=ts`. A time of loading on the date itself cannot be told from a reading's time, and only the first MiB is compared.
+**Cost.** A shift's date that runs past midnight needs `--column ts=ts`. Only the first MiB is compared. A time of loading on the date itself [was fixed later](import-took-a-load-time-of-the-same-day.md).

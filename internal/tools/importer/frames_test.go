@@ -57,8 +57,8 @@ func TestADataFramesReadingsAreReadAsItMeansThemOrRefused(t *testing.T) {
 func TestNoTimeIsLeftOutForACoarserOrAnotherOne(t *testing.T) {
 	const at, right, refused = "2024-03-13 10:17:20", "v 13 10:17:20=1", "!could have the time"
 	expect(t, " DD HH24:MI:SS",
-		reading{"ts,v,date\n" + at + ",1,2024-03-13\n", right, nil},
-		reading{"day,ts,v\n2024-03-13," + at + ",1\n", right, nil},
+		reading{"ts,v,date\n" + at + ",1,2024-03-13\n2024-03-13 11:00:00,0,2024-03-13\n", right, nil},
+		reading{"day,ts,v\n2024-03-13," + at + ",1\n2024-03-13,2024-03-13 11:00:00,0\n", right, nil},
 		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", refused, nil},
 		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", right, func(o *importer.Options) { o.Columns = map[string]string{"ts": "recorded_at"} }},
 		reading{"recorded_at,v,date\n" + at + ",1,2024-03-13\n", "v 13 00:00:00=1", func(o *importer.Options) { o.TimeColumns = []string{"date"} }},
@@ -82,7 +82,27 @@ func TestATimeOfLoadingDoesNotReplaceTheDate(t *testing.T) {
 		reading{"date,v,ts\n2024-03-13,1,2024-03-14 02:30\n", refused, nil},
 		reading{"date,v,ts\n20240313,1,2024-06-01 09:30Z\n", refused, nil},
 		reading{"timestamp,v,ts\n2024-06-01 00:00,1,2024-06-01 09:30\n2024-03-13 00:00,1,2024-06-01 09:31\n", refused, nil},
-		reading{"date,v,ts\n2024-03-14,1,2024-03-13 23:30Z\n", "v 13 23:30=1", nil})
+		reading{"date,v,ts\n2024-03-14,1,2024-03-13 23:30Z\n2024-03-14,0,2024-03-13 23:40Z\n", "v 13 23:30=1", nil})
+}
+
+func TestDailyRowsWithADateAndATimeNeedAFlag(t *testing.T) {
+	const refused, daily = `!give --column ts="ts" or --column ts="da`, "date,v,ts\n2024-03-13,1,2024-03-13 23:30\n2024-03-14,2,2024-03-14 23:31\n"
+	from := func(heading string) func(*importer.Options) {
+		return func(o *importer.Options) { o.Columns = map[string]string{"ts": heading} }
+	}
+	expect(t, " DD HH24:MI",
+		reading{daily, refused, nil},
+		reading{daily, "v 13 00:00=1; v 14 00:00=2", from("date")},
+		reading{daily, "v 13 23:30=1; v 14 23:31=2", from("ts")},
+		reading{"date,sensor,value,ts\n2024-03-13,a,1,2024-03-13 23:30\n2024-03-13,b,1,2024-03-13 23:31\n", refused, nil},
+		reading{"date,v,ts\n2024-03-13,1,1710372600\n", refused, nil},
+		reading{"day,v,ts\n2024-03-13,1,2024-03-14 02:30\n", refused, nil},
+		reading{"date,hour,v,ts\n2024-03-13,9,1,2024-03-13 10:05\n2024-03-13,10,1,2024-03-13 11:05\n", refused, nil},
+		// The dates cannot tell these rows apart, or give the same times.
+		reading{daily + "2024-03-14,0,2024-03-14 23:40\n", "v 13 23:30=1; v 14 23:31=2", nil},
+		reading{"date,hour,v,ts\n2024-03-13,9,1,2024-03-13 09:00\n", "hour 13 09:00=9; v 13 09:00=1", nil},
+		reading{"date,v,ts\n2024-03-13,1,1710288000\n", "v 13 00:00=1", nil},
+		reading{"date,v,ts\n2024-03-13,1,2024-03-13 00:00+01:00\n", "v 12 23:00=1", inZone("Europe/Berlin")})
 }
 
 func TestWhatIsDerivedFromTheTimeIsNoRivalToIt(t *testing.T) {

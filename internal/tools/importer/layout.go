@@ -72,7 +72,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 			return nil, fmt.Errorf("the file has no %[1]s column; give one %[1]s for all of it with --%[1]s, or name the column with --column %[1]s=Heading", name)
 		}
 	}
-	return l, l.findValues(chosen, allText)
+	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows())
 }
 
 // take gives a column, which may be -1, a use, and returns it.

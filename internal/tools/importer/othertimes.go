@@ -1,12 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
 	"sync"
 	"time"
 
+	"shoal/internal/tools/client"
 	"shoal/internal/values/types"
 )
 
@@ -23,13 +25,12 @@ type timePair struct{ found, other time.Time }
 // other moments, or it has the minutes that the time lacks. A flag that names the time settles that.
 func (l *layout) checkOtherTimes() error {
 	name := l.columns[timeColumn].Name
-	if _, given := l.Columns[name]; given || l.TimeColumns != nil {
+	if l.isTimeNamed() {
 		return nil
 	}
 	lacksMinutes := l.lacksMinutes()
 	if rivals := l.unused(func(column int) bool { return l.mayHoldTime(column, lacksMinutes) }); rivals != nil {
-		return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[3]q, or list the time's columns with --time-columns",
-			l.headings[l.when[0].column], rivals[0]+1, l.headings[rivals[0]], name)
+		return l.errRival(rivals[0])
 	}
 	if hour := l.findPart(hourPart); hour >= 0 && l.mostly(hour, isDigits) && len(l.when) == 1 && l.mayBeZonedMidnights(l.when[0].column) {
 		return fmt.Errorf("%[1]q could have the hour of the dates under %[2]q; write those without a time and a zone, or give --column %[3]s=%[2]q if they are the whole time",
@@ -38,11 +39,63 @@ func (l *layout) checkOtherTimes() error {
 	return nil
 }
 
+func (l *layout) isTimeNamed() bool {
+	_, given := l.Columns[l.columns[timeColumn].Name]
+	return given || l.TimeColumns != nil
+}
+
+func (l *layout) errRival(column int) error {
+	return fmt.Errorf("either %[1]q or column %[2]d, %[3]q, could have the time; give --column %[4]s=%[1]q or --column %[4]s=%[3]q, or list the time's columns with --time-columns",
+		l.headings[l.when[0].column], column+1, l.headings[column], l.columns[timeColumn].Name)
+}
+
+// checkDailyRows fails if the time is under "ts", and a column of dates would serve as well, because no sensor has two times on one date, or in one hour if a column has that.
+// That heading may then be over times of loading. The sensors' names must have been found.
+func (l *layout) checkDailyRows() error {
+	if l.isTimeNamed() || l.headings[l.when[0].column] != l.columns[timeColumn].Name {
+		return nil
+	}
+	hour := l.findPart(hourPart)
+	if hour >= 0 && (!isOneOf(l.free[hour], timeParts[hourPart].clear) || isOneOf(l.free[hour], sensorsLikeParts)) {
+		hour = -1
+	}
+	differ := func(p timePair) bool {
+		return p.found.Sub(p.other)%time.Hour != 0 || hour < 0 && !p.found.Equal(p.other)
+	}
+	for _, date := range l.unused(l.hasBareDates) {
+		if !l.hasTwoTimesIn(date, hour) && slices.ContainsFunc(l.pairTimesIn(date, cmp.Or(l.Zone, types.FixedZone(0))), differ) {
+			return l.errRival(date)
+		}
+	}
+	return nil
+}
+
+// hasBareDates reports whether a column is headed as a date or a whole time, and has no times of day. A "day" has a claim only before the time, as the first of equal headings.
+func (l *layout) hasBareDates(column int) bool {
+	isHeaded := headingKind(l.free[column]) <= dateHeading || isOneOf(l.free[column], "day data") && column < l.when[0].column && l.mostly(column, isSurelyTime)
+	return isHeaded && l.mostly(column, looksLikeTime) && !l.hasClock(column)
+}
+
+// hasTwoTimesIn reports whether two rows of the sample have the same names, date and hour, whose column may be -1, but not the same time.
+func (l *layout) hasTwoTimesIn(date, hour int) bool {
+	type period struct {
+		client.Sensor
+		date, hour string
+	}
+	times := map[period]string{}
+	return slices.ContainsFunc(l.sample, func(r *row) bool {
+		key, text := period{l.identity(r), r.cell(date), r.cell(hour)}, l.timeText(r)
+		earlier, isSeen := times[key]
+		times[key] = text
+		return isSeen && earlier != text
+	})
+}
+
 func (l *layout) mayHoldTime(column int, lacksMinutes bool) bool {
 	kind := headingKind(l.free[column])
 	// "Data" is a date in several languages, but over numbers it is a measurement.
 	mayCount := kind != otherHeading && !isOneOf(l.free[column], "data")
-	if kind <= dateHeading && l.mostly(column, looksLikeTime) && !l.hasClock(column) {
+	if l.hasBareDates(column) {
 		return l.contradictsTime(column)
 	} else if !l.mostly(column, isSurelyTime) && (!mayCount || !l.mostly(column, unixTime.MatchString)) {
 		// Its times may be in a form that cannot be read.
@@ -107,9 +160,11 @@ func (l *layout) lacksMinutes() bool {
 }
 
 // pairTimes has a pair for each row of the sample in which both can be read. Times with no zone are taken for UTC.
-func (l *layout) pairTimes(column int) (pairs []timePair) {
+func (l *layout) pairTimes(column int) []timePair { return l.pairTimesIn(column, types.FixedZone(0)) }
+
+func (l *layout) pairTimesIn(column int, zone *types.Zone) (pairs []timePair) {
 	options := *l.Options
-	options.Zone = types.FixedZone(0)
+	options.Zone = zone
 	found := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
 	other := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}
 	var texts []string
