@@ -716,7 +716,7 @@ The same model read two more changes.
 
 ## The names of strays
 
-Five tests of posts expect [the reason before a stray's name](bugs/a-stray-merged-with-a-sensor-of-its-name.md). Their comparisons are still exact.
+Five tests of posts, one of MQTT and one of restores expect [the reason before a stray's name](bugs/a-stray-merged-with-a-sensor-of-its-name.md). Their comparisons are still exact.
 `TestALineThatNoDeviceCanKeepStaysWithItsSender` now has a leader that refuses the strays' device even after a deletion there, and demands the same.
 
 ## One row with a date and a time

@@ -107,7 +107,7 @@ func TestATableThatIsBeingRestoredKeepsNoStrays(t *testing.T) {
 	if status := post(t, c, "power,plant=p,line=l,device=d kw=1\npowr,plant=p,line=l,device=d kw=1"); status != http.StatusBadRequest {
 		t.Fatalf("a post that must not be sent again got %d", status)
 	}
-	c.Await(0, "powr.kw", "SELECT sensor FROM rejected_power")
+	c.Await(0, "stray:powr.kw", "SELECT sensor FROM rejected_power")
 }
 
 func TestOfTwoRestoresOfATableOnlyOneLoadsIt(t *testing.T) {

@@ -74,7 +74,7 @@ func TestAMistypedMeasurementStopsNoOtherMessage(t *testing.T) {
 		client.Send("p/l/d", "raedings a=1")
 	}
 	client.Send("p/l/d", "readings a=1")
-	r.await("SELECT concat_ws(' ', (SELECT count(*) FROM readings), (SELECT count(*) FROM rejected_readings WHERE sensor = 'raedings.a'), (SELECT count(*) FROM rejected_text_readings))", "1 50 1")
+	r.await("SELECT concat_ws(' ', (SELECT count(*) FROM readings), (SELECT count(*) FROM rejected_readings WHERE sensor = 'stray:raedings.a'), (SELECT count(*) FROM rejected_text_readings))", "1 50 1")
 	r.mustStop()
 }
 
