@@ -723,3 +723,8 @@ Five tests of posts, one of MQTT and one of restores expect [the reason before a
 
 Three files of `TestNoTimeIsLeftOutForACoarserOrAnotherOne` and `TestATimeOfLoadingDoesNotReplaceTheDate` had one row with a `ts` and its date, and demanded [a guess that can be wrong](bugs/import-took-a-load-time-of-the-same-day.md).
 Each has gained a second row on that date, and demands the same result. `TestDailyRowsWithADateAndATimeNeedAFlag` demands the refusal of the former shape.
+
+## Damaged headers of Parquet's pages
+
+A model that did not write it read the change to `TestADamagedHeaderOfAPageChangesNoValue` (`d891ce99`). It is stricter: any misreading fails it, in two versions of pages and two codecs, and it fails without its fix.
+One of its two columns of floats gained nulls, which the test of damaged dictionaries shares. Both tests also pass with the former rows.
