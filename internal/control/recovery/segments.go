@@ -34,7 +34,7 @@ type LostHistory struct {
 }
 
 func (l LostHistory) String() string {
-	format := func(at int64) string { return time.UnixMicro(at).UTC().Format(time.RFC3339) }
+	format := func(at int64) string { return time.UnixMicro(at).UTC().Format(time.RFC3339Nano) }
 	return fmt.Sprintf("%d KiB of %s in %s, from %s to %s", (l.Bytes+1023)>>10, l.TableName, l.Span, format(l.From), format(l.To))
 }
 

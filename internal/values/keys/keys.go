@@ -78,6 +78,12 @@ func (k Key) String() string {
 	return "/" + strings.ReplaceAll(names, terminator, "/")
 }
 
+// isPastItsName reports whether k lies just after what String writes, as the end of a Point or Prefix does.
+func (k Key) isPastItsName() bool {
+	const namesOfDevice = 3
+	return k == Global.Next() || k > FirstDevice && (strings.HasSuffix(string(k), "\x01") || strings.Count(string(k), terminator) > namesOfDevice)
+}
+
 // Span is the keys from Start up to, and not including, End.
 type Span struct {
 	Start, End Key
@@ -108,4 +114,10 @@ func (s Span) Intersect(other Span) Span {
 	return Span{max(s.Start, other.Start), min(s.End, other.End)}
 }
 
-func (s Span) String() string { return fmt.Sprintf("[%s, %s)", s.Start, s.End) }
+// String ends with a square bracket if s holds the plant, line or device that its end is written as.
+func (s Span) String() string {
+	if s.End.isPastItsName() {
+		return fmt.Sprintf("[%s, %s]", s.Start, s.End)
+	}
+	return fmt.Sprintf("[%s, %s)", s.Start, s.End)
+}
