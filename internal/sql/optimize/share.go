@@ -257,17 +257,24 @@ func (s *sharer) query(root plan.Node) plan.Node {
 // shareSamples takes the query of an EXISTS or a LATERAL. If that only joins and filters, it is as good as a join with the
 // outer rows. So the volatile queries in its FROM that refer to no outer row run once, as in PostgreSQL.
 func (s *sharer) shareSamples(n plan.Node) plan.Node {
+	if plan.NodeTraits(n).Closed() {
+		return n
+	}
+	return s.shareSamplesBelow(n)
+}
+
+func (s *sharer) shareSamplesBelow(n plan.Node) plan.Node {
 	switch n.(type) {
 	case *plan.Project, *plan.Filter, *plan.Join:
 	default:
 		return n
 	}
-	if traits := plan.NodeTraits(n); !traits.Volatile || traits.Closed() || plan.ExprTraits(plan.Exprs(n)...).Volatile {
+	if !plan.NodeTraits(n).Volatile || plan.ExprTraits(plan.Exprs(n)...).Volatile {
 		return n
 	}
 	return plan.Rewriter{Node: func(input plan.Node) plan.Node {
 		if traits := plan.NodeTraits(input); !isQueryInFrom(input, n) || !traits.Volatile || !traits.Closed() {
-			return s.shareSamples(input)
+			return s.shareSamplesBelow(input)
 		}
 		with, scan := s.newWith(input, true)
 		s.fixed = append(s.fixed, with)
@@ -290,6 +297,9 @@ func isQueryInFrom(input, parent plan.Node) bool {
 	switch input.(type) {
 	case *plan.Aggregate, *plan.Join:
 		return false
+	case *plan.Project, *plan.Sort, *plan.Limit:
+		// A query's own order and limit lie above its select list.
+		return true
 	default:
 		_, selects := parent.(*plan.Project)
 		return !selects && len(plan.Inputs(input)) > 0
