@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	bucketName = "history"
-	bucketPort = 10900 // and the next seven
+	bucketName   = "history"
+	useBucketSQL = "ALTER SYSTEM SET shoal.archive = 's3://" + bucketName + "/shoal'"
+	bucketPort   = 10900 // and the next seven
 	// The checker itself signs nothing, and makes the bucket as nobody.
 	bucketUsers = `{"identities": [{"name": "anonymous", "actions": ["Admin"]},
 		{"name": "nodes", "credentials": [{"accessKey": "test-key", "secretKey": "test-secret"}], "actions": ["Admin"]}]}`

@@ -131,22 +131,15 @@ const obeyWithin = 10 * time.Second
 var errDeaf = errors.New("did not obey")
 
 func (c *cluster) start(n *node) error {
-	log, err := os.OpenFile(filepath.Join(c.dir, fmt.Sprintf("promises-node%d.log", n.ID)), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	if n.group != 0 {
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(os.Getuid()), Gid: n.group}}
+	}
+	started, err := c.spawn(fmt.Sprint("node", n.ID), cmd)
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if n.group != 0 {
-		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: n.group}
-	}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	go func() { _ = cmd.Wait() }() // Most nodes end by a signal.
-	n.process, n.ours = cmd.Process, true
+	n.process, n.ours = started.Process, true
 	n.hangUp()
 	return nil
 }

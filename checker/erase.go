@@ -57,7 +57,7 @@ func newErase(r *run) *work {
 		}}
 	w.prepare = e.fill
 	if r.bucket != nil {
-		w.schema = append(w.schema, "ALTER SYSTEM SET shoal.archive = 's3://"+bucketName+"/shoal'", "ALTER TABLE @erased SET (archive_after = '1 day')")
+		w.schema = append(w.schema, useBucketSQL, "ALTER TABLE @erased SET (archive_after = '1 day')")
 		w.needs = append(w.needs, "deletion within an object")
 	}
 	return w
@@ -75,11 +75,15 @@ func (e *erasure) fill(ctx context.Context) error {
 			})
 		}
 		posts.Wait()
-		if res, err := e.sql(ctx, "setup", e.Nodes[0], "SELECT 1 FROM shoal.segments WHERE table_name = '@erased'"); len(res.rows) == 0 {
-			return errors.Join(errors.New("nothing was sealed"), err)
-		}
-		return nil
+		return e.hasSegment(ctx, "@erased")
 	})
+}
+
+func (r *run) hasSegment(ctx context.Context, table string) error {
+	if res, err := r.sql(ctx, "setup", r.Nodes[0], "SELECT 1 FROM shoal.segments WHERE table_name = '%s'", table); len(res.rows) == 0 {
+		return errors.Join(errors.New("nothing was sealed"), err)
+	}
+	return nil
 }
 
 // set changes the model's readings in [from, to) that leave a remainder.

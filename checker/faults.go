@@ -46,6 +46,7 @@ type nemesis struct {
 	// A wiped node may return under a new id, so ids are matched to processes by machine.
 	machines map[string]*node
 	ids      map[int]*node // nil for an id that has been replaced
+	final    bool          // the upgrade has been finalized
 }
 
 // A shard is a row of shoal.ranges.
@@ -151,6 +152,10 @@ func (m *nemesis) strike(ctx context.Context, f *fault) error {
 		return m.powerCut(ctx, f, length/4)
 	case "nobucket":
 		return m.noBucket(ctx)
+	case "coldbucket":
+		return m.coldBucket(ctx, f)
+	case "release":
+		return m.release(ctx, f, n)
 	case "stutter":
 		return m.stutter(ctx, f)
 	case "keepers":
@@ -369,10 +374,11 @@ func (m *nemesis) aim(ctx context.Context) (d int, holders []shard, voters []*no
 // majority pauses most voters of one device's range, or cuts all of them off from each other.
 // The outage counts only if every range that may hold the device lost its majority.
 func (m *nemesis) majority(ctx context.Context, f *fault) error {
-	d, holders, victims, err := m.aim(ctx)
+	d, holders, voters, err := m.aim(ctx)
 	if err != nil {
 		return err
 	}
+	victims := voters
 	if f.kind == "majority" {
 		victims = victims[:len(holders[0].voters)/2+1]
 	}
@@ -387,6 +393,7 @@ func (m *nemesis) majority(ctx context.Context, f *fault) error {
 		return errors.New("cannot tell which nodes hold the device")
 	}
 	o := &outage{device: d}
+	var ready []int
 	before, _ := m.layout(ctx) // Without it, no device counts as spared.
 	m.focus.Store(&d)
 	defer m.focus.Store(nil)
@@ -394,6 +401,7 @@ func (m *nemesis) majority(ctx context.Context, f *fault) error {
 		o.from = m.now()
 		sleep(ctx, outageTime)
 		o.to = m.now()
+		ready = m.stillReady(ctx, voters)
 		return nil
 	}
 	if f.kind == "majority" {
@@ -422,6 +430,7 @@ func (m *nemesis) majority(ctx context.Context, f *fault) error {
 		o.crossed = m.fleet.crossedThroughout(before, after, keepsMajority)
 	}
 	f.outage = o
+	m.checkUnready(o, ready)
 	return nil
 }
 

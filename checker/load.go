@@ -56,6 +56,7 @@ type run struct {
 
 	retention, duration time.Duration
 	benchFlags          string
+	upgradeTo           string
 	works               map[string]*work
 	net                 *network    // nil unless a fault cuts it
 	bucket              *os.Process // the S3 server, if a fault needs one

@@ -14,7 +14,7 @@ import (
 )
 
 // machineFaults are no part of "all", so that a seed keeps its choice of faults.
-var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket"}
+var machineFaults = []string{"reboot", "rebootall", "stall", "stallboot", "flicker", "zone", "byhand", "nocopy", "lone", "flood", "ownreplicas", "powercut", "nobucket", "coldbucket", "release"}
 
 var sharedFile = regexp.MustCompile(`(?m)/dev/shm/\S+$`)
 

@@ -29,8 +29,7 @@ func (m *nemesis) noCopy(ctx context.Context, f *fault) error {
 	sound := map[string][]byte{}
 	err = m.down(f, syscall.SIGKILL, func() (err error) {
 		for _, n := range m.Nodes {
-			paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"+name))
-			for _, path := range paths {
+			for _, path := range n.copies(name) {
 				if data, unread := os.ReadFile(path); unread == nil {
 					sound[path] = data
 					err = errors.Join(err, spoil(path, data, how))
@@ -58,6 +57,11 @@ func (m *nemesis) noCopy(ctx context.Context, f *fault) error {
 		}
 		return err
 	}, m.Nodes...))
+}
+
+func (n *node) copies(segment string) []string {
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "segments", "*"+segment))
+	return paths
 }
 
 // checkNoCopy wants 58000, or an answer with no gap and no less than an earlier one. A merge may have replaced the segment.

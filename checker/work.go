@@ -43,7 +43,7 @@ var workloads = map[string]func(*run) *work{
 	"late": newLate, "frozen": newFrozen, "sealed": newSealed, "reorder": newReorder, "locks": newLocks, "plants": newPlants, "increments": newIncrements,
 	"undo": newUndo, "rollups": newRollups, "renames": newRenames, "copies": newCopies, "instants": newInstants, "ingest": newIngest, "cancels": newCancels,
 	"cursors": newCursors, "local": newLocal, "unblocked": newUnblocked,
-	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase,
+	"additions": newAdditions, "unheld": newUnheld, "relayed": newRelayed, "erase": newErase, "mqtt": newMQTT, "cold": newCold,
 }
 
 func workKinds() []string { return slices.Sorted(maps.Keys(workloads)) }
