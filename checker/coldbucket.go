@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -15,7 +14,8 @@ import (
 // bucketRefusal is the "about 5 s" of retention.md.
 const bucketRefusal = 6 * time.Second
 
-const coldDevices, coldReadings = 6, 150000
+// One device alone has enough for its range to be sealed soon.
+const coldDevices, coldReadings = 3, 600000
 
 // Each query gives the count and sum of every device. No summary can answer them, so they need the objects.
 var coldQueries = []string{
@@ -102,26 +102,18 @@ func (m *nemesis) withoutBucket(ctx context.Context, f *fault) error {
 		m.violate("no-bucket", "the cluster does not serve without its bucket: %v", err)
 		return err
 	}
-	var probes sync.WaitGroup
-	var mu sync.Mutex
 	refused, longest := 0, time.Duration(0)
-	for i, n := range m.Nodes {
-		probes.Go(func() {
-			for j := range coldQueries {
-				asked := m.now()
-				err := m.readCold(ctx, n, i+j)
-				took := m.now() - asked
-				m.checkColdRead(m.place(n), took, err)
-				if mu.Lock(); code(err) == "58000" {
-					refused, longest = refused+1, max(longest, took)
-				}
-				mu.Unlock()
-				_, err = m.scoped(ctx, n.writers, totalSQL, 0, devices)
-				m.checkCode("no-bucket", "a query of another table on "+m.place(n), err, "")
-			}
-		})
+	for _, i := range m.rng.Perm(len(m.Nodes)) { // One at a time, since nodes refuse sooner once any read has failed.
+		n, asked := m.Nodes[i], m.now()
+		err := m.readCold(ctx, n, i)
+		took := m.now() - asked
+		if m.checkColdRead(m.place(n), took, err); code(err) == "58000" {
+			refused, longest = refused+1, max(longest, took)
+		}
+		_, err = m.scoped(ctx, n.writers, totalSQL, 0, devices)
+		m.checkCode("no-bucket", "a query of another table on "+m.place(n), err, "")
 	}
-	if probes.Wait(); refused == 0 {
+	if refused == 0 {
 		return errors.New("copies on disk answered every query")
 	}
 	f.note = fmt.Sprintf("%d refusals, within %s", refused, millis(longest))

@@ -3,7 +3,6 @@ package main
 import (
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 )
 
@@ -67,9 +66,9 @@ func TestALoadFailsOnAWrongReplyAndOnlyThen(t *testing.T) {
 		}, []reply{{"logged", "1", ""}, {"not logged", "", "unlogged"}}},
 		{"cold", func(s *standIn, _ *work, reply string) {
 			s.bucket = &os.Process{}
-			s.on("SELECT", strings.Repeat("150000 11250075000, ", 4)+reply)
+			s.on("SELECT", "600000 180000300000, "+reply)
 			s.audited(newCold(s.run))
-		}, []reply{{"whole", "150000 11250075000, 150000 11250075000", ""}, {"a device left out", "150000 11250075000", "cold"}, {"only what is in memory", "150000 11250075000, 1 150000", "cold"}}},
+		}, []reply{{"whole", "600000 180000300000, 600000 180000300000", ""}, {"a device left out", "600000 180000300000", "cold"}, {"only what is in memory", "600000 180000300000, 1 600000", "cold"}}},
 		{"mqtt", func(s *standIn, w *work, reply string) { s.on("SELECT reason", reply); s.finished(w) },
 			[]reply{{"none kept apart", "", ""}, {"one overtaken", "late", "rejected"}}},
 	} {
