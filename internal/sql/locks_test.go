@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -352,4 +353,46 @@ func TestALockOnReadingsCoversTheirCompanions(t *testing.T) {
 	}
 	s.Must(aText + "; COMMIT")
 	expect(t, other, "SELECT count(*) FROM text_readings", "1")
+}
+
+func TestARepeatableReadCannotLockATableThatWasRenamedSinceItsSnapshot(t *testing.T) {
+	for _, since := range []string{"ALTER TABLE t RENAME TO old", "ALTER TABLE t RENAME TO old; CREATE TABLE t (LIKE old)"} {
+		for _, remove := range []string{"TRUNCATE t", "DROP TABLE t", "ALTER TABLE t RENAME TO u", "ALTER TABLE t DROP v"} {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE t (id int PRIMARY KEY, v int)")
+			s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; SET statement_timeout = '10s'; TABLE equipment")
+			other.Must(since)
+			if _, err := s.Run(remove); !sqlstate.Is(err, sqlstate.Conflict) {
+				t.Fatalf("%s after %s gave %v", remove, since, err)
+			}
+		}
+	}
+}
+
+func TestARepeatableReadLocksMoreTablesBesideOneThatItHasRenamed(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (id int); CREATE TABLE u (id int); INSERT INTO t VALUES (1)")
+	s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE t RENAME TO old; TRUNCATE old, u; COMMIT")
+	expect(t, s, "SELECT count(*) FROM old", "0")
+}
+
+func TestATruncationSparesAnotherKindOfTableThatTookTheNameWhileItWaited(t *testing.T) {
+	for _, text := range []string{"TRUNCATE t", "TRUNCATE t RESTART IDENTITY", "BEGIN; TRUNCATE t; COMMIT", "BEGIN; LOCK TABLE t; COMMIT"} {
+		c := sqltest.New(t)
+		admin := c.Session(t)
+		admin.Must("CREATE USER job PASSWORD 'x' IN ROLE write; CREATE TABLE t (id serial); " + aReading)
+		admin.Must("BEGIN; DROP TABLE t; ALTER TABLE readings RENAME TO t")
+		job := c.SessionOf(t, "job")
+		var committed atomic.Bool
+		c.BeforeWrite = func() error {
+			if !committed.Swap(true) {
+				admin.Must("COMMIT")
+			}
+			return nil
+		}
+		_, err := job.Run(text)
+		expectCode(t, err, sqlstate.Conflict)
+		expect(t, admin, "SELECT count(*) FROM t", "1")
+	}
 }

@@ -23,6 +23,27 @@ type truncation struct {
 	// The tables of readings or rejected readings, those that restart, and the rest.
 	readings, restarted, rows []string
 	cascades                  bool
+	// named has the tables as they were planned, which decided the rights that it needs.
+	named map[string]contents
+}
+
+// contents is what a table holds.
+type contents int
+
+const (
+	ofRows contents = iota
+	ofReadings
+	ofRejectedReadings
+)
+
+func contentsOf(c *catalog.Catalog, table *catalog.Table) contents {
+	switch {
+	case table.Kind == catalog.SeriesTable:
+		return ofReadings
+	case c.Owner(table) != nil:
+		return ofRejectedReadings
+	}
+	return ofRows
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
@@ -36,7 +57,7 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 }
 
 func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, error) {
-	u := truncation{cascades: true}
+	u := truncation{cascades: true, named: map[string]contents{}}
 	role := catalog.WriteRole | catalog.EveryPlant
 	for _, item := range names {
 		name := item.GetRangeVar()
@@ -46,10 +67,11 @@ func (p *planner) newTruncation(names []*pg.Node, restarts bool) (*truncation, e
 			_, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}})
 			return nil, cmp.Or[error](err, sqlstate.NotSupported("truncating or locking %q", name.Relname))
 		}
-		switch {
-		case table.Kind == catalog.SeriesTable:
+		holds := contentsOf(p.catalog, table)
+		switch u.named[table.Name] = holds; {
+		case holds == ofReadings:
 			role, u.readings = catalog.AdminRole, append(u.readings, table.Name)
-		case p.catalog.Owner(table) != nil:
+		case holds == ofRejectedReadings:
 			u.readings = append(u.readings, table.Name)
 		case restarts && define.HasSequence(table):
 			u.restarted = append(u.restarted, table.Name)
@@ -98,6 +120,12 @@ func (x *execution) checkFrozenSince(emptied []*catalog.Table) error {
 
 // edit empties the tables, and adds the plain ones to emptied.
 func (u *truncation) edit(c *catalog.Catalog, emptied map[catalog.TableID]catalog.TableID) error {
+	// Another table may have taken a name while the statement waited for its lock.
+	for name, planned := range u.named {
+		if table := c.Tables[name]; table != nil && contentsOf(c, table) != planned {
+			return sqlstate.LostConflict()
+		}
+	}
 	for _, name := range u.readings {
 		if err := define.Truncate(c, name, u.cascades); err != nil {
 			return err

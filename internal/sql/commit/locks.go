@@ -67,8 +67,8 @@ func await(ctx context.Context, patience time.Duration, work func(again bool) er
 	}
 }
 
-// Lock locks the tables that an edit removes, and claims all that it changes. Another may have replaced the tables
-// first, unless the transaction's snapshot is fixed. change stores an edit of the catalog.
+// Lock locks the tables that an edit removes, and claims all that it changes. Another may have replaced or renamed
+// the tables first, unless the transaction's snapshot is fixed. change stores an edit of the catalog.
 func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed bool, change func(edit func(*catalog.Catalog) error) error) error {
 	removed := edit.Removed()
 	backend.TimesheetOf(ctx).ExpectManySteps()
@@ -81,7 +81,8 @@ func (e *Committer) Lock(ctx context.Context, t *Work, edit catalog.Draft, fixed
 			locked = nil
 			for _, old := range removed {
 				switch table := c.Tables[old.Name]; {
-				case fixed && c.TableByID(old.ID) == nil:
+				// A table that the transaction already holds may bear a name of its own giving.
+				case fixed && !t.Pending.Holds(old) && (table == nil || table.ID != old.ID):
 					return sqlstate.LostConflict()
 				case table != nil:
 					locked = append(locked, table)
