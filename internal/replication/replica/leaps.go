@@ -49,9 +49,19 @@ func (s *state) wentOnWithout(entry splitEntry) bool {
 }
 
 // bypassed reports whether the state has applied another entry in the place of one of its range's leaps. It needs no log,
-// but cannot tell once it may have forgotten a leap.
+// but cannot tell once it may have forgotten that leap. A range forgets its leaps in order.
 func (s *state) bypassed(leap splitEntry) bool {
-	return leap.index <= s.index && len(s.leaps) < maxLineage && !slices.Contains(s.leaps, leap)
+	precedes := func(own splitEntry) bool { return own.parent == leap.parent && own.index <= leap.index }
+	return leap.index <= s.index && (len(s.leaps) < maxLineage || slices.ContainsFunc(s.leaps, precedes)) && !slices.Contains(s.leaps, leap)
+}
+
+// followsLeap reports whether the state's range has leapt, or one from which it has keys.
+func (s *state) followsLeap() bool { return len(s.leaps) > 0 || s.highestTerm() >= termLeap }
+
+// splitWithout reports whether the state has keys of another from a range that leapt, and went on without one of
+// the other's splits. A piece has none of its parent's leaps, so only the lineages show that.
+func (s *state) splitWithout(other *state) bool {
+	return s.desc.Span.Overlaps(other.desc.Span) && !recoveryBetween(s, other) && slices.ContainsFunc(other.lineage, s.lineage.leaptOver)
 }
 
 // recoveryBetween reports whether two states may differ because an operator has given up entries.
@@ -66,7 +76,7 @@ func (h *Host) compareHistories(other *state, on topology.NodeID) bool {
 		witness.sendNews(on)
 		return false
 	}
-	if len(other.leaps) == 0 {
+	if !other.followsLeap() {
 		return true
 	}
 	for _, leap := range other.leaps {
@@ -80,7 +90,7 @@ func (h *Host) compareHistories(other *state, on topology.NodeID) bool {
 			parent := h.replicas[split.parent]
 			return other.wentOnWithout(split) && (parent != nil && parent.diverged || r.state.desc.Span.Overlaps(other.desc.Span))
 		}
-		if r.usable() && !recoveryBetween(&r.state, other) && slices.ContainsFunc(r.state.lineage, lost) {
+		if r.usable() && !recoveryBetween(&r.state, other) && (slices.ContainsFunc(r.state.lineage, lost) || other.splitWithout(&r.state)) {
 			r.diverge(on)
 		}
 	}
@@ -104,6 +114,11 @@ func (h *Host) witnessAgainst(other *state) *replica {
 			if r.state.wentOnWithout(entry) && !recoveryBetween(&r.state, other) && !other.passed(&r.state) && slices.ContainsFunc(h.ordered, rival) {
 				return r
 			}
+		}
+	}
+	for _, r := range h.ordered {
+		if r.state.splitWithout(other) && !other.passed(&r.state) {
+			return r
 		}
 	}
 	return nil

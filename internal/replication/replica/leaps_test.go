@@ -187,3 +187,116 @@ func TestTwoMajoritiesThatHaveBothLeaptAreToldApartWithoutTheirLogs(t *testing.T
 	}
 	c.mustStopFirstMajority(1, lost, later)
 }
+
+// forkPieces has the first history give the keys from testKey(5) to nodes 1, 4 and 5, and write. Nodes 2 and 3 then make another.
+// Each function returns the range that has those keys. All nodes return, and are shown the directory.
+func (c *cluster) forkPieces(first, second func() topology.RangeID) (ranges [2]topology.RangeID, writes [2]*writeResult) {
+	c.fork(func() {
+		ranges[0] = first()
+		writes[0] = c.mustWrite(ranges[0], testKey(5))
+		c.run(time.Second)
+		for _, from := range []topology.NodeID{2, 3} {
+			for _, to := range []topology.NodeID{4, 5} {
+				c.cut[[2]topology.NodeID{from, to}], c.cut[[2]topology.NodeID{to, from}] = true, true
+			}
+		}
+	}, func() {
+		ranges[1] = second()
+		writes[1] = c.mustWrite(ranges[1], testKey(5))
+		clear(c.cut)
+	})
+	for range 2 {
+		c.run(rejoinWait)
+		c.spreadDirectory()
+	}
+	c.run(time.Second)
+	return ranges, writes
+}
+
+func (c *cluster) moveAway(id topology.RangeID) topology.RangeID {
+	c.mustChange(id, Move{From: 3, To: 4})
+	c.mustChange(id, Move{From: 2, To: 5})
+	c.await("node 2 to leave", rejoinLimit, func() bool { return len(c.replica(1, id).state.members) == 3 })
+	return id
+}
+
+// splitAfter returns a function for forkPieces.
+func (c *cluster) splitAfter(writes int) func() topology.RangeID {
+	return func() topology.RangeID {
+		for range writes {
+			c.mustWrite(devices, testKey(1))
+		}
+		return c.split(devices, testKey(5))
+	}
+}
+
+func TestAPieceOfALostSplitStopsAfterItHasLeftItsParentsNodes(t *testing.T) {
+	for _, before := range [][2]int{{0, 100}, {100, 0}} {
+		c := newCluster(t, 1, 5, 3)
+		pieces, writes := c.forkPieces(func() topology.RangeID { return c.moveAway(c.splitAfter(before[0])()) }, c.splitAfter(before[1]))
+		for _, node := range []topology.NodeID{1, 4, 5} {
+			c.mustKeep(node, pieces[0], writes[0], true)
+		}
+		c.mustKeep(3, pieces[1], writes[1], false)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. A merge leaves no record of where the absorbed range's log ended.
+func TestALostMergeEndsNoRangeThatWentOn(t *testing.T) {
+	c := newCluster(t, 1, 5, 3)
+	right := c.split(devices, testKey(5))
+	c.moveAway(devices)
+	_, writes := c.forkPieces(func() topology.RangeID {
+		c.moveAway(right)
+		c.mustChange(devices, Merge{})
+		return devices
+	}, func() topology.RangeID { return right })
+	if c.replica(3, right) == nil {
+		t.Skip("expected to fail: the range has been deleted with an acknowledged write")
+	}
+	c.mustKeep(3, right, writes[1], false)
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail. A full lineage does not show which splits it lacks.
+func TestAPieceOfALostSplitStopsThoughItsRivalsLineageIsFull(t *testing.T) {
+	c := newCluster(t, 1, 5, 3)
+	for left := maxLineage; left > 0; left-- {
+		c.split(devices, testKey(5+left))
+	}
+	pieces, _ := c.forkPieces(func() topology.RangeID { return c.moveAway(c.splitAfter(0)()) }, c.splitAfter(100))
+	if !c.replica(4, pieces[0]).diverged {
+		t.Skip("expected to fail: both histories go on")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail. A leader serves before it has looked in the directory, which may be out of reach.
+func TestALostHistoryAnswersNothingWhenItsMajorityReturns(t *testing.T) {
+	c := newCluster(t, 1, 6, 3)
+	c.forkMajorities(1)
+	for _, node := range []topology.NodeID{1, 4, 5} {
+		c.start(node)
+	}
+	c.run(2 * time.Second)
+	if c.canRead(4, testKey(2)) {
+		t.Skip("expected to fail: a replica answers that lacks an acknowledged write")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestAFullListOfLeapsShowsWhichOfTheLaterOnesWereBypassed(t *testing.T) {
+	s := state{desc: &topology.Range{ID: devices}}
+	var own []splitEntry
+	for range 2 * maxLineage {
+		leap := splitEntry{devices, s.index + 10, s.term + termLeap}
+		s.noteLeap(leap.index, leap.term)
+		own, s.index, s.term = append(own, leap), leap.index+5, leap.term
+	}
+	for i, leap := range own {
+		other := splitEntry{devices, leap.index + 1, leap.term + termLeap + 1}
+		if s.bypassed(leap) || s.bypassed(other) != (i >= maxLineage) {
+			t.Errorf("leap %d counts as bypassed: %t, and one of another history: %t", i, s.bypassed(leap), s.bypassed(other))
+		}
+	}
+}

@@ -29,7 +29,7 @@ func (h *Host) Observe(desc *topology.Range) {
 			}
 			for _, m := range desc.Replicas {
 				h.frames.send(m.Node, r.probeMessage())
-				if rival && len(r.state.leaps) > 0 {
+				if rival && r.state.followsLeap() {
 					r.sendNews(m.Node)
 				}
 			}
@@ -172,7 +172,7 @@ func (h *Host) handleProbe(m *message) {
 
 // mayHaveLeft reports whether a probe may come from another history, whose generations say nothing of this one's.
 func (r *replica) mayHaveLeft(probe *message) bool {
-	return len(r.state.leaps) > 0 && (r.id != probe.rangeID || r.state.members.on(probe.node) == nil)
+	return r.state.followsLeap() && (r.id != probe.rangeID || r.state.members.on(probe.node) == nil)
 }
 
 func (r *replica) sendNews(node topology.NodeID) {
