@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/settings"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -48,6 +49,8 @@ type cursor struct {
 	cancel context.CancelFunc
 	// settle ends a fetch, which gets the audit entries of the query's calls. It gives back the values of sequences that were taken ahead of the rows.
 	settle func(fetch *execution)
+	// query is the execution that computes the rows.
+	query *execution
 	// unread is the rest of the last batch, and err what ended the query.
 	unread [][]types.Value
 	err    error
@@ -85,11 +88,11 @@ func (t *transaction) closeCursors(matches func(*cursor) bool) {
 	})
 }
 
-// holdCursors lets the cursors WITH HOLD outlive a transaction that has committed.
-func (t *transaction) holdCursors() {
+// holdCursors lets the cursors WITH HOLD outlive a transaction that has committed with the given settings.
+func (t *transaction) holdCursors(last *settings.Values) {
 	for _, c := range t.cursors {
-		if c.held {
-			c.savepoints = outlivedTransaction
+		if c.held && c.savepoints != outlivedTransaction {
+			c.savepoints, c.query.heldSettings = outlivedTransaction, last
 		}
 	}
 }
@@ -151,7 +154,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
 	x.session.Pause()
 	task := x.config().CPU.Start(own.ctx, x.session.user)
-	own.ctx, own.env.Session = task, &own
+	own.ctx, own.env.Session, c.query = task, &own, &own
 	// The session scans its next statement into x.source.
 	own.source, own.parameters = &parse.Statement{Text: x.source.Text}, slices.Clone(x.parameters)
 	c.settle = func(fetch *execution) {

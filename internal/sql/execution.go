@@ -67,6 +67,8 @@ type execution struct {
 	// catalog includes the transaction's own changes.
 	catalog *catalog.Catalog
 	env     builtin.Env
+	// heldSettings is set for the query of a cursor that has outlived its transaction. It sees those, and not the session's.
+	heldSettings *settings.Values
 	// written is what the times in the statement's text are read by.
 	written moment
 	// args holds the parameters and then the lifted literals.
@@ -456,10 +458,14 @@ func (x *execution) Sleep(d time.Duration) error {
 	}
 }
 
+func (x *execution) visibleSettings() *settings.Values {
+	return cmp.Or(x.heldSettings, x.session.settings.current)
+}
+
 // Settings implements builtin.Session.
 func (x *execution) Settings() iter.Seq2[string, string] {
 	return func(yield func(name, value string) bool) {
-		for name, value := range x.session.settings.current.All() {
+		for name, value := range x.visibleSettings().All() {
 			if !yield(name, value) {
 				return
 			}
@@ -473,5 +479,5 @@ func (x *execution) Setting(name string) (value string, ok bool) {
 	if strings.HasPrefix(name, settings.ClusterPrefix) {
 		return settings.GetCluster(x.catalog, name)
 	}
-	return x.session.settings.current.Get(name)
+	return x.visibleSettings().Get(name)
 }

@@ -88,7 +88,10 @@ func (x *execution) SetSetting(name, value string, local bool) error {
 		s.lasting = lasting
 	}
 	s.current = current
-	return nil
+	if x.heldSettings != nil {
+		x.heldSettings, err = x.heldSettings.With(name, value)
+	}
+	return err
 }
 
 // checkModes refuses a change of the transaction's modes that comes too late, or that a rollback
@@ -113,7 +116,7 @@ func (p *planner) planShow(node *pg.VariableShowStmt) {
 		p.needs = bind.NeedsCatalog
 	}
 	if name == "all" {
-		p.columns = []Column{{"name", types.Text}, {"setting", types.Text}, {"description", types.Text}}
+		p.columns = []Column{{Name: "name", Type: types.Text}, {Name: "setting", Type: types.Text}, {Name: "description", Type: types.Text}}
 		p.run = func(x *execution) (string, error) {
 			var rows [][]types.Value
 			for name, value := range x.Settings() {
@@ -123,7 +126,7 @@ func (p *planner) planShow(node *pg.VariableShowStmt) {
 		}
 		return
 	}
-	p.columns = []Column{{settings.Spelling(name), types.Text}}
+	p.columns = []Column{{Name: settings.Spelling(name), Type: types.Text}}
 	p.run = func(x *execution) (string, error) {
 		value, ok := x.Setting(name)
 		if !ok {

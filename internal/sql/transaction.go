@@ -154,8 +154,8 @@ func (s *Session) commit(ctx context.Context) error {
 			return s.newestCatalog().PlantsOf(s.user, s.isToken).Redact(err)
 		}
 	}
+	t.holdCursors(s.settings.current)
 	s.settings.current = s.settings.lasting
-	t.holdCursors()
 	s.endTransaction()
 	return nil
 }
