@@ -106,7 +106,8 @@ func (f *intervalFields) scanField(bare Unit) bool {
 	if digits != "" && f.skip('-') {
 		months := f.digits()
 		f.overflow = f.overflow || numberOf(months) >= 12
-		return months != "" && f.add(quantity{whole: sign * numberOf(digits)}, Years) && f.add(quantity{whole: sign * numberOf(months)}, Months)
+		// A third part makes it a date.
+		return months != "" && f.peek() != '-' && f.add(quantity{whole: sign * numberOf(digits)}, Years) && f.add(quantity{whole: sign * numberOf(months)}, Months)
 	}
 	q, ok := f.quantity(sign, digits)
 	f.skipGap()
