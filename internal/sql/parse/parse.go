@@ -14,6 +14,7 @@ package parse
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -126,8 +127,9 @@ func (s *Statement) operatorWork() (work int) {
 	return work
 }
 
-// bracket measures the tokens between one pair of brackets.
+// bracket measures the tokens between one pair of brackets, or between CASE and END.
 type bracket struct {
+	isCase bool
 	// setOperations chain queries together across commas.
 	setOperations int
 	// own and nested describe the current list item: its tokens outside of brackets,
@@ -145,6 +147,7 @@ func (b *bracket) endItem() {
 // longestChain bounds the depth of the tokens' tree. The items of a list are
 // siblings, so only the deepest one counts.
 func longestChain(tokens []*pg.ScanToken) int {
+	const caseTokens = 3 // CASE, WHEN and END.
 	open := []bracket{{}}
 	closeBracket := func() int {
 		inner := open[len(open)-1]
@@ -157,9 +160,24 @@ func longestChain(tokens []*pg.ScanToken) int {
 		}
 		return chain
 	}
-	for _, token := range tokens {
-		current := &open[len(open)-1]
-		switch token.Token {
+	tokens = slices.DeleteFunc(tokens, func(t *pg.ScanToken) bool { return t.Token == pg.Token_C_COMMENT || t.Token == pg.Token_SQL_COMMENT })
+	for i, token := range tokens {
+		current, kind := &open[len(open)-1], token.Token
+		if i > 0 && tokens[i-1].Token == '.' && token.KeywordKind != pg.KeywordKind_NO_KEYWORD {
+			kind = pg.Token_IDENT
+		}
+		// Outside an expression, these words can also be the names of a result's columns.
+		switch {
+		case kind == pg.Token_CASE && (current.isCase || i+1 < len(tokens) && tokens[i+1].Token == pg.Token_WHEN):
+			current.own += caseTokens
+			open = append(open, bracket{isCase: true})
+			continue
+		case kind == pg.Token_WHEN && current.isCase:
+			kind = ','
+		case kind == pg.Token_END_P && current.isCase:
+			kind = ')'
+		}
+		switch kind {
 		case '(', '[':
 			current.own += 2
 			open = append(open, bracket{})
