@@ -188,6 +188,9 @@ func (a *authorizedInput) Read(into []byte) (int, error) {
 	const steadyInterval = time.Second
 	asked := time.Now()
 	n, err := a.Reader.Read(into)
+	if canceled := a.x.ctx.Err(); canceled != nil && err == nil {
+		return 0, canceled
+	}
 	unchecked := time.Since(a.checked)
 	if unchecked >= steadyInterval || unchecked >= maxSharedAge && (errors.Is(err, io.EOF) || time.Since(asked) >= maxSharedAge) {
 		a.checked = time.Now()

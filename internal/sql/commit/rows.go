@@ -30,6 +30,10 @@ func (e *Committer) saveRowsAfter(ctx context.Context, after backend.Prelude, wo
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return BlameContention(ctx, err)
 	}
+	if saved {
+		// A cancel comes too late. The request's deadline still ends the wait.
+		ctx = context.WithoutCancel(ctx)
+	}
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.Writer.AwaitVisible(ctx, stamp)
 	if saved && late != nil {
