@@ -728,3 +728,6 @@ Each has gained a second row on that date, and demands the same result. `TestDai
 
 A model that did not write it read the change to `TestADamagedHeaderOfAPageChangesNoValue` (`d891ce99`). It is stricter: any misreading fails it, in two versions of pages and two codecs, and it fails without its fix.
 One of its two columns of floats gained nulls, which the test of damaged dictionaries shares. Both tests also pass with the former rows.
+## Modifiers of results
+
+`TestParameterAndResultTypes` prints each column of a result whole. Its expected texts gained a `0` when columns got [a modifier](bugs/results-had-no-lengths.md), so it also checks that these have none. No second model has read that change.

@@ -30,7 +30,8 @@ func (p *planner) planCreateAs(node *pg.CreateTableAsStmt) error {
 	if len(into.ColNames) > len(bound.Result) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "too many column names were specified")
 	}
-	create := &define.Statement{Columns: bound.Result, Tree: &pg.Node{Node: &pg.Node_CreateStmt{CreateStmt: &pg.CreateStmt{
+	columns := plan.Map(bound.Result, func(c catalog.Column) catalog.Column { return catalog.Column{Name: c.Name, Type: c.Type} })
+	create := &define.Statement{Columns: columns, Tree: &pg.Node{Node: &pg.Node_CreateStmt{CreateStmt: &pg.CreateStmt{
 		Relation: into.Rel, Options: into.Options, IfNotExists: node.IfNotExists, Tablespacename: into.TableSpaceName, AccessMethod: into.AccessMethod,
 	}}}}
 	for i, name := range parse.Names(into.ColNames) {

@@ -198,7 +198,7 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 		p.audited = ""
 	}
 	change, run := p.change, p.run
-	p.columns = []Column{{"QUERY PLAN", types.Text}}
+	p.columns = []Column{{Name: "QUERY PLAN", Type: types.Text}}
 	p.run = func(x *execution) (tag string, err error) {
 		compiled, err := x.compile(query)
 		if err != nil {

@@ -48,12 +48,12 @@ func prepare(t testing.TB, s *sqltest.Session, text string) *sql.Prepared {
 func TestParameterAndResultTypes(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	for text, want := range map[string]string{
-		"SELECT $1, $2::int + $3, count(*) FROM equipment":                                                   "[text integer integer] [{?column? text} {?column? integer} {count bigint}]",
-		"SELECT avg(value)::real FROM readings WHERE device = ANY($2) AND ts > $1 AND sensor = 's' LIMIT $3": "[timestamp with time zone text[] bigint] [{avg real}]",
-		"SELECT time_bucket($1, ts) FROM readings WHERE value IN ($2, 1) AND ts > now() - $3::interval":      "[interval double precision interval] [{time_bucket timestamp with time zone}]",
-		"INSERT INTO work_orders SELECT $1, $1, $1, $2 RETURNING id AS key":                                  "[text bigint] [{key bigint}]",
+		"SELECT $1, $2::int + $3, count(*) FROM equipment":                                                   "[text integer integer] [{?column? text 0} {?column? integer 0} {count bigint 0}]",
+		"SELECT avg(value)::real FROM readings WHERE device = ANY($2) AND ts > $1 AND sensor = 's' LIMIT $3": "[timestamp with time zone text[] bigint] [{avg real 0}]",
+		"SELECT time_bucket($1, ts) FROM readings WHERE value IN ($2, 1) AND ts > now() - $3::interval":      "[interval double precision interval] [{time_bucket timestamp with time zone 0}]",
+		"INSERT INTO work_orders SELECT $1, $1, $1, $2 RETURNING id AS key":                                  "[text bigint] [{key bigint 0}]",
 		"UPDATE work_orders SET priority = $1 WHERE opened_at BETWEEN $2 AND $3":                             "[bigint timestamp with time zone timestamp with time zone] []",
-		"SHOW timezone": "[] [{TimeZone text}]",
+		"SHOW timezone": "[] [{TimeZone text 0}]",
 		" -- nothing":   "[] []",
 	} {
 		if p := prepare(t, s, text); fmt.Sprint(p.Parameters, p.Columns) != want {

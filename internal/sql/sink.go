@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -12,6 +14,15 @@ import (
 type Column struct {
 	Name string
 	Type types.Type
+	// modifier counts from pgcatalog.NoModifier.
+	modifier int64
+}
+
+// Modifier returns the type's length or precision, in the form of pg_attribute.atttypmod.
+func (c Column) Modifier() int64 { return c.modifier + pgcatalog.NoModifier }
+
+func resultColumn(c catalog.Column) Column {
+	return Column{c.Name, c.Type, pgcatalog.ModifierOf(c) - pgcatalog.NoModifier}
 }
 
 // ErrAbandoned is what Sink.Rows returns when the client wants no more rows. The

@@ -197,7 +197,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		p.audited = audit.Correction
 	}
 	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
-	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
+	p.columns = plan.Map(bound.Result, resultColumn)
 	query := newProgram(bound.Query)
 	p.hasEffects = hasEffects(bound.Query)
 	if bound.Change == nil {

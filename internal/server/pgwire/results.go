@@ -155,9 +155,9 @@ func (c *connection) sendDescription(columns []sql.Column, f formats) {
 	message := len(c.out) + 1
 	out := binary.BigEndian.AppendUint16(append(c.out, 'T', 0, 0, 0, 0), uint16(len(columns)))
 	for i, column := range columns {
-		// It comes from no table's column, and its type has no modifier.
+		// It comes from no table's column.
 		out = binary.BigEndian.AppendUint32(append(append(out, column.Name...), 0, 0, 0, 0, 0, 0, 0), uint32(column.Type))
-		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(out, uint16(column.Type.Size())), math.MaxUint32)
+		out = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(out, uint16(column.Type.Size())), uint32(column.Modifier()))
 		out = binary.BigEndian.AppendUint16(out, uint16(f.of(i)))
 	}
 	binary.BigEndian.PutUint32(out[message:], uint32(len(out)-message))

@@ -95,6 +95,9 @@ func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
 	case *pg.Node_SelectStmt:
 		result := b.finish(b.query(node.SelectStmt, nil))
 		b.statement.Query, b.statement.Result = b.fitWidths(result.node), describe(result.columns)
+		for i, c := range result.columns {
+			b.statement.Result[i].Modifiers = b.modifiersOf(c.expr)
+		}
 	case *pg.Node_InsertStmt:
 		b.insert(node.InsertStmt)
 	case *pg.Node_UpdateStmt:

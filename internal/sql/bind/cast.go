@@ -66,7 +66,7 @@ func (b *binder) typeCast(node *pg.TypeCast, s *scope) plan.Expr {
 	var arg plan.Expr
 	if count := node.Arg.GetAConst().GetSval().GetSval(); wanted == types.Interval && len(modifiers) > 0 && count != "" {
 		// In INTERVAL '10' MINUTE, the modifier gives the unit.
-		coarsest, finest := builtin.IntervalFields(modifiers[0])
+		coarsest, finest := types.IntervalFields(modifiers[0])
 		duration, err := types.ParseInterval(count, coarsest, finest)
 		b.check(parse.Location(node.Arg), err)
 		arg = plan.Const{Value: types.NewInterval(duration), Type: wanted}

@@ -180,8 +180,13 @@ func (b *binder) scan(table *catalog.Table) relation {
 	b.require(b.catalog.RoleFor(catalog.Select, table), NeedsData)
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
-	for _, c := range node.Columns {
+	// Line protocol ignores the modifiers of a table of readings and of its companions. The engine's own queries have no catalog.
+	constrained := table.Kind != catalog.SeriesTable && b.catalog != nil && b.catalog.Owner(table) == nil
+	for i, c := range node.Columns {
 		b.columns[c.ID].key = key
+		if constrained {
+			b.columns[c.ID].modifiers = table.Columns[i].Modifiers
+		}
 	}
 	return relation{node, visibleColumns(table.Columns, node.Columns)}
 }

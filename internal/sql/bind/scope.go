@@ -103,6 +103,8 @@ type columnInfo struct {
 	name  string
 	// key is the primary key of the column's table, if it is of one.
 	key []plan.Column
+	// modifiers are those of the table's column that it repeats, if its values are sure to fit them.
+	modifiers []int64
 	// at is the first use of the column that would have to be grouped, or an aggregate's call.
 	at int32
 }
@@ -114,7 +116,16 @@ func (b *binder) newColumn(t types.Type) plan.Column {
 }
 
 func (b *binder) project(e plan.Expr) plan.Projection {
-	return plan.Projection{ID: b.newColumn(e.ResultType()).ID, Expr: e}
+	id := b.newColumn(e.ResultType()).ID
+	b.columns[id].modifiers = b.modifiersOf(e)
+	return plan.Projection{ID: id, Expr: e}
+}
+
+func (b *binder) modifiersOf(e plan.Expr) []int64 {
+	if c, ok := e.(plan.Column); ok {
+		return b.columns[c.ID].modifiers
+	}
+	return nil
 }
 
 // columnsFor returns a new column for the values of each expression.

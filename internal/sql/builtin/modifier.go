@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"cmp"
 	"math"
 	"strings"
 	"unicode/utf8"
@@ -23,30 +22,13 @@ const (
 	daysTo2000          = 10957
 )
 
-// intervalFields holds the bit that PostgreSQL's grammar sets for each field of a
-// type such as INTERVAL DAY TO MINUTE, finest field first.
-var intervalFields = []struct {
-	bit  int64
-	unit types.Unit
-}{{1 << 12, types.Seconds}, {1 << 11, types.Minutes}, {1 << 10, types.Hours}, {1 << 3, types.Days}, {1 << 1, types.Months}, {1 << 2, types.Years}}
-
-// IntervalFields returns the first and last unit that an interval's first modifier names.
-func IntervalFields(modifier int64) (coarsest, finest types.Unit) {
-	for _, field := range intervalFields {
-		if modifier&field.bit != 0 {
-			coarsest, finest = field.unit, cmp.Or(finest, field.unit)
-		}
-	}
-	return coarsest, cmp.Or(finest, types.Seconds)
-}
-
 // FieldsInput returns the function that reads a literal for a column of interval, or of an array of them,
 // whose fields say what a bare number means. For any other column it returns nil.
 func FieldsInput(t types.Type, modifiers []int64) *Function {
 	if len(modifiers) == 0 || t != types.Interval && t.Elem() != types.Interval {
 		return nil
 	}
-	coarsest, finest := IntervalFields(modifiers[0])
+	coarsest, finest := types.IntervalFields(modifiers[0])
 	f := &Function{ID: formatID(CastName, []types.Type{types.Unknown, t}, nil), Name: CastName, Args: []types.Type{types.Unknown}, Result: t, Strict: true}
 	element := *f
 	element.row = func(_ *Env, args []types.Value) (types.Value, error) {
@@ -180,7 +162,7 @@ func fitTime(t types.Type, v types.Value, decimals, _ int64) (types.Value, error
 
 func fitInterval(_ types.Type, v types.Value, decimals, fields int64) (types.Value, error) {
 	d := v.Interval()
-	if _, unit := IntervalFields(fields); unit != types.Seconds {
+	if _, unit := types.IntervalFields(fields); unit != types.Seconds {
 		d = truncateInterval(unit, d)
 	}
 	rounded := roundMicros(d.Micros, decimals)

@@ -84,12 +84,12 @@ func describeType(fields row, c catalog.Column) {
 	case t == types.Numeric:
 		fields["numeric_precision_radix"] = 10
 		if modified {
-			fields["numeric_precision"], fields["numeric_scale"] = c.Modifiers[0], (modifierOf(c)-lengthHeader)&lowHalf
+			fields["numeric_precision"], fields["numeric_scale"] = c.Modifiers[0], (ModifierOf(c)-lengthHeader)&lowHalf
 		}
 	case t == types.Date:
 		fields["datetime_precision"] = 0
 	case t.Category() == types.DateTimeCategory || t == types.Interval:
-		fields["datetime_precision"] = min(modifierOf(c)&lowHalf, 6)
+		fields["datetime_precision"] = min(ModifierOf(c)&lowHalf, 6)
 	}
 }
 

@@ -108,7 +108,7 @@ func (o *Objects) addTable(definition *catalog.Table) {
 	o.relations = append(o.relations, table)
 	for _, c := range table.columns {
 		if s := c.Sequence; s != nil {
-			o.relations = append(o.relations, &relation{oid: hashedOID(PublicSchema + "." + s.Name), schema: PublicSchema, name: s.Name, kind: sequenceKind})
+			o.relations = append(o.relations, &relation{oid: sequenceOID(s), schema: PublicSchema, name: s.Name, kind: sequenceKind})
 		}
 	}
 	index := &relation{oid: table.oid + 1, schema: PublicSchema, name: table.name + "_pkey", kind: indexKind, table: table}
@@ -150,6 +150,8 @@ func (r *relation) columnList() string {
 
 // hashedOID numbers the things that are known only by name. It is above other OIDs.
 func hashedOID(name string) int64 { return int64(crc32.ChecksumIEEE([]byte(name)) | 1<<31) }
+
+func sequenceOID(s *catalog.Sequence) int64 { return hashedOID(PublicSchema + "." + s.Name) }
 
 // RoleOID returns the OID of a user.
 func RoleOID(name string) int64 {

@@ -22,6 +22,7 @@ func relationTables() []*Table {
 			attoptions _text, attfdwoptions _text`, attributeRows),
 		define(SystemSchema, "pg_description", "objoid oid, classoid oid, objsubid int4, description text", descriptionRows),
 		define(SystemSchema, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", defaultRows),
+		define(SystemSchema, "pg_sequence", "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8=1, seqcache int8=1, seqcycle bool=f", sequenceRows),
 		define(SystemSchema, "pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
 			indnullsnotdistinct bool=f, indisprimary bool=t, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f,
 			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indcheckxmin bool=f, indkey int2vector,
@@ -134,7 +135,7 @@ func identityOf(c catalog.Column) string {
 func attributeRows(o *Objects, _ Session, add func(row)) {
 	o.eachColumn(func(r *relation, number int, c catalog.Column) {
 		add(row{
-			"attrelid": r.oid, "attname": c.Name, "atttypid": c.Type, "attlen": int(c.Type.Size()), "attnum": number, "atttypmod": modifierOf(c),
+			"attrelid": r.oid, "attname": c.Name, "atttypid": c.Type, "attlen": int(c.Type.Size()), "attnum": number, "atttypmod": ModifierOf(c),
 			"attstorage": storageOf(c.Type), "attnotnull": c.NotNull, "atthasdef": c.Default != "", "attidentity": identityOf(c),
 			"attcollation": collationOf(c.Type),
 		})
@@ -145,6 +146,14 @@ func defaultRows(o *Objects, _ Session, add func(row)) {
 	o.eachColumn(func(r *relation, number int, c catalog.Column) {
 		if c.Default != "" {
 			add(row{"oid": hashedOID(r.name + "\x00" + c.Name), "adrelid": r.oid, "adnum": number, "adbin": c.Default})
+		}
+	})
+}
+
+func sequenceRows(o *Objects, _ Session, add func(row)) {
+	o.eachColumn(func(_ *relation, _ int, c catalog.Column) {
+		if s := c.Sequence; s != nil {
+			add(row{"seqrelid": sequenceOID(s), "seqtypid": c.Type, "seqstart": s.Start, "seqincrement": s.Increment, "seqmax": catalog.LargestSerial(c.Type)})
 		}
 	})
 }
@@ -245,7 +254,6 @@ func emptyTables() (tables []*Table) {
 		{"pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2"},
 		{"pg_range", "rngtypid oid, rngsubtype oid, rngmultitypid oid"},
 		{"pg_rewrite", "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char"},
-		{"pg_sequence", `seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool`},
 		{"pg_shdescription", "objoid oid, classoid oid, description text"},
 		{"pg_statistic_ext", "oid oid, stxrelid oid, stxname name, stxnamespace oid, stxstattarget int4, stxkeys _int2, stxkind _char"},
 		{"pg_tablespace", "oid oid, spcname name, spcowner oid, spcacl _text, spcoptions _text"},

@@ -51,8 +51,8 @@ func scalarOf(t types.Type) types.Type {
 	return t
 }
 
-// modifierOf packs a column's modifiers into pg_attribute.atttypmod.
-func modifierOf(column catalog.Column) int64 {
+// ModifierOf packs a column's modifiers into pg_attribute.atttypmod.
+func ModifierOf(column catalog.Column) int64 {
 	if len(column.Modifiers) == 0 {
 		return NoModifier
 	}
@@ -72,6 +72,23 @@ func modifierOf(column catalog.Column) int64 {
 	return first
 }
 
+var fieldNames = map[types.Unit]string{
+	types.Years: "year", types.Months: "month", types.Days: "day", types.Hours: "hour", types.Minutes: "minute", types.Seconds: "second",
+}
+
+func formatIntervalType(modifier int64) string {
+	name := types.Interval.String()
+	if first, last := types.IntervalFields(modifier >> 16); first == last {
+		name += " " + fieldNames[first]
+	} else if first != 0 && (first != types.Years || last != types.Seconds) {
+		name += " " + fieldNames[first] + " to " + fieldNames[last]
+	}
+	if precision := modifier & lowHalf; precision != lowHalf {
+		name += fmt.Sprintf("(%d)", precision)
+	}
+	return name
+}
+
 // FormatType is format_type.
 func FormatType(t types.Type, modifier int64) string {
 	switch {
@@ -81,8 +98,10 @@ func FormatType(t types.Type, modifier int64) string {
 		return "???"
 	case t.Elem() != 0 && t.LowerBound() == 1:
 		return FormatType(t.Elem(), modifier) + "[]"
-	case modifier < 0 || t == types.Interval && modifier&lowHalf == lowHalf:
+	case modifier < 0:
 		return t.String()
+	case t == types.Interval:
+		return formatIntervalType(modifier)
 	case t == types.Numeric:
 		modifier -= lengthHeader
 		const signBit = (scaleMask + 1) / 2

@@ -3,7 +3,6 @@ package sequence
 import (
 	"cmp"
 	"context"
-	"math"
 
 	"github.com/jackc/pgerrcode"
 
@@ -27,8 +26,7 @@ type Allotment struct {
 
 // Allot returns an empty allotment of a column's sequence.
 func (all *Counters) Allot(w backend.Writer, owner *catalog.Column) *Allotment {
-	most := min(int64(math.MaxInt64)>>(64-8*owner.Type.Size()), math.MaxInt64-1)
-	return &Allotment{counter: all.of(owner.Sequence), writer: w, most: most}
+	return &Allotment{counter: all.of(owner.Sequence), writer: w, most: catalog.LargestSerial(owner.Type)}
 }
 
 // Sequence returns the sequence whose values these are.

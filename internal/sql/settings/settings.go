@@ -14,7 +14,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -173,7 +172,7 @@ func offsetText(cast *pg.TypeCast) string {
 	if len(modifiers) != 1 {
 		return text
 	}
-	coarsest, finest := builtin.IntervalFields(int64(modifiers[0].GetAConst().GetIval().GetIval()))
+	coarsest, finest := types.IntervalFields(int64(modifiers[0].GetAConst().GetIval().GetIval()))
 	offset, err := types.ParseInterval(text, coarsest, finest)
 	if err != nil || offset.Months != 0 || offset.Days != 0 {
 		return text

@@ -1,6 +1,11 @@
 package catalog
 
-import "iter"
+import (
+	"iter"
+	"math"
+
+	"shoal/internal/values/types"
+)
 
 // SequenceTable holds the counter of each sequence, as a row under keys.Global, and the few rows by which
 // commits agree. No catalog issues its id.
@@ -28,6 +33,11 @@ func (s *Sequence) LastingID() uint64 {
 		return s.FirstID
 	}
 	return s.ID
+}
+
+// LargestSerial returns the last value that a sequence gives a column of an integer type.
+func LargestSerial(t types.Type) int64 {
+	return min(int64(math.MaxInt64)>>(64-8*t.Size()), math.MaxInt64-1)
 }
 
 // Identity is pg_attribute.attidentity.
