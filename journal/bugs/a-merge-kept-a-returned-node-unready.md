@@ -1,0 +1,9 @@
+# A merge kept a returned zone's node unready
+
+**Found by** a model that checked the record of clients' requests.
+
+**How it showed.** In one of two runs of the checker's `zones`, a node stayed unready for over a minute after its zone had returned.
+
+**Cause,** by reading. A merge's `HoldAfterOrder` also holds up `moveForZones`.
+
+**Open.** No fix was tried, and only that run shows it.
