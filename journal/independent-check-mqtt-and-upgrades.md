@@ -47,3 +47,5 @@ The loads `rekey`, `upsert` (its claims), `access`, `scripts`, `serials`, `late`
 
 - **A query that needs a silent bucket waits 4 s for each replica.** By reading, each node waits that long until one of its own reads has failed, and a refusal stands only once every replica has been asked in turn. Runs 9404 and 9408 asked through all nodes at once, which hid most of this. The fault now asks through one at a time.
 - **A merge kept a returned zone from its voter for a minute.** The range merged just as the zone came back, and got its voter 60.4 s later, when the others had had theirs for half a minute. By reading, the hold that a merge puts on a range also stops moves for zones. `/ready` rightly said so. It was seen once.
+
+At `9117fce8`, with seed 9501, `first`, `later` and `tables` passed, and `byhand` was begun.

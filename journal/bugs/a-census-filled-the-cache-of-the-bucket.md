@@ -15,3 +15,5 @@ After a restart of all nodes, one of them so answered while the bucket was down.
 
 **The other test.** `TestAQueryOutwaitsASlowBucketOnAnotherNodeAndIsThenCached` got `53000`. That repeats with no hedge of heavy reads: in one of three runs in which the process was stopped eight times for 0.3 s as the query began.
 Nine runs with one stop of up to 2.1 s were answered. A starved node may refuse so, and nothing was changed for it.
+
+**Undone.** That fix made `TestAnObjectIsWrittenAgainOnlyOnceAPieceHasLeftIt` panic, and was taken out with its test.

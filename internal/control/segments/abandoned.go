@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
-	"shoal/internal/storage/archive"
 	"shoal/internal/storage/keyspace"
 	"shoal/internal/storage/sealed"
 	"shoal/internal/storage/segment"
@@ -76,7 +75,7 @@ func (s *Service) findAbandoned(ctx context.Context, found *censused, objectSpan
 		span, known := found.copies.spanOf(f.ID)
 		if !known && f.Bin.IsArchive() {
 			if span, known = objectSpans[f.ID]; !known && time.Since(began) < s.config.Tuning.CensusEvery && ctx.Err() == nil {
-				part, err := segment.Files{Source: archive.Uncached{Archive: s.archive}, Cache: new(segment.Cache)}.Describe(f.Ref)
+				part, err := segment.Files{Source: s, Cache: new(segment.Cache)}.Describe(f.Ref)
 				span, known = part.Span, err == nil
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -412,44 +411,6 @@ func TestABackupHasTheHistoryInTheBucketAndARestoreUsesAPlaceOfItsOwn(t *testing
 		t.Errorf("both clusters use %s", own)
 	}
 	a.Await(1, wholeHistory, readHistory)
-}
-
-// A node that has just begun to take the census reads the index of every object.
-func TestACensusFillsNoCacheOfTheBucket(t *testing.T) {
-	a := startArchiving(t, s3test.Always(s3test.None))
-	a.awaitMoved()
-	for slot := range 3 {
-		a.Stop(slot)
-	}
-	var read, sweptSince atomic.Bool
-	a.server.SetFaults(func(request *http.Request) s3test.Fault {
-		if request.Header.Get("Range") != "" {
-			read.Store(true)
-		} else if read.Load() {
-			sweptSince.Store(true)
-		}
-		return s3test.None
-	})
-	for slot := range 3 {
-		a.SetFaults(slot, fault.Plan{OwnReplicas: true})
-		a.Restart(slot)
-	}
-	a.Eventually(func(context.Context) error {
-		if !sweptSince.Load() {
-			return errors.New("no index has been read")
-		}
-		return nil
-	})
-	cached := func(slot int) bool {
-		blocks, _ := a.ListFiles(slot, path.Join(path.Dir(nodetest.SegmentsDir), "cache")) // The folder is made with the first block.
-		return len(blocks) > 0
-	}
-	if slices.ContainsFunc([]int{0, 1, 2}, cached) {
-		t.Fatal("a node has cached blocks that no query has read")
-	}
-	if a.Await(0, wholeHistory, readHistory); !cached(0) {
-		t.Error("a query has cached nothing")
-	}
 }
 
 func TestADamagedObjectIsReportedAndCanBeGivenUp(t *testing.T) {

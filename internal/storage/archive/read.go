@@ -75,14 +75,6 @@ func (a *Archive) ReadFrames(ref segment.Ref, frames []byte, offset int64) error
 	return nil
 }
 
-// Uncached is a segment.Source for reads that will not be repeated, and whose caller may wait.
-type Uncached struct{ Archive *Archive }
-
-// ReadFrames implements segment.Source.
-func (u Uncached) ReadFrames(ref segment.Ref, frames []byte, offset int64) error {
-	return u.Archive.download(ref, frames, offset)
-}
-
 // widen adds to some blocks those that will likely be read next.
 func (a *Archive) widen(ref segment.Ref, first, end int64) (int64, int64) {
 	has := func(number int64) bool { return a.cache.has(block{ref.ID, number}) }
