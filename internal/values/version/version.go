@@ -12,6 +12,9 @@ type Cluster uint32
 // V6 is the version that release 0.5.0 adds.
 const V6 Cluster = 6
 
+// V7 is the version that release 0.6.0 adds.
+const V7 Cluster = 7
+
 // Program describes one build of the program.
 type Program struct {
 	// Release has a section in CHANGELOG.md.
@@ -21,7 +24,7 @@ type Program struct {
 }
 
 // Own returns the program that is running.
-func Own() Program { return Program{Release: "0.5.0", Oldest: 5, Newest: 6} }
+func Own() Program { return Program{Release: "0.6.0", Oldest: 5, Newest: V7} }
 
 // String is for messages. The releases up to 0.3.0 do not name themselves.
 func (p Program) String() string {
