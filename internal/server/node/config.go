@@ -19,6 +19,7 @@ import (
 	"shoal/internal/system/fault"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/objects"
+	"shoal/internal/values/version"
 )
 
 // Addresses are a node's three ports, each as host:port.
@@ -81,6 +82,8 @@ type Config struct {
 	Segments segments.Tuning
 	// TableWait is as in ingest.Saver.
 	TableWait time.Duration
+	// FoundAt, unless it is 0, is the version of a cluster that the node founds. It is for tests of upgrades.
+	FoundAt version.Cluster
 	// Unmigrated is as in storage.Options.
 	Unmigrated bool
 	// StandingCopies has the hubs of a large cluster keep those while reads are many. StandingShares,

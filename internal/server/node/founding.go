@@ -145,6 +145,7 @@ func (n *Node) found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	first.ClusterVersion = cmp.Or(n.config.FoundAt, first.ClusterVersion)
 	admin := n.identity.Admin
 	if admin.User == "" {
 		return fmt.Errorf("%s names no administrator for the cluster that it began to found; empty it, and found the cluster again", n.config.Dir)

@@ -16,6 +16,21 @@ func cluster() *View {
 	return view
 }
 
+// upgradeStep is work that finalizing does on the way to a version.
+type upgradeStep struct {
+	to version.Cluster
+	// run is called while the cluster is still below that version, and again if finalizing fails or is cut short. Its error
+	// refuses the finalizing. Its edit, which may be nil, commits together with the new version, and so exactly once.
+	run func(Session) (catalogEdit, error)
+}
+
+type catalogEdit func(*catalog.Catalog)
+
+// finalizing lists the steps in the order in which they run.
+var finalizing = []upgradeStep{
+	{version.V6, coverLostColumns},
+}
+
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.
 func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 	nodes, err := s.Admin().Nodes(s.Context())
@@ -28,39 +43,52 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 			next = max(next, node.Program.Newest)
 		}
 	}
-	stored, err := kindsBeforeVersion6(s)
-	// A range that is down must not stop an upgrade, which its recovery may need.
-	unsearched := sqlstate.Is(err, sqlstate.Unavailable)
-	if unsearched {
-		s.Warn("no column can be added until shoal recover has looked for the values of lost ones: " + err.Error())
-	} else if err != nil {
-		return types.Null(), err
+	var edits []catalogEdit
+	for _, step := range finalizing {
+		if s.Catalog().ClusterVersion >= step.to {
+			continue
+		}
+		edit, err := step.run(s)
+		if err != nil {
+			return types.Null(), err
+		}
+		if edit != nil {
+			edits = append(edits, edit)
+		}
 	}
 	return types.NewInt(int64(next)), s.ChangeCatalog(func(c *catalog.Catalog) error {
-		for _, table := range c.Tables {
-			table.CoverLostColumns(stored[table.ID])
+		if c.ClusterVersion == next {
+			return nil
 		}
-		if c.ClusterVersion != next {
-			c.ColumnsInDoubt = c.ColumnsInDoubt || unsearched
-			c.Note("upgrade", "the cluster went from version %d to %d", c.ClusterVersion, next)
+		for _, edit := range edits {
+			edit(c)
 		}
+		c.Note("upgrade", "the cluster went from version %d to %d", c.ClusterVersion, next)
 		c.ClusterVersion = next
 		return nil
 	})
 }
 
-// kindsBeforeVersion6 looks for the values of columns that a recovery by release 0.2.0 or earlier lost, since that left no mark.
-func kindsBeforeVersion6(s Session) (map[catalog.TableID][]types.Kind, error) {
+// coverLostColumns looks for the values of columns that a recovery by release 0.2.0 or earlier lost, since that left no mark.
+func coverLostColumns(s Session) (catalogEdit, error) {
 	known, stored := s.Catalog(), map[catalog.TableID][]types.Kind{}
 	for _, table := range known.Tables {
-		if known.ClusterVersion >= version.V6 || !known.GainsColumns(table) || table.ID >= catalog.FirstPrivateID {
+		if !known.GainsColumns(table) || table.ID >= catalog.FirstPrivateID {
 			continue
 		}
 		kinds, err := s.StoredKinds(table)
-		if err != nil {
+		// A range that is down must not stop an upgrade, which its recovery may need.
+		if sqlstate.Is(err, sqlstate.Unavailable) {
+			s.Warn("no column can be added until shoal recover has looked for the values of lost ones: " + err.Error())
+			return func(c *catalog.Catalog) { c.ColumnsInDoubt = true }, nil
+		} else if err != nil {
 			return nil, err
 		}
 		stored[table.ID] = kinds
 	}
-	return stored, nil
+	return func(c *catalog.Catalog) {
+		for _, table := range c.Tables {
+			table.CoverLostColumns(stored[table.ID])
+		}
+	}, nil
 }

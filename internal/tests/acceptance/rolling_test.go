@@ -26,7 +26,7 @@ func buildNextRelease(t *testing.T) (program string) {
 	replace := map[string]string{}
 	for path, edit := range map[string][2]string{
 		"values/version/version.go": {
-			fmt.Sprintf(`Release: %q, Oldest: %d, Newest: %d`, own.Release, own.Oldest, own.Newest),
+			fmt.Sprintf(`Release: %q, Oldest: V%d, Newest: V%d`, own.Release, own.Oldest, own.Newest),
 			fmt.Sprintf(`Release: "next", Oldest: %d, Newest: %d`, own.Newest, own.Newest+1),
 		},
 		"values/catalog/catalog.go": {"type Catalog struct {", "type Catalog struct {\nMotto string `json:\",omitzero\"`"},

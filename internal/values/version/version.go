@@ -24,7 +24,7 @@ type Program struct {
 }
 
 // Own returns the program that is running.
-func Own() Program { return Program{Release: "0.6.0", Oldest: 5, Newest: V7} }
+func Own() Program { return Program{Release: "0.6.0", Oldest: V6, Newest: V7} }
 
 // String is for messages. The releases up to 0.3.0 do not name themselves.
 func (p Program) String() string {
