@@ -70,7 +70,7 @@ func (s *Session) TakeTurn(ctx context.Context) (end func()) {
 		return func() {}
 	}
 	s.task = new(cpu.Task)
-	s.task.Reset(ctx, s.engine.config.CPU, s.user, cpu.DearWork)
+	s.task.Reset(ctx, s.engine.config.CPU, s.user, cpu.CostlyWork)
 	_ = s.task.Enter()
 	return func() {
 		s.task.Pause()

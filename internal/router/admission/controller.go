@@ -21,9 +21,9 @@ type Controller struct {
 	// line may be nil.
 	line *cpu.Line
 
-	gate, moderate                      gate
-	liveDoor, backlogDoor, backfillDoor door
-	livePace                            pace
+	cheap, moderate                             readQueue
+	liveQueue, backlogQueue, backfillWriteQueue writeQueue
+	livePace                                    pace
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
 	// reading and writing count the reads and the writes that this node's clients have under way.
@@ -36,7 +36,7 @@ type Controller struct {
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
 	c := &Controller{node: node, cores: cores, scheduler: scheduler}
-	c.gate, c.moderate, c.backlogDoor.eases = newGate(cores), newGate(cores), true
+	c.cheap, c.moderate, c.backlogQueue.eases = newReadQueue(cores), newReadQueue(cores), true
 	return c
 }
 
@@ -45,14 +45,14 @@ func (c *Controller) CountLine(line *cpu.Line) { c.line = line }
 
 func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
-// Backlog estimates how long a read that is not dear may now wait for its turn on this node.
+// Backlog estimates how long a read that is not costly may now wait for its turn on this node.
 func (c *Controller) Backlog() time.Duration {
-	return max(c.gate.backlog()+c.line.Backlog(), c.moderate.backlog())
+	return max(c.cheap.backlog()+c.line.Backlog(), c.moderate.backlog())
 }
 
 // RefusedAfter reports whether the node has refused such a read since the given time.
 func (c *Controller) RefusedAfter(moment time.Duration) bool {
-	return c.gate.refusedAfter(moment) || c.moderate.refusedAfter(moment)
+	return c.cheap.refusedAfter(moment) || c.moderate.refusedAfter(moment)
 }
 
 // BeginRead counts a client's read, unless there are too many. EndRead follows.

@@ -12,8 +12,8 @@ const (
 	// refuseWithin is the age after which work that turns out to be costly is let go on. A refusal would be late too.
 	// An earlier one is held back until then, or clients that try again at once would take the cores.
 	refuseWithin = 50 * time.Millisecond
-	// However old it is, dear work is refused once maxDear such tasks wait, or maxDearOfUser of its user's.
-	maxDear, maxDearOfUser = 256, 64
+	// However old it is, costly work is refused once maxCostly such tasks wait, or maxCostlyOfUser of its user's.
+	maxCostly, maxCostlyOfUser = 256, 64
 
 	costlyHint = "Ask again later, or for fewer readings. Cheaper queries are still answered."
 )
@@ -27,16 +27,16 @@ type Work struct {
 	Age, Worked time.Duration
 }
 
-// AdmitCostly returns code 53000 unless the node has room for work that is not cheap. Like a gate, it refuses
-// only a user who has more than a modest share of a backlog that is too long. Dear work goes before cheap reads do.
+// AdmitCostly returns code 53000 unless the node has room for work that is not cheap. Like a read queue, it refuses
+// only a user who has more than a modest share of a backlog that is too long. Costly work goes before cheap reads do.
 func (c *Controller) AdmitCostly(scheduler *cpu.Scheduler, w Work) error {
 	crowd := scheduler.CrowdFor(w.User, w.Cost)
 	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
 	full := float64(crowd.All) >= maxServing*crowd.Cores
-	if w.Cost >= cpu.DearWork {
-		full = crowd.All >= maxDear || crowd.Own >= maxDearOfUser || c.line.Pressed() || c.gate.pressed() || c.moderate.pressed()
+	if w.Cost >= cpu.CostlyWork {
+		full = crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser || c.line.Pressed() || c.cheap.pressed() || c.moderate.pressed()
 	}
-	if !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.DearWork) {
+	if !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.CostlyWork) {
 		return nil
 	}
 	return c.shedCostly()

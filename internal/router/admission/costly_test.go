@@ -13,7 +13,7 @@ import (
 )
 
 func TestCostlyWorkIsRefusedEarlyByUserAndBeforeCheaperWork(t *testing.T) {
-	const dear, moderate = 100 * time.Millisecond, 4 * time.Millisecond
+	const costly, moderate = 100 * time.Millisecond, 4 * time.Millisecond
 	for name, test := range map[string]struct {
 		// waiting is how many of the user grafana's tasks wait, each of that cost.
 		waiting int
@@ -22,17 +22,17 @@ func TestCostlyWorkIsRefusedEarlyByUserAndBeforeCheaperWork(t *testing.T) {
 		work    Work
 		refused bool
 	}{
-		"a modest share":              {waiting: modestShare - 1, cost: dear, work: Work{User: "grafana", Cost: dear}},
-		"more than that":              {waiting: modestShare, cost: dear, work: Work{User: "grafana", Cost: dear}, refused: true},
-		"another user":                {waiting: maxDearOfUser, cost: dear, work: Work{User: "ann", Cost: dear}},
-		"cheaper work of the same":    {waiting: maxDearOfUser, cost: dear, work: Work{User: "grafana", Cost: moderate}},
-		"work that has waited":        {waiting: modestShare, cost: dear, work: Work{User: "grafana", Cost: dear, Age: refuseWithin}},
-		"the rest of a statement":     {waiting: modestShare, cost: dear, work: Work{User: "grafana", Cost: dear, Worked: dear}},
-		"that, at a user's limit":     {waiting: maxDearOfUser, cost: dear, work: Work{User: "grafana", Cost: dear, Worked: dear}, refused: true},
-		"at the node's limit":         {waiting: maxDear, cost: dear, work: Work{User: "ann", Cost: dear}, refused: true},
+		"a modest share":              {waiting: modestShare - 1, cost: costly, work: Work{User: "grafana", Cost: costly}},
+		"more than that":              {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly}, refused: true},
+		"another user":                {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "ann", Cost: costly}},
+		"cheaper work of the same":    {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: moderate}},
+		"work that has waited":        {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Age: refuseWithin}},
+		"the rest of a statement":     {waiting: modestShare, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}},
+		"that, at a user's limit":     {waiting: maxCostlyOfUser, cost: costly, work: Work{User: "grafana", Cost: costly, Worked: costly}, refused: true},
+		"at the node's limit":         {waiting: maxCostly, cost: costly, work: Work{User: "ann", Cost: costly}, refused: true},
 		"a short moderate queue":      {waiting: 60, cost: moderate, work: Work{User: "grafana", Cost: moderate}},
 		"a long one":                  {waiting: 63, cost: moderate, work: Work{User: "grafana", Cost: moderate}, refused: true},
-		"while cheap reads are short": {pressed: true, work: Work{User: "ann", Cost: dear}, refused: true},
+		"while cheap reads are short": {pressed: true, work: Work{User: "ann", Cost: costly}, refused: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -48,7 +48,7 @@ func TestCostlyWorkIsRefusedEarlyByUserAndBeforeCheaperWork(t *testing.T) {
 					tasks.Go(func() { _ = task.Enter() })
 				}
 				synctest.Wait()
-				for c.gate.work = time.Millisecond; test.pressed && !c.gate.pressed(); {
+				for c.cheap.work = time.Millisecond; test.pressed && !c.cheap.pressed(); {
 					_ = new(Ticket).Enter(c, scheduler, Work{User: "grafana"})
 				}
 				if err := c.AdmitCostly(scheduler, test.work); sqlstate.Is(err, sqlstate.Overloaded) != test.refused {
@@ -70,7 +70,7 @@ func TestAFloodOfModerateReadsShowsAsABacklogAndKeepsNoCheapOneOut(t *testing.T)
 	if err := cheap.Enter(c, nil, Work{User: "grafana"}); err != nil || !IsTooCostly(refusal) || c.Backlog() < MaxBacklog {
 		t.Errorf("moderate reads got %v and a cheap one %v, with a backlog of %v", refusal, err, c.Backlog())
 	}
-	if err := cheap.Charge(nil, Work{User: "grafana", Cost: cpu.DearWork}); !IsTooCostly(err) {
-		t.Errorf("once it proved dear, it got %v", err)
+	if err := cheap.Charge(nil, Work{User: "grafana", Cost: cpu.CostlyWork}); !IsTooCostly(err) {
+		t.Errorf("once it proved costly, it got %v", err)
 	}
 }

@@ -7,22 +7,22 @@ import (
 	"shoal/internal/system/cpu"
 )
 
-// Ticket is a read's place in a gate: that of cheap reads, or that of moderate ones, which cheap ones pass.
-// A dear read is in neither. All of a read's goroutines may call Charge.
+// Ticket is a read's place in a read queue: that of cheap reads, or that of moderate ones, which cheap ones pass.
+// A costly read is in neither. All of a read's goroutines may call Charge.
 type Ticket struct {
 	controller *Controller
 	user       string
 
 	mutex sync.Mutex
-	// inside is nil if it is in no gate.
-	inside *gate
+	// inside is nil if it is in no read queue.
+	inside *readQueue
 }
 
-func (c *Controller) gateFor(cost time.Duration) *gate {
+func (c *Controller) readQueueFor(cost time.Duration) *readQueue {
 	switch {
 	case cost < cpu.CheapWork:
-		return &c.gate
-	case cost < cpu.DearWork:
+		return &c.cheap
+	case cost < cpu.CostlyWork:
 		return &c.moderate
 	}
 	return nil
@@ -31,24 +31,24 @@ func (c *Controller) gateFor(cost time.Duration) *gate {
 // Enter returns code 53000 unless the node has room for a read of some expected cost. If it has, Leave or StepAside follows.
 func (t *Ticket) Enter(c *Controller, scheduler *cpu.Scheduler, w Work) error {
 	t.controller, t.user = c, w.User
-	switch g := c.gateFor(w.Cost); {
+	switch g := c.readQueueFor(w.Cost); {
 	case g == nil:
 		return c.AdmitCostly(scheduler, w)
 	case g.enter(c.now(), w.User):
 		t.inside = g
 		return nil
-	case g == &c.gate:
+	case g == &c.cheap:
 		return c.Shed()
 	}
 	return c.shedCostly()
 }
 
-// Charge moves a read that has proved dearer than its gate is for. It returns code 53000 if there is no room for that.
+// Charge moves a read that has proved costlier than its read queue is for. It returns code 53000 if there is no room for that.
 func (t *Ticket) Charge(scheduler *cpu.Scheduler, w Work) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c, next := t.controller, t.controller.gateFor(w.Cost)
-	if t.inside == nil || next == t.inside || next == &c.gate {
+	c, next := t.controller, t.controller.readQueueFor(w.Cost)
+	if t.inside == nil || next == t.inside || next == &c.cheap {
 		return nil
 	}
 	if err := c.AdmitCostly(scheduler, w); err != nil {

@@ -35,7 +35,7 @@ func (a *Asker) probeAbout(node topology.NodeID, id uint64, key keys.Key, now ti
 }
 
 // farCost is what a far node adds to the cost of a request that is not timed. Such a request is
-// too dear a way to learn whether the node has recovered, so a probe does that.
+// too costly a way to learn whether the node has recovered, so a probe does that.
 func (a *Asker) farCost(node topology.NodeID, now time.Duration) time.Duration {
 	if node == a.config.Node {
 		return 0

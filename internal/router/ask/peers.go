@@ -99,7 +99,7 @@ func (p *peers) peerLocked(node topology.NodeID) *peer {
 }
 
 // cost estimates what a request to node would lose to waiting. A node that has
-// just stalled gets dearer by the moment, long before anyone suspects it.
+// just stalled gets costlier by the moment, long before anyone suspects it.
 func (p *peers) cost(node topology.NodeID, now, work time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

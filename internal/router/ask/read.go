@@ -48,7 +48,7 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 	// Each page of a costly query may be cheap, and its statement's own part may be most of it.
 	if task := cpu.From(ctx); task != nil {
 		if expected := task.Resemble(asked.Cost); expected > 0 {
-			asked.Costly = expected >= cpu.CostlyWork
+			asked.Costly = expected >= cpu.CappedWork
 			if err := a.admission.AdmitCostly(task.Scheduler(), admission.Work{User: asked.User, Cost: expected, Worked: asked.Worked}); err != nil {
 				a.admission.PaceRefusal(ctx, err)
 				return backend.ReadStats{}, err

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// lateDelay is a delay that no gate allows. It shows a queue in front of the gate.
+	// lateDelay is a delay that no read queue allows. It shows a queue in front of the read queue.
 	lateDelay = admission.MaxBacklog + 150*time.Millisecond
 	// windowCut is what is left of a window after each round trip that finds congestion.
 	windowCut = 0.7

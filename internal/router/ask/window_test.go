@@ -29,7 +29,7 @@ func TestOnlyTwoLateRoundTripsMakeAWindow(t *testing.T) {
 	}
 	w.adjust(outcome{sent: 2 * time.Second, ended: 3 * time.Second, delay: time.Second}, 10)
 	if !w.full(3*time.Second, 10, true) {
-		t.Error("a queue that no gate sees made no window")
+		t.Error("a queue that no read queue sees made no window")
 	}
 }
 

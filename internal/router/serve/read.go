@@ -114,7 +114,7 @@ func (srv *Server) takeServing(asked *protocol.Query, pieces []protocol.Piece) *
 		s.expected = srv.config.CPU.Expected(s.cost)
 	}
 	if asked.Costly && asked.Task == protocol.TaskQuery {
-		s.expected = max(s.expected, cpu.CostlyWork)
+		s.expected = max(s.expected, cpu.CappedWork)
 	}
 	return s
 }
@@ -131,7 +131,7 @@ func (srv *Server) returnServing(s *serving) {
 }
 
 // park waits for the local replicas that have not closed the stamp. Meanwhile
-// the read leaves its gate, so that one stuck range does not fill that. It reports whether
+// the read leaves its read queue, so that one stuck range does not fill that. It reports whether
 // the read is inside again, and may leave the request fewer pieces.
 func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool {
 	srv := s.server

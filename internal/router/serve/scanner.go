@@ -254,9 +254,9 @@ func (s *scanner) TurnEnded(elapsed time.Duration) error {
 		return nil
 	}
 	worked := s.task.Worked() - s.query.Worked
-	if !s.task.Dear() {
+	if !s.task.Costly() {
 		// One long turn may have been the machine's stall.
-		worked = min(worked, cpu.DearWork-1)
+		worked = min(worked, cpu.CostlyWork-1)
 	}
 	return s.of.ticket.Charge(s.server.config.CPU, s.of.work(worked))
 }

@@ -165,7 +165,7 @@ func overlap(a, b []plan.Expr) bool {
 	return slices.ContainsFunc(a, func(e plan.Expr) bool { return indexOf(b, e) >= 0 })
 }
 
-// cost ranks a subtree by the dearest thing that it reads: rows, summaries or readings.
+// cost ranks a subtree by the costliest thing that it reads: rows, summaries or readings.
 func cost(n plan.Node) int {
 	switch {
 	case contains(n, isUnbounded):

@@ -52,7 +52,7 @@ func (s *Scheduler) NoteCost(key CostKey, work time.Duration, whole bool) {
 	}
 }
 
-// Crowd is the tasks that costly work would share its turns with. Those of cheaper tiers pass it, and it passes dearer ones.
+// Crowd is the tasks that costly work would share its turns with. Those of cheaper tiers pass it, and it passes costlier ones.
 type Crowd struct {
 	// Own counts the user's that wait, and All everyone's.
 	Own, All int
@@ -66,13 +66,13 @@ func (s *Scheduler) CrowdFor(user string, work time.Duration) Crowd {
 		return Crowd{Cores: 1}
 	}
 	crowd, from, to := Crowd{Cores: float64(s.cores)}, moderate, moderate
-	if work >= DearWork {
-		crowd.Cores, from, to = float64(s.longCores), dear, dearest
+	if work >= CostlyWork {
+		crowd.Cores, from, to = float64(s.longCores), costly, costliest
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ration.lasted >= lastingRation && work >= CostlyWork {
-		crowd.Cores, from, to = min(crowd.Cores, s.ration.cores), moderate, dearest
+	if s.cap.lasted >= lastingCap && work >= CappedWork {
+		crowd.Cores, from, to = min(crowd.Cores, s.cap.cores), moderate, costliest
 	}
 	for _, f := range s.flows {
 		if f.tier >= from && f.tier <= to && !f.claims {
@@ -84,7 +84,7 @@ func (s *Scheduler) CrowdFor(user string, work time.Duration) Crowd {
 	return crowd
 }
 
-// SpareCores returns how many more dear tasks could run at once.
+// SpareCores returns how many more costly tasks could run at once.
 func (s *Scheduler) SpareCores() int {
 	if s == nil {
 		return 1
@@ -94,18 +94,18 @@ func (s *Scheduler) SpareCores() int {
 	return s.longCores - (len(s.running) - s.short) - s.waiting
 }
 
-// Expect puts a paused task in the tier that it would reach with so much work. Only its own work makes it dearest.
+// Expect puts a paused task in the tier that it would reach with so much work. Only its own work makes it costliest.
 func (t *Task) Expect(work time.Duration) {
-	for t.expected = work; work >= tiers[t.tier].until && t.tier < dear; {
+	for t.expected = work; work >= tiers[t.tier].until && t.tier < costly; {
 		t.tier++
 	}
 }
 
 // Resemble gives a paused task its key, unless it has one, and returns what it is then expected to cost, if that is
-// at least CostlyWork. End records what it did.
+// at least CappedWork. End records what it did.
 func (t *Task) Resemble(key CostKey) (expected time.Duration) {
 	if t != nil && t.key == 0 && !t.active {
-		if t.key, expected = key, t.scheduler.Expected(key); expected < CostlyWork {
+		if t.key, expected = key, t.scheduler.Expected(key); expected < CappedWork {
 			return 0
 		}
 		t.Expect(expected)

@@ -20,7 +20,7 @@ func TestOnlyWorkThatWasCostlyTwiceIsExpectedToBe(t *testing.T) {
 		}
 	}
 	alike, other := s.Start(t.Context(), ""), s.Start(t.Context(), "")
-	if alike.Resemble(hot); !alike.Dear() || other.Resemble(CostKey(1).With("cold")) != 0 || other.Dear() {
+	if alike.Resemble(hot); !alike.Costly() || other.Resemble(CostKey(1).With("cold")) != 0 || other.Costly() {
 		t.Error("a task does not start in the tier of its like")
 	}
 }

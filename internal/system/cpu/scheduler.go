@@ -9,8 +9,8 @@
 //   - The tasks of one user and tier are a flow, and so are all background tasks. Flows that wait
 //     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
 //     by running more tasks.
-//   - Dear and background tasks leave one core free, if there are several.
-//   - The dearest tasks, and crowds of all but cheap ones, wait while the collector marks. It then ends
+//   - Costly and background tasks leave one core free, if there are several.
+//   - The costliest tasks, and crowds of all but cheap ones, wait while the collector marks. It then ends
 //     several times sooner, and the longer it runs, the longer it holds all cores at a stretch.
 //   - No answer depends on the order of turns.
 //
@@ -50,25 +50,25 @@ type tier uint8
 const (
 	cheap tier = iota
 	moderate
-	dear
-	dearest
+	costly
+	costliest
 	background
 )
 
 // tiers gives the work at which a task leaves each tier, and the weight of the tier's flows.
 var tiers = [...]struct{ until, weight time.Duration }{
 	cheap:      {CheapWork, 32},
-	moderate:   {DearWork, 16},
-	dear:       {250 * time.Millisecond, 8},
-	dearest:    {1<<63 - 1, 2},
+	moderate:   {CostlyWork, 16},
+	costly:     {250 * time.Millisecond, 8},
+	costliest:  {1<<63 - 1, 2},
 	background: {1<<63 - 1, 4},
 }
 
-// A task is cheap until it has worked for CheapWork, and dear from DearWork on. A query is rationed from CostlyWork on.
+// A task is cheap until it has worked for CheapWork, and costly from CostlyWork on. A query is capped from CappedWork on.
 const (
 	CheapWork  = 2 * time.Millisecond
-	CostlyWork = 4 * time.Millisecond
-	DearWork   = 16 * time.Millisecond
+	CappedWork = 4 * time.Millisecond
+	CostlyWork = 16 * time.Millisecond
 )
 
 type flowID struct {
@@ -97,11 +97,11 @@ type Scheduler struct {
 	costs     costTable
 	turnstile turnstile
 	line      Line
-	// resting counts the moderate tasks, known to be costly, that have a turn but wait for their ration.
+	// resting counts the moderate tasks, known to be costly, that have a turn but wait for their CPU cap.
 	resting atomic.Int32
 
 	mu sync.Mutex
-	// running holds the tasks that have a turn, of which short are cheap, and long are dear or background ones. claimed counts
+	// running holds the tasks that have a turn, of which short are cheap, and long are costly or background ones. claimed counts
 	// the steps that cannot yield, which are not in running.
 	running              []*Task
 	short, long, claimed int
@@ -121,7 +121,7 @@ type Scheduler struct {
 	// reader is the user of the last scan, and sharedAt when that last changed.
 	reader   string
 	sharedAt time.Duration
-	ration   ration
+	cap      cpuCap
 	// markingSince is when the collector was first seen marking, or 0.
 	markingSince time.Duration
 }
@@ -150,7 +150,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
 	if next == cheap && t.worked == 0 {
-		s.scannedAt, s.ration.scans = t.since, s.ration.scans+1
+		s.scannedAt, s.cap.scans = t.since, s.cap.scans+1
 	}
 	if t.Reads && t.user != s.reader {
 		s.reader, s.sharedAt = t.user, t.since
@@ -171,8 +171,8 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
 	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
 	var rest time.Duration
-	if t.rationed() && s.waiting+len(s.running)-s.short >= leastFlood {
-		rest = s.ration.spend(s.now(), worked)
+	if t.capped() && s.waiting+len(s.running)-s.short >= leastFlood {
+		rest = s.cap.spend(s.now(), worked)
 	}
 	if poll {
 		s.unpolled = 0
@@ -233,7 +233,7 @@ func (s *Scheduler) leave(t *Task, worked time.Duration) {
 // leaveLocked charges t's flow for some work, and frees t's core if it has one.
 func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 	if s.unpolled += worked; t.tier == cheap {
-		s.ration.cheapWork += worked
+		s.cap.cheapWork += worked
 	}
 	if t.tier == background && worked > 0 {
 		s.upkeptAt = t.since
@@ -245,7 +245,7 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 		s.claimed--
 	} else if i := slices.Index(s.running, t); i >= 0 {
 		s.running = slices.Delete(s.running, i, i+1)
-		if t.tier >= dear {
+		if t.tier >= costly {
 			s.long--
 		} else if t.tier == cheap {
 			s.short--
@@ -253,11 +253,11 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 	}
 }
 
-// hasRoomLocked does not count dearer tasks against a cheap or a moderate one: they give way within a turn, and
+// hasRoomLocked does not count costlier tasks against a cheap or a moderate one: they give way within a turn, and
 // it would gain nothing by waiting for that here. Steps that cannot yield keep only each other waiting.
 func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
 	switch crowd := wanted.tier > cheap && wanted.tier < background && waiting >= crowdPerCore*s.cores; {
-	case (crowd || wanted.tier == dearest) && s.markingLocked():
+	case (crowd || wanted.tier == costliest) && s.markingLocked():
 		return false
 	case wanted.claims:
 		return s.claimed < s.longCores && len(s.running)-s.long < s.cores
@@ -291,7 +291,7 @@ func (s *Scheduler) seatLocked(t *Task) {
 		return
 	}
 	s.running, t.seatedAt = append(s.running, t), t.since
-	if t.tier >= dear {
+	if t.tier >= costly {
 		s.long++
 	} else if t.tier == cheap {
 		s.short++

@@ -55,7 +55,7 @@ func simulate(t *testing.T, test func(ctx context.Context, tasks *sync.WaitGroup
 	})
 }
 
-func TestOnlyTheDearestWorkWaitsForTheCollector(t *testing.T) {
+func TestOnlyTheCostliestWorkWaitsForTheCollector(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 		runtime := newRuntime()
 		s := New(2, runtime)
@@ -72,7 +72,7 @@ func TestOnlyTheDearestWorkWaitsForTheCollector(t *testing.T) {
 			t.Errorf("a query of 20 ms took %v", took)
 		}
 		if worked := workedIn(maxMarking / 2); worked != 0 {
-			t.Errorf("the dearest task worked for %v while the collector marked", worked)
+			t.Errorf("the costliest task worked for %v while the collector marked", worked)
 		}
 		runtime.marking.Store(false)
 		if worked := workedIn(time.Second); worked != time.Second {
@@ -85,7 +85,7 @@ func TestOnlyTheDearestWorkWaitsForTheCollector(t *testing.T) {
 	})
 }
 
-func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
+func TestCheapWorkDoesNotWaitForCostly(t *testing.T) {
 	for _, cores := range []int{1, 2, 8} {
 		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 			s := New(cores, newRuntime())
@@ -100,7 +100,7 @@ func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.longCores)*time.Second {
-				t.Errorf("on %d cores, dear tasks worked for %v of a second", cores, used)
+				t.Errorf("on %d cores, costly tasks worked for %v of a second", cores, used)
 			}
 		})
 	}
@@ -135,7 +135,7 @@ func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
 	})
 }
 
-func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
+func TestBackgroundAndCostlyWorkKeepAFloorUnderOverload(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 		s := New(2, newRuntime())
 		var upkeep, report atomic.Int64
@@ -149,7 +149,7 @@ func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
 		tasks.Go(func() { spin(s.Background(ctx), &upkeep) })
 		tasks.Go(func() { spin(s.Start(ctx, "grafana"), &report) })
 		time.Sleep(4 * time.Second)
-		for name, total := range map[string]int64{"background": upkeep.Load(), "dear": report.Load()} {
+		for name, total := range map[string]int64{"background": upkeep.Load(), "costly": report.Load()} {
 			if share := float64(total) / float64(8*time.Second); share < 0.03 || share > 0.25 {
 				t.Errorf("%s work got %.0f%% of the cores", name, 100*share)
 			}
@@ -200,8 +200,8 @@ func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
 			})
 		}
 		time.Sleep(step)
-		if took := finish(s.Start(ctx, "a"), 10*DearWork); took != 10*DearWork {
-			t.Errorf("dear work took %v", took)
+		if took := finish(s.Start(ctx, "a"), 10*CostlyWork); took != 10*CostlyWork {
+			t.Errorf("costly work took %v", took)
 		}
 		tasks.Wait()
 		if time.Since(began) != 3*time.Second || s.claimed != 0 {
@@ -210,16 +210,16 @@ func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
 	})
 }
 
-func TestOneStallDoesNotMakeATaskDear(t *testing.T) {
+func TestOneStallDoesNotMakeATaskCostly(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
 		task := New(2, newRuntime()).Start(ctx, "a")
 		defer task.Pause()
 		for _, want := range []bool{false, false, true} {
 			_ = task.Yield()
-			if task.Dear() != want {
-				t.Errorf("after %v, dear is %t", task.Worked(), !want)
+			if task.Costly() != want {
+				t.Errorf("after %v, costly is %t", task.Worked(), !want)
 			}
-			time.Sleep(5 * DearWork)
+			time.Sleep(5 * CostlyWork)
 		}
 	})
 }
@@ -277,13 +277,13 @@ func BenchmarkYield(b *testing.B) {
 	}
 }
 
-func TestATaskThatHasJustLeftItsTierPassesDearerOnesInTheNext(t *testing.T) {
+func TestATaskThatHasJustLeftItsTierPassesCostlierOnesInTheNext(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
 		s := New(1, newRuntime())
 		for range 50 {
 			report := s.Start(ctx, "grafana")
-			report.Expect(DearWork - 1)
-			tasks.Go(func() { finish(report, DearWork) })
+			report.Expect(CostlyWork - 1)
+			tasks.Go(func() { finish(report, CostlyWork) })
 		}
 		time.Sleep(time.Millisecond)
 		if took := finish(s.Start(ctx, "grafana"), 2*CheapWork); took > 4*CheapWork {

@@ -167,7 +167,7 @@ func (t *Task) Enter() error {
 }
 
 // Claim waits for a turn that lasts until the next Yield or Pause, however long that takes. It is
-// for a dear step that cannot yield, and that waits for nothing.
+// for a costly step that cannot yield, and that waits for nothing.
 func (t *Task) Claim() error {
 	if t == nil {
 		return nil
@@ -208,8 +208,8 @@ func (t *Task) User() string {
 	return t.user
 }
 
-// Dear reports whether t has proved to be dear.
-func (t *Task) Dear() bool { return t.tier >= dear }
+// Costly reports whether t has proved to be costly.
+func (t *Task) Costly() bool { return t.tier >= costly }
 
 // Tick brings Worked up to date.
 func (t *Task) Tick() {
@@ -239,7 +239,7 @@ func (t *Task) tick() {
 func (t *Task) takeTurn(indivisible bool) {
 	next, ended := t.tier, t.worked > t.turnStart
 	if indivisible {
-		next = max(next, dear)
+		next = max(next, costly)
 	}
 	// One long turn may have been the machine's stall, so it costs only one tier.
 	if t.worked >= tiers[next].until {
@@ -266,5 +266,5 @@ func (t *Task) takeTurn(indivisible bool) {
 }
 
 func (t *Task) flowID() flowID {
-	return flowID{t.user, t.tier, t.indivisible, t.expected >= CostlyWork && t.tier < dearest}
+	return flowID{t.user, t.tier, t.indivisible, t.expected >= CappedWork && t.tier < costliest}
 }

@@ -61,13 +61,13 @@ func (t *throttle) note(p probe) {
 	}
 }
 
-// KeepThreadsFew runs the process on as few threads as keep queues short, and rations costly queries, for as long as
+// KeepThreadsFew runs the process on as few threads as keep queues short, and caps costly queries, for as long as
 // busy reports true. It asks once a second.
 func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
 	most := mostThreads()
 	t := throttle{threads: most, most: most, wantedAt: s.now()}
-	s.endRation()
-	defer s.endRation()
+	s.endCap()
+	defer s.endCap()
 	for ctx.Err() == nil && busy() {
 		last, used := s.now(), ProcessTime()
 		for range time.Second / probeInterval {
@@ -82,7 +82,7 @@ func (s *Scheduler) KeepThreadsFew(ctx context.Context, busy func() bool) {
 	}
 }
 
-// longDemand counts the dear and background tasks that have a turn, and the steps that cannot yield. Once tasks queue, all count.
+// longDemand counts the costly and background tasks that have a turn, and the steps that cannot yield. Once tasks queue, all count.
 func (s *Scheduler) longDemand() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()

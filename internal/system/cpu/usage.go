@@ -54,7 +54,7 @@ func (t *Task) charge(step time.Duration) {
 	switch known := now.thread == t.used.thread; {
 	case known && now.blocks == t.used.blocks:
 		step = min(max(now.cpu-t.used.cpu-(t.worked-t.usedAt), 0), step)
-	case !known && t.worked < DearWork && !t.indivisible && t.tier != background:
+	case !known && t.worked < CostlyWork && !t.indivisible && t.tier != background:
 		// Loops yield several times a turn, so it was most likely a stall. If not, the next step shows that.
 		step = turnLength
 	}

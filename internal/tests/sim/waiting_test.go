@@ -117,7 +117,7 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 		s.expect("a first write", func() error { return s.write(gateway, 1) })
 		s.clients.sleep(3 * time.Second)
 		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
-			// This fills the door until its lease ends.
+			// This fills the write queue until its lease ends.
 			_, err := r.AwaitTurn(ctx, 500_000, time.Minute)
 			return err
 		})
@@ -152,8 +152,8 @@ func (s *scene) queueThenWrite(through topology.NodeID, guessed int, asPost bool
 	})
 }
 
-// fillDoor keeps backlogs out of a node for a quarter of a second, and 2 µs more for each reading.
-func (s *scene) fillDoor(id topology.NodeID, readings int) {
+// fillWriteQueue keeps backlogs out of a node for a quarter of a second, and 2 µs more for each reading.
+func (s *scene) fillWriteQueue(id topology.NodeID, readings int) {
 	_ = s.call(s.node(id).server, func(ctx context.Context, r *router.Router) error {
 		_, err := r.AwaitTurn(ctx, readings, time.Minute)
 		return err
@@ -178,7 +178,7 @@ func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
 					s.place(1, voters...)
 					s.expect("a first write", func() error { return s.write(gateway, 1) })
 					s.clients.sleep(3 * time.Second)
-					s.fillDoor(gateway, run.ahead)
+					s.fillWriteQueue(gateway, run.ahead)
 					s.after(run.slowAt, func() { s.delayReaders(1, 2500*ms) })
 					for _, id := range voters {
 						s.after(2100*ms, func() {
@@ -200,7 +200,7 @@ func TestASmallBacklogIsSavedHoweverLongItHasQueued(t *testing.T) {
 		s.expect("a first write", func() error { return s.write(gateway, 1) })
 		for ahead := 500_000; ahead <= 1_200_000; ahead += 50_000 {
 			for _, asPost := range []bool{false, true} {
-				s.fillDoor(gateway, ahead)
+				s.fillWriteQueue(gateway, ahead)
 				if err := s.queueThenWrite(gateway, 5_000, asPost); err != nil {
 					t.Errorf("behind %d readings: %v", ahead, err)
 				}
@@ -218,7 +218,7 @@ func TestASlowNetworkGivesAQueueingBacklogNoSecondDeadline(t *testing.T) {
 				s.place(1, others[1:]...)
 				s.expect("a first write", func() error { return s.write(gateway.id, 1) })
 				s.clients.sleep(3 * time.Second)
-				s.fillDoor(gateway.id, ahead)
+				s.fillWriteQueue(gateway.id, ahead)
 				gateway.networkDelay = delay
 				began := s.now
 				if err := s.queueThenWrite(gateway.id, 5_000, false); err != nil && s.now-began > 2*time.Second {

@@ -6,21 +6,21 @@ import "time"
 // of other processes. So while a node answers cheap queries and its messages are read late, costly ones get fewer cores.
 
 const (
-	// Until a ration has been used for lastingRation, nothing is refused for it. Cold caches make any query costly for a moment.
-	lastingRation = 2 * time.Second
-	// Fewer tasks than leastFlood are not rationed. On a machine that others fill, that would only multiply their time.
+	// Until a CPU cap has been used for lastingCap, nothing is refused for it. Cold caches make any query costly for a moment.
+	lastingCap = 2 * time.Second
+	// Fewer tasks than leastFlood are not capped. On a machine that others fill, that would only multiply their time.
 	leastFlood = 6
-	// Each probe that meets a queue, or a long one, cuts the ration by these factors. Any other raises it.
+	// Each probe that meets a queue, or a long one, cuts the CPU cap by these factors. Any other raises it.
 	// It thus settles where about one in twenty meets a queue.
-	queuedCut, jammedCut, rationRise = 0.8, 0.6, 1.01
-	// The ration is at least half of the cores at halvingScans cheap scans a second, and at least leastShare at any rate.
+	queuedCut, jammedCut, capRise = 0.8, 0.6, 1.01
+	// The CPU cap is at least half of the cores at halvingScans cheap scans a second, and at least leastShare at any rate.
 	halvingScans, leastShare = 100, 1.0 / 8
-	// rationCredit is how much of an unused ration is saved up, and longestRest bounds one wait for more.
-	rationCredit, longestRest = 10 * time.Millisecond, maxHold / 2
+	// capCredit is how much of an unused CPU cap is saved up, and longestRest bounds one wait for more.
+	capCredit, longestRest = 10 * time.Millisecond, maxHold / 2
 )
 
-// ration bounds the cores that costly queries take together.
-type ration struct {
+// cpuCap bounds the cores that costly queries take together.
+type cpuCap struct {
 	// cores is the bound, or 0 while there is none. Their work so far has used it up until spentUntil.
 	cores      float64
 	spentUntil time.Duration
@@ -36,7 +36,7 @@ type ration struct {
 }
 
 // note takes a probe, made so long after the last, of a node that has so many cores.
-func (r *ration) note(late, elapsed time.Duration, cores float64) {
+func (r *cpuCap) note(late, elapsed time.Duration, cores float64) {
 	const recent = 4
 	r.used += (float64(r.worked)/float64(elapsed) - r.used) / recent
 	r.scanRate += (float64(r.scans)/elapsed.Seconds() - r.scanRate) / recentProbes
@@ -53,12 +53,12 @@ func (r *ration) note(late, elapsed time.Duration, cores float64) {
 	case late >= queued && current >= least/2:
 		r.cores = max(current*queuedCut, least)
 	case r.cores > 0:
-		r.cores = max(r.cores*rationRise, least)
+		r.cores = max(r.cores*capRise, least)
 	}
 	if r.cores >= cores {
 		r.cores, r.lasted = 0, 0
 	} else if r.cores > 0 && r.used >= r.cores/2 {
-		r.lasted = min(r.lasted+elapsed, 2*lastingRation)
+		r.lasted = min(r.lasted+elapsed, 2*lastingCap)
 	} else {
 		r.lasted = max(r.lasted-elapsed, 0)
 	}
@@ -66,17 +66,17 @@ func (r *ration) note(late, elapsed time.Duration, cores float64) {
 }
 
 // spend charges some work, and returns how long to rest before any more.
-func (r *ration) spend(now, worked time.Duration) time.Duration {
+func (r *cpuCap) spend(now, worked time.Duration) time.Duration {
 	if r.worked += worked; r.cores == 0 {
 		return 0
 	}
-	r.spentUntil = min(max(r.spentUntil, now-rationCredit)+time.Duration(float64(worked)/r.cores), now+longestRest)
+	r.spentUntil = min(max(r.spentUntil, now-capCredit)+time.Duration(float64(worked)/r.cores), now+longestRest)
 	return r.spentUntil - now
 }
 
-// rationed reports whether t is a costly query, or a scan for one.
-func (t *Task) rationed() bool {
-	return max(t.worked, t.expected) >= CostlyWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
+// capped reports whether t is a costly query, or a scan for one.
+func (t *Task) capped() bool {
+	return max(t.worked, t.expected) >= CappedWork && t.tier > cheap && !t.indivisible && (t.Reads || t.key != 0)
 }
 
 // restFor keeps t's place meanwhile, so that its like queue where admission counts them. Other flows may use that.
@@ -88,23 +88,23 @@ func (s *Scheduler) restFor(t *Task, length time.Duration) {
 	s.runtime.Sleep(length)
 }
 
-// noteProbe adjusts the ration.
+// noteProbe adjusts the CPU cap.
 func (s *Scheduler) noteProbe(late, elapsed time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ration.note(late, elapsed, float64(s.cores))
+	s.cap.note(late, elapsed, float64(s.cores))
 }
 
 // Short reports whether the node's messages have lately often waited for a core.
 func (s *Scheduler) Short() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.ration.lateShare > 2*mostQueued
+	return s.cap.lateShare > 2*mostQueued
 }
 
-// endRation comes before the first probe, and after the last.
-func (s *Scheduler) endRation() {
+// endCap comes before the first probe, and after the last.
+func (s *Scheduler) endCap() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ration = ration{}
+	s.cap = cpuCap{}
 }

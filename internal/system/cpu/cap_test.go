@@ -60,30 +60,30 @@ func TestCostlyQueriesTakeWhatKeepsCheapOnesQuick(t *testing.T) {
 				if got := coresAfter(time.Second); got < test.least || got > test.most {
 					t.Errorf("they got %.2f cores", got)
 				}
-				if took := finish(scan(), CostlyWork-step); took > CostlyWork {
+				if took := finish(scan(), CappedWork-step); took > CappedWork {
 					t.Errorf("a query that is merely not cheap took %v", took)
 				}
 				if room.Store(int64(time.Hour)); coresAfter(2*time.Second) < 3.9 {
-					t.Error("the ration outlasts its cause")
+					t.Error("the CPU cap outlasts its cause")
 				}
 			})
 		})
 	}
 }
 
-func TestOnlyALastingRationShortensTheQueueThatIsAdmitted(t *testing.T) {
+func TestOnlyALastingCapShortensTheQueueThatIsAdmitted(t *testing.T) {
 	s := New(8, newRuntime())
 	coresAfter := func(period, late time.Duration) float64 {
 		for range period / probeInterval {
-			s.ration.worked, s.ration.scans = probeInterval, 30
+			s.cap.worked, s.cap.scans = probeInterval, 30
 			s.noteProbe(late, probeInterval)
 		}
-		return s.CrowdFor("a", CostlyWork).Cores
+		return s.CrowdFor("a", CappedWork).Cores
 	}
-	if got := coresAfter(time.Second, jammed); got != 8 || s.ration.cores != 1 || !s.Short() {
-		t.Errorf("after a second, admission counts on %v cores, and the ration is %v", got, s.ration.cores)
+	if got := coresAfter(time.Second, jammed); got != 8 || s.cap.cores != 1 || !s.Short() {
+		t.Errorf("after a second, admission counts on %v cores, and the CPU cap is %v", got, s.cap.cores)
 	}
-	if got := coresAfter(lastingRation, jammed); got != 1 {
+	if got := coresAfter(lastingCap, jammed); got != 1 {
 		t.Errorf("in a lasting flood, admission counts on %v cores", got)
 	}
 	if got := coresAfter(3*time.Second, 0); got != 8 || s.Short() {

@@ -18,9 +18,9 @@ const (
 	backlogAge = 15 * time.Second
 	// An older one lets fresher ones pass for giveWayPerDoubling longer with each doubling of its age, up to half of its patience.
 	giveWayPerDoubling, mostGiveWay = 4 * time.Second, deadline.BulkLimit / 2
-	// smallReadings is the size up to which live requests pass no door, and are only paced.
+	// smallReadings is the size up to which live requests pass no write queue, and are only paced.
 	smallReadings = 2_000
-	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
+	// A write queue lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
 	// while the node answers queries.
 	wideReadings, narrowReadings = 32_000, 3_000
 	// After a lull, it starts with the room of one core, and gains another's every openInterval. Otherwise all the gateways
@@ -29,7 +29,7 @@ const (
 	// A backlog's place then stays empty for up to mostRest times as long as it was taken. It is that
 	// long from busyReads a second on each core.
 	mostRest, busyReads = 7, 100
-	// The rest is never over restPerReading for each that the door has room for, so a backlog ends on a busy cluster too.
+	// The rest is never over restPerReading for each that the write queue has room for, so a backlog ends on a busy cluster too.
 	restPerReading = 10 * time.Microsecond
 	// From easeFrom to easeUntil of queueing, the rest falls to leastRest times. Senders whose readings
 	// are always late, as when they flush once a minute, would otherwise fall further and further behind.
@@ -43,10 +43,10 @@ const (
 	readRateInterval = 250 * time.Millisecond
 )
 
-// door bounds the readings that are between their decoding and their ranges' logs. Requests wait
+// writeQueue bounds the readings that are between their decoding and their ranges' logs. Requests wait
 // before it in order, with next to nothing spent on them. Otherwise their queue would form in
 // memory, in Go's run queue and in the logs, ahead of the entries that readers wait for.
-type door struct {
+type writeQueue struct {
 	// eases says that its rest falls while requests keep queueing.
 	eases bool
 
@@ -71,11 +71,11 @@ type door struct {
 	measuredAt time.Duration
 }
 
-// Pass is a request's place inside a door. The methods of a nil Pass do nothing.
+// Pass is a request's place inside a write queue. The methods of a nil Pass do nothing.
 type Pass struct {
 	controller *Controller
-	// door is nil for a request that was only paced.
-	door     *door
+	// queue is nil for a request that was only paced.
+	queue    *writeQueue
 	readings int
 	// due orders the queue.
 	arrived, due time.Duration
@@ -84,7 +84,7 @@ type Pass struct {
 	left, paced    bool
 	queued, heldUp time.Duration
 
-	// door.mutex guards the rest. position is in door.inside, or -1.
+	// queue.mutex guards the rest. position is in queue.inside, or -1.
 	admitted      bool
 	position      int
 	entered, ends time.Duration
@@ -103,12 +103,12 @@ type Watch interface {
 // caller must Leave once the readings are logged.
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration, watch Watch) (*Pass, error) {
 	if IsBacklog(readings, age) {
-		return c.awaitDoor(ctx, &c.backlogDoor, readings, age, watch)
+		return c.awaitQueue(ctx, &c.backlogQueue, readings, age, watch)
 	}
 	var pass *Pass
 	err := c.awaitPace(ctx, readings)
 	if err == nil && readings > smallReadings {
-		pass, err = c.awaitDoor(ctx, &c.liveDoor, readings, 0, watch)
+		pass, err = c.awaitQueue(ctx, &c.liveQueue, readings, 0, watch)
 	} else {
 		pass = &Pass{controller: c, readings: readings}
 	}
@@ -123,11 +123,11 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 // AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
 // however long it lasts, and it keeps no backlog waiting.
 func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int, watch Watch) (*Pass, error) {
-	return c.awaitDoor(ctx, &c.backfillDoor, readings, 0, watch)
+	return c.awaitQueue(ctx, &c.backfillWriteQueue, readings, 0, watch)
 }
 
-func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, age time.Duration, watch Watch) (*Pass, error) {
-	p := &Pass{controller: c, door: d, readings: readings, position: -1}
+func (c *Controller) awaitQueue(ctx context.Context, d *writeQueue, readings int, age time.Duration, watch Watch) (*Pass, error) {
+	p := &Pass{controller: c, queue: d, readings: readings, position: -1}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.waiting) >= maxWaiting {
@@ -173,7 +173,7 @@ func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, age t
 // checkLocked consults the watch, for which it releases the lock. The request stands aside during a check,
 // so one whose range does not answer is not let in. It gets its place back unless there is an error.
 func (p *Pass) checkLocked(ctx context.Context, watch Watch) (err error) {
-	d, due := p.door, false
+	d, due := p.queue, false
 	d.unlocked(func() { due = watch.Due() })
 	if p.heldUp = 0; !due || p.admitted {
 		return nil
@@ -195,24 +195,24 @@ func giveWay(age time.Duration) time.Duration {
 	return min(time.Duration(doublings*float64(giveWayPerDoubling)), mostGiveWay)
 }
 
-func (d *door) insertLocked(p *Pass) {
+func (d *writeQueue) insertLocked(p *Pass) {
 	place := sort.Search(len(d.waiting), func(i int) bool { return d.waiting[i].due > p.due })
 	d.waiting = slices.Insert(d.waiting, place, p)
 }
 
-func (d *door) unlocked(step func()) {
+func (d *writeQueue) unlocked(step func()) {
 	d.mutex.Unlock()
 	defer d.mutex.Lock()
 	step()
 }
 
-func (d *door) withdrawLocked(p *Pass, now time.Duration) {
+func (d *writeQueue) withdrawLocked(p *Pass, now time.Duration) {
 	d.waiting = slices.DeleteFunc(d.waiting, func(other *Pass) bool { return other == p })
 	d.noteQueueLocked(now)
 	d.wakeFirstLocked()
 }
 
-// maxWaiting bounds the requests before a door.
+// maxWaiting bounds the requests before a write queue.
 const maxWaiting = 4096
 
 // Waited reports whether the request had to queue.
@@ -232,7 +232,7 @@ func (p *Pass) Leave() {
 	if !p.Valid() {
 		return
 	}
-	c, d := p.controller, p.door
+	c, d := p.controller, p.queue
 	if p.left = true; p.paced {
 		c.logged(p.readings)
 	}
@@ -260,7 +260,7 @@ func (p *Pass) Leave() {
 }
 
 // restLocked returns how many times as long as it was taken a place stays empty.
-func (d *door) restLocked() float64 {
+func (d *writeQueue) restLocked() float64 {
 	var eased float64
 	if d.eases {
 		eased = float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
@@ -268,7 +268,7 @@ func (d *door) restLocked() float64 {
 	return (mostRest - (mostRest-leastRest)*eased) * min(d.readRate/busyReads, 1)
 }
 
-func (d *door) noteQueueLocked(now time.Duration) {
+func (d *writeQueue) noteQueueLocked(now time.Duration) {
 	if d.queued {
 		d.queueing = min(d.queueing+now-d.queuedAt, easeUntil)
 	} else {
@@ -278,7 +278,7 @@ func (d *door) noteQueueLocked(now time.Duration) {
 }
 
 // admitLocked lets in the requests that there is room for. One is let in alone whatever its size.
-func (c *Controller) admitLocked(d *door) {
+func (c *Controller) admitLocked(d *writeQueue) {
 	now, count := c.now(), 0
 	d.expireLocked(now)
 	if now-d.usedAt >= lull {
@@ -286,7 +286,7 @@ func (c *Controller) admitLocked(d *door) {
 	}
 	d.usedAt = now
 	room := wideReadings * c.cores
-	if d != &c.liveDoor && c.measureReadsLocked(d, now) > 0 {
+	if d != &c.liveQueue && c.measureReadsLocked(d, now) > 0 {
 		room = narrowReadings * min(c.cores, 1+int((now-d.openedAt)/openInterval))
 	}
 	for _, p := range d.waiting {
@@ -309,7 +309,7 @@ func (c *Controller) admitLocked(d *door) {
 	d.noteQueueLocked(now)
 }
 
-func (c *Controller) measureReadsLocked(d *door, now time.Duration) float64 {
+func (c *Controller) measureReadsLocked(d *writeQueue, now time.Duration) float64 {
 	if now-d.measuredAt >= readRateInterval {
 		reads := c.reads.Load()
 		d.readRate = float64(reads-d.readsThen) / (now - d.measuredAt).Seconds() / float64(c.cores)
@@ -318,7 +318,7 @@ func (c *Controller) measureReadsLocked(d *door, now time.Duration) float64 {
 	return d.readRate
 }
 
-func (d *door) expireLocked(now time.Duration) {
+func (d *writeQueue) expireLocked(now time.Duration) {
 	if now < d.nextEnd {
 		return
 	}
@@ -332,13 +332,13 @@ func (d *door) expireLocked(now time.Duration) {
 	}
 }
 
-func (d *door) removeLocked(p *Pass) {
+func (d *writeQueue) removeLocked(p *Pass) {
 	last := d.inside[len(d.inside)-1]
 	d.inside[p.position], last.position = last, p.position
 	d.inside, d.readings, p.position = d.inside[:len(d.inside)-1], d.readings-p.readings, -1
 }
 
-func (d *door) wakeFirstLocked() {
+func (d *writeQueue) wakeFirstLocked() {
 	if len(d.waiting) > 0 && d.waiting[0].signal != nil {
 		d.waiting[0].signal.Notify()
 	}

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
+func TestAReadQueueTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	const cost = time.Millisecond
-	g, now := newGate(1), time.Second
+	g, now := newReadQueue(1), time.Second
 	fill := func() (wait time.Duration) {
 		for g.enter(now, "") {
 		}
@@ -26,12 +26,12 @@ func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	serve(g.held - minServing)
 	g.refused.Store(int64(now))
 	if lasting := fill(); unmeasured != maxServing*cost || !near(burst, 4*MaxBacklog) || !near(lasting, MaxBacklog) {
-		t.Errorf("the gate took %v of reads before it knew their cost, then %v at once, and %v in an overload", unmeasured, burst, lasting)
+		t.Errorf("the read queue took %v of reads before it knew their cost, then %v at once, and %v in an overload", unmeasured, burst, lasting)
 	}
 }
 
-func TestHiccupsDoNotMakeAGateRefuseAShortQueue(t *testing.T) {
-	g, now := newGate(3), time.Second
+func TestHiccupsDoNotMakeAReadQueueRefuseAShortQueue(t *testing.T) {
+	g, now := newReadQueue(3), time.Second
 	for i := range 2000 {
 		now += 20 * time.Microsecond
 		if !g.enter(now, "") {
@@ -44,8 +44,8 @@ func TestHiccupsDoNotMakeAGateRefuseAShortQueue(t *testing.T) {
 	}
 }
 
-func TestAStallDoesNotFillAGate(t *testing.T) {
-	g := newGate(1)
+func TestAStallDoesNotFillAReadQueue(t *testing.T) {
+	g := newReadQueue(1)
 	for range 2 * minServing {
 		g.enter(time.Second, "")
 	}
@@ -57,7 +57,7 @@ func TestAStallDoesNotFillAGate(t *testing.T) {
 }
 
 func TestOneUsersBacklogDoesNotShutOthersOut(t *testing.T) {
-	g := newGate(1)
+	g := newReadQueue(1)
 	g.work = time.Millisecond
 	for g.enter(time.Second, "reports") {
 	}

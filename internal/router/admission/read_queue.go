@@ -40,9 +40,9 @@ const (
 	slowRefusals = 5
 )
 
-// gate counts the reads of one tier that a node has taken, and has neither answered nor found dearer. It
+// readQueue counts the reads of one tier that a node has taken, and has neither answered nor found costlier. It
 // refuses those that would wait too long. Any goroutine may use it.
-type gate struct {
+type readQueue struct {
 	// slots reads run at once. The limit lies between least and most.
 	slots, least, most int
 
@@ -62,12 +62,12 @@ type gate struct {
 	queued, refused atomic.Int64
 }
 
-func newGate(cores int) gate {
-	return gate{slots: cores, least: minServing * cores, most: maxServing * cores, byUser: map[string]int{}}
+func newReadQueue(cores int) readQueue {
+	return readQueue{slots: cores, least: minServing * cores, most: maxServing * cores, byUser: map[string]int{}}
 }
 
 // enter reports whether there is room for one more. If so, leave or stepAside follows.
-func (g *gate) enter(now time.Duration, user string) bool {
+func (g *readQueue) enter(now time.Duration, user string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.held >= g.most || g.congestedLocked(now) && g.byUser[user] >= modestShare {
@@ -79,13 +79,13 @@ func (g *gate) enter(now time.Duration, user string) bool {
 }
 
 // join is enter for a read that has been admitted otherwise.
-func (g *gate) join(user string) {
+func (g *readQueue) join(user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.addLocked(user, 1)
 }
 
-func (g *gate) congestedLocked(now time.Duration) bool {
+func (g *readQueue) congestedLocked(now time.Duration) bool {
 	backlog := g.backlog()
 	if backlog < MaxBacklog || g.held < g.least {
 		g.fullSince = 0
@@ -96,7 +96,7 @@ func (g *gate) congestedLocked(now time.Duration) bool {
 }
 
 // leave ends a read that worked for so long.
-func (g *gate) leave(now, work time.Duration, user string) {
+func (g *readQueue) leave(now, work time.Duration, user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.work += (min(work, maxSample) - g.work) / 128
@@ -111,7 +111,7 @@ func (g *gate) leave(now, work time.Duration, user string) {
 }
 
 // stepAside is leave for a read that has not been served here.
-func (g *gate) stepAside(user string) {
+func (g *readQueue) stepAside(user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.addLocked(user, -1)
@@ -120,18 +120,18 @@ func (g *gate) stepAside(user string) {
 	}
 }
 
-func (g *gate) addLocked(user string, count int) {
+func (g *readQueue) addLocked(user string, count int) {
 	g.held += count
 	addTo(g.byUser, user, count)
 	g.queued.Store(int64(max(g.held-g.slots, 0)) * int64(max(g.interval, g.work/time.Duration(g.slots))))
 }
 
 // backlog estimates how long a read that enters now will wait.
-func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
+func (g *readQueue) backlog() time.Duration { return time.Duration(g.queued.Load()) }
 
 // overhead returns the time between departures that the cores spend on other things than
-// the gate's reads, or 0 if those do not queue.
-func (g *gate) overhead() time.Duration {
+// the read queue's reads, or 0 if those do not queue.
+func (g *readQueue) overhead() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.held < g.least {
@@ -140,12 +140,12 @@ func (g *gate) overhead() time.Duration {
 	return g.interval - g.work/time.Duration(g.slots)
 }
 
-func (g *gate) refusedAfter(moment time.Duration) bool {
+func (g *readQueue) refusedAfter(moment time.Duration) bool {
 	return g.refused.Load() > int64(max(moment, 0))
 }
 
-// pressed reports whether the gate is halfway to refusing.
-func (g *gate) pressed() bool {
+// pressed reports whether the read queue is halfway to refusing.
+func (g *readQueue) pressed() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.backlog() >= MaxBacklog/2 && g.held >= g.least
@@ -200,7 +200,7 @@ func (c *Controller) Shed() *sqlstate.Error {
 
 // ShedFromLine is Shed for a statement that has not begun.
 func (c *Controller) ShedFromLine() error {
-	c.gate.refused.Store(int64(c.now()))
+	c.cheap.refused.Store(int64(c.now()))
 	return c.Shed()
 }
 
@@ -213,7 +213,7 @@ func Overloaded(node topology.NodeID) *sqlstate.Error {
 func (c *Controller) PaceRefusal(ctx context.Context, refusal error) {
 	now := c.now()
 	latest := now + min(deadline.GiveUpAfter-deadline.Of(ctx).Age(), time.Second)
-	gap := max(refusalGap/time.Duration(c.cores), max(c.gate.overhead(), c.moderate.overhead())/3)
+	gap := max(refusalGap/time.Duration(c.cores), max(c.cheap.overhead(), c.moderate.overhead())/3)
 	if c.refusals.bookedUntil() > now+longRefusal {
 		gap *= slowRefusals
 	}
