@@ -40,8 +40,8 @@ type RangeStatus struct {
 	Holed bool
 	// Diverged lists the members that hold committed writes which the range has lost.
 	Diverged []topology.NodeID
-	// Followers are the nodes that keep a copy for their own reads, in order.
-	Followers          []topology.NodeID
+	// ReadReplicas are the nodes that keep a copy for their own reads, in order.
+	ReadReplicas       []topology.NodeID
 	QueriesPerSecond   float64
 	WritesPerSecond    float64
 	CPUMillisPerSecond float64

@@ -113,7 +113,7 @@ func TestHotLineIsSetApartAndSpread(t *testing.T) {
 	await(cluster, connection, "SELECT count(DISTINCT kind) = 2 FROM shoal.events WHERE kind IN ('split', 'add_read_replica') AND reason LIKE 'load%'")
 }
 
-func TestAFollowerFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
+func TestAReadReplicaFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
 	cluster := nodetest.Start(t, 4)
 	connection := cluster.Connect(0)
 	run(t, connection, `INSERT INTO readings SELECT 'p', 'l2', 'd' || n % 50, 's', now() - n * interval '1 second', 2 FROM generate_series(1, 100000) n`)

@@ -128,9 +128,9 @@ type ledRange struct {
 	// the replicas of a range in a surge to have as many reads as this one.
 	assumed      rangeLoad
 	assumedUntil time.Duration
-	// recordedFollowers are those that the events tell of.
-	recordedFollowers []topology.NodeID
-	nextFollowerEvent time.Duration
+	// recordedReadReplicas are those that the events tell of.
+	recordedReadReplicas []topology.NodeID
+	nextReadReplicaEvent time.Duration
 }
 
 // rangeLoad is a range's reads on all its replicas, and its writes on each.
@@ -257,7 +257,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		leading[status.Range.ID] = true
 		r := b.ledLocked(status.Range.ID)
 		r.refresh(now, status, b.held[status.Range.ID])
-		b.recordFollowers(now, r)
+		b.recordReadReplicas(now, r)
 		r.planner.Observe(now, &r.state, b.viewLocked())
 		b.watchArrivalLocked(ctx, now, r, status)
 		if b.outdated(status.Range) {

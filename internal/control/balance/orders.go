@@ -194,7 +194,7 @@ func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request or
 type offerReply struct {
 	Leader topology.NodeID
 	Offer  policy.Offer
-	// Cool says that the range may merge, and Followed that it has followers.
+	// Cool says that the range may merge, and Followed that it has read replicas.
 	Cool, Followed bool
 	// Stranded says that the replica has long heard from no majority.
 	Stranded bool
@@ -210,7 +210,7 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 	defer b.mu.Unlock()
 	if r := b.led[id]; r != nil && r.state.Range != nil && reply.Leader == b.self {
 		reply.Offer, reply.Cool = r.planner.Offer(b.now(), &r.state, b.viewLocked())
-		reply.Cool, reply.Followed = reply.Cool && !r.working(), len(r.state.Followers) > 0
+		reply.Cool, reply.Followed = reply.Cool && !r.working(), len(r.state.ReadReplicas) > 0
 	}
 	reply.Offer.Range = local.Range
 	return reply, nil

@@ -31,12 +31,12 @@ type rangeUsage struct {
 type report struct {
 	receivedAt              time.Duration
 	span                    keys.Span
-	follower                bool
+	readReplica             bool
 	read, queries, readings float64
 }
 
-func appendReport(dst []byte, r *topology.Range, local *replicaUsage, used rangeload.Usage, follower bool) []byte {
-	dst = wire.AppendBool(keys.AppendSpan(wire.AppendUint(dst, r.ID), r.Span), follower)
+func appendReport(dst []byte, r *topology.Range, local *replicaUsage, used rangeload.Usage, readReplica bool) []byte {
+	dst = wire.AppendBool(keys.AppendSpan(wire.AppendUint(dst, r.ID), r.Span), readReplica)
 	dst = wire.AppendFloat(dst, local.read.value)
 	dst = wire.AppendFloat(dst, local.queries.value)
 	dst = wire.AppendFloat(dst, local.readings.value)
@@ -80,7 +80,7 @@ func (b *Balancer) readReportsLocked(now time.Duration) {
 		received := <-b.inbox
 		for in := wire.NewReader(received.payload); in.Len() > 0; {
 			id := topology.RangeID(in.Uint())
-			newest := report{receivedAt: now, span: keys.ReadSpan(&in), follower: in.Bool(), read: in.Float(), queries: in.Float(), readings: in.Float()}
+			newest := report{receivedAt: now, span: keys.ReadSpan(&in), readReplica: in.Bool(), read: in.Float(), queries: in.Float(), readings: in.Float()}
 			reads, writes := readSamples(&in), readSamples(&in)
 			if r := b.led[id]; r != nil && in.Err() == nil {
 				r.usage.add(received.from, newest, reads, writes)
@@ -108,20 +108,20 @@ func (u *rangeUsage) fill(now time.Duration, r *policy.Range, keepSamples bool) 
 	}
 	u.queriesPerSecond, u.readingsPerSecond = 0, 0
 	for node, each := range u.reports {
-		if _, member := r.ReplicaOn(node); each.follower && !member {
-			r.Followers = append(r.Followers, node)
+		if _, member := r.ReplicaOn(node); each.readReplica && !member {
+			r.ReadReplicas = append(r.ReadReplicas, node)
 		}
 		r.ReadLoad += each.read
 		u.queriesPerSecond += each.queries
 		u.readingsPerSecond += each.readings
 	}
-	slices.Sort(r.Followers)
+	slices.Sort(r.ReadReplicas)
 	outside := func(sample rangeload.Sample) bool { return !r.Span.Overlaps(sample.Served) }
 	u.reads, u.writes = slices.DeleteFunc(u.reads, outside), slices.DeleteFunc(u.writes, outside)
 	r.Reads, r.Writes = u.reads, u.writes
 }
 
-// totalLoad is the range's CPU on all its replicas and followers, in milliseconds a second.
+// totalLoad is the range's CPU on all its replicas and read replicas, in milliseconds a second.
 func (r *ledRange) totalLoad() float64 {
-	return r.state.ReadLoad + r.state.WriteLoad*float64(len(r.state.Replicas)+len(r.state.Followers))
+	return r.state.ReadLoad + r.state.WriteLoad*float64(len(r.state.Replicas)+len(r.state.ReadReplicas))
 }

@@ -68,7 +68,7 @@ func (b *Balancer) serveSurvey(ctx context.Context, _ bool) (holdings, error) {
 		}
 		if r := b.led[local.Range.ID]; r != nil && r.state.Range != nil && local.Leader == b.self {
 			seen.Status.QueriesPerSecond, seen.Status.WritesPerSecond = r.usage.queriesPerSecond, r.usage.readingsPerSecond
-			seen.Status.CPUMillisPerSecond, seen.Status.Followers = r.totalLoad(), r.state.Followers
+			seen.Status.CPUMillisPerSecond, seen.Status.ReadReplicas = r.totalLoad(), r.state.ReadReplicas
 		}
 	}
 	return held, err

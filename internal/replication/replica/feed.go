@@ -120,7 +120,7 @@ func (r *replica) feedChange(cuts []Cut) {
 	for _, cut := range cuts {
 		piece := r.host.replicas[cut.ID]
 		if piece == nil {
-			// The followers find an entry missing, and take a new snapshot.
+			// The read replicas find an entry missing, and take a new snapshot.
 			return
 		}
 		entry.Pieces = append(entry.Pieces, piece.state.desc)

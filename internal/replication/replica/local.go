@@ -12,7 +12,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// Local is a replica, or a follower's copy, as readers see it. Any change to its description or to the
+// Local is a replica, or a read replica's copy, as readers see it. Any change to its description or to the
 // identity of its data retires it, and a new Local takes its place.
 type Local struct {
 	Range *topology.Range

@@ -48,7 +48,7 @@ type share struct {
 	note *rangeNote
 	// mayWait means that a replica is not known to have closed the read's stamp.
 	mayWait bool
-	// onCopy means that a hub waits for its own follower of the range.
+	// onCopy means that a hub waits for its own read replica of the range.
 	onCopy bool
 	relay  bool
 	lane   lane
@@ -305,7 +305,7 @@ func votes(node topology.NodeID, described *topology.Range) bool {
 // node does about a late range, a hundred others do at the same moment.
 func (j *readJob) oneOfMany() bool { return j.forOther || j.hubs == nil && j.asker.large.Load() }
 
-// staysOn reports whether local is a follower that is not left merely for being late. All hubs
+// staysOn reports whether local is a read replica that is not left merely for being late. All hubs
 // would otherwise turn to the voters together. A quiet node hedges to another hub instead. A copy that
 // is far behind has been cut off, and most likely the other hubs of its zone with it.
 func (j *readJob) staysOn(local *replica.Local) bool {

@@ -46,7 +46,7 @@ const (
 
 // pacer keeps a hub from burying a range that is late. When a range becomes hot, every hub turns
 // to its voters at once, and their packets alone would keep those from closing stamps or feeding
-// followers. So the reads wait at the hub, for the range or for the hub's own copy.
+// read replicas. So the reads wait at the hub, for the range or for the hub's own copy.
 type pacer struct {
 	mutex sync.Mutex
 	// owedSince is when the first read since the last quick answer was sent, or 0.

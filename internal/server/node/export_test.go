@@ -17,7 +17,7 @@ func (n *Node) Host() *replica.Host { return n.host }
 func (n *Node) SealBacklog() *segments.Backlog { return n.segments.Backlog() }
 
 // Copies returns the node's read replicas.
-func (n *Node) Copies() []*replica.Local { return n.followers.Copies() }
+func (n *Node) Copies() []*replica.Local { return n.readReplicas.Copies() }
 
 // NotePause has the node's timer fire as late as after a pause, and then stop.
 func (n *Node) NotePause() {

@@ -61,7 +61,7 @@ func (h *hubChooser) choose() {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Loaded: n.followers.Stats().Snapshots, Room: n.standingRoom()})
+	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Loaded: n.readReplicas.Stats().Snapshots, Room: n.standingRoom()})
 	if plan.Hubs != nil && h.size <= hub.CrowdLimit && !n.router.Reaches(plan.Hubs...) {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()

@@ -25,7 +25,7 @@ import (
 	"shoal/internal/control/segments"
 	"shoal/internal/network/pki"
 	"shoal/internal/network/transport"
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router"
 	"shoal/internal/router/directory"
@@ -78,17 +78,17 @@ type Node struct {
 	segments   *segments.Service
 	zoneChecks zoneChecks
 	// isNew says that the node joined at this start.
-	isNew      bool
-	host       *replica.Host
-	followers  *follow.Host
-	standing   atomic.Pointer[standingPlace]
-	router     *router.Router
-	monitor    *monitor.Monitor
-	balancer   *balance.Balancer
-	audit      audit.Log
-	engine     *sql.Engine
-	sqlServer  *pgwire.Server
-	httpServer *httpapi.Server
+	isNew        bool
+	host         *replica.Host
+	readReplicas *readreplica.Host
+	standing     atomic.Pointer[standingPlace]
+	router       *router.Router
+	monitor      *monitor.Monitor
+	balancer     *balance.Balancer
+	audit        audit.Log
+	engine       *sql.Engine
+	sqlServer    *pgwire.Server
+	httpServer   *httpapi.Server
 
 	// rebuilt says that the node has, in this run, had every replica that it should. Only a survey sets it.
 	rebuilt  atomic.Bool

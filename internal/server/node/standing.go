@@ -30,7 +30,7 @@ const (
 	listInterval, listPausePerRange, listPausePerNode = 3 * time.Second, 20 * time.Millisecond, 5 * time.Millisecond
 )
 
-// standingPlace turns a plan's shares into ranges. It implements follow.Place and ask.Standing, and never changes.
+// standingPlace turns a plan's shares into ranges. It implements readreplica.Place and ask.Standing, and never changes.
 type standingPlace struct {
 	node   *Node
 	shares *hub.Standing
@@ -102,20 +102,20 @@ func (n *Node) standingRoom() int64 {
 
 // copied sums up the node's copies.
 func (n *Node) copied() (bytes, sensors int64) {
-	for _, local := range n.followers.Copies() {
+	for _, local := range n.readReplicas.Copies() {
 		data := local.Data.(*storage.Range)
 		bytes, sensors = bytes+data.RecentBytes(), sensors+data.Size().Sensors
 	}
 	return bytes, sensors
 }
 
-// useStanding does not wake the followers of a node that has no part in any standing copies.
+// useStanding does not wake the read replicas of a node that has no part in any standing copies.
 func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []topology.NodeID) {
 	n, old := h.node, h.node.standing.Load()
 	if shares == nil {
 		if n.standing.Store(nil); old != nil {
 			n.router.UseStanding(nil)
-			n.followers.UsePlace(nil)
+			n.readReplicas.UsePlace(nil)
 		}
 		return
 	}
@@ -128,7 +128,7 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	} else {
 		place.cells = cellsOrNodes(n.nodes())
 	}
-	for _, local := range n.followers.Copies() {
+	for _, local := range n.readReplicas.Copies() {
 		n.directory.Learn(local.Range, 0)
 	}
 	for cell := range shares.Shares() {
@@ -140,7 +140,7 @@ func (h *hubChooser) useStanding(shares *hub.Standing, view *meta.View, live []t
 	}
 	n.standing.Store(place)
 	n.router.UseStanding(place)
-	n.followers.UsePlace(place)
+	n.readReplicas.UsePlace(place)
 }
 
 // isCutOff reports whether gossip has lost most of the nodes, and most of the clock's keepers.

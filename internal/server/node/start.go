@@ -65,12 +65,12 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	meter := new(rangeload.Meter)
-	if err := n.startFollowers(meter); err != nil {
+	if err := n.startReadReplicas(meter); err != nil {
 		return err
 	}
 	n.startRouting(meter)
 	n.segments.Serve(segments.Replicas{
-		Host: n.host, Readable: n.followers.Overlapping, Ranges: n.balancer.Ranges,
+		Host: n.host, Readable: n.readReplicas.Overlapping, Ranges: n.balancer.Ranges,
 		Stamp: func(ctx context.Context) (topology.Stamp, error) {
 			snapshot, err := n.router.Snapshot(ctx)
 			return snapshot.Stamp, err
@@ -204,7 +204,7 @@ func (n *Node) startReplicas() (err error) {
 		Clock: n.clock, Wall: n.config.wallClock(), Cores: cpu.Cores(), Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		HasHistory: n.segments.HasHistory,
 		OnChange:   n.rangeChanged,
-		OnEntry:    func(entry replica.Entry) { n.followers.Committed(entry) },
+		OnEntry:    func(entry replica.Entry) { n.readReplicas.Committed(entry) },
 		OnVerdict:  func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
 		OnFailure:  n.fail,
 		OnSync:     n.syncs.note,
@@ -248,7 +248,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta, Judge: n.meta,
 		Executor: executor, Room: room.of, Sealer: n.segments, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
-		Copies: n.followers, Near: func(id topology.NodeID) bool { return n.sameZone(n.ID(), id) },
+		Copies: n.readReplicas, Near: func(id topology.NodeID) bool { return n.sameZone(n.ID(), id) },
 		Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas, CheckMember: n.checkNotGivenUp,
 	})
 	n.onClose(n.router.Close)
@@ -256,7 +256,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Copies: n.followers.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() },
+		Meter: meter, Copies: n.readReplicas.Copies, Stands: n.keepsStanding, Monitor: n.monitor, DiskBytes: func() int64 { return n.store.DiskBytes() + n.segments.Bytes() },
 		Relieved: n.segments.Relieved, CopiedBytes: n.segments.CopiedBytes, Fill: n.fill, Log: n.log,
 	})
 	n.background(n.healthy, room.run, n.tendReserve)

@@ -209,7 +209,7 @@ func ranges() *View {
 		text("end_key", func(r status) string { return r.Range.Span.End.String() }),
 		id("leader", func(r status) topology.NodeID { return r.Leader }),
 		members("voters", topology.Role.Votes),
-		nodeList("read_replicas", func(r status) []topology.NodeID { return r.Followers }),
+		nodeList("read_replicas", func(r status) []topology.NodeID { return r.ReadReplicas }),
 		rate("queries_per_s", func(r status) float64 { return r.QueriesPerSecond }),
 		rate("writes_per_s", func(r status) float64 { return r.WritesPerSecond }),
 		rate("cpu_ms_per_s", func(r status) float64 { return r.CPUMillisPerSecond }),

@@ -56,7 +56,7 @@ func keptFor(need scan.Need) scan.Need {
 }
 
 // holdsFrom reports whether every slot can be read from a time on. Trying otherwise would have a
-// follower pull history that no query has asked for.
+// read replica pull history that no query has asked for.
 func (r *Reader) holdsFrom(time int64) bool {
 	return time >= r.history.HeldFrom() || !slices.ContainsFunc(r.tile.archived, func(last int64) bool { return last >= time })
 }

@@ -371,16 +371,16 @@ var errCannotAnswer = errors.New("the node cannot answer at that stamp")
 
 // read shows a version of a device, as one node's replica or copy has it. A device that it lacks is not visited.
 func (o *owner) read(p *process, device keys.Key, v version, visit func(scan.Batch) error) error {
-	local := p.followers.Lookup(device)
+	local := p.readReplicas.Lookup(device)
 	if local == nil {
 		if _, described := o.w.leaderOf(device); described != nil && o.w.follows {
-			p.followers.Asked(described)
+			p.readReplicas.Asked(described)
 		}
 		return errCannotAnswer
 	}
 	if local.Closed() < v.stamp {
 		closed := make(chan struct{})
-		p.followers.AwaitClosed(local.Range.ID, v.stamp, func() { close(closed) })
+		p.readReplicas.AwaitClosed(local.Range.ID, v.stamp, func() { close(closed) })
 		select {
 		case <-closed:
 		case <-time.After(15 * time.Millisecond):

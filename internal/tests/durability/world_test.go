@@ -34,7 +34,7 @@ var (
 )
 
 // TestEveryReplicaHasWhatWasAcknowledged overlaps power cuts, kills, failed writes and slow disks with
-// writes of every kind, expiry, purges, seals, splits, merges, moves and followers. It runs in real time, so no run repeats.
+// writes of every kind, expiry, purges, seals, splits, merges, moves and read replicas. It runs in real time, so no run repeats.
 func TestEveryReplicaHasWhatWasAcknowledged(t *testing.T) {
 	for run := range *runs {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {

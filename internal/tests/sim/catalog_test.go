@@ -55,7 +55,7 @@ func TestASnapshotThatShowsAWriteHasTheCatalogBeforeIt(t *testing.T) {
 			t.Errorf("a snapshot at stamp %d shows the write at %d, with catalog %d; catalog %d was acknowledged before that write began",
 				snapshot.Stamp, ops[0].stamp, snapshot.Catalog.Version, next.Version)
 		}
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 // The audit holds every snapshot's catalog to its stamp, in both directions.

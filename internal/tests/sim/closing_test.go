@@ -204,19 +204,19 @@ func restartEachSubset(t *testing.T, end func(_ *simulation, _ *node, noticed bo
 	return lost
 }
 
-// The follower keeps the mark, and is fed again by a voter that has restarted, before that applies the write.
-func TestAFollowerThatHasPassedAWriteWhichKeepsItsStampLoadsAgain(t *testing.T) {
-	const follower = 4
+// The read replica keeps the mark, and is fed again by a voter that has restarted, before that applies the write.
+func TestAReadReplicaThatHasPassedAWriteWhichKeepsItsStampLoadsAgain(t *testing.T) {
+	const readReplica = 4
 	stage(t, 9, func(s *scene) {
 		voters := s.others(s.keepers.Keepers[0])
-		voters = slices.DeleteFunc(voters, func(id topology.NodeID) bool { return id == follower })[:3]
+		voters = slices.DeleteFunc(voters, func(id topology.NodeID) bool { return id == readReplica })[:3]
 		s.place(1, voters...)
-		s.keepDoing(time.Millisecond, func() { _, _ = s.query(follower, 1, 1) })
+		s.keepDoing(time.Millisecond, func() { _, _ = s.query(readReplica, 1, 1) })
 		s.clients.sleep(2 * time.Second)
-		copies := s.node(follower).server.followers
+		copies := s.node(readReplica).server.readReplicas
 		loaded := copies.Stats().Snapshots
 		s.stalledUntil = s.now + 100*time.Millisecond
-		s.clients.Go(func() { _ = s.write(follower, 1) })
+		s.clients.Go(func() { _ = s.write(readReplica, 1) })
 		s.clients.sleep(50 * time.Millisecond)
 		part := s.cut(func(from, to topology.NodeID) bool {
 			return slices.Contains(voters, from) && slices.Contains(voters, to)
@@ -227,14 +227,14 @@ func TestAFollowerThatHasPassedAWriteWhichKeepsItsStampLoadsAgain(t *testing.T) 
 			s.restart(s.node(id))
 		}
 		// It would give up on voters that are still starting.
-		resume := s.pauseNode(s.node(follower))
+		resume := s.pauseNode(s.node(readReplica))
 		s.clients.sleep(time.Second)
 		resume()
 		s.clients.sleep(3 * time.Second)
 		part()
 		s.clients.sleep(3 * time.Second)
 		if loaded == 0 || s.report.KeptStamps == 0 || copies.Stats().Snapshots == loaded {
-			t.Errorf("%d writes kept their stamps, and the follower loaded %d copies before and %d in all", s.report.KeptStamps, loaded, copies.Stats().Snapshots)
+			t.Errorf("%d writes kept their stamps, and the read replica loaded %d copies before and %d in all", s.report.KeptStamps, loaded, copies.Stats().Snapshots)
 		}
 	}, func(s *setup) { s.keepers = 1 })
 }

@@ -88,7 +88,7 @@ func freezeCoordinator(t *testing.T, last command.Outcome, commit func(*scene, *
 		if !slices.Contains([]fate{acknowledged, doubtful}, s.judge(told)) {
 			t.Errorf("the change is committed, and its client was told: %v", told)
 		}
-	}, withoutFollowers, func(s *setup) { s.length = 5 * time.Minute })
+	}, withoutReadReplicas, func(s *setup) { s.length = 5 * time.Minute })
 }
 
 // loseFirstRange gives devices 1 and 5 ranges on different nodes. Its result takes the majority of the first away, until the
@@ -117,7 +117,7 @@ func TestRefusedCommitsHoldUpNoReadOfTheirHealthyRanges(t *testing.T) {
 		if slowest := s.stop(reads, 1); slowest > 100*time.Millisecond {
 			t.Errorf("a read of the healthy range took %v", slowest)
 		}
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 // The anchor's range takes its intents, and then goes. The commit is refused, and must leave none elsewhere.
@@ -157,7 +157,7 @@ func TestALargeCommitThatLosesItsAnchorFreesItsOtherRanges(t *testing.T) {
 		if gateway.networkDelay = 0; !sqlstate.Is(told, sqlstate.Unavailable) || intents(5) > 0 {
 			t.Errorf("the commit ended with %v, and left %d intents in the healthy range", told, intents(5))
 		}
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 // Each client works its rows out again after a conflict, as SQL does. Nothing else may refuse it.

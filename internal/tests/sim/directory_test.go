@@ -44,7 +44,7 @@ func TestASlowRangeIsNotSaidToLackItsMajority(t *testing.T) {
 					t.Errorf("a read of a range whose voters all answer ended with: %v", err)
 				}
 				s.clients.sleep(5 * time.Second)
-			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 		})
 	}
 }
@@ -62,7 +62,7 @@ func TestANodeThatCanLearnOfNoRangeSaysSoInTime(t *testing.T) {
 		s.clients.sleep(2 * time.Second)
 		s.expect("a read", s.querying(gateway, 1, 1), sqlstate.Unavailable)
 		s.metaOutages--
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 func TestANodeWhoseRangesHaveAllMovedCatchesUpWithinOneRead(t *testing.T) {
@@ -93,7 +93,7 @@ func TestANodeWhoseRangesHaveAllMovedCatchesUpWithinOneRead(t *testing.T) {
 					}
 					return err
 				})
-			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 		})
 	}
 }
@@ -128,5 +128,5 @@ func TestARangeThatHasMovedIsNotSaidToLackItsMajority(t *testing.T) {
 		}
 		s.clients.sleep(2 * time.Second)
 		s.expect("a later read", s.querying(gateway.id, 1, 1))
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }

@@ -61,7 +61,7 @@ func stageDoubtFrom(t *testing.T, seed uint64, script func(doubt)) {
 			n.networkDelay, n.diskDelay = 0, 0
 		}
 		s.restart(d.coordinator)
-	}, withoutFollowers, func(s *setup) { s.keepers, s.length = 1, 5*time.Minute })
+	}, withoutReadReplicas, func(s *setup) { s.keepers, s.length = 1, 5*time.Minute })
 }
 
 func (d doubt) commit() error { return d.transact(d.coordinator.server, 1, 5) }

@@ -43,7 +43,7 @@ func (c *simulation) dropHubs() {
 }
 
 // place keeps standing copies of the ranges whose ids are multiples of every, unless that is 0, and reads
-// the others at its first feeder. It implements follow.Place and ask.Standing.
+// the others at its first feeder. It implements readreplica.Place and ask.Standing.
 type place struct {
 	server  *server
 	feeders []topology.NodeID
@@ -73,7 +73,7 @@ func (p *place) Ranges() (ranges []*topology.Range) {
 func (s *server) usePlace(p *place) {
 	s.place, p.server = p, s
 	s.router.UseStanding(p)
-	s.followers.UsePlace(p)
+	s.readReplicas.UsePlace(p)
 	s.After(time.Second, func() {
 		if s.place == p && p.every > 0 {
 			s.usePlace(p)

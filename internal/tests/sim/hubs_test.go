@@ -136,7 +136,7 @@ func TestALostMajorityMultipliesNoMessages(t *testing.T) {
 				if slowest := s.stop(after, 1); slowest > 30*time.Millisecond {
 					t.Errorf("2 s after the majority was back, a query took %v", slowest)
 				}
-			}, withoutFollowers, func(s *setup) { s.keepers = 5 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 5 })
 		})
 	}
 }

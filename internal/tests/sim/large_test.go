@@ -60,7 +60,7 @@ func TestAMessageThatCannotBeSentEndsItsRead(t *testing.T) {
 			t.Errorf("a long scan whose reply finds no room ended with: %v", err)
 		}
 		end()
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 func TestAScanWhoseRepliesAreAllLostIsGivenUp(t *testing.T) {
@@ -79,7 +79,7 @@ func TestAScanWhoseRepliesAreAllLostIsGivenUp(t *testing.T) {
 			t.Errorf("the scan ended with: %v", err)
 		}
 		s.loseMessage = nil
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 func TestResultsThatFitNoOneReplyComeInSeveral(t *testing.T) {
@@ -101,7 +101,7 @@ func TestResultsThatFitNoOneReplyComeInSeveral(t *testing.T) {
 		s.expect("a read with no limit", read)
 		defer s.limitMessages(whole/2, sqlstate.PastLimit)()
 		s.expect("a read of twice what a message holds", read)
-	}, withoutFollowers, func(s *setup) { s.serving.ReplyBytes = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.serving.ReplyBytes = 1 })
 }
 
 // saveMany commits rows enough for several commands to a device.
@@ -140,7 +140,7 @@ func TestALargeCommitOutlastsDisksThatHaveJustBecomeSlow(t *testing.T) {
 			t.Errorf("it ended after %v with %v", s.now-began, err)
 		}
 		end()
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 func TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost(t *testing.T) {
@@ -161,7 +161,7 @@ func TestALargeCommitThatWaitsForSlowDisksIsRefusedOnceTheirMajorityIsLost(t *te
 			for _, undo := range append(heals, end) {
 				undo()
 			}
-		}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+		}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 	}
 }
 
@@ -177,5 +177,5 @@ func TestACommitThatReplacesLargeRowsWaitsForASlowLeader(t *testing.T) {
 		if end(); err != nil {
 			t.Error(err)
 		}
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }

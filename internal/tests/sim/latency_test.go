@@ -101,7 +101,7 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 				t.Errorf("node %d served %d reads, and a fair share is %d", id+1, served, fair)
 			}
 		}
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 func TestANodeThatReturnsDoesNotWaitForItsOwnStaleReplicas(t *testing.T) {
@@ -134,7 +134,7 @@ func TestANodeThatReturnsDoesNotWaitForItsOwnStaleReplicas(t *testing.T) {
 		if max(slowestOwn, slowestOther) > 100*time.Millisecond {
 			t.Error("reads must take under 100 ms")
 		}
-	}, withoutFollowers, func(s *setup) {
+	}, withoutReadReplicas, func(s *setup) {
 		s.tuning = replica.DefaultTuning()
 		s.tuning.RetainBytes = 1 << 10
 	})

@@ -43,7 +43,7 @@ func TestAnotherRangesScanDoesNotPutOffARefusal(t *testing.T) {
 					t.Errorf("through node %d, with a range that recovered at %v, the read ended after %v with %v", through, outage, took, err)
 				}
 				s.clients.sleep(10 * time.Second)
-			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 		}
 	}
 }
@@ -59,7 +59,7 @@ func TestAReadThatMeetsTwoOutagesIsRefusedInTimeIfTheFirstEnds(t *testing.T) {
 						t.Errorf("through node %d, in pages of %d, with a range that recovered at %v, the read ended after %v with %v", through, page, outage, took, err)
 					}
 					s.clients.sleep(10 * time.Second)
-				}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+				}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 			}
 		}
 	}
@@ -79,7 +79,7 @@ func TestAnOrderedScanIsNotRefusedForARangeThatRecoveredBeforeItGotThere(t *test
 				t.Errorf("through node %d, the scan ended after %v with %v", n[gateway], took, err)
 			}
 			s.clients.sleep(10 * time.Second)
-		}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+		}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/clock"
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router"
 	"shoal/internal/router/directory"
@@ -98,20 +98,20 @@ func (m *sharedMemory) Grow() error {
 // server is one run of a node: the real clock, replica host, directory and router.
 type server struct {
 	*process
-	cluster   *simulation
-	node      *node
-	clock     *clock.Clock
-	host      *replica.Host
-	followers *follow.Host
-	router    *router.Router
-	directory *directory.Directory
-	place     *place
+	cluster      *simulation
+	node         *node
+	clock        *clock.Clock
+	host         *replica.Host
+	readReplicas *readreplica.Host
+	router       *router.Router
+	directory    *directory.Directory
+	place        *place
 	// started is the world's time of the start.
 	started time.Duration
 	// views counts the views that the router has opened.
 	views int
 	// routerMessages counts those that the router has sent.
-	routerMessages, followerFrames, farFrames int
+	routerMessages, readReplicaFrames, farFrames int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
 	// vanished says that the server lost its power before its last messages had left the machine.
@@ -145,7 +145,7 @@ func (s *server) open() (err error) {
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		HasHistory: hasHistory,
-		OnEntry:    func(entry replica.Entry) { s.followers.Committed(entry) },
+		OnEntry:    func(entry replica.Entry) { s.readReplicas.Committed(entry) },
 		OnVerdict:  func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
@@ -161,9 +161,9 @@ func (s *server) open() (err error) {
 		return err
 	}
 	s.host.Configure(c.setup.settings)
-	s.openFollowers()
+	s.openReadReplicas()
 	s.router = router.New(router.Config{
-		Node: n.id, Cores: cores, FanOut: c.setup.fanOut, Tuning: c.setup.serving, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
+		Node: n.id, Cores: cores, FanOut: c.setup.fanOut, Tuning: c.setup.serving, Host: s.host, Copies: s.readReplicas, Open: openView, Directory: s.directory,
 		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Judge: judge{s}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
@@ -200,7 +200,7 @@ func (c *simulation) endProcess(n *node, noticed bool) {
 		if noticed && c.cuts[link{n.id, peer.node.id}] == 0 {
 			peer.do(c.latency(n, peer.node), func() {
 				peer.host.Disconnected(n.id)
-				peer.followers.Disconnected(n.id)
+				peer.readReplicas.Disconnected(n.id)
 				peer.router.Disconnected(n.id)
 			})
 		}

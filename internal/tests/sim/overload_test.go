@@ -69,7 +69,7 @@ func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 		if slowest := s.stop(after, 1); slowest > 30*time.Millisecond {
 			t.Errorf("3 s after the flood, a read took %v", slowest)
 		}
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 func TestClientsThatWaitTheirTurnAreNotRefused(t *testing.T) {

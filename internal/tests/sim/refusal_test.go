@@ -43,7 +43,7 @@ func TestAChainOfOutagesDoesNotPutOffARefusal(t *testing.T) {
 			s.expect("a statement", func() error { return s.statement(gateway, 10_000) }, sqlstate.Unavailable, sqlstate.Overloaded)
 			s.clients.sleep(2 * time.Second)
 		}
-	}, withoutFollowers)
+	}, withoutReadReplicas)
 }
 
 func TestALongScanOutlastsAnEarlyAndALateOutage(t *testing.T) {

@@ -192,7 +192,7 @@ func TestARecentOnlyReplicaIsPassedOverForHistory(t *testing.T) {
 		}
 		server := s.node(4).server
 		reads := s.startLoad(time.Millisecond, s.querying(4, 1, 1))
-		for len(server.followers.Copies()) == 0 {
+		for len(server.readReplicas.Copies()) == 0 {
 			s.clients.sleep(10 * time.Millisecond)
 		}
 		s.stop(reads, 1)

@@ -21,7 +21,7 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/serve"
@@ -42,7 +42,7 @@ type Report struct {
 	// CatchUps counts the snapshots that left a replica that had fallen behind without some history,
 	// and RecentOnlyReads the views that were opened on any replica in that state.
 	CatchUps, RecentOnlyReads int
-	// Copies counts the snapshots that followers loaded, and FeederSwitches the times that one went on
+	// Copies counts the snapshots that read replicas loaded, and FeederSwitches the times that one went on
 	// from another feeder without.
 	Copies, FeederSwitches int
 	// HubReads counts the reads that took their stamp from a hub, and WrongGuesses those that had to start again.
@@ -78,12 +78,12 @@ func Run(seed uint64, trace io.Writer) (Report, error) {
 // setup is what varies from seed to seed. Leaving out whole kinds of event in some
 // runs lets the others go deeper.
 type setup struct {
-	// distance is for follow.Config. Nodes whose ids differ by a multiple of three count as one zone.
+	// distance is for readreplica.Config. Nodes whose ids differ by a multiple of three count as one zone.
 	distance               func(a, b topology.NodeID) int
 	nodes, keepers, fanOut int
 	settings               replica.Settings
 	tuning                 replica.Tuning
-	following              follow.Tuning
+	following              readreplica.Tuning
 	serving                serve.Tuning
 	length                 time.Duration
 

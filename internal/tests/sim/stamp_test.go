@@ -30,5 +30,5 @@ func TestTwoHubsAnswerOneReadAtOneStamp(t *testing.T) {
 		if s.report.HubReads < 200 {
 			t.Errorf("only %d reads went through a hub", s.report.HubReads)
 		}
-	}, withoutFollowers, func(s *setup) { s.serving.RelayBytes, s.settings.Lead = 1, 0 })
+	}, withoutReadReplicas, func(s *setup) { s.serving.RelayBytes, s.settings.Lead = 1, 0 })
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/topology"
 )
@@ -37,7 +37,7 @@ func stageStanding(t *testing.T, script func(*crowd)) {
 			s.stop(c.reads[id], 1)
 		}
 	}, func(s *setup) {
-		s.following = follow.DefaultTuning()
+		s.following = readreplica.DefaultTuning()
 		s.following.CoolAfter = 2 * time.Second
 	})
 }
@@ -80,7 +80,7 @@ func TestStandingCopiesFollowEveryChangeToARange(t *testing.T) {
 		expectCopy := func(after string) {
 			c.clients.sleep(5 * time.Second)
 			for id := topology.NodeID(4); id < firstReader; id++ {
-				if local := c.node(id).server.followers.Lookup(deviceKey(2)); local == nil || local.Range.Generation != c.rangeOf(2).Range.Generation {
+				if local := c.node(id).server.readReplicas.Lookup(deviceKey(2)); local == nil || local.Range.Generation != c.rangeOf(2).Range.Generation {
 					t.Errorf("after %s, node %d has the copy %v", after, id, local)
 				}
 			}
@@ -128,9 +128,9 @@ func TestIdleCopiesCostFewMessagesHoweverTheirRangeIsRead(t *testing.T) {
 	stageStanding(t, func(c *crowd) {
 		load := c.startLoad(2*time.Millisecond, c.querying(1, 1, 1))
 		c.clients.sleep(time.Second)
-		before := c.node(4).server.followerFrames
+		before := c.node(4).server.readReplicaFrames
 		c.clients.sleep(time.Second)
-		if sent := c.node(4).server.followerFrames - before; sent > 20 {
+		if sent := c.node(4).server.readReplicaFrames - before; sent > 20 {
 			t.Errorf("the top of the tree was sent %d messages in a second", sent)
 		}
 		c.stop(load, 1)

@@ -21,7 +21,7 @@ import (
 // more: changes reach the disk late, and a crash loses those that have not.
 type store struct {
 	server *server
-	// scratch is set in the store of a node's followers. It is their disk, which no restart sees.
+	// scratch is set in the store of a node's read replicas. It is their disk, which no restart sees.
 	scratch *disk
 	// busyUntil is when the disk will have done all that it has been given.
 	busyUntil time.Duration

@@ -87,7 +87,7 @@ func TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther(t *te
 					}
 				}
 				s.windDown()
-			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 		})
 	}
 }
@@ -105,7 +105,7 @@ func TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime(t *testing.T) {
 			})
 		}
 		s.windDown()
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 // The range is only slow while the backlog queues, which refuses nothing, and is out of reach once it is let in.
@@ -130,7 +130,7 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 		}
 		s.expect("a backlog", func() error { return s.postBacklog(gateway, 1, 1) }, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
 		s.clients.sleep(8 * time.Second)
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 // queueThenWrite writes a few readings after a wait for its turn. A post's deadline leaves that wait out, and a statement's does not.
@@ -188,7 +188,7 @@ func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
 					}
 					s.expect("a backlog", func() error { return s.queueThenWrite(gateway, run.guessed, asPost) }, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
 					s.clients.sleep(8 * time.Second)
-				}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+				}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 			})
 		}
 	}
@@ -206,7 +206,7 @@ func TestASmallBacklogIsSavedHoweverLongItHasQueued(t *testing.T) {
 				}
 			}
 		}
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 }
 
 func TestASlowNetworkGivesAQueueingBacklogNoSecondDeadline(t *testing.T) {
@@ -226,7 +226,7 @@ func TestASlowNetworkGivesAQueueingBacklogNoSecondDeadline(t *testing.T) {
 				}
 				gateway.networkDelay = 0
 				s.clients.sleep(5 * time.Second)
-			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+			}, withoutReadReplicas, func(s *setup) { s.keepers = 1 })
 		}
 	}
 }

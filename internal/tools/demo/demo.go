@@ -80,7 +80,7 @@ func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
 	if err != nil {
 		return 0, settings, err
 	}
-	// A line that is mostly asked as a whole would get followers rather than cuts.
+	// A line that is mostly asked as a whole would get read replicas rather than cuts.
 	for i := range settings.Workload.Queries {
 		if query := &settings.Workload.Queries[i]; query.Scope == workload.ScopeLine || query.Scope == workload.ScopePlant {
 			query.Share /= 40

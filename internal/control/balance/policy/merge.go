@@ -31,7 +31,7 @@ type Offer struct {
 // Offer returns the range's offer, if it has been cool for long enough to merge. No two that do have rows enough to be cut again.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
-		r.Span.Start >= keys.FirstDevice && len(r.Followers) == 0 && r.Bytes-r.SealedBytes <= maxBytes*3/4
+		r.Span.Start >= keys.FirstDevice && len(r.ReadReplicas) == 0 && r.Bytes-r.SealedBytes <= maxBytes*3/4
 	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share(), CoolFor: now - p.coolSince}, ready
 }
 

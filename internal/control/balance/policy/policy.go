@@ -48,7 +48,7 @@ const (
 	AddVoter       Kind = "add_voter"
 	DropVoter      Kind = "drop_voter"
 	TransferLeader Kind = "transfer_leader"
-	// These two record that followers have come and gone, which they do of their own accord.
+	// These two record that read replicas have come and gone, which they do of their own accord.
 	AddReadReplica  Kind = "add_read_replica"
 	DropReadReplica Kind = "drop_read_replica"
 )
@@ -80,9 +80,9 @@ type Range struct {
 	Sensors, Bytes int64
 	// SealedBytes is the part of Bytes that lies in segments. The pieces of a line would each need all of those.
 	SealedBytes int64
-	// Followers keep a copy for their own reads. They are in order.
-	Followers []topology.NodeID
-	// ReadLoad is the sum over the replicas and followers. WriteLoad is what each of them pays.
+	// ReadReplicas keep a copy for their own reads. They are in order.
+	ReadReplicas []topology.NodeID
+	// ReadLoad is the sum over the replicas and read replicas. WriteLoad is what each of them pays.
 	ReadLoad, WriteLoad float64
 	Reads, Writes       []rangeload.Sample
 	// Outline lists the range's data in key order. It may be slow.
@@ -101,10 +101,10 @@ func Weight(sensors, bytes int64) int64 { return 500 + sensors + bytes>>20 }
 
 func (r *Range) weight() int64 { return Weight(r.Sensors, r.Bytes) }
 
-// share is the load on one replica or follower.
-func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas) + len(r.Followers)) }
+// share is the load on one replica or read replica.
+func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas) + len(r.ReadReplicas)) }
 
-// heat is the load that one replica would have without followers. They hide a hot range from its
+// heat is the load that one replica would have without read replicas. They hide a hot range from its
 // replicas, but it is worth cutting all the same: each of them pays for all of it.
 func (r *Range) heat() float64 { return r.shareAmong(len(r.Replicas)) }
 
@@ -221,7 +221,7 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	case !c.Balancing:
 		return Step{}, false
 	case now-p.hotSince < HotAfter || r.heat() <= c.fairShare():
-		return firstStep(now, r, c, splitForFollowers)
+		return firstStep(now, r, c, splitForReadReplicas)
 	}
 	return firstStep(now, r, c, p.splitForLoad)
 }
@@ -238,7 +238,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):
-	case len(r.Followers) > len(r.Replicas) && r.WriteLoad < c.fairShare():
+	case len(r.ReadReplicas) > len(r.Replicas) && r.WriteLoad < c.fairShare():
 		// A move would stall the whole tree that its voters feed. Their other ranges leave instead.
 		rules = append(rules, p.leadFromPromptest, p.leadFromQuietest)
 	case c.overfull(r):

@@ -61,10 +61,10 @@ func TestASurgeIsSetApartAtOnceIfItStandsOut(t *testing.T) {
 	}
 }
 
-func TestFollowersDoNotHideAHotLine(t *testing.T) {
+func TestReadReplicasDoNotHideAHotLine(t *testing.T) {
 	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(600)
 	for node := range topology.NodeID(60) {
-		r.Followers = append(r.Followers, 4+node)
+		r.ReadReplicas = append(r.ReadReplicas, 4+node)
 	}
 	p.Observe(HotAfter, r, c)
 	if step, _ := p.Spread(HotAfter, r, c); step.Kind != Split || len(step.Cuts) != 1 {
@@ -72,15 +72,15 @@ func TestFollowersDoNotHideAHotLine(t *testing.T) {
 	}
 }
 
-func TestTheLineThatFollowersReadIsSetApartFromACoolRange(t *testing.T) {
+func TestTheLineThatReadReplicasReadIsSetApartFromACoolRange(t *testing.T) {
 	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(30)
 	r.Reads = slices.Repeat(r.Reads, 4)
 	if step, ok := p.Spread(time.Minute, r, c); ok {
-		t.Errorf("with no followers: %+v", step)
+		t.Errorf("with no read replicas: %+v", step)
 	}
-	r.Followers = []topology.NodeID{4}
+	r.ReadReplicas = []topology.NodeID{4}
 	if step, _ := p.Spread(time.Minute, r, c); step.Kind != Split || len(step.Cuts) != 1 {
-		t.Errorf("with a follower: %+v", step)
+		t.Errorf("with a read replica: %+v", step)
 	}
 	other := rangeload.Sample{Served: keys.Prefix("p", "b"), Whole: keys.Prefix("p", "b")}
 	r.Reads = append(r.Reads, slices.Repeat([]rangeload.Sample{other}, len(r.Reads))...)
@@ -129,12 +129,12 @@ func TestAnEmptyRangeIsNotMovedForSize(t *testing.T) {
 	}
 }
 
-func TestHistoryIsNotMovedForReadsThatHaveFollowers(t *testing.T) {
+func TestHistoryIsNotMovedForReadsThatHaveReadReplicas(t *testing.T) {
 	c := evenCluster(12, 0, 0)
 	c.node(2).WorkMillisPerSecond = 100
 	for bytes, wanted := range map[int64]bool{1 << 20: true, 1 << 30: false} {
 		r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 40, Bytes: bytes}
-		r.Followers = []topology.NodeID{4}
+		r.ReadReplicas = []topology.NodeID{4}
 		if step, ok := NewPlanner(0, rand.New(rand.NewPCG(1, 1))).moveForLoad(time.Minute, r, c); ok != wanted {
 			t.Errorf("with %d bytes: %+v, %t", bytes, step, ok)
 		}
@@ -161,7 +161,7 @@ func TestALineIsNotCutIntoMorePiecesThanItsQueriesCanAfford(t *testing.T) {
 
 func TestAWidelyFollowedRangeIsLedFromItsQuietestMachine(t *testing.T) {
 	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(600)
-	r.Settled, r.CaughtUp, r.Followers = true, true, []topology.NodeID{4, 5, 6, 7}
+	r.Settled, r.CaughtUp, r.ReadReplicas = true, true, []topology.NodeID{4, 5, 6, 7}
 	c.node(1).MachineBusy, c.node(2).MachineBusy, c.node(3).MachineBusy = 0.7, 0.65, 0.6
 	if step, ok := p.Next(time.Minute, r, c); ok {
 		t.Errorf("with all about as busy: %+v", step)

@@ -95,9 +95,9 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	}
 	heat := newHeatMap(r)
 	cuts := heat.aroundLines(HotLineShare)
-	// Pieces help only once they have moved. Followers are quicker in a surge or where there is
+	// Pieces help only once they have moved. Read replicas are quicker in a surge or where there is
 	// much history to move, and enough where some are spreading the range already.
-	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.Followers) > 0
+	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.ReadReplicas) > 0
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 {
 		toPart := r.heat()
 		if slowToMove {
@@ -110,14 +110,14 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s for each replica, where %.0f is a fair share", r.heat(), c.fairShare()))
 }
 
-// splitForFollowers sets apart the one line that a range's followers mostly read, though the range is not
+// splitForReadReplicas sets apart the one line that a range's read replicas mostly read, though the range is not
 // hot. Each of them holds and applies all of it.
-func splitForFollowers(_ time.Duration, r *Range, _ *Cluster) (Step, bool) {
-	if len(r.Followers) == 0 || r.Span.Start < keys.FirstDevice || len(r.Reads) < 4*rangeload.FewestSamples || r.ReadLoad == 0 {
+func splitForReadReplicas(_ time.Duration, r *Range, _ *Cluster) (Step, bool) {
+	if len(r.ReadReplicas) == 0 || r.Span.Start < keys.FirstDevice || len(r.Reads) < 4*rangeload.FewestSamples || r.ReadLoad == 0 {
 		return Step{}, false
 	}
 	heat := newHeatMap(&Range{Range: r.Range, ReadLoad: r.ReadLoad, Reads: r.Reads, Outline: r.Outline})
-	return splitAt(r, heat.aroundLines(followedLineShare), fmt.Sprintf("load: its %d followers mostly read one of its lines", len(r.Followers)))
+	return splitAt(r, heat.aroundLines(followedLineShare), fmt.Sprintf("load: its %d read replicas mostly read one of its lines", len(r.ReadReplicas)))
 }
 
 func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {

@@ -48,8 +48,8 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	from := c.node(crowded[p.random.IntN(len(crowded))])
 	reason := fmt.Sprintf("load: node %d works %.0f ms/s against a mean of %.0f, %.0f of it on this range",
 		from.ID, from.WorkMillisPerSecond, c.work, r.share())
-	// Reads that have followers to serve them are not worth copying history for.
-	if r.Bytes > maxQuickMoveBytes && len(r.Followers) > 0 && r.WriteLoad < r.share()/2 {
+	// Reads that have read replicas to serve them are not worth copying history for.
+	if r.Bytes > maxQuickMoveBytes && len(r.ReadReplicas) > 0 && r.WriteLoad < r.share()/2 {
 		return Step{}, false
 	}
 	// Every node with room counts as equally good, or the pieces of a split would all
@@ -60,7 +60,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
 		return Step{}, false
 	}
-	if slices.Contains(r.Followers, to.ID) {
+	if slices.Contains(r.ReadReplicas, to.ID) {
 		return Step{}, false
 	}
 	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: r.weight(), Piece: now < p.youngUntil}
@@ -97,7 +97,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	// A range that is next to empty, such as the meta range, would even out nothing.
 	if now < p.weighFrom && !c.overfullWith(r, from) || float64(from.Weight) <= c.weight ||
-		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || len(r.Followers) > 0 {
+		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || len(r.ReadReplicas) > 0 {
 		return Step{}, false
 	}
 	atHome := c.atHome(r)

@@ -70,7 +70,7 @@ type modelRange struct {
 	finishes time.Duration
 	// merging is set while the range is lining up with its right neighbour.
 	merging bool
-	// Followers come after hotSince, and go after coolSince.
+	// ReadReplicas come after hotSince, and go after coolSince.
 	hotSince, coolSince time.Duration
 }
 
@@ -197,7 +197,7 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 	left, leftReady := r.planner.Offer(s.Now, &r.Range, view)
 	right, rightReady := next.planner.Offer(s.Now, &next.Range, view)
 	step, ok := view.PlanMerge(left, right)
-	r.merging = ok && (r.merging || leftReady && rightReady) && len(r.Followers)+len(next.Followers) == 0
+	r.merging = ok && (r.merging || leftReady && rightReady) && len(r.ReadReplicas)+len(next.ReadReplicas) == 0
 	if r.merging {
 		next.planner.Hold(s.Now)
 		if step.Range == next.ID {
@@ -212,25 +212,25 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 // follow models package follow for clients on every node: all of them come to follow a hot range.
 func (s *Simulator) follow(r *modelRange) {
 	const hotLoad, coolLoad, followAfter, coolAfter = 60, 30, 2 * Tick, 10 * time.Second
-	if r.ReadLoad/float64(len(r.Replicas)) < hotLoad && len(r.Followers) == 0 {
+	if r.ReadLoad/float64(len(r.Replicas)) < hotLoad && len(r.ReadReplicas) == 0 {
 		r.hotSince = s.Now
 	}
 	if r.ReadLoad > coolLoad {
 		r.coolSince = s.Now
 	}
-	var followers []topology.NodeID
+	var readReplicas []topology.NodeID
 	for _, node := range s.nodes {
 		_, member := r.ReplicaOn(node.ID)
 		if member || node.State != backend.NodeLive || s.Now-r.hotSince < followAfter || s.Now-r.coolSince > coolAfter {
 			continue
 		}
-		followers = append(followers, node.ID)
-		if !slices.Contains(r.Followers, node.ID) {
+		readReplicas = append(readReplicas, node.ID)
+		if !slices.Contains(r.ReadReplicas, node.ID) {
 			s.Steps[policy.AddReadReplica]++
 			s.BytesCopied += r.Sensors * recentBytesPerSensor
 		}
 	}
-	r.Followers = followers
+	r.ReadReplicas = readReplicas
 }
 
 func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster) {
@@ -273,7 +273,7 @@ func (s *Simulator) finish(r *modelRange) {
 			piece.Span.End = end
 			pieces = append(pieces, s.newRange(&piece, r.Leader))
 			pieces[len(pieces)-1].planner = r.planner.Piece(s.Now)
-			pieces[len(pieces)-1].Followers, pieces[len(pieces)-1].hotSince = r.Followers, r.hotSince
+			pieces[len(pieces)-1].ReadReplicas, pieces[len(pieces)-1].hotSince = r.ReadReplicas, r.hotSince
 			s.lastID++
 			changed.ID, changed.Span.Start = s.lastID, end
 		}

@@ -87,8 +87,8 @@ func (s *Simulator) measure(traffic Traffic) {
 		r.ReadLoad, r.Reads = s.sample(reads[i], r.Span)
 		r.WriteLoad, r.Writes = s.sample(writes[i], r.Span)
 		s.nodes[r.Leader-1].Leaders++
-		share := r.ReadLoad/float64(len(r.Replicas)+len(r.Followers)) + r.WriteLoad
-		holders := slices.Clone(r.Followers)
+		share := r.ReadLoad/float64(len(r.Replicas)+len(r.ReadReplicas)) + r.WriteLoad
+		holders := slices.Clone(r.ReadReplicas)
 		for _, member := range r.Replicas {
 			holders = append(holders, member.Node)
 			s.nodes[member.Node-1].Replicas++

@@ -140,7 +140,7 @@ func (j Jump) String() string {
 	return fmt.Sprintf("%4.0f s   > the hot spot is now %s", j.Second, j.Where)
 }
 
-// replicationKind is the kind of message that carries logs to replicas and followers.
+// replicationKind is the kind of message that carries logs to replicas and read replicas.
 const replicationKind = "raft"
 
 func describeMessages(perSecond map[string]float64, queriesPerSecond float64) string {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/topology"
 )
@@ -38,7 +38,7 @@ func stageCrowd(t *testing.T, script func(*crowd)) {
 			s.stop(c.reads[id], 1)
 		}
 	}, func(s *setup) {
-		s.following = follow.DefaultTuning()
+		s.following = readreplica.DefaultTuning()
 		s.following.FanOut, s.following.CoolAfter = 2, 2*time.Second
 	})
 }
@@ -63,7 +63,7 @@ func (c *crowd) expectLocalAnswers(when string) {
 
 func (c *crowd) snapshots() (sum uint64) {
 	for _, s := range c.servers() {
-		sum += s.followers.Stats().Snapshots
+		sum += s.readReplicas.Stats().Snapshots
 	}
 	return sum
 }
@@ -83,7 +83,7 @@ func (c *crowd) slowest(during func()) (longest time.Duration) {
 	return longest
 }
 
-func TestFollowersOutliveAnyFeederWithoutASnapshot(t *testing.T) {
+func TestReadReplicasOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 	faults := map[string]func(*crowd, *node){
 		"dies":      func(c *crowd, n *node) { c.crash(n, false) },
 		"is killed": func(c *crowd, n *node) { c.crash(n, true) },
@@ -93,7 +93,7 @@ func TestFollowersOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 		},
 	}
 	for name, fault := range faults {
-		// The leader, another voter, and followers at all levels of the tree.
+		// The leader, another voter, and read replicas at all levels of the tree.
 		for _, victim := range []topology.NodeID{1, 2, 6, 9, 12, 15} {
 			t.Run(fmt.Sprint(victim, " ", name), func(t *testing.T) {
 				t.Parallel()
@@ -102,14 +102,14 @@ func TestFollowersOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 						c.stop(reads, 1)
 					}
 					n := c.node(victim)
-					before := c.snapshots() - n.server.followers.Stats().Snapshots
+					before := c.snapshots() - n.server.readReplicas.Stats().Snapshots
 					longest := c.slowest(func() {
 						fault(c, n)
 						c.clients.sleep(time.Second)
 					})
 					c.expectLocalAnswers("a second after the fault")
 					if n.server != nil {
-						before += n.server.followers.Stats().Snapshots
+						before += n.server.readReplicas.Stats().Snapshots
 					}
 					// A slow leader is first noticed, and then asked to hand over.
 					if loaded := c.snapshots() - before; loaded > 0 || longest > 100*time.Millisecond && (victim != 1 || name != "lags") {
@@ -139,7 +139,7 @@ func TestATreeLastsThroughASplitAndAMoveAndIsRebuiltAfterAMerge(t *testing.T) {
 			t.Errorf("%d snapshots were loaded, and a read took %v", loaded, longest)
 		}
 		c.clients.sleep(2 * time.Second)
-		if copies := c.node(9).server.followers.Copies(); len(copies) != 1 {
+		if copies := c.node(9).server.readReplicas.Copies(); len(copies) != 1 {
 			t.Errorf("node 9 keeps %d pieces, and reads one", len(copies))
 		}
 		c.place(1, 1, 2, 3)
@@ -149,31 +149,31 @@ func TestATreeLastsThroughASplitAndAMoveAndIsRebuiltAfterAMerge(t *testing.T) {
 	})
 }
 
-func TestFollowersGoWhenTheyCool(t *testing.T) {
+func TestReadReplicasGoWhenTheyCool(t *testing.T) {
 	stageCrowd(t, func(c *crowd) {
 		for id := topology.NodeID(4); int(id) <= len(c.nodes); id++ {
 			c.stop(c.reads[id], 1)
 		}
 		c.clients.sleep(6 * time.Second)
 		for _, s := range c.servers() {
-			if len(s.followers.Copies()) > 0 {
+			if len(s.readReplicas.Copies()) > 0 {
 				t.Errorf("node %d still has a copy", s.node.id)
 			}
 		}
 	})
 }
 
-// withoutFollowers is for a scene about reads that must leave their node.
-func withoutFollowers(s *setup) {
-	s.following = follow.DefaultTuning()
+// withoutReadReplicas is for a scene about reads that must leave their node.
+func withoutReadReplicas(s *setup) {
+	s.following = readreplica.DefaultTuning()
 	s.following.FewestReads = math.Inf(1)
 }
 
-func TestASlowNetworkDoesNotMakeFollowersChurn(t *testing.T) {
+func TestASlowNetworkDoesNotMakeReadReplicasChurn(t *testing.T) {
 	stageCrowd(t, func(c *crowd) {
 		counts := func() (snapshots, switches uint64) {
 			for _, s := range c.servers() {
-				stats := s.followers.Stats()
+				stats := s.readReplicas.Stats()
 				snapshots, switches = snapshots+stats.Snapshots, switches+stats.Switches
 			}
 			return snapshots, switches
@@ -188,7 +188,7 @@ func TestASlowNetworkDoesNotMakeFollowersChurn(t *testing.T) {
 		snapshots, switches := counts()
 		t.Logf("%d snapshots and %d switches", snapshots-snapshotsBefore, switches)
 		if snapshots > snapshotsBefore || int(switches) > 2*len(c.reads) {
-			t.Error("in 10 s, no follower may load a snapshot, nor change its feeder often")
+			t.Error("in 10 s, no read replica may load a snapshot, nor change its feeder often")
 		}
 		for _, n := range c.nodes {
 			n.networkDelay = 0
@@ -201,21 +201,21 @@ func TestACrowdWhoseReadsAreStuckFollows(t *testing.T) {
 	const nodes = 40
 	stage(t, nodes, func(s *scene) {
 		s.place(1, 1, 2, 3)
-		described, followers := s.rangeOf(1).Range, 0
+		described, readReplicas := s.rangeOf(1).Range, 0
 		for range 5 {
 			for _, server := range s.servers() {
-				server.followers.Late(described)
+				server.readReplicas.Late(described)
 			}
 			s.clients.sleep(30 * time.Millisecond)
 		}
 		s.clients.sleep(300 * time.Millisecond)
 		for _, server := range s.servers() {
-			followers += len(server.followers.Copies())
+			readReplicas += len(server.readReplicas.Copies())
 		}
-		if followers != nodes-voterCount {
-			t.Errorf("only %d of %d nodes follow", followers, nodes)
+		if readReplicas != nodes-voterCount {
+			t.Errorf("only %d of %d nodes follow", readReplicas, nodes)
 		}
-	}, func(s *setup) { s.following = follow.DefaultTuning() })
+	}, func(s *setup) { s.following = readreplica.DefaultTuning() })
 }
 
 // stageChain makes each node from 5 up the only child of the one before. The last of them wants the range of device 1.
@@ -232,14 +232,14 @@ func stageChain(t *testing.T, script func(s *scene, last *server)) {
 		script(s, s.node(nodes).server)
 		s.stop(reads, 1)
 	}, func(s *setup) {
-		s.following = follow.DefaultTuning()
+		s.following = readreplica.DefaultTuning()
 		s.following.FewestReads = s.following.ProfitableReads
 	})
 }
 
-func want(follower *server, described *topology.Range) {
+func want(readReplica *server, described *topology.Range) {
 	for range 300 {
-		follower.followers.Asked(described)
+		readReplica.readReplicas.Asked(described)
 	}
 }
 
@@ -255,8 +255,8 @@ func TestFeedersFollowForTheirChildrenAndASplitCostsNoSecondSnapshot(t *testing.
 			s.splitAt(2)
 			s.clients.sleep(500 * time.Millisecond)
 			for id := topology.NodeID(4); id <= last.node.id; id++ {
-				followers := s.node(id).server.followers
-				if copies, loaded := len(followers.Copies()), followers.Stats().Snapshots; copies != 2 || loaded != 1 {
+				readReplicas := s.node(id).server.readReplicas
+				if copies, loaded := len(readReplicas.Copies()), readReplicas.Stats().Snapshots; copies != 2 || loaded != 1 {
 					t.Errorf("with a split after %v, node %d has %d pieces from %d snapshots", delay, id, copies, loaded)
 				}
 			}
@@ -264,20 +264,20 @@ func TestFeedersFollowForTheirChildrenAndASplitCostsNoSecondSnapshot(t *testing.
 	}
 }
 
-func TestAFollowerWhoseFeederIsSilentAsksAVoter(t *testing.T) {
+func TestAReadReplicaWhoseFeederIsSilentAsksAVoter(t *testing.T) {
 	stageChain(t, func(s *scene, last *server) {
 		silent := last.node.id - 1
 		s.cut(func(from, to topology.NodeID) bool { return (from == silent) != (to == silent) })
 		want(last, s.rangeOf(1).Range)
 		s.clients.sleep(time.Second)
-		if len(last.followers.Copies()) != 1 {
+		if len(last.readReplicas.Copies()) != 1 {
 			t.Error("it has no copy")
 		}
 		clear(s.cuts)
 	})
 }
 
-func TestFollowersInALargeClusterDoNotAllTurnToTheVotersOfALateRange(t *testing.T) {
+func TestReadReplicasInALargeClusterDoNotAllTurnToTheVotersOfALateRange(t *testing.T) {
 	stageCrowd(t, func(c *crowd) {
 		for _, s := range c.servers() {
 			s.router.SetLarge(true)
@@ -298,13 +298,13 @@ func TestATreeHasFewLinksBetweenZones(t *testing.T) {
 		s.clients.sleep(3 * time.Second)
 		all, far, copies := 0, 0, 0
 		for _, server := range s.servers() {
-			all, far, copies = all+server.followerFrames, far+server.farFrames, copies+len(server.followers.Copies())
+			all, far, copies = all+server.readReplicaFrames, far+server.farFrames, copies+len(server.readReplicas.Copies())
 		}
 		if copies != nodes-voterCount || 4*far > all {
 			t.Errorf("there are %d copies, and %d of %d frames left their zones", copies, far, all)
 		}
 	}, func(s *setup) {
-		s.following = follow.DefaultTuning()
+		s.following = readreplica.DefaultTuning()
 		s.distance = func(a, b topology.NodeID) int { return int(min((a+2*b)%3, 1)) }
 	})
 }

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"slices"
@@ -21,8 +21,8 @@ const (
 	pieceGrace = time.Second
 )
 
-// follower is this node's copy of a range.
-type follower struct {
+// readReplica is this node's copy of a range.
+type readReplica struct {
 	subscription
 	// load is set until data is. local is set from then on, and has no data if it is set before.
 	load  *load
@@ -40,7 +40,7 @@ type follower struct {
 
 	waiters []waiter
 	savedAt time.Duration
-	// readAt is when the copy last had a reader, and readBelowAt when it last heard of a follower's.
+	// readAt is when the copy last had a reader, and readBelowAt when it last heard of a read replica's.
 	readAt, readBelowAt time.Duration
 }
 
@@ -51,12 +51,12 @@ type queuedEntry struct {
 
 // startJob lends a copy's data to background work. finish runs only if the copy is still wanted.
 func (h *Host) startJob(f *feed, work, finish func()) {
-	c := f.follower
+	c := f.readReplica
 	c.busy = true
 	h.background(h.config.Scheduler.Compute, work, func() {
 		c.busy = false
 		if c.dropped {
-			h.leaving = slices.DeleteFunc(h.leaving, func(other *follower) bool { return other == c })
+			h.leaving = slices.DeleteFunc(h.leaving, func(other *readReplica) bool { return other == c })
 			c.release()
 			return
 		}
@@ -67,7 +67,7 @@ func (h *Host) startJob(f *feed, work, finish func()) {
 
 // advance gives an idle copy its next work.
 func (h *Host) advance(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if c.load != nil && !c.busy && !c.dropped {
 		h.continueLoad(f)
 		return
@@ -91,7 +91,7 @@ func (h *Host) advance(f *feed) {
 }
 
 // take removes entries from the queue, once the data holds them.
-func (c *follower) take(count int) {
+func (c *readReplica) take(count int) {
 	// A voter that took over as feeder may have forgotten less than the one before.
 	oldest := c.applied.Oldest
 	c.applied = c.queued[count-1].Entry
@@ -111,7 +111,7 @@ func applyEntries(data statemachine.Range, entries []queuedEntry) {
 }
 
 func (h *Host) applyWrites(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	count, size := 0, 0
 	for count < len(c.queued) && size < jobBytes && c.queued[count].Range == c.applied.Range {
 		size += c.queued[count].bytes
@@ -135,7 +135,7 @@ func (h *Host) applyWrites(f *feed) {
 // applyChange applies an entry that gives the range a new description. After a split the node
 // follows every piece, until it is clear which are read.
 func (h *Host) applyChange(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	e := c.queued[0].Entry
 	for _, piece := range e.Pieces {
 		if early := h.feed(piece.ID); early != nil {
@@ -153,7 +153,7 @@ func (h *Host) applyChange(f *feed) {
 	h.admitEarly(c)
 }
 
-func (h *Host) admitEarly(c *follower) {
+func (h *Host) admitEarly(c *readReplica) {
 	for _, m := range c.early {
 		h.post(func() {
 			if !h.stopped {
@@ -165,7 +165,7 @@ func (h *Host) admitEarly(c *follower) {
 }
 
 func (h *Host) split(f *feed, e replica.Entry) {
-	c := f.follower
+	c := f.readReplica
 	parts := []statemachine.Part{{ID: f.id, Span: e.Range.Span}}
 	for _, piece := range e.Pieces {
 		parts = append(parts, statemachine.Part{ID: piece.ID, Span: piece.Span})
@@ -175,7 +175,7 @@ func (h *Host) split(f *feed, e replica.Entry) {
 	c.data, f.usedAt = data[0], unproven
 	for i, described := range e.Pieces {
 		first := e.FirstOf(described)
-		piece := h.add(&feed{id: described.ID, follower: &follower{
+		piece := h.add(&feed{id: described.ID, readReplica: &readReplica{
 			subscription: subscription{feeder: c.feeder, depth: c.depth, wish: c.wish, stands: c.stands},
 			data:         data[i+1], local: replica.NewLocal(first, data[i+1]), applied: first, savedAt: h.now,
 		}})
@@ -186,7 +186,7 @@ func (h *Host) split(f *feed, e replica.Entry) {
 }
 
 // republish runs change while no reader has the copy pinned, and shows readers the Local that it sets, if any.
-func (h *Host) republish(c *follower, change func()) {
+func (h *Host) republish(c *readReplica, change func()) {
 	publish := func() {
 		c.local = nil
 		change()
@@ -200,7 +200,7 @@ func (h *Host) republish(c *follower, change func()) {
 	c.releaseWaiters(func(waiter) bool { return true })
 }
 
-func (h *Host) dropCopy(c *follower) {
+func (h *Host) dropCopy(c *readReplica) {
 	c.dropped = true
 	h.republish(c, func() {})
 	if c.busy {
@@ -210,7 +210,7 @@ func (h *Host) dropCopy(c *follower) {
 	}
 }
 
-func (c *follower) release() {
+func (c *readReplica) release() {
 	if c.load != nil {
 		c.load.staging.Abort()
 	} else if c.data != nil {
@@ -218,8 +218,8 @@ func (c *follower) release() {
 	}
 }
 
-func (h *Host) tickFollower(f *feed) {
-	c := f.follower
+func (h *Host) tickReadReplica(f *feed) {
+	c := f.readReplica
 	if c.local != nil {
 		reads := c.local.TakeReads()
 		if reads > 0 {
@@ -260,7 +260,7 @@ func (h *Host) unwanted(f *feed) string {
 		return "the node is short of memory"
 	case !f.stands() && len(f.children) == 0 && (idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()):
 		return "it has cooled"
-	case h.diskBytes(f.follower) > diskLimit:
+	case h.diskBytes(f.readReplica) > diskLimit:
 		return "its history has grown too large"
 	case h.config.Store.Err() != nil:
 		return "its store has failed"
@@ -270,7 +270,7 @@ func (h *Host) unwanted(f *feed) string {
 	return ""
 }
 
-// giveUp ends a follower.
+// giveUp ends a read replica.
 func (h *Host) giveUp(f *feed, reason string) {
 	if f.started() {
 		h.config.Logger.Info("drops the copy of a range", "range", f.id, "reason", reason)
@@ -278,7 +278,7 @@ func (h *Host) giveUp(f *feed, reason string) {
 	h.remove(f)
 }
 
-func (h *Host) diskBytes(c *follower) int64 {
+func (h *Host) diskBytes(c *readReplica) int64 {
 	if c.data == nil {
 		return 0
 	}

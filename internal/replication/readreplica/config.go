@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"log/slog"
@@ -21,7 +21,7 @@ type Config struct {
 	// Backlog returns how long a read would now wait for its turn on this node.
 	Backlog func() time.Duration
 	// Distance ranks a node as the feeder of another. It is 0 for a prompt one of the same zone.
-	Distance func(follower, feeder topology.NodeID) int
+	Distance func(readReplica, feeder topology.NodeID) int
 	// Crowded reports whether the node is short of memory.
 	Crowded func() bool
 
@@ -50,7 +50,7 @@ type Store interface {
 
 // Tuning holds the sizes that tests shrink in order to reach rare states.
 type Tuning struct {
-	// FanOut is the most followers of one range that a node feeds.
+	// FanOut is the most read replicas of one range that a node feeds.
 	FanOut int
 	// A node follows a range of one line once it asks ProfitableReads times a second, from where a copy
 	// costs less than the messages that it saves. If the range is hot, FewestReads are enough.
@@ -58,7 +58,7 @@ type Tuning struct {
 	// CoolAfter is how long a copy stays once its reads have stopped. It lasts while they are a third of those that
 	// it was made for, and two thirds of FewestReads.
 	CoolAfter time.Duration
-	// KeepEntries is how long a feeder keeps entries for followers that come to it from another.
+	// KeepEntries is how long a feeder keeps entries for read replicas that come to it from another.
 	KeepEntries time.Duration
 	// After loading a standing copy, a node pauses for StandingRest times as long as that took.
 	StandingRest float64

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"hash/crc32"
@@ -17,7 +17,7 @@ const (
 	farChildren = 2
 	// maxHops bounds the nodes that one subscription is passed through.
 	maxHops = 8
-	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
+	// hotLoad is the milliseconds a second of reads at which a voter is glad of any read replica.
 	hotLoad = 100
 	// crowd is how many nodes that follow a range, or ask to, show that it is hot. Its voters' own reads
 	// may not: they are few once copies serve, and while nodes hold theirs back.
@@ -44,7 +44,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, forStanding: m.urgent})
 		f = h.feed(m.rangeID)
 	}
-	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
+	if f != nil && f.readReplica == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
 		f.noteSuitor(suitor{m.from, h.now + 2*askAgainAfter})
 	}
@@ -58,7 +58,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 
 func (h *Host) subscribe(f *feed, m *message) {
 	if c := f.child(m.from); c != nil && (c.snapshot != nil && c.pulled >= 0 || m.demand.Stamp != 0) {
-		// The subscription was under way twice, and the follower is being fed already.
+		// The subscription was under way twice, and the read replica is being fed already.
 		return
 	}
 	f.removeChild(m.from)
@@ -66,7 +66,7 @@ func (h *Host) subscribe(f *feed, m *message) {
 	switch {
 	case !f.started(), m.index != 0 && m.demand.Stamp == 0 && !f.improvesOn(m):
 		f.waiting = append(f.waiting, m)
-	case f.follower == nil && !votes(f.head.Range, h.config.Node):
+	case f.readReplica == nil && !votes(f.head.Range, h.config.Node):
 		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id, flag: h.now < f.tooLargeUntil})
@@ -80,7 +80,7 @@ func (h *Host) subscribe(f *feed, m *message) {
 		// After a partition, all of a node's standing copies would load at once. It loads idle ones again in turn.
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id})
 	case m.demand.Stamp != 0 && !m.flag:
-		// A follower that is only late is not worth a snapshot.
+		// A read replica that is only late is not worth a snapshot.
 	case f.snapshot != nil && f.holds(f.snapshot.entry()):
 		h.offerSnapshot(f, h.addChild(f, m.from))
 	default:
@@ -95,7 +95,7 @@ func (h *Host) addChild(f *feed, node topology.NodeID) *child {
 	return c
 }
 
-// inheritChildren gives a piece of a split the same tree as the range had. A follower that is still
+// inheritChildren gives a piece of a split the same tree as the range had. A read replica that is still
 // loading ignores the piece's entries, and asks for them again once it has applied the split.
 func (h *Host) inheritChildren(piece, whole *feed) {
 	piece.suitors = whole.suitors
@@ -113,16 +113,16 @@ func (h *Host) admitWaiting(f *feed) {
 	}
 }
 
-// worthCopying reports whether a new follower would save more than it costs. It would always be
+// worthCopying reports whether a new read replica would save more than it costs. It would always be
 // behind if the range did not close ahead, which only a crowd makes up for.
 func (h *Host) worthCopying(f *feed, m *message) bool {
 	if m.number != spanDigest(f.head.Range.Span) {
 		return false
 	}
 	data := h.data(f)
-	if m.urgent || data == nil || f.follower != nil && !f.stands() {
-		// A voter has agreed to the tree that this follower is in.
-		return m.urgent || f.follower != nil && !f.stands()
+	if m.urgent || data == nil || f.readReplica != nil && !f.stands() {
+		// A voter has agreed to the tree that this read replica is in.
+		return m.urgent || f.readReplica != nil && !f.stands()
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, float64(h.config.Store.Sensors(data))/lineSensors, 1)
@@ -161,30 +161,30 @@ func (f *feed) isCrowded(now time.Duration) bool {
 // spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.
 func spanDigest(span keys.Span) uint64 { return uint64(crc32.ChecksumIEEE(keys.AppendSpan(nil, span))) }
 
-// improvesOn reports whether a follower would gain by taking its entries from this feed. A replica
-// is never below it in the tree, so one that is level will do if the follower has no feeder.
+// improvesOn reports whether a read replica would gain by taking its entries from this feed. A replica
+// is never below it in the tree, so one that is level will do if the read replica has no feeder.
 func (f *feed) improvesOn(m *message) bool {
 	switch {
 	case replica.MayBeRecoveredBetween(m.term, f.head.Term):
 		return true
 	case replica.MayBeRecoveredBetween(f.head.Term, m.term):
 		return false
-	case f.follower == nil && m.demand.Stamp == 0:
+	case f.readReplica == nil && m.demand.Stamp == 0:
 		return f.head.Index >= m.index
 	}
 	return f.isAheadOf(m) && f.head.Closed >= m.demand.Stamp
 }
 
-// redirect sends a subscriber on if this node has followers enough, and reports whether it did.
+// redirect sends a subscriber on if this node has read replicas enough, and reports whether it did.
 // A leader leaves snapshots to the other voters, since every copy is late if it is. A voter that lacks
-// a follower's last entry may be new, and another may have it.
+// a read replica's last entry may be new, and another may have it.
 func (h *Host) redirect(f *feed, m *message) bool {
 	var others []topology.NodeID
 	needsSnapshot := m.index == 0 || !f.holds(entryID{m.index, m.term})
-	if f.follower == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node && !m.urgent) {
+	if f.readReplica == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node && !m.urgent) {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
-	// A follower that has no feeder is level with all others while the range is quiet.
+	// A read replica that has no feeder is level with all others while the range is quiet.
 	if len(others) == 0 && len(f.children) >= h.fanOut(f, m) && m.hops < maxHops && f.isAheadOf(m) {
 		for _, c := range f.children {
 			// So each zone's copies hang together, and the loss of another breaks few of their links.
@@ -203,16 +203,16 @@ func (h *Host) redirect(f *feed, m *message) bool {
 	return true
 }
 
-// nearest leaves of some nodes those that are best placed to feed a follower.
-func (h *Host) nearest(follower topology.NodeID, nodes []topology.NodeID) []topology.NodeID {
+// nearest leaves of some nodes those that are best placed to feed a read replica.
+func (h *Host) nearest(readReplica topology.NodeID, nodes []topology.NodeID) []topology.NodeID {
 	least := math.MaxInt
 	for _, node := range nodes {
-		least = min(least, h.config.Distance(follower, node))
+		least = min(least, h.config.Distance(readReplica, node))
 	}
-	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return h.config.Distance(follower, node) > least })
+	return slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return h.config.Distance(readReplica, node) > least })
 }
 
-// fanOut allows more followers in a tree of standing copies, which do not all load at once.
+// fanOut allows more read replicas in a tree of standing copies, which do not all load at once.
 func (h *Host) fanOut(f *feed, subscription *message) int {
 	if f.stands() && subscription.hops == 0 || subscription.urgent {
 		return 3 * h.config.Tuning.FanOut

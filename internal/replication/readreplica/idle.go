@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"time"
@@ -54,7 +54,7 @@ func (h *Host) answerIdle(f *feed, c *child, report *message) {
 
 // defersWrites reports whether a copy should gather more entries before it applies them.
 func (h *Host) defersWrites(f *feed) bool {
-	c := f.follower
+	c := f.readReplica
 	return c.stands && h.now-c.readAt > idleAfter && c.queuedBytes < jobBytes && len(c.queued) < maxDeferred && f.head.Range == c.applied.Range && !f.exporting
 }
 

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"time"
@@ -13,7 +13,7 @@ const idleFeedTimeout = 3 * time.Second
 func (h *Host) Committed(e replica.Entry) {
 	h.post(func() {
 		f := h.feed(e.Range.ID)
-		if f == nil || f.follower != nil || !f.started() {
+		if f == nil || f.readReplica != nil || !f.started() {
 			return
 		}
 		if e.Index != f.head.Index+1 || e.OnlyCloses || f.isUndercutBy(&e) {
@@ -27,7 +27,7 @@ func (h *Host) Committed(e replica.Entry) {
 			h.inheritChildren(added, f)
 		}
 		if !votes(e.Range, h.config.Node) {
-			// The replica is on its way out, and its followers had better move while it still has every entry.
+			// The replica is on its way out, and its read replicas had better move while it still has every entry.
 			h.dismissChildren(f)
 		}
 		h.admitWaiting(f)

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"cmp"
@@ -10,27 +10,27 @@ import (
 )
 
 const (
-	// reportInterval is how often a follower tells its feeder of its readers.
+	// reportInterval is how often a read replica tells its feeder of its readers.
 	reportInterval = 250 * time.Millisecond
-	// standbyInterval is how often a follower that a voter feeds reminds the other voters.
+	// standbyInterval is how often a read replica that a voter feeds reminds the other voters.
 	standbyInterval = time.Second
-	// askInterval paces what a follower sends because it is behind, while entries come unasked.
+	// askInterval paces what a read replica sends because it is behind, while entries come unasked.
 	askInterval = 20 * time.Millisecond
-	// A follower looks for another feeder once readers have waited for lateAfter, for each hop that it
+	// A read replica looks for another feeder once readers have waited for lateAfter, for each hop that it
 	// is from a voter. So the top of a stalled subtree moves first, and the rest need not. That time
-	// doubles with each search, up to maxDoublings, until the follower has been calmFor without one.
+	// doubles with each search, up to maxDoublings, until the read replica has been calmFor without one.
 	lateAfter    = 25 * time.Millisecond
 	maxDoublings = 7
 	calmFor      = 5 * time.Second
 	// A search while entries still come counts for slowFeederDoublings more. While none come, only silentFeederDoublings count.
 	slowFeederDoublings, silentFeederDoublings = 4, 1
-	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
+	// The pause between the attempts of one search doubles from minSearchPause, and for a new read replica,
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
 	firstSearchPause = 250 * time.Millisecond
 	// A node's own feeder first has to ask those above it, and is given feederPause for that.
 	feederPause = 200 * time.Millisecond
-	// A follower that is only late takes a snapshot once it has had no entry for stalledAfter.
+	// A read replica that is only late takes a snapshot once it has had no entry for stalledAfter.
 	stalledAfter = 500 * time.Millisecond
 	// It gives up after maxDenials voters have said that they lack the range, or after searchTimeout with
 	// no entry. That is long: a range that is too busy to close is in no state to make new snapshots.
@@ -38,7 +38,7 @@ const (
 	searchTimeout = 15 * time.Second
 )
 
-// subscription is a follower's place in the tree.
+// subscription is a read replica's place in the tree.
 type subscription struct {
 	// feeder is 0 while there is none.
 	feeder topology.NodeID
@@ -50,7 +50,7 @@ type subscription struct {
 	stands   bool
 	rehomeAt time.Duration
 
-	// searchSince is when the follower began to look for a feeder, or 0. It has made attempts since,
+	// searchSince is when the read replica began to look for a feeder, or 0. It has made attempts since,
 	// the last of them at candidate, and makes the next at searchAt.
 	searchSince, searchAt         time.Duration
 	attempts, denials, firstVoter int
@@ -71,11 +71,11 @@ type subscription struct {
 
 // follow subscribes to a range and returns its feed, or nil if the node has a copy of it or no room for one.
 func (h *Host) follow(described *topology.Range, why wish) *feed {
-	if f := h.feed(described.ID); f != nil && !f.started() && f.follower != nil {
-		why.forStanding = why.forStanding || f.follower.wish.forStanding
-		f.follower.wish = why
+	if f := h.feed(described.ID); f != nil && !f.started() && f.readReplica != nil {
+		why.forStanding = why.forStanding || f.readReplica.wish.forStanding
+		f.readReplica.wish = why
 	}
-	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.follower != nil }) {
+	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.readReplica != nil }) {
 		h.config.Store.Reset()
 	}
 	_, member := described.ReplicaOn(h.config.Node)
@@ -83,25 +83,25 @@ func (h *Host) follow(described *topology.Range, why wish) *feed {
 	if h.stopped || member || h.feed(described.ID) != nil || h.splitting(described) != nil || !h.hasRoom(stands) {
 		return nil
 	}
-	f := h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why, stands: stands}}})
+	f := h.add(&feed{id: described.ID, readReplica: &readReplica{subscription: subscription{wanted: described, wish: why, stands: stands}}})
 	h.search(f)
 	return f
 }
 
 // described returns the range as the feed knows it, or nil if a replica's has not started.
 func (f *feed) described() *topology.Range {
-	if f.started() || f.follower == nil {
+	if f.started() || f.readReplica == nil {
 		return f.head.Range
 	}
-	return f.follower.wanted
+	return f.readReplica.wanted
 }
 
-func (f *feed) stands() bool { return f.follower != nil && f.follower.stands }
+func (f *feed) stands() bool { return f.readReplica != nil && f.readReplica.stands }
 
 // splitting returns the copy that has been sent the split which makes a piece, and has yet to apply it, or nil.
-func (h *Host) splitting(piece *topology.Range) *follower {
+func (h *Host) splitting(piece *topology.Range) *readReplica {
 	for _, f := range h.feeds {
-		if c := f.follower; c != nil && f.started() && c.applied.Range.Span.Covers(piece.Span) && !f.head.Range.Span.Overlaps(piece.Span) {
+		if c := f.readReplica; c != nil && f.started() && c.applied.Range.Span.Covers(piece.Span) && !f.head.Range.Span.Overlaps(piece.Span) {
 			return c
 		}
 	}
@@ -112,7 +112,7 @@ func (h *Host) splitting(piece *topology.Range) *follower {
 func (h *Host) hasRoom(stands bool) bool {
 	var held int64
 	for _, f := range h.feeds {
-		if c := f.follower; c != nil && c.data != nil && !c.stands {
+		if c := f.readReplica; c != nil && c.data != nil && !c.stands {
 			bytes, _ := h.config.Store.Size(c.data)
 			held += bytes
 		}
@@ -122,7 +122,7 @@ func (h *Host) hasRoom(stands bool) bool {
 
 // search asks the next of the node's feeders, and then of the range's voters, for a place in the tree.
 func (h *Host) search(f *feed) {
-	c, described := f.follower, f.described()
+	c, described := f.readReplica, f.described()
 	voters := votersExcept(described, h.config.Node)
 	if len(voters) > 1 {
 		voters = slices.DeleteFunc(voters, func(node topology.NodeID) bool { return node == c.feeder })
@@ -154,7 +154,7 @@ func (h *Host) search(f *feed) {
 }
 
 func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
-	c := f.follower
+	c := f.readReplica
 	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term, number: uint64(f.head.Closed)}
 	m.urgent = c.stands || c.wish.forStanding
 	if h.now-max(c.readAt, c.readBelowAt) < idleAfter {
@@ -174,7 +174,7 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 }
 
 func (h *Host) loseFeeder(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if c.load != nil && !c.load.whole {
 		h.interests.postpone(f.id, h.now)
 		h.giveUp(f, "its feeder was lost during the snapshot")
@@ -186,7 +186,7 @@ func (h *Host) loseFeeder(f *feed) {
 
 // handleDenial takes a candidate's word that it has nothing to feed.
 func (h *Host) handleDenial(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if !slices.Contains(h.feeders(f.described()), c.candidate) {
 		c.denials++
 	}
@@ -201,14 +201,14 @@ func (h *Host) handleDenial(f *feed) {
 
 func (h *Host) tellFeeder(f *feed, m message) {
 	m.rangeID = f.id
-	if f.follower.feeder != 0 {
-		h.send(f.follower.feeder, m)
+	if f.readReplica.feeder != 0 {
+		h.send(f.readReplica.feeder, m)
 	}
 }
 
 // adoptFeeder ends the search at the sender of m.
 func (h *Host) adoptFeeder(f *feed, m *message) {
-	c := f.follower
+	c := f.readReplica
 	if c.feeder != m.from {
 		h.tellFeeder(f, message{kind: kindLeave})
 	}
@@ -217,9 +217,9 @@ func (h *Host) adoptFeeder(f *feed, m *message) {
 }
 
 func (h *Host) handleFromFeeder(f *feed, m *message) {
-	var c *follower
+	var c *readReplica
 	if f != nil {
-		c = f.follower
+		c = f.readReplica
 	}
 	fed := c != nil && c.feeder == m.from
 	// An entry ends a search, but its last attempt may yet find a quicker feeder.
@@ -260,7 +260,7 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 
 // handleEntry passes an entry on before it applies it.
 func (h *Host) handleEntry(f *feed, encoded []byte) {
-	c := f.follower
+	c := f.readReplica
 	e, err := decodeEntry(encoded, f.head.Range)
 	switch {
 	case err != nil || !f.isBehind(e):
@@ -296,19 +296,19 @@ func (h *Host) handleClosed(f *feed, m *message) {
 	case m.index == f.head.Index && m.term == f.head.Term && closed > f.head.Closed:
 		f.head.Ahead, f.head.Leader = m.flag, m.node
 		h.raiseClosed(f, closed, 0)
-		f.follower.queued = append(f.follower.queued, queuedEntry{Entry: f.head})
+		f.readReplica.queued = append(f.readReplica.queued, queuedEntry{Entry: f.head})
 		h.noteProgress(f)
 	}
 }
 
 func (h *Host) reportGap(f *feed) {
-	if h.now-f.follower.reportedAt >= askInterval {
+	if h.now-f.readReplica.reportedAt >= askInterval {
 		h.report(f, true)
 	}
 }
 
 func (h *Host) noteProgress(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if f.head.Closed >= c.demand.Stamp {
 		c.lateSince = 0
 	}
@@ -320,7 +320,7 @@ func (h *Host) noteProgress(f *feed) {
 // addDemand passes what readers have asked toward the range's leader. A reader that waits is
 // reported at once only if the entry that it needs would not come anyway.
 func (h *Host) addDemand(f *feed, demand replica.Demand) {
-	c := f.follower
+	c := f.readReplica
 	f.awaited = max(f.awaited, demand.Stamp)
 	if c == nil {
 		h.config.Replicas.AddDemand(f.id, demand)
@@ -337,7 +337,7 @@ func (h *Host) addDemand(f *feed, demand replica.Demand) {
 }
 
 func (h *Host) report(f *feed, gap bool) {
-	c := f.follower
+	c := f.readReplica
 	report := message{kind: kindReport, index: f.head.Index, number: uint64(f.head.Closed), flag: gap, demand: c.demand}
 	h.tellFeeder(f, report)
 	if report.tellsOfReaders() {
@@ -353,9 +353,9 @@ func (h *Host) report(f *feed, gap bool) {
 }
 
 // checkLate is all the failure detection there is. Whether its feeder is dead, cut off or slow, a
-// follower whose readers wait moves to one that has what they need.
+// read replica whose readers wait moves to one that has what they need.
 func (h *Host) checkLate(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if c.demand.Stamp <= f.head.Closed || c.load != nil {
 		return
 	}
@@ -381,7 +381,7 @@ func (h *Host) checkLate(f *feed) {
 }
 
 func (h *Host) tickSubscription(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	switch {
 	case c.searchSince != 0 && h.now-c.searchSince > searchTimeout:
 		h.giveUp(f, "no feeder has newer entries")

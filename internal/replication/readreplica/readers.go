@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"cmp"
@@ -97,8 +97,8 @@ func byStartKey(a, b *replica.Local) int { return cmp.Compare(a.Range.Span.Start
 func (h *Host) publishCopies() {
 	var copies []*replica.Local
 	for _, f := range h.feeds {
-		if f.follower != nil && f.follower.local != nil {
-			copies = append(copies, f.follower.local)
+		if f.readReplica != nil && f.readReplica.local != nil {
+			copies = append(copies, f.readReplica.local)
 		}
 	}
 	h.copies.Store(newCopyTable(copies))
@@ -118,23 +118,23 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 	}
 	h.post(func() {
 		f := h.feed(id)
-		if f == nil || f.follower == nil || f.follower.local == nil || f.follower.local.Closed() >= stamp {
+		if f == nil || f.readReplica == nil || f.readReplica.local == nil || f.readReplica.local.Closed() >= stamp {
 			done()
 			return
 		}
-		f.follower.waiters = append(f.follower.waiters, waiter{stamp, h.now + waitTimeout, done})
+		f.readReplica.waiters = append(f.readReplica.waiters, waiter{stamp, h.now + waitTimeout, done})
 		h.counters.waits.Add(1)
 		demand := replica.Demand{Stamp: stamp}
-		if c := f.follower; f.head.Ahead && c.load == nil && h.now < c.fedUntil && h.now-c.fedSince >= wakeTime {
+		if c := f.readReplica; f.head.Ahead && c.load == nil && h.now < c.fedUntil && h.now-c.fedSince >= wakeTime {
 			demand.Waits = 1
 		}
 		h.addDemand(f, demand)
-		f.follower.readAt = h.now
+		f.readReplica.readAt = h.now
 		h.advance(f)
 	})
 }
 
-func (c *follower) releaseWaiters(ready func(waiter) bool) {
+func (c *readReplica) releaseWaiters(ready func(waiter) bool) {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		if !ready(w) {
 			return false

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"slices"
@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// childTimeout is how long a follower is fed without a report.
+	// childTimeout is how long a read replica is fed without a report.
 	childTimeout = 5 * time.Second
 	// maxKeptBytes bounds a feed's recent entries.
 	maxKeptBytes = 8 << 20
@@ -21,8 +21,8 @@ const (
 // feed is one range's entries as they pass through this node, from its replica or from its feeder.
 type feed struct {
 	id topology.RangeID
-	// follower is nil if the entries come from the node's replica.
-	follower *follower
+	// readReplica is nil if the entries come from the node's replica.
+	readReplica *readReplica
 	// head is the newest entry, without its writes. Its Range is nil until the feed has started.
 	head replica.Entry
 	// recent holds the entries after base.
@@ -37,7 +37,7 @@ type feed struct {
 	nextChild int
 	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
 	waiting []*message
-	// snapshot, unless it is nil, is what new followers start from.
+	// snapshot, unless it is nil, is what new read replicas start from.
 	snapshot  *snapshot
 	exporting bool
 	// tooLargeUntil is set when a snapshot had to be given up for its size.
@@ -58,7 +58,7 @@ type keptEntry struct {
 	at      time.Duration
 }
 
-// child is a follower that this node feeds.
+// child is a read replica that this node feeds.
 type child struct {
 	node    topology.NodeID
 	heardAt time.Duration
@@ -186,16 +186,16 @@ func (h *Host) dismissChildren(f *feed) {
 
 // depth is how many hops the feed is from a voter.
 func (f *feed) depth() int {
-	if f.follower == nil {
+	if f.readReplica == nil {
 		return 0
 	}
-	return f.follower.depth
+	return f.readReplica.depth
 }
 
 // data returns the replica's or the copy's data, or nil. Only its goroutine-safe methods may be used.
 func (h *Host) data(f *feed) statemachine.Range {
-	if f.follower != nil {
-		return f.follower.data
+	if f.readReplica != nil {
+		return f.readReplica.data
 	}
 	if local := h.config.Replicas.LookupID(f.id); local != nil {
 		return local.Data

@@ -12,16 +12,16 @@ import (
 )
 
 const (
-	// A range may have hundreds of followers, so each reports less often than a replica, and with fewer samples.
+	// A range may have hundreds of read replicas, so each reports less often than a replica, and with fewer samples.
 	copyReportInterval = 3 * tick
 	copySamples        = 4
-	// A standing copy counts as a follower only from followingReads a second, or no range would ever count as cool.
+	// A standing copy counts as a read replica only from followingReads a second, or no range would ever count as cool.
 	followingReads = 100
-	// followerEventInterval bounds how often a range records who has begun or ceased to follow it.
-	followerEventInterval = 2 * time.Second
+	// readReplicaEventInterval bounds how often a range records who has begun or ceased to follow it.
+	readReplicaEventInterval = 2 * time.Second
 )
 
-// measureCopiesLocked adds the node's follower copies to held and to reports, and returns their work. That of standing
+// measureCopiesLocked adds the node's read replica copies to held and to reports, and returns their work. That of standing
 // copies is left out: it is what a hub is for, and would send a hub's voters away only for their size to bring them back.
 func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, reports map[topology.NodeID][]byte,
 	next func(replica.RangeStatus) (*replicaUsage, rangeload.Usage)) (work float64) {
@@ -45,22 +45,22 @@ func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, 
 	return work
 }
 
-// recordFollowers puts changes to a led range's followers among the events.
-func (b *Balancer) recordFollowers(now time.Duration, r *ledRange) {
-	current := r.state.Followers
-	if now < r.nextFollowerEvent || slices.Equal(current, r.recordedFollowers) {
+// recordReadReplicas puts changes to a led range's read replicas among the events.
+func (b *Balancer) recordReadReplicas(now time.Duration, r *ledRange) {
+	current := r.state.ReadReplicas
+	if now < r.nextReadReplicaEvent || slices.Equal(current, r.recordedReadReplicas) {
 		return
 	}
 	missingFrom := func(nodes, among []topology.NodeID) []topology.NodeID {
 		return slices.DeleteFunc(slices.Clone(among), func(node topology.NodeID) bool { return slices.Contains(nodes, node) })
 	}
-	if added := missingFrom(r.recordedFollowers, current); len(added) > 0 {
-		b.record(policy.AddReadReplica, r.state.Range, fmt.Sprintf("load: %s kept asking for the range, which now has %d followers", nameNodes(added), len(current)))
+	if added := missingFrom(r.recordedReadReplicas, current); len(added) > 0 {
+		b.record(policy.AddReadReplica, r.state.Range, fmt.Sprintf("load: %s kept asking for the range, which now has %d read replicas", nameNodes(added), len(current)))
 	}
-	if dropped := missingFrom(current, r.recordedFollowers); len(dropped) > 0 {
-		b.record(policy.DropReadReplica, r.state.Range, fmt.Sprintf("cooled: %s stopped following the range, which now has %d followers", nameNodes(dropped), len(current)))
+	if dropped := missingFrom(current, r.recordedReadReplicas); len(dropped) > 0 {
+		b.record(policy.DropReadReplica, r.state.Range, fmt.Sprintf("cooled: %s stopped following the range, which now has %d read replicas", nameNodes(dropped), len(current)))
 	}
-	r.recordedFollowers, r.nextFollowerEvent = current, now+followerEventInterval
+	r.recordedReadReplicas, r.nextReadReplicaEvent = current, now+readReplicaEventInterval
 }
 
 func nameNodes(nodes []topology.NodeID) string {

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"shoal/internal/replication/replica"
@@ -9,7 +9,7 @@ import (
 // messageKind says what a message means, and which of its fields are used.
 type messageKind uint8
 
-// From a follower.
+// From a read replica.
 const (
 	// kindSubscribe asks for the entries after index and term, which closes number, of a feeder that has closed
 	// demand.Stamp. If that is not 0, only flag says that a snapshot will do instead. If index is 0,

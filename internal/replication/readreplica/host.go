@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A node with no copy, and no follower to feed, does not tick.
+	// A node with no copy, and no read replica to feed, does not tick.
 	tickInterval = 50 * time.Millisecond
 	// gatherFor comes out of the lead of every range that one standing copy feeds to another.
 	gatherFor = 6 * time.Millisecond
@@ -20,7 +20,7 @@ const (
 	smallFrameBytes = 2 << 10
 )
 
-// Host runs a node's followers, and feeds those of other nodes.
+// Host runs a node's read replicas, and feeds those of other nodes.
 type Host struct {
 	config Config
 
@@ -38,7 +38,7 @@ type Host struct {
 	feeds []*feed
 	standing
 	// leaving holds the dropped copies whose data a job still uses.
-	leaving []*follower
+	leaving []*readReplica
 	// The frames of outbox may wait for within.
 	outbox  []frame
 	within  time.Duration
@@ -132,7 +132,7 @@ func (h *Host) Receive(from topology.NodeID, data []byte) {
 	}
 	messages, err := decodeFrame(from, slices.Clone(data))
 	if err != nil {
-		h.config.Logger.Error("dropped a frame for followers", "from", from, "error", err)
+		h.config.Logger.Error("dropped a frame for read replicas", "from", from, "error", err)
 		return
 	}
 	h.inboxBytes.Add(size)
@@ -155,7 +155,7 @@ func (h *Host) Disconnected(node topology.NodeID) {
 	h.post(func() {
 		for _, f := range h.feeds {
 			f.removeChild(node)
-			switch c := f.follower; {
+			switch c := f.readReplica; {
 			case c == nil:
 			case c.feeder == node:
 				h.loseFeeder(f)
@@ -264,7 +264,7 @@ func (h *Host) add(f *feed) *feed {
 	return f
 }
 
-// remove ends a feed. Its followers look for other feeders.
+// remove ends a feed. Its read replicas look for other feeders.
 func (h *Host) remove(f *feed) {
 	f.removed = true
 	h.feeds = slices.DeleteFunc(slices.Clone(h.feeds), func(other *feed) bool { return other == f })
@@ -273,10 +273,10 @@ func (h *Host) remove(f *feed) {
 		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	}
 	f.waiting, f.snapshot = nil, nil
-	if f.follower != nil {
+	if f.readReplica != nil {
 		h.tellFeeder(f, message{kind: kindLeave})
-		h.dropCopy(f.follower)
-		h.admitEarly(f.follower)
+		h.dropCopy(f.readReplica)
+		h.admitEarly(f.readReplica)
 	}
 }
 
@@ -284,10 +284,10 @@ func (h *Host) tick() {
 	h.now = h.config.Scheduler.Now()
 	for _, f := range h.feeds {
 		h.tickChildren(f)
-		if f.follower == nil {
+		if f.readReplica == nil {
 			h.tickReplicaFeed(f)
 		} else {
-			h.tickFollower(f)
+			h.tickReadReplica(f)
 		}
 	}
 	h.loadMissing()

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"errors"
@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// snapshotShared is how long new followers start from the same snapshot. Making one costs far
+	// snapshotShared is how long new read replicas start from the same snapshot. Making one costs far
 	// more than sending it.
 	snapshotShared = time.Second
-	// chunksInFlight bounds those that a follower has been sent and has not confirmed.
+	// chunksInFlight bounds those that a read replica has been sent and has not confirmed.
 	chunksInFlight = 12
 	// Up to chunksPerJob are made in one go, since each step of an overloaded voter waits behind its readers.
 	// The first jobs are shorter, so that sending starts early.
@@ -24,7 +24,7 @@ const (
 	// resendAfter is how long chunks count as on their way. They are far more often slow than lost, and
 	// sending them again slows them further, so it doubles each time.
 	resendAfter = time.Second
-	// pullTimeout is how long a follower waits for a chunk before it asks again, and loadTimeout
+	// pullTimeout is how long a read replica waits for a chunk before it asks again, and loadTimeout
 	// how long before it gives up.
 	pullTimeout = 250 * time.Millisecond
 	loadTimeout = 5 * time.Second
@@ -51,7 +51,7 @@ type snapshot struct {
 
 func (s *snapshot) entry() entryID { return entryID{s.of.Index, s.of.Term} }
 
-// addChunk passes a chunk on to the followers that wait for it.
+// addChunk passes a chunk on to the read replicas that wait for it.
 func (h *Host) addChunk(f *feed, s *snapshot, chunk []byte, last bool) {
 	s.chunks, s.bytes, s.whole = append(s.chunks, chunk), s.bytes+int64(len(chunk)), last
 	h.reviewUrgency(f, s)
@@ -62,10 +62,10 @@ func (h *Host) addChunk(f *feed, s *snapshot, chunk []byte, last bool) {
 	}
 }
 
-// reviewUrgency makes a follower's readers wait for an urgent snapshot, by showing them a copy that has
+// reviewUrgency makes a read replica's readers wait for an urgent snapshot, by showing them a copy that has
 // closed nothing. Their requests would only be refused, and slow the voter that has to make it.
 func (h *Host) reviewUrgency(f *feed, s *snapshot) {
-	switch c := f.follower; {
+	switch c := f.readReplica; {
 	case c == nil:
 		s.urgent = s.urgent || h.config.Backlog() >= urgentBacklog
 	case s.urgent && c.local == nil && !c.dropped && c.wish.reads > 0:
@@ -79,7 +79,7 @@ func (h *Host) export(f *feed) {
 		return
 	}
 	f.exporting = true
-	if f.follower != nil {
+	if f.readReplica != nil {
 		h.advance(f)
 		return
 	}
@@ -129,7 +129,7 @@ func nextChunks(export statemachine.Export, count int) (chunks [][]byte, _ error
 func (h *Host) makeChunks(f *feed, s *snapshot, export statemachine.Export) {
 	var chunks [][]byte
 	var err error
-	count, gentle := min(1+len(s.chunks), chunksPerJob), f.stands() && h.now-f.follower.readAt < idleAfter
+	count, gentle := min(1+len(s.chunks), chunksPerJob), f.stands() && h.now-f.readReplica.readAt < idleAfter
 	if gentle {
 		count = 1
 	}
@@ -222,7 +222,7 @@ type load struct {
 	chunkAt, pulledAt time.Duration
 }
 
-// acceptOffer starts the follower afresh from a snapshot.
+// acceptOffer starts the read replica afresh from a snapshot.
 func (h *Host) acceptOffer(f *feed, m *message) {
 	of, err := decodeEntry(m.payload, nil)
 	if err != nil || f.started() && !f.isBehind(of) {
@@ -238,30 +238,30 @@ func (h *Host) acceptOffer(f *feed, m *message) {
 	}
 	// Copies share the blocks of their store, so even a split that is still to be applied is in the way.
 	for _, other := range h.feeds {
-		if other != f && other.follower != nil && other.started() && other.follower.applied.Range.Span.Overlaps(of.Range.Span) {
+		if other != f && other.readReplica != nil && other.started() && other.readReplica.applied.Range.Span.Overlaps(of.Range.Span) {
 			h.remove(other)
 		}
 	}
 	h.adoptFeeder(f, m)
 	h.dismissChildren(f)
-	old := f.follower
+	old := f.readReplica
 	h.dropCopy(old)
 	f.restartAt(of)
 	f.exporting, f.usedAt, f.snapshot = false, h.now, &snapshot{number: m.number, of: of, began: h.now, urgent: m.urgent}
-	f.follower = &follower{subscription: old.subscription, applied: of, load: &load{snapshot: f.snapshot, staging: staging, early: map[uint64]*message{}, chunkAt: h.now}}
+	f.readReplica = &readReplica{subscription: old.subscription, applied: of, load: &load{snapshot: f.snapshot, staging: staging, early: map[uint64]*message{}, chunkAt: h.now}}
 	h.reviewUrgency(f, f.snapshot)
 	h.pull(f, false)
 	h.admitWaiting(f)
 }
 
 func (h *Host) pull(f *feed, again bool) {
-	l := f.follower.load
+	l := f.readReplica.load
 	l.pulledAt = h.now
 	h.tellFeeder(f, message{kind: kindPull, number: l.number, index: uint64(len(l.chunks)), flag: again})
 }
 
 func (h *Host) handleChunk(f *feed, m *message) {
-	l := f.follower.load
+	l := f.readReplica.load
 	if l == nil || l.whole || l.number != m.number || m.index-uint64(len(l.chunks)) >= chunksInFlight {
 		return
 	}
@@ -280,14 +280,14 @@ func (h *Host) handleChunk(f *feed, m *message) {
 
 // continueLoad stages the chunks that have come, and installs the copy after the last.
 func (h *Host) continueLoad(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	l := c.load
 	chunks := l.chunks[l.staged:]
 	if l.whole {
 		chunks = chunks[:len(chunks)-1]
 	}
 	// Dropping an older copy deletes the span's history, so that comes first.
-	inTheWay := func(old *follower) bool { return old.applied.Range.Span.Overlaps(l.of.Range.Span) }
+	inTheWay := func(old *readReplica) bool { return old.applied.Range.Span.Overlaps(l.of.Range.Span) }
 	switch {
 	case len(chunks) > 0:
 		var err error
@@ -317,7 +317,7 @@ func (h *Host) continueLoad(f *feed) {
 }
 
 func (h *Host) tickLoad(f *feed) {
-	switch l := f.follower.load; {
+	switch l := f.readReplica.load; {
 	case l.whole:
 		h.advance(f)
 	case h.now-l.chunkAt > loadTimeout:

@@ -1,4 +1,4 @@
-package follow
+package readreplica
 
 import (
 	"cmp"
@@ -50,8 +50,8 @@ func (h *Host) UsePlace(place Place) {
 	h.post(func() {
 		h.place, h.missing = place, nil
 		for _, f := range h.feeds {
-			if f.follower != nil {
-				f.follower.stands = h.keeps(f.described())
+			if f.readReplica != nil {
+				f.readReplica.stands = h.keeps(f.described())
 				h.rehome(f)
 			}
 		}
@@ -77,10 +77,10 @@ func (h *Host) feeders(described *topology.Range) []topology.NodeID {
 // loadMissing starts the next standing copy, if that is due. It would only deepen an overload.
 func (h *Host) loadMissing() {
 	if f := h.loading; f != nil {
-		if !f.removed && f.follower.data == nil {
+		if !f.removed && f.readReplica.data == nil {
 			return
 		}
-		ended := cmp.Or(f.follower.savedAt, h.now)
+		ended := cmp.Or(f.readReplica.savedAt, h.now)
 		h.loading, h.restUntil = nil, ended+min(time.Duration(h.config.Tuning.StandingRest*float64(ended-h.loadingSince)), maxRest)
 	}
 	for len(h.missing) > 0 && h.loading == nil && h.now >= h.restUntil && h.config.Backlog() < urgentBacklog {
@@ -103,9 +103,9 @@ func (h *Host) loadMissing() {
 }
 
 // rehome takes a standing copy back to its own feeder, so that a node's entries share frames and stay in its zone.
-// It leaves the other first, since a follower that is being fed cannot tell which nodes are below it.
+// It leaves the other first, since a read replica that is being fed cannot tell which nodes are below it.
 func (h *Host) rehome(f *feed) {
-	c := f.follower
+	c := f.readReplica
 	if !c.stands || c.data == nil || c.feeder == 0 || h.now < c.rehomeAt {
 		return
 	}

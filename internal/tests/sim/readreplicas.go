@@ -4,20 +4,20 @@ import (
 	"time"
 
 	"shoal/internal/contract/statemachine"
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/topology"
 )
 
-func (s *server) openFollowers() {
+func (s *server) openReadReplicas() {
 	receive := func(to *server, from topology.NodeID, frame []byte) {
-		to.followerFrames++
+		to.readReplicaFrames++
 		if from%3 != to.node.id%3 {
 			to.farFrames++
 		}
-		to.followers.Receive(from, frame)
+		to.readReplicas.Receive(from, frame)
 	}
-	s.followers = follow.New(follow.Config{
+	s.readReplicas = readreplica.New(readreplica.Config{
 		Node: s.node.id, Replicas: s.host, Store: copyStore{&store{server: s, scratch: newDisk()}},
 		ReadLoad: func(topology.RangeID) float64 { return 0 },
 		Backlog: func() time.Duration {
@@ -33,7 +33,7 @@ func (s *server) openFollowers() {
 	})
 }
 
-// copyStore is a follow.Store.
+// copyStore is a readreplica.Store.
 type copyStore struct{ store *store }
 
 func (c copyStore) Import(described *topology.Range) (statemachine.Import, error) {
@@ -45,9 +45,9 @@ func (copyStore) Reset()                                 {}
 func (copyStore) Sensors(statemachine.Range) int64       { return 1 }
 func (copyStore) Size(statemachine.Range) (int64, int64) { return 1, 0 }
 
-func drawFollowing(w *world) follow.Tuning {
+func drawFollowing(w *world) readreplica.Tuning {
 	const ms = time.Millisecond
-	tuning := follow.DefaultTuning()
+	tuning := readreplica.DefaultTuning()
 	tuning.FanOut, tuning.CoolAfter, tuning.KeepEntries = pick(w, 1, 1, 2), pick(w, 1500*ms, 10*time.Second), pick(w, 20*ms, 2*time.Second)
 	return tuning
 }
@@ -61,7 +61,7 @@ func (c *simulation) heat() {
 		s.host.AddDemand(described.ID, replica.Demand{Reads: reads})
 		s.After(c.between(0, 300*time.Millisecond), func() {
 			for range reads {
-				s.followers.Asked(described)
+				s.readReplicas.Asked(described)
 			}
 		})
 	}
@@ -72,10 +72,10 @@ func drawLead(w *world) time.Duration {
 	return pick(w, 0, 20*ms, 75*ms, 75*ms, 250*ms)
 }
 
-// countFollowing adds what a server's followers have done to the report, once it has ended.
+// countFollowing adds what a server's read replicas have done to the report, once it has ended.
 func (c *simulation) countFollowing(s *server) {
-	if s.followers != nil {
-		stats := s.followers.Stats()
+	if s.readReplicas != nil {
+		stats := s.readReplicas.Stats()
 		c.report.Postponements += int(s.host.Postponements())
 		c.report.Copies += int(stats.Snapshots)
 		c.report.FeederSwitches += int(stats.Switches)

@@ -8,7 +8,7 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/network/transport"
-	"shoal/internal/replication/follow"
+	"shoal/internal/replication/readreplica"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
@@ -18,10 +18,10 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// followKind is the transport's kind for the frames of followers.
+// followKind is the transport's kind for the frames of read replicas.
 const followKind = transport.ReplicaKinds + 1
 
-func (n *Node) startFollowers(meter *rangeload.Meter) error {
+func (n *Node) startReadReplicas(meter *rangeload.Meter) error {
 	copies := &copyStore{diskFull: n.config.reserve.Full, options: storage.Options{Segments: n.segments, FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
 	if err := copies.clear(); err != nil {
 		return err
@@ -32,10 +32,10 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	})
 	loop := replica.NewLoop()
 	n.onClose(loop.Close)
-	tuning := follow.DefaultTuning()
+	tuning := readreplica.DefaultTuning()
 	tuning.MaxBytes = n.config.memory.Share(copiesPercent, tuning.MaxBytes)
 	tuning.StandingRest = max(1/(loadingShare*float64(cpu.Cores()))-1, 0)
-	n.followers = follow.New(follow.Config{
+	n.readReplicas = readreplica.New(readreplica.Config{
 		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad, Distance: n.distance,
 		Backlog:   func() time.Duration { return n.router.Backlog() },
 		Crowded:   func() bool { return n.config.memory.Pressure() >= memory.Crowded },
@@ -43,11 +43,11 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 	})
 	n.onClose(func() {
 		stopped := make(chan struct{})
-		n.followers.Stop(func() { close(stopped) })
+		n.readReplicas.Stop(func() { close(stopped) })
 		<-stopped
 	})
-	n.transport.Handle(followKind, func(m transport.Message) { n.followers.Receive(m.From, m.Payload) })
-	n.transport.OnDisconnect(n.followers.Disconnected)
+	n.transport.Handle(followKind, func(m transport.Message) { n.readReplicas.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.readReplicas.Disconnected)
 	return nil
 }
 
@@ -75,7 +75,7 @@ const loadingShare = 0.2
 // copiesPercent is the share of a node's memory that the snapshots of its copies may take.
 const copiesPercent = 10
 
-// copyStore implements follow.Store. It opens its store for the first copy, since most nodes of a
+// copyStore implements readreplica.Store. It opens its store for the first copy, since most nodes of a
 // large cluster never have one.
 type copyStore struct {
 	options storage.Options
