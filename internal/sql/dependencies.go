@@ -5,11 +5,13 @@ import (
 	"sync/atomic"
 
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/version"
 )
 
 // dependencies is all that a plan took from its catalog. Any goroutine may use it.
 type dependencies struct {
 	relations map[string]relation
+	cluster   version.Cluster
 	// checked is a later version of the catalog that is known to agree.
 	checked atomic.Uint64
 }
@@ -31,7 +33,7 @@ func relationIn(c *catalog.Catalog, name string) relation {
 }
 
 func newDependencies(c *catalog.Catalog, names []string) *dependencies {
-	d := &dependencies{relations: map[string]relation{}}
+	d := &dependencies{relations: map[string]relation{}, cluster: c.ClusterVersion}
 	for _, name := range names {
 		d.add(c, name)
 	}
@@ -53,7 +55,10 @@ func (d *dependencies) add(c *catalog.Catalog, name string) {
 
 // fits reports whether planning the statement against c would give the same plan.
 func (s *statement) fits(c *catalog.Catalog) bool {
-	return c.Version != privateVersion && c.Version == s.version || s.dependencies != nil && s.dependencies.holdIn(c)
+	if c.Version != privateVersion && c.Version == s.version {
+		return true
+	}
+	return s.dependencies != nil && s.dependencies.cluster == c.ClusterVersion && s.dependencies.holdIn(c)
 }
 
 // holdIn reports whether every name stands for the same in c.

@@ -18,6 +18,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // program is a query that is compiled when it is first needed.
@@ -51,11 +52,11 @@ func newProgram(logical plan.Node) *program {
 }
 
 // compile returns the optimized query. A failure is not kept, as it may be that of one statement's timeout.
-func (p *program) compile(effort *plan.Effort) (*exec.Query, error) {
+func (p *program) compile(effort *plan.Effort, cluster version.Cluster) (*exec.Query, error) {
 	if compiled := p.compiled.Load(); compiled != nil {
 		return compiled, nil
 	}
-	compiled, err := exec.Compile(effort, p.logical)
+	compiled, err := exec.Compile(effort, cluster, p.logical)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +71,7 @@ func (x *execution) compile(p *program) (*exec.Query, error) {
 	}
 	held := x.session.Reserve(memory.Statements)
 	defer held.Release()
-	return p.compile(plan.NewEffort(x.ctx, &held))
+	return p.compile(plan.NewEffort(x.ctx, &held), x.catalog.ClusterVersion)
 }
 
 // query runs a program with the statement's arguments, over what its transaction sees.

@@ -213,7 +213,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		p.run = p.change.run
 	}
 	p.usesTables = p.usesTables || len(query.tables) > 0 || bound.Change != nil
-	_, err = query.compile(p.effort)
+	_, err = query.compile(p.effort, p.catalog.ClusterVersion)
 	return query, err
 }
 

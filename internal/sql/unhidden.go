@@ -14,7 +14,7 @@ import (
 
 // queryUnhidden runs a query of one stored table, and includes what the table's retention hides.
 func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error) error {
-	query, err := exec.Compile(nil, logical)
+	query, err := exec.Compile(nil, snapshot.Catalog.ClusterVersion, logical)
 	if err != nil {
 		return err
 	}

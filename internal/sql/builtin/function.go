@@ -11,6 +11,7 @@ import (
 
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // Volatility says when a function's result may be reused.
@@ -68,6 +69,8 @@ type Function struct {
 	Identity bool
 	// Quick marks a function that takes a vector several rows at a time.
 	Quick bool
+	// Since is the cluster version that added it, or 0. Below that, it runs only at the receiving node.
+	Since version.Cluster
 
 	// named holds the name of each argument's parameter, or "".
 	named []string

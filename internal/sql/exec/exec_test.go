@@ -45,7 +45,7 @@ func prepare(t *testing.T, c *sqltest.Cluster, text string) (*exec.Query, *exec.
 	check(err)
 	env.Params, err = bound.Literals.Append(nil, nil, env.Functions, &statement)
 	check(err)
-	query, err := exec.Compile(nil, bound.Query)
+	query, err := exec.Compile(nil, c.Catalog().ClusterVersion, bound.Query)
 	check(err)
 	return query, env
 }

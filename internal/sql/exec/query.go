@@ -26,6 +26,7 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // maxNesting bounds the work of optimizing, which tries each subquery in several places.
@@ -73,6 +74,7 @@ type Changes struct {
 // Query is a compiled query.
 type Query struct {
 	logical plan.Node
+	cluster version.Cluster
 	// tables lists the stored tables that it reads.
 	tables []catalog.TableID
 	clean  *program
@@ -87,18 +89,18 @@ type program struct {
 	idle, idleInParts treePool[queryTree]
 }
 
-// Compile optimizes a logical plan.
-func Compile(effort *plan.Effort, root plan.Node) (_ *Query, err error) {
+// Compile optimizes a logical plan for a cluster at the given version.
+func Compile(effort *plan.Effort, cluster version.Cluster, root plan.Node) (_ *Query, err error) {
 	defer recoverBug(&err)
 	if nesting(root) > maxNesting {
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "subqueries are nested more than %d deep", maxNesting)
 	}
 	root = withLiveSettings(root)
-	optimized, err := optimize.Plan(effort, root, nil)
+	optimized, err := optimize.Plan(effort, cluster, root, nil)
 	if err != nil {
 		return nil, err
 	}
-	q := &Query{logical: root, clean: &program{plan: optimized}}
+	q := &Query{logical: root, cluster: cluster, clean: &program{plan: optimized}}
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, ok := n.(*plan.Scan); ok && !slices.Contains(q.tables, scan.Table.ID) {
 			q.tables = append(q.tables, scan.Table.ID)
@@ -149,7 +151,7 @@ func (q *Query) program(ctx context.Context, env *Env) (*program, error) {
 	if !ok {
 		held := env.Memory.Reserve(memory.Statements)
 		defer held.Release()
-		optimized, err := optimize.Plan(plan.NewEffort(ctx, &held), q.logical, changed)
+		optimized, err := optimize.Plan(plan.NewEffort(ctx, &held), q.cluster, q.logical, changed)
 		if err != nil {
 			return nil, err
 		}

@@ -16,14 +16,16 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 )
 
 // Plan optimizes a logical plan. The result has the same columns by position. Scans of
-// the changed tables also show the transaction's own writes.
-func Plan(effort *plan.Effort, root plan.Node, changed []catalog.TableID) (_ plan.Node, err error) {
+// the changed tables also show the transaction's own writes. Every node of a cluster at the given version can run its fragments.
+func Plan(effort *plan.Effort, cluster version.Cluster, root plan.Node, changed []catalog.TableID) (_ plan.Node, err error) {
 	defer plan.Catch(&err)
-	o := &optimizer{effort: effort, large: map[int]bool{}}
-	return o.optimize(root, changed), nil
+	o := &optimizer{effort: effort, cluster: cluster, large: map[int]bool{}}
+	root = o.optimize(root, changed)
+	return root, plan.CheckVersion(root, o.cluster)
 }
 
 func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Node {
@@ -76,6 +78,8 @@ func (o *optimizer) chooseReads(root plan.Node) plan.Node {
 
 type optimizer struct {
 	effort *plan.Effort
+	// cluster bounds what a rule may put into a fragment.
+	cluster version.Cluster
 	// copied is how much pushing conditions has added to the plan.
 	copied   int
 	lastID   plan.ColumnID

@@ -7,72 +7,101 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/values/types"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
-// fragmentVersion must rise whenever a type in wireTypes, or the list itself, changes.
-const fragmentVersion = 5
-
-// wireTypes numbers the nodes and expressions that a fragment can hold, from 1.
-var wireTypes = Map([]any{
-	Column{}, Const{}, Param{}, &Call{}, &Relabel{}, &Compare{}, &And{}, &Or{}, &Not{}, &IsNull{}, &In{},
-	&Quantified{}, &Case{}, &Coalesce{}, &Array{}, &Subquery{}, KeyName{},
-	&Values{}, &FunctionScan{}, &Filter{}, &Project{}, &Join{}, &Aggregate{}, &DistinctOn{}, &Window{}, &Sort{},
-	&Limit{}, &SetOp{}, &GapFill{}, &Shipped{}, &EachBatch{}, &RowScan{}, &ReadingScan{}, &SummaryScan{}, &RollupScan{},
-}, reflect.TypeOf)
-
-// Encode returns f as it is sent to replicas: the version, and then every field in
-// the order of its declaration. It goes with every request, so unlike gob it does
-// not describe its types.
+// Encode returns f as it is sent to replicas: its format, and then each field of that format in the order
+// of its declaration. It goes with every request, so unlike gob it does not describe its types.
 func (f Fragment) Encode() []byte {
-	return appendField([]byte{fragmentVersion}, reflect.ValueOf(f))
+	encoded, _ := encode(reflect.ValueOf(f))
+	return encoded
+}
+
+// Needs returns the oldest cluster version at which every node can run f.
+func (f Fragment) Needs() version.Cluster {
+	_, needs := encode(reflect.ValueOf(f))
+	return needs
 }
 
 // DecodeFragment reads what Fragment.Encode wrote.
-func DecodeFragment(data []byte) (Fragment, error) {
-	r := wire.NewReader(data)
-	if version := r.Byte(); version != fragmentVersion {
-		return Fragment{}, fmt.Errorf("query fragment has format %d, and this node knows %d", version, fragmentVersion)
-	}
-	var f Fragment
-	if err := readField(&r, reflect.ValueOf(&f).Elem()); err != nil {
+func DecodeFragment(data []byte) (f Fragment, err error) {
+	if err := decode(data, reflect.ValueOf(&f).Elem()); err != nil {
 		return Fragment{}, fmt.Errorf("query fragment: %w", err)
 	}
 	return f, nil
 }
 
-func appendField(dst []byte, v reflect.Value) []byte {
+// encode uses the oldest format that holds all of v.
+func encode(v reflect.Value) ([]byte, version.Cluster) {
+	e := encoder{cluster: firstVersion, needs: firstVersion}
+	for {
+		if encoded := e.appendField([]byte{formatOf(e.cluster)}, v); e.needs == e.cluster {
+			return encoded, e.cluster
+		}
+		e.cluster = e.needs
+	}
+}
+
+func decode(data []byte, v reflect.Value) error {
+	d := decoder{Reader: wire.NewReader(data)}
+	format := d.Byte()
+	if d.cluster = max(firstVersion, version.Cluster(format)); format != formatOf(d.cluster) || d.cluster > version.Own().Newest {
+		return fmt.Errorf("it has format %d, and this node knows %d to %d", format, formatOf(firstVersion), formatOf(version.Own().Newest))
+	}
+	return d.readField(v)
+}
+
+// encoder writes the format of cluster. Its bytes are of no use if needs ends above that.
+type encoder struct {
+	cluster version.Cluster
+	// needs is the newest version of anything that it has met in use.
+	needs version.Cluster
+}
+
+type decoder struct {
+	wire.Reader
+	cluster version.Cluster
+}
+
+func (e *encoder) appendField(dst []byte, v reflect.Value) []byte {
 	switch v.Kind() {
 	case reflect.Interface:
 		if v.IsNil() {
 			return append(dst, 0)
 		}
-		number := slices.Index(wireTypes, v.Elem().Type()) + 1
+		number := slices.IndexFunc(wireTypes, func(t wireType) bool { return t.Type == v.Elem().Type() }) + 1
 		if number == 0 {
 			panic(fmt.Sprintf("BUG: %s in a fragment", v.Elem().Type()))
 		}
-		return appendField(wire.AppendUint(dst, number), v.Elem())
+		e.needs = max(e.needs, wireTypes[number-1].since)
+		return e.appendField(wire.AppendUint(dst, number), v.Elem())
 	case reflect.Pointer:
 		dst = wire.AppendBool(dst, !v.IsNil())
 		if v.IsNil() {
 			return dst
 		}
 		if function, ok := v.Interface().(*builtin.Function); ok {
+			e.needs = max(e.needs, function.Since)
 			return wire.AppendBytes(dst, function.ID)
 		}
-		return appendField(dst, v.Elem())
+		return e.appendField(dst, v.Elem())
 	case reflect.Struct:
 		if value, ok := v.Interface().(types.Value); ok {
 			return types.AppendValue(dst, value)
 		}
-		for i := range v.NumField() {
-			dst = appendField(dst, v.Field(i))
+		for i, since := range fieldVersions(v.Type()) {
+			if since <= e.cluster {
+				dst = e.appendField(dst, v.Field(i))
+			} else if !isUnset(v.Field(i)) {
+				e.needs = max(e.needs, since)
+			}
 		}
 		return dst
 	case reflect.Slice, reflect.Array:
 		dst = wire.AppendUint(dst, v.Len())
 		for i := range v.Len() {
-			dst = appendField(dst, v.Index(i))
+			dst = e.appendField(dst, v.Index(i))
 		}
 		return dst
 	case reflect.String:
@@ -86,71 +115,83 @@ func appendField(dst []byte, v reflect.Value) []byte {
 	}
 }
 
-func readField(r *wire.Reader, v reflect.Value) error {
+func (d *decoder) readField(v reflect.Value) error {
 	switch v.Kind() {
 	case reflect.Interface:
-		return readInterface(r, v)
+		return d.readInterface(v)
 	case reflect.Pointer:
-		return readPointer(r, v)
+		return d.readPointer(v)
 	case reflect.Struct:
 		if value, ok := v.Addr().Interface().(*types.Value); ok {
-			*value = types.ReadValue(r)
+			*value = types.ReadValue(&d.Reader)
 			break
 		}
-		return readEach(r, v.NumField(), v.Field)
+		return d.readStruct(v)
 	case reflect.Slice:
-		if n := r.Count(); n > 0 {
+		if n := d.Count(); n > 0 {
 			v.Set(reflect.MakeSlice(v.Type(), n, n))
 		}
-		return readEach(r, v.Len(), v.Index)
+		return d.readElements(v)
 	case reflect.Array:
-		if r.Count() != v.Len() {
-			r.Fail()
+		if d.Count() != v.Len() {
+			d.Fail()
 		}
-		return readEach(r, v.Len(), v.Index)
+		return d.readElements(v)
 	case reflect.String:
-		v.SetString(r.Text())
+		v.SetString(d.Text())
 	case reflect.Bool:
-		v.SetBool(r.Bool())
+		v.SetBool(d.Bool())
 	case reflect.Int, reflect.Int32:
-		v.SetInt(r.Int())
+		v.SetInt(d.Int())
 	default:
-		v.SetUint(r.Uint())
+		v.SetUint(d.Uint())
 	}
-	return r.Err()
+	return d.Err()
 }
 
-func readEach(r *wire.Reader, n int, item func(int) reflect.Value) error {
-	for i := range n {
-		if err := readField(r, item(i)); err != nil {
+func (d *decoder) readStruct(v reflect.Value) error {
+	for i, since := range fieldVersions(v.Type()) {
+		if since > d.cluster {
+			continue
+		}
+		if err := d.readField(v.Field(i)); err != nil {
 			return err
 		}
 	}
-	return r.Err()
+	return d.Err()
 }
 
-func readInterface(r *wire.Reader, v reflect.Value) error {
-	number := r.Uint()
+func (d *decoder) readElements(v reflect.Value) error {
+	for i := range v.Len() {
+		if err := d.readField(v.Index(i)); err != nil {
+			return err
+		}
+	}
+	return d.Err()
+}
+
+func (d *decoder) readInterface(v reflect.Value) error {
+	number := d.Uint()
 	if number == 0 {
-		return r.Err()
+		return d.Err()
 	}
 	if number > uint64(len(wireTypes)) || !wireTypes[number-1].AssignableTo(v.Type()) {
 		return wire.ErrMalformed
 	}
-	concrete := reflect.New(wireTypes[number-1]).Elem()
-	err := readField(r, concrete)
+	concrete := reflect.New(wireTypes[number-1].Type).Elem()
+	err := d.readField(concrete)
 	v.Set(concrete)
 	return err
 }
 
-func readPointer(r *wire.Reader, v reflect.Value) (err error) {
-	if !r.Bool() {
-		return r.Err()
+func (d *decoder) readPointer(v reflect.Value) (err error) {
+	if !d.Bool() {
+		return d.Err()
 	}
 	if function, ok := v.Addr().Interface().(**builtin.Function); ok {
-		*function, err = builtin.Lookup(r.Text())
+		*function, err = builtin.Lookup(d.Text())
 		return err
 	}
 	v.Set(reflect.New(v.Type().Elem()))
-	return readField(r, v.Elem())
+	return d.readField(v.Elem())
 }

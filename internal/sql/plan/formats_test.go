@@ -11,8 +11,8 @@ import (
 func TestFormatsAreAsPinned(t *testing.T) {
 	wiretest.Pin(t,
 		wiretest.Constants(t, "Count", "Equal", "ScalarSubquery", "InnerJoin", "Union", "PlantPart", "CountStat", "RowNumber", "RangeFrame", "Unbounded"),
-		fmt.Sprintln("numbered", wireTypes),
+		fmt.Sprintln("numbered", Map(wireTypes, func(t wireType) reflect.Type { return t.Type })),
 		wiretest.Shapes(Fragment{}),
-		wiretest.Shapes(Map(wireTypes, func(t reflect.Type) any { return t })...),
+		wiretest.Shapes(Map(wireTypes, func(t wireType) any { return t.Type })...),
 	)
 }

@@ -60,11 +60,11 @@ func (q *query) distinct(readings plan.Node, columns int) *plan.Aggregate {
 
 // query runs a plan under a snapshot of its own, and sorts its rows.
 func (s *step) query(logical plan.Node) (all [][]types.Value, _ error) {
-	compiled, err := exec.Compile(nil, logical)
+	snapshot, err := s.snapshot()
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := s.snapshot()
+	compiled, err := exec.Compile(nil, snapshot.Catalog.ClusterVersion, logical)
 	if err != nil {
 		return nil, err
 	}
