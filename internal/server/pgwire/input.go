@@ -100,6 +100,10 @@ func (c *connection) nextStartup() (pgproto3.FrontendMessage, error) {
 		return nil, err
 	}
 	whole := append(binary.BigEndian.AppendUint32(nil, uint32(lengthBytes+len(body))), body...)
+	// Any minor version of protocol 3 is negotiated down, and the library reads only those that it knows.
+	if version := whole[lengthBytes:]; len(version) >= 4 && binary.BigEndian.Uint16(version) == 3 && binary.BigEndian.Uint16(version[2:]) > 0 {
+		binary.BigEndian.PutUint32(version, pgproto3.ProtocolVersion32)
+	}
 	return pgproto3.NewBackend(bytes.NewReader(whole), io.Discard).ReceiveStartupMessage()
 }
 
