@@ -61,7 +61,8 @@ func limitUnder(root fs.FS) int64 {
 		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
 		switch controller, group, _ := strings.Cut(line, ":"); controller {
 		case "":
-			spare = min(spare, spareIn(root, "sys/fs/cgroup", group, "memory.max", "anon"))
+			// Past memory.high, Linux throttles the whole process.
+			spare = min(spare, spareIn(root, "sys/fs/cgroup", group, "memory.max", "anon"), spareIn(root, "sys/fs/cgroup", group, "memory.high", "anon"))
 		case "memory":
 			spare = min(spare, spareIn(root, "sys/fs/cgroup/memory", group, "memory.limit_in_bytes", "total_rss"))
 		}

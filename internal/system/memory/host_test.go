@@ -20,6 +20,12 @@ func TestTheDefaultLimitFollowsTheMachineAndItsCgroups(t *testing.T) {
 			"sys/fs/cgroup/shoal.slice/memory.stat":     "anon_thp 1\nanon 1048576000\nfile 99999999\n",
 			"sys/fs/cgroup/elsewhere.slice/memory.max":  "1\n",
 		}, 100 + (1800-1000)/2},
+		"a group that is throttled before it is full": {map[string]string{
+			"proc/self/cgroup":               "0::/node\n",
+			"sys/fs/cgroup/node/memory.max":  "4194304000\n",
+			"sys/fs/cgroup/node/memory.high": "2097152000\n",
+			"sys/fs/cgroup/node/memory.stat": "anon 1048576000\n",
+		}, 100 + (1800-1000)/2},
 		"a container under version 1": {map[string]string{
 			"proc/self/cgroup":                           "5:cpu:/\n4:memory:/docker/abc\n",
 			"sys/fs/cgroup/memory/memory.limit_in_bytes": "1048576000\n",
