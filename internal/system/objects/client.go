@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -62,11 +61,16 @@ func findCredentials(env Env) (*credentials.Credentials, error) {
 		env.get("AWS_EC2_METADATA_DISABLED") == "false" {
 		return credentials.NewIAM(""), nil
 	}
-	file := cmp.Or(env.get("AWS_SHARED_CREDENTIALS_FILE"), filepath.Join("/", env.get("HOME"), ".aws", "credentials"))
-	if _, err := os.Stat(file); err == nil {
-		return credentials.NewFileAWSCredentials(file, cmp.Or(env.get("AWS_PROFILE"), "default")), nil
+	var cause error
+	if env.get("HOME")+env.get("AWS_CONFIG_FILE")+env.get("AWS_SHARED_CREDENTIALS_FILE") != "" {
+		// Given no file, the library merges AWS's two, as AWS's own tools do.
+		profile := credentials.NewFileAWSCredentials("", env.get("AWS_PROFILE"))
+		keys, err := profile.GetWithContext(nil)
+		if cause = err; keys.AccessKeyID != "" {
+			return profile, nil
+		}
 	}
-	return nil, errors.New("there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_EC2_METADATA_DISABLED=false for the machine's role")
+	return nil, errors.Join(errors.New("there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_EC2_METADATA_DISABLED=false for the machine's role"), cause)
 }
 
 // impatient is a connection on which a call fails once neither direction has moved for stall.
