@@ -187,9 +187,7 @@ func (d *DB) pebbleOptions() *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = d.Fail(info.Details) },
 		},
 	}
-	// One compaction runs at a time, so the scheduler has no limit to poll for, and an
-	// idle node is spared ten wake-ups a second.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = new(serialScheduler)
 	if !d.options.Volatile {
 		options.Experimental.SpanPolicyFunc = keepKindsApart
 		options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newOutliner}

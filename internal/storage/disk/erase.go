@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -124,9 +125,14 @@ func (d *DB) writeAgain(key []byte) error {
 }
 
 // renewManifest has Pebble start two, since it keeps the one before the last. It has no call for that,
-// but starts one whenever as many tables have come and gone as it has.
+// but starts one whenever as many tables have come and gone as it has. Since it does not promise that, this fails if it stops.
 func (d *DB) renewManifest(ctx context.Context) (err error) {
-	for first := d.manifests.Load(); d.manifests.Load() < first+2 && err == nil; {
+	const spareTables = 64
+	first, most := d.manifests.Load(), 4*d.Metrics().Total().TablesCount+spareTables
+	for added := int64(0); d.manifests.Load() < first+2 && err == nil; added++ {
+		if added == most {
+			return fmt.Errorf("the store has kept its manifest through %d new tables, so that may still name deleted keys", added)
+		}
 		err = d.addTable(ctx)
 	}
 	return err
