@@ -48,7 +48,7 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	if err := durable.MakeDirs(vfs.Default, dir); err != nil {
 		return nil, err
 	}
-	if !exists(filepath.Join(dir, authorityFile)) {
+	if !exists(filepath.Join(dir, AuthorityFile)) {
 		if err := makeCertificates(dir, hosts); err != nil {
 			return nil, err
 		}
@@ -77,12 +77,12 @@ func Certify(dir, out string, hosts []string) error {
 		return fmt.Errorf("%w; name the folder that `shoal init` made, or issue the certificate with your own authority", err)
 	}
 	if end := authority.Leaf.NotAfter; end.Before(time.Now()) {
-		return fmt.Errorf("the authority in %s expired at %s; %s", dir, end.Format(time.RFC3339), remedies[authorityFile])
+		return fmt.Errorf("the authority in %s expired at %s; %s", dir, end.Format(time.RFC3339), remedies[AuthorityFile])
 	}
 	if exists(filepath.Join(out, nodeKeyFile)) {
 		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
 	}
-	if err := copyFiles(dir, out, authorityFile, serverCertFile, serverKeyFile); err != nil {
+	if err := copyFiles(dir, out, AuthorityFile, serverCertFile, serverKeyFile); err != nil {
 		return err
 	}
 	return issue(out, hosts, authority.Leaf, authority.PrivateKey)
@@ -91,7 +91,7 @@ func Certify(dir, out string, hosts []string) error {
 // loadAuthority returns the authority whose key is in dir. The file may hold several, and of those with
 // that key, the one that lasts longest is taken.
 func loadAuthority(dir string) (authority tls.Certificate, _ error) {
-	certificates, certificatesErr := os.ReadFile(filepath.Join(dir, authorityFile))
+	certificates, certificatesErr := os.ReadFile(filepath.Join(dir, AuthorityFile))
 	key, keyErr := os.ReadFile(filepath.Join(dir, authorityKeyFile))
 	if err := cmp.Or(certificatesErr, keyErr); err != nil {
 		return authority, err
@@ -103,7 +103,7 @@ func loadAuthority(dir string) (authority tls.Certificate, _ error) {
 		}
 	}
 	if authority.Leaf == nil {
-		return authority, fmt.Errorf("%s in %s is the key of no certificate in %s", authorityKeyFile, dir, authorityFile)
+		return authority, fmt.Errorf("%s in %s is the key of no certificate in %s", authorityKeyFile, dir, AuthorityFile)
 	}
 	return authority, nil
 }
@@ -155,7 +155,7 @@ func makeCertificates(dir string, hosts []string) error {
 		return err
 	}
 	// The authority comes last, because its presence tells Init that the rest is there.
-	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authorityDER)
+	return writePEM(filepath.Join(dir, AuthorityFile), "CERTIFICATE", authorityDER)
 }
 
 // issue writes a node's certificate and key to dir.

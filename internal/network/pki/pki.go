@@ -19,9 +19,11 @@ import (
 	"time"
 )
 
-// The files of a keys folder. Nodes need only the first three.
+// AuthorityFile is the certificate in a keys folder that has signed the nodes' own.
+const AuthorityFile = "ca.crt"
+
+// The other files of a keys folder. Nodes need only the first two.
 const (
-	authorityFile    = "ca.crt"
 	nodeCertFile     = "node.crt"
 	nodeKeyFile      = "node.key"
 	authorityKeyFile = "ca.key"
@@ -39,7 +41,7 @@ const (
 // authority's key nor an administrator's secret.
 const NodeFolder = "nodes"
 
-var nodeFiles = []string{authorityFile, nodeCertFile, nodeKeyFile, serverCertFile, serverKeyFile}
+var nodeFiles = []string{AuthorityFile, nodeCertFile, nodeKeyFile, serverCertFile, serverKeyFile}
 
 // Credentials are the first administrator's.
 type Credentials struct {
@@ -86,13 +88,13 @@ func Load(dir string) (*Keys, error) {
 }
 
 func loadCertificates(dir string) (*certificates, error) {
-	authority, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	authority, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder of another node", err)
 	}
 	c := &certificates{authority: x509.NewCertPool()}
 	if !c.authority.AppendCertsFromPEM(authority) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, authorityFile))
+		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, AuthorityFile))
 	}
 	if c.node, err = loadPair(dir, nodeCertFile, nodeKeyFile); err != nil {
 		return nil, err
@@ -144,7 +146,7 @@ func (c *certificates) checkNodeCertificate(dir string) error {
 		firsts = append(firsts, slices.MinFunc(each, byEnd))
 	}
 	first := slices.MaxFunc(firsts, byEnd)
-	c.expiry = Expiry{filepath.Join(dir, authorityFile), first.NotAfter}
+	c.expiry = Expiry{filepath.Join(dir, AuthorityFile), first.NotAfter}
 	if slices.ContainsFunc(c.chain, first.Equal) {
 		c.expiry.File = filepath.Join(dir, nodeCertFile)
 	}
@@ -160,7 +162,7 @@ type Expiry struct {
 var remedies = map[string]string{
 	nodeCertFile:   "renew it with `shoal certify`, or with the authority that issued it",
 	serverCertFile: "replace " + serverCertFile + " and " + serverKeyFile + " with a new pair from their issuer",
-	authorityFile:  "move the cluster to a new authority, as \"Renewing certificates\" in deploy.md says",
+	AuthorityFile:  "move the cluster to a new authority, as \"Renewing certificates\" in deploy.md says",
 }
 
 // Remedy says how the certificate is renewed.
@@ -204,4 +206,9 @@ func (k *Keys) PeerTLS() *tls.Config {
 // ServerTLS returns the configuration of the SQL and HTTP ports.
 func (k *Keys) ServerTLS() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &k.current.Load().server, nil }}
+}
+
+// ClientTLS returns a configuration that trusts the cluster's authority.
+func (k *Keys) ClientTLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: k.current.Load().authority}
 }

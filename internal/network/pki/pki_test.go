@@ -70,7 +70,7 @@ func TestOneOfManyClaimsAtOnceFounds(t *testing.T) {
 func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
 	issuer, public, dir := t.TempDir(), t.TempDir(), t.TempDir()
 	issued, publicKeys := mustInit(t, issuer), mustInit(t, public)
-	for _, name := range []string{authorityFile, nodeCertFile, nodeKeyFile} {
+	for _, name := range []string{AuthorityFile, nodeCertFile, nodeKeyFile} {
 		copyFile(t, filepath.Join(issuer, name), filepath.Join(dir, name))
 	}
 	copyFile(t, filepath.Join(public, nodeCertFile), filepath.Join(dir, serverCertFile))
@@ -84,7 +84,7 @@ func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
 		t.Error("a certificate of another authority proves membership")
 	}
 
-	copyFile(t, filepath.Join(public, authorityFile), filepath.Join(dir, authorityFile))
+	copyFile(t, filepath.Join(public, AuthorityFile), filepath.Join(dir, AuthorityFile))
 	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), nodeCertFile) {
 		t.Errorf("keys that do not belong together gave %v", err)
 	}

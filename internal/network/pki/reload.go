@@ -32,7 +32,7 @@ func (k *Keys) Reload() error {
 	old := k.current.Load()
 	if _, err := old.verify(fresh.chain); err != nil {
 		if _, err := fresh.verify(old.chain); err != nil {
-			return errors.New("the new " + nodeCertFile + " and the old one share no authority; add the new authority to " + authorityFile + " first, or restart the node")
+			return errors.New("the new " + nodeCertFile + " and the old one share no authority; add the new authority to " + AuthorityFile + " first, or restart the node")
 		}
 	}
 	k.current.Store(fresh)

@@ -37,7 +37,7 @@ func TestANodeMovesToANewAuthorityWithoutARestart(t *testing.T) {
 	step := func(authorities []string, files ...string) (met string, _ error) {
 		var certificates [][]byte
 		for _, dir := range authorities {
-			certificates = append(certificates, mustRead(t, dir, authorityFile))
+			certificates = append(certificates, mustRead(t, dir, AuthorityFile))
 		}
 		setAuthorities(t, keys.dir, certificates...)
 		for _, name := range files {

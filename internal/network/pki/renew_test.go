@@ -23,7 +23,7 @@ func mustRead(t *testing.T, dir, name string) []byte {
 
 func setAuthorities(t *testing.T, dir string, certificates ...[]byte) {
 	t.Helper()
-	if err := writeSecret(filepath.Join(dir, authorityFile), slices.Concat(certificates...)); err != nil {
+	if err := writeSecret(filepath.Join(dir, AuthorityFile), slices.Concat(certificates...)); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -31,7 +31,7 @@ func setAuthorities(t *testing.T, dir string, certificates ...[]byte) {
 // authorityUntil returns the folder's authority with another end.
 func authorityUntil(t *testing.T, dir string, end time.Time) []byte {
 	t.Helper()
-	pair, err := loadPair(dir, authorityFile, authorityKeyFile)
+	pair, err := loadPair(dir, AuthorityFile, authorityKeyFile)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func TestCertifyFindsItsAuthorityAmongSeveral(t *testing.T) {
 	old, next := t.TempDir(), t.TempDir()
 	mustInit(t, old)
 	nextKeys := mustInit(t, next)
-	setAuthorities(t, next, mustRead(t, old, authorityFile), mustRead(t, next, authorityFile))
+	setAuthorities(t, next, mustRead(t, old, AuthorityFile), mustRead(t, next, AuthorityFile))
 	if _, err := nextKeys.current.Load().verify([]*x509.Certificate{mustCertify(t, next).current.Load().node.Leaf}); err != nil {
 		t.Error(err)
 	}
@@ -89,7 +89,7 @@ func TestExpiredAuthorityCertifiesNothing(t *testing.T) {
 func TestRenewedAuthorityPutsOffTheExpiry(t *testing.T) {
 	dir, soon := t.TempDir(), time.Now().AddDate(0, 0, 7)
 	mustInit(t, dir)
-	long, short := mustRead(t, dir, authorityFile), authorityUntil(t, dir, soon)
+	long, short := mustRead(t, dir, AuthorityFile), authorityUntil(t, dir, soon)
 	for i, authorities := range [][][]byte{{short, long}, {long, short}} {
 		setAuthorities(t, dir, authorities...)
 		if expiry := mustCertify(t, dir).Expiry(); !expiry.At.After(soon) {

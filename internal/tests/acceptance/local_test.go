@@ -99,3 +99,16 @@ func TestAddressInPlaceOfAURLIsExplained(t *testing.T) {
 		t.Errorf("got %q, %v", output, err)
 	}
 }
+
+func TestALocalClusterWithTLSStartsAndItsToolsReachIt(t *testing.T) {
+	t.Setenv("SHOAL_TLS", "on")
+	dir := t.TempDir()
+	c := startCluster(t, dir, 1)
+	if node := c.Nodes[0]; !strings.HasPrefix(node.HTTPURL, "https://") || !strings.Contains(node.SQLURL, "sslmode=verify-full") {
+		t.Errorf("its addresses are %s and %s", node.HTTPURL, node.SQLURL)
+	}
+	c.connect(t, 0).expect("0", "SELECT count(*) FROM readings")
+	mustShoal(t, "status", "--cluster", dir)
+	mustShoal(t, "bench", "--cluster", dir, "--scale", "0.001", "--warm-up", "0s", "--duration", "1s")
+	c.connect(t, 0).expect("t", "SELECT count(*) > 0 FROM readings")
+}

@@ -12,7 +12,7 @@ import (
 
 // TargetOf describes a local cluster, and lists its processes.
 func TargetOf(manifest *local.Manifest) (client.Target, []Process) {
-	target := client.Target{Token: manifest.Token}
+	target := client.Target{Token: manifest.Token, CAFile: manifest.CA}
 	var processes []Process
 	for _, node := range manifest.Nodes {
 		target.Nodes = append(target.Nodes, client.Node{SQLURL: node.SQLURL, HTTPURL: node.HTTPURL})

@@ -128,7 +128,7 @@ func (f *mqttFlags) parseCluster() (err error) {
 		for _, node := range manifest.Nodes {
 			f.Cluster.URLs = append(f.Cluster.URLs, node.HTTPURL)
 		}
-		f.Cluster.Token = cmp.Or(f.Cluster.Token, manifest.Token)
+		f.Cluster.Token, f.ca = cmp.Or(f.Cluster.Token, manifest.Token), cmp.Or(f.ca, manifest.CA)
 	}
 	isOther := func(address string) bool {
 		return !strings.HasPrefix(address, "http://") && !strings.HasPrefix(address, "https://")

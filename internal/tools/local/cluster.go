@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -52,6 +53,7 @@ type Cluster struct {
 	config Config
 	lock   *os.File
 	layout *layout
+	http   *http.Client
 
 	mu        sync.Mutex
 	manifest  Manifest
@@ -103,7 +105,8 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := os.RemoveAll(filepath.Join(c.config.Dir, ManifestName)); err != nil {
 		return err
 	}
-	c.manifest.Token = keys.Admin.Token
+	c.manifest.Token, c.manifest.CA = keys.Admin.Token, plan.authority()
+	c.http = &http.Client{Transport: &http.Transport{TLSClientConfig: keys.ClientTLS()}}
 	for index := range c.config.Nodes {
 		c.manifest.Nodes = append(c.manifest.Nodes, plan.node(index, keys.Admin))
 	}
@@ -122,7 +125,7 @@ func (c *Cluster) start(ctx context.Context) error {
 func (c *Cluster) Manifest() Manifest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Manifest{Token: c.manifest.Token, Nodes: slices.Clone(c.manifest.Nodes)}
+	return Manifest{Token: c.manifest.Token, CA: c.manifest.CA, Nodes: slices.Clone(c.manifest.Nodes)}
 }
 
 func (c *Cluster) node(index int) (Node, *process) {

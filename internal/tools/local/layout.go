@@ -20,6 +20,7 @@ import (
 
 	"shoal/internal/network/pki"
 	"shoal/internal/system/durable"
+	"shoal/internal/tools/client"
 )
 
 // A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
@@ -136,6 +137,14 @@ func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
 func (l *layout) keysDir() string { return filepath.Join(l.config.Dir, "keys") }
 
+// authority returns the file of the certificate that signed the nodes' own, or "" if clients need no TLS.
+func (l *layout) authority() string {
+	if os.Getenv("SHOAL_TLS") != "on" {
+		return ""
+	}
+	return filepath.Join(l.keysDir(), pki.AuthorityFile)
+}
+
 func (l *layout) addresses(index int) Addresses {
 	first := l.BasePort + index*portsPerNode
 	return Addresses{SQL: loopback(first), HTTP: loopback(first + 1), Peer: loopback(first + 2)}
@@ -153,6 +162,10 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
 		"--anchors", filepath.Join(l.config.Dir, AnchorsDir),
 		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
+	}
+	if authority := l.authority(); authority != "" {
+		node.HTTPURL, node.SQLURL = "https://"+addresses.HTTP, client.WithCA(node.SQLURL+"?sslmode=verify-full", authority)
+		node.Argv = append(node.Argv, "--tls", "on")
 	}
 	if l.Zones > 0 {
 		node.Argv = append(node.Argv, "--zone", fmt.Sprint("zone", 1+index%l.Zones))

@@ -15,6 +15,8 @@ const ManifestName = "cluster.json"
 // Manifest is the content of cluster.json.
 type Manifest struct {
 	Token string `json:"token"`
+	// CA is the file that the nodes' certificates are checked against, if their SQL and HTTP ports use TLS.
+	CA    string `json:"ca,omitempty"`
 	Nodes []Node `json:"nodes"`
 }
 

@@ -81,7 +81,7 @@ func (c *Cluster) AwaitReady(ctx context.Context, index int) error {
 	node, p := c.node(index)
 	var id int
 	err := poll(ctx, p.exited, func(ctx context.Context) (err error) {
-		id, err = askReady(ctx, node.HTTPURL)
+		id, err = c.askReady(ctx, node.HTTPURL)
 		return err
 	})
 	select {
@@ -126,13 +126,13 @@ func poll(ctx context.Context, abort <-chan struct{}, check func(context.Context
 	}
 }
 
-func askReady(ctx context.Context, httpURL string) (id int, err error) {
+func (c *Cluster) askReady(ctx context.Context, httpURL string) (id int, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, httpURL+"/ready", nil)
 	if err != nil {
 		return 0, err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, err
 	}
