@@ -10,12 +10,11 @@ The next leader applied the write under the read, and the same snapshot then sho
 **Fix.** A restored machine's timer has missed the time between. Each frame already has its sender's time and an echo of the receiver's, which bound the difference between the two timers from both sides.
 If a later lower bound passes an earlier upper one by 100 ms and an eighth of the time between, the node stops leading, and allows for lost marks as after a reboot. No delay or pause can cause that.
 
-**What failed.** [A patch](../attempts/every-pause-is-a-restore.patch) counts every pause of over a second as a restore. The snapshot then keeps its answer even if the timer is put forward.
-But a paused voter and a lost leader, two ordinary faults, then end a snapshot that is promised for 30 s: `TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader` fails with it. The voter cannot tell the two runs apart, so it must refuse in both or in neither. The patch was not merged.
+**A timer that is put forward** leaves every node seeing just what it would if the voter had been paused and its frames lost. The voter must then refuse in both runs or in neither.
+Release 0.5.0 chose neither, to keep a snapshot through a paused voter and a lost leader. That traded a refusal for a wrong answer, so now every gap of over a second between steps counts as a restore.
 
-**Tests.** `replica`: `TestAVoterThatIsRestoredWithItsMemoryChangesNoSnapshot`, `TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused`. `sim`: `TestStallsWithTimersThatStandStill`.
+**Tests.** `replica`: `TestAVoterThatIsRestoredWithItsMemoryChangesNoSnapshot`, `TestARestoredVoterWhoseTimerIsPutForwardChangesNoSnapshot`, `TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused`. `sim`: `TestStallsWithTimersThatStandStill`.
 
-**Cost.** No message changes. A machine that was only suspended, or whose peer's timer leaps, also gives up its leadership. If a leader is lost at that moment with writes in flight, snapshots can end with `72000`.
+**Cost.** No message changes. A machine that was only paused or suspended, or whose peer's timer leaps, also gives up its leadership. If a leader is lost at that moment with writes in flight, snapshots can end with `72000`.
 
-**What is left.** If the restore puts the timer forward, every node sees just what it would if the voter had been paused and its frames lost
-(`TestARestoredVoterWhoseTimerIsPutForwardChangesNoSnapshot`, expected to fail). Nor can a node tell before its first timed frame from a peer that has not restarted meanwhile.
+**What is left.** An image of memory that resumes within a second, with its timer put forward, looks like a short pause. The promises name that assumption.

@@ -27,6 +27,10 @@ type Config struct {
 	Anchors Anchors
 	// Shared may be nil. The node then forgets its marks whenever its process ends.
 	Shared SharedMemory
+	// Lives may be nil. Each run is then one life.
+	Lives Lives
+	// Finalized says that the cluster is known to have reached version 7. See Host.Finalize.
+	Finalized bool
 	// TrustFiles is the operator's word that the folder was moved or copied whole
 	// while the node was stopped, and is not an older copy.
 	TrustFiles bool
@@ -72,7 +76,12 @@ type Anchors struct {
 	// Found holds the notes that earlier runs left.
 	Found [][]byte
 	// Kept are written after each sync of the log, before anything in it is acknowledged. Their owner closes them.
-	Kept []*wal.Anchor
+	Kept []Anchor
+}
+
+// Anchor keeps the newest note, of at most 55 bytes. Write runs apart from the steps, one call at a time.
+type Anchor interface {
+	Write(note []byte) error
 }
 
 // SharedMemory outlasts a process, but not its machine. It is an shm.Segment.

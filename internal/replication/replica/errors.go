@@ -80,6 +80,8 @@ type Refusal struct {
 	Range *topology.Range
 	// Leader is the node to ask instead, or 0.
 	Leader topology.NodeID
+	// Wait is set if it is why the range has NoMajority.
+	Wait *Wait
 	// Detail may say more.
 	Detail string
 }

@@ -124,6 +124,7 @@ func (f *framer) receiveHeader(p *peer, head *header) bool {
 	echoIsOurs := head.seen.run == h.identity.run()
 	if p.timer.observe(head, h.now, echoIsOurs) {
 		h.doubtMemory()
+		h.renewLife("its peers' timers have leapt")
 	}
 	h.liveness.hear(p, head, echoIsOurs)
 	if head.flags&flagWatching != 0 {

@@ -43,6 +43,10 @@ type Host struct {
 	random   *rand.Rand
 	settings Settings
 
+	// vouched says that an operator has vouched for life.
+	life               Life
+	vouched, finalized bool
+
 	// ordered is sorted by range id. It is replaced, never changed in place, so a loop over it
 	// survives additions and removals.
 	replicas map[topology.RangeID]*replica
@@ -95,7 +99,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, tuning: config.Tuning, node: config.Node, scheduler: config.Scheduler, logger: config.Logger,
 		now: config.Scheduler.Now(), random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node))), settings: DefaultSettings(),
-		replicas: map[topology.RangeID]*replica{},
+		replicas: map[topology.RangeID]*replica{}, finalized: config.Finalized,
 	}
 	if h.tuning == (Tuning{}) {
 		h.tuning = DefaultTuning()
@@ -136,7 +140,7 @@ func Open(config Config) (*Host, error) {
 // step wraps a function that uses protocol state. It is skipped once the Host has stopped.
 func (h *Host) step(f func()) func() {
 	return func() {
-		h.now = h.scheduler.Now()
+		h.readTimer()
 		if !h.stopped {
 			f()
 		}
@@ -153,7 +157,7 @@ func (h *Host) runAlways(f func()) { h.scheduler.Run(h.stepAlways(f)) }
 
 func (h *Host) stepAlways(f func()) func() {
 	return func() {
-		h.now = h.scheduler.Now()
+		h.readTimer()
 		f()
 	}
 }

@@ -21,6 +21,7 @@ type Local struct {
 	closed, oldest atomic.Uint64
 	// uncertain is nil if no stamp is. It is stored before closed.
 	uncertain atomic.Pointer[Uncertain]
+	wait      atomic.Pointer[Wait]
 	leader    atomic.Uint32
 	stranded  atomic.Bool
 	lagging   atomic.Bool
@@ -54,6 +55,9 @@ func (l *Local) Leader() topology.NodeID { return topology.NodeID(l.leader.Load(
 // Stranded reports whether the replica is no part of a majority: it lacks history, or has long
 // suspected most voters.
 func (l *Local) Stranded() bool { return l.stranded.Load() }
+
+// Wait returns nil unless the range is stopped because of its suspects. The replica is then Stranded.
+func (l *Local) Wait() *Wait { return l.wait.Load() }
 
 // Lagging reports whether the range has closed far more than this replica has, so that another would answer sooner.
 func (l *Local) Lagging() bool { return l.lagging.Load() }

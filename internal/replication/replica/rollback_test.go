@@ -31,7 +31,7 @@ func (c *cluster) openAnchors(n *testNode) Anchors {
 	c.must(err)
 	anchor, err := wal.OpenAnchor(n.anchorDisk, "/anchor", true)
 	c.must(err)
-	return Anchors{Found: [][]byte{note}, Kept: []*wal.Anchor{anchor}}
+	return Anchors{Found: [][]byte{note}, Kept: []Anchor{anchor}}
 }
 
 func (c *cluster) crashAll() {

@@ -29,6 +29,15 @@ func (t *peerTimer) observe(head *header, now time.Duration, echoIsOurs bool) (l
 	return leapt
 }
 
+// readTimer takes any long gap between steps for a restore that has put the timer forward.
+func (h *Host) readTimer() {
+	due := max(h.now, h.beat.wakeAt)
+	if h.now = h.scheduler.Now(); h.now > due+time.Second && h.beat.wakeAt != 0 && !h.stopped {
+		h.doubtMemory()
+	}
+	h.readLife()
+}
+
 // doubtMemory gives up all that rests on having seen every mark.
 func (h *Host) doubtMemory() {
 	h.logger.Warn("this node's timer has stood still, as if its machine had been restored with its memory")

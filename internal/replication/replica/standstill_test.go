@@ -54,12 +54,11 @@ func TestAVoterThatIsRestoredWithItsMemoryChangesNoSnapshot(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The voter sees just what it would after a pause.
+// The voter sees just what it would after a pause.
 func TestARestoredVoterWhoseTimerIsPutForwardChangesNoSnapshot(t *testing.T) {
 	if newCluster(t, 1, 3, 3).restoreVoterWithMemory(0) {
-		t.Skip("expected to fail: a snapshot has gained a write")
+		t.Error("a snapshot has gained a write")
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 func TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused(t *testing.T) {
@@ -79,8 +78,15 @@ func TestALeaderDoubtsItsMarksIfItsTimerStoodStillAndNotIfItWasPaused(t *testing
 	}
 }
 
-func TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
+func TestAYoungSnapshotOutlastsALostLeaderUnlessAVoterIsPausedForOverASecond(t *testing.T) {
+	for pause, want := range map[time.Duration]Readability{900 * time.Millisecond: Readable, 2 * time.Second: Lost} {
+		if got := newCluster(t, 1, 3, 3).readAcrossPauseAndLostLeader(pause); got != want {
+			t.Errorf("after a pause of %v, the snapshot is %v, want %v", pause, got, want)
+		}
+	}
+}
+
+func (c *cluster) readAcrossPauseAndLostLeader(pause time.Duration) Readability {
 	c.run(time.Second)
 	c.lose = func(_, to topology.NodeID, m message) bool { return to == 1 && m.kind == kindRaft }
 	c.propose(1, devices, testKey(1))
@@ -88,13 +94,12 @@ func TestAYoungSnapshotOutlastsAPausedVoterAndALostLeader(t *testing.T) {
 	c.crash(1)
 	c.run(time.Millisecond)
 	c.lose = nil
-	c.standStill(2, 2*time.Second, 0)
-	c.run(time.Second)
+	c.standStill(2, pause, 0)
+	c.run(pause / 2)
 	readAt := c.clock()
 	c.run(3 * time.Second)
 	c.mustWrite(devices, testKey(2))
 	c.canRead(3, testKey(1))
-	if _, result := c.tryRead(3, testKey(1), readAt); result != Readable {
-		t.Errorf("the snapshot has ended with %v", result)
-	}
+	_, result := c.tryRead(3, testKey(1), readAt)
+	return result
 }

@@ -60,6 +60,10 @@ type RangeStatus struct {
 	Halted bool
 	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
 	CatchingUp bool
+	// Suspect says that the replica cannot prove its disk current yet.
+	Suspect bool
+	// Wait is nil unless the range is stopped because of its suspects.
+	Wait *Wait
 	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
 	// to be replaced.
 	Lost bool
