@@ -7,7 +7,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/version"
 )
 
 // correctionsAt overwrites one reading of the sensor a again and again. Each leaves a tombstone in a new layer, which reaches back over all earlier times.
@@ -45,25 +44,23 @@ func TestADeletedTimeIsFilledAgainBesideCorrectionsOfOtherTimes(t *testing.T) {
 
 func TestACorrectionThatAlsoAddsAReadingGivesWayOnlyToADelete(t *testing.T) {
 	r := newRivalry(t)
-	for _, as := range []version.Cluster{version.V6 - 1, version.V6} {
-		for _, step := range []struct{ meanwhile, code, want string }{
-			{correction("a", 2), "", "a=1 b=0 c=1 t=0"},
-			{"DELETE FROM readings WHERE sensor = 'a'", sqlstate.OutcomeUnknown, "b=0 t=0"},
-		} {
-			run(t, r.rival, "DELETE FROM readings WHERE sensor = 'a'", correction("a", 0))
-			since := r.snapshotAs(as).Stamp
-			run(t, r.rival, step.meanwhile)
-			snapshot := r.snapshotAs(as)
-			var readings []backend.Reading
-			for _, sensor := range []string{"a", "c"} {
-				readings = append(readings, backend.Reading{
-					Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: sensor, Value: 1, Detail: &backend.Detail{Overwrites: true},
-				})
-			}
-			_, err := r.WriteReadings(t.Context(), readings, backend.WriteOptions{Snapshot: &snapshot, Since: since})
-			r.expectCode(err, step.code)
-			r.expect(step.want)
-			r.reset()
+	for _, step := range []struct{ meanwhile, code, want string }{
+		{correction("a", 2), "", "a=1 b=0 c=1 t=0"},
+		{"DELETE FROM readings WHERE sensor = 'a'", sqlstate.OutcomeUnknown, "b=0 t=0"},
+	} {
+		run(t, r.rival, "DELETE FROM readings WHERE sensor = 'a'", correction("a", 0))
+		since := r.snapshot().Stamp
+		run(t, r.rival, step.meanwhile)
+		snapshot := r.snapshot()
+		var readings []backend.Reading
+		for _, sensor := range []string{"a", "c"} {
+			readings = append(readings, backend.Reading{
+				Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: sensor, Value: 1, Detail: &backend.Detail{Overwrites: true},
+			})
 		}
+		_, err := r.WriteReadings(t.Context(), readings, backend.WriteOptions{Snapshot: &snapshot, Since: since})
+		r.expectCode(err, step.code)
+		r.expect(step.want)
+		r.reset()
 	}
 }

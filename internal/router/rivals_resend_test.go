@@ -6,7 +6,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/version"
 )
 
 // Had the DELETE come first, the write would have saved both its readings.
@@ -50,7 +49,7 @@ func TestADeleteLeavesWhatArrivesBesideRepeatsThatDoNotConcernIt(t *testing.T) {
 func TestAReadingIsNotLateForOneThatWasDeletedBeforeItsWrite(t *testing.T) {
 	r := newRivalry(t)
 	run(t, r.rival, "INSERT INTO readings VALUES ('p', 'l', 'd', 'a', to_timestamp(1), 0)", "DELETE FROM readings WHERE sensor = 'a' AND ts = 'epoch'")
-	snapshot := r.snapshotAs(version.V6)
+	snapshot := r.snapshot()
 	table, device := snapshot.Catalog.Tables["readings"].ID, keys.Device("p", "l", "d")
 	r.meanwhile = []string{"DELETE FROM readings"}
 	readings := []backend.Reading{{Table: table, Device: device, Sensor: "a", Value: 1}, {Table: table, Device: device, Sensor: "c", Value: 1}}
@@ -72,7 +71,7 @@ func TestALoneReadingIsNotLateForThoseThatWereDeletedDuringItsWrite(t *testing.T
 		{insert + "to_timestamp(1), 1)", "DELETE FROM readings WHERE ts < to_timestamp(3)", "a=3 t=0 a=1"},
 	} {
 		run(t, r.rival, insert+"to_timestamp(2), 0)", insert+"to_timestamp(3), 3)", c.before, "DELETE FROM readings WHERE value = 1")
-		snapshot := r.snapshotAs(version.V6)
+		snapshot := r.snapshot()
 		r.meanwhile = []string{c.meanwhile}
 		between := backend.Reading{Table: snapshot.Catalog.Tables["readings"].ID, Device: keys.Device("p", "l", "d"), Sensor: "a", Time: 1e6, Value: 1}
 		// An overwrite of another device has the request start with its check.

@@ -11,7 +11,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/contract/scan"
 	"shoal/internal/router"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
@@ -20,7 +19,6 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 const overwriting = " ON CONFLICT (plant, line, device, sensor, ts) DO UPDATE SET value = excluded.value"
@@ -105,19 +103,17 @@ func (r *rivalry) BackfillReadings(options backend.WriteOptions) backend.Reading
 	return r.Router.BackfillReadings(options)
 }
 
-func (r *rivalry) snapshotAs(as version.Cluster) backend.Snapshot {
+func (r *rivalry) snapshot() backend.Snapshot {
 	snapshot, err := r.Snapshot(r.t.Context())
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	snapshot.Catalog = snapshot.Catalog.Clone()
-	snapshot.Catalog.ClusterVersion = as
 	return snapshot
 }
 
-// overwrite sets some sensors as a cluster of some version does. The rival comes between its first check and its command.
-func (r *rivalry) overwrite(as version.Cluster, values map[string]int) error {
-	snapshot := r.snapshotAs(as)
+// overwrite sets some sensors. The rival comes between its first check and its command.
+func (r *rivalry) overwrite(values map[string]int) error {
+	snapshot := r.snapshot()
 	var readings []backend.Reading
 	for sensor, value := range values {
 		readings = append(readings, backend.Reading{
@@ -131,26 +127,22 @@ func (r *rivalry) overwrite(as version.Cluster, values map[string]int) error {
 
 func TestACorrectionAlsoSetsTheValuesThatItFoundEqual(t *testing.T) {
 	r := newRivalry(t)
-	for _, as := range []version.Cluster{version.V6 - 1, version.V6} {
-		for _, b := range []int{0, 2} {
-			r.meanwhile = []string{correction("a", 2) + ";" + correction("b", b)}
-			r.expectCode(r.overwrite(as, map[string]int{"a": 0, "b": 1}), "")
-			r.expect("a=0 b=1 t=0")
-			r.reset()
-		}
+	for _, b := range []int{0, 2} {
+		r.meanwhile = []string{correction("a", 2) + ";" + correction("b", b)}
+		r.expectCode(r.overwrite(map[string]int{"a": 0, "b": 1}), "")
+		r.expect("a=0 b=1 t=0")
+		r.reset()
 	}
 	r.meanwhile = []string{correction("t", 2), correction("a", 2)}
-	r.expectCode(r.overwrite(version.V6, map[string]int{"t": 0, "c": 1}), "")
+	r.expectCode(r.overwrite(map[string]int{"t": 0, "c": 1}), "")
 	r.expect("a=2 b=0 c=1 t=0")
 	r.meanwhile = []string{correction("a", 3)}
-	r.expectCode(r.overwrite(version.V6, map[string]int{"a": 4, "d": 1}), "")
+	r.expectCode(r.overwrite(map[string]int{"a": 4, "d": 1}), "")
 	r.expect("a=4 b=0 c=1 d=1 t=0")
 }
 
 func TestADevicesNumbersAndTextsAreCorrectedAtOneStamp(t *testing.T) {
 	r := newRivalry(t)
-	r.expectCode(r.overwrite(version.V6-1, map[string]int{"a": 1, "t": 1}), "55000")
-	r.expect("a=0 b=0 t=0")
 	r.session.Must(correction("a", 1) + ";" + correction("t", 1))
 	r.expect("a=1 b=0 t=1")
 	now, err := r.Snapshot(t.Context())
@@ -226,17 +218,6 @@ func TestADeleteTakesTheReadingsThatAreCorrectedWhileItRuns(t *testing.T) {
 	_, err := r.session.Run("DELETE FROM readings WHERE value = (SELECT max(value) FROM readings)")
 	r.expectCode(err, sqlstate.OutcomeUnknown)
 	r.expect("a=0 b=0 t=0")
-}
-
-func TestBeforeAnUpgradeIsFinalADeleteThatMissesACorrectionSaysSo(t *testing.T) {
-	r := newRivalry(t)
-	for _, step := range []struct{ meanwhile, code string }{{correction("a", 1), sqlstate.OutcomeUnknown}, {correction("b", 1), ""}} {
-		snapshot := r.snapshotAs(version.V6 - 1)
-		r.meanwhile = []string{step.meanwhile}
-		doomed := []backend.Erasure{{Device: keys.Device("p", "l", "d"), Sensor: "a", Windows: []scan.Window{{}}}}
-		r.expectCode(r.DeleteReadings(t.Context(), snapshot, snapshot.Catalog.Tables["readings"].ID, doomed), step.code)
-	}
-	r.expect("b=1 t=0")
 }
 
 func TestMovingRejectedReadingsObeysOthersLocks(t *testing.T) {

@@ -32,9 +32,3 @@ func (e *Engine) StoredKinds(ctx context.Context, table *catalog.Table, unreadab
 	})
 	return kinds, err
 }
-
-// StoredKinds implements system.Session.
-func (x *execution) StoredKinds(table *catalog.Table) ([]types.Kind, error) {
-	x.session.Pause()
-	return x.session.engine.StoredKinds(x.ctx, table, nil)
-}

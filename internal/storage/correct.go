@@ -78,7 +78,7 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 	}
 	defer a.end()
 	if d.Checked == 0 {
-		// A replica of release 0.4.0 may apply it too, and passes over a device that it has vacated.
+		// Only logs from below cluster version 6 have such a command. It passes over a device that has been vacated.
 		d.Sensors = slices.DeleteFunc(d.Sensors, func(s command.SensorTombstones) bool {
 			_, found := a.enter([]byte(s.Device))
 			return !found

@@ -46,17 +46,6 @@ func expiredDeletion(t *testing.T) (scheduledWorld, *command.Deletion) {
 	return w, d
 }
 
-// deleteBeforeFinalizing reports which replicas carry that one out.
-func deleteBeforeFinalizing(t *testing.T) (deleted [2]bool) {
-	w, d := expiredDeletion(t)
-	for i := range deleted {
-		r := w.nodes[i].ranges[0]
-		r.Apply(w.stamp+1, d.Encode(nil))
-		deleted[i] = len(tombstonesOf(r, sensorID{readingsTable, deviceB, "s"}, w.stamp+1, w.cutoff, allTime).Sensors[0].Tombstones) == 0
-	}
-	return deleted
-}
-
 func TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *testing.T) {
 	w, d := expiredDeletion(t)
 	d.Checked = w.stamp
@@ -64,18 +53,13 @@ func TestADeletionIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *test
 	w.compareReplicas()
 }
 
-func TestADeletionPassesOverADroppedDeviceAsTheLastReleaseDoesUntilAnUpgradeIsFinal(t *testing.T) {
-	if deleted := deleteBeforeFinalizing(t); !deleted[0] {
+func TestADeletionInAnOldLogPassesOverADroppedDevice(t *testing.T) {
+	w, d := expiredDeletion(t)
+	r := w.nodes[0].ranges[0]
+	r.Apply(w.stamp+1, d.Encode(nil))
+	if left := tombstonesOf(r, sensorID{readingsTable, deviceB, "s"}, w.stamp+1, w.cutoff, allTime); len(left.Sensors[0].Tombstones) > 0 {
 		t.Error("the other device's readings are left")
 	}
-}
-
-// This is a known issue, so the test is expected to fail. A replica of release 0.4.0 goes either way, and the others must do as it does.
-func TestReplicasAgreeOnADeletionOfAnExpiredDeviceBeforeAnUpgradeIsFinal(t *testing.T) {
-	if deleted := deleteBeforeFinalizing(t); deleted[0] != deleted[1] {
-		t.Skip("expected to fail: only the replica that has dropped the device deletes")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
 func TestARelianceIsTheSameWhetherOrNotAReplicaHasDroppedAnExpiredDevice(t *testing.T) {

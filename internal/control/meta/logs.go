@@ -7,13 +7,12 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/values/version"
 )
 
 const (
 	// MaxEvents is how many of the newest events a log keeps, unless it has a retention.
 	MaxEvents = 10_000
-	// maxLogBytes bounds a log, since each is in the meta range's snapshots. From version 6, an audit
+	// maxLogBytes bounds a log, since each is in the meta range's snapshots. An audit
 	// log has that much for each author, and maxAuditBytes in all.
 	maxLogBytes, maxAuditBytes = 8 << 20, 32 << 20
 	// trimBytes is how much of an author's events go at once, since that copies the log.
@@ -46,10 +45,10 @@ func (s *state) record(events []backend.Event) {
 	for _, event := range events {
 		log := s.logs[event.Log]
 		log.add(event)
-		if event.Log.IsAudit() && s.view.Catalog.ClusterVersion >= version.V6 {
+		if event.Log.IsAudit() {
 			log.boundAuthors(authorOf(&event))
 		} else {
-			for log.bytes > maxLogBytes || !event.Log.IsAudit() && len(log.events) > MaxEvents {
+			for log.bytes > maxLogBytes || len(log.events) > MaxEvents {
 				log.dropOldest()
 			}
 		}
@@ -60,10 +59,7 @@ func (s *state) record(events []backend.Event) {
 // expire drops the audit log's entries that are past its retention at the time of an event, on which all replicas agree.
 func (s *state) expire(now time.Time) {
 	period := s.view.Catalog.Settings.AuditPeriod()
-	if s.view.Catalog.ClusterVersion >= version.V6 {
-		now = s.lastDated(now.Add(-min(maxExpiryDelay, period/4)))
-	}
-	cutoff := now.Add(-period)
+	cutoff := s.lastDated(now.Add(-min(maxExpiryDelay, period/4))).Add(-period)
 	for kind, log := range s.logs {
 		for kind.IsAudit() && len(log.events) > 0 && log.events[0].At.Before(cutoff) {
 			log.dropOldest()

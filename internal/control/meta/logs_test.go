@@ -20,8 +20,9 @@ func TestEachLogIsBoundedByItself(t *testing.T) {
 	}
 	add(backend.AuditedChanges, start, "old")
 	add(backend.AuditedChanges, start.AddDate(0, 0, 300), "recent")
-	for range 20 {
-		add(backend.AuditedAttempts, start.AddDate(0, 0, 401), strings.Repeat("x", maxLogBytes/8))
+	for i := range 20 {
+		// Expiry goes by the times that the log has borne out for a day.
+		add(backend.AuditedAttempts, start.AddDate(0, 0, 401+i/10), strings.Repeat("x", maxLogBytes/8))
 	}
 	restored, err := restore(s.capture())
 	if err != nil {
@@ -46,30 +47,23 @@ func TestALeapOfAllClocksExpiresNoEntryForADay(t *testing.T) {
 }
 
 func TestNoFloodPushesOutTheEntriesOfOthers(t *testing.T) {
-	for _, active := range []version.Cluster{version.V6 - 1, version.V6} {
-		s := newState()
-		s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: active}))})
-		add := func(user, kind string, count int) {
-			event := backend.Event{Log: backend.AuditedChanges, At: time.Unix(1e9, 0), User: user, Kind: kind, Text: strings.Repeat("x", 64<<10)}
-			s.run(command{Events: slices.Repeat([]backend.Event{event}, count)})
-		}
-		add("admin", "user", 50)
-		add("admin", backend.EventLoginFailed, 300)
-		for writer := range 6 {
-			add(fmt.Sprint("writer", writer), "truncate", 300)
-		}
-		events := s.currentEvents(backend.AuditedChanges)
-		if restored := must(restore(s.capture())); !slices.Equal(restored.currentEvents(backend.AuditedChanges), events) {
-			t.Errorf("at version %d, a restart changes the log", active)
-		}
-		// Until the upgrade is finalized, a replica must drop what one of the older release does.
-		want, most := 0, maxLogBytes
-		if active == version.V6 {
-			want, most = 50, maxAuditBytes
-		}
-		kept := slices.DeleteFunc(slices.Clone(events), func(e backend.Event) bool { return e.Kind != "user" })
-		if bytes := s.logs[backend.AuditedChanges].bytes; len(kept) != want || bytes > most {
-			t.Errorf("at version %d, the log has %d bytes, and %d of the admin's entries", active, bytes, len(kept))
-		}
+	s := newState()
+	s.run(command{Catalog: must(json.Marshal(catalog.Catalog{Version: s.view.Catalog.Version + 1, ClusterVersion: version.V6}))})
+	add := func(user, kind string, count int) {
+		event := backend.Event{Log: backend.AuditedChanges, At: time.Unix(1e9, 0), User: user, Kind: kind, Text: strings.Repeat("x", 64<<10)}
+		s.run(command{Events: slices.Repeat([]backend.Event{event}, count)})
+	}
+	add("admin", "user", 50)
+	add("admin", backend.EventLoginFailed, 300)
+	for writer := range 6 {
+		add(fmt.Sprint("writer", writer), "truncate", 300)
+	}
+	events := s.currentEvents(backend.AuditedChanges)
+	if restored := must(restore(s.capture())); !slices.Equal(restored.currentEvents(backend.AuditedChanges), events) {
+		t.Error("a restart changes the log")
+	}
+	kept := slices.DeleteFunc(slices.Clone(events), func(e backend.Event) bool { return e.Kind != "user" })
+	if bytes := s.logs[backend.AuditedChanges].bytes; len(kept) != 50 || bytes > maxAuditBytes {
+		t.Errorf("the log has %d bytes, and %d of the admin's entries", bytes, len(kept))
 	}
 }

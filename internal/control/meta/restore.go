@@ -10,7 +10,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // When a majority is gone for good, nobody knows how far its counters had got. They
@@ -31,9 +30,6 @@ type Recovery struct {
 	LastNode topology.NodeID
 	// At is the time in Unix microseconds. It orders two recoveries of which the later started from copies that are older than the earlier.
 	At int64
-
-	// The rest needs cluster version 6.
-
 	// Copied says that the folders are old copies, whose original may go on backing up.
 	Copied bool `cbor:",omitzero"`
 	// NextTable is the next table id of another history, whose catalog is not restored. RestoreCommand sets it.
@@ -71,9 +67,6 @@ func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery, diverged
 	if diverged {
 		survivor.Catalog, survivor.CatalogRevision, survivor.Patches = nil, 0, nil
 		recovery.NextTable = newest.Catalog.NextTableID
-	}
-	if newest.Catalog.ClusterVersion < version.V6 {
-		recovery.Copied, recovery.NextTable = false, 0
 	}
 	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, Recovery: recovery, AllocateRanges: rangeIDLeap})
 }

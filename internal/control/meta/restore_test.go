@@ -1,12 +1,10 @@
 package meta
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 func TestARestoreKeepsTheIntentToSealTheKeepers(t *testing.T) {
@@ -31,10 +29,6 @@ func TestTheChosenHistoryPassesTheTableIDsOfTheOther(t *testing.T) {
 	}
 	reached := other.view.Catalog
 	reached.NextTableID = 3 * tableIDLeap
-	if bytes.Contains(RestoreCommand(other.view, other.view.Keepers, Recovery{}, true), []byte("NextTable")) {
-		t.Error("release 0.4.0 cannot read the command")
-	}
-	reached.ClusterVersion = version.V6
 	restore, err := decodeCommand(RestoreCommand(other.view, other.view.Keepers, Recovery{}, true))
 	if chosen.apply(restore); err != nil || chosen.view.Catalog.NextTableID < reached.NextTableID {
 		t.Fatalf("the next id is %d, with the error %v", chosen.view.Catalog.NextTableID, err)

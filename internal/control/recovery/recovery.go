@@ -103,17 +103,6 @@ type revival struct {
 	replica.Recover
 }
 
-// spans returns the keys that the revival is for.
-func (r revival) spans(host *replica.Host) (spans []keys.Span) {
-	for _, piece := range r.Pieces {
-		spans = append(spans, piece.Span)
-	}
-	if local := host.LookupID(r.Range); spans == nil && local != nil && r.Range != topology.MetaRange {
-		return []keys.Span{local.Range.Span}
-	}
-	return spans
-}
-
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows Rows, files *segments.Service, rollups Rollups) {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims), shown: new(shownLosses), rows: rows, files: files, rollups: rollups}
@@ -127,10 +116,6 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client, rows
 		return true, files.GiveUp(ctx, lost)
 	})
 	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
-		for _, span := range r.spans(host) {
-			rollups.Revived(span)
-			defer rollups.Revived(span)
-		}
 		err := host.Change(ctx, r.Range, r.Recover)
 		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
 			return false, nil

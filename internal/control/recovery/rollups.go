@@ -9,7 +9,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // Rollups is a node's part in mending them.
@@ -18,8 +17,6 @@ type Rollups interface {
 	Freed(catalog.TableID) int64
 	// Whole returns how far all the node's replicas are known to have the frozen parts.
 	Whole() catalog.FrozenTimes
-	// Revived is called with the keys of each range that restarts from this node, before and after.
-	Revived(keys.Span)
 }
 
 // Unmendable says that the buckets which a range has missed of a roll-up are lost if they lie before a time, as their readings are freed.
@@ -53,13 +50,6 @@ func (found *survey) unmendable(survivors []Copy) (all []Unmendable) {
 		}
 	}
 	return all
-}
-
-func (s service) wholeHere() catalog.FrozenTimes {
-	if s.meta.Catalog().ClusterVersion < version.V6 {
-		return nil
-	}
-	return s.rollups.Whole()
 }
 
 // wholeIn knows nothing of a remnant, as its node has gone on without it.
@@ -99,7 +89,7 @@ func (s service) acceptGaps(ctx context.Context, known *catalog.Catalog, done *P
 // announceMendings comes before survivors are revived, so that every node knows what they may lack by the time that they answer.
 func (s service) announceMendings(ctx context.Context, found *survey, survivors []Copy) error {
 	survivors = slices.DeleteFunc(slices.Clone(survivors), func(c Copy) bool { return !c.mayLackParts() })
-	if known := s.meta.Catalog(); len(survivors) == 0 || len(known.Freezes) == 0 || known.ClusterVersion < version.V6 {
+	if len(survivors) == 0 || len(s.meta.Catalog().Freezes) == 0 {
 		return nil
 	}
 	if err := s.awaitClock(ctx); err != nil {

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -242,7 +241,7 @@ func (s service) giveUpLost(ctx context.Context, lostNodes []topology.NodeID, do
 		if lost, err = s.withoutArchived(ctx, lost); err != nil {
 			return err
 		} else if len(lost) > 0 {
-			if refusal = cmp.Or(s.files.CheckGiveUp(), s.shown.check(s.describeLost(lost))); refusal != nil {
+			if refusal = s.shown.check(s.describeLost(lost)); refusal != nil {
 				return nil
 			}
 		}

@@ -103,7 +103,7 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 		err = s.readLogs(ctx, status.Ranges, &held)
 	}
 	// By now the View has whatever has left the log.
-	held.Revision, held.Freed, held.Whole = s.meta.View().Revision, s.freedHere(), s.wholeHere()
+	held.Revision, held.Freed, held.Whole = s.meta.View().Revision, s.freedHere(), s.rollups.Whole()
 	held.Keeping = held.Keepers.Contains(held.Node) && s.clock.Ready()
 	switch failure := s.host.Failure(); {
 	case failure != nil:

@@ -102,7 +102,7 @@ func (s *Service) tellAbandoned(ctx context.Context, names []naming, abandoned m
 			}
 		}
 	}
-	told := slices.DeleteFunc(slices.Clone(s.knownMembers()), func(m Member) bool { return m.isOld() || lists[m.ID] == nil })
+	told := slices.DeleteFunc(slices.Clone(s.knownMembers()), func(m Member) bool { return lists[m.ID] == nil })
 	eachUp(ctx, told, func(ctx context.Context, node topology.NodeID) {
 		_, _ = transport.CallValue[struct{}](ctx, s.config.Transport, node, kindAbandoned|transport.Bulk, lists[node])
 	})

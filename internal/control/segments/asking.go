@@ -132,27 +132,7 @@ func (s *Service) Ready(ctx context.Context, isNew bool) error {
 	s.counted.Store(err == nil)
 	if left := count.All + count.Unplaced; left > 0 {
 		err = fmt.Errorf("%d copies of segments have yet to be made", left)
-	} else if err == nil {
-		err = checkCopiesBesideOld(s.knownMembers(), func() ([]backend.SegmentStatus, error) { return s.List(ctx, true) })
 	}
 	s.repaired.Store(err == nil)
-	return err
-}
-
-// checkCopiesBesideOld fails while release 0.4.0 runs, and some of the weak files could have more copies. That release keeps them
-// on other nodes than their voters, and its census orders no repair for the first minutes of a holder's absence.
-func checkCopiesBesideOld(members []Member, weak func() ([]backend.SegmentStatus, error)) error {
-	if !slices.ContainsFunc(members, func(m Member) bool { return m.Up && m.isOld() }) {
-		return nil
-	}
-	files, err := weak()
-	possible := len(fill(nil, members, backend.WantedVoters, 0))
-	for _, f := range files {
-		if f.Unknown {
-			return fmt.Errorf("no leader says which history %v has", f.Span)
-		} else if copies := len(f.Holders); 0 < copies && copies < possible {
-			return fmt.Errorf("segment %s has %d of %d copies; wait for its repair, or drain any node that is gone for good", f.ID, copies, possible)
-		}
-	}
 	return err
 }

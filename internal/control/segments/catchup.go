@@ -16,7 +16,6 @@ import (
 	"shoal/internal/storage/segment"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // Each replica fetches the files that its range names. That waits for no census, and so for no other range.
@@ -32,7 +31,6 @@ var (
 	errNoCopy     = errors.New("no node has a sound copy")
 	errNoAnswer   = errors.New("no node that answers has a sound copy; start any that is down, or give it up with shoal recover")
 	errNoDiskRoom = errors.New("the disk has no room")
-	errLeftAway   = fmt.Errorf("%w until the nodes give up what an earlier release put on them", errNoDiskRoom)
 )
 
 func (s *Service) ownReplicas() []*replica.Local {
@@ -58,33 +56,14 @@ func (s *Service) lackedBy(local *replica.Local) []segment.File {
 	return slices.DeleteFunc(filesOnDisk(entriesOf(local.Data)), func(f segment.File) bool { return s.hasSound(f.Ref) })
 }
 
-// isAwaited reports whether readiness waits for the file. One that every node has said that it lacks will never come. Room for
-// what release 0.4.0 put elsewhere comes only as the other nodes are upgraded, and those wait for this one to be ready.
-func (b setback) isAwaited(finalized bool) bool {
-	return !errors.Is(b.err, errNoCopy) && (finalized || !errors.Is(b.err, errLeftAway))
-}
-
-func (s *Service) isFinalized() bool { return s.config.Meta.Catalog().ClusterVersion >= version.V6 }
-
-// lackOfRoom returns the setback of a range's file that does not fit, and that some nodes hold.
-func lackOfRoom(r *topology.Range, holders []topology.NodeID) error {
-	for _, node := range holders {
-		if _, isMember := r.ReplicaOn(node); !isMember {
-			return errLeftAway
-		}
-	}
-	return errNoDiskRoom
-}
-
-// checkOwnHistory fails while one of the node's voters lacks a file that is awaited.
+// checkOwnHistory fails while one of the node's voters lacks a file. One that every node has said that it lacks will never come, and is not awaited.
 func (s *Service) checkOwnHistory() error {
-	finalized := s.isFinalized()
 	for _, local := range s.ownReplicas() {
 		if !slices.Contains(votersOf(local.Range), s.config.Node) {
 			continue
 		}
 		var cause error
-		lacking := slices.DeleteFunc(s.lackedBy(local), func(f segment.File) bool { return !s.setbackOf(f.ID).isAwaited(finalized) })
+		lacking := slices.DeleteFunc(s.lackedBy(local), func(f segment.File) bool { return errors.Is(s.setbackOf(f.ID).err, errNoCopy) })
 		for _, file := range lacking {
 			cause = cmp.Or(cause, s.setbackOf(file.ID).err)
 		}
@@ -146,11 +125,7 @@ func (s *Service) nextLacking() (r *topology.Range, files []segment.File) {
 
 // fetchLacking leaves each of a range's files either here, or with a setback.
 func (s *Service) fetchLacking(ctx context.Context, r *topology.Range, files []segment.File) {
-	likely := s.knownMembers()
-	if s.isFinalized() {
-		likely = s.membersOf(r)
-	}
-	found, absence, room := s.locate(ctx, likely, files), errNoCopy, s.config.Room()
+	found, absence, room := s.locate(ctx, s.membersOf(r), files), errNoCopy, s.config.Room()
 	if slices.ContainsFunc(s.knownMembers(), func(m Member) bool { return !found.answered[m.ID] }) {
 		absence = errNoAnswer
 	}
@@ -161,7 +136,7 @@ func (s *Service) fetchLacking(ctx context.Context, r *topology.Range, files []s
 		case len(sources) == 0:
 			s.noteSetback(ctx, file, absence)
 		case room < file.Bytes:
-			s.noteSetback(ctx, file, lackOfRoom(r, sources))
+			s.noteSetback(ctx, file, errNoDiskRoom)
 		default:
 			room -= file.Bytes
 			fetching.Go(func() error {

@@ -10,7 +10,7 @@ func TestFormatsAreAsPinned(t *testing.T) {
 	var s Service
 	wiretest.Pin(t,
 		wiretest.Constants(t, "kindFetch"),
-		wiretest.Shapes(s.fetch, s.serveDigest, s.report, s.obey, s.countNeeded, s.serveCensus, s.serveEntries, s.serveCopies, s.serveTrouble, s.serveSite, s.serveNames, s.serveHolds, s.serveSpoiled, s.serveAbandoned, s.serveVerify),
+		wiretest.Shapes(s.fetch, s.serveDigest, s.report, s.obey, s.countNeeded, s.serveCensus, s.serveCopies, s.serveTrouble, s.serveSite, s.serveNames, s.serveHolds, s.serveSpoiled, s.serveAbandoned, s.serveVerify),
 		wiretest.Bytes("report", wiretest.Sample[Report]().encode()),
 	)
 }

@@ -70,7 +70,7 @@ func (s *Service) serveSpoiled(context.Context, struct{}) ([]segment.Ref, error)
 func (s *Service) gatherSpoiled(ctx context.Context) map[segment.Ref]bool {
 	spoiled := map[segment.Ref]bool{}
 	if len(s.config.Meta.Catalog().Archives) > 0 {
-		gather(ctx, s, slices.DeleteFunc(slices.Clone(s.knownMembers()), Member.isOld), kindSpoiled, func(_ topology.NodeID, ref segment.Ref) { spoiled[ref] = true })
+		gather(ctx, s, s.knownMembers(), kindSpoiled, func(_ topology.NodeID, ref segment.Ref) { spoiled[ref] = true })
 	}
 	return spoiled
 }

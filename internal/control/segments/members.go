@@ -14,7 +14,6 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // Member is a node as placement sees it.
@@ -27,9 +26,6 @@ type Member struct {
 }
 
 func (m Member) takes() bool { return m.Up && !m.Going && !m.Full }
-
-// isOld reports whether the node runs release 0.4.0.
-func (m Member) isOld() bool { return m.ID != 0 && m.Program.Newest < version.V6 }
 
 // find needs the members in order of id.
 func find(members []Member, id topology.NodeID) (Member, bool) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage"
@@ -61,15 +60,6 @@ func (s *Service) serveNames(ctx context.Context, _ struct{}) (all []naming, _ e
 	return all, err
 }
 
-// serveEntries is serveNames for release 0.4.0.
-func (s *Service) serveEntries(ctx context.Context, _ struct{}) (lists [][]byte, _ error) {
-	all, err := s.serveNames(ctx, struct{}{})
-	for _, n := range all {
-		lists = append(lists, n.Entries)
-	}
-	return lists, err
-}
-
 // gatherNames is askNames that outwaits a split or an election.
 func (s *Service) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
 	const patience, pause = time.Second, 100 * time.Millisecond
@@ -84,46 +74,12 @@ func (s *Service) gatherNames(ctx context.Context) ([]naming, keyspace.Runs) {
 
 // askNames returns what the ranges name, and the devices for which no leader has answered.
 func (s *Service) askNames(ctx context.Context) (all []naming, unknown keyspace.Runs) {
-	members := s.noteMembers()
-	all, unknown = s.gatherOldNames(ctx, members), keyspace.Runs{keys.Prefix()}
-	gather(ctx, s, slices.DeleteFunc(slices.Clone(members), Member.isOld), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
+	unknown = keyspace.Runs{keys.Prefix()}
+	gather(ctx, s, s.noteMembers(), kindNames, func(_ topology.NodeID, n naming) { all = append(all, n) })
 	for _, n := range all {
 		if n.Current && n.Range.ID != topology.MetaRange {
 			unknown = unknown.Intersect(keyspace.Runs{{End: n.Range.Span.Start}, {Start: n.Range.Span.End, End: keys.Max}})
 		}
 	}
 	return all, unknown
-}
-
-// gatherOldNames asks the nodes of release 0.4.0. They do not say for which ranges they answer, so surveys must.
-// A node has answered for a range that it led, unchanged, both before and after.
-func (s *Service) gatherOldNames(ctx context.Context, members []Member) (all []naming) {
-	old := slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return !m.isOld() || !m.Up })
-	if len(old) == 0 {
-		return nil
-	}
-	before, _ := s.replicas.Ranges(ctx) // Their keys then stay unknown.
-	named := map[topology.NodeID][]sealed.Entry{}
-	gather(ctx, s, old, kindEntries, func(node topology.NodeID, list []byte) {
-		named[node] = append(named[node], naming{Entries: list}.entries()...)
-	})
-	after, _ := s.replicas.Ranges(ctx) // Likewise.
-	for _, r := range ledThroughout(before, after) {
-		if entries, answered := named[r.Leader]; answered {
-			all = append(all, naming{*r.Range, true, sealed.AppendEntries(nil, (&sealed.State{Entries: entries}).Within(r.Range.Span).Entries), true})
-		}
-	}
-	return all
-}
-
-// ledThroughout returns the ranges that two surveys have found with the same description and leader.
-func ledThroughout(before, after []backend.RangeStatus) []backend.RangeStatus {
-	earlier := map[topology.RangeID]backend.RangeStatus{}
-	for _, r := range before {
-		earlier[r.Range.ID] = r
-	}
-	return slices.DeleteFunc(after, func(r backend.RangeStatus) bool {
-		was, found := earlier[r.Range.ID]
-		return !found || was.Leader != r.Leader || was.Range.Generation != r.Range.Generation
-	})
 }

@@ -105,14 +105,6 @@ func (s *Service) SetAside(revivals []Revival) (some bool, err error) {
 	return some, err
 }
 
-// CheckGiveUp fails while the cluster may have replicas that would go on showing what is given up.
-func (s *Service) CheckGiveUp() error {
-	if !s.isFinalized() {
-		return errors.New("history that has no copy can be given up only once the upgrade is complete; run `shoal upgrade finalize`, and then recover again")
-	}
-	return nil
-}
-
 // GiveUp has the ranges that the node leads go on without some files, unless an archive has them. What it has left of them is set aside.
 func (s *Service) GiveUp(ctx context.Context, lost map[segment.Ref]bool) error {
 	for ref := range lost {
@@ -135,7 +127,7 @@ func (s *Service) giveUp(ctx context.Context, r led, lost []sealed.Entry) error 
 		if bin, archived := found[lost[i].Ref]; archived {
 			err = s.proposeNow(ctx, r, command.NewArchive(r.Span, lost[i], bin))
 		} else {
-			gone, err = append(gone, lost[i]), s.CheckGiveUp()
+			gone = append(gone, lost[i])
 		}
 	}
 	if err != nil || len(gone) == 0 {

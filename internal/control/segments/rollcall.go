@@ -46,8 +46,9 @@ func (s *Service) callRoll(ctx context.Context, members []Member, files []segmen
 	}
 	var mu sync.Mutex
 	eachUp(ctx, members, func(ctx context.Context, node topology.NodeID) {
-		m, _ := find(members, node)
-		held, err := s.askHolds(ctx, m, files)
+		ctx, cancel := context.WithTimeout(ctx, quickCall)
+		defer cancel()
+		held, err := transport.CallValue[[]segment.ID](ctx, s.config.Transport, node, kindHolds, files)
 		mu.Lock()
 		defer mu.Unlock()
 		roll.answered[node] = err == nil
@@ -58,26 +59,6 @@ func (s *Service) callRoll(ctx context.Context, members []Member, files []segmen
 		}
 	})
 	return roll
-}
-
-// askHolds may also return files that it was not asked about.
-func (s *Service) askHolds(ctx context.Context, m Member, files []segment.File) (held []segment.ID, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, quickCall)
-	defer cancel()
-	if !m.isOld() {
-		return transport.CallValue[[]segment.ID](ctx, s.config.Transport, m.ID, kindHolds, files)
-	}
-	var report Report
-	lists, err := transport.CallValue[[][]byte](ctx, s.config.Transport, m.ID, kindCopies|transport.Bulk, struct{}{})
-	if err == nil {
-		err = report.decode(slices.Concat(lists...))
-	}
-	for _, c := range report.Copies {
-		if !c.Damaged {
-			held = append(held, c.ID)
-		}
-	}
-	return held, err
 }
 
 // locate asks some likely nodes, and all if those lack a file.
@@ -107,14 +88,10 @@ const rollLife = time.Second
 
 // HasHistory implements replica.Config.HasHistory. It answers from a recent roll call, and starts the next.
 //
-// A file that a majority lacks, and no member has, holds nothing up: no change can make it less safe. Nor does a node of
-// release 0.4.0, which would never fetch what it lacks.
+// A file that a majority lacks, and no member has, holds nothing up: no change can make it less safe.
 func (s *Service) HasHistory(r *topology.Range, data statemachine.Range, node topology.NodeID) bool {
 	files := filesOnDisk(entriesOf(data))
 	if len(files) == 0 {
-		return true
-	}
-	if recorded, _ := s.config.Meta.View().Node(node); (Member{Node: recorded.Node}).isOld() {
 		return true
 	}
 	s.rolls.mu.Lock()

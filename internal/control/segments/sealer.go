@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -189,11 +188,5 @@ func (o *output) Keep(ctx context.Context, draft *segment.Draft, info segment.In
 		return segment.File{}, errors.Join(err, draft.Discard())
 	}
 	file := segment.File{Ref: info.Ref, Deadline: stamp + topology.Stamp(o.lifetime(o.bytes)/clock.Tick)}
-	file.Bin = o.anyBin()
 	return file, draft.Keep(file)
-}
-
-// anyBin matters only to release 0.4.0, which places files by their bins. A cluster may go back to that.
-func (s *Service) anyBin() segment.Bin {
-	return segment.Bin(rand.N(max(1, len(s.config.Meta.Catalog().Bins))))
 }

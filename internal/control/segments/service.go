@@ -37,12 +37,11 @@ const (
 	kindOrders
 	kindNeeded
 	kindCensus
-	kindEntries
+	_ // Release 0.4.0 had this kind.
 	kindCopies
 	kindTrouble
 	kindSite
 	kindWrite
-	// Release 0.4.0 knows none of the rest.
 	kindNames
 	kindHolds
 	kindSpoiled
@@ -206,7 +205,6 @@ func (s *Service) Serve(replicas Replicas) {
 	transport.ServeValues(t, kindOrders, s.obey)
 	transport.ServeValues(t, kindNeeded, s.countNeeded)
 	transport.ServeValues(t, kindCensus, s.serveCensus)
-	transport.ServeValues(t, kindEntries, s.serveEntries)
 	transport.ServeValues(t, kindCopies, s.serveCopies)
 	transport.ServeValues(t, kindTrouble, s.serveTrouble)
 	transport.ServeValues(t, kindSite, s.serveSite)

@@ -24,9 +24,7 @@ func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Find
 		if len(refs) == 0 {
 			return
 		}
-		if m, _ := find(members, node); m.isOld() {
-			refs = s.verifier.unverified(ctx, node, refs)
-		} else if left, err := transport.CallValue[[]segment.Ref](ctx, s.config.Transport, node, kindVerify|transport.Bulk, refs); err == nil {
+		if left, err := transport.CallValue[[]segment.Ref](ctx, s.config.Transport, node, kindVerify|transport.Bulk, refs); err == nil {
 			refs = left
 		}
 		mu.Lock()
@@ -46,28 +44,17 @@ func (s *Service) spareUnverified(ctx context.Context, members []Member, f *Find
 
 // serveVerify returns those of some copies that the node cannot vouch for yet.
 func (s *Service) serveVerify(ctx context.Context, refs []segment.Ref) ([]segment.Ref, error) {
-	left := s.verifier.unverified(ctx, s.config.Node, refs)
+	left := s.verifier.unverified(ctx, refs)
 	return append(left, slices.DeleteFunc(refs, s.hasSound)...), s.checkDisk()
 }
 
-// verifyCopies reads the copies that censuses have asked about, until ctx ends. A node marks its own if it meets damage, whoever reads.
+// verifyCopies reads the copies that censuses have asked about, until ctx ends.
 func (s *Service) verifyCopies(ctx context.Context) {
 	pace := func(bytes int) error {
 		s.pace(ctx, bytes)
 		return ctx.Err()
 	}
-	s.verifier.run(ctx, func(c placedCopy) error {
-		if c.node == s.config.Node {
-			return s.config.Folder.Scrub(c.Ref, pace)
-		}
-		holder := holders{ctx, s.config.Transport, []topology.NodeID{c.node}, callTimeout, callTimeout, nil}
-		return segment.EachTransfer(holder, c.Ref, 0, func(frames []byte) error { return pace(len(frames)) })
-	})
-}
-
-type placedCopy struct {
-	segment.Ref
-	node topology.NodeID
+	s.verifier.run(ctx, func(ref segment.Ref) error { return s.config.Folder.Scrub(ref, pace) })
 }
 
 // verifier has copies read in the background, as that may take far longer than a census.
@@ -78,32 +65,29 @@ type verifier struct {
 
 	mu sync.Mutex
 	// queue starts with the copy that is being read.
-	queue []placedCopy
+	queue []segment.Ref
 	// usedAt has the copies that have been read whole, and when each was last read or asked about.
-	usedAt map[placedCopy]time.Time
+	usedAt map[segment.Ref]time.Time
 }
 
 func newVerifier(life time.Duration) *verifier {
-	return &verifier{life: life, asked: make(chan struct{}, 1), usedAt: map[placedCopy]time.Time{}}
+	return &verifier{life: life, asked: make(chan struct{}, 1), usedAt: map[segment.Ref]time.Time{}}
 }
 
-// unverified returns those of a node's copies that have not been read whole, after a short wait for that.
-// They take the place of that node's in the queue.
-func (v *verifier) unverified(ctx context.Context, node topology.NodeID, refs []segment.Ref) []segment.Ref {
+// unverified returns those of some copies that have not been read whole, after a short wait for that.
+// They take the place of any others in the queue.
+func (v *verifier) unverified(ctx context.Context, refs []segment.Ref) []segment.Ref {
 	const patience, pause = 500 * time.Millisecond, 5 * time.Millisecond
-	isRead := func(ref segment.Ref) bool { return !v.usedAt[placedCopy{ref, node}].IsZero() }
+	isRead := func(ref segment.Ref) bool { return !v.usedAt[ref].IsZero() }
 	v.forgetOld()
 	v.mu.Lock()
 	for _, ref := range refs {
 		if isRead(ref) {
-			v.usedAt[placedCopy{ref, node}] = time.Now()
+			v.usedAt[ref] = time.Now()
 		}
 	}
 	refs = slices.DeleteFunc(slices.Clone(refs), isRead)
-	v.queue = slices.DeleteFunc(v.queue, func(c placedCopy) bool { return c.node == node })
-	for _, ref := range refs {
-		v.queue = append(v.queue, placedCopy{ref, node})
-	}
+	v.queue = slices.Clone(refs)
 	v.mu.Unlock()
 	signal(v.asked)
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -116,7 +100,7 @@ func (v *verifier) unverified(ctx context.Context, node topology.NodeID, refs []
 	return slices.DeleteFunc(refs, isRead)
 }
 
-func (v *verifier) run(ctx context.Context, read func(placedCopy) error) {
+func (v *verifier) run(ctx context.Context, read func(segment.Ref) error) {
 	for ctx.Err() == nil {
 		if c, found := v.next(); found {
 			v.note(c, read(c) == nil)
@@ -129,16 +113,16 @@ func (v *verifier) run(ctx context.Context, read func(placedCopy) error) {
 	}
 }
 
-func (v *verifier) next() (_ placedCopy, found bool) {
+func (v *verifier) next() (_ segment.Ref, found bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.queue) == 0 {
-		return placedCopy{}, false
+		return segment.Ref{}, false
 	}
 	return v.queue[0], true
 }
 
-func (v *verifier) note(c placedCopy, sound bool) {
+func (v *verifier) note(c segment.Ref, sound bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.queue) > 0 && v.queue[0] == c {
@@ -152,5 +136,5 @@ func (v *verifier) note(c placedCopy, sound bool) {
 func (v *verifier) forgetOld() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	maps.DeleteFunc(v.usedAt, func(_ placedCopy, at time.Time) bool { return time.Since(at) > v.life })
+	maps.DeleteFunc(v.usedAt, func(_ segment.Ref, at time.Time) bool { return time.Since(at) > v.life })
 }

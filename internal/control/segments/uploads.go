@@ -28,7 +28,7 @@ import (
 // Write adds an upload's next frames, which have passed CheckFrames.
 func (s *Service) Write(ctx context.Context, u export.Upload, frames []byte) (export.Upload, error) {
 	if u.Offset == 0 {
-		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes, Bin: s.anyBin()}}
+		u.File = segment.File{Ref: segment.Ref{ID: u.Source.ID.Sibling(), Bytes: u.Source.Bytes}}
 		var err error
 		if u.Holders, err = s.firstHolders(); err != nil {
 			return u, err

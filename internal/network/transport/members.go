@@ -19,7 +19,7 @@ type Standing struct {
 	Joined, Era uint64
 	// ClusterVersion is the newest that it knows of.
 	ClusterVersion version.Cluster
-	// Revision is that of its list of members. Release 0.4.0 gives none.
+	// Revision is that of its list of members.
 	Revision uint64 `json:",omitzero"`
 }
 

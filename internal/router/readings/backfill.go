@@ -12,7 +12,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // backfillTries is how many rounds in a row may save nothing, because the sensors have no layer left.
@@ -36,15 +35,13 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 	begun := map[keys.Key]bool{}
 	for tries, heldRounds := 0, 0; len(sorted) > 0 && tries < backfillTries; {
 		round, err := s.planRound(ctx, snapshot, sorted, begun)
-		if err == nil && heldRounds > 0 && round.upgraded {
+		if err == nil && heldRounds > 0 {
 			round.kept, err = s.locateClaims(ctx, snapshot, round.terms.Checked, round.kept)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if round.upgraded {
-			round.kept = append(round.kept, round.behind...).sorted()
-		}
+		round.kept = append(round.kept, round.behind...).sorted()
 		planned := len(round.late) + len(round.ahead)
 		rest, err := s.sendRound(ctx, snapshot, round, heldRounds > 0)
 		if err != nil {
@@ -83,11 +80,7 @@ func (s *readingStream) backfill(ctx context.Context, snapshot backend.Snapshot,
 // planRound checks some sorted readings against the stored ones, and works out what becomes of each if that check stands.
 func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot, sorted []backend.Reading, begun map[keys.Key]bool) (*backfills, error) {
 	checked := max(snapshot.Stamp, s.highest, s.checked)
-	b := &backfills{
-		task: cpu.From(ctx), terms: command.Terms{Since: checked, Checked: checked, Whole: true},
-		upgraded: snapshot.Catalog.ClusterVersion >= version.V6, held: map[keys.Key]bool{},
-	}
-	b.terms.Notes = b.upgraded
+	b := &backfills{task: cpu.From(ctx), terms: command.Terms{Since: checked, Checked: checked, Whole: true, Notes: true}, held: map[keys.Key]bool{}}
 	verdicts, err := s.checkVacant(ctx, b.terms, sorted)
 	if err == nil && s.options.WithStatuses {
 		b.rejected, err = s.checkRepeats(ctx, snapshot.Catalog, sorted, verdicts)
@@ -102,39 +95,20 @@ func (s *readingStream) planRound(ctx context.Context, snapshot backend.Snapshot
 	case s.doubtful:
 		// A command may have been applied unseen, so this one also gives way to overwrites, which may have been of its own readings.
 		b.terms.Since = s.since
-	case !b.refills && len(b.ahead) == 0:
-	case b.upgraded:
+	case b.refills || len(b.ahead) > 0:
 		b.terms.Since, b.terms.PassesOverwrites, b.terms.PassesLate = s.since, true, !b.refills
-	case len(b.late) == 0 || s.since == checked || s.mayHaveBeenFreed(ctx, sorted, verdicts):
-		b.terms.Since = s.since
 	}
 	return b, nil
-}
-
-// mayHaveBeenFreed reports whether a time that a check has found free stood otherwise when the write began. It serves
-// a cluster below version.V6, whose replicas would take any overwrite since then for a deletion of the late readings.
-func (s *readingStream) mayHaveBeenFreed(ctx context.Context, sorted []backend.Reading, verdicts []verdict) bool {
-	then, err := (&readingStream{writer: s.writer}).checkVacant(ctx, command.Terms{Checked: s.since}, sorted)
-	for i, now := range verdicts {
-		if err != nil || (now == vacant || now == barred) && then[i] != now {
-			return true
-		}
-	}
-	return false
 }
 
 // sendRound gets a round's commands applied, and returns the readings that it had no room for.
 func (s *readingStream) sendRound(ctx context.Context, snapshot backend.Snapshot, b *backfills, urgent bool) (rest []backend.Reading, err error) {
 	var long []longDevice
 	inTurn(b.task, func() {
-		if long = b.takeLong(); !b.upgraded {
-			rest, err = b.keepToOneTable(long)
-		}
-		rest = append(rest, b.limit()...)
+		long = b.takeLong()
+		rest = b.limit()
 	})
-	if err == nil {
-		err = s.locateOverwritten(ctx, snapshot, b, rest)
-	}
+	err = s.locateOverwritten(ctx, snapshot, b, rest)
 	for i := 0; i < len(long) && err == nil; i++ {
 		err = s.backfillTogether(ctx, b, long[i])
 	}
@@ -196,8 +170,6 @@ func sameSensor(a, b *backend.Reading) bool {
 type backfills struct {
 	task  *cpu.Task
 	terms command.Terms
-	// upgraded says that the cluster is at version.V6.
-	upgraded bool
 	fates
 	// replaced has the tombstones of the readings that are overwritten.
 	replaced claims

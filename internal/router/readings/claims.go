@@ -7,14 +7,11 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/jackc/pgerrcode"
-
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -110,45 +107,9 @@ func (c claims) deletes() (encoded [][]byte) {
 
 // termsWith returns the terms of a command that makes some claims.
 func (b *backfills) termsWith(replaced, kept claims) command.Terms {
-	if !b.upgraded {
-		// A sensor with no tombstones loses nothing, and any correction of it holds its device.
-		for _, one := range kept {
-			one.Tombstones = nil
-			replaced = append(replaced, one)
-		}
-		kept = nil
-	}
 	terms := b.terms
 	terms.Replaced, terms.Kept = replaced.deletes(), kept.deletes()
 	return terms
-}
-
-var errNotUpgraded = sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
-	"until shoal upgrade finalize has run, a request can correct a device's readings in only one table, and only up to %d MiB of them", chunkBytes>>20)
-
-// keepToOneTable fits a round to a cluster below version.V6, where only an overwrite has claims, all in one
-// table, and is never staged. It holds the devices of other tables, and returns their readings.
-func (b *backfills) keepToOneTable(long []longDevice) (rest []backend.Reading, _ error) {
-	tables := map[keys.Key]catalog.TableID{}
-	for _, r := range b.overwriting {
-		if cmp.Or(tables[r.Device], r.Table) != r.Table {
-			return nil, errNotUpgraded
-		}
-		if tables[r.Device] = r.Table; r.Table != b.overwriting[0].Table {
-			b.held[r.Device] = true
-		}
-	}
-	if slices.ContainsFunc(long, func(l longDevice) bool { return tables[l.device] != 0 }) {
-		return nil, errNotUpgraded
-	}
-	b.kept = slices.DeleteFunc(b.kept, func(c claim) bool { return c.table != tables[c.Device] })
-	b.drop(func(r backend.Reading) bool {
-		if b.held[r.Device] {
-			rest = append(rest, r)
-		}
-		return b.held[r.Device]
-	})
-	return rest, nil
 }
 
 // locateOverwritten finds the tombstones for a round's overwrites, except those among unsent, which it sorts.

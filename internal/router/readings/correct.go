@@ -13,12 +13,10 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
-	"shoal/internal/storage/corrections"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -77,10 +75,7 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 			return err
 		}
 	}
-	work, all := deletions{command.Deletion{Table: table}, corrected}, 0
-	if snapshot.Catalog.ClusterVersion >= version.V6 {
-		work.Checked = snapshot.Stamp
-	}
+	work, all := deletions{command.Deletion{Table: table, Checked: snapshot.Stamp}, corrected}, 0
 	for _, e := range doomed {
 		all += len(e.Windows)
 	}
@@ -103,61 +98,8 @@ func (s *readingStream) delete(ctx context.Context, snapshot backend.Snapshot, t
 	}
 	s.large, s.bulk = large, large
 	ctx = deadline.WithArrival(ctx, w.scheduler, large)
-	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil || work.Checked != 0 {
-		return err
-	}
-	return s.checkEmptied(ctx, snapshot, table, emptiedBy(work.Sensors, doomed))
+	return s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors))
 }
-
-// checkEmptied fails if a deletion that no range has checked leaves a reading in one of its stretches, as an overwrite that came first does.
-func (s *readingStream) checkEmptied(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, emptied []backend.Erasure) error {
-	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
-		return err
-	}
-	snapshot.Stamp = s.highest
-	left, err := s.writer.locateInParts(ctx, snapshot, table, emptied, s.large)
-	if slices.ContainsFunc(left, func(sensor command.SensorTombstones) bool { return len(sensor.Tombstones) > 0 }) {
-		return errCorrected
-	}
-	return err
-}
-
-// emptiedBy returns the parts of some windows that their tombstones delete. Those that a replica
-// of release 0.4.0 has worked out can also span readings of other layers, which lie between the windows and stay.
-func emptiedBy(located []command.SensorTombstones, doomed []backend.Erasure) []backend.Erasure {
-	type sensor struct {
-		device keys.Key
-		name   string
-	}
-	deleted := map[sensor]corrections.DeadTimes{}
-	for _, s := range located {
-		key := sensor{s.Device, s.Sensor}
-		for _, t := range s.Tombstones {
-			deleted[key] = append(deleted[key], scan.Window{From: t.FirstDeleted(), To: t.To})
-		}
-	}
-	var emptied []backend.Erasure
-	for _, e := range doomed {
-		stretches, matched := deleted[sensor{e.Device, e.Sensor}].Joined(), e.Windows
-		for e.Windows = nil; len(stretches) > 0 && len(matched) > 0; {
-			both := scan.Window{From: max(stretches[0].From, matched[0].From), To: min(stretches[0].To, matched[0].To)}
-			if both.From <= both.To {
-				e.Windows = append(e.Windows, both)
-			}
-			if both.To == matched[0].To {
-				matched = matched[1:]
-			} else {
-				stretches = stretches[1:]
-			}
-		}
-		if len(e.Windows) > 0 {
-			emptied = append(emptied, e)
-		}
-	}
-	return emptied
-}
-
-var errCorrected = errors.New("some were corrected meanwhile")
 
 // locateInParts is locate for any number of windows.
 func (w *Writer) locateInParts(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure, large bool) (all []command.SensorTombstones, _ error) {

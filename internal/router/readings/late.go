@@ -9,7 +9,6 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/version"
 )
 
 // A write to a table that stores late readings first goes as any other does, except that a device with a late
@@ -17,7 +16,7 @@ import (
 
 // appendTerms returns the terms of readings that are sent with no check.
 func (s *readingStream) appendTerms(tables *catalog.Catalog) command.Terms {
-	terms := command.Terms{Since: s.since, Whole: true, Notes: tables.ClusterVersion >= version.V6}
+	terms := command.Terms{Since: s.since, Whole: true, Notes: true}
 	if slices.ContainsFunc(s.tables, func(id catalog.TableID) bool { return storesLate(tables, id) }) {
 		terms.Checked = command.Unchecked
 	}

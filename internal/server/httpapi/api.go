@@ -63,6 +63,8 @@ type Config struct {
 	// Spools keeps the bodies of posts that queue.
 	Spools    spool.Disk
 	AwaitTurn backend.AwaitTurn
+	// Closed, if set, returns why the node serves no client yet, or nil. Its metrics are served in any case.
+	Closed func() error
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger
@@ -140,8 +142,23 @@ func NewServer(config Config) *Server {
 // patientAfter is the pause between requests which shows that a client has its own rhythm.
 const patientAfter = 20 * time.Millisecond
 
-// require runs serve only for a caller who has the role.
+// require is authorise for a client's work, which is refused while the node is closed.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
+	authorised := a.authorise(role, serve)
+	if a.Closed == nil {
+		return authorised
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := a.Closed(); err != nil {
+			writeError(w, http.StatusServiceUnavailable, err.Error())
+			return
+		}
+		authorised.ServeHTTP(w, r)
+	})
+}
+
+// authorise runs serve only for a caller who has the role.
+func (a *api) authorise(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		conn := connOf(r)
 		arrived := time.Now().Add(-conn.queued)
@@ -221,7 +238,7 @@ func (a *api) catalogFor(ctx context.Context, role catalog.Role, arrived time.Ti
 }
 
 func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {
-	return a.require(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
+	return a.authorise(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
 }
 
 func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {

@@ -15,7 +15,6 @@ import (
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 )
 
 // halfSaving stands for a cluster in which one of a post's ranges has no majority.
@@ -63,34 +62,25 @@ func TestAPostThatTakesLongStillHasTimeForItsStrays(t *testing.T) {
 	})
 }
 
-// full has memory only for the device "known". A leader of an older release does not take the strays' host either.
+// full has memory only for the device "known". With noHost, it does not take the strays' host either.
 type full struct {
 	backend.Writer
-	saved   *int
-	isOlder bool
-	forgets bool
-	tables  *catalog.Catalog
+	saved  *int
+	noHost bool
+	tables *catalog.Catalog
 }
 
 func (f *full) WriteReadings(_ context.Context, readings []backend.Reading, _ backend.WriteOptions) (refused []backend.Rejection, _ error) {
 	for _, r := range readings {
 		if _, _, device := r.Device.Names(); device == "known" {
 			*f.saved++
-		} else if f.isOlder || r.Device != backend.StrayHost {
+		} else if f.noHost || r.Device != backend.StrayHost {
 			refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom, Refused: &r})
 		} else {
 			refused = append(refused, backend.Rejection{Line: r.Line, Reason: r.Detail.Reject, KeptIn: f.tables.TableByID(r.Table).Rejected})
 		}
 	}
 	return refused, nil
-}
-
-// Save makes a row's device known, as it does at a real leader.
-func (f *full) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
-	if m := mutations[0]; m.Device == backend.StrayHost && m.New == nil && !f.forgets {
-		f.isOlder = false
-	}
-	return 0, nil
 }
 
 // postForANewPlant sends lines with no timestamp, of which one has no known device in its plant.
@@ -107,7 +97,7 @@ func postForANewPlant(t *testing.T, writer full) *httptest.ResponseRecorder {
 
 func TestALineThatNoDeviceCanKeepStaysWithItsSender(t *testing.T) {
 	saved := 0
-	if got := postForANewPlant(t, full{saved: &saved, isOlder: true, forgets: true}); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
+	if got := postForANewPlant(t, full{saved: &saved, noHost: true}); got.Code != 503 || saved != 1 || !strings.Contains(got.Body.String(), "can store those twice") {
 		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
 }
@@ -115,13 +105,6 @@ func TestALineThatNoDeviceCanKeepStaysWithItsSender(t *testing.T) {
 func TestAPostWithNoTimestampsIsNotDoubledByFullMemory(t *testing.T) {
 	saved := 0
 	if got := postForANewPlant(t, full{saved: &saved}); got.Code != 400 || saved != 1 || !strings.Contains(got.Body.String(), "1 readings saved, 1 kept in rejected_readings") {
-		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
-	}
-}
-
-func TestAPostWithNoTimestampsIsNotDoubledByAFullLeaderOfAnOlderRelease(t *testing.T) {
-	saved := 0
-	if got := postForANewPlant(t, full{saved: &saved, isOlder: true}); got.Code != 400 || saved != 1 || !strings.Contains(got.Body.String(), "1 readings saved, 1 kept in rejected_readings") {
 		t.Errorf("%d readings are saved, and it got %d %s", saved, got.Code, got.Body)
 	}
 }

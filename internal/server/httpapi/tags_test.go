@@ -6,8 +6,6 @@ import (
 
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/values/catalog"
-	"shoal/internal/values/version"
 )
 
 func TestATokenMapsItsSendersOwnTags(t *testing.T) {
@@ -67,23 +65,6 @@ func TestATagMapFollowsItsTableAndKeepsItsSensors(t *testing.T) {
 	}
 	expect(t, admin, [][2]string{{"SELECT sensor, count(*) FROM furnaces GROUP BY 1 ORDER BY 1", "kilns.rpm 4; rpm 4; temp 4"}, {"SELECT table_name FROM shoal.tag_maps", "furnaces"},
 		{"BEGIN; ALTER TABLE kilns RENAME TO old; CREATE TABLE kilns (LIKE readings INCLUDING ALL); SELECT shoal.map_tags('berlin', 'p', 'l', 'd', 'kilns')", "acts at once"}}...)
-}
-
-func TestAMappedTableKeepsItsNameUntilTheUpgradeIsFinal(t *testing.T) {
-	cluster := sqltest.New(t)
-	if err := cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
-		c.ClusterVersion = version.V6 - 1
-		return nil
-	}); err != nil {
-		t.Fatal(err)
-	}
-	admin := cluster.Session(t)
-	admin.Must("CREATE TABLE ovens (LIKE readings INCLUDING ALL)")
-	admin.Must("SELECT shoal.create_token('berlin', 'ingest')")
-	admin.Must("SELECT shoal.map_tags('berlin', 'p', 'l', 'd', 'ovens')")
-	if _, err := admin.Run("ALTER TABLE ovens RENAME TO kilns"); err == nil || !strings.Contains(err.Error(), "shoal upgrade finalize") {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestMappingATokenToItsRenamedTableAgainKeepsItsSensors(t *testing.T) {

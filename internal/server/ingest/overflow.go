@@ -6,9 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/types"
 )
 
 // keepRefused is for a post with no timestamps, which cannot be sent again once some of it is saved. It keeps as rejected the readings
@@ -50,7 +48,7 @@ func (s *Saver) keepRefusedOf(ctx context.Context, p *Post, readings []backend.R
 	if err != nil {
 		return nil, err
 	}
-	rejections, err = s.rewrite(ctx, p, rejections, func(reading *backend.Reading) {
+	return s.rewrite(ctx, p, rejections, func(reading *backend.Reading) {
 		plant, line, device := reading.Device.Names()
 		if host, hasHost := p.hosts[plant]; hasHost {
 			reading.Device = host
@@ -60,25 +58,6 @@ func (s *Saver) keepRefusedOf(ctx context.Context, p *Post, readings []backend.R
 			backend.Lodge(reading, backend.RejectedStrayPlant, "", plant, line, device)
 		}
 	})
-	left := slices.IndexFunc(rejections, func(r backend.Rejection) bool { return r.Refused != nil && r.Refused.Device == backend.StrayHost })
-	if err != nil || left < 0 {
-		return rejections, err
-	} else if err := s.introduceStrayHost(ctx, p.Tables, rejections[left].Refused); err != nil {
-		return nil, err
-	}
-	return s.rewrite(ctx, p, rejections, func(*backend.Reading) {})
-}
-
-// introduceStrayHost makes that device known to a leader of release 0.4.0, which has no exception for it.
-// A full leader takes deletions, so it deletes a row that cannot exist: that of a reading with no sensor.
-func (s *Saver) introduceStrayHost(ctx context.Context, tables *catalog.Catalog, refused *backend.Reading) error {
-	keeper := tables.TableByID(tables.TableByID(refused.Table).Rejected)
-	plant, line, device := backend.StrayHost.Names()
-	deletion := backend.Mutation{Table: keeper.ID}
-	deletion.Device, deletion.RowKey = keeper.Key([]types.Value{
-		types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(""), types.NewTimestamp(refused.Time), refused.Datum()})
-	_, err := s.Writer.Save(ctx, []backend.Mutation{deletion})
-	return err
 }
 
 // noteHosts takes some readings that have been written, and their rejections.

@@ -84,7 +84,7 @@ type Config struct {
 	TableWait time.Duration
 	// FoundAt, unless it is 0, is the version of a cluster that the node founds. It is for tests of upgrades.
 	FoundAt version.Cluster
-	// Unmigrated is as in storage.Options.
+	// Unmigrated has the node stand for an earlier release in tests. It is as in storage.Options, and starts no migration.
 	Unmigrated bool
 	// StandingCopies has the hubs of a large cluster keep those while reads are many. StandingShares,
 	// unless it is 0, has them keep so many shares in any case.

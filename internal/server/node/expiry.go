@@ -13,7 +13,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // expirer deletes what has expired. It acts only on freed cutoffs, which are committed and never
@@ -113,10 +112,7 @@ func dueRetentions(c *catalog.Catalog, now, safe int64) map[catalog.TableID]cata
 		case r.Inherited:
 			due[id] = r
 		case leap > leastLeap:
-			if r = r.PausedAfter(leap, safe); c.ClusterVersion < version.V6 {
-				r.PausedAt = 0
-			}
-			due[id] = r
+			due[id] = r.PausedAfter(leap, safe)
 		case r.UndoUntil > now+(catalog.UndoPeriod+leastLeap).Microseconds():
 			// The clocks have been put back.
 			r.UndoUntil, r.PausedAt = now+catalog.UndoPeriod.Microseconds(), 0
@@ -162,7 +158,7 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 			e.waiting[id] = newest
 		case isWaiting && now.After(next.due.Add(kept)):
 			if failed := expire(ctx, id, next.cutoff); failed != nil {
-				// Until an upgrade is finalized no mending is announced, and it has only this new wait.
+				// The cutoff is chosen anew once the mending has ended.
 				if err = errors.Join(err, failed); errors.Is(failed, errMendingAhead) {
 					delete(e.waiting, id)
 				}

@@ -21,7 +21,6 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -132,8 +131,6 @@ func (x exporter) bar(ctx context.Context, b *command.Barring) error {
 	now, err := x.restoring(ctx, b.Table)
 	if err != nil {
 		return err
-	} else if now.Catalog.ClusterVersion < version.V6 {
-		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "deleted stretches can be restored only after `shoal upgrade finalize`")
 	}
 	return x.router.Bar(ctx, now.Stamp, b)
 }

@@ -26,7 +26,7 @@ const (
 // work, has every replica that the ranges count on it or its zone for, with its history, and holds no range that lacks a majority or some readings.
 // It may then be sent clients, and the next node may be restarted.
 func (n *Node) Ready(ctx context.Context) error {
-	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
+	if err := errors.Join(n.Err(), n.checkCertificate(), n.migration.Pending()); err != nil {
 		return err
 	}
 	if _, err := n.router.Snapshot(ctx); err != nil {

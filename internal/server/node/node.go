@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"shoal/internal/server/httpapi"
+	"shoal/internal/server/migrate"
 
 	"shoal/internal/clock"
 	"shoal/internal/control/balance"
@@ -62,7 +63,6 @@ type Node struct {
 	keys     *pki.Keys
 	folder   *folder
 	identity identity
-	revived  revivedSpans
 	whole    wholeParts
 
 	peerPort, sqlPort, httpPort *port
@@ -85,6 +85,7 @@ type Node struct {
 	router       *router.Router
 	monitor      *monitor.Monitor
 	balancer     *balance.Balancer
+	migration    *migrate.Migration
 	audit        audit.Log
 	engine       *sql.Engine
 	sqlServer    *pgwire.Server

@@ -9,7 +9,6 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // purger frees the rows and the memory that deleted readings take, once no snapshot that is still promised
@@ -61,8 +60,7 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			err = errors.Join(err, failed)
 		}
 	}
-	finalized := through != 0 && p.node.meta.Catalog().ClusterVersion >= version.V6
-	redacts := finalized && time.Since(p.redactedAt) >= min(redactShare*p.redactTime, longestRedactRest)
+	redacts := through != 0 && time.Since(p.redactedAt) >= min(redactShare*p.redactTime, longestRedactRest)
 	if redacts {
 		p.redactedAt, p.redactTime = time.Now(), 0
 	}
@@ -72,7 +70,7 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 				task.Pause()
 				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
 			}
-			if finalized {
+			if through != 0 {
 				note(data.BarOldDeletions(task, through, propose))
 			}
 			note(data.Reclaim(task, through, propose))

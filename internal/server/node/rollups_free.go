@@ -14,7 +14,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 // This file keeps the readings that a recovered range would need to mend its roll-ups.
@@ -42,7 +41,7 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 	for _, r := range listed {
 		newest.Learn(r, 0)
 	}
-	up, awaited := awaitedNodes(n.gossip.Members(), n.meta.Catalog().ClusterVersion)
+	up, awaited := awaitedNodes(n.gossip.Members())
 	for entry := range newest.Overlapping(keys.Prefix()) {
 		if !entry.Range.HasMajority(func(node topology.NodeID) bool { return up[node] }) ||
 			slices.ContainsFunc(entry.Range.Replicas, func(r topology.Replica) bool { return awaited[r.Node] }) {
@@ -56,18 +55,17 @@ func (n *Node) checkNoMendingAhead(ctx context.Context) error {
 	return err
 }
 
-// awaitedNodes returns those that are up, and those that freeing waits for. Below cluster version 6
-// nothing could refuse the buckets that a survivor has missed, so it never stops waiting.
-func awaitedNodes(members []gossip.Member, cluster version.Cluster) (up, awaited map[topology.NodeID]bool) {
+// awaitedNodes returns those that are up, and those that freeing waits for.
+func awaitedNodes(members []gossip.Member) (up, awaited map[topology.NodeID]bool) {
 	up, awaited = map[topology.NodeID]bool{}, map[topology.NodeID]bool{}
-	pressed, mayGoOn := false, cluster >= version.V6
+	pressed := false
 	for _, m := range members {
 		if m.State != backend.NodeRemoved {
-			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && (m.DownFor < mendPatience || !mayGoOn), pressed || m.DiskFull && !m.Silent
+			up[m.ID], awaited[m.ID], pressed = !m.Silent, m.Silent && m.DownFor < mendPatience, pressed || m.DiskFull && !m.Silent
 		}
 	}
 	// Where all ranges have the same nodes, one that returns finds all with their majorities, or none.
-	if mayGoOn && pressed || len(up) <= backend.WantedVoters {
+	if pressed || len(up) <= backend.WantedVoters {
 		clear(awaited)
 	}
 	return up, awaited
@@ -82,11 +80,8 @@ type frozenHere struct {
 	stamp   topology.Stamp
 }
 
-// followFreezing moves f on, unless a revived range may lack parts.
+// followFreezing moves f on.
 func (n *Node) followFreezing(ctx context.Context, f *frozenHere, current *catalog.Catalog, ranges []replica.RangeStatus) error {
-	if len(n.revived.list()) > 0 {
-		return nil
-	}
 	err := f.follow(current, ranges, func() (topology.Stamp, error) {
 		snapshot, err := n.router.Snapshot(ctx)
 		return snapshot.Stamp, err

@@ -14,7 +14,6 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -32,14 +31,6 @@ func (n *Node) mendRollups(ctx context.Context) {
 	var led map[keys.Span]time.Time
 	for wait.Tick(ctx, freezeInterval) {
 		led = n.mendLed(ctx, led)
-		for span, since := range n.revived.list() {
-			if lacking, ended := n.tryMending(ctx, span, n.Whole(), time.Since(since)); ended {
-				n.revived.remove(span, since)
-				for _, buckets := range lacking {
-					n.recordGap(catalog.Gap{Start: []byte(span.Start), End: []byte(span.End), Buckets: buckets})
-				}
-			}
-		}
 	}
 }
 
@@ -116,13 +107,6 @@ func (n *Node) tryMending(ctx context.Context, span keys.Span, whole catalog.Fro
 
 // Freed implements recovery.Rollups.
 func (n *Node) Freed(table catalog.TableID) int64 { return n.store.Expired(table) }
-
-// Revived implements recovery.Rollups.
-func (n *Node) Revived(span keys.Span) {
-	if c := n.meta.Catalog(); len(c.Freezes) > 0 && c.ClusterVersion < version.V6 {
-		n.revived.add(span)
-	}
-}
 
 func (n *Node) mendSpan(ctx context.Context, span keys.Span, whole catalog.FrozenTimes) (lacking []catalog.Buckets, err error) {
 	task := n.config.scheduler.Background(ctx)

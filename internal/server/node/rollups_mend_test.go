@@ -7,7 +7,6 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
-	"shoal/internal/values/version"
 )
 
 func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
@@ -29,19 +28,20 @@ func TestANodeFreesNoReadingBeforeItsReplicasHaveTheFrozenParts(t *testing.T) {
 	}
 }
 
-func TestFreeingWaitsForOneOfOverThreeNodesUntilAnUpgradeIsFinalized(t *testing.T) {
+func TestFreeingWaitsAWhileForOneOfOverThreeNodes(t *testing.T) {
 	members := make([]gossip.Member, 4)
 	for i := range members {
 		members[i].ID = topology.NodeID(i + 1)
 	}
-	members[0].DiskFull, members[2].Silent, members[2].DownFor = true, true, 2*mendPatience
-	for cluster, want := range map[version.Cluster]bool{version.V6 - 1: true, version.V6: false} {
-		if _, awaited := awaitedNodes(members, cluster); awaited[3] != want || awaited[1] {
-			t.Errorf("at version %d, it waits for %v", cluster, awaited)
-		}
-		// Three nodes can neither replace the replica nor, if it has the old program, be finalized.
-		if _, awaited := awaitedNodes(members[:3], cluster); awaited[3] {
-			t.Errorf("at version %d, three nodes wait for %v", cluster, awaited)
-		}
+	members[2].Silent = true
+	if _, awaited := awaitedNodes(members); !awaited[3] || awaited[1] {
+		t.Errorf("it waits for %v", awaited)
+	}
+	if _, awaited := awaitedNodes(members[:3]); awaited[3] {
+		t.Errorf("three nodes wait for %v", awaited)
+	}
+	members[0].DiskFull, members[2].DownFor = true, 2*mendPatience
+	if _, awaited := awaitedNodes(members); awaited[3] {
+		t.Errorf("at last it still waits for %v", awaited)
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/system/durable"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/version"
 )
 
 const frozenVersion = 1
@@ -49,7 +48,7 @@ func (w *wholeParts) follow(current, reached *catalog.Catalog) error {
 	for _, m := range current.Mendings {
 		times = times.Min(m.Whole)
 	}
-	if w.times.Store(&times); maps.Equal(times, w.saved) || current.ClusterVersion < version.V6 {
+	if w.times.Store(&times); maps.Equal(times, w.saved) {
 		return nil
 	}
 	encoded, err := json.Marshal(times)

@@ -27,6 +27,7 @@ import (
 	"shoal/internal/server/console"
 	"shoal/internal/server/httpapi"
 	"shoal/internal/server/ingest"
+	"shoal/internal/server/migrate"
 	"shoal/internal/server/pgwire"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
@@ -82,6 +83,7 @@ func (n *Node) start(ctx context.Context) error {
 		n.log.Warn("cannot read how far this node has the frozen buckets of roll-ups, and will find that out again", "error", err)
 	}
 	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
+	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Log: n.log, Skip: n.config.Unmigrated})
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
@@ -90,6 +92,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.transport.Listen(n.peerPort.open())
 	n.onClose(n.transport.Close)
+	n.background(n.healthy, n.migration.Run)
 	n.startUpkeep(isNew, hubs)
 	if err := n.startServers(hubs); err != nil {
 		return err
@@ -304,14 +307,14 @@ func (n *Node) startServers(hubs *hubChooser) error {
 	}
 	n.onClose(clients.Close)
 	n.sqlServer = pgwire.NewServer(pgwire.Config{Audit: &n.audit,
-		Intake: clients, Lobby: n.sqlPort.lobby, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
+		Intake: clients, Closed: n.migration.Pending, Lobby: n.sqlPort.lobby, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
 	n.addMetrics()
 	go n.sqlServer.Serve(ports.sql)
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Cluster: n.identity.Cluster, Node: n.ID(), Reader: n.router, Saver: &ingest.Saver{Writer: n.router, Record: n.recordNow, TableWait: n.config.TableWait}, Schema: n.meta, Monitor: n.monitor, Log: n.log, Audit: &n.audit,
-		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready, Around: ports.around,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Closed: n.migration.Pending, Ready: n.Ready, Around: ports.around,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta},
 	})
 	var listener net.Listener = cpu.Listener{Acceptor: ports.http}

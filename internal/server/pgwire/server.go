@@ -39,6 +39,8 @@ type Config struct {
 	Engine *sql.Engine
 	Reader backend.Reader
 	Schema backend.Schema
+	// Closed, if set, returns why the node serves no client yet, or nil.
+	Closed func() error
 	// Lobby bounds the connections.
 	Lobby *lobby.Lobby
 	// TLS, if set, is required of every client.

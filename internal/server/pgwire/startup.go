@@ -46,6 +46,11 @@ func (c *connection) startUp() error {
 	if err != nil {
 		return err
 	}
+	if closed := c.server.config.Closed; closed != nil {
+		if err := closed(); err != nil {
+			return sqlstate.Errorf(pgerrcode.CannotConnectNow, "%v", err)
+		}
+	}
 	if !c.guest.TakeSeat() {
 		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has as many connections as it takes; connect to another")
 	}

@@ -13,7 +13,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // A roll-up is bound as any view is. Its scan of readings then becomes one of parts, which its aggregate merges.
@@ -217,8 +216,6 @@ func (m *rollupMaker) takeCalls(calls []plan.AggregateCall) (merges []plan.Aggre
 	for _, state := range m.States {
 		if t := state.Result.Type; !slices.Contains(freezable, t.Kind()) {
 			m.refuseInRollup("Aggregate a double precision, and cast or round the result.", "an aggregate of type %s", t)
-		} else if !wasAlwaysFreezable(state) {
-			m.requireUpgrade(t)
 		}
 		name := state.Func.String()
 		if counts[state.Func]++; counts[state.Func] > 1 {
@@ -237,7 +234,6 @@ func (m *rollupMaker) splitExactSums(merges []plan.AggregateCall) {
 		if state.Func != plan.Sum || state.Result.Type != types.Numeric || state.Args[0].ResultType().Kind() != types.KindInt {
 			continue
 		}
-		m.requireUpgrade(types.Numeric)
 		sumOf := func(operator string) (plan.AggregateCall, plan.Expr) {
 			sum := plan.AggregateCall{Result: m.newColumn(types.Int8), Func: plan.Sum, Args: []plan.Expr{m.operator(nowhere, operator, state.Args[0], half)}, Filter: state.Filter}
 			return sum, m.coerce(nowhere, sum.Result, types.Numeric, builtin.Implicit)
@@ -254,20 +250,6 @@ func (m *rollupMaker) splitExactSums(merges []plan.AggregateCall) {
 
 // freezable has the kinds of states that one double precision can stand for, or else two halves.
 var freezable = []types.Kind{types.KindFloat, types.KindInt, types.KindBool, types.KindTimestamp, types.KindDate, types.KindTime}
-
-func (m *rollupMaker) requireUpgrade(t types.Type) {
-	if m.catalog.ClusterVersion < version.V6 {
-		m.refuseInRollup("Run shoal upgrade finalize first.", "until the upgrade is finalized, this aggregate of type %s", t)
-	}
-}
-
-// wasAlwaysFreezable reports whether release 0.4.0 can use a roll-up with a state.
-func wasAlwaysFreezable(state plan.AggregateCall) bool {
-	if state.Result.Type == types.Int8 {
-		return state.Func == plan.Count || state.Func == plan.Sum
-	}
-	return slices.Contains([]types.Type{types.Float8, types.Float4, types.Int4, types.Int2, types.Bool, types.Timestamptz}, state.Result.Type)
-}
 
 // HiddenMatch is a query that has a row if a DELETE may be meant for readings which a roll-up counts and its table
 // hides. The row has the earliest time that the DELETE asks for.

@@ -184,7 +184,7 @@ func catalogFunctions() []*definition {
 	} {
 		all = append(all, constant(declaration, types.Null()))
 	}
-	// Release 0.4.0 lacks these, so they stay out of fragments.
+	// These stay out of fragments.
 	for _, declaration := range []string{"pg_tablespace_location(oid) text", "pg_tablespace_size(oid) int8"} {
 		all = append(all, constant(declaration, types.Null()).needingSession(Stable))
 	}

@@ -10,7 +10,6 @@ import (
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/version"
 )
 
 // This file renames relations and columns, and drops columns. None of that touches stored rows, which go by ids and positions.
@@ -89,13 +88,9 @@ func (e *editor) renameTable(table *catalog.Table, name string) error {
 			return errExists(next)
 		}
 		for _, token := range e.catalog.Tokens {
-			if token.Tags == nil || token.Tags.Table != member.Name {
-				continue
+			if token.Tags != nil && token.Tags.Table == member.Name {
+				token.Tags = token.Tags.Renamed(next)
 			}
-			if e.catalog.ClusterVersion < version.V6 {
-				return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "a token in shoal.tag_maps writes to %q, and can follow it only after shoal upgrade finalize", member.Name)
-			}
-			token.Tags = token.Tags.Renamed(next, e.catalog.ClusterVersion)
 		}
 		if err := e.followedBy(member.Name, next, asWritten, func() { e.moveTable(member, next) }); err != nil {
 			return err

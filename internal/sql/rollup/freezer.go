@@ -92,8 +92,6 @@ type step struct {
 	mends   bool
 	deleted Deletions
 	counted map[partID]float64
-	// marks has a Mend store marksFor its parts, in their place.
-	marks bool
 }
 
 func (s *step) run(c *catalog.Catalog, view *catalog.View) (taken bool, err error) {

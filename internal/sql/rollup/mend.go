@@ -11,7 +11,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/version"
 )
 
 // Deletions visits the stretches that have been deleted from each of a table's sensors in a span, as of a snapshot.
@@ -49,13 +48,10 @@ func (f *Freezer) Mend(ctx context.Context, frozen *catalog.Table, has Survivor,
 	from, whole := max(has.Freed, start), max(has.Whole, start)
 	// Readings are freed up to the end of some roll-up's step. Where nothing says whose, it is taken for that of the only one, and its bucket is doubted.
 	unsure := from > whole && (!hasRecord || from < recorded.Times[0])
-	first := firstPart{
-		startsAtOnce: from == catalog.NoCutoff || unsure && len(c.FrozenTables(state.Source)) == 1,
-		marked:       unsure && c.ClusterVersion < version.V6,
-	}
+	startsAtOnce := from == catalog.NoCutoff || unsure && len(c.FrozenTables(state.Source)) == 1
 	s.Freeze = catalog.Freeze{Source: state.Source, Before: from}
 	if err = s.prepare(c, c.Views[frozen.RollupName()]); err == nil {
-		err = s.mend(state, append(slices.Clip(recorded.Times), min(whole, state.Next)), first)
+		err = s.mend(state, append(slices.Clip(recorded.Times), min(whole, state.Next)), startsAtOnce)
 	}
 	if errors.Is(err, errSuperseded) {
 		return nil, nil
@@ -77,29 +73,16 @@ func (s *step) between(frozen catalog.TableID, from, end int64) []catalog.Bucket
 	return []catalog.Buckets{buckets}
 }
 
-// firstPart says what a mending does if it begins within a bucket, where no step is known to have ended.
-type firstPart struct {
-	// startsAtOnce takes that time for a step's end. marked makes the bucket's queries fail, in a cluster whose catalog can have no gaps.
-	startsAtOnce, marked bool
-}
-
 // mend includes the step that is under way, which may have passed the range already.
-func (s *step) mend(state catalog.Freeze, recorded []int64, first firstPart) error {
+// startsAtOnce takes its beginning for the end of a step, though that may lie within a bucket.
+func (s *step) mend(state catalog.Freeze, recorded []int64, startsAtOnce bool) error {
 	cuts, err := s.findCuts(state, recorded)
 	if err != nil || len(cuts) == 0 {
 		return err
 	}
-	partEnd := func() int64 { return min(s.grid.End(&s.env, s.Before-1), cuts[0]) }
-	if first.marked && s.Before < partEnd() {
-		marker := *s
-		marker.marks, marker.Next = true, partEnd()
-		if err := marker.storeParts(); err != nil {
-			return err
-		}
-	}
 	// A part of which some readings are freed is stored whole.
-	if !first.startsAtOnce {
-		s.Before = partEnd()
+	if !startsAtOnce {
+		s.Before = min(s.grid.End(&s.env, s.Before-1), cuts[0])
 	}
 	for _, cut := range cuts {
 		for ; s.Before < cut; s.Before, s.below, s.stored = s.Next, keys.Min, 0 {
@@ -126,15 +109,6 @@ func (s *step) findCuts(state catalog.Freeze, recorded []int64) ([]int64, error)
 	}
 	slices.Sort(cuts)
 	return slices.DeleteFunc(cuts, func(cut int64) bool { return cut < s.Before }), err
-}
-
-// marksFor returns a failed part just before each of those of some states. Deleting it loses nothing.
-func marksFor(states []backend.Reading) []backend.Reading {
-	marks := slices.DeleteFunc(states, func(r backend.Reading) bool { return !strings.HasPrefix(r.Sensor, plan.CountState) })
-	for i := range marks {
-		marks[i].Time, marks[i].Value = marks[i].Time-1, plan.FailedState()
-	}
-	return marks
 }
 
 // partID names a part, or one of its states.

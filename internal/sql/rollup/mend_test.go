@@ -12,7 +12,6 @@ import (
 	"shoal/internal/sql/rollup"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/version"
 )
 
 // absentReplica acknowledges parts, and stores none.
@@ -56,28 +55,24 @@ func TestAMendingCountsEachReadingOnceWhereverAnotherRollupLetThemBeFreed(t *tes
 
 func hour(n time.Duration) int64 { return start.Add(n * time.Hour).UnixMicro() }
 
-func (p *plant) setVersion(to version.Cluster) {
-	if err := p.cluster.ChangeCatalog(p.t.Context(), func(c *catalog.Catalog) error {
-		c.ClusterVersion = to
-		return nil
-	}); err != nil {
-		p.t.Fatal(err)
-	}
-}
-
-// beforeUpgrade has stored the parts of 30 hours, and missed those of the next 30.
+// beforeUpgrade has stored the parts of 30 hours, and missed those of the next 30. Catalogs below version 6 recorded no cuts.
 func beforeUpgrade(t *testing.T, hasOther bool) *plant {
 	p := newPlant(t, "'1 day', ts", "count(*)")
 	if hasOther {
 		p.Must("CREATE MATERIALIZED VIEW other WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', ts), count(*) FROM readings GROUP BY 1")
 	}
-	p.setVersion(version.V6 - 1)
 	p.giveUp("readings", 30)
 	err := p.freeze()
 	p.giveUp("readings", 60)
 	freezer := rollup.Freezer{Reader: p.cluster, Writer: absentReplica{p.cluster}, Schema: p.cluster}
 	if taken, failed := freezer.Step(t.Context(), p.cluster.Catalog().FrozenTable("v")); err != nil || !taken {
 		t.Fatal(err, failed)
+	}
+	if err := p.cluster.ChangeCatalog(t.Context(), func(c *catalog.Catalog) error {
+		c.Cuts = nil
+		return nil
+	}); err != nil {
+		t.Fatal(err)
 	}
 	return p
 }
@@ -98,7 +93,6 @@ func TestAMendingOfStepsFromBeforeAnUpgradeCountsEachReadingOnce(t *testing.T) {
 	for _, hasOther := range []bool{false, true} {
 		for _, freed := range []time.Duration{10, 24, 27, 30} {
 			p := beforeUpgrade(t, hasOther)
-			p.setVersion(version.V6)
 			if lacking := p.mend(rollup.Survivor{Whole: hour(30), Freed: hour(freed)}); lacking != nil {
 				t.Errorf("with %d hours freed, it doubts %v", freed, lacking)
 			}
@@ -110,29 +104,16 @@ func TestAMendingOfStepsFromBeforeAnUpgradeCountsEachReadingOnce(t *testing.T) {
 func TestAMendingNamesTheBucketsThatItCannotVouchFor(t *testing.T) {
 	for has, want := range map[rollup.Survivor]catalog.Buckets{
 		{Whole: hour(30), Freed: hour(50)}:         {From: hour(24), To: hour(50) - 1},
+		{Whole: catalog.NoCutoff, Freed: hour(27)}: {From: catalog.NoCutoff, To: hour(60) - 1},
+		{Whole: catalog.NoCutoff, Freed: hour(48)}: {From: catalog.NoCutoff, To: hour(60) - 1},
 		{Whole: catalog.NoCutoff, Freed: hour(30)}: {From: catalog.NoCutoff, To: hour(60) - 1},
 	} {
-		p := beforeUpgrade(t, true)
-		p.setVersion(version.V6)
-		want.Frozen = p.cluster.Catalog().FrozenTable("v").ID
-		if got := p.mend(has); !slices.Equal(got, []catalog.Buckets{want}) {
-			t.Errorf("of %+v it doubts %v; want %v", has, got, want)
-		}
-	}
-}
-
-func TestABucketThatMayBeMiscountedIsRefusedBeforeAnUpgradeIsFinalized(t *testing.T) {
-	for _, hasOther := range []bool{false, true} {
-		for freed, want := range map[time.Duration]string{24: "2304", 27: "or a recovery", 30: "or a recovery"} {
+		for _, hasOther := range []bool{false, true} {
 			p := beforeUpgrade(t, hasOther)
-			has := rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(freed)}
-			if freed == 24 {
-				has.Whole = hour(30)
+			want.Frozen = p.cluster.Catalog().FrozenTable("v").ID
+			if got := p.mend(has); !slices.Equal(got, []catalog.Buckets{want}) {
+				t.Errorf("of %+v it doubts %v; want %v", has, got, want)
 			}
-			p.mend(has)
-			p.expect(counted, want)
-			p.expect(counted+" WHERE bucket < '2024-10-26'", "576")
-			p.expect(counted+" WHERE bucket > '2024-10-26'", "1152")
 		}
 	}
 }
@@ -154,14 +135,4 @@ func TestAMendingCompletesAPartOfWhichOnlySomeStatesWereStored(t *testing.T) {
 	}
 	p.mend(rollup.Survivor{Whole: catalog.NoCutoff, Freed: catalog.NoCutoff})
 	p.expect(all, want)
-}
-
-// This is a known issue, so the test is expected to fail. Below cluster version 6 the catalog can have no gaps, and release 0.4.0 frees readings whoever is down.
-func TestBucketsThatAreLostBeforeAnUpgradeIsFinalizedAreRefused(t *testing.T) {
-	p := beforeUpgrade(t, false)
-	p.mend(rollup.Survivor{Whole: catalog.NoCutoff, Freed: hour(48)})
-	if got, err := p.Run(counted); err == nil {
-		t.Skipf("expected to fail: the roll-up counts %v of 2304 readings", got)
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

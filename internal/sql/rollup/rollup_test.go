@@ -14,7 +14,6 @@ import (
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/version"
 )
 
 var start = time.Date(2024, time.October, 25, 0, 0, 0, 0, time.UTC)
@@ -124,11 +123,6 @@ func TestAggregatesOfAnyIntegerOrTimeStayExactOnceFrozen(t *testing.T) {
 			p.giveUp("readings", hours)
 			p.mustFreeze()
 			p.expect(all, want)
-		}
-		old := p.cluster.Catalog().Clone()
-		old.ClusterVersion = version.V6 - 1
-		if _, err := bind.Rollup(old, old.Views["v"]); err == nil {
-			t.Errorf("%s is taken while nodes that refuse it may run", aggregate)
 		}
 	}
 }

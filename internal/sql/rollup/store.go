@@ -12,9 +12,6 @@ import (
 
 // store fails unless the frozen table then has exactly these states at their times.
 func (s *step) store(states []backend.Reading) (err error) {
-	if s.marks {
-		states = marksFor(states)
-	}
 	if s.mends {
 		states, err = s.undeleted(s.uncounted(states))
 	}

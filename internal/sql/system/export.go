@@ -11,14 +11,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
-
 	"shoal/internal/sql/auth"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // exported is the users and tokens of a backup, with the hashes of their secrets.
@@ -78,12 +74,6 @@ func importAccounts(s Session, args []types.Value) (types.Value, error) {
 	for name := range all.Users {
 		if changesUser(s, name) {
 			return types.Null(), errUncommitted("import_accounts", fmt.Sprintf("the user %q", name))
-		}
-	}
-	for name, token := range all.Tokens {
-		if token.Tags != nil && token.Tags.MappedAs != "" && s.Catalog().ClusterVersion < version.V6 {
-			return types.Null(), sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
-				"the tag map of the token %q has followed a renaming, and can be imported only after shoal upgrade finalize", name)
 		}
 	}
 	var kept []types.Value

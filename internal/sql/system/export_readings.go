@@ -7,7 +7,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // backupFunctions are for shoal backup and shoal restore. docs/internals/formats/backup.md describes them.
@@ -80,11 +79,7 @@ func keepSegments(s Session, args []types.Value) (types.Value, error) {
 	return types.NewBool(true), err
 }
 
-// noteBackup reports false if the cluster's version cannot remember one.
 func noteBackup(s Session, args []types.Value) (types.Value, error) {
-	if s.Catalog().ClusterVersion < version.V6 {
-		return types.NewBool(false), nil
-	}
 	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
 		c.NoteBackup(args[0].Int())
 		return nil

@@ -9,7 +9,6 @@ import (
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // beginRestore returns the table's id, so that no later step reaches another of the same name.
@@ -17,7 +16,7 @@ import (
 // The session's next call then returns that table's id, whichever has the name by then.
 func beginRestore(s Session, args []types.Value) (id types.Value, err error) {
 	change := s.ChangeCatalog
-	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID && s.Catalog().ClusterVersion >= version.V6 {
+	if table := s.Catalog().Tables[args[0].Text()]; table != nil && table.ID >= catalog.FirstPrivateID {
 		change = s.ChangeDraft
 	} else if own := s.TakeClosed(args[0].Text()); own != 0 {
 		return types.NewInt(int64(own)), nil

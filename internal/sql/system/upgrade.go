@@ -3,7 +3,6 @@ package system
 import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 	"shoal/internal/values/version"
 )
@@ -27,9 +26,7 @@ type upgradeStep struct {
 type catalogEdit func(*catalog.Catalog)
 
 // finalizing lists the steps in the order in which they run.
-var finalizing = []upgradeStep{
-	{version.V6, coverLostColumns},
-}
+var finalizing = []upgradeStep{}
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.
 func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
@@ -67,28 +64,4 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 		c.ClusterVersion = next
 		return nil
 	})
-}
-
-// coverLostColumns looks for the values of columns that a recovery by release 0.2.0 or earlier lost, since that left no mark.
-func coverLostColumns(s Session) (catalogEdit, error) {
-	known, stored := s.Catalog(), map[catalog.TableID][]types.Kind{}
-	for _, table := range known.Tables {
-		if !known.GainsColumns(table) || table.ID >= catalog.FirstPrivateID {
-			continue
-		}
-		kinds, err := s.StoredKinds(table)
-		// A range that is down must not stop an upgrade, which its recovery may need.
-		if sqlstate.Is(err, sqlstate.Unavailable) {
-			s.Warn("no column can be added until shoal recover has looked for the values of lost ones: " + err.Error())
-			return func(c *catalog.Catalog) { c.ColumnsInDoubt = true }, nil
-		} else if err != nil {
-			return nil, err
-		}
-		stored[table.ID] = kinds
-	}
-	return func(c *catalog.Catalog) {
-		for _, table := range c.Tables {
-			table.CoverLostColumns(stored[table.ID])
-		}
-	}, nil
 }

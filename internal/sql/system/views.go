@@ -36,8 +36,6 @@ type Session interface {
 	MoveRejected(table, condition string) (int64, error)
 	// LastCorrections is that of backend.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
-	// StoredKinds returns the kind of the values at each position of a table's rows.
-	StoredKinds(table *catalog.Table) ([]types.Kind, error)
 	// CheckCurrent fails if later statements have changed the transaction's definitions, so that Catalog lacks those.
 	CheckCurrent(function string) error
 	// CheckWritable fails in a transaction that may not write.

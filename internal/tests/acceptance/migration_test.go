@@ -62,7 +62,7 @@ func TestAMigrationThatIsKilledAgainAndAgainLosesNothing(t *testing.T) {
 			if files == 0 {
 				t.Error("no node has a segment")
 			}
-			r.expectWritesWork(t, c)
+			r.expectWritesWork(t, c, dir)
 		})
 	}
 }

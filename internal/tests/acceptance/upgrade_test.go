@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -22,7 +23,15 @@ type release string
 
 const firstRelease, secondRelease, firstWithSegments release = "da6b425", "8c18952", "0.4.0"
 
-var releases = []release{firstRelease, secondRelease, "aa28e93", firstWithSegments}
+// unfinalized is release 0.5.0 at cluster version 5.
+const unfinalized, firstOfVersion6 release = "0.5.0-unfinalized", "0.5.0"
+
+var releases = []release{firstRelease, secondRelease, "aa28e93", firstWithSegments, unfinalized, firstOfVersion6}
+
+// has reports whether the release's data includes what an earlier one could first hold.
+func (r release) has(earlier release) bool {
+	return slices.Index(releases, r) >= slices.Index(releases, earlier)
+}
 
 var releasesDir = filepath.Join("testdata", "releases")
 
@@ -98,8 +107,8 @@ func (r release) expectData(s session) {
 	s.expect("t", "SELECT current_setting('shoal.retention')::interval = '30000 days'")
 }
 
-// expectWritesWork changes each kind of table, the companions that are newer than the data included.
-func (r release) expectWritesWork(t *testing.T, c *cluster) {
+// expectWritesWork changes each kind of table, the companions that are newer than the data included. The folder accounts has its tokens.
+func (r release) expectWritesWork(t *testing.T, c *cluster, accounts string) {
 	s := c.connect(t, 0)
 	s.must("UPDATE work_orders SET status = 'closed' WHERE id = 3")
 	s.expect("36", "SELECT count(*) FROM work_orders WHERE status = 'closed'")
@@ -120,7 +129,7 @@ func (r release) expectWritesWork(t *testing.T, c *cluster) {
 	s.expect("1", "SELECT shoal.backfill('rejected_mended', 'true')")
 	s.must("DELETE FROM mended WHERE device = 'd1' AND ts < '2026-01-01 00:00Z'")
 	s.expect("d1|2160 d3|2984 d5|2881 d9|1", "SELECT device, count(*) FROM mended GROUP BY 1 ORDER BY 1")
-	if r != firstWithSegments {
+	if !r.has(firstWithSegments) {
 		return
 	}
 	s.must("INSERT INTO replays VALUES ('p0', 'l1', 'd3', 'speed', '2026-01-02 09:00:01Z', 1)")
@@ -129,6 +138,21 @@ func (r release) expectWritesWork(t *testing.T, c *cluster) {
 	s.must("DELETE FROM rolled WHERE value = 99 AND ts > '2026-01-01'")
 	s.expect("6000|3000", "SELECT sum(count), (SELECT count(*) FROM rolled) FROM daily")
 	s.expect("4|more", "INSERT INTO notes VALUES (4, 'more') RETURNING *")
+	if !r.has(firstOfVersion6) {
+		return
+	}
+	s.refuse("23000", "INSERT INTO jobs VALUES ('p1', 'l1', 'd1', 'parts', '2026-01-02 01:00:01Z', 1)")
+	s.refuse("23000", "INSERT INTO jobs VALUES ('p1', 'l1', 'd1', 'parts', '2026-01-03 01:00:01Z', 1)")
+	if status, reply := c.as(t, accounts, "following-token").post(t, 1, "ovens,machine=m1,site=berlin heat=1"); status != 204 {
+		t.Errorf("a post for a renamed table got %d %s", status, reply)
+	}
+	s.expect("heat", "SELECT sensor FROM kilns")
+}
+
+// as returns the cluster for the holder of a token that is in a file.
+func (c cluster) as(t *testing.T, dir, name string) *cluster {
+	c.Token = readText(t, dir, name)
+	return &c
 }
 
 // expectAccess checks the users and tokens, of which one each was dropped at the very end.
@@ -154,20 +178,17 @@ func (r release) expectAccess(t *testing.T, c *cluster, dir string) {
 		t.Errorf("a dropped user's login got %v", err)
 	}
 	for name, want := range map[string]int{"kept-token": 204, "dropped-token": 401} {
-		holder := *c
-		holder.Token = readText(t, dir, name)
-		if status, reply := holder.post(t, 2, ""); status != want {
+		if status, reply := c.as(t, dir, name).post(t, 2, ""); status != want {
 			t.Errorf("%s got %d %s", name, status, reply)
 		}
 	}
-	if r != firstWithSegments {
+	if !r.has(firstWithSegments) {
 		return
 	}
 	limited, err := login("contractor", "a fourth long one")
 	check(t, err)
 	limited.expect("p1", "SELECT DISTINCT plant FROM readings")
-	mapped := *c
-	mapped.Token = readText(t, dir, "mapped-token")
+	mapped := c.as(t, dir, "mapped-token")
 	for site, want := range map[string]int{"berlin": 204, "p1": 403} {
 		if status, reply := mapped.post(t, 2, "watts,machine=m1,site="+site+" value=1"); status != want {
 			t.Errorf("a post for %s got %d %s", site, status, reply)
@@ -190,7 +211,7 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 				}
 				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
 				r.expectAccess(t, c, dir)
-				c.connect(t, 0).await("4|5", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
+				c.connect(t, 0).await("4|6", "SELECT count(*), max(cluster_version) FROM shoal.nodes, shoal.cluster WHERE version = $1", version.Own().Release)
 
 				// What this release has now saved opens too, and no replica can hide behind another.
 				check(t, stop(c.process))
@@ -202,14 +223,14 @@ func TestReleasedClusterOpensWhole(t *testing.T) {
 					r.expectData(c.connect(t, node))
 				}
 				check(t, os.Remove(faults))
-				r.expectWritesWork(t, c)
+				r.expectWritesWork(t, c, dir)
 				if r != firstRelease {
 					// Readings that were given up stay away.
 					s := c.connect(t, 3)
 					s.must("ALTER TABLE freed RESET (retention)")
 					s.expect("1500", "SELECT count(*) FROM freed")
 				}
-				if r == firstWithSegments {
+				if r.has(firstWithSegments) {
 					s := c.connect(t, 2)
 					s.expect("t|t", "SELECT bool_or(statement ~ 'RENAME TO notes'), bool_or(statement ~ 'RENAME TO replays') FROM shoal.audit_log")
 					// No resend undoes a DELETE.
@@ -227,10 +248,11 @@ func TestReleasedBackupRestoresWhole(t *testing.T) {
 			c := startCluster(t, dir, 3)
 			mustShoal(t, "restore", "--cluster", dir, r.unpack(t, "backup"))
 			r.expectData(c.connect(t, 1))
-			if r == firstWithSegments {
-				r.expectAccess(t, c, r.unpack(t, "stopped"))
+			accounts := r.unpack(t, "stopped")
+			if r.has(firstWithSegments) {
+				r.expectAccess(t, c, accounts)
 			}
-			r.expectWritesWork(t, c)
+			r.expectWritesWork(t, c, accounts)
 		})
 	}
 }

@@ -377,7 +377,7 @@ func TestSeedsWithAMetaRangeThatKeepsFailing(t *testing.T) {
 			t.Parallel()
 			c := newSimulation(seed, nil)
 			if c.setup = drawSetup(c.world); seed%3 == 0 {
-				c.catalog.ClusterVersion = version.V6 - 1
+				c.catalog.ClusterVersion = version.V6
 			}
 			err := c.play(func() {
 				c.keepDoing(300*time.Millisecond, func() {

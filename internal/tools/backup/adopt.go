@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -32,8 +30,8 @@ type adopter struct {
 	progress     func(bytes int64)
 }
 
-// adoptSeries restores the parts that have segments, into closed tables. It returns what the cluster's version cannot take.
-func (o Options) adoptSeries(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables, progress func(bytes int64)) (omitted []error, _ error) {
+// adoptSeries restores the parts that have segments, into closed tables.
+func (o Options) adoptSeries(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables, progress func(bytes int64)) error {
 	a := adopter{store: store, streams: newStreams(target, o.Streams), progress: progress, diskPatience: 5 * time.Second}
 	defer a.streams.close()
 	if slices.ContainsFunc(manifest.Definitions, isArchiveAfter) {
@@ -59,17 +57,15 @@ func (o Options) adoptSeries(ctx context.Context, target client.Target, store ob
 		batches.Go(func() error { return err })
 	}
 	if err := batches.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	// A range adopts nothing into a table that has corrections, so these come last.
 	for _, table := range slices.Sorted(maps.Keys(corrected)) {
-		if err := a.bar(ctx, closed[table], corrected[table], manifest.Extended); errors.Is(err, errNotFinalized) {
-			omitted = append(omitted, fmt.Errorf("the stretches that were deleted from %s, which late readings can now fill: %w", client.Quote(table), err))
-		} else if err != nil {
-			return nil, err
+		if err := a.bar(ctx, closed[table], corrected[table], manifest.Extended); err != nil {
+			return err
 		}
 	}
-	return omitted, nil
+	return nil
 }
 
 func (a adopter) exec(ctx context.Context, statement string, args ...any) error {

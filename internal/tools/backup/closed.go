@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/tools/client"
@@ -19,7 +18,7 @@ func (s *schemaMaker) closes(d client.Definition) bool {
 	if slices.ContainsFunc(s.manifest.Parts, func(p Part) bool { return p.Series && !p.hasSegments() }) {
 		return false
 	}
-	return d.Kind == client.SeriesTable || d.Kind == client.TextTable || d.Kind == client.FrozenTable || isTable(d) && s.closesAtOnce
+	return isTable(d)
 }
 
 // closing returns what must follow a definition's statement, for its tables to be closed from their first moment.
@@ -52,7 +51,7 @@ func (s *schemaMaker) closeTables(ctx context.Context, connection *pgx.Conn, def
 	return nil
 }
 
-// joined returns work whose connection can use closed tables. A node of release 0.4.0 needs no telling.
+// joined returns work whose connection can use closed tables.
 func joined(ctx context.Context, work func(*pgx.Conn) error) func(*pgx.Conn) error {
 	return afterCall(ctx, "join_restore()", work)
 }
@@ -67,7 +66,7 @@ func (c closedTables) confined(ctx context.Context, table string, work func(*pgx
 
 func afterCall(ctx context.Context, call string, work func(*pgx.Conn) error) func(*pgx.Conn) error {
 	return func(connection *pgx.Conn) error {
-		if _, err := connection.Exec(ctx, "SELECT shoal."+call); err != nil && client.Code(err) != pgerrcode.UndefinedFunction {
+		if _, err := connection.Exec(ctx, "SELECT shoal."+call); err != nil {
 			return err
 		}
 		return work(connection)

@@ -91,19 +91,6 @@ func TestARestoreCarriesOnWhicheverReplyIsLost(t *testing.T) {
 	}
 }
 
-func TestABackupOfAnEarlierReleasesClusterSaysWhyItFails(t *testing.T) {
-	t.Parallel()
-	target := watched(t, nodetest.Start(t, 1).SQLURL(0), func(sent []byte) bool {
-		for _, lacking := range []string{"cluster", "keep_segments"} {
-			copy(sent, bytes.ReplaceAll(sent, []byte("shoal."+lacking), []byte("shoal.x"+lacking[1:])))
-		}
-		return false
-	})
-	if _, err := backup.Write(t.Context(), target, t.TempDir(), backup.Options{}); err == nil || !strings.Contains(err.Error(), "use that release's shoal backup") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestARestoreWaitsForAClusterThatIsRestarting(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, 1)

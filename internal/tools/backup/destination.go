@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/storage/export"
@@ -229,9 +228,7 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 	err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
 		return connection.QueryRow(ctx, "SELECT cluster_id FROM shoal.cluster").Scan(&d.cluster)
 	})
-	if client.Code(err) == pgerrcode.UndefinedTable {
-		return nil // The next step says what to do about an earlier release.
-	} else if err != nil || takeOver {
+	if err != nil || takeOver {
 		return err
 	}
 	names, _, err := listManifests(ctx, d.store)
@@ -242,7 +239,9 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 		}
 		isOwn := newest.Cluster == "" || newest.Cluster == d.cluster
 		if isOwn && newest.Noted {
-			isOwn, err = askOfBackup(ctx, target, "shoal.owns_backup", newest)
+			err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+				return connection.QueryRow(ctx, "SELECT shoal.owns_backup($1)", newest.TakenAt).Scan(&isOwn)
+			})
 		}
 		if !isOwn && err == nil {
 			return fmt.Errorf("the newest backup in %s is of another cluster, or another copy of this one; choose another place, or give --take-over if this cluster has replaced that one", d.store)
@@ -250,17 +249,6 @@ func (d *destination) claim(ctx context.Context, target client.Target, takeOver 
 		return err
 	}
 	return err
-}
-
-// askOfBackup calls a function with a backup's time. A node of release 0.4.0, which lacks it, counts as saying no.
-func askOfBackup(ctx context.Context, target client.Target, function string, manifest *Manifest) (yes bool, err error) {
-	err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
-		return connection.QueryRow(ctx, "SELECT "+function+"($1)", manifest.TakenAt).Scan(&yes)
-	})
-	if client.Code(err) == pgerrcode.UndefinedFunction {
-		return false, nil
-	}
-	return yes, err
 }
 
 func (d *destination) has(name string, size int64) bool {

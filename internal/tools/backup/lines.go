@@ -18,7 +18,6 @@ import (
 	"shoal/internal/storage/export"
 	"shoal/internal/storage/segment"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -34,22 +33,8 @@ type line struct {
 	refs map[string]segment.Ref
 }
 
-// canExtend reports whether every node that runs can serve an extended cursor.
-func canExtend(ctx context.Context, connection *pgx.Conn) (can bool, err error) {
-	if can, err = hasVersion(ctx, connection, version.V6); !can && err == nil {
-		const query = "SELECT NOT EXISTS (SELECT FROM shoal.nodes WHERE state NOT IN ('dead', 'removed') AND version IS NOT NULL AND newest_cluster_version < $1)"
-		err = connection.QueryRow(ctx, query, int64(version.V6)).Scan(&can)
-	}
-	return can, err
-}
-
-func hasVersion(ctx context.Context, connection *pgx.Conn, least version.Cluster) (has bool, err error) {
-	err = connection.QueryRow(ctx, "SELECT cluster_version >= $1 FROM shoal.cluster", int64(least)).Scan(&has)
-	return has, err
-}
-
 // findLines lists a table's lines in the transaction's snapshot.
-func findLines(ctx context.Context, connection *pgx.Conn, table string, extended bool) (lines []*line, _ error) {
+func findLines(ctx context.Context, connection *pgx.Conn, table string) (lines []*line, _ error) {
 	var encoded []byte
 	if err := connection.QueryRow(ctx, "SELECT shoal.export_lines($1)", table).Scan(&encoded); err != nil {
 		return nil, err
@@ -58,7 +43,7 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string, extended
 	source, cursors := in.Text(), map[keys.Key]export.Cursor{}
 	for in.Len() > 0 {
 		cursor := export.ReadCursor(&in)
-		cursor.Extended = extended
+		cursor.Extended = true
 		cursors[cursor.Span.Start] = cursor
 	}
 	// Many lines share their segments, which each part would list and read. Cuts go by name, so that the next backup has the same.
@@ -175,9 +160,7 @@ func (l *line) writePages(ctx context.Context, links streams, dest *destination,
 			return err
 		}
 	}
-	if l.cursor.Extended {
-		outline.Write(barred.Sum(nil))
-	}
+	outline.Write(barred.Sum(nil))
 	w.Outline = hex.EncodeToString(outline.Sum(nil))
 	return nil
 }

@@ -39,8 +39,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		return nil, err
 	}
 	ctx, omitted := client.Reached(ctx), append(schema.omitted, dropShadowed(manifest)...)
-	unloaded, err := options.loadParts(ctx, target, store, manifest, schema.closed)
-	if omitted = append(omitted, unloaded...); err == nil {
+	if err = options.loadParts(ctx, target, store, manifest, schema.closed); err == nil {
 		err = checkCounts(ctx, target, manifest, schema.closed, options.Streams)
 	}
 	if client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
@@ -110,8 +109,8 @@ func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 
 func isArchiveAfter(d client.Definition) bool { return strings.HasSuffix(d.Name, ".archive_after") }
 
-// loadParts tells Progress of the bytes that are done. It returns what the cluster's version cannot take.
-func (o Options) loadParts(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables) ([]error, error) {
+// loadParts tells Progress of the bytes that are done.
+func (o Options) loadParts(ctx context.Context, target client.Target, store objects.Store, manifest *Manifest, closed closedTables) error {
 	var mu sync.Mutex
 	var done int64
 	_, _, all := manifest.Totals()
@@ -122,12 +121,11 @@ func (o Options) loadParts(ctx context.Context, target client.Target, store obje
 			o.Progress(int(min(done, all)), int(all))
 		}
 	}
-	omitted, err := o.adoptSeries(ctx, target, store, manifest, closed, progress)
-	if err != nil {
-		return nil, err
+	if err := o.adoptSeries(ctx, target, store, manifest, closed, progress); err != nil {
+		return err
 	}
 	others := slices.DeleteFunc(slices.Clone(manifest.Parts), Part.hasSegments)
-	return omitted, Options{Streams: o.Streams}.each(ctx, len(others), func(ctx context.Context, i int) error {
+	return Options{Streams: o.Streams}.each(ctx, len(others), func(ctx context.Context, i int) error {
 		part := others[i]
 		defer progress(part.Bytes)
 		if part.Series {

@@ -14,7 +14,6 @@ import (
 	"shoal/internal/tools/backup/legacy"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/version"
 )
 
 // schemaMaker does all that comes before a restore's data.
@@ -30,8 +29,6 @@ type schemaMaker struct {
 	closed    closedTables
 	// counters has the cluster's sequences as of found.
 	counters map[string]counter
-	// closesAtOnce says that the cluster can close any table, and in the transaction that makes it.
-	closesAtOnce bool
 }
 
 // try starts again from whatever an earlier one has left.
@@ -67,9 +64,6 @@ func (s *schemaMaker) dropOwnViews(ctx context.Context, connection *pgx.Conn, ex
 }
 
 func (s *schemaMaker) make(ctx context.Context, connection *pgx.Conn) (err error) {
-	if s.closesAtOnce, err = hasVersion(ctx, connection, version.V6); err != nil {
-		return err
-	}
 	if s.omitted, err = s.replaceSchema(ctx, connection); err != nil {
 		return err
 	}
@@ -120,10 +114,7 @@ func (s *schemaMaker) replaceSchema(ctx context.Context, connection *pgx.Conn) (
 
 // statement returns what makes a definition. Its sequences get the names that some definitions have for them, or else free ones.
 func (s *schemaMaker) statement(d client.Definition, sequences []client.Definition) string {
-	if s.closesAtOnce {
-		return withSequenceNames(d, sequences) + s.closing(d)
-	}
-	return withSequenceNames(d, sequences)
+	return withSequenceNames(d, sequences) + s.closing(d)
 }
 
 // dropAll drops the tables among some definitions, but for those that are kept, unless there is a view or any data. It calls then in the same transaction.

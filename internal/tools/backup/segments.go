@@ -30,8 +30,6 @@ func keepSegments(ctx context.Context, target client.Target) (release func(), _ 
 		})
 	}
 	switch err := ask(ctx, true); {
-	case client.Code(err) == pgerrcode.UndefinedFunction:
-		return nil, fmt.Errorf("the cluster runs a release before 0.4.0; use that release's shoal backup, whose backups this one restores: %w", err)
 	case client.Code(err) == pgerrcode.InsufficientPrivilege:
 		return nil, fmt.Errorf("a backup copies the cluster's own files, and so needs the admin role: %w", err)
 	case err != nil:

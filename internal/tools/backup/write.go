@@ -91,10 +91,8 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 	defer file.Close() // Its bytes are no longer needed.
 	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		rows.discard()
-		manifest = Manifest{Cluster: dest.cluster}
-		if manifest.Extended, err = canExtend(ctx, connection); err == nil {
-			lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
-		}
+		manifest = Manifest{Cluster: dest.cluster, Extended: true, Noted: true}
+		lines, err = takeSnapshot(ctx, connection, &rows, &manifest)
 		if err == nil && !o.NoUsers {
 			err = connection.QueryRow(ctx, "SELECT shoal.export_accounts()").Scan(&manifest.Accounts)
 		}
@@ -113,7 +111,10 @@ func (o Options) write(ctx context.Context, target client.Target, dest *destinat
 		manifest.Parts = append(manifest.Parts, l.Part)
 	}
 	if err == nil {
-		manifest.Noted, err = askOfBackup(ctx, target, "shoal.note_backup", &manifest)
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+			_, err := connection.Exec(ctx, "SELECT shoal.note_backup($1)", manifest.TakenAt)
+			return err
+		})
 	}
 	if err == nil {
 		err = dest.finish(ctx, &manifest)
@@ -213,7 +214,7 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, rows *drafts, manif
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
 		case client.SeriesTable, client.TextTable, client.FrozenTable:
-			found, err := findLines(ctx, connection, definition.Name, manifest.Extended)
+			found, err := findLines(ctx, connection, definition.Name)
 			if err != nil {
 				return nil, err
 			}

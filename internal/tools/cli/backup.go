@@ -119,7 +119,7 @@ func printNotes(command *cobra.Command, manifest *backup.Manifest, wantsUsers bo
 		fmt.Fprintf(out, "%s was new\n", humanize.IBytes(uint64(manifest.Added)))
 	}
 	if wantsUsers && manifest.Accounts == "" {
-		command.PrintErrln("the backup has no users or tokens; only an admin can back those up, from release 0.4.0 on")
+		command.PrintErrln("the backup has no users or tokens; only an admin can back those up")
 	}
 	if len(manifest.KeptAccounts) > 0 {
 		fmt.Fprintf(out, "these keep the secrets and rights that this cluster had for them: %s\n", strings.Join(manifest.KeptAccounts, ", "))

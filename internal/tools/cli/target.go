@@ -1,14 +1,10 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 
 	"shoal/internal/tools/client"
@@ -61,21 +57,6 @@ func (t *targetFlags) run(work func(*cobra.Command, client.Target, []string) err
 		if err != nil {
 			return err
 		}
-		return explainRelease(command.Context(), target, work(command, target, args))
+		return work(command, target, args)
 	}
-}
-
-// explainRelease adds the cause to a failure that comes of a cluster's age.
-func explainRelease(ctx context.Context, target client.Target, failure error) error {
-	if code := client.Code(failure); code != pgerrcode.UndefinedTable && code != pgerrcode.UndefinedColumn {
-		return failure
-	}
-	probe := target.With(ctx, 0, func(connection *pgx.Conn) error {
-		_, err := connection.Exec(ctx, "SELECT FROM shoal.cluster")
-		return err
-	})
-	if client.Code(probe) != pgerrcode.UndefinedTable {
-		return failure
-	}
-	return fmt.Errorf("the cluster runs a release before 0.4.0; use that release's program, or stop all nodes to upgrade: %w", failure)
 }

@@ -32,8 +32,6 @@ type node struct {
 	stopped atomic.Bool
 	// starts counts those after the first.
 	starts atomic.Int64
-	// upgraded says that its program is the NextProgram.
-	upgraded atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
 	mayEnd           atomic.Bool
 	paused, troubled spell

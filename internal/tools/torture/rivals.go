@@ -11,7 +11,6 @@ import (
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
 	"shoal/internal/tools/torture/history"
-	"shoal/internal/values/version"
 )
 
 const (
@@ -40,22 +39,12 @@ func (s *story) race(ctx context.Context, texts ...string) (done [2]bool) {
 	return done
 }
 
-// isUpgraded ends the story unless the cluster is known to have no node of a release that lets rivals mix.
-func (s *story) isUpgraded(ctx context.Context) bool {
-	result, err := s.anyNode().query(ctx, "SELECT cluster_version FROM shoal.cluster")
-	s.over = s.over || err != nil || integer(result.Rows[0][0]) < int64(version.V6)
-	return !s.over
-}
-
 func (s *story) overwriteOf(table, sensor string, value int) string {
 	return fmt.Sprintf("INSERT INTO %s VALUES (%s, '%s', %s, '%d')%s;", table, secondPlant.key(), sensor, s.since, value, overwriting)
 }
 
 // ofRivals corrects a device beside another correction or a deletion. It must end as in some order of the two.
 func (s *story) ofRivals(ctx context.Context) {
-	if !s.isUpgraded(ctx) {
-		return
-	}
 	set := func(a, b, text int) string {
 		return s.overwriteOf("@", "a", a) + s.overwriteOf("@", "b", b) + s.overwriteOf("text_@", "c", text)
 	}
@@ -82,9 +71,6 @@ func (s *story) ofRivals(ctx context.Context) {
 
 // ofLock changes a table while another transaction copies it, or one of its columns, under a lock. The copy has the change if that is acknowledged.
 func (s *story) ofLock(ctx context.Context) {
-	if !s.isUpgraded(ctx) {
-		return
-	}
 	create, fill := likeReadings+storingLate, s.overwriteOf("@", "a", 1)
 	rebuild := "LOCK TABLE @; CREATE TABLE @_new " + create + "; INSERT INTO @_new TABLE @; DROP TABLE @; ALTER TABLE @_new RENAME TO @"
 	changes := [][2]string{{"DELETE FROM @", "[[0]]"}, {s.overwriteOf("@", "a", 2), "[[2]]"}, {s.overwriteOf("@", "b", 2), "[[3]]"}}

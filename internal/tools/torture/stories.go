@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgerrcode"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/system/wait"
 	"shoal/internal/tools/bench/client"
@@ -134,13 +133,7 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.run(ctx, "SELECT value FROM @", "[[1]]")
 	s.run(ctx, "DROP TABLE @", noRows)
 	s.expect(ctx, line(0), func(n *node) (client.Result, error) {
-		wasUpgraded := n.upgraded.Load()
-		err := n.postWith(ctx, s.clients, line(0))
-		if err != nil && client.Class(err) == badRequest && s.NextProgram != "" && (!wasUpgraded || !n.upgraded.Load()) {
-			// That is how release 0.4.0 says it.
-			err = &pgconn.PgError{Code: pgerrcode.UndefinedTable}
-		}
-		return client.Result{}, err
+		return client.Result{}, n.postWith(ctx, s.clients, line(0))
 	}, noSuchTable)
 	s.run(ctx, "CREATE TABLE @ "+likeReadings, noRows)
 	s.post(ctx, s.clients, line(2), noRows)

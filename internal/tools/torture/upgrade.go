@@ -33,7 +33,6 @@ func (l *lap) roll(ctx context.Context, program string) error {
 			l.expectService(ctx, other, device(l.random.IntN(devices)))
 		}
 		l.cluster.SetProgram(n.index, program)
-		n.upgraded.Store(program == l.NextProgram)
 		if err := l.heal(ctx); err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ type Catalog struct {
 	Restoring []TableID `json:",omitempty"`
 	// Pending has the transactions that hold locks, or are committing definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
-	// Bins has the nodes on which release 0.4.0 keeps each bin of sealed segments. Only that release changes it.
+	// Bins is where release 0.4.0 kept sealed segments. Nothing reads it, but catalogs have it.
 	Bins [][]topology.NodeID `json:",omitempty"`
 	// Archives only grows. The cluster writes to the last.
 	Archives []Archive `json:",omitempty"`

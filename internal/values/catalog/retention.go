@@ -28,7 +28,7 @@ type Retention struct {
 	// Before UndoUntil, freeing goes by Previous: the longest period that was recently in force.
 	Previous  time.Duration
 	UndoUntil int64
-	// PausedAt is when a leap of time last paused freeing, if nothing has been freed or set since. It needs version.V6.
+	// PausedAt is when a leap of time last paused freeing, if nothing has been freed or set since.
 	PausedAt int64 `json:",omitzero"`
 	// Inherited marks what an earlier release's cluster-wide retention left. That release
 	// deleted up to Cutoff, and did not record it in Freed.

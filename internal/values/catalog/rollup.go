@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"shoal/internal/values/types"
-	"shoal/internal/values/version"
 )
 
 // FrozenPrefix and a roll-up's name are the name of the series table that keeps its frozen parts.
@@ -100,9 +99,7 @@ func (c *Catalog) NoteStep(frozen TableID, f Freeze, cutsBucket bool) {
 }
 
 func (c *Catalog) setCuts(frozen TableID, cuts Cuts) {
-	if c.ClusterVersion < version.V6 {
-		return
-	} else if c.Cuts == nil {
+	if c.Cuts == nil {
 		c.Cuts = map[TableID]Cuts{}
 	}
 	maps.DeleteFunc(c.Cuts, func(id TableID, _ Cuts) bool { return c.TableByID(id) == nil })

@@ -6,8 +6,6 @@ import (
 	"iter"
 	"regexp"
 	"strings"
-
-	"shoal/internal/values/version"
 )
 
 // TagMap makes readings of the lines of a sender that has a hierarchy of its own.
@@ -31,8 +29,8 @@ func (t *Token) SetTags(m *TagMap) {
 }
 
 // Renamed returns the map of the same sensors, in a table that has a new name.
-func (m TagMap) Renamed(table string, cluster version.Cluster) *TagMap {
-	if m.MappedAs, m.Table = m.Measurement(), table; m.MappedAs == table || cluster < version.V6 {
+func (m TagMap) Renamed(table string) *TagMap {
+	if m.MappedAs, m.Table = m.Measurement(), table; m.MappedAs == table {
 		m.MappedAs = ""
 	}
 	return &m
@@ -47,7 +45,7 @@ func (ch Changes) moveTagMaps(c *Catalog) {
 		old := c.Tables[token.Tags.Table]
 		for name, next := range ch.Relations {
 			if next.Table != nil && next.Table.ID == old.ID && name != old.Name {
-				token.Tags = token.Tags.Renamed(name, c.ClusterVersion)
+				token.Tags = token.Tags.Renamed(name)
 			}
 		}
 	}
