@@ -162,6 +162,8 @@ type Detail struct {
 	IsText bool
 	// Status marks a text that keeps the quality of another reading. Its sender did not count it.
 	Status bool
+	// Classic is set in a status whose table does not say whose codes it takes.
+	Classic Classic
 	// Overwrites lets the reading take the place of a stored one, in a table that StoresLate.
 	Overwrites bool
 	// Reject, if set, sends the reading straight to its table's rejected readings.
@@ -169,6 +171,16 @@ type Detail struct {
 	Reject RejectReason
 	Why    string
 }
+
+// Classic is what a status means in OPC DA, if it means something else or nothing elsewhere.
+type Classic uint8
+
+// ClassicGood is a code such as 192, and ClassicBad one such as 0, which is good in OPC UA.
+const (
+	NotClassic Classic = iota
+	ClassicGood
+	ClassicBad
+)
 
 // MaxTextBytes bounds the value of a text reading.
 const MaxTextBytes = 64 << 10
@@ -242,6 +254,10 @@ const (
 	RejectedStray RejectReason = "stray"
 	// RejectedRepeat is for one that its sender may have sent before, and that would then be doubled or undo a deletion.
 	RejectedRepeat RejectReason = "repeat"
+	// These are for one whose sender cannot tell which sensor it is of, when it was taken, or whether it is good.
+	RejectedDoubtfulName   RejectReason = "doubtful name"
+	RejectedDoubtfulTime   RejectReason = "doubtful time"
+	RejectedDoubtfulStatus RejectReason = "doubtful status"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

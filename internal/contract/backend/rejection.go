@@ -36,12 +36,17 @@ func (rejection Rejection) Explain() string {
 		return "inexact: it cannot be stored exactly, because " + rejection.Why
 	case RejectedRepeat:
 		return "repeat: its sender cannot tell whether it has sent this reading before"
+	case RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus:
+		return string(rejection.Reason) + ": its sender could read it in more than one way"
 	case RejectedStray:
 		return "stray: " + rejection.Why
 	default:
 		return "future: the time is further ahead of cluster time than shoal.max_future"
 	}
 }
+
+// SendersReasons are those for which a sender may have all of a post's readings kept apart.
+var SendersReasons = []RejectReason{RejectedRepeat, RejectedDoubtfulName, RejectedDoubtfulTime, RejectedDoubtfulStatus}
 
 // Why a reading is inexact.
 const (

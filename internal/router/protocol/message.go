@@ -73,6 +73,8 @@ const (
 	TaskExportLines
 	// TaskExport reads a page of one.
 	TaskExport
+	// TaskClassic finds the sensors whose stored statuses are OPC DA's. It needs cluster version 7.
+	TaskClassic Task = 76
 )
 
 // Query is the part of a read that is the same for every node.

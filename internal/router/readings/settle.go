@@ -15,6 +15,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -35,6 +36,8 @@ const (
 	amongOthers
 	// barred is beforeNewest, in a stretch of readings that a DELETE has taken.
 	barred
+	// classic is TaskClassic's only verdict: the reading's sensor keeps statuses of OPC DA.
+	classic
 )
 
 // settle sorts the skipped readings, returns the repeats, and appends the others to rejected. A sensor had
@@ -55,7 +58,12 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.
 func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
 	s.checked = max(s.checked, terms.Checked)
-	w, stamp := s.writer, max(s.highest, s.checked)
+	return s.askVerdicts(ctx, protocol.TaskSettle, max(s.highest, s.checked), terms, sorted)
+}
+
+// askVerdicts has a task judge sorted readings where their sensors are stored.
+func (s *readingStream) askVerdicts(ctx context.Context, task protocol.Task, stamp topology.Stamp, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
+	w := s.writer
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
 		return nil, err
@@ -64,7 +72,7 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 	for first := 0; first < len(sorted); {
 		readings := sorted[first : first+comparedTogether(sorted[first:])]
 		asked := protocol.Query{
-			Task: protocol.TaskSettle, Stamp: stamp,
+			Task: task, Stamp: stamp,
 			Extent: spanOf(readings),
 		}
 		inTurn(cpu.From(ctx), func() { asked.Args = command.EncodeWrite(nil, terms, readings) })
@@ -129,6 +137,11 @@ func appendVerdict(dst []byte, first, count int, v verdict) []byte {
 // views. Of two for one reading, the later stands.
 func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
 	c := comparer{out: out}
+	return c.walk(encoded, views, c.compareRun)
+}
+
+// walk visits each run of a Write command in the batches that have its device.
+func (c *comparer) walk(encoded []byte, views []scan.View, visit func(scan.Batch, int32) error) ([]byte, error) {
 	if err := c.envelope.Reset(encoded); err != nil {
 		return nil, err
 	}
@@ -136,7 +149,7 @@ func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
 	c.more = c.runs.Next()
 	scan.Narrow(views, writeScope(c.envelope.Append))
 	for _, view := range views {
-		if err := view.Batches(c.compareBatch); err != nil {
+		if err := view.Batches(func(batch scan.Batch) error { return c.walkBatch(batch, visit) }); err != nil {
 			return nil, err
 		}
 	}
@@ -169,14 +182,14 @@ type comparer struct {
 	out      []byte
 }
 
-func (c *comparer) compareBatch(batch scan.Batch) error {
+func (c *comparer) walkBatch(batch scan.Batch, visit func(scan.Batch, int32) error) error {
 	plant, line := batch.Line()
 	var key []byte
 	for device, name := range batch.Devices() {
 		key = keys.AppendDevice(key[:0], plant, line, name)
 		for c.more && string(c.runs.Device) <= string(key) {
 			if string(c.runs.Device) == string(key) {
-				if err := c.compareRun(batch, int32(device)); err != nil {
+				if err := visit(batch, int32(device)); err != nil {
 					return err
 				}
 			}

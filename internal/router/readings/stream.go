@@ -146,6 +146,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	if err := cmp.Or(s.oldest.check(snapshot.Catalog, s.highest, snapshot.Stamp), snapshot.CheckKeeping(readings)); err != nil {
 		return nil, err
 	}
+	if s.options.WithStatuses {
+		if err := s.judgeZeros(ctx, snapshot, readings); err != nil {
+			return nil, err
+		}
+	}
 	readings, rejected := setAside(readings, snapshot)
 	s.oldest.noteReadings(readings)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })

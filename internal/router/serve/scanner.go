@@ -277,6 +277,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])
 	case protocol.TaskSettle:
 		s.result, err = readings.Compare(asked.Args, s.views, s.result[:0])
+	case protocol.TaskClassic:
+		s.result, err = readings.FindClassic(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLocate:
 		s.result, err = readings.Locate(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLastCorrections:

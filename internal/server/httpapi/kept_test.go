@@ -31,7 +31,7 @@ func TestSuccessMeansKept(t *testing.T) {
 		{"strings", "@ state=\"RUN\" T2\n@ state=\"STOP\" T1", 204, "", "state STOP; state RUN"},
 		{"strings", `@ state="IDLE" T0`, 400, "late", "state STOP; state RUN; state IDLE late"},
 		{"tag", "@,quality=Bad temp=-9999 T0\n@,quality=Good temp=60 T1", 204, "", "temp 60; temp.quality Bad; temp.quality Good; temp -9999 bad"},
-		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1\n@,quality=0 t=21 T2", 204, "", "t 20; t 21; t.quality 192; t.quality 24; t.quality 0; t -9999 bad"},
+		{"da", "@,quality=192 t=20 T0\n@,quality=24 t=-9999 T1\n@,quality=0 u=21 T2", 204, "", "t 20; u 21; t.quality 192; t.quality 24; u.quality 0; t -9999 bad"},
 		{"grades", "@,quality=A n=7 T0\n@,quality=B n=7 T0", 400, "2 readings saved, 1 kept in rejected_text_readings", "n 7; n.quality A; n.quality B conflict"},
 		{"grades", "@,quality=C n=7 T0", 400, "of the quality tag", "n 7; n.quality A; n.quality B conflict; n.quality C conflict"},
 		{"grades", "@,quality=Bad n=7 T0", 400, "line 1: conflict", "n 7; n.quality A; n 7 bad; n.quality B conflict; n.quality Bad conflict; n.quality C conflict"},
@@ -83,6 +83,25 @@ func TestZeroIsBadOnlyWhereTheTableSaysDA(t *testing.T) {
 	if _, err := admin.Exec(t.Context(), "ALTER TABLE readings SET (quality_codes = 'hda')"); err == nil || !strings.Contains(err.Error(), "neither da nor ua") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestZeroIsBadOnceItsSensorHasSentTheGoodCodeOfDA(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	// Each post goes through the next node, and one is sent twice.
+	for i, code := range []string{"0", "192", "24", "0", "0", "0", "64", "0", "192"} {
+		second := i
+		if i == 5 {
+			second--
+		}
+		body := fmt.Sprintf("%[1]s,quality=%[2]s da=%[3]d %[3]d\n%[1]s,quality=0 ua=%[3]d %[3]d\n%[1]s field=%[3]d,quality=%[2]q %[3]d", tags, code, second)
+		if got := send(t, "POST", cluster.HTTPURL(i%3)+"/write?precision=s", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != 204 {
+			t.Fatal(i, got.body)
+		}
+	}
+	const values = "SELECT sensor, string_agg(value::text, ',' ORDER BY ts) FROM %s GROUP BY 1 ORDER BY 1"
+	reader := cluster.Connect(0)
+	awaitText(t, reader, fmt.Sprintf(values, "readings"), "da 0,1,6,8; field 0,1,6,8; ua 0,1,2,3,4,6,7,8")
+	awaitText(t, reader, fmt.Sprintf(values, "rejected_readings"), "da 2,3,4,7; field 2,3,4,7")
 }
 
 func TestARefusedLineIsKeptAndCounted(t *testing.T) {

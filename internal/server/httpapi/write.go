@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -148,7 +149,12 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
 	query := r.URL.Query()
-	p.AreRepeats = query.Get("reject") == string(backend.RejectedRepeat)
+	p.Reject = ""
+	for _, reason := range query["reject"] {
+		if slices.Contains(backend.SendersReasons, backend.RejectReason(reason)) {
+			p.Reject = backend.RejectReason(reason)
+		}
+	}
 	if p.Precision, err = lineproto.ParsePrecision(query.Get("precision")); err != nil {
 		return &statusError{http.StatusBadRequest, err}
 	}

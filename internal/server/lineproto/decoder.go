@@ -73,8 +73,8 @@ type Rules struct {
 	Tags *catalog.TagMap
 	// StraysInto, if set, takes as rejected the readings of the lines that lack their table. No other line then gives any.
 	StraysInto *catalog.Table
-	// AreRepeats has all readings rejected as such.
-	AreRepeats bool
+	// Reject, if set, has all readings rejected for that reason.
+	Reject backend.RejectReason
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -250,8 +250,8 @@ func (d *Decoder) decodeEntry(repeated, line int) error {
 	if err == nil {
 		time, timed, err = d.readTime(&d.entry.cursor)
 	}
-	for i := first; d.rules.AreRepeats && i < len(d.batch.Readings); i++ {
-		backend.Reject(&d.batch.Readings[i], backend.RejectedRepeat, "")
+	for i := first; d.rules.Reject != "" && i < len(d.batch.Readings); i++ {
+		backend.Reject(&d.batch.Readings[i], d.rules.Reject, "")
 	}
 	switch {
 	case err != nil:

@@ -54,7 +54,10 @@ func (d *Decoder) decodeFields() error {
 			if !isString {
 				value, d.numbersMatter = trimIntegerMark(value), true
 			}
-			own, d.markedBad = len(d.batch.Readings), d.judge(value).bad || d.markedBad
+			judged := d.judge(value)
+			if own, d.markedBad = len(d.batch.Readings), judged.bad || d.markedBad; judged.detail.Classic != backend.NotClassic {
+				reading.Detail = &backend.Detail{Text: judged.detail.Text, IsText: true, Classic: judged.detail.Classic}
+			}
 		}
 		if _, isText := reading.Text(); isText != d.intoText {
 			if d.intoText {

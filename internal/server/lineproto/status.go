@@ -36,6 +36,11 @@ func (d *Decoder) judge(text []byte) status {
 		}
 		kept := Storable(text, maxTokenBytes)
 		judged = status{&backend.Detail{Text: kept, IsText: true, Status: true}, codes.IsBad(kept)}
+		if codes == quality.Unstated && quality.IsClassicGood(kept) {
+			judged.detail.Classic = backend.ClassicGood
+		} else if codes == quality.Unstated && quality.IsClassicBad(kept) {
+			judged.detail.Classic = backend.ClassicBad
+		}
 		d.judged[statusKey{codes, kept}] = judged
 	}
 	return judged
