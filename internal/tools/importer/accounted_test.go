@@ -81,7 +81,7 @@ func TestARowWithTooManyCellsIsRefusedEvenIfTheLastIsEmpty(t *testing.T) {
 		reading{file(",", "9,7,", "1,234.5,,"), "!line 3: the row has 5 cells", nil},
 		reading{file("", "9,7,", "1,234.5,,"), "!line 3: the row has 5 cells", nil},
 		reading{file("", "9,7,", "8,,"), "a=9; a=8; b=7", nil},
-		reading{file(",,", "9,7,,", "8"), "a=9; a=8; b=7", nil},
+		reading{file(",,", "9,7,,", "8\n"), "a=9; a=8; b=7", nil},
 	)
 }
 

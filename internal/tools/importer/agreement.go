@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/quality"
 )
 
@@ -35,6 +36,8 @@ type (
 	sensorKind client.Sensor
 	// statusCodes is whether the codes under a plain heading have 192 or 0.
 	statusCodes string
+	// sensorCodes is the same for one sensor of line protocol.
+	sensorCodes client.Sensor
 	// pointMeaning is what a point is in the numbers of the files with one delimiter.
 	pointMeaning byte
 	// partitionValue is what the name of a folder says of a column.
@@ -82,10 +85,10 @@ func (r numberReader) agreeOnPoint() error {
 
 // agreeOnCodes fails if statuses have both a good code of OPC DA and one that is bad only there.
 func (d *readingsDecoder) agreeOnCodes(c *statusColumn, cell string) error {
-	if c.isSensor || d.codes != quality.Unstated || !isClassicGood(cell) && !isClassicBad(cell) {
+	if c.isSensor || d.codes != quality.Unstated || !quality.IsClassicGood(cell) && !quality.IsClassicBad(cell) {
 		return nil
 	}
-	if _, differs := d.differs(statusCodes(plain(d.headings[c.column])), fmt.Sprint(isClassicGood(cell))); differs {
+	if _, differs := d.differs(statusCodes(vocabulary.Plain(d.headings[c.column])), fmt.Sprint(quality.IsClassicGood(cell))); differs {
 		return errCodes(d.headings[c.column], cell)
 	}
 	return nil
@@ -131,7 +134,7 @@ func (d *readingsDecoder) agreeOnKind(to *reading) error {
 // agreeOnSteady fails if a steady column has another text beside one of a row's sensors in another file.
 func (d *readingsDecoder) agreeOnSteady(key cellKey, text string) error {
 	heading := d.headings[key.column]
-	question := steadyText{heading: cmp.Or(plain(heading), heading), nth: count(d.headings[:key.column], func(other string) bool { return plain(other) == plain(heading) })}
+	question := steadyText{heading: cmp.Or(vocabulary.Plain(heading), heading), nth: count(d.headings[:key.column], func(other string) bool { return vocabulary.Plain(other) == vocabulary.Plain(heading) })}
 	for _, column := range d.values {
 		question.sensor = cloned(key.Sensor)
 		question.sensor[sensorColumn] = d.sensorName(question.sensor, column)

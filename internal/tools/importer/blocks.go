@@ -20,6 +20,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
@@ -181,6 +182,10 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 	}
 	now := time.Now().UnixMicro()
 	return im.loadBlocks(ctx, text, lineproto.WholeEntries, mostBlocks, func(b *block) {
+		if endsInHalfATime(b.text) {
+			b.report(b.linesBefore+bytes.Count(b.text, []byte("\n"))+1, ambiguous("the file seems to be cut off in this line's time, which is shorter than the one before; if it is whole, end the line"))
+			return
+		}
 		batch := new(lineproto.Decoder).Decode(b.text, lineproto.Rules{Tables: tables, Precision: im.Options.Precision, Now: now})
 		for _, bad := range slices.Concat(batch.FirstMalformed, batch.FirstDeferred) {
 			b.report(b.linesBefore+bad.Line, errors.New(bad.Reason))
@@ -196,7 +201,22 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 			if from.Detail != nil {
 				to.Detail = *from.Detail
 			}
+			if from.Detail != nil && from.Detail.Classic != backend.NotClassic {
+				if _, differs := im.witness().differs(sensorCodes(cloned(to.sensor)), fmt.Sprint(from.Detail.Classic)); differs {
+					b.report(b.linesBefore+int(from.Line), ambiguous("%q has codes such as both 192 and 0, which is bad in OPC DA; give --quality-codes da or --quality-codes ua", from.Sensor))
+					return
+				}
+			}
 			b.addReading(&to)
 		}
 	})
+}
+
+// lastTwoTimes matches the last two lines of a text, if it has no line end.
+var lastTwoTimes = regexp.MustCompile(` (\d+)\r?\n[^\n]* (\d+)$`)
+
+func endsInHalfATime(text []byte) bool {
+	const longestTime = len(" 1710324000000000000\r")
+	m := lastTwoTimes.FindSubmatch(text[max(bytes.LastIndexByte(text, '\n')-longestTime, 0):])
+	return m != nil && len(m[2]) < len(m[1]) && len(m[1]) >= len("1710324000")
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"shoal/internal/tools/parquetcsv"
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/types"
 )
 
@@ -75,7 +76,7 @@ func zonesInHeading(heading string) (names []string) {
 	for _, at := range wordInHeading.FindAllStringIndex(heading, -1) {
 		before, word := heading[:at[0]], heading[at[0]:at[1]]
 		switch {
-		case strings.LastIndexAny(before, "([") <= strings.LastIndexAny(before, ")]") && headingKind(before+heading[at[1]:]) == otherHeading:
+		case strings.LastIndexAny(before, "([") <= strings.LastIndexAny(before, ")]") && vocabulary.KindOfTime(before+heading[at[1]:]) == vocabulary.NoTime:
 		case isZone(word):
 			names = append(names, word)
 		default:

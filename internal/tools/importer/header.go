@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"shoal/internal/tools/parquetcsv"
+	"shoal/internal/tools/vocabulary"
 )
 
 // maxTitleRows is how far down a file its header may be, and maxUnitRows how many rows of units may follow it.
@@ -16,8 +17,7 @@ const maxTitleRows, maxUnitRows = 100, 3
 const delimiters = ",;\t|"
 
 var (
-	punctuation = regexp.MustCompile(`[^\pL\pN]+`)
-	unitCell    = regexp.MustCompile(`(?i)^(\[.*\]|\(.*\)|[°º] ?[a-z]?|% ?[a-z]*|\S{0,4}[µμ²³]\S{0,4}|[\w^°%]{1,6}/[\w^]{1,6}|[mkgh]?(bar|pa|wh|var|va|hz)|[mk][awvgmnl]|rpm|psi|ppm|` +
+	unitCell = regexp.MustCompile(`(?i)^(\[.*\]|\(.*\)|[°º] ?[a-z]?|% ?[a-z]*|\S{0,4}[µμ²³]\S{0,4}|[\w^°%]{1,6}/[\w^]{1,6}|[mkgh]?(bar|pa|wh|var|va|hz)|[mk][awvgmnl]|rpm|psi|ppm|` +
 		`deg ?[cf]?|cm|nm|db|sec|min|ms|avg|smp|(volt|amp|watt|lit(re|er)|met(re|er)|degree|second)s?|celsius|percent|(float|u?int)\d*|double|integer|string|bool(ean)?)$`)
 	// timeUnit matches what a row of units or types has under the heading of the times, and unitLabel what only such a row has.
 	timeUnit  = regexp.MustCompile(`^(|TS|(?i:utc|gmt|local|m?s|sec|datetime|\[.*\]|\(.*\)|iso ?8601))$`)
@@ -137,7 +137,7 @@ func aboveTimes(rows []*row, timeHeading string) *candidate {
 	c, columns := &candidate{row: header, score: 2}, matches(header.cells, timeHeading)
 	if timeHeading == "" {
 		columns = slices.DeleteFunc(timeHeadings(header.cells), func(column int) bool {
-			isWeak := headingKind(header.cells[column]) == weakHeading && !isOneOf(header.cells[column], timeParts[0].clear)
+			isWeak := vocabulary.KindOfTime(header.cells[column]) == vocabulary.WeakTime && !isOneOf(header.cells[column], timeParts[0].clear)
 			return isWeak && !slices.ContainsFunc(below, func(r *row) bool { return looksLikeTime(r.cell(column)) })
 		})
 	}
@@ -167,7 +167,7 @@ func (c *candidate) describes(upper *candidate) bool {
 		return areUnits(c.cells) && (unitLabel.MatchString(own) || own == "" && upper.cells[0] == "")
 	}
 	// A row such as "Date,Monday" may be a title, so it takes more to make the next one its units.
-	isWide := len(upper.cells) > 2 || headingKind(upper.cell(upper.time)) != dateHeading
+	isWide := len(upper.cells) > 2 || vocabulary.KindOfTime(upper.cell(upper.time)) != vocabulary.Date
 	return unitLabel.MatchString(own) || timeUnit.MatchString(own) && (isWide && own != "datetime" || areUnits(c.cells)) ||
 		areUnits(c.cells) && (own == upper.cell(upper.time) || isWide && c.score < 2)
 }
@@ -206,7 +206,7 @@ func count[T any](items []T, test func(T) bool) int {
 
 // matches returns the columns of a header that have a name. Case counts if that leaves some, and so do spaces and punctuation.
 func matches(header []string, name string) (columns []int) {
-	for _, form := range []func(string) string{strings.TrimSpace, strings.ToLower, plain} {
+	for _, form := range []func(string) string{strings.TrimSpace, strings.ToLower, vocabulary.Plain} {
 		if columns == nil && form(name) != "" {
 			columns = where(len(header), func(i int) bool { return form(header[i]) == form(name) })
 		}
@@ -214,10 +214,7 @@ func matches(header []string, name string) (columns []int) {
 	return columns
 }
 
-// plain drops a heading's case, spaces and punctuation.
-func plain(heading string) string { return strings.ToLower(punctuation.ReplaceAllString(heading, "")) }
-
 // isOneOf reports whether a heading is among some plain words.
 func isOneOf(heading, words string) bool {
-	return slices.Contains(strings.Fields(words), plain(heading))
+	return slices.Contains(strings.Fields(words), vocabulary.Plain(heading))
 }

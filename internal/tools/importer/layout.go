@@ -11,20 +11,15 @@ import (
 
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/parquetcsv"
+	"shoal/internal/tools/vocabulary"
+	"shoal/internal/values/quality"
 )
 
 // The positions of a series table's columns after plant, line and device, and what --column calls that of the statuses.
 const sensorColumn, timeColumn, valueColumn, statusName = 3, 4, 5, "quality"
 
 var (
-	usualHeadings = map[int][]string{sensorColumn: {"sensor", "field", "tag", "tag name", "metric", "sensor name", "sensor id", "tag id"}, valueColumn: {"value", "reading"}}
-	// sensorBesideValue names the sensor only in a file with a value column.
-	sensorBesideValue = []string{"name", "signal", "channel", "parameter", "variable", "point"}
-	// remarkHeading matches the plain heading of text that is about a row, and names nothing.
-	remarkHeading = regexp.MustCompile(`^(note|comment|remark|description|message|state|substituted|annotated|annotation)s?$`)
-	// identifierHeading matches a heading whose whole numbers may name things, and not measure them.
-	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
-		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)|^__index_level_\d+__$`)
+	usualHeadings = map[int]vocabulary.Words{sensorColumn: vocabulary.Sensors, valueColumn: vocabulary.Values}
 	// numberingHeading matches the plain heading of what numbers rows. What it keeps does so only if it counts them, before the time.
 	numberingHeading = regexp.MustCompile(`^(?:|unnamed\d+|indexlevel\d+|(?:row|record|rec|line|seq|lfd)(?:id|no|nr|num|number)|row|record|` +
 		`(id|no|nr|n|nº|num|number|index|idx|seq|sequence|item|sn|sno|slno|entry|(?:sample|scan)(?:no|nr|number)?))$`)
@@ -44,7 +39,7 @@ type layout struct {
 	when      []timePiece
 	values    []int
 	statuses  []statusColumn
-	// leftOut says what the cells of each column are, if they are not saved. A steady one must have one text for each sensor, as another may mean another sensor.
+	// leftOut says what the cells of each column are, if they are not saved. A steady one, saved or not, must have one text for each sensor, as another may mean another sensor.
 	leftOut  []string
 	isSteady []bool
 }
@@ -72,7 +67,7 @@ func newLayout(s *sheet, allText bool) (*layout, error) {
 			return nil, fmt.Errorf("the file has no %[1]s column; give one %[1]s for all of it with --%[1]s, or name the column with --column %[1]s=Heading", name)
 		}
 	}
-	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows())
+	return l, cmp.Or(l.findValues(chosen, allText), l.checkDailyRows(), l.checkTurns())
 }
 
 // take gives a column, which may be -1, a use, and returns it.
@@ -98,7 +93,7 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 		return fmt.Errorf("--sensor-columns is for a file with a column for each sensor, and this one's sensor is named already")
 	case chosen == nil && value >= 0:
 		l.values = []int{l.take(value)}
-		if named, _ := l.find(l.free, sensorBesideValue...); l.wide && named >= 0 {
+		if named, _ := l.find(l.free, vocabulary.SensorsBesideValue...); l.wide && named >= 0 {
 			l.names[sensorColumn], l.wide = l.take(named), false
 		}
 	}
@@ -110,15 +105,16 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 	for _, column := range l.unused(func(int) bool { return true }) {
 		heading, cells := l.headings[column], l.cells(column)
 		hasNumber := slices.ContainsFunc(cells, looksNumeric) || len(cells) > 0 && (l.isOfKind(column, parquetcsv.Number) || count(cells, isInfinity) == len(cells))
-		mayIdentify := heading == "" || identifierHeading.MatchString(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
+		mayIdentify := heading == "" || vocabulary.IsIdentifier(heading) && (!hasNumber || !slices.ContainsFunc(cells, isFraction))
 		isHarmless := chosen != nil || l.numbersRows(column) || l.mostly(column, isSurelyTime) && !allText
 		switch {
 		case areOpen && !allText && l.isOfKind(column, parquetcsv.Duration):
 			err = fmt.Errorf("the column %[1]q holds durations, and a reading has no unit; make numbers of them, or give --ignore %[1]q", heading)
 		case areOpen && len(l.values) > 0 && column < len(l.header.cells)-1 && l.mostly(column, isSurelyTime) && l.hasClock(column):
 			err = fmt.Errorf("the column %[1]q may have the times of the sensors after it; import those with --column ts=%[1]q and --sensor-columns, or give --ignore %[1]q", heading)
-		case !isHarmless && areOpen && !mayIdentify && (allText || len(cells) == 0 || hasNumber || isOneOf(heading, "status state") || statusHeading.MatchString(heading)):
+		case !isHarmless && areOpen && !mayIdentify && (allText || len(cells) == 0 || hasNumber || isOneOf(heading, "status state") || vocabulary.IsStatus(heading)):
 			l.values = append(l.values, column)
+			l.isSteady[column] = vocabulary.MayIdentify(heading) && !slices.ContainsFunc(cells, isFraction)
 		case !isHarmless && areOpen && !mayIdentify && count(cells, isTruthLetter) == len(cells):
 			err = fmt.Errorf("the column %[1]q has only t or f; write those as true and false, list it among --sensor-columns to keep them as text, or give --ignore %[1]q", heading)
 		case !isHarmless && l.wide && !areOpen && heading != "" && hasNumber:
@@ -127,7 +123,7 @@ func (l *layout) findValues(chosen []int, allText bool) error {
 			if !isHarmless && areOpen && !mayIdentify && l.mostly(column, numberWithUnit.MatchString) {
 				withUnits = errUnits(heading, cells[0])
 			}
-			l.leftOut[column], l.isSteady[column] = cellsOf(heading), !isHarmless && (!remarkHeading.MatchString(plain(heading)) || l.mostly(column, isSurelyStatus))
+			l.leftOut[column], l.isSteady[column] = cellsOf(heading), !isHarmless && (!vocabulary.IsRemark(heading) || l.mostly(column, quality.IsSurelyStatus))
 		}
 	}
 	l.findStrays()
@@ -143,7 +139,7 @@ func cellsOf(heading string) string { return fmt.Sprintf("cells of the column %q
 
 // numbersRows reports whether a column numbers the rows, as a logger or a data frame does.
 func (l *layout) numbersRows(column int) bool {
-	cells, m := l.cells(column), numberingHeading.FindStringSubmatch(plain(l.headings[column]))
+	cells, m := l.cells(column), numberingHeading.FindStringSubmatch(vocabulary.Plain(l.headings[column]))
 	if m == nil || len(cells) == 0 || count(cells, isDigits) < len(cells) || m[0] == "" && strings.Trim(l.headings[column], "#№") != "" {
 		return false
 	}

@@ -115,6 +115,28 @@ func (r numberReader) check(cell string) error {
 	case (r.decimalMark == ',' || r.delimiter == 0) && !decimalMark('.').reads(cell):
 		return nil
 	}
+	return errMark(cell)
+}
+
+// digitsOfWhole spells as an integer one that was written as a float, as pandas writes 2.0 and R 1e+05. It only normalizes any other cell.
+// A spreadsheet rounds the numbers from 1e11 on that it gives an exponent, so those pass only if the column isTyped.
+func (r numberReader) digitsOfWhole(cell string, isTyped bool) (string, error) {
+	text := r.normalize(cell)
+	whole, fraction, hasMark := strings.Cut(text, ".")
+	switch {
+	case hasMark && fraction == "000" && !r.isShown:
+		return "", errMark(cell)
+	case hasMark && strings.Trim(fraction, "0") == "":
+		text = whole
+	case strings.ContainsAny(text, "eE") && !strings.ContainsAny(text, "xX_"):
+		if value, err := strconv.ParseFloat(text, 64); err == nil && value != 0 && value == math.Trunc(value) && (isTyped || math.Abs(value) < 1e11) {
+			text = strconv.FormatFloat(value, 'f', 0, 64)
+		}
+	}
+	return text, r.check(cell)
+}
+
+func errMark(cell string) error {
 	return ambiguous("the start of the file does not show whether %s has a decimal mark or a thousands mark; say which with --decimal point or --decimal comma", cell)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/types"
 )
 
@@ -49,10 +50,12 @@ func (l *layout) errRival(column int) error {
 		l.headings[l.when[0].column], column+1, l.headings[column], l.columns[timeColumn].Name)
 }
 
-// checkDailyRows fails if the time is under "ts", and a column of dates would serve as well, because no sensor has two times on one date, or in one hour if a column has that.
-// That heading may then be over times of loading. The sensors' names must have been found.
+// checkDailyRows fails if the time is in one column, and a column of dates would serve as well, because no sensor has two times on one date, or in one hour if a column has that.
+// The times may then be those of loading, if they follow the dates or are headed "ts". The sensors' names must have been found.
 func (l *layout) checkDailyRows() error {
-	if l.isTimeNamed() || l.headings[l.when[0].column] != l.columns[timeColumn].Name {
+	found := l.when[0].column
+	isOwn := l.headings[found] == l.columns[timeColumn].Name
+	if l.isTimeNamed() || !isOwn && (len(l.when) > 1 || !l.hasClock(found) || l.unused(func(c int) bool { return l.mostly(c, isSurelyClock) }) != nil) {
 		return nil
 	}
 	hour := l.findPart(hourPart)
@@ -63,7 +66,7 @@ func (l *layout) checkDailyRows() error {
 		return p.found.Sub(p.other)%time.Hour != 0 || hour < 0 && !p.found.Equal(p.other)
 	}
 	for _, date := range l.unused(l.hasBareDates) {
-		if !l.hasTwoTimesIn(date, hour) && slices.ContainsFunc(l.pairTimesIn(date, cmp.Or(l.Zone, types.FixedZone(0))), differ) {
+		if (isOwn || date < found) && !l.hasTwoTimesIn(date, hour) && slices.ContainsFunc(l.pairTimesIn(date, cmp.Or(l.Zone, types.FixedZone(0))), differ) {
 			return l.errRival(date)
 		}
 	}
@@ -72,7 +75,7 @@ func (l *layout) checkDailyRows() error {
 
 // hasBareDates reports whether a column is headed as a date or a whole time, and has no times of day. A "day" has a claim only before the time, as the first of equal headings.
 func (l *layout) hasBareDates(column int) bool {
-	isHeaded := headingKind(l.free[column]) <= dateHeading || isOneOf(l.free[column], "day data") && column < l.when[0].column && l.mostly(column, isSurelyTime)
+	isHeaded := vocabulary.KindOfTime(l.free[column]) <= vocabulary.Date || isOneOf(l.free[column], "day data") && column < l.when[0].column && l.mostly(column, isSurelyTime)
 	return isHeaded && l.mostly(column, looksLikeTime) && !l.hasClock(column)
 }
 
@@ -92,27 +95,27 @@ func (l *layout) hasTwoTimesIn(date, hour int) bool {
 }
 
 func (l *layout) mayHoldTime(column int, lacksMinutes bool) bool {
-	kind := headingKind(l.free[column])
+	kind := vocabulary.KindOfTime(l.free[column])
 	// "Data" is a date in several languages, but over numbers it is a measurement.
-	mayCount := kind != otherHeading && !isOneOf(l.free[column], "data")
+	mayCount := kind != vocabulary.NoTime && !isOneOf(l.free[column], "data")
 	if l.hasBareDates(column) {
 		return l.contradictsTime(column)
 	} else if !l.mostly(column, isSurelyTime) && (!mayCount || !l.mostly(column, unixTime.MatchString)) {
 		// Its times may be in a form that cannot be read.
 		isLong := func(cell string) bool { return len(cell) >= len("1.7e+09") && !isFraction(cell) }
-		return lacksMinutes && (kind == wholeHeading && l.cells(column) != nil || l.free[column] == l.columns[timeColumn].Name && l.mostly(column, isLong))
-	} else if !l.hasClock(column) || l.mostly(column, dayZero.MatchString) || kind == otherHeading && !lacksMinutes {
+		return lacksMinutes && (kind == vocabulary.WholeTime && l.cells(column) != nil || l.free[column] == l.columns[timeColumn].Name && l.mostly(column, isLong))
+	} else if !l.hasClock(column) || l.mostly(column, dayZero.MatchString) || kind == vocabulary.NoTime && !lacksMinutes {
 		return false
 	}
 	pairs := l.pairTimes(column)
 	near := count(pairs, func(p timePair) bool { return p.other.Sub(p.found.Add(12*time.Hour)).Abs() < zonesApart })
-	return lacksMinutes && 2*near > len(pairs) || kind != otherHeading && !areSameMoments(pairs) && !l.startsPeriods(column, pairs)
+	return lacksMinutes && 2*near > len(pairs) || kind != vocabulary.NoTime && !areSameMoments(pairs) && !l.startsPeriods(column, pairs)
 }
 
-// contradictsTime reports whether a column of dates has a day on which a written time with a weak heading does not fall.
+// contradictsTime reports whether a column of dates has a day on which a written time does not fall.
 func (l *layout) contradictsTime(column int) bool {
 	found := l.when[0].column
-	if len(l.when) >= hourPart || headingKind(l.headings[found]) != weakHeading || l.mostly(found, looksNumeric) {
+	if len(l.when) >= hourPart || vocabulary.KindOfTime(l.headings[found]) == vocabulary.Date || l.mostly(found, looksNumeric) {
 		return false
 	}
 	earliest, length := time.Duration(0), 24*time.Hour
@@ -139,7 +142,7 @@ func followWithin(pairs []timePair, start, length time.Duration) bool {
 // mayBeZonedMidnights reports whether a column is headed as a date, and has a zone. In UTC, midnights have a time of day for each of two seasons.
 func (l *layout) mayBeZonedMidnights(date int) bool {
 	clocks := map[string]bool{}
-	if headingKind(l.headings[date]) != dateHeading && plain(l.headings[date]) != "day" {
+	if vocabulary.KindOfTime(l.headings[date]) != vocabulary.Date && vocabulary.Plain(l.headings[date]) != "day" {
 		return false
 	}
 	for _, cell := range l.cells(date) {
@@ -196,4 +199,21 @@ func areSameMoments(pairs []timePair) bool {
 		}
 	}
 	return true
+}
+
+// sampleTimes returns the time of each row of the sample, as if all were in UTC, and whether all can be read.
+func (l *layout) sampleTimes() (times []int64, ok bool) {
+	options := *l.Options
+	options.Zone = types.FixedZone(0)
+	reader, texts := timeReader{Options: &options, witness: witness{facts: new(sync.Map)}}, make([]string, len(l.sample))
+	for i, r := range l.sample {
+		texts[i] = l.timeText(r)
+	}
+	err := reader.learn(slices.Clone(texts))
+	for i := 0; i < len(texts) && err == nil; i++ {
+		var read moment
+		read, err = reader.read(texts[i])
+		times = append(times, read.at)
+	}
+	return times, err == nil
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/tools/vocabulary"
 )
 
 // partition is a folder such as sensor=flow. Programs that deal a table into those leave that column out of the files.
@@ -70,9 +72,9 @@ func (s *sheet) checkPartitions(columns []pgconn.FieldDescription, isNeeded func
 // checkPartitionsOfReadings lets folders differ only in what each reading has anyway: parts of its time, and its names.
 func (l *layout) checkPartitionsOfReadings() error {
 	isNeeded := func(heading string) bool {
-		namesSensor := slices.ContainsFunc(slices.Concat(usualHeadings[sensorColumn], sensorBesideValue), func(usual string) bool { return plain(usual) == plain(heading) })
+		namesSensor := slices.ContainsFunc(slices.Concat(usualHeadings[sensorColumn], vocabulary.SensorsBesideValue), func(usual string) bool { return vocabulary.Plain(usual) == vocabulary.Plain(heading) })
 		isRestOfTime := l.lacksMinutes() && (isOneOf(heading, "minute") || isOneOf(heading, timeParts[hourPart].clear) && l.when[len(l.when)-1].format != wholeHourFormat)
-		return isRestOfTime || l.wide && namesSensor || statusHeading.MatchString(heading) || flagWords[plain(heading)] != nil
+		return isRestOfTime || l.wide && namesSensor || vocabulary.IsStatus(heading) || vocabulary.Truths(heading) != nil
 	}
 	var lacking []pgconn.FieldDescription
 	var inTags []string
@@ -84,8 +86,8 @@ func (l *layout) checkPartitionsOfReadings() error {
 		}
 	}
 	return l.checkPartitions(lacking, isNeeded, func(p partition) bool {
-		isPeriod := headingKind(p.heading) != otherHeading || isOneOf(p.heading, "dt quarter month week minute") ||
-			periodValue.MatchString(p.value) && !identifierHeading.MatchString(p.heading)
+		isPeriod := vocabulary.KindOfTime(p.heading) != vocabulary.NoTime || isOneOf(p.heading, "dt quarter month week minute") ||
+			periodValue.MatchString(p.value) && !vocabulary.IsIdentifier(p.heading)
 		return !isPeriod && matches(inTags, p.heading) == nil
 	})
 }
@@ -93,6 +95,6 @@ func (l *layout) checkPartitionsOfReadings() error {
 // checkPartitionsOfRows lets folders differ in what the table has no column for, unless a flag may stand in for that.
 func (s *sheet) checkPartitionsOfRows() error {
 	return s.checkPartitions(s.columns, func(string) bool { return false }, func(p partition) bool {
-		return len(s.Constants) > 0 && identifierHeading.MatchString(p.heading)
+		return len(s.Constants) > 0 && vocabulary.IsIdentifier(p.heading)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+
+	"shoal/internal/tools/vocabulary"
 )
 
 // endUnits ends the rows of units before the first that may be a reading with no time. That is then refused like any other.
@@ -21,11 +23,11 @@ func (d *readingsDecoder) endUnits() {
 // mayBeReading reports whether a row with no number would have something saved if it had a time, and does not show itself as units.
 func (d *readingsDecoder) mayBeReading(r *row) bool {
 	label := r.cell(d.time)
-	if !isMissing(plain(label)) && (timeUnit.MatchString(label) || unitLabel.MatchString(label) || label == d.headings[d.time]) {
+	if !isMissing(vocabulary.Plain(label)) && (timeUnit.MatchString(label) || unitLabel.MatchString(label) || label == d.headings[d.time]) {
 		return false
 	}
 	if sensor := r.cell(d.names[sensorColumn]); sensor != "" {
-		if _, isKnown := d.texts[sensor]; isKnown || !isMissing(plain(sensor)) {
+		if _, isKnown := d.texts[sensor]; isKnown || !isMissing(vocabulary.Plain(sensor)) {
 			return true
 		}
 	}

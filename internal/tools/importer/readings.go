@@ -14,6 +14,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/tools/client"
 	"shoal/internal/tools/parquetcsv"
+	"shoal/internal/tools/vocabulary"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/quality"
@@ -145,10 +146,14 @@ func (d *readingsDecoder) takeRow(b *block, r *row) error {
 		return nil
 	}
 	for column, what := range d.leftOut {
-		if cell := r.cell(column); what != "" && !isMissing(cell) {
-			if b.leftOut[what]++; d.isSteady[column] {
-				err = cmp.Or(err, d.checkSteady(cellKey{column, identity}, cell))
-			}
+		if what == "" && !d.isSteady[column] || isMissing(r.cell(column)) {
+			continue
+		}
+		if what != "" {
+			b.leftOut[what]++
+		}
+		if d.isSteady[column] {
+			err = cmp.Or(err, d.checkSteady(cellKey{column, identity}, r.cell(column)))
 		}
 	}
 	for _, column := range d.values {
@@ -180,7 +185,7 @@ func (d *readingsDecoder) checkSteady(key cellKey, text string) error {
 }
 
 func errUnsteady(heading, earlier, text string) error {
-	if numberWithUnit.MatchString(text) && !identifierHeading.MatchString(heading) {
+	if numberWithUnit.MatchString(text) && !vocabulary.IsIdentifier(heading) {
 		return errUnits(heading, text)
 	}
 	return ambiguous("the column %[1]q has both %[2]q and %[3]q, which may be different devices or sensors; "+

@@ -146,6 +146,10 @@ func (f *field) encode(s *sheet, r *row, rowNumber int) (_ []byte, err error) {
 		}
 	case f.times != nil && strings.TrimPrefix(text, "-") != "infinity" && (!distantDate.MatchString(text) || !s.isExported(r)):
 		value, err = f.readTime(text)
+	case f.dataType == types.Int2 || f.dataType == types.Int4 || f.dataType == types.Int8:
+		if text, err = f.numbers.digitsOfWhole(text, s.isOfKind(f.column, parquetcsv.Number)); err == nil {
+			value, err = types.ParseText(f.dataType, text, nil)
+		}
 	case f.dataType.Category() == types.NumberCategory:
 		value, err = types.ParseText(f.dataType, f.numbers.normalize(text), nil)
 		err = cmp.Or(f.numbers.check(text), err)

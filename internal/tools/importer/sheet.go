@@ -227,6 +227,9 @@ func (s *sheet) readRows(b *block, take func(*row) error) {
 		case r.line <= s.header.line || r.line <= s.headEnd && err == nil || len(r.cells) == 0 && s.time >= 0:
 			continue
 		case err != nil:
+		case r.end == len(b.text) && s.isCutOff(r, b.text):
+			b.report(r.line, errCutOff)
+			continue
 		case len(r.cells) == 0 && !s.keepsBlank(b, r):
 			continue
 		case len(r.cells) > len(s.headings) || len(r.written) > s.width:
@@ -242,6 +245,14 @@ func (s *sheet) readRows(b *block, take func(*row) error) {
 			b.refusal, b.hasData = cmp.Or(b.refusal, b.footer), true
 		}
 	}
+}
+
+var errCutOff = errors.New("the file seems to be cut off in this row, which has no line end and fewer cells than the others, so it is left out; if it is whole, end its line")
+
+// isCutOff takes the last row of some text. Its last cell may be half a number, and those that it lacks may have made it bad or named its sensor.
+func (s *sheet) isCutOff(r *row, text []byte) bool {
+	isAsShort := func(other *row) bool { return other.line != r.line && len(other.written) == len(r.written) }
+	return text[len(text)-1] != '\n' && !r.endsInCR && len(r.cells) > 0 && len(r.written) < len(s.headings) && !slices.ContainsFunc(s.sample, isAsShort)
 }
 
 func (s *sheet) leaveOut(b *block, r *row, cause error) {

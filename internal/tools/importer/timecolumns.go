@@ -8,17 +8,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"shoal/internal/tools/vocabulary"
 )
-
-// The kinds of heading that a time can have, best first. A weak one also names sensors, as Ts does, so it counts only over times.
-const wholeHeading, dateHeading, clockHeading, weakHeading, otherHeading = 0, 1, 2, 3, 4
-
-var timeWords = [...]string{
-	wholeHeading: "timestamp datetime dateandtime zeitstempel zeitpunkt datumzeit datumuhrzeit datumtijd fechahora dateheure horodatage",
-	dateHeading:  "date datum fecha",
-	clockHeading: "time timeofday uhrzeit zeit heure hora ora tijd czas tid hhmm hhmmss",
-	weakHeading:  "ts t utc epoch data day tod hour year yr yyyy yy jahr",
-}
 
 // timeParts are the columns of whole numbers that a time can come in, from its year on. The short headings may as well be
 // sensors, unless they follow another part.
@@ -38,28 +30,19 @@ const sensorsLikeParts = "hr mn sc ss"
 const hourPart, milliPart, zoneHeadings = 3, 6, "tz timezone zeitzone utcoffset gmtoffset tzoffset"
 
 var (
-	// aroundTimeWord matches what may stand beside such a word: a unit, a zone, or that the time is the reading's.
-	aroundTimeWord = regexp.MustCompile(`(?i)\(.*\)|\[.*\]|[ ,_]*(utc|gmt) ?([-+][\d:]+)?$|[ _](local|[mun]?s)$|^(local|utc|gmt|unix|log|sample|reading|record|measurement|event|source|system)`)
-	zoneCell       = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)$`)
-	meridiemCell   = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
+	zoneCell     = regexp.MustCompile(`^([-+]\d\d:\d\d|(UTC|GMT)([-+][\d:]+)?|CES?T|[ECMP][DS]T|(Africa|America|Asia|Australia|Europe|Pacific)/\w+)$`)
+	meridiemCell = regexp.MustCompile(`(?i)^([ap]\.? ?m\.?|(vor|nach)m\.?|[上下]午|午[前後]|오[전후])$`)
 	// dayZero matches the dates that spreadsheets, databases and data frames put before a time of day, and midnight what they put after a date.
 	dayZero  = regexp.MustCompile(`^(1899\D12\D3[01]|(1900|1904|1970|0001)\D0?1\D0?[01]|(12\D3[01]|3[01]\D12)\D1899|0?[01]\D0?[01]\D(1900|1904|1970))[ T]+`)
 	midnight = regexp.MustCompile(`(?i)[ T]+(0?0:00(:00(\.0+)?)?|12:00(:00)? ?am)$`)
 )
 
-func headingKind(heading string) int {
-	for kind, words := range timeWords {
-		if isOneOf(heading, words) || isOneOf(aroundTimeWord.ReplaceAllString(heading, ""), words) {
-			return kind
-		}
-	}
-	return otherHeading
-}
-
 // timeHeadings returns the columns of a header that may hold the time or its start, best first.
 func timeHeadings(header []string) []int {
-	columns := where(len(header), func(c int) bool { return headingKind(header[c]) != otherHeading })
-	return slices.SortedStableFunc(slices.Values(columns), func(a, b int) int { return headingKind(header[a]) - headingKind(header[b]) })
+	columns := where(len(header), func(c int) bool { return vocabulary.KindOfTime(header[c]) != vocabulary.NoTime })
+	return slices.SortedStableFunc(slices.Values(columns), func(a, b int) int {
+		return cmp.Compare(vocabulary.KindOfTime(header[a]), vocabulary.KindOfTime(header[b]))
+	})
 }
 
 // timePiece is a column that holds a part of the time, and how its cell joins those before it.
@@ -74,7 +57,7 @@ func (l *layout) findTime() error {
 	named := listed
 	if listed == nil {
 		named = slices.DeleteFunc(timeHeadings(l.free), func(column int) bool {
-			return headingKind(l.free[column]) == weakHeading && !l.mostly(column, looksLikeTime) && !l.mostly(column, isSurelyTime)
+			return vocabulary.KindOfTime(l.free[column]) == vocabulary.WeakTime && !l.mostly(column, looksLikeTime) && !l.mostly(column, isSurelyTime)
 		})
 	}
 	if err = cmp.Or(err, l.findDate(named)); err == nil {
@@ -135,10 +118,10 @@ func (l *layout) findDate(named []int) error {
 	parts, dated := []int{l.findPart(0), l.findPart(1), l.findPart(2)}, l.unused(isDated)
 	// The lowest rank wins. The rows of a column with rank 3 will say what is wrong with it.
 	rank := func(c int) int {
-		kind, hasParts := headingKind(l.free[c]), slices.Min(parts) >= 0
-		isOwn := l.free[c] == name && !slices.ContainsFunc(named, func(other int) bool { return headingKind(l.free[other]) == clockHeading })
-		return slices.Index([]bool{isDated(c) && l.hasClock(c) && (kind == wholeHeading || isOwn || l.mostly(c, looksNumeric)), isDated(c) && kind <= dateHeading,
-			isDated(c) && (l.hasClock(c) || !hasParts), !hasParts && (kind <= dateHeading || dated == nil && !l.mostly(c, isSurelyClock)), true}, true)
+		kind, hasParts := vocabulary.KindOfTime(l.free[c]), slices.Min(parts) >= 0
+		isOwn := l.free[c] == name && !slices.ContainsFunc(named, func(other int) bool { return vocabulary.KindOfTime(l.free[other]) == vocabulary.Clock })
+		return slices.Index([]bool{isDated(c) && l.hasClock(c) && (kind == vocabulary.WholeTime || isOwn || l.mostly(c, looksNumeric)), isDated(c) && kind <= vocabulary.Date,
+			isDated(c) && (l.hasClock(c) || !hasParts), !hasParts && (kind <= vocabulary.Date || dated == nil && !l.mostly(c, isSurelyClock)), true}, true)
 	}
 	if ranked := slices.SortedStableFunc(slices.Values(named), func(a, b int) int { return rank(a) - rank(b) }); ranked != nil && rank(ranked[0]) <= 3 {
 		_, err := l.find(l.free, l.free[ranked[0]])
@@ -217,11 +200,11 @@ func (l *layout) findClock(named []int) error {
 		return l.mostly(c, func(cell string) bool { return isSurelyClock(dayZero.ReplaceAllString(cell, "")) })
 	})
 	clock := slices.IndexFunc(named, func(c int) bool {
-		return slices.Contains(clocks, c) || !l.isUsed[c] && isBare && (l.mostly(c, isClock) || headingKind(l.free[c]) == clockHeading && c != l.findPart(hourPart) && len(l.cells(c)) > 0)
+		return slices.Contains(clocks, c) || !l.isUsed[c] && isBare && (l.mostly(c, isClock) || vocabulary.KindOfTime(l.free[c]) == vocabulary.Clock && c != l.findPart(hourPart) && len(l.cells(c)) > 0)
 	})
 	if isBare && clock >= 0 {
 		l.addPiece(named[clock], " %s")
-	} else if l.TimeColumns == nil && (isBare && clocks != nil || clock >= 0 && headingKind(l.headings[date]) == dateHeading) {
+	} else if l.TimeColumns == nil && (isBare && clocks != nil || clock >= 0 && vocabulary.KindOfTime(l.headings[date]) == vocabulary.Date) {
 		return fmt.Errorf("column %d, %q, could have the time of day; list all the time's columns with --time-columns, or give --ignore %[2]q", clocks[0]+1, l.headings[clocks[0]])
 	}
 	if w := l.firstTime(); !isBare || clock >= 0 {

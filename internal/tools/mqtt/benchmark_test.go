@@ -158,3 +158,39 @@ func benchmarkSubscriber(b *testing.B, format string, perMessage, oldWindow int)
 	b.StopTimer()
 	b.ReportMetric(float64(messages*perMessage)/b.Elapsed().Seconds(), "readings/s")
 }
+
+// BenchmarkJSON decodes messages of each shape, from 1,000 devices.
+func BenchmarkJSON(b *testing.B) {
+	repeated := func(count int, part string) string {
+		parts := make([]string, count)
+		for i := range parts {
+			parts[i] = strings.ReplaceAll(part, "#", fmt.Sprint(i))
+		}
+		return strings.Join(parts, ",")
+	}
+	for _, shape := range [][2]string{
+		{"one", `{"ts":1710324000000,"temp":21.5}`},
+		{"flat", `{"ts":1710324000000,` + repeated(20, `"sensor#":2#.5`) + `}`},
+		{"untimed", `{"mode":"auto",` + repeated(20, `"sensor#":2#.5`) + `}`},
+		{"labelled", `{"ts":1710324000000,"serial":"A17",` + repeated(20, `"sensor#":2#.5`) + `}`},
+		{"value", `{"sensor":"temp","value":21.5,"quality":"Good","unit":"C","timestamp":"2024-03-13T10:00:00Z"}`},
+		{"array", `{"values":[` + repeated(20, `{"id":"tag#","v":2#.5,"q":true,"t":1710324000000}`) + `]}`},
+		{"opc", `{` + repeated(20, `"tag#":{"Value":2#.5,"SourceTimestamp":"2024-03-13T10:00:00Z","StatusCode":0}`) + `}`},
+	} {
+		b.Run(shape[0], func(b *testing.B) {
+			config := &Config{Table: "readings", Topics: []string{"+/+/+"}}
+			topics, _ := parseTopics(config)
+			format, messages := &jsonFormat{Config: config, topics: topics}, make([]message, 1000)
+			for i := range messages {
+				messages[i] = message{topic: fmt.Sprint("p/l/d", i), payload: []byte(shape[1]), arrived: time.Now().UnixNano()}
+			}
+			var out batch
+			for i := 0; b.Loop(); i++ {
+				out = batch{lines: out.lines[:0]}
+				if format.decode(&messages[i%len(messages)], &out); len(out.lines) == 0 || out.refused != nil {
+					b.Fatal(out.refused)
+				}
+			}
+		})
+	}
+}
