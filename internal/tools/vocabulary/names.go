@@ -3,8 +3,9 @@ package vocabulary
 import "regexp"
 
 var (
-	// Sensors head a sensor's name, best first. SensorsBesideValue do so only beside one of Values.
-	Sensors            = words("sensor field tag tagname metric sensorname sensorid tagid")
+	// Sensors head a sensor's name, best first.
+	Sensors = words("sensor field tag tagname metric sensorname sensorid tagid")
+	// SensorsBesideValue do so only beside one of Values.
 	SensorsBesideValue = words("name signal channel parameter variable point")
 	// Values head a reading whose sensor something else names.
 	Values = words("value reading")
