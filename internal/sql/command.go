@@ -167,6 +167,7 @@ func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 		if s.transaction.explicit || s.transaction.HasWork() {
 			return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
+		s.deadline = 0
 		s.closeNamedStatements()
 		s.transaction.closeCursors(everyCursor)
 		s.settings = sessionSettings{s.startup, s.startup}

@@ -37,6 +37,8 @@ type Session struct {
 	restores bool
 	// restored, unless it is 0, is the only table that the session may write.
 	restored catalog.TableID
+	// deadline is by when its writes and commits must begin.
+	deadline backend.Deadline
 	// closed has the tables that its commits have closed, until it has asked for their ids.
 	closed map[string]catalog.TableID
 	// rounded is what parsing has rounded in the running statement's parameters.

@@ -147,6 +147,9 @@ func (s *Session) commit(ctx context.Context) error {
 			if err := s.confirmCommit(ctx); err != nil {
 				return err
 			}
+			if err := s.checkDeadline(ctx); err != nil {
+				return err
+			}
 			return s.save(ctx)
 		})
 		if err != nil {

@@ -59,7 +59,7 @@ func NamedIn(ctx context.Context, c *catalog.Catalog) context.Context {
 
 type restorerKey struct{}
 
-// Restoring returns the context of a restore's own writes, which its closed tables of rows take. Unless only is 0, no other table takes them.
+// Restoring returns the context of a restore's own writes, which its closed tables of rows take. Unless only is 0, no other table takes them, nor that one once it is open.
 func Restoring(ctx context.Context, only catalog.TableID) context.Context {
 	return context.WithValue(ctx, restorerKey{}, only)
 }
@@ -72,7 +72,7 @@ func ErrRestoreEnded() error {
 // checkOpen keeps a restore's writes and all others apart. A table of readings is closed with the one that keeps those which it rejects.
 func checkOpen(ctx context.Context, c *catalog.Catalog, id catalog.TableID) error {
 	only, restores := ctx.Value(restorerKey{}).(catalog.TableID)
-	if only != 0 && only != id {
+	if only != 0 && (only != id || !slices.Contains(c.Restoring, id)) {
 		return ErrRestoreEnded()
 	}
 	if len(c.Restoring) == 0 {

@@ -57,10 +57,14 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 			return nil, err
 		}
 		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
-		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
+		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: cmp.Or(s.since, snapshot.Stamp)}
+		if snapshot.Stamp > terms.Since+command.RejectLifetime {
+			// No range remembers so far back which rows were deleted.
+			terms.Since = snapshot.Stamp
+		}
 		var err error
 		first := len(rejections)
-		if rejections, err = s.reject(ctx, terms, readings[i], rejections); err != nil {
+		if rejections, err = s.reject(ctx, terms, snapshot.Stamp, readings[i], rejections); err != nil {
 			return nil, err
 		}
 		for _, r := range rejections[first:] {
@@ -79,13 +83,12 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 }
 
 // reject adds the rows that do not exist yet, and appends what became of each reading to rejections.
-func (s *readingStream) reject(ctx context.Context, terms command.Rejection, readings []backend.Reading, rejections []backend.Rejection) ([]backend.Rejection, error) {
+func (s *readingStream) reject(ctx context.Context, terms command.Rejection, floor topology.Stamp, readings []backend.Reading, rejections []backend.Rejection) ([]backend.Rejection, error) {
 	var blockers txn.Blockers
 	sortForAppend(readings)
 	if !fitsOneChunk(readings) {
 		ctx = s.enlarge(ctx)
 	}
-	floor := terms.Since
 	for wave, rest := asRejected.firstChunks(readings); len(wave) > 0; {
 		work := rejects{appends: appends{readings: wave, scale: asRejected, returnsRefused: s.options.ReturnsRefused}, terms: terms}
 		if err := s.log(ctx, &work, floor, spanOf(wave)); err != nil {

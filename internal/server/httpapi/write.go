@@ -19,6 +19,7 @@ import (
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
 	"shoal/internal/system/waits"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -34,6 +35,8 @@ const (
 	savedHeader = "X-Shoal-Saved"
 	// deferredHeader asks for the numbers of the deferred lines. With the value "wait", none is kept as a stray.
 	deferredHeader = "X-Shoal-Deferred"
+	// deadlineHeader has a backend.Deadline, or "?" for none. The reply then has stampHeader, from which to work out the next.
+	deadlineHeader, stampHeader = "X-Shoal-Deadline", "X-Shoal-Stamp"
 )
 
 // decoding is a body's text, and the memory to decode it.
@@ -52,7 +55,8 @@ type post struct {
 	from caller
 	ingest.Post
 	// begun says that some of it may have been saved.
-	begun bool
+	begun    bool
+	deadline backend.Deadline
 }
 
 // partialWrite is the body of the reply to a request whose good lines were saved.
@@ -148,6 +152,9 @@ func refusePost(w http.ResponseWriter, r *http.Request, status int, message stri
 
 func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusError {
 	var err error
+	if failed := p.readDeadline(w, r); failed != nil {
+		return failed
+	}
 	query := r.URL.Query()
 	p.Reject = ""
 	for _, reason := range query["reject"] {
@@ -172,6 +179,32 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 		return a.save(r.Context(), p, &p.head.decoder, p.head.text)
 	}
 	return a.writeLarge(w, r, p)
+}
+
+// readDeadline also tells the clock to a sender that uses one.
+func (p *post) readDeadline(w http.ResponseWriter, r *http.Request) *statusError {
+	p.deadline = 0
+	text := r.Header.Get(deadlineHeader)
+	if text == "" {
+		return nil
+	}
+	if w.Header().Set(stampHeader, strconv.FormatUint(uint64(p.Snapshot.Stamp), 10)); text == "?" {
+		return nil
+	}
+	stamp, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return &statusError{http.StatusBadRequest, fmt.Errorf("%s must be ?, or a whole number such as a reply's %s plus 5000", deadlineHeader, stampHeader)}
+	}
+	p.deadline = backend.Deadline(stamp)
+	return p.checkDeadline(p.Snapshot.Stamp)
+}
+
+// checkDeadline fails if it is too late to begin saving the post.
+func (p *post) checkDeadline(now topology.Stamp) *statusError {
+	if err := p.deadline.Check(now); err != nil && !p.begun {
+		return unavailable(err)
+	}
+	return nil
 }
 
 // writeLarge keeps the rest of a body out of memory until the node has room for it.
@@ -236,5 +269,5 @@ func (a *api) reauthorize(ctx context.Context, p *post) *statusError {
 	case !p.from.stillWrites(current.Catalog):
 		return &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked or limited")}
 	}
-	return nil
+	return p.checkDeadline(current.Stamp)
 }

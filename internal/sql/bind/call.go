@@ -80,7 +80,7 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	switch {
 	case schema == system.Schema:
 		f, err = system.ResolveFunction(name, typesOf(args), argNames)
-		b.require(catalog.AdminRole, NeedsData)
+		b.require(system.FunctionRole(name), NeedsData)
 	case isSchema(schema) && system.IsPolicy(name):
 		f, err = system.ResolvePolicy(name, typesOf(args), argNames)
 		b.require(catalog.AdminRole, NeedsData)

@@ -6,13 +6,14 @@ import (
 
 	"shoal/internal/sql/audit"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
-// ResolveFunction returns the function that a call means. Only an admin may run it.
+// ResolveFunction returns the function that a call means. FunctionRole says who may run it.
 func ResolveFunction(name string, args []types.Type, argNames []string) (*builtin.Function, error) {
 	if len(argNames) > 0 {
 		return nil, sqlstate.NotSupported("a named argument of %s.%s", Schema, name)
@@ -45,6 +46,12 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "backfill":
 		run = backfill
 		overload(types.Int8, text, text)
+	case "stamp":
+		run = stamp
+		overload(types.Int8)
+	case "set_deadline":
+		run, takesNull = setDeadline, true
+		overload(types.Int8, types.Int8)
 	case "claim_archive":
 		run = claimArchive
 		overload(types.Bool)
@@ -80,24 +87,30 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 			overload(f.result, f.args...)
 		}
 	}
-	action := auditOf(name)
-	name = Schema + "." + name
-	_, chosen, err := builtin.Choose(name, overloads, args)
+	_, chosen, err := builtin.Choose(Schema+"."+name, overloads, args)
 	if err != nil {
 		return nil, err
 	}
-	f := builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
+	f := builtin.NewSessionFunction(Schema+"."+name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
 		session := env.Session.(Session)
-		if err := cmp.Or(session.ConfirmAdmin(), session.CheckCurrent(name)); err != nil {
-			return types.Null(), err
-		}
-		if err := session.Audit(action); err != nil {
+		if err := admitCall(session, name); err != nil {
 			return types.Null(), err
 		}
 		return run(session, args)
 	})
 	f.Strict = !takesNull
 	return f, nil
+}
+
+// admitCall confirms and audits the call of an admin's function.
+func admitCall(s Session, name string) error {
+	if FunctionRole(name) != catalog.AdminRole {
+		return nil
+	}
+	if err := cmp.Or(s.ConfirmAdmin(), s.CheckCurrent(Schema+"."+name)); err != nil {
+		return err
+	}
+	return s.Audit(auditOf(name))
 }
 
 // auditOf returns the action of a function, or audit.None for the many steps of a backup or a restore.

@@ -55,6 +55,9 @@ type Session interface {
 	Caller() (caller activity.Caller, isAdmin bool)
 	// Clock returns cluster time in Unix microseconds.
 	Clock() int64
+	// Stamp reads the cluster clock, and SetDeadline says by when the session's writes must begin.
+	Stamp() (topology.Stamp, error)
+	SetDeadline(backend.Deadline)
 	// Define runs a statement that changes the catalog, as a part of the caller's.
 	Define(text string) error
 	Notice(message string)

@@ -207,6 +207,7 @@ func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, 
 // copyRecord returns the work that saves a record of rows, however often it is tried, and adds them to the count of its table's.
 func copyRecord(ctx context.Context, table string, record []byte, saved *int64) func(*pgx.Conn) error {
 	repeated, before := false, *saved
+	var fence client.Fence
 	return func(connection *pgx.Conn) error {
 		if repeated {
 			// A statement is atomic, so a try whose outcome was unknown wrote all or none.
@@ -215,8 +216,12 @@ func copyRecord(ctx context.Context, table string, record []byte, saved *int64) 
 			}
 		}
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
-		tag, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
-		if *saved += tag.RowsAffected(); repeated {
+		err := fence.Write(ctx, connection, func() error {
+			tag, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
+			*saved += tag.RowsAffected()
+			return err
+		})
+		if repeated {
 			// That try's commit may have ended only now.
 			return client.PassingIf(err, pgerrcode.UniqueViolation, pgerrcode.SerializationFailure)
 		}

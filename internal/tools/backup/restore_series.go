@@ -58,12 +58,15 @@ func replaySeries(ctx context.Context, target client.Target, nth int, store obje
 		lanes[i].save = func(batch []client.Series) error {
 			// This spares the node a sort of single readings.
 			slices.SortStableFunc(batch, func(a, b client.Series) int { return slices.Compare(a.Sensor[:], b.Sensor[:]) })
+			var fence client.Fence
 			save := func(connection *pgx.Conn) error {
-				rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
-				if rejected > 0 {
-					return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
-				}
-				return err
+				return fence.Write(ctx, connection, func() error {
+					rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
+					if rejected > 0 {
+						return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
+					}
+					return err
+				})
 			}
 			return awaitRoom(ctx, 0, func() error { return target.Retry(ctx, nth+i, save) })
 		}

@@ -29,6 +29,8 @@ type pause struct {
 	text string
 	// answersOnly lets the node carry out what it is sent. Otherwise it does so when it wakes.
 	answersOnly bool
+	// asMachine keeps from the node that its client has given up, as when its whole machine stands still.
+	asMachine bool
 	// paused is the number of that address, from 1.
 	paused  atomic.Int32
 	woken   chan struct{}
@@ -62,6 +64,10 @@ func (p *pause) serve(ctx context.Context, listener net.Listener, node string, n
 		if err != nil {
 			return
 		}
+		if p.asMachine && p.paused.Load() == number {
+			context.AfterFunc(ctx, func() { from.Close() })
+			continue
+		}
 		to, err := new(net.Dialer).DialContext(ctx, "tcp", node)
 		if err != nil {
 			from.Close()
@@ -75,6 +81,8 @@ func (p *pause) serve(ctx context.Context, listener net.Listener, node string, n
 		})
 	}
 }
+
+const readyForQuery = "Z\x00\x00\x00\x05"
 
 // pass copies one direction of a connection until its sender ends it.
 func (p *pause) pass(ctx context.Context, from, to net.Conn, number int32, isRequest bool) {
@@ -93,7 +101,12 @@ func (p *pause) pass(ctx context.Context, from, to net.Conn, number int32, isReq
 			}
 		}
 		_, _ = to.Write(buffer[:n])
-		if err != nil {
+		if p.asMachine && p.paused.Load() == number && !isRequest && bytes.Contains(buffer[:n], []byte(readyForQuery)) {
+			return
+		} else if err != nil {
+			if p.asMachine && p.paused.Load() == number && isRequest {
+				<-ctx.Done()
+			}
 			return
 		}
 	}

@@ -185,7 +185,11 @@ func (s *sender) saveRows(ctx context.Context, key []string, rows []record) erro
 				body.WriteString(rows[count].value)
 			}
 			body.WriteString(client.CopyTrailer)
-			_, err := connection.PgConn().CopyFrom(ctx, body, key[2])
+			// If the import stops here, its user will send these rows again.
+			err := s.fence.Write(ctx, connection, func() error {
+				_, err := connection.PgConn().CopyFrom(ctx, body, key[2])
+				return err
+			})
 			switch code := client.Code(err); {
 			case err == nil:
 				s.report.Saved, rows, most = s.report.Saved+int64(count), rows[count:], min(2*most, rowsPerStatement)

@@ -53,6 +53,7 @@ func (im *Importer) Save(ctx context.Context, progress func(readings int)) error
 type sender struct {
 	*Importer
 	progress func(readings int)
+	fence    client.Fence
 	group    string
 	sound    []client.Series
 	// flawed holds the columns of the readings that go straight to the rejected ones.
@@ -110,11 +111,17 @@ func (s *sender) send(ctx context.Context) error {
 	err := s.target.Retry(ctx, s.nth, func(connection *pgx.Conn) (err error) {
 		if f := s.flawed; f[0] != nil {
 			valueType := map[bool]string{true: "text", false: "float8"}[s.has(client.TextTable, table)]
-			_, err = connection.Exec(ctx, fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
-				unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])
+			err = s.fence.Write(ctx, connection, func() error {
+				_, err := connection.Exec(ctx, fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]), unnest($5::text[])::timestamptz,
+					unnest($6::text[])::%s, unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+table), valueType), f[0], f[1], f[2], f[3], f[4], f[5], f[6])
+				return err
+			})
 		}
 		if err == nil && len(s.sound) > 0 {
-			rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.Options.Backfill)
+			err = s.fence.Write(ctx, connection, func() (err error) {
+				rejected, err = client.CopySeries(ctx, connection, table, s.sound, s.Options.Backfill)
+				return err
+			})
 		}
 		return err
 	})

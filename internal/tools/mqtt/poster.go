@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,11 +19,16 @@ import (
 
 	"shoal/internal/server/ingest"
 	"shoal/internal/server/lineproto"
+	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
-// silenceTimeout is how long a node may keep a post before the next node is tried. The first may still save it, which is harmless.
+// silenceTimeout is how long a node may keep a post before the next node is tried.
 const silenceTimeout = 5 * time.Second
+
+// stampLife is for how long the stamp of a reply serves to work out a deadline.
+const stampLife = time.Second
 
 const (
 	writePath  = "/api/v2/write"
@@ -46,6 +52,11 @@ type poster struct {
 	table  string
 	log    *slog.Logger
 	node   int
+	fence  client.Fence
+	// stamp is the cluster clock as the last reply had it, whose request was sent at stampedAt. That is zero after a failure.
+	// A node of release 0.5.0 tells none.
+	stamp     topology.Stamp
+	stampedAt time.Time
 	// isKept says that the broker keeps what is not acknowledged, so that ending the command loses nothing.
 	isKept bool
 	// deferring is the header that asks for the deferred lines. Where all lines have one table, waiting for that holds up no others.
@@ -79,9 +90,12 @@ func newPoster(config *Config) *poster {
 type reply struct {
 	status  int
 	text    []byte
+	Code    string `json:"code"`
 	Message string `json:"message"`
 	ingest.Outcome
 }
+
+func (r *reply) err() error { return fmt.Errorf("the cluster answers %d: %s", r.status, r.Message) }
 
 // isFinal reports whether there is no use in sending the same request to the next node.
 func (r *reply) isFinal(method string) bool {
@@ -120,7 +134,7 @@ func (p *poster) request(ctx context.Context, method, path string, body []byte, 
 		case err == nil && r.isFinal(method):
 			return r, nil
 		case err == nil:
-			if err = fmt.Errorf("the cluster answers %d: %s", r.status, r.Message); atStart && r.status < http.StatusInternalServerError {
+			if err = r.err(); atStart && r.status < http.StatusInternalServerError {
 				return nil, err
 			}
 		case atStart && isUnverified(err):
@@ -139,7 +153,33 @@ func (p *poster) request(ctx context.Context, method, path string, body []byte, 
 	}
 }
 
+// try makes a request of one node. Readings get a deadline, so that a paused node does not save them after another has.
 func (p *poster) try(ctx context.Context, method, path string, body []byte, timeout time.Duration) (*reply, error) {
+	if !strings.HasPrefix(path, writePath) || len(body) == 0 {
+		return p.send(ctx, method, path, body, timeout, 0)
+	}
+	deadline, err := p.fence.Deadline(ctx, timeout, func() (topology.Stamp, error) {
+		if p.stampedAt.IsZero() || p.stamp != 0 && time.Since(p.stampedAt) > stampLife {
+			if r, err := p.send(ctx, method, writePath, nil, timeout, 0); err != nil {
+				return 0, err
+			} else if p.stampedAt.IsZero() {
+				return 0, r.err()
+			}
+		}
+		return p.stamp, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	r, err := p.send(ctx, method, path, body, timeout, deadline)
+	// A proxy may give up on a node that still has the post.
+	if failure, _ := errors.AsType[*net.OpError](err); failure != nil && failure.Op == "dial" || err == nil && (r.status < http.StatusInternalServerError || r.Code != "") {
+		p.fence.Close()
+	}
+	return r, err
+}
+
+func (p *poster) send(ctx context.Context, method, path string, body []byte, timeout time.Duration, deadline topology.Stamp) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(p.URLs[p.node%len(p.URLs)], "/")+path, bytes.NewReader(body))
@@ -150,11 +190,19 @@ func (p *poster) try(ctx context.Context, method, path string, body []byte, time
 	if request.Header.Set("X-Shoal-Saved", "?"); p.Token != "" {
 		request.Header.Set("Authorization", "Token "+p.Token)
 	}
+	if request.Header.Set("X-Shoal-Deadline", "?"); deadline != 0 {
+		request.Header.Set("X-Shoal-Deadline", fmt.Sprint(deadline))
+	}
+	sentAt := time.Now()
+	p.stamp, p.stampedAt = 0, time.Time{}
 	response, err := p.client.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
+	if stamp, err := strconv.ParseUint(response.Header.Get("X-Shoal-Stamp"), 10, 64); err == nil || strings.HasPrefix(path, writePath) && response.StatusCode <= http.StatusBadRequest {
+		p.stamp, p.stampedAt = topology.Stamp(stamp), sentAt
+	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, postBytes))
 	r := &reply{status: response.StatusCode, text: text}
 	if json.Unmarshal(text, r) != nil {

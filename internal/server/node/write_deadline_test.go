@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
+)
+
+func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	c.Await(0, "", "CREATE USER gateway PASSWORD 'a long secret' IN ROLE ingest")
+	config := c.Connect(0).Config()
+	config.User, config.Password = "gateway", "a long secret"
+	gateway, err := pgx.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer gateway.Close(t.Context())
+	const insert, passed = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", "SELECT shoal.set_deadline(shoal.stamp() - 1)"
+	for _, step := range []struct {
+		statement string
+		want      sqlstate.Code
+	}{
+		{passed, ""}, {insert, sqlstate.Overloaded}, {"COPY readings FROM STDIN", sqlstate.Overloaded},
+		{"SELECT shoal.set_deadline(shoal.stamp() + 3600000)", ""}, {insert, ""},
+		{"BEGIN; " + insert + "; " + passed, ""}, {"COMMIT", sqlstate.Overloaded},
+		{"SELECT shoal.set_deadline(NULL)", "22023"}, {"DISCARD ALL", ""}, {insert, ""},
+	} {
+		if _, err := gateway.Exec(t.Context(), step.statement); client.Code(err) != step.want {
+			t.Fatalf("%s gets %v, want %q", step.statement, err, step.want)
+		}
+	}
+	c.Await(0, "2", "SELECT count(*) FROM readings")
+
+	post := func(deadline, line string, want int) (stamp int) {
+		t.Helper()
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, c.HTTPURL(0)+"/api/v2/write", strings.NewReader(line))
+		request.SetBasicAuth(config.User, config.Password)
+		request.Header.Set("X-Shoal-Deadline", deadline)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if stamp, err = strconv.Atoi(response.Header.Get("X-Shoal-Stamp")); err != nil || response.StatusCode != want {
+			t.Fatalf("a post with the deadline %s gets %d, want %d: %v", deadline, response.StatusCode, want, err)
+		}
+		return stamp
+	}
+	const line = "readings,plant=p,line=l,device=d posted=1"
+	stamp := post("?", "", http.StatusNoContent)
+	post(strconv.Itoa(stamp-1), line, http.StatusServiceUnavailable)
+	post("soon", line, http.StatusBadRequest)
+	post(strconv.Itoa(stamp+3_600_000), line, http.StatusNoContent)
+	c.Await(0, "3", "SELECT count(*) FROM readings")
+}

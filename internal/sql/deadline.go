@@ -1,0 +1,29 @@
+package sql
+
+import (
+	"context"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// Stamp implements system.Session.
+func (x *execution) Stamp() (topology.Stamp, error) {
+	now, err := x.config().Reader.Snapshot(x.ctx)
+	return now.Stamp, err
+}
+
+// SetDeadline implements system.Session.
+func (x *execution) SetDeadline(deadline backend.Deadline) { x.session.deadline = deadline }
+
+// checkDeadline fails if it is too late for the session to begin a write. The statement's snapshot is no later than this check.
+func (s *Session) checkDeadline(ctx context.Context) error {
+	if s.deadline == 0 {
+		return nil
+	}
+	now, err := s.engine.config.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return s.deadline.Check(now.Stamp)
+}

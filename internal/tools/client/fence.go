@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/system/wait"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// tick is about how long the cluster clock takes for one stamp.
+const tick = time.Millisecond
+
+// Fence keeps a try at a write from beginning after a later try, and so from undoing a deletion of what that one saved.
+// Each try gets a deadline on the cluster clock, and none is sent until the deadline of an unanswered one has passed.
+// The zero value is ready for use. It belongs to one goroutine at a time.
+type Fence struct {
+	// open is the deadline of a try that a node may have yet to read, or 0. It was window ahead of the clock.
+	open, window topology.Stamp
+	// refusals counts the statements that may have been refused for their deadline.
+	refusals int
+}
+
+// Deadline returns that of the next try, which has so long to begin. now returns a recent stamp.
+// If that is 0, as from a node of release 0.5.0, so is the deadline.
+func (f *Fence) Deadline(ctx context.Context, patience time.Duration, now func() (topology.Stamp, error)) (topology.Stamp, error) {
+	for {
+		switch stamp, err := now(); {
+		case err != nil || stamp == 0:
+			return 0, err
+		// A clock that has gone back is another cluster's.
+		case stamp > f.open || stamp+f.window < f.open:
+			f.window = topology.Stamp(patience / tick)
+			f.open = stamp + f.window
+			return f.open, nil
+		case !wait.Sleep(ctx, time.Duration(f.open+1-stamp)*tick):
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// Close says that no node has yet to read the last try, since one has answered it or it was never sent.
+func (f *Fence) Close() { f.open = 0 }
+
+// Write makes a try that is one statement.
+func (f *Fence) Write(ctx context.Context, connection *pgx.Conn, statement func() error) error {
+	// A statement begins only once all its parameters have arrived, which takes longer on a slow link.
+	const leastPatience, mostDoublings = 5 * time.Second, 4
+	patience := leastPatience << min(f.refusals, mostDoublings)
+	deadline, err := f.Deadline(ctx, patience, func() (stamp topology.Stamp, err error) {
+		if err = connection.QueryRow(ctx, "SELECT shoal.stamp()").Scan(&stamp); Code(err) == pgerrcode.UndefinedFunction {
+			return 0, nil
+		}
+		return stamp, err
+	})
+	if deadline != 0 {
+		if _, err = connection.Exec(ctx, "SELECT shoal.set_deadline($1)", deadline); err != nil {
+			f.Close()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	sent := time.Now()
+	if err = statement(); err == nil || Code(err) != "" {
+		f.Close()
+	}
+	if Code(err) == sqlstate.Overloaded && time.Since(sent) > patience/2 {
+		f.refusals++
+	}
+	return err
+}
