@@ -93,6 +93,8 @@ type rowChange struct {
 	returning    []types.Value
 	// oldExcess is excessOf the old row, even if that is not kept.
 	oldExcess int
+	// hidden says that the table's retention hides the old row.
+	hidden bool
 }
 
 // moves reports whether the change needs a key that was not the row's before.
@@ -211,10 +213,16 @@ func (c *change) changeRows(x *execution) error {
 		err = commit.BlameContention(x.ctx, err)
 	}
 	x.dropKept()
-	x.rows += int64(len(changes))
 	if err == nil && len(changes) > 0 && x.alone() {
 		x.noteSaved()
 	}
+	if isHidden := func(r *rowChange) bool { return r.hidden }; err == nil && slices.ContainsFunc(changes, isHidden) {
+		// The transaction may hold the list.
+		shown := slices.DeleteFunc(slices.Clone(changes), isHidden)
+		c.noteHidden(x, int64(len(changes)-len(shown)))
+		changes = shown
+	}
+	x.rows += int64(len(changes))
 	if err != nil || !c.returns {
 		return err
 	}
@@ -224,6 +232,10 @@ func (c *change) changeRows(x *execution) error {
 func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	batch := c.newBatch(x, c.Kind)
 	if err := c.propose(x, batch.add); err != nil {
+		return nil, err
+	}
+	batch.hidden = true
+	if err := c.queryHidden(x, batch.add); err != nil {
 		return nil, err
 	}
 	return c.write(x, batch.changes)
@@ -251,6 +263,8 @@ type changeBatch struct {
 	keyLimit  int
 	plants    catalog.Plants
 	anySize   bool
+	// hidden is set once the rows are those that a retention hides.
+	hidden bool
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
@@ -272,7 +286,7 @@ func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
 func (b *changeBatch) add(rows [][]types.Value) error {
 	width := len(b.table.Columns)
 	for _, row := range rows {
-		r := new(rowChange)
+		r := &rowChange{hidden: b.hidden}
 		if b.kind != bind.Insert {
 			r.oldID = commit.Identify(b.table, row)
 			if b.seen[r.oldID] {

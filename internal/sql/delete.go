@@ -32,11 +32,13 @@ const maxDeleteRounds = 50
 type deletion struct {
 	span    keys.Span
 	sensors int
+	// hidden counts the readings that the retention was hiding.
+	hidden int64
 	// corrected has the devices that its last round left alone. It is nil before the first.
 	corrected map[keys.Key]bool
 }
 
-// deleteReadings removes the readings that the statement's snapshot shows and its query matches.
+// deleteReadings removes the readings that the statement's snapshot has and its query matches.
 // For a device that has one of those overwritten or relied on first, it starts again with a later snapshot.
 func (c *change) deleteReadings(x *execution) error {
 	if !x.aloneWithReadings() {
@@ -47,7 +49,7 @@ func (c *change) deleteReadings(x *execution) error {
 	err := c.deleteMatches(x, &d)
 	for range maxDeleteRounds {
 		left, again := errors.AsType[backend.CorrectedError](err)
-		if !again || x.rows > 0 && c.consultsReadings() {
+		if !again || x.rows+d.hidden > 0 && c.consultsReadings() {
 			break
 		}
 		d.corrected = left.Devices
@@ -55,7 +57,7 @@ func (c *change) deleteReadings(x *execution) error {
 		if err = cmp.Or(x.session.charge(heldBytes-x.session.transaction.heldBytes), x.renewSnapshot(c.uses)); err == nil {
 			err = c.deleteMatches(x, &d)
 		}
-		if err != nil && x.rows > 0 && !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		if err != nil && x.rows+d.hidden > 0 && !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 			err = sqlstate.Partly("the readings of some devices were deleted", err)
 		}
 	}
@@ -64,7 +66,8 @@ func (c *change) deleteReadings(x *execution) error {
 			extent = "deleted up to"
 		}
 		x.config().Record(backend.Event{Kind: "delete", Span: d.span,
-			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows, d.sensors, c.Table.Name)})
+			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows+d.hidden, d.sensors, c.Table.Name)})
+		c.noteHidden(x, d.hidden)
 	}
 	return err
 }
@@ -90,17 +93,21 @@ func (c *change) deleteMatches(x *execution, d *deletion) error {
 		x.only = &exec.Devices{Table: c.Table.ID, Keys: slices.Sorted(maps.Keys(d.corrected))}
 		defer func() { x.only = nil }()
 	}
-	doomed := load.Erasures{Statement: loading{x.session}, Only: d.corrected}
-	if err := x.query(c.query, doomed.Add); err != nil || len(doomed.List) == 0 {
+	doomed := load.Erasures{Statement: loading{x.session}, Only: d.corrected, Cutoff: x.snapshot.Cutoff(c.Table.ID)}
+	if err := x.query(c.query, doomed.Add); err != nil {
+		return err
+	}
+	if err := c.queryHidden(x, doomed.Add); err != nil || len(doomed.List) == 0 {
 		return err
 	}
 	if doomed.Sort(); d.corrected == nil {
 		d.span, d.sensors = keys.Span{Start: doomed.List[0].Device, End: doomed.List[len(doomed.List)-1].Device.Next()}, len(doomed.List)
 	}
 	x.session.recent = sharedSnapshot{}
-	err := x.config().Writer.DeleteReadings(backend.NamedIn(x.ctx, x.snapshot.Catalog), x.snapshot, c.Table.ID, doomed.List)
+	err := x.config().Writer.DeleteReadings(backend.NamedIn(x.ctx, x.snapshot.Catalog), unhide(x.snapshot, c.Table.ID), c.Table.ID, doomed.List)
 	if left, _ := errors.AsType[backend.CorrectedError](err); err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		x.rows += doomed.ReadingsExcept(left.Devices)
+		count := doomed.ReadingsExcept(left.Devices)
+		x.rows, d.hidden = x.rows+count.Shown, d.hidden+count.Hidden
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type program struct {
 	virtual bool
 	// changesSession is set if a row that nobody reads must not be computed.
 	changesSession bool
+	// unhides, unless it is 0, is a table of which it also reads what the retention hides.
+	unhides catalog.TableID
 }
 
 func newProgram(logical plan.Node) *program {
@@ -116,6 +118,9 @@ func (x *execution) storedEnv(args []types.Value) *exec.Env {
 func (x *execution) queryEnv(p *program) (*exec.Env, error) {
 	env := x.storedEnv(x.args)
 	env.KeepsTurn = x.proposing
+	if p.unhides != 0 {
+		env.Snapshot = unhide(env.Snapshot, p.unhides)
+	}
 	if p.virtual {
 		env.Virtual, env.Growing = x.virtualRows, x.keptRows
 	}

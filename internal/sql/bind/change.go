@@ -59,6 +59,8 @@ type Change struct {
 	// Key is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
 	// It gives a row that has that key.
 	Key plan.Node
+	// Target is the first column of the scan whose rows a DELETE removes.
+	Target plan.ColumnID
 	// Hidden has a query for each roll-up of the table of readings that a DELETE is on.
 	Hidden []HiddenMatch
 	// Joins is set if the query may return one old row several times.
@@ -424,6 +426,7 @@ func (b *binder) update(node *pg.UpdateStmt) {
 
 func (b *binder) delete(node *pg.DeleteStmt) {
 	m := b.match(Delete, node.Relation, node.WithClause, node.UsingClause, node.WhereClause)
+	b.statement.Change.Target = m.scan.Columns[0].ID
 	if m.scan.Table.Kind == catalog.SeriesTable {
 		b.deleteReadings(node, m)
 		return

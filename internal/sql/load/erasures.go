@@ -20,6 +20,9 @@ const (
 
 type sensorNames [catalog.TimeColumn]types.Value
 
+// Count is a number of readings, by whether their table's retention hides them.
+type Count struct{ Shown, Hidden int64 }
+
 // Erasures collects the rows of a DELETE's query, and counts their readings.
 type Erasures struct {
 	Statement Statement
@@ -27,14 +30,16 @@ type Erasures struct {
 	Only map[keys.Key]bool
 	List []backend.Erasure
 	// readings counts those of each device.
-	readings  map[keys.Key]int64
+	readings map[keys.Key]Count
+	// Cutoff is the time below which the table's retention hides readings. No window spans it.
+	Cutoff    int64
 	positions map[sensorNames]int
 }
 
 // Add takes rows that each have a sensor, a window and a count.
 func (e *Erasures) Add(rows [][]types.Value) error {
 	if e.positions == nil {
-		e.positions, e.readings = map[sensorNames]int{}, map[keys.Key]int64{}
+		e.positions, e.readings = map[sensorNames]int{}, map[keys.Key]Count{}
 	}
 	for _, row := range rows {
 		names, bytes := sensorNames(row), windowBytes
@@ -57,9 +62,19 @@ func (e *Erasures) Add(rows [][]types.Value) error {
 		}
 		times := row[catalog.TimeColumn:]
 		e.List[position].Windows = append(e.List[position].Windows, scan.Window{From: times[0].Int(), To: times[1].Int()})
-		e.readings[e.List[position].Device] += times[2].Int()
+		e.count(e.List[position].Device, times[0].Int(), times[2].Int())
 	}
 	return nil
+}
+
+func (e *Erasures) count(device keys.Key, time, readings int64) {
+	count := e.readings[device]
+	if time < e.Cutoff {
+		count.Hidden += readings
+	} else {
+		count.Shown += readings
+	}
+	e.readings[device] = count
 }
 
 // Sort orders the sensors and their windows. A join may have returned one reading several times.
@@ -68,16 +83,20 @@ func (e *Erasures) Sort() {
 	for i := range e.List {
 		windows := e.List[i].Windows
 		slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
+		for j := 1; j < len(windows); j++ {
+			if windows[j] == windows[j-1] {
+				e.count(e.List[i].Device, windows[j].From, -1)
+			}
+		}
 		e.List[i].Windows = slices.Compact(windows)
-		e.readings[e.List[i].Device] -= int64(len(windows) - len(e.List[i].Windows))
 	}
 }
 
 // ReadingsExcept counts the readings of all devices but some. It follows Sort.
-func (e *Erasures) ReadingsExcept(devices map[keys.Key]bool) (total int64) {
+func (e *Erasures) ReadingsExcept(devices map[keys.Key]bool) (total Count) {
 	for device, count := range e.readings {
 		if !devices[device] {
-			total += count
+			total.Shown, total.Hidden = total.Shown+count.Shown, total.Hidden+count.Hidden
 		}
 	}
 	return total
