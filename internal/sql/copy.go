@@ -230,7 +230,8 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 			err = l.JoinTransaction()
 		}
 	}
-	return x.finishLoad(l, err, "line")
+	_, err = x.finishLoad(l, err, "line")
+	return err
 }
 
 // rowLines is where a row is in the input: its first line, and how many more belong to it.

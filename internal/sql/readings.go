@@ -33,16 +33,20 @@ func (l loading) AddReading(reading backend.Reading, since topology.Stamp) {
 func (s *Session) SetRounded(rounded load.RoundedIntegers) { s.rounded = rounded }
 
 // finishLoad ends a load that may have failed. The noun says what the numbers of its readings count.
-func (x *execution) finishLoad(l *load.Loader, failure error, noun string) error {
+// It returns the positions of those that are left to the commit, and that this would reject.
+func (x *execution) finishLoad(l *load.Loader, failure error, noun string) (rejected map[int]bool, _ error) {
 	if l.Alone {
 		x.session.recent = sharedSnapshot{}
 	}
 	err := l.Finish(failure, noun)
-	x.rows = int64(l.Added - l.Skipped)
+	if err == nil {
+		rejected, err = x.foreseeRejected(l.Earlier)
+	}
+	x.rows = int64(l.Added - l.Skipped - len(rejected))
 	if l.Skipped > 0 {
 		x.notice("%d readings had the time of another with a different value, and were kept as rejected", l.Skipped)
 	}
-	return err
+	return rejected, err
 }
 
 func (c *change) insertReadings(x *execution) error {
@@ -66,7 +70,8 @@ func (c *change) insertReadings(x *execution) error {
 		}
 		return nil
 	})
-	if err := x.finishLoad(l, err, "row"); err != nil {
+	rejected, err := x.finishLoad(l, err, "row")
+	if err != nil {
 		return err
 	}
 	if l.Alone {
@@ -75,5 +80,8 @@ func (c *change) insertReadings(x *execution) error {
 	if !c.returns {
 		return nil
 	}
-	return x.sink.Rows(returning)
+	for position := range rejected {
+		returning[position] = nil
+	}
+	return x.sink.Rows(slices.DeleteFunc(returning, func(row []types.Value) bool { return row == nil }))
 }

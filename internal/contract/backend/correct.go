@@ -20,14 +20,22 @@ type Corrector interface {
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
 	// time is vacant.
 	BackfillReadings(options WriteOptions) ReadingStream
-	// ForeseeReadings returns those of some readings that a write would add to what a snapshot shows, or put in the place
-	// of others. It saves nothing, and reorders the list. The snapshot's catalog may be a transaction's own.
-	ForeseeReadings(ctx context.Context, snapshot Snapshot, readings []Reading) ([]Reading, error)
+	// ForeseeReadings tells what a write of some readings would do to what a snapshot shows.
+	// It saves nothing, and reorders the list. The snapshot's catalog may be a transaction's own.
+	ForeseeReadings(ctx context.Context, snapshot Snapshot, readings []Reading) (Foreseen, error)
 	// RemoveRejected deletes those rows of tables of rejected readings that have not changed after a stamp. It reorders the list.
 	RemoveRejected(ctx context.Context, since topology.Stamp, readings []Reading) error
 	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
 	// each further one raises. None is above the given one.
 	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)
+}
+
+// Foreseen is what a write would do. A repeat is in neither list.
+type Foreseen struct {
+	// Saved has the readings that it would add, or put in the place of others.
+	Saved []Reading
+	// Rejected has the Line of each that it would reject.
+	Rejected []int32
 }
 
 // CorrectedError says that a deletion is complete but for some devices, which it has left alone

@@ -113,7 +113,7 @@ func (v verdict) reject(r backend.Reading) rejectedReading {
 }
 
 // ForeseeReadings goes as far as a write's first check, as backend.Corrector describes.
-func (w *Writer) ForeseeReadings(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) ([]backend.Reading, error) {
+func (w *Writer) ForeseeReadings(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (backend.Foreseen, error) {
 	s := readingStream{writer: w}
 	ctx = deadline.WithArrival(ctx, w.scheduler, len(readings) > largeReadings)
 	return foresee(snapshot, readings, func(terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
@@ -122,7 +122,7 @@ func (w *Writer) ForeseeReadings(ctx context.Context, snapshot backend.Snapshot,
 }
 
 // Foresee is ForeseeReadings for views that hold all the readings' devices.
-func Foresee(snapshot backend.Snapshot, readings []backend.Reading, views []scan.View) ([]backend.Reading, error) {
+func Foresee(snapshot backend.Snapshot, readings []backend.Reading, views []scan.View) (backend.Foreseen, error) {
 	return foresee(snapshot, readings, func(terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
 		verdicts := make([]verdict, len(sorted))
 		result, err := Compare(command.EncodeWrite(nil, terms, sorted), views, nil)
@@ -130,16 +130,20 @@ func Foresee(snapshot backend.Snapshot, readings []backend.Reading, views []scan
 	})
 }
 
-func foresee(snapshot backend.Snapshot, readings []backend.Reading, check func(command.Terms, []backend.Reading) ([]verdict, error)) (_ []backend.Reading, err error) {
-	sorted, _ := setAside(readings, snapshot)
+func foresee(snapshot backend.Snapshot, readings []backend.Reading, check func(command.Terms, []backend.Reading) ([]verdict, error)) (foreseen backend.Foreseen, err error) {
+	sorted, rejected := setAside(readings, snapshot)
 	sortForAppend(sorted)
 	verdicts := make([]verdict, len(sorted))
 	if slices.ContainsFunc(sorted, func(r backend.Reading) bool { return r.Table < catalog.FirstPrivateID }) {
 		if verdicts, err = check(command.Terms{Checked: snapshot.Stamp}, sorted); err != nil {
-			return nil, err
+			return foreseen, err
 		}
 	}
-	var f fates
+	f := fates{rejected: rejected}
 	f.decide(rules{tables: snapshot.Catalog}, sorted, verdicts)
-	return append(f.late, f.ahead...), nil
+	for _, r := range f.rejected {
+		foreseen.Rejected = append(foreseen.Rejected, r.Line)
+	}
+	foreseen.Saved = append(f.late, f.ahead...)
+	return foreseen, nil
 }

@@ -45,7 +45,8 @@ type WriteSet struct {
 	replaced int
 	Readings []backend.Reading
 	// since is the snapshot's stamp in the statement that added the first of Readings.
-	since topology.Stamp
+	since  topology.Stamp
+	rivals rivals
 	// Tables lists the tables that are written to.
 	Tables []catalog.TableID
 }
@@ -64,6 +65,9 @@ func (w *WriteSet) Mark() WriteMark {
 // Undo drops the changes after a mark.
 func (w *WriteSet) Undo(to WriteMark) {
 	w.Log, w.Readings, w.Tables = w.Log[:to.log], w.Readings[:to.readings], w.Tables[:to.tables]
+	if to.readings < w.rivals.seen {
+		w.rivals = rivals{}
+	}
 	if w.newest, w.indexed = nil, 0; w.replaced > 0 {
 		w.replaced = len(w.Log) - len(w.index())
 	}
@@ -199,7 +203,8 @@ func (w *WriteSet) Changes(table *catalog.Table) (changes exec.Changes) {
 // ReadingChanges returns what a commit would do to a table of readings, if that were as a snapshot shows it.
 func (w *WriteSet) ReadingChanges(ctx context.Context, store backend.Corrector, snapshot backend.Snapshot, table catalog.TableID) (exec.Changes, error) {
 	own := slices.DeleteFunc(slices.Clone(w.Readings), func(r backend.Reading) bool { return r.Table != table })
-	saved, err := store.ForeseeReadings(ctx, snapshot, own)
+	foreseen, err := store.ForeseeReadings(ctx, snapshot, own)
+	saved := foreseen.Saved
 	slices.SortFunc(saved, func(a, b backend.Reading) int { return cmp.Compare(a.Line, b.Line) })
 	rows := make([][]types.Value, len(saved))
 	for i := range saved {

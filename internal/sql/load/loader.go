@@ -69,7 +69,9 @@ type Loader struct {
 	Outcome Outcome
 	// Added counts the readings so far, and Skipped those that RepeatsAllowed let pass.
 	Added, Skipped int
-	rounded        roundings
+	// Earlier counts those that its transaction had before it.
+	Earlier int
+	rounded roundings
 
 	// device is the key that belongs to names.
 	names  [catalog.DeviceKeyLength]types.Value
@@ -111,7 +113,7 @@ type batchResult struct {
 
 // New starts a load, which must be finished.
 func New(ctx context.Context, config Config) *Loader {
-	l := &Loader{Config: config, ctx: ctx, batchLength: readingsBatch, rounded: roundings{insert: config.Source}}
+	l := &Loader{Config: config, ctx: ctx, batchLength: readingsBatch, Earlier: len(config.Statement.Readings()), rounded: roundings{insert: config.Source}}
 	if config.Backfills {
 		l.batchLength = backfillBatch
 	}

@@ -36,12 +36,12 @@ func (c *Cluster) RemoveRejected(ctx context.Context, _ topology.Stamp, readings
 }
 
 // ForeseeReadings implements backend.Corrector.
-func (c *Cluster) ForeseeReadings(_ context.Context, snapshot backend.Snapshot, sent []backend.Reading) (saved []backend.Reading, err error) {
+func (c *Cluster) ForeseeReadings(_ context.Context, snapshot backend.Snapshot, sent []backend.Reading) (foreseen backend.Foreseen, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	err = c.store.Read(snapshot.Stamp, []keys.Span{keys.Prefix()}, func(views []scan.View) (err error) {
-		saved, err = readings.Foresee(snapshot, sent, views)
+		foreseen, err = readings.Foresee(snapshot, sent, views)
 		return err
 	})
-	return saved, err
+	return foreseen, err
 }

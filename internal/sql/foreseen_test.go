@@ -1,0 +1,36 @@
+package sql_test
+
+import (
+	"testing"
+
+	"shoal/internal/sql/sqltest"
+)
+
+func TestAStatementInATransactionCountsNoReadingThatItsCommitWouldReject(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	const insert = "INSERT INTO readings SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + minutes * interval '1 minute', value FROM (VALUES "
+	const rest = ") v(minutes, value)"
+	s.Must(insert + "(10, 1)" + rest)
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		s.Must("BEGIN ISOLATION LEVEL " + level)
+		for _, step := range [][2]string{
+			{insert + "(5, 1)" + rest, "INSERT 0 0"},
+			{insert + "(10, 1)" + rest, "INSERT 0 1"},
+			{insert + "(10, 2), (30, 1), (30, 2)" + rest + " ON CONFLICT DO NOTHING", "INSERT 0 1"},
+			{insert + "(20, 1)" + rest, "INSERT 0 1"},
+			{insert + "(30, 3), (30, 1)" + rest, "INSERT 0 1"},
+			{insert + "(100000000, 1)" + rest, "INSERT 0 0"},
+			{"SAVEPOINT a", "SAVEPOINT"}, {insert + "(40, 1)" + rest, "INSERT 0 1"}, {insert + "(40, 2)" + rest, "INSERT 0 0"},
+			{"ROLLBACK TO a", "ROLLBACK"}, {insert + "(40, 2)" + rest, "INSERT 0 1"},
+		} {
+			if got := s.Must(step[0]).Tags[0]; got != step[1] {
+				t.Errorf("%s: %s gave %s, want %s", level, step[0], got, step[1])
+			}
+		}
+		expect(t, s, insert+"(1, 7), (50, 8), (2, 9)"+rest+" RETURNING value", "8")
+		if result, err := s.Copy("COPY readings FROM STDIN (FORMAT csv)", "p,l,d,s,2023-01-01,1\np,l,d,s,2024-02-01,1\n"); err != nil || result.Tags[0] != "COPY 1" {
+			t.Errorf("%s: a COPY gave %v and %v", level, result, err)
+		}
+		s.Must("ROLLBACK")
+	}
+}

@@ -1,0 +1,14 @@
+# An INSERT in a transaction counted a reading that was already late
+
+**How it showed.** psycopg's `executemany` of a late and a good reading reported two rows, and raised nothing (U705). The commit's warning said so, but drivers hide that.
+
+**Cause.** A transaction's readings were judged only by its commit.
+
+**Fix.** An `INSERT` or `COPY` that leaves its readings to the commit first asks what that would reject, by the rules which already serve the transaction's queries. It leaves those out of its count and its `RETURNING`.
+The transaction's earlier readings of the same times take part. They are found by an index, which is built only once a statement has a time that is not the newest so far.
+
+**Not chosen.** Failing the statement or the commit. The transaction's good readings would be lost, and the late ones would not be kept.
+
+**Test.** `TestAStatementInATransactionCountsNoReadingThatItsCommitWouldReject`.
+
+**Cost.** One read at a replica for each such statement. A reading that others make late before the commit is still only in its warning.
