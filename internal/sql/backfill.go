@@ -64,6 +64,16 @@ func (x *execution) LastCorrections() (_ map[catalog.TableID]topology.Stamp, err
 	return x.config().Writer.LastCorrections(x.ctx, snapshot.Stamp)
 }
 
+// SweepGivenUp implements system.Session.
+func (x *execution) SweepGivenUp() (found bool, _ error) {
+	if x.config().SweepGivenUp == nil {
+		return false, nil
+	}
+	x.session.Pause()
+	x.session.recent = sharedSnapshot{}
+	return x.config().SweepGivenUp(x.ctx)
+}
+
 // MoveRejected implements system.Session.
 func (x *execution) MoveRejected(name, condition string) (int64, error) {
 	rejected := pgcatalog.FindTable(x.catalog, name)

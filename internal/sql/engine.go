@@ -11,6 +11,7 @@
 package sql
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -48,6 +49,8 @@ type Config struct {
 	// Exporter and Audit may be nil.
 	Exporter backend.Exporter
 	Audit    *audit.Log
+	// SweepGivenUp, if set, is recovery.Sweep.
+	SweepGivenUp func(context.Context) (found bool, _ error)
 	// Cluster is the cluster's random id.
 	Cluster string
 	// Record, if set, adds events to the cluster's log.

@@ -161,8 +161,10 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 		}
 	}
 	if len(times) > 0 {
-		if err := b.CheckDurable(readingsTable, sensor, devices[0], times); err != nil {
+		if lost, err := b.OnlyInMemory(readingsTable, sensor, devices[0], window); err != nil {
 			return err
+		} else if len(lost) > 0 {
+			w.t.Fatalf("only memory has the times %v of %v", lost, idOf(devices[0]))
 		}
 	}
 	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})

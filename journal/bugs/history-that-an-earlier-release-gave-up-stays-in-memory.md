@@ -15,7 +15,15 @@ A sweep when the upgrade is finalized would delete on the strength of a comparis
 
 **Cost.** Repeats are read twice, which was not timed. A repeat of a sealed reading needs its segment even if memory has it too, and gets `58000` while no node or bucket can serve that. A refusal is of the whole request, so a sender that retries it is held up until the `DELETE`.
 
-**Open.** Queries show those readings until memory drops them, and an ordinary write to a table that does not store late readings takes them for repeats.
+**The fix in 0.6.0.** That check left the readings showing, let ordinary writes take them for repeats, and gave 503 to a mere repeat while a bucket was down. Now finalizing to version 7 has every node compare each of its copies with the segments, once.
+What only memory has is kept in the rejected readings as `given up`, and then deleted with ordinary tombstones, so no new command is needed before the version rises. From then on no write checks.
+Until then every write does, only for the times that memory repeats, and an ordinary one rejects such readings as `late`.
 
-**Tests.** `TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings`. The store's random tests demand that the check passes for the readings that they compare with their model.
-`TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory` shows what is open, and is expected to fail.
+Each node compares, and not only each leader, because replicas drop blocks at moments of their own. All keep what they have found before any deletes, since a tombstone reaches back to the last reading that its own replica shows.
+
+**Not chosen in 0.6.0.** Having all replicas drop what memory repeats, as `GiveUp` does: every upgraded cluster would read its last quarter of an hour from disk for a while. The unmerged patch's trust in any segment of a bucket that spans a repeat: after the sweep nothing needs it, and before, it could acknowledge a lost reading.
+
+**Cost in 0.6.0.** Finalizing needs every member and the bucket. Until it, an ordinary repeat of a sealed reading needs its segment.
+
+**Tests.** `TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory`, `TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings`, `TestAnOrdinaryWriteKeepsAsLateTheReadingsThatOnlyMemoryHas` and `TestARepeatOfASensorsLastReadingNeedsNoBucket`.
+The store's random tests demand that the comparison finds nothing in the windows that they check against their model.

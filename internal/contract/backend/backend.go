@@ -258,6 +258,8 @@ const (
 	RejectedDoubtfulName   RejectReason = "doubtful name"
 	RejectedDoubtfulTime   RejectReason = "doubtful time"
 	RejectedDoubtfulStatus RejectReason = "doubtful status"
+	// RejectedGivenUp is for one that only memory had, since a recovery by release 0.4.0 had given up its segment.
+	RejectedGivenUp RejectReason = "given up"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

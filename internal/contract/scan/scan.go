@@ -78,8 +78,8 @@ type Batch interface {
 	// Barred returns the stretches of readings that a DELETE has taken from one device's sensor, in order. It may leave out those outside a window.
 	// One of a DELETE after the view's stamp is there only if that may have left newer readings.
 	Barred(table catalog.TableID, sensor int, device int32, window Window) ([]Window, error)
-	// CheckDurable fails if only a cache has one of some readings that the view shows. Their times are in order, and there is at least one.
-	CheckDurable(table catalog.TableID, sensor int, device int32, times []int64) error
+	// OnlyInMemory returns, in order, the times in a window of the sealed readings that the view shows and no segment has.
+	OnlyInMemory(table catalog.TableID, sensor int, device int32, window Window) ([]int64, error)
 	// LastCorrections raises each table's entry to the stamp of its last deletion or backfill in
 	// the batch or near it. That may be above the view's.
 	LastCorrections(into map[catalog.TableID]topology.Stamp) error

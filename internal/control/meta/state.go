@@ -286,7 +286,7 @@ func (s *state) storeCatalog(c command) (stale bool, refusal *sqlstate.Error) {
 	if next.Catalog.Version != s.view.Catalog.Version+1 {
 		return true, nil
 	}
-	if refusal := s.view.checkVersion(next.Catalog.ClusterVersion); refusal != nil {
+	if refusal := s.view.CheckVersion(next.Catalog.ClusterVersion); refusal != nil {
 		return false, refusal
 	}
 	s.view = &next

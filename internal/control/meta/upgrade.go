@@ -10,9 +10,9 @@ import (
 	"shoal/internal/values/version"
 )
 
-// checkVersion lets a catalog set the cluster's version, if that does not lower it and every member supports it.
+// CheckVersion lets a catalog set the cluster's version, if that does not lower it and every member supports it.
 // It goes by what nodes have registered, never by this program, so that all replicas agree.
-func (v *View) checkVersion(next version.Cluster) *sqlstate.Error {
+func (v *View) CheckVersion(next version.Cluster) *sqlstate.Error {
 	active := v.Catalog.ClusterVersion
 	if next < active {
 		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the cluster is at version %d, and cannot go back to %d", active, next)

@@ -57,8 +57,8 @@ type Task uint8
 const (
 	// TaskQuery runs a fragment.
 	TaskQuery Task = iota
-	// TaskSettle compares readings with those that are stored.
-	TaskSettle
+	// TaskSettleSealed is TaskSettle for a cluster below version.V7. It also looks up in their segments the repeats that memory has.
+	TaskSettleSealed
 	// TaskDecision looks up the record of a request to change rows.
 	TaskDecision
 	// TaskLocate finds the tombstones that would delete some readings.
@@ -75,6 +75,8 @@ const (
 	TaskExport
 	// TaskClassic finds the sensors whose stored statuses are OPC DA's. It needs cluster version 7.
 	TaskClassic Task = 76
+	// TaskSettle compares readings with those that are stored. It needs version.V7.
+	TaskSettle Task = 72
 )
 
 // Query is the part of a read that is the same for every node.

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 )
@@ -125,7 +126,7 @@ func (w *Writer) ForeseeReadings(ctx context.Context, snapshot backend.Snapshot,
 func Foresee(snapshot backend.Snapshot, readings []backend.Reading, views []scan.View) (backend.Foreseen, error) {
 	return foresee(snapshot, readings, func(terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
 		verdicts := make([]verdict, len(sorted))
-		result, err := Compare(command.EncodeWrite(nil, terms, sorted), views, nil)
+		result, err := Compare(protocol.TaskSettle, command.EncodeWrite(nil, terms, sorted), views, nil)
 		return verdicts, cmp.Or(err, readVerdicts(result, verdicts))
 	})
 }

@@ -6,6 +6,9 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
@@ -15,7 +18,9 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/version"
 	"shoal/internal/values/wire"
 )
 
@@ -58,7 +63,11 @@ func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, r
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.
 func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
 	s.checked = max(s.checked, terms.Checked)
-	return s.askVerdicts(ctx, protocol.TaskSettle, max(s.highest, s.checked), terms, sorted)
+	task := protocol.TaskSettle
+	if s.writer.asker.NewestCatalog().ClusterVersion < version.V7 {
+		task = protocol.TaskSettleSealed
+	}
+	return s.askVerdicts(ctx, task, max(s.highest, s.checked), terms, sorted)
 }
 
 // askVerdicts has a task judge sorted readings where their sensors are stored.
@@ -135,8 +144,8 @@ func appendVerdict(dst []byte, first, count int, v verdict) []byte {
 
 // Compare appends the verdicts on those readings of a Write command that are not vacant in the
 // views. Of two for one reading, the later stands.
-func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
-	c := comparer{out: out}
+func Compare(task protocol.Task, encoded []byte, views []scan.View, out []byte) ([]byte, error) {
+	c := comparer{out: out, doubtsMemory: task == protocol.TaskSettleSealed}
 	return c.walk(encoded, views, c.compareRun)
 }
 
@@ -180,6 +189,8 @@ type comparer struct {
 	texts    []string
 	repeats  []int64
 	out      []byte
+	// doubtsMemory says that it may show readings which no file has.
+	doubtsMemory bool
 }
 
 func (c *comparer) walkBatch(batch scan.Batch, visit func(scan.Batch, int32) error) error {
@@ -255,11 +266,28 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		}
 		return next < len(times)
 	})
-	if err = cmp.Or(err, failure); err != nil || c.envelope.Checked == 0 || len(c.repeats) == 0 {
+	if err = cmp.Or(err, failure); err != nil || !c.doubtsMemory || len(c.repeats) == 0 {
 		return err
 	}
-	// A backfill acknowledges these without saving them.
-	return batch.CheckDurable(named.Table, sensor, device, c.repeats)
+	return c.confirmRepeats(batch, sensor, device)
+}
+
+// confirmRepeats keeps a write from acknowledging, and not saving, readings that only memory has. An ordinary one rejects them as late.
+func (c *comparer) confirmRepeats(batch scan.Batch, sensor int, device int32) error {
+	named := c.runs.Sensors[c.runs.Sensor]
+	lost, err := batch.OnlyInMemory(named.Table, sensor, device, scan.Window{From: c.repeats[0], To: c.repeats[len(c.repeats)-1]})
+	for i := 0; i < len(c.runs.Times) && err == nil; i++ {
+		at := c.runs.Times[i]
+		if _, isLost := slices.BinarySearch(lost, at); isLost && c.envelope.Checked == 0 {
+			c.out = appendVerdict(c.out, c.position+i, 1, vacant)
+		} else if isLost {
+			// Saving it would show it twice.
+			err = sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
+				"the reading of sensor %q of %s at %s is still shown, but shoal recover gave up its file; run shoal upgrade finalize, and then backfill it",
+				named.Name, keys.Key(c.runs.Device), time.UnixMicro(at).UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return err
 }
 
 func (c *comparer) markBarred(stretches corrections.DeadTimes, times []int64) {

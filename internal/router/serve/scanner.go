@@ -275,10 +275,10 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 	switch asked := s.query; asked.Task {
 	case protocol.TaskQuery:
 		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])
-	case protocol.TaskSettle:
-		s.result, err = readings.Compare(asked.Args, s.views, s.result[:0])
 	case protocol.TaskClassic:
 		s.result, err = readings.FindClassic(asked.Args, s.views, s.result[:0])
+	case protocol.TaskSettle, protocol.TaskSettleSealed:
+		s.result, err = readings.Compare(asked.Task, asked.Args, s.views, s.result[:0])
 	case protocol.TaskLocate:
 		s.result, err = readings.Locate(asked.Args, s.views, s.result[:0])
 	case protocol.TaskLastCorrections:

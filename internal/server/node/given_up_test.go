@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -9,18 +10,22 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/objects/s3test"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 const givenUpReadings = "SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + n * interval '10 ms', n + sin(n) FROM generate_series(1, 20000) n"
 
 // startAfterAnEarlierRecovery returns a cluster that has given up givenUpReadings as release 0.4.0 did.
-func startAfterAnEarlierRecovery(t *testing.T) *nodetest.Cluster {
+func startAfterAnEarlierRecovery(t *testing.T, nodes int) *nodetest.Cluster {
 	t.Helper()
-	c := nodetest.Start(t, 1, nodetest.SealSoon)
+	c := nodetest.Start(t, nodes, nodetest.SealSoon, nodetest.Unfinalized)
+	c.AwaitReplication()
 	c.Await(0, "", "INSERT INTO readings "+givenUpReadings)
-	c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
+	c.Await(0, "", "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + n * interval '10 ms', 'state ' || n FROM generate_series(1, 20000) n")
+	c.Await(0, "2", "SELECT count(DISTINCT table_name) FROM shoal.segments")
 	c.Eventually(func(ctx context.Context) error {
 		now, err := c.Node(0).Router().Snapshot(ctx)
 		if err != nil {
@@ -28,34 +33,36 @@ func startAfterAnEarlierRecovery(t *testing.T) *nodetest.Cluster {
 		}
 		// That is all that release 0.4.0 did.
 		local := c.Node(0).Host().Lookup(keys.FirstDevice)
+		leader := c.Node(int(max(local.Leader(), 1)) - 1)
 		retiring := command.Sealing{Kind: command.Replace, Span: local.Range.Span, Retired: segments.LiveEntries(local.Data)}
-		_, _, err = c.Node(0).Host().Write(ctx, replica.Proposal{Range: local.Range.ID, Floor: now.Stamp, Command: retiring.Encode(nil)})
+		_, _, err = leader.Host().Write(ctx, replica.Proposal{Range: local.Range.ID, Floor: now.Stamp, Command: retiring.Encode(nil)})
 		return err
 	})
 	c.Await(0, "0", "SELECT count(*) FROM shoal.segments")
-	c.Await(0, "t", "SELECT shoal.finalize_upgrade() > 0")
 	return c
+}
+
+func backfill(t *testing.T, c *nodetest.Cluster, query string) error {
+	t.Helper()
+	conn := c.Connect(0).PgConn()
+	var file strings.Builder
+	if _, err := conn.CopyTo(t.Context(), &file, "COPY ("+query+") TO STDOUT (FORMAT csv)"); err != nil {
+		t.Fatal(err)
+	}
+	_, err := conn.CopyFrom(t.Context(), strings.NewReader(file.String()), "COPY readings FROM STDIN (FORMAT csv, BACKFILL)")
+	return err
 }
 
 func TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings(t *testing.T) {
 	t.Parallel()
-	c := startAfterAnEarlierRecovery(t)
+	c := startAfterAnEarlierRecovery(t, 1)
 	c.Await(0, "", "ALTER TABLE readings SET (backfill = on)")
-	conn := c.Connect(0).PgConn()
-	var file strings.Builder
-	if _, err := conn.CopyTo(t.Context(), &file, "COPY ("+givenUpReadings+") TO STDOUT (FORMAT csv)"); err != nil {
-		t.Fatal(err)
-	}
-	backfill := func() error {
-		_, err := conn.CopyFrom(t.Context(), strings.NewReader(file.String()), "COPY readings FROM STDIN (FORMAT csv, BACKFILL)")
-		return err
-	}
-	if err := backfill(); client.Code(err) != "55000" || !strings.Contains(err.Error(), "shoal recover gave up") {
+	if err := backfill(t, c, givenUpReadings); client.Code(err) != "55000" || !strings.Contains(err.Error(), "shoal recover gave up") {
 		t.Fatalf("a backfill of readings that no file has gets %v", err)
 	}
-	c.Await(0, "", "DELETE FROM readings WHERE ts < '2024-01-02'")
+	c.Finalize(0)
 	for range 2 {
-		if err := backfill(); err != nil {
+		if err := backfill(t, c, givenUpReadings); err != nil {
 			t.Fatal(err)
 		}
 		c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
@@ -63,15 +70,62 @@ func TestABackfillIsRefusedWhereOnlyMemoryHasItsReadings(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Memory repeats some of the readings, so queries show them for a while.
+func TestAnOrdinaryWriteKeepsAsLateTheReadingsThatOnlyMemoryHas(t *testing.T) {
+	t.Parallel()
+	c := startAfterAnEarlierRecovery(t, 1)
+	if _, err := c.Connect(0).Exec(t.Context(), "INSERT INTO readings "+givenUpReadings); client.Code(err) != "23000" || !strings.Contains(err.Error(), "20000 rejected") {
+		t.Fatalf("a write of readings that no file has gets %v", err)
+	}
+	c.Await(0, "20000", "SELECT count(*) FROM rejected_readings WHERE reason = 'late'")
+}
+
 func TestHistoryThatAnEarlierReleaseGaveUpLeavesMemory(t *testing.T) {
 	t.Parallel()
-	c := startAfterAnEarlierRecovery(t)
-	var shown int
-	if err := c.Connect(0).QueryRow(t.Context(), "SELECT count(*) FROM readings WHERE sin(value) < 2").Scan(&shown); err != nil {
-		t.Fatal(err)
-	} else if shown == 0 {
-		t.Fatal("this known issue is fixed; make the test demand that")
+	c := startAfterAnEarlierRecovery(t, 3)
+	// These follow the readings that were given up, and have a segment.
+	c.Await(0, "", "INSERT INTO readings SELECT 'p', 'l', d, 's', timestamptz '2024-01-01 00:04Z' + n * interval '10 ms', -n FROM generate_series(1, 5000) n, unnest('{d,e,f,g}'::text[]) d")
+	c.Await(0, "t", "SELECT count(*) > 0 FROM shoal.segments")
+	const summary = "SELECT count(*) || ' ' || coalesce(md5(string_agg(ts || ' ' || value, ',' ORDER BY ts)), '') FROM %s WHERE ts < '2024-01-01 00:04Z'"
+	shown := map[string]string{}
+	for _, table := range []string{"readings", "text_readings"} {
+		var got string
+		if err := c.Connect(0).QueryRow(t.Context(), fmt.Sprintf(summary, table)).Scan(&got); err != nil || got == "0 " {
+			t.Fatalf("%s shows %q and %v", table, got, err)
+		}
+		shown[table] = got
 	}
-	t.Skipf("known issue: %d readings that no file has are still shown", shown)
+
+	c.Stop(2)
+	if _, err := c.Connect(0).Exec(t.Context(), "SELECT shoal.finalize_upgrade()"); client.Code(err) != sqlstate.Unavailable {
+		t.Fatalf("finalizing while a node is down gets %v", err)
+	}
+	c.Restart(2)
+	c.Finalize(0)
+	for slot := range 3 {
+		for table, want := range shown {
+			c.Await(slot, "0 ", fmt.Sprintf(summary, table))
+			c.Await(slot, want, fmt.Sprintf(summary, "rejected_"+table)+" AND reason = 'given up'")
+		}
+		c.Await(slot, "20000", "SELECT count(*) FROM readings WHERE sin(value) < 2")
+	}
+	c.Await(0, "", "ALTER TABLE readings SET (backfill = on)")
+	c.Await(0, "t", "SELECT shoal.backfill('readings', $$reason = 'given up'$$) > 0")
+	c.Await(0, shown["readings"], fmt.Sprintf(summary, "readings"))
+}
+
+func TestARepeatOfASensorsLastReadingNeedsNoBucket(t *testing.T) {
+	a := startArchiving(t, s3test.Always(s3test.None))
+	a.awaitMoved()
+	a.server.SetFaults(s3test.Always(s3test.Fail))
+	last := fmt.Sprintf("SELECT 'p', 'l', 'd', 's', timestamptz '2024-01-01' + n * interval '1 s', n + sin(n) FROM (VALUES (%d)) v(n)", nodetest.HistoryReadings)
+	for _, late := range []string{"reject", "store"} {
+		a.Await(0, "", "ALTER TABLE readings SET (backfill = on, late_readings = '"+late+"')")
+		if _, err := a.Connect(0).Exec(t.Context(), "INSERT INTO readings "+last); err != nil {
+			t.Errorf("with late_readings = %s: %v", late, err)
+		}
+	}
+	if err := backfill(t, a.Cluster, last); err != nil {
+		t.Error(err)
+	}
+	a.Await(0, "0", "SELECT count(*) FROM rejected_readings")
 }

@@ -84,6 +84,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	recovery.Serve(n.transport, n.host, n.meta, n.engine, n.segments, n)
 	n.migration = migrate.New(migrate.Config{Transport: n.transport, Meta: n.meta, Host: n.host, Rows: n.engine, Log: n.log, Skip: n.config.Unmigrated})
+	recovery.ServeSweeps(n.transport, n.router, n.copies)
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
@@ -290,7 +291,7 @@ func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router, n.sign}, Admin: ownAdmin{n.balancer, n}, Cluster: n.identity.Cluster, Record: n.meta.Record, Audit: &n.audit,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
-		Exporter: exporter{n}, Spools: n.spools(),
+		Exporter: exporter{n}, Spools: n.spools(), SweepGivenUp: n.sweepGivenUp,
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe:  n.monitor.Observe, Monitor: n.monitor, Shed: n.router.Shed,
 	})

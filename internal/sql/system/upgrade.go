@@ -1,6 +1,8 @@
 package system
 
 import (
+	"fmt"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
@@ -26,7 +28,9 @@ type upgradeStep struct {
 type catalogEdit func(*catalog.Catalog)
 
 // finalizing lists the steps in the order in which they run.
-var finalizing = []upgradeStep{}
+var finalizing = []upgradeStep{
+	{version.V7, sweepGivenUp},
+}
 
 // finalizeUpgrade raises the cluster's version to the newest that any member supports. The meta range refuses that unless all do.
 func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
@@ -64,4 +68,15 @@ func finalizeUpgrade(s Session, _ []types.Value) (types.Value, error) {
 		c.ClusterVersion = next
 		return nil
 	})
+}
+
+// sweepGivenUp ends the need to check each repeated reading against its segment.
+func sweepGivenUp(s Session) (catalogEdit, error) {
+	found, err := s.SweepGivenUp()
+	if !found || err != nil {
+		return nil, err
+	}
+	const note = "readings that release 0.4.0's shoal recover had given up were still shown, and are now rejected readings with the reason '%s'; shoal.backfill saves them again"
+	s.Warn(fmt.Sprintf(note, backend.RejectedGivenUp))
+	return func(c *catalog.Catalog) { c.Note("upgrade", note, backend.RejectedGivenUp) }, nil
 }

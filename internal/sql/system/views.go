@@ -55,6 +55,8 @@ type Session interface {
 	Caller() (caller activity.Caller, isAdmin bool)
 	// Clock returns cluster time in Unix microseconds.
 	Clock() int64
+	// SweepGivenUp moves the readings that no file has to the rejected ones, and reports whether there were any.
+	SweepGivenUp() (found bool, _ error)
 	// Stamp reads the cluster clock, and SetDeadline says by when the session's writes must begin.
 	Stamp() (topology.Stamp, error)
 	SetDeadline(backend.Deadline)

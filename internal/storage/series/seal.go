@@ -18,6 +18,15 @@ import (
 // Sealed returns a slot's sealed time, or math.MinInt64.
 func (s Snapshot) Sealed(slot Slot) int64 { return s.sealed.of(slot) }
 
+// Repeated returns the times at which memory may repeat a slot's sealed readings. They can be none.
+func (s Snapshot) Repeated(slot Slot) scan.Window {
+	repeated := scan.Window{From: never + 1, To: s.Sealed(slot)}
+	if archived := s.archivedOf(slot); archived != never {
+		repeated.From = min(archived+1, s.blocksOf(slot)[0].First)
+	}
+	return repeated
+}
+
 // SealedTimes returns those of all slots.
 func (s Snapshot) SealedTimes() Progress { return s.sealed }
 

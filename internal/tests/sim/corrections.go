@@ -191,8 +191,10 @@ func (b *batch) Barred(catalog.TableID, int, int32, scan.Window) ([]scan.Window,
 	return barred.Joined(), nil
 }
 
-// CheckDurable finds nothing, since the simulated store has no cache.
-func (b *batch) CheckDurable(catalog.TableID, int, int32, []int64) error { return nil }
+// OnlyInMemory finds nothing, since the simulated store has no segments.
+func (b *batch) OnlyInMemory(catalog.TableID, int, int32, scan.Window) ([]int64, error) {
+	return nil, nil
+}
 
 // correctedReadings returns what the view shows of the batch's sensor in a window, oldest first.
 func (b *batch) correctedReadings(window scan.Window) (times []int64, values []float64) {
