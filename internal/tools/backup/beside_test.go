@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -129,6 +130,31 @@ func TestOfTwoRestoresOfATableOnlyOneLoadsIt(t *testing.T) {
 		if err, got := <-outcome, valueOf(t, connection, "SELECT count(*) FROM notes"); err != nil || got != "1" {
 			t.Errorf("the other gave %v, and the table has %s rows", err, got)
 		}
+	}
+}
+
+func TestARestoreThatIsOvertakenSetsNoSequenceBack(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 1)
+	connection, notes := c.Connect(0), backup.Options{Tables: []string{"notes"}}
+	mustRun(t, connection, "CREATE TABLE notes (id serial PRIMARY KEY)", "INSERT INTO notes DEFAULT VALUES")
+	dir := backUp(t, c)
+	mustRun(t, connection, "TRUNCATE notes")
+	// Its operator takes the first for dead once that has loaded the table.
+	slow, outcome := interruptedBy(t, c, func() error {
+		_, truncating := connection.Exec(t.Context(), "TRUNCATE notes")
+		_, restoring := backup.Restore(t.Context(), client.Target{c.SQLURL(0)}, dir, notes)
+		_, using := connection.Exec(t.Context(), "INSERT INTO notes SELECT FROM generate_series(1, 10)")
+		return errors.Join(truncating, restoring, using)
+	}, "FROM STDIN", "SELECT setval")
+	if _, err := backup.Restore(t.Context(), slow, dir, notes); err == nil || !strings.Contains(err.Error(), "another restore") {
+		t.Errorf("the restore that was overtaken gave %v", err)
+	}
+	if len(outcome) == 0 || <-outcome != nil {
+		t.Fatal("nothing overtook it")
+	}
+	if got := valueOf(t, connection, "SELECT (nextval('notes_id_seq') > (SELECT max(id) FROM notes))::text"); got != "true" {
+		t.Error("the sequence is behind its rows")
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -62,6 +63,18 @@ func (c closedTables) confined(ctx context.Context, table string, work func(*pgx
 		return joined(ctx, work)
 	}
 	return afterCall(ctx, fmt.Sprintf("load_restore(%d)", c[table]), work)
+}
+
+// exec runs a statement that may change only one table, if that is closed. It leaves the connection joined.
+func (c closedTables) exec(ctx context.Context, connection *pgx.Conn, table, statement string) error {
+	run := func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, statement)
+		return err
+	}
+	if c[table] == 0 {
+		return run(connection)
+	}
+	return cmp.Or(c.confined(ctx, table, run)(connection), joined(ctx, func(*pgx.Conn) error { return nil })(connection))
 }
 
 func afterCall(ctx context.Context, call string, work func(*pgx.Conn) error) func(*pgx.Conn) error {

@@ -28,10 +28,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if err != nil {
 		return nil, err
 	}
-	isPartial, remedy := options.Tables != nil, "start again with a new cluster"
-	if isPartial {
-		remedy = "drop its tables, and start again"
-	}
+	isPartial := options.Tables != nil
 	target.Await(ctx)
 	schema := schemaMaker{target: target, manifest: manifest, isPartial: isPartial}
 	// A paused node could drop a table long after the restore had succeeded without it.
@@ -42,11 +39,8 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	if err = options.loadParts(ctx, target, store, manifest, schema.closed); err == nil {
 		err = checkCounts(ctx, target, manifest, schema.closed, options.Streams)
 	}
-	if client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
-		remedy = "unless another restore has taken its place, " + remedy
-	}
 	if err != nil {
-		return nil, fmt.Errorf("the restore stopped part way; %s: %w", remedy, err)
+		return nil, fmt.Errorf("the restore stopped part way; %s: %w", remedyFor(err, isPartial), err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
@@ -54,7 +48,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		if err := putBackMaxFuture(ctx, connection, schema.maxFuture); err != nil {
 			return err
 		}
-		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), restoreCounters(ctx, connection, manifest, schema.counters)); err != nil {
+		if err := cmp.Or(define(ctx, connection, manifest.Definitions, client.Resume), restoreCounters(ctx, connection, manifest, schema.counters, schema.closed)); err != nil {
 			return err
 		}
 		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
@@ -75,7 +69,7 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return schema.closed.open(ctx, connection) })
 	}
 	if err != nil {
-		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedy, err)
+		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; %s: %w", remedyFor(err, isPartial), err)
 	}
 	if omitted != nil {
 		err = fmt.Errorf("all other data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
@@ -83,22 +77,46 @@ func Restore(ctx context.Context, target client.Target, address string, options 
 	return manifest, err
 }
 
-// restoreCounters sets the backup's sequences, but leaves none behind where the cluster had that of the same column.
-func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter) error {
-	if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
-		return err
+// remedyFor says what to do about a restore that has stopped.
+func remedyFor(err error, isPartial bool) (remedy string) {
+	if remedy = "start again with a new cluster"; isPartial {
+		// Dropping them would take their views.
+		remedy = "truncate its tables, and start again"
 	}
-	return raiseCounters(ctx, connection, manifest, had)
+	if client.Code(err) == pgerrcode.ObjectNotInPrerequisiteState {
+		return "unless another restore has taken its place, " + remedy
+	}
+	return remedy
+}
+
+// restoreCounters sets the backup's sequences, but leaves none behind where the cluster had that of the same column.
+// It sets none whose table has been replaced or opened, since that may have given out values.
+func restoreCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
+	for _, d := range manifest.Definitions {
+		if d.Kind != client.Sequence {
+			continue
+		}
+		var owner string
+		for table := range closed {
+			if belongsTo(d, table) {
+				owner = table
+			}
+		}
+		if err := closed.exec(ctx, connection, owner, d.Statement); err != nil {
+			return fmt.Errorf("%s: %w", d.Name, err)
+		}
+	}
+	return raiseCounters(ctx, connection, manifest, had, closed)
 }
 
 // raiseCounters moves the sequences of the backup's tables up to where the cluster had those of the same columns.
-func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter) error {
+func raiseCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest, had map[string]counter, closed closedTables) error {
 	counters, err := readCounters(ctx, connection)
 	for _, c := range counters {
 		restored := slices.ContainsFunc(manifest.Definitions, func(d client.Definition) bool { return isTable(d) && d.Name == c.table })
 		for _, old := range had {
 			if err == nil && restored && old.table == c.table && old.column == c.column && (old.value > c.value || old.value == c.value && old.used) {
-				if _, err = connection.Exec(ctx, old.statement()); client.Code(err) == pgerrcode.NumericValueOutOfRange {
+				if err = closed.exec(ctx, connection, c.table, old.statement()); client.Code(err) == pgerrcode.NumericValueOutOfRange {
 					err = nil // That was a column of a wider type.
 				}
 			}

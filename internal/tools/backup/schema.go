@@ -93,7 +93,7 @@ func (s *schemaMaker) replaceSchema(ctx context.Context, connection *pgx.Conn) (
 	if s.isPartial {
 		return nil, s.replaceTables(ctx, connection, existing)
 	}
-	if err := dropAll(ctx, connection, existing, nil, "", func() error { return nil }); err != nil {
+	if err := dropAll(ctx, connection, existing, nil, false, "", func() error { return nil }); err != nil {
 		return nil, err
 	}
 	for _, d := range inCreationOrder(s.manifest.Definitions) {
@@ -118,7 +118,7 @@ func (s *schemaMaker) statement(d client.Definition, sequences []client.Definiti
 }
 
 // dropAll drops the tables among some definitions, but for those that are kept, unless there is a view or any data. It calls then in the same transaction.
-func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.Definition, cascade string, then func() error) error {
+func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.Definition, haveViews bool, cascade string, then func() error) error {
 	var tables, quoted, drops []string
 	for _, definition := range slices.Backward(existing) {
 		switch definition.Kind {
@@ -136,13 +136,13 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	if len(tables) == 0 {
 		return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error { return then() })
 	}
-	if err := checkNothingHidden(ctx, connection, tables); err != nil {
+	if err := checkNothingHidden(ctx, connection, tables, haveViews); err != nil {
 		return err
 	}
 	return pgx.BeginTxFunc(ctx, connection, pgx.TxOptions{IsoLevel: pgx.ReadCommitted}, func(pgx.Tx) error {
 		// The first look spares a cluster in use its locks, and nothing is written after the second.
 		for _, step := range []string{"LOCK TABLE " + strings.Join(quoted, ", "), strings.Join(drops, "; ")} {
-			if err := checkEmpty(ctx, connection, tables); err != nil {
+			if err := checkEmpty(ctx, connection, tables, haveViews); err != nil {
 				return err
 			}
 			if _, err := connection.Exec(ctx, step); err != nil {
@@ -153,13 +153,16 @@ func dropAll(ctx context.Context, connection *pgx.Conn, existing, kept []client.
 	})
 }
 
-func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string) error {
+func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string, haveViews bool) error {
 	for _, name := range tables {
 		var holdsData bool
 		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+client.Table(name)+")").Scan(&holdsData); err != nil {
 			return err
 		}
-		if holdsData {
+		if holdsData && haveViews {
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or copy what you need from that table, run TRUNCATE %s, and restore again, which keeps its views on the restored data",
+				client.Quote(name), client.Table(name))
+		} else if holdsData {
 			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster, or rename that table and use --table", client.Quote(name))
 		}
 	}
@@ -167,7 +170,7 @@ func checkEmpty(ctx context.Context, connection *pgx.Conn, tables []string) erro
 }
 
 // checkNothingHidden fails if a table shows nothing, and yet has readings that a longer retention would bring back.
-func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []string) error {
+func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []string, haveViews bool) error {
 	rows, _ := connection.Query(ctx, "SELECT table_name FROM shoal.retention WHERE undo_until IS NOT NULL AND table_name = ANY($1)", tables)
 	undoable, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
@@ -179,7 +182,7 @@ func checkNothingHidden(ctx context.Context, connection *pgx.Conn, tables []stri
 		if err != nil {
 			return err
 		} else if len(results[2].Rows) > 0 {
-			return cmp.Or(checkEmpty(ctx, connection, tables),
+			return cmp.Or(checkEmpty(ctx, connection, tables, haveViews),
 				fmt.Errorf("the cluster's table %s holds data that its retention hides; a longer retention brings that back, and shoal.free_expired gives it up", client.Quote(name)))
 		}
 	}

@@ -89,7 +89,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 	names = append(names, familiesOf(names, before)...)
 	replaced := slices.DeleteFunc(slices.Clone(before), func(d client.Definition) bool { return !slices.Contains(names, d.Name) })
 	if i := slices.IndexFunc(replaced, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
-		return fmt.Errorf("the cluster's roll-up %s would be lost; rename it and its table first", client.Quote(replaced[i].Name))
+		return fmt.Errorf("the cluster's roll-up %s would be lost; rename it and its table first%s", client.Quote(replaced[i].Name), rebinding(before, names))
 	}
 	// A table of rows that is as the backup has it stays, and with it the roll-ups that join it.
 	kept := slices.DeleteFunc(slices.Clone(replaced), func(d client.Definition) bool {
@@ -99,7 +99,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 	if err != nil {
 		return err
 	}
-	return dropAll(ctx, connection, replaced, kept, " CASCADE", func() error {
+	return dropAll(ctx, connection, replaced, kept, len(viewsOf(before, names)) > 0, " CASCADE", func() error {
 		left, err := client.Definitions(ctx, connection)
 		if err != nil {
 			return err
@@ -107,7 +107,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 		isLeft := func(name string) bool {
 			return slices.ContainsFunc(left, func(d client.Definition) bool { return d.Name == name })
 		}
-		views, err := s.droppedViews(ctx, before, isLeft)
+		views, err := s.droppedViews(ctx, before, names, isLeft)
 		if err != nil {
 			return err
 		}
@@ -124,7 +124,7 @@ func (s *schemaMaker) replaceTables(ctx context.Context, connection *pgx.Conn, b
 			}
 		}
 		// A restore that is run again finds only what this one has stored.
-		if err := raiseCounters(ctx, connection, manifest, s.counters); err != nil {
+		if err := raiseCounters(ctx, connection, manifest, s.counters, nil); err != nil {
 			return err
 		}
 		// Those that stay get new ids, so that any other restore of them stops.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,7 +19,7 @@ import (
 
 // droppedViews returns those that the open transaction has dropped, with their comments. It fails unless they were as in some
 // definitions from before, which only another session can still see. Any change from now on fails the commit.
-func (s *schemaMaker) droppedViews(ctx context.Context, before []client.Definition, isLeft func(name string) bool) ([]client.Definition, error) {
+func (s *schemaMaker) droppedViews(ctx context.Context, before []client.Definition, replaced []string, isLeft func(name string) bool) ([]client.Definition, error) {
 	var stored []client.Definition
 	err := s.target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
 		stored, err = client.Definitions(ctx, connection)
@@ -39,9 +40,34 @@ func (s *schemaMaker) droppedViews(ctx context.Context, before []client.Definiti
 	if !slices.Equal(views, droppedOf(stored)) {
 		return nil, errors.New("another session has just changed a view, so nothing was restored; run this again")
 	} else if i := slices.IndexFunc(views, func(d client.Definition) bool { return d.Kind == client.Rollup }); i >= 0 {
-		return nil, fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first", client.Quote(views[i].Name))
+		return nil, fmt.Errorf("the cluster's roll-up %s would be lost, as it joins a table that the backup defines otherwise; rename that table first%s", client.Quote(views[i].Name),
+			rebinding(before, replaced))
 	}
 	return views, nil
+}
+
+// viewsOf returns the views and roll-ups among some definitions that name one of some relations.
+func viewsOf(definitions []client.Definition, relations []string) []client.Definition {
+	return slices.DeleteFunc(slices.Clone(definitions), func(d client.Definition) bool {
+		if d.Kind != client.View && d.Kind != client.Rollup {
+			return true
+		}
+		text, _ := readView(d.Statement) // The cluster has parsed it.
+		return !slices.ContainsFunc(text.tables, func(name string) bool { return slices.Contains(relations, name) })
+	})
+}
+
+// rebinding ends the advice to rename some relations. Their views follow them, and would go on showing the old data.
+func rebinding(definitions []client.Definition, relations []string) (advice string) {
+	for _, d := range viewsOf(definitions, relations) {
+		if rest, isView := strings.CutPrefix(d.Statement, "CREATE VIEW "); isView {
+			advice += "\n    CREATE OR REPLACE VIEW " + rest + ";"
+		}
+	}
+	if advice == "" {
+		return ""
+	}
+	return ". Views follow what is renamed, so after the restore put them on the restored data with:" + advice
 }
 
 type column struct {
@@ -129,7 +155,7 @@ func checkMeaning(ctx context.Context, connection *pgx.Conn, view client.Definit
 			return slices.Contains(v.names, c.name) && slices.Contains(old, c) != slices.Contains(next, c)
 		})
 		if namesOddOne || v.positional && !slices.Equal(old, next) {
-			return fmt.Errorf("it could show something else, as the backup's %s has other columns; drop the view first, or rename that table", client.Quote(table))
+			return fmt.Errorf("it could show something else, as the backup's %s has other columns; drop the view first", client.Quote(table))
 		}
 	}
 	return err
