@@ -8,7 +8,7 @@
 
 **Fix.** A projection, sort or limit below a select list counts as a query in `FROM`, and the search goes on below such a `WHERE`.
 
-**Not changed.** `random()` in the `LATERAL`'s own `WHERE` still runs for each outer row, though PostgreSQL can run it once for each inner one.
+**Not changed.** `random()` in the `LATERAL`'s own `WHERE` still runs for each outer row, though PostgreSQL can run it once for each inner one. That is what `LATERAL` means, and PostgreSQL 15 goes by its plan: over 20 outer rows it drew one sample, and 20 once the subquery had a `LIMIT` that cut nothing. Shoal drew 20 both times.
 
 **Test.** `TestScripts/postgres/samples.txt`.
 

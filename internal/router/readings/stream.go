@@ -154,6 +154,11 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	readings, rejected := setAside(readings, snapshot)
 	s.oldest.noteReadings(readings)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
+	if s.options.WithStatuses && len(rejected) > 0 {
+		if readings, rejected, err = s.withholdBadStatuses(ctx, snapshot, readings, rejected); err != nil {
+			return nil, err
+		}
+	}
 	small, terms := weighsUnder(readings, commandBytes), s.appendTerms(snapshot.Catalog)
 	if s.backfills || terms.Checked != 0 && (!small || needChecking(readings, snapshot.Now)) {
 		if rejected, err = s.backfill(ctx, snapshot, readings, rejected); err != nil {

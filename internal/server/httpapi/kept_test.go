@@ -163,3 +163,29 @@ func TestPlainHTTPOnATLSPortIsToldToRetry(t *testing.T) {
 		t.Errorf("got %d %s", got.status, got.body)
 	}
 }
+
+func TestABadLinesStatusIsNotSavedBesideAnEarlierValue(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for _, step := range []struct {
+		device, body string
+		status       int
+		// want is the device's statuses, and then the rejected ones.
+		want string
+	}{
+		{"a", "@ n=7 T0", 204, ""},
+		{"a", "@,quality=Bad n=-1 T0", 400, "Bad conflict"},
+		{"b", "@ n=7 T0\n@,quality=Bad,Quality=Fault n=-1 T0", 400, "Bad conflict; Fault conflict"},
+		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},
+		{"c", "@ n=7 T0", 204, "Bad"},
+		{"c", "@,quality=Bad n=-1 T0", 204, "Bad"},
+	} {
+		body := strings.NewReplacer("@", "readings,plant=p,line=l,device="+step.device, "T0", "1710324000000000000").Replace(step.body)
+		if got := send(t, "POST", cluster.HTTPURL(0)+"/api/v2/write", body, "Authorization", "Token "+cluster.Keys.Admin.Token); got.status != step.status {
+			t.Errorf("%s: got %d %s", step.body, got.status, got.body)
+		}
+		if kept := queryText(t, cluster.Connect(0), `SELECT status FROM (SELECT 1, device, value FROM text_readings UNION ALL SELECT 2, device, value || ' ' || reason FROM rejected_text_readings)
+			t (n, device, status) WHERE device = '`+step.device+`' ORDER BY n, status`); kept != step.want {
+			t.Errorf("%s: kept %s", step.body, kept)
+		}
+	}
+}
