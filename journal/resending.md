@@ -15,7 +15,8 @@ That wait is free after a silence, since the tools take at least as long to leav
 It compares stamps and not seconds, because the clock can stand still.
 
 A statement's deadline is for its beginning, and not for its last byte: a `COPY` of 16 MiB over a slow link would never meet one. From its beginning, the existing rules for a write under way hold.
-A post's deadline is checked again once its body has arrived, since its sender has a timeout of its own by which to choose it.
+A post's deadline is checked again once its body has arrived, and before it keeps rejected readings, since its sender has a timeout of its own by which to choose it.
+The same for a `COPY` would make an import of late readings start each slow statement again, so a node that is paused within one can still keep a deleted reading as `late`.
 
 `shoal bench` sends no deadline. It deletes none of its readings, and a header that changes with each post would keep it off the path for repeated headers that gateways take.
 

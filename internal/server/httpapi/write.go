@@ -55,8 +55,7 @@ type post struct {
 	from caller
 	ingest.Post
 	// begun says that some of it may have been saved.
-	begun    bool
-	deadline backend.Deadline
+	begun bool
 }
 
 // partialWrite is the body of the reply to a request whose good lines were saved.
@@ -183,7 +182,6 @@ func (a *api) write(w http.ResponseWriter, r *http.Request, p *post) *statusErro
 
 // readDeadline also tells the clock to a sender that uses one.
 func (p *post) readDeadline(w http.ResponseWriter, r *http.Request) *statusError {
-	p.deadline = 0
 	text := r.Header.Get(deadlineHeader)
 	if text == "" {
 		return nil
@@ -195,13 +193,13 @@ func (p *post) readDeadline(w http.ResponseWriter, r *http.Request) *statusError
 	if err != nil {
 		return &statusError{http.StatusBadRequest, fmt.Errorf("%s must be ?, or a whole number such as a reply's %s plus 5000", deadlineHeader, stampHeader)}
 	}
-	p.deadline = backend.Deadline(stamp)
+	p.Deadline = backend.Deadline(stamp)
 	return p.checkDeadline(p.Snapshot.Stamp)
 }
 
 // checkDeadline fails if it is too late to begin saving the post.
 func (p *post) checkDeadline(now topology.Stamp) *statusError {
-	if err := p.deadline.Check(now); err != nil && !p.begun {
+	if err := p.Deadline.Check(now); err != nil && !p.begun {
 		return unavailable(err)
 	}
 	return nil

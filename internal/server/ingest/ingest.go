@@ -61,7 +61,8 @@ type Post struct {
 	Task *cpu.Task
 	lineproto.Rules
 	Arrival
-	Turn backend.Turn
+	Turn     backend.Turn
+	Deadline backend.Deadline
 	// Sender is the user or token, and Client its address.
 	Sender, Client string
 	// Itemized says that the sender wants the numbers of the deferred lines, and will keep those itself.
@@ -98,7 +99,7 @@ func (s *Saver) write(ctx context.Context, p *Post, pieces iter.Seq[*lineproto.B
 	// Gateways that flush together then queue behind each other, and not ahead of queries.
 	_ = p.Task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
-	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Turn: p.Turn, WithStatuses: true}
+	untimedBefore, options := p.Untimed, backend.WriteOptions{Since: p.Snapshot.Stamp, Deadline: p.Deadline, Turn: p.Turn, WithStatuses: true}
 	isKeptBySender := p.Forbidden || p.Deferred > 0
 	for piece := range pieces {
 		var rejections []backend.Rejection

@@ -61,4 +61,9 @@ func TestAWriteAfterItsDeadlineSavesNothing(t *testing.T) {
 	post("soon", line, http.StatusBadRequest)
 	post(strconv.Itoa(stamp+3_600_000), line, http.StatusNoContent)
 	c.Await(0, "3", "SELECT count(*) FROM readings")
+
+	// This post begins in time, and finds its reading late only after the window.
+	c.Await(0, "", "ALTER TABLE readings SET (reorder_window = '1s')")
+	post(strconv.Itoa(post("?", "", http.StatusNoContent)+500), line+" 1710324000000000000", http.StatusServiceUnavailable)
+	c.Await(0, "0", "SELECT count(*) FROM rejected_readings")
 }
