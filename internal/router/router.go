@@ -1,10 +1,13 @@
 // Package router takes reads and writes to the ranges that they concern, and
 // serves those that other nodes bring. It only joins the packages under it:
 //
-//	serve      answers reads and proposes commands at the local replicas
 //	readings   saves readings
 //	txn        commits rows, and asks verdicts about those that a fault interrupts
-//	ask        finds replicas, and repeats what did not get through
+//	ask        begins a request: takes its snapshot, and has it admitted
+//	choose     says which node to ask, from what peers and directory remember
+//	gather     gets each key served once, and repeats what did not get through
+//	serve      answers reads and proposes commands at the local replicas
+//	forward    passes on those that another node leaves to this one
 //	admission  decides what a node takes on
 //	deadline, protocol, tiling and sched are what those share
 //
@@ -27,10 +30,16 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/clock"
+	"shoal/internal/contract/scan"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/choose"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/forward"
+	"shoal/internal/router/gather"
+	"shoal/internal/router/peers"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/readings"
 	"shoal/internal/router/sched"
@@ -53,13 +62,13 @@ type Config struct {
 	Host *replica.Host
 	Open serve.OpenFunc
 	// Copies has what the node can read. It is Host's replicas if it is nil.
-	Copies ask.Copies
+	Copies Copies
 	// Directory must be told of every change that Host reports.
 	Directory *directory.Directory
 	Clock     ask.Clock
 	Catalogs  ask.Catalogs
 	Judge     verdicts.Judge
-	Executor  serve.Executor
+	Executor  Executor
 	// Room and Sealer may be nil.
 	Sealer    serve.Sealer
 	Room      serve.Room
@@ -80,14 +89,32 @@ type Config struct {
 	Tuning serve.Tuning
 }
 
-// DefaultFanOut is the FanOut of a real node.
-const DefaultFanOut = 32
+// Copies has what a node can read without asking another, and makes more of that.
+type Copies interface {
+	serve.Copies
+	gather.Copier
+}
+
+// Executor runs query fragments, and merges their results for other nodes.
+type Executor interface {
+	scan.Executor
+	// Combine appends to out one partial result that stands for all the given ones.
+	Combine(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
+}
+
+// These are a real node's Config.FanOut and Tuning.RelayBytes.
+const (
+	DefaultFanOut     = 32
+	defaultRelayBytes = 4 << 20
+)
 
 // Router implements backend.Reader and cluster.Writer.
 type Router struct {
 	*ask.Asker
 	*txn.Coordinator
 	*readings.Writer
+	view      *choose.View
+	gatherer  *gather.Gatherer
 	admission *admission.Controller
 	server    *serve.Server
 }
@@ -100,36 +127,67 @@ func New(config Config) *Router {
 	if config.CPU == nil {
 		config.CPU = cpu.New(config.Cores, config.Scheduler)
 	}
-	r := &Router{admission: admission.New(config.Node, config.Cores, config.Scheduler)}
-	r.admission.CountLine(config.CPU.Line())
+	r := &Router{admission: admission.New(config.Node, config.Cores, config.Scheduler, config.CPU)}
 	sender := &protocol.Sender{Node: config.Node, Network: config.Network, Loopback: r.Receive}
-	r.Asker = ask.New(ask.Config{
-		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,
-		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission, CheckMember: config.CheckMember,
-		Nodes: config.Nodes, Near: config.Near, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
+	r.view = choose.New(choose.Config{
+		Node: config.Node, Peers: peers.New(config.Node), Directory: config.Directory, Copies: config.Copies, Backlog: r.admission.Backlog,
+		Random: config.Scheduler.Random, Near: config.Near, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
+	})
+	r.gatherer = gather.New(r.view, gather.Config{
+		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission, Copier: config.Copies, Nodes: config.Nodes,
+		Expedite: config.Clock.Expedite, Reached: func(reading clock.Reading) { r.NoteReached(reading) },
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},
+	})
+	r.Asker = ask.New(ask.Config{
+		View: r.view, Gatherer: r.gatherer, Clock: config.Clock, Catalogs: config.Catalogs, Scheduler: config.Scheduler, Admission: r.admission, CheckMember: config.CheckMember,
 	})
 	r.Coordinator = txn.New(r.Asker, config.Judge, r.admission, config.Scheduler)
 	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
 	r.server = serve.New(serve.Config{
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
 		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Sealer: config.Sealer, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
-		Asker: r.Asker, Transactions: r.Coordinator, Tuning: config.Tuning,
+		Catalog: r.NewestCatalog, Transactions: r.Coordinator, Tuning: config.Tuning, Forwarder: &forward.Forwarder{
+			Asker: r.Asker, Clock: config.Clock, Scheduler: config.Scheduler, Admission: r.admission,
+			Combine: config.Executor.Combine, ReplyBytes: cmp.Or(config.Tuning.RelayBytes, defaultRelayBytes),
+		},
 	})
 	return r
 }
 
-// onlyReplicas is the ask.Copies of a node that follows no range.
+// onlyReplicas is the Copies of a node that keeps no read replicas.
 type onlyReplicas struct{ *replica.Host }
 
 func (onlyReplicas) Asked(*topology.Range) {}
 func (onlyReplicas) Late(*topology.Range)  {}
 
+// UseHubs makes the node hand its requests to the given nodes, best first, or to none. It
+// is called every second or two, and then keeps their links open.
+func (r *Router) UseHubs(hubs []topology.NodeID) {
+	for _, hub := range r.view.UseHubs(hubs) {
+		r.KeepLink(hub)
+	}
+}
+
+// UseStanding is that of choose.View.
+func (r *Router) UseStanding(standing choose.Standing) { r.view.UseStanding(standing) }
+
+// SetLarge sets choose.View.Large.
+func (r *Router) SetLarge(large bool) { r.view.Large.Store(large) }
+
+// Forwards reports whether the node has hubs.
+func (r *Router) Forwards() bool { return r.view.Forwards() }
+
+// KeepLink is that of gather.Gatherer.
+func (r *Router) KeepLink(node topology.NodeID) { r.gatherer.KeepLink(node) }
+
+// Reaches is that of gather.Gatherer.
+func (r *Router) Reaches(nodes ...topology.NodeID) bool { return r.gatherer.Reaches(nodes...) }
+
 // Close cancels the work that the Router does for other nodes and in the background.
 func (r *Router) Close() {
-	r.Asker.Close()
+	r.gatherer.Close()
 	r.Coordinator.Close()
 	r.server.Close()
 }
@@ -143,9 +201,9 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	switch {
 	case in.Err() != nil:
 	case kind == protocol.KindReply:
-		r.ReceiveReply(from, id, bytes.Clone(body))
+		r.gatherer.ReceiveReply(from, id, bytes.Clone(body))
 	case kind == protocol.KindAlive:
-		r.ReceiveAlive(from, id, body)
+		r.gatherer.ReceiveAlive(from, id, body)
 	default:
 		r.server.Receive(from, kind, id, body)
 	}
@@ -153,19 +211,37 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 
 // Disconnected reports that the connection to a node broke, or could not be made.
 func (r *Router) Disconnected(node topology.NodeID) {
-	r.Asker.Disconnected(node)
+	r.gatherer.Disconnected(node)
 	r.server.Disconnected(node)
 }
 
 // Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
-// Shed refuses a statement that has waited in line for too long.
-func (r *Router) Shed() error { return r.admission.ShedFromLine() }
+// AdmitLate admits an admission.LateStatement.
+func (r *Router) AdmitLate() error {
+	return r.admission.Admit(new(admission.Ticket), admission.Work{Kind: admission.LateStatement})
+}
 
 // Stats counts what a Router has done since it started.
 type Stats struct {
-	ask.Stats
+	// Reads asked Nodes nodes in all.
+	Reads, Nodes uint64
+	// Requests counts the messages that asked a node to read or write.
+	Requests uint64
+	// Hedges counts the late requests that were also sent to another replica.
+	Hedges uint64
+	// Stalls counts the requests that a node left without any sign of life.
+	Stalls uint64
+	// Retries counts the requests that repeated a failed one, and Probes the checks on quiet nodes.
+	Retries, Probes uint64
+	// Denied counts the retries, hedges and probes that were put off for lack of budget.
+	Denied uint64
+	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
+	// those that this node took to replicas, for itself or for others, and RoutedReads the reads among those.
+	Own, Forwarded, Routed, RoutedReads uint64
+	// LocalWork is the time for which routed reads scanned this node's own copies.
+	LocalWork time.Duration
 	// Shed counts the requests that this node refused because it was overloaded.
 	Shed uint64
 	// Unfinished counts the times that intents were left for a later reader or writer.
@@ -174,5 +250,12 @@ type Stats struct {
 
 // Stats returns the Router's counters.
 func (r *Router) Stats() Stats {
-	return Stats{r.Asker.Stats(), r.admission.ShedCount(), r.Unfinished()}
+	v, budget := r.view, &r.view.Peers.Budget
+	s := Stats{
+		Hedges: budget.Spent[peers.Hedge].Load(), Retries: budget.Spent[peers.Retry].Load(), Probes: budget.Spent[peers.Probe].Load(), Denied: budget.Denied.Load(),
+		Own: v.Own.Load(), Forwarded: v.Forwarded.Load(), Routed: v.Routed.Load(), RoutedReads: v.RoutedReads.Load(), Shed: r.admission.ShedCount(), Unfinished: r.Unfinished(),
+	}
+	s.Reads, s.Nodes = r.Counts()
+	s.Requests, s.Stalls, s.LocalWork = r.gatherer.Counts()
+	return s
 }

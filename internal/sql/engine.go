@@ -65,8 +65,8 @@ type Config struct {
 	Spools spool.Disk
 	// DiskFull, if set, reports whether this node has stopped for want of space.
 	DiskFull func() bool
-	// Shed, if set, counts a refusal for overload, and returns its error.
-	Shed func() error
+	// AdmitLate, if set, may refuse a plain query that has waited long to begin.
+	AdmitLate func() error
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(monitor.Statement)
 	// Monitor, if set, has this node's rows of the views of statements.

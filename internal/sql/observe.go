@@ -22,23 +22,23 @@ func (s *Session) NoteInput(arrived, read, answered time.Time) {
 	}
 }
 
-// MarkExcess follows NoteInput. The next statement is then refused if it is a plain query, and its transaction has nothing to lose.
-func (s *Session) MarkExcess() { s.input.excess = true }
+// MarkLate follows NoteInput. The next statement must then be admitted if it is a plain query, and its transaction has nothing to lose.
+func (s *Session) MarkLate() { s.input.late = true }
 
 type input struct {
 	arrived, read, answered time.Time
-	excess                  bool
+	late                    bool
 }
 
-// shed returns the refusal of a statement that is in excess, if it is one.
+// shed returns the refusal of a statement that is late, if the node has no room for it.
 func (x *execution) shed(p *Prepared) error {
-	if t := &x.session.transaction; !x.session.input.excess || t.failed || t.HasWork() || t.Pending != nil || t.snapshot.Catalog != nil || x.config().Shed == nil {
+	if t := &x.session.transaction; !x.session.input.late || t.failed || t.HasWork() || t.Pending != nil || t.snapshot.Catalog != nil || x.config().AdmitLate == nil {
 		return nil
 	}
 	if x.catalog = x.config().Schema.Catalog(); x.replan(p) != nil || !p.statement.onlyReads {
 		return nil
 	}
-	return x.config().Shed()
+	return x.config().AdmitLate()
 }
 
 // BeginClientWait comes before a wait for the client, and EndClientWait after it.

@@ -28,7 +28,7 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := New(1, 1, sched.New())
+				c := New(1, 1, sched.New(), nil)
 				if test.queried {
 					defer keepQuerying(c)()
 				}

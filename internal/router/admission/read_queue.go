@@ -2,19 +2,11 @@ package admission
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"shoal/internal/router/deadline"
-	"shoal/internal/router/sched"
-	"shoal/internal/system/cpu"
-	"shoal/internal/values/sqlstate"
-	"shoal/internal/values/topology"
 )
 
-// Limits on what a node takes.
 const (
 	// MaxBacklog is the wait above which a node refuses cheap reads.
 	// The estimate is noisy, so it must first have been that high for burstLength, unless it is
@@ -27,17 +19,6 @@ const (
 	modestShare = 32
 	// maxSample bounds what one read or one stall adds to the estimate.
 	maxSample = 10 * time.Millisecond
-	// MaxParked bounds the requests that wait for a stamp to be closed.
-	MaxParked = 4096
-	// maxAsking bounds the reads that a node has under way for its clients, and also the writes.
-	maxAsking = 8192
-
-	// A core refuses its clients at most once in refusalGap, and less often as that takes time
-	// from queued reads. Once refusals are held back for longRefusal, clients are asking as fast
-	// as they are answered, and would take the core. The gap is then slowRefusals times as long.
-	refusalGap   = 50 * time.Microsecond
-	longRefusal  = 100 * time.Millisecond
-	slowRefusals = 5
 )
 
 // readQueue counts the reads of one tier that a node has taken, and has neither answered nor found costlier. It
@@ -157,72 +138,5 @@ func addTo(counts map[string]int, user string, count int) {
 		delete(counts, user)
 	} else {
 		counts[user] = count
-	}
-}
-
-// timetable hands out moments that are some gap apart. Any goroutine may use it.
-type timetable struct {
-	mutex sync.Mutex
-	last  time.Duration
-}
-
-// book returns the next free moment from earliest on, or latest if there is none before that.
-func (t *timetable) book(earliest, latest, gap time.Duration) time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	next := max(t.last+gap, earliest)
-	if next > latest {
-		return latest
-	}
-	t.last = next
-	return next
-}
-
-func (t *timetable) bookedUntil() time.Duration {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.last
-}
-
-func (c *Controller) admitTo(count *atomic.Int64) error {
-	if count.Add(1) > maxAsking {
-		count.Add(-1)
-		return c.Shed()
-	}
-	return nil
-}
-
-// Shed counts a refusal, and returns its error.
-func (c *Controller) Shed() *sqlstate.Error {
-	c.shedCount.Add(1)
-	return Overloaded(c.node)
-}
-
-// ShedFromLine is Shed for a statement that has not begun.
-func (c *Controller) ShedFromLine() error {
-	c.cheap.refused.Store(int64(c.now()))
-	return c.Shed()
-}
-
-// Overloaded returns the error that says that a node is.
-func Overloaded(node topology.NodeID) *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", node)
-}
-
-// PaceRefusal holds back the news that a client's read was refused, if there is too much of it.
-func (c *Controller) PaceRefusal(ctx context.Context, refusal error) {
-	now := c.now()
-	latest := now + min(deadline.GiveUpAfter-deadline.Of(ctx).Age(), time.Second)
-	gap := max(refusalGap/time.Duration(c.cores), max(c.cheap.overhead(), c.moderate.overhead())/3)
-	if c.refusals.bookedUntil() > now+longRefusal {
-		gap *= slowRefusals
-	}
-	wait := c.refusals.book(now, latest, gap) - now
-	if IsTooCostly(refusal) {
-		wait = max(wait, refuseWithin-deadline.Of(ctx).Age())
-	}
-	if wait >= 2*time.Millisecond {
-		cpu.StepAside(ctx)
-		_ = sched.Sleep(ctx, c.scheduler, wait) // The read has failed either way.
 	}
 }

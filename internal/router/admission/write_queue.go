@@ -47,8 +47,8 @@ const (
 // before it in order, with next to nothing spent on them. Otherwise their queue would form in
 // memory, in Go's run queue and in the logs, ahead of the entries that readers wait for.
 type writeQueue struct {
-	// eases says that its rest falls while requests keep queueing.
-	eases bool
+	// The rest of the one for backlogs falls while requests keep queueing.
+	kind Kind
 
 	mutex sync.Mutex
 	// inside holds the passes that count, and readings is their sum. None ends before nextEnd.
@@ -123,16 +123,18 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 // AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
 // however long it lasts, and it keeps no backlog waiting.
 func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int, watch Watch) (*Pass, error) {
-	return c.awaitQueue(ctx, &c.backfillWriteQueue, readings, 0, watch)
+	return c.awaitQueue(ctx, &c.backfillQueue, readings, 0, watch)
 }
 
 func (c *Controller) awaitQueue(ctx context.Context, d *writeQueue, readings int, age time.Duration, watch Watch) (*Pass, error) {
 	p := &Pass{controller: c, queue: d, readings: readings, position: -1}
+	var waiting Ticket
+	if err := c.Admit(&waiting, Work{Kind: d.kind}); err != nil {
+		return nil, err
+	}
+	defer waiting.Leave(0)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.waiting) >= maxWaiting {
-		return nil, c.Shed()
-	}
 	p.arrived = c.now()
 	p.due = p.arrived + giveWay(age)
 	d.insertLocked(p)
@@ -212,9 +214,6 @@ func (d *writeQueue) withdrawLocked(p *Pass, now time.Duration) {
 	d.wakeFirstLocked()
 }
 
-// maxWaiting bounds the requests before a write queue.
-const maxWaiting = 4096
-
 // Waited reports whether the request had to queue.
 func (p *Pass) Waited() bool { return p != nil && p.signal != nil }
 
@@ -262,7 +261,7 @@ func (p *Pass) Leave() {
 // restLocked returns how many times as long as it was taken a place stays empty.
 func (d *writeQueue) restLocked() float64 {
 	var eased float64
-	if d.eases {
+	if d.kind == backlogReadings {
 		eased = float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
 	}
 	return (mostRest - (mostRest-leastRest)*eased) * min(d.readRate/busyReads, 1)

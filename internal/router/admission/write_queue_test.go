@@ -49,8 +49,9 @@ func keepQuerying(c *Controller) (stop func()) {
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		for ; !stopped.Load(); time.Sleep(time.Millisecond) {
-			_ = c.BeginRead()
-			c.EndRead()
+			var read Ticket
+			_ = c.Admit(&read, Work{Kind: Read})
+			read.Leave(0)
 		}
 	})
 	time.Sleep(time.Second)
@@ -62,7 +63,7 @@ func keepQuerying(c *Controller) (stop func()) {
 
 func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New(1, 1, sched.New())
+		c := New(1, 1, sched.New(), nil)
 		defer keepQuerying(c)()
 		var perSecond []int64
 		for range 50 {
@@ -80,7 +81,7 @@ func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
 func TestABacklogEntersByDegreesAfterALull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const cores = 32
-		c := New(1, cores, sched.New())
+		c := New(1, cores, sched.New(), nil)
 		defer keepQuerying(c)()
 		for range 2 {
 			time.Sleep(lull)
@@ -96,7 +97,7 @@ func TestABacklogEntersByDegreesAfterALull(t *testing.T) {
 
 func TestABackfillGivesWayHoweverLongItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New(1, 1, sched.New())
+		c := New(1, 1, sched.New(), nil)
 		defer keepQuerying(c)()
 		const batches, work = 1000, 10 * time.Millisecond
 		began := time.Now()
@@ -131,7 +132,7 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := New(1, 1, sched.New())
+				c := New(1, 1, sched.New(), nil)
 				if test.queried {
 					defer keepQuerying(c)()
 				}
@@ -150,7 +151,7 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 
 func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, began := New(1, 1, sched.New()), time.Now()
+		c, began := New(1, 1, sched.New(), nil), time.Now()
 		var refused atomic.Int64
 		var senders sync.WaitGroup
 		for range 200 {
@@ -179,7 +180,7 @@ func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 
 func TestASenderThatIsALittleLateDoesNotWaitBehindLongBacklogs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New(1, 1, sched.New())
+		c := New(1, 1, sched.New(), nil)
 		defer keepQuerying(c)()
 		var backlogs sync.WaitGroup
 		defer backlogs.Wait()

@@ -1,62 +1,43 @@
-// Package ask takes reads and commands to the replicas that can serve them.
+// Package ask is where a node's reads and writes begin. It takes a request's snapshot from the cluster clock, has
+// the request admitted, and gives it to package gather with a Chooser. It also waits for a write to be visible.
 //
-// The results of a read cover each asked key exactly once. The directory, suspicions and
-// timings only choose whom to ask. Any goroutine may call an Asker, and each read or write
-// runs on its caller's goroutine.
+// Any goroutine may call an Asker, and each read or write runs on its caller's goroutine.
 package ask
 
 import (
 	"context"
-	"sync"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/replication/replica"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
+	"shoal/internal/router/choose"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
+	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
 // Config is what an Asker needs from the node around it.
 type Config struct {
-	Node      topology.NodeID
-	Copies    Copies
-	Directory *directory.Directory
+	View      *choose.View
+	Gatherer  *gather.Gatherer
 	Clock     Clock
 	Catalogs  Catalogs
 	Scheduler sched.Scheduler
-	Sender    *protocol.Sender
 	Admission *admission.Controller
-	// ServeInline serves pieces from the local replicas, on the caller's goroutine.
-	// The reply is valid only during use.
-	ServeInline func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error
-	// Nodes, if set, returns the size of the cluster.
-	Nodes func() int
-	// Near, if set, reports whether a node is in this one's zone.
-	Near func(topology.NodeID) bool
-	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
-	OwnReplicas func() bool
 	// CheckMember, if set, comes before a write is acknowledged. It fails if the cluster has gone on without this node.
 	CheckMember func() error
-	// FanOut is the most nodes that a read asks directly.
-	FanOut int
-}
-
-// Copies finds what this node can read without asking another.
-type Copies interface {
-	// Lookup, Overlapping and AwaitClosed are those of replica.Host.
-	Lookup(key keys.Key) *replica.Local
-	Overlapping(span keys.Span, dst []*replica.Local) []*replica.Local
-	AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func())
-	// Asked reports a read of a range of which the node has no copy. It must not block.
-	Asked(described *topology.Range)
-	// Late reports that such a read was held back, or refused by a busy replica.
-	Late(described *topology.Range)
 }
 
 // Clock is the cluster clock.
@@ -90,99 +71,101 @@ type Catalogs interface {
 
 // Asker takes reads and commands to the replicas that can serve them.
 type Asker struct {
-	config    Config
-	admission *admission.Controller
-	sender    *protocol.Sender
-
-	// visible is some stamp that a hub has seen the clock reach, with the catalog's version by then.
+	config Config
+	// visible is some stamp that another node has seen the clock reach, with the catalog's version by then.
 	visible atomic.Pointer[clock.Reading]
-	// outageAt is when any range was last found to lack a majority.
-	outageAt  atomic.Int64
-	hubs      atomic.Pointer[[]topology.NodeID]
-	large     atomic.Bool
-	standing  atomic.Pointer[Standing]
-	budget    budget
-	ranges    rangeTable
-	peers     peers
-	work      workTable
-	calls     callTable
-	refresher refresher
-	counters  counters
-	readJobs  sync.Pool
-
-	// background ends when the Asker is closed.
-	background context.Context
-	stop       context.CancelFunc
+	// Clients have made so many reads, which asked so many nodes in all.
+	reads, nodes atomic.Uint64
 }
 
-// New returns an Asker that is ready for replies.
-func New(config Config) *Asker {
-	a := &Asker{config: config, admission: config.Admission, sender: config.Sender}
-	a.peers.nodes = map[topology.NodeID]*peer{}
-	// Replies to an earlier run of this node must not match this run's calls.
-	a.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
-	a.readJobs.New = func() any {
-		j := new(readJob)
-		j.useInline = j.absorbInline
-		return j
-	}
-	a.background, a.stop = context.WithCancel(context.Background())
-	return a
-}
+// New returns an Asker.
+func New(config Config) *Asker { return &Asker{config: config} }
 
-// Close cancels the work that the Asker does in the background.
-func (a *Asker) Close() { a.stop() }
-
-// Stats counts what an Asker has done since it started.
-type Stats struct {
-	// Reads asked Nodes nodes in all.
-	Reads, Nodes uint64
-	// Requests counts the messages that asked a node to read or write.
-	Requests uint64
-	// Hedges counts the late requests that were also sent to another replica.
-	Hedges uint64
-	// Stalls counts the requests that a node left without any sign of life.
-	Stalls uint64
-	// Retries counts the requests that repeated a failed one, and Probes the checks on quiet nodes.
-	Retries, Probes uint64
-	// Denied counts the retries, hedges and probes that were put off for lack of budget.
-	Denied uint64
-	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
-	// those that this node took to replicas, for itself or for others, and RoutedReads the reads among those.
-	Own, Forwarded, Routed, RoutedReads uint64
-	// LocalWork is the time for which routed reads scanned this node's own copies.
-	LocalWork time.Duration
-}
-
-type counters struct {
-	reads, nodes, requests, hedges, stalls atomic.Uint64
-	retries, probes, denied                atomic.Uint64
-	own, forwarded, routed, routedReads    atomic.Uint64
-	localWork                              atomic.Int64
-}
-
-// Stats returns the Asker's counters.
-func (a *Asker) Stats() Stats {
-	c := &a.counters
-	return Stats{
-		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(), Stalls: c.stalls.Load(),
-		Retries: c.retries.Load(), Probes: c.probes.Load(), Denied: c.denied.Load(),
-		Own: c.own.Load(), Forwarded: c.forwarded.Load(), Routed: c.routed.Load(), RoutedReads: c.routedReads.Load(), LocalWork: time.Duration(c.localWork.Load()),
-	}
-}
+// Counts returns how many reads clients have made, and how many nodes those asked in all.
+func (a *Asker) Counts() (reads, nodes uint64) { return a.reads.Load(), a.nodes.Load() }
 
 func (a *Asker) now() time.Duration { return a.config.Scheduler.Now() }
 
-// repeat reports whether the budget allows one more retry, hedge or probe, and counts it.
-func (a *Asker) repeat(count *atomic.Uint64, now time.Duration, reserve float64) bool {
-	resting := float64(restingBalance)
-	if a.Forwards() {
-		resting = restingWithHubs
+// NewestCatalog returns the newest that the node has, without waiting.
+func (a *Asker) NewestCatalog() *catalog.Catalog { return a.config.Catalogs.Catalog() }
+
+// Read runs a fragment at replicas, as backend.Reader describes.
+func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(result []byte) error) (stats backend.ReadStats, err error) {
+	if len(read.Spans) == 0 {
+		return stats, nil
 	}
-	if !a.budget.spend(now, resting, reserve) {
-		a.counters.denied.Add(1)
-		return false
+	task, extent := cpu.From(ctx), keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End}
+	job := gather.Read{Spans: read.Spans, Snapshot: &read.Snapshot, Result: consume, Query: protocol.Query{
+		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy, Window: read.Window, Stamp: read.Snapshot.Stamp, Extent: extent,
+		User: task.User(), Worked: deadline.Of(ctx).Worked(), Cost: costKey(read, extent), Fragment: read.Fragment, Args: read.Args,
+	}}
+	if waits.Of(ctx).ReachBack(read.Window); len(read.Frozen) > 0 {
+		job.Result = a.onceMended(read, consume)
 	}
-	count.Add(1)
-	return true
+	// Each page of a costly query may be cheap, and its statement's own part may be most of it.
+	expected := task.Resemble(job.Query.Cost)
+	job.Query.Costly = expected >= cpu.CappedWork
+	if err = a.config.Admission.Admit(&job.Ticket, admission.Work{Kind: admission.Read, User: job.Query.User, Cost: expected, Worked: job.Query.Worked}); err == nil {
+		defer job.Ticket.Leave(0)
+		stats, err = a.gather(ctx, &job)
+		a.reads.Add(1)
+		a.nodes.Add(uint64(stats.Nodes))
+	}
+	if sqlstate.Is(err, sqlstate.Overloaded) {
+		a.config.Admission.PaceRefusal(ctx, err)
+	}
+	return stats, err
+}
+
+func (a *Asker) gather(ctx context.Context, job *gather.Read) (backend.ReadStats, error) {
+	chooser := a.config.View.ForRead(false)
+	if guess := job.Snapshot.Guess; guess != nil {
+		if !chooser.Terms().Stamps {
+			if err := a.Confirm(ctx, job.Snapshot); err != nil {
+				return backend.ReadStats{}, err
+			}
+		}
+		job.Query.Stamp = guess.Stamp
+	}
+	return a.config.Gatherer.Read(ctx, chooser, job)
+}
+
+func (a *Asker) onceMended(read *backend.Read, consume func([]byte) error) func([]byte) error {
+	return func(result []byte) error {
+		// A guess has no stamp of its own, but is no older than its catalog.
+		if err := a.NewestCatalog().CheckMended(max(read.Snapshot.Stamp, read.Snapshot.Catalog.Mended), read.Frozen, read.Spans...); err != nil {
+			return err
+		}
+		return consume(result)
+	}
+}
+
+// costKey goes by a read's fragment, its keys and about how far back it reads. So a hot line does not speak for the others.
+func costKey(read *backend.Read, extent keys.Span) cpu.CostKey {
+	key := cpu.CostKey(choose.HashOf(read.Fragment)) + cpu.CostKey(bits.Len64(uint64(read.Window/time.Second)))<<8
+	return key.With(string(extent.Start)).With(string(extent.End))
+}
+
+// Gather has a query that has its stamp run over spans, and hands consume parts that tile them.
+func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
+	return a.config.Gatherer.Read(ctx, a.config.View.ForRead(asked.Depth > 0), &gather.Read{Query: *asked, Spans: spans, Part: consume})
+}
+
+// Write gets the commands for the keys of span applied.
+func (a *Asker) Write(ctx context.Context, job *gather.Write, span keys.Span) error {
+	// Only a large cluster has too few writes on each node to share anything without patience.
+	job.Patient = job.Patient || a.config.View.Large.Load() && wait.IsPatient(ctx)
+	return a.config.Gatherer.Write(ctx, a.config.View.ForWrite(job.Forwarded), job, span)
+}
+
+// Locate is that of choose.View.
+func (a *Asker) Locate(span keys.Span) (protocol.Piece, directory.Entry) {
+	var request choose.Request
+	defer a.config.Gatherer.Run(&request)
+	return a.config.View.Locate(&request, span)
+}
+
+// Unknown turns the error that ended a write into one that does not deny its effect.
+func Unknown(what string, cause error) *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s: %v", what, cause)
 }

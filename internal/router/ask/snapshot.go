@@ -10,6 +10,8 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
+	"shoal/internal/router/protocol"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/waits"
 	"shoal/internal/values/catalog"
@@ -63,6 +65,27 @@ func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.
 	}
 }
 
+// Guess returns a snapshot with no stamp, as backend.Guesser describes, if another node would read the clock for it.
+func (a *Asker) Guess(context.Context) (backend.Snapshot, bool) {
+	wall, safe := a.config.Clock.Walls()
+	if !a.config.View.Forwards() || wall == 0 {
+		return backend.Snapshot{}, false
+	}
+	return backend.Snapshot{Now: wall, SafeNow: safe, Catalog: a.NewestCatalog(), Guess: &backend.Guess{At: a.now()}}, true
+}
+
+// Confirm gives a guess its stamp, as backend.Guesser describes.
+func (a *Asker) Confirm(ctx context.Context, snapshot *backend.Snapshot) error {
+	if !snapshot.Unconfirmed() {
+		return nil
+	}
+	reading, err := a.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	return gather.Confirm(snapshot, reading, a.now())
+}
+
 // catalogOf returns exactly the given version of the catalog, or nil if that is older than least or
 // cannot be had. Another read of the clock is usually cheaper than a fetch, but may be overtaken too.
 func (a *Asker) catalogOf(ctx context.Context, version uint64, least *catalog.Catalog, fetch bool) (*catalog.Catalog, error) {
@@ -78,7 +101,7 @@ func (a *Asker) catalogOf(ctx context.Context, version uint64, least *catalog.Ca
 	if recent := a.config.Catalogs.RecentCatalog(version); recent != nil || !fetch {
 		return recent, nil
 	}
-	return within(ctx, a, relayLimit, func(ctx context.Context) (*catalog.Catalog, error) {
+	return within(ctx, a, deadline.ForwardLimit, func(ctx context.Context) (*catalog.Catalog, error) {
 		return a.config.Catalogs.FetchCatalog(ctx, version), nil
 	})
 }
@@ -109,10 +132,10 @@ func within[T any](ctx context.Context, a *Asker, limit time.Duration, step func
 	}
 	switch {
 	case err == nil || ctx.Err() != nil || (!timedOut && !sqlstate.Is(err, sqlstate.Unavailable)):
-	case a.admission.RefusedAfter(began):
+	case a.config.Admission.RefusedAfter(began):
 		// This node may only have been too busy to hear the answer.
-		err = a.admission.Shed()
-	case stalled || (timedOut && a.config.Clock.Silence() < missingAfter):
+		err = a.config.Admission.Shed()
+	case stalled || (timedOut && a.config.Clock.Silence() < clock.MissingAfter):
 		err = deadline.OutOfTime()
 	case timedOut:
 		err = p.Explain(errNoClock)
@@ -138,6 +161,15 @@ func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
 	return a.readClock(ctx, a.config.Clock.Read)
 }
 
+// ReadClockFor reads the clock for a node whose request has arrived. It soon gives up, since that node has others to ask.
+func (a *Asker) ReadClockFor(ctx context.Context) (clock.Reading, error) {
+	reading, err := within(ctx, a, deadline.ForwardLimit, a.config.Clock.Read)
+	if sqlstate.Is(err, sqlstate.Overloaded) {
+		return reading, protocol.ErrCutOff
+	}
+	return reading, err
+}
+
 // outageWait is how long a read waits for a clock that is known to have no majority.
 const outageWait = 10 * time.Millisecond
 
@@ -145,7 +177,7 @@ const outageWait = 10 * time.Millisecond
 // connections would queue seconds of requests, and be slow long after it had returned.
 func (a *Asker) readClock(ctx context.Context, read ClockRead) (clock.Reading, error) {
 	defer a.charge(ctx, waits.Clock, a.now())
-	if a.config.Clock.Silence() >= missingAfter {
+	if a.config.Clock.Silence() >= clock.MissingAfter {
 		reading, err := within(ctx, a, outageWait, read)
 		if !sqlstate.Is(err, sqlstate.Overloaded) {
 			return reading, err
@@ -161,6 +193,13 @@ func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog
 	return within(ctx, a, majorityLimit, func(ctx context.Context) (*catalog.Catalog, error) {
 		return a.config.Catalogs.CatalogAt(ctx, version)
 	})
+}
+
+// NoteReached takes another node's word that the clock has reached a stamp, with the catalog at some version or below.
+func (a *Asker) NoteReached(reading clock.Reading) {
+	if seen := a.visible.Load(); seen == nil || reading.Stamp > seen.Stamp {
+		a.visible.Store(&clock.Reading{Stamp: reading.Stamp, Version: reading.Version})
+	}
 }
 
 // AwaitVisible returns once every later snapshot is at or above stamp, and NewestCatalog is at least that of stamp.
@@ -183,6 +222,9 @@ func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
 	return err
 }
 
+// leastWait is the shortest for a stamp.
+const leastWait = 2 * time.Millisecond
+
 func (a *Asker) awaitStamp(ctx context.Context, stamp topology.Stamp) error {
 	p, began := deadline.Of(ctx), a.now()
 	defer a.charge(ctx, waits.Clock, began)
@@ -193,7 +235,7 @@ func (a *Asker) awaitStamp(ctx context.Context, stamp topology.Stamp) error {
 		lead = a.NewestCatalog().Settings.Lead
 	}
 	for {
-		limit := max(min(p.Left(), deadline.ElectionTime), minPause)
+		limit := max(min(p.Left(), deadline.ElectionTime), leastWait)
 		bounded, cancel := a.config.Scheduler.WithTimeout(ctx, limit)
 		err := a.config.Clock.Await(bounded, stamp)
 		timedOut := bounded.Err() != nil

@@ -2,6 +2,7 @@ package ask
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/sched"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -24,8 +26,7 @@ func (silentClock) Silence() time.Duration { return time.Minute }
 func TestAChangeOfTheCatalogEndsInTimeAndKeepsItsDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := sched.New()
-		r := New(Config{Clock: silentClock{}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
-		defer r.Close()
+		r := New(Config{Clock: silentClock{}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler, nil)})
 		for want, ended := range map[sqlstate.Code]error{
 			sqlstate.Unavailable:    context.DeadlineExceeded,
 			sqlstate.OutcomeUnknown: sqlstate.Errorf(sqlstate.OutcomeUnknown, "it may have been saved"),
@@ -65,12 +66,11 @@ func (l *laggingCatalogs) CatalogAt(_ context.Context, version uint64) (*catalog
 func TestANodeHasTheCatalogOfAWriteOnceThatIsVisible(t *testing.T) {
 	for want, byHub := range map[uint64]*clock.Reading{5: nil, 7: {Stamp: 10, Version: 7}} {
 		scheduler := sched.New()
-		r := New(Config{Clock: reachedClock{}, Catalogs: &laggingCatalogs{version: 1}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
+		r := New(Config{Clock: reachedClock{}, Catalogs: &laggingCatalogs{version: 1}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler, nil)})
 		r.visible.Store(byHub)
 		if err := r.AwaitVisible(t.Context(), 10); err != nil || r.NewestCatalog().Version != want {
 			t.Errorf("the catalog is at version %d, want %d: %v", r.NewestCatalog().Version, want, err)
 		}
-		r.Close()
 	}
 }
 
@@ -93,8 +93,7 @@ func (r oldRequest) Age() time.Duration { return time.Since(time.Time(r)) }
 func TestReadingTheClockAgainAndAgainCountsTowardTheDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := sched.New()
-		r := New(Config{Clock: behindClock{}, Catalogs: &laggingCatalogs{version: 2}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
-		defer r.Close()
+		r := New(Config{Clock: behindClock{}, Catalogs: &laggingCatalogs{version: 2}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler, nil)})
 		request := backend.WithArrival(t.Context(), oldRequest(time.Now()))
 		time.Sleep(time.Second)
 		if _, err := r.Snapshot(request); !sqlstate.Is(err, sqlstate.Overloaded) || request.Age() > 2*time.Second {
@@ -144,13 +143,48 @@ func TestASavedWriteWaitsForALateClockOnlyUntilItsDeadline(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			scheduler, late := sched.New(), lateClock{reaches: time.Now().Add(write.age + write.wait)}
-			r := New(Config{Clock: late, Catalogs: catalogWithLead{lead: write.lead}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
-			defer r.Close()
+			r := New(Config{Clock: late, Catalogs: catalogWithLead{lead: write.lead}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler, nil)})
 			request := backend.WithArrival(t.Context(), oldRequest(time.Now()))
 			time.Sleep(write.age)
 			if err := r.AwaitVisible(request, 10); (err != nil) != write.isRefused || err != nil && request.Age() > backend.RefusalLimit {
 				t.Errorf("%s: the write ended at %v with %v", name, request.Age(), err)
 			}
 		})
+	}
+}
+
+// risingClock carries one more version of the catalog at each read.
+type risingClock struct {
+	Clock
+	version uint64
+}
+
+func (c *risingClock) Read(context.Context) (clock.Reading, error) {
+	c.version++
+	return clock.Reading{Stamp: 1, Version: c.version}, nil
+}
+
+func (*risingClock) Raise(topology.Stamp, uint64) {}
+
+func (*risingClock) Version() uint64 { return 0 }
+
+func (*risingClock) Silence() time.Duration { return 0 }
+
+type fixedCatalog struct {
+	Catalogs
+	current *catalog.Catalog
+}
+
+func (c fixedCatalog) Catalog() *catalog.Catalog { return c.current }
+
+func TestACatalogIsNotUsedBeforeTheClockCarriesIt(t *testing.T) {
+	keepers, newest := new(risingClock), &catalog.Catalog{Version: 3}
+	a := New(Config{Scheduler: sched.New(), Clock: keepers, Catalogs: fixedCatalog{current: newest}})
+	if snapshot, err := a.Snapshot(t.Context()); err != nil || snapshot.Catalog != newest || keepers.version != newest.Version {
+		t.Errorf("a snapshot ended with %v when the clock carried version %d", err, keepers.version)
+	}
+	guess := backend.Snapshot{Catalog: newest, Guess: &backend.Guess{At: a.now()}}
+	if err := gather.Confirm(&guess, clock.Reading{Stamp: 1, Version: 2}, a.now()); !errors.Is(err, backend.ErrWrongGuess) {
+		t.Errorf("a guess that was ahead of the clock gave %v", err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/choose"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -39,7 +40,7 @@ type Watch struct {
 
 type watched struct {
 	device keys.Key
-	note   *rangeNote
+	note   *choose.RangeNote
 }
 
 // Watch returns a Watch of the ranges of some devices, which it lists only if it has to.
@@ -62,8 +63,8 @@ func (w *Watch) list() []watched {
 		if listed.Contains(device) {
 			continue
 		}
-		entry, found := w.asker.config.Directory.Lookup(device)
-		if !found || w.asker.Forwards() {
+		entry, found := w.asker.config.View.Directory.Lookup(device)
+		if !found || w.asker.config.View.Forwards() {
 			// A node with hubs keeps no directory up to date.
 			if unlocated++; unlocated > maxUnlocated {
 				break
@@ -71,16 +72,16 @@ func (w *Watch) list() []watched {
 			entry.Span, entry.Range = keys.Point(device), nil
 		}
 		listed.Add(entry.Span)
-		w.ranges = append(w.ranges, watched{device, w.asker.ranges.of(entry.Range)})
+		w.ranges = append(w.ranges, watched{device, w.asker.config.View.Range(entry.Range)})
 	}
 	return w.ranges
 }
 
 // unproven returns the devices whose ranges have not lately shown a majority.
 func (w *Watch) unproven() (devices tiling.SpanSet) {
-	now, unlocated := w.asker.now(), w.asker.ranges.of(nil)
+	now, unlocated := w.asker.now(), w.asker.config.View.Range(nil)
 	for _, r := range w.list() {
-		if at := time.Duration(r.note.provenAt.Load()); at == 0 || now-at > provenFor || r.note == unlocated {
+		if at := time.Duration(r.note.ProvenAt.Load()); at == 0 || now-at > provenFor || r.note == unlocated {
 			devices.Add(keys.Point(r.device))
 		}
 	}
@@ -105,8 +106,8 @@ func (w *Watch) Check(ctx context.Context) error {
 		asked := protocol.Query{Task: protocol.TaskPing, Stamp: reading.Stamp, Extent: keys.Span{Start: devices[0].Start, End: devices[len(devices)-1].End}}
 		_, err = a.Gather(ctx, &asked, devices, func(served protocol.Part) error {
 			for _, span := range served.Spans {
-				entry, _ := a.config.Directory.Lookup(span.Start)
-				a.ranges.of(entry.Range).provenAt.Store(int64(a.now()))
+				entry, _ := a.config.View.Directory.Lookup(span.Start)
+				a.config.View.Range(entry.Range).ProvenAt.Store(int64(a.now()))
 			}
 			return nil
 		})
@@ -130,11 +131,11 @@ func (w *Watch) Check(ctx context.Context) error {
 func (w *Watch) Doomed() bool {
 	now := w.asker.now()
 	recent := func(at int64) bool { return at != 0 && now-time.Duration(at) < outageMemory }
-	if !recent(w.asker.outageAt.Load()) {
+	if !recent(w.asker.config.View.OutageAt.Load()) {
 		return false
 	}
 	for _, r := range w.list() {
-		if at := r.note.outageAt.Load(); recent(at) && at > r.note.provenAt.Load() {
+		if at := r.note.OutageAt.Load(); recent(at) && at > r.note.ProvenAt.Load() {
 			return true
 		}
 	}

@@ -282,7 +282,7 @@ type WriteRequest struct {
 	// Count is the number of readings or rows in the command.
 	Count int
 	// Relay asks a hub to find the leader. The others then describe the client's request,
-	// as ask.Write does.
+	// as gather.Write does.
 	Relay, Long, Large, Bulk bool
 	Age                      time.Duration
 }
@@ -387,6 +387,9 @@ func (m *ReadReply) RefuseAll(pieces []Piece, lasting *sqlstate.Error) {
 		m.Refusals = append(m.Refusals, Refusal{Span: asked.Span, Lasting: lasting})
 	}
 }
+
+// IsFault reports whether an error is internal, or of the class of failed storage and missing majorities. Another node might not give it.
+func IsFault(err *sqlstate.Error) bool { return IsInternal(err) || strings.HasPrefix(err.Code, "58") }
 
 // IsInternal reports whether an error may be the fault of the one replica that gave it.
 func IsInternal(err *sqlstate.Error) bool {

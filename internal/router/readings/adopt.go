@@ -5,8 +5,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/router/ask"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -23,11 +24,12 @@ func (w *Writer) Bar(ctx context.Context, floor topology.Stamp, b *command.Barri
 	return w.restore(ctx, floor, barrings{b}, b.Span(), true)
 }
 
-func (w *Writer) restore(ctx context.Context, floor topology.Stamp, step ask.Commands, span keys.Span, shows bool) error {
-	if err := w.admission.BeginWrite(); err != nil {
+func (w *Writer) restore(ctx context.Context, floor topology.Stamp, step gather.Commands, span keys.Span, shows bool) error {
+	var ticket admission.Ticket
+	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
 	}
-	defer w.admission.EndWrite()
+	defer ticket.Leave(0)
 	s := readingStream{writer: w, large: true, bulk: true}
 	if err := s.log(deadline.WithArrival(ctx, w.scheduler, true), step, floor, span); err != nil || !shows {
 		return err

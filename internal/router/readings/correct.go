@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
@@ -32,10 +33,11 @@ const (
 
 // DeleteReadings removes readings, as backend.Corrector describes.
 func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
-	if err := w.admission.BeginWrite(); err != nil {
+	var ticket admission.Ticket
+	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
 	}
-	defer w.admission.EndWrite()
+	defer ticket.Leave(0)
 	s := readingStream{writer: w, tables: []catalog.TableID{table}}
 	err, corrected := errFlattened, map[keys.Key]bool{}
 	for tries := 0; tries < maxHeldRounds && errors.Is(err, errFlattened); tries++ {

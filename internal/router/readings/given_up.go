@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
@@ -29,10 +30,11 @@ func (w *Writer) KeepGivenUp(ctx context.Context, readings []backend.Reading) er
 
 // DeleteGivenUp applies tombstones that a replica has worked out after a snapshot was taken. No other need show their readings.
 func (w *Writer) DeleteGivenUp(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, sensors []command.SensorTombstones) error {
-	if err := w.admission.BeginWrite(); err != nil {
+	var ticket admission.Ticket
+	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
 	}
-	defer w.admission.EndWrite()
+	defer ticket.Leave(0)
 	slices.SortStableFunc(sensors, byDevice)
 	s := readingStream{writer: w, large: true, bulk: true}
 	work := deletions{command.Deletion{Table: table, Sensors: sensors, Checked: snapshot.Stamp}, map[keys.Key]bool{}}

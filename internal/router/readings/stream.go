@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -118,10 +120,11 @@ func (s *readingStream) checkLocks(ctx context.Context) error {
 // admit runs the work on a batch once it is its turn.
 func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, work func(context.Context, backend.Snapshot) error) error {
 	w := s.writer
-	if err := w.admission.BeginWrite(); err != nil {
+	var ticket admission.Ticket
+	if err := w.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return err
 	}
-	defer w.admission.EndWrite()
+	defer ticket.Leave(0)
 	snapshot, err := s.snapshot(ctx)
 	if err != nil {
 		return err
@@ -241,16 +244,16 @@ func inTurn(task *cpu.Task, step func()) {
 var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memory for new sensors")
 
 // log gets commands logged, and keeps track of what they may have saved.
-func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
+func (s *readingStream) log(ctx context.Context, work gather.Commands, floor topology.Stamp, span keys.Span) error {
 	return s.do(ctx, s.job(work, floor), span)
 }
 
-func (s *readingStream) job(work ask.Commands, floor topology.Stamp) *ask.Write {
-	return &ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
+func (s *readingStream) job(work gather.Commands, floor topology.Stamp) *gather.Write {
+	return &gather.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
 }
 
-func (s *readingStream) do(ctx context.Context, j *ask.Write, span keys.Span) error {
-	err := j.Do(ctx, s.writer.asker, span)
+func (s *readingStream) do(ctx context.Context, j *gather.Write, span keys.Span) error {
+	err := s.writer.asker.Write(ctx, j, span)
 	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
 	return err
 }

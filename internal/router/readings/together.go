@@ -9,8 +9,8 @@ import (
 	"unique"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
@@ -203,11 +203,11 @@ func (s *readingStream) stageChunk(ctx context.Context, st *staging, floor topol
 		work.encoded = chunk.Encode(nil)
 	})
 	st.Number++
-	j := ask.Write{Commands: &work, Floor: floor, Urgent: true, Interim: true, Large: true, Bulk: s.bulk}
-	return j.Do(deadline.WithArrival(ctx, s.writer.scheduler, true), s.writer.asker, keys.Point(st.Device))
+	j := gather.Write{Commands: &work, Floor: floor, Urgent: true, Interim: true, Large: true, Bulk: s.bulk}
+	return s.writer.asker.Write(deadline.WithArrival(ctx, s.writer.scheduler, true), &j, keys.Point(st.Device))
 }
 
-// oneCommand is the ask.Commands of a command for one device.
+// oneCommand is the gather.Commands of a command for one device.
 type oneCommand struct {
 	device   keys.Key
 	encoded  []byte

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"shoal/internal/replication/replica"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/reorder"
 	"shoal/internal/storage/command"
@@ -24,7 +25,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		return
 	}
 	if request.Relay {
-		srv.relayWrite(id, &request, encoded)
+		srv.forwardWrite(id, &request, encoded)
 		return
 	}
 	srv.serving.add(id, servedCall{})
@@ -40,6 +41,29 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		}
 	}
 	srv.propose(&request, encoded, answer)
+}
+
+// forwardWrite takes a command that is to be passed on.
+func (srv *Server) forwardWrite(id servedRequest, request *protocol.WriteRequest, encoded []byte) {
+	sheet := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
+	if request.Hold > 0 {
+		// Its age may be that of earlier windows. The sender ends it if it has waited for too long.
+		sheet.Waited.Store(0)
+	}
+	ctx, cancel := context.WithCancel(sheet)
+	srv.serving.add(id, servedCall{cancel: cancel})
+	srv.config.Scheduler.Go(func() {
+		defer cancel()
+		reply := srv.config.Forwarder.Write(ctx, request, encoded)
+		if reply.Outcome == protocol.WriteRefused {
+			reply.Hints = srv.appendCachedHints(nil, request.Span)
+		}
+		if ctx.Err() != nil {
+			srv.serving.remove(id)
+			return
+		}
+		srv.answerWrite(id, &reply)
+	})
 }
 
 // ledRange returns the range that holds some keys, if this node leads one that has its majority.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"shoal/internal/clock"
@@ -56,11 +57,9 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 		case ctx.Err() != nil || asker.Age()-request.Age > deadline.EndAfter:
 			// Nobody waits for it any more.
 			cancel()
-			if !request.Relay {
-				s.ticket.StepAside()
-			}
+			s.ticket.StepAside()
 		case request.Relay:
-			s.relay(ctx, request.Pieces)
+			srv.config.Forwarder.Read(ctx, &request, &s.reply)
 		case s.park(ctx, &request):
 			s.serve(ctx, request.Pieces)
 		case ctx.Err() == nil:
@@ -91,7 +90,9 @@ func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, piece
 type serving struct {
 	server *Server
 	query  *protocol.Query
-	ticket admission.Ticket
+	// charging guards ticket while scanners run.
+	ticket   admission.Ticket
+	charging sync.Mutex
 	// cost is zero unless the read is a query.
 	cost              cpu.CostKey
 	expected, arrived time.Duration
@@ -147,10 +148,11 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 	if len(behind) == 0 {
 		return true
 	}
-	defer srv.parked.Add(-1)
-	if srv.parked.Add(1) > admission.MaxParked {
+	var parked admission.Ticket
+	if srv.admission.Admit(&parked, admission.Work{Kind: admission.Parked}) != nil {
 		return true
 	}
+	defer parked.Leave(0)
 	s.ticket.StepAside()
 	waitedFor := slices.Clone(behind[:min(len(behind), maxHints)])
 	hasClosed := func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }
@@ -192,16 +194,16 @@ func piecesOf(pieces []protocol.Piece, replicas []*replica.Local) (theirs []prot
 }
 
 func (s *serving) enter() bool {
-	s.refusal = s.ticket.Enter(s.server.admission, s.server.config.CPU, s.work(s.expected))
+	s.refusal = s.admit(s.expected)
 	return s.refusal == nil
 }
 
-func (s *serving) work(cost time.Duration) admission.Work {
-	work := admission.Work{User: s.query.User, Cost: cost, Worked: s.query.Worked}
+func (s *serving) admit(cost time.Duration) error {
+	work := admission.Work{Kind: admission.Scan, User: s.query.User, Cost: cost, Worked: s.query.Worked}
 	if cost > 0 {
 		work.Age = s.server.now() - s.arrived
 	}
-	return work
+	return s.server.admission.Admit(&s.ticket, work)
 }
 
 // awaitSome reports whether the replicas that it waited for answered within limit. It waits

@@ -112,7 +112,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 
 // freezes reports whether a Write stores a roll-up's parts. Their readings cannot be deleted until it has.
 func (srv *Server) freezes(encoded []byte) bool {
-	tables := srv.config.Asker.NewestCatalog()
+	tables := srv.config.Catalog()
 	if len(tables.Freezes) == 0 {
 		return false
 	}

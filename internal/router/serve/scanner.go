@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -152,9 +151,6 @@ func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
 	}
 }
 
-// systemClass is the class of SQLSTATE for failed storage.
-const systemClass = "58"
-
 // blameReplica refuses a span, and returns true, if another replica might not give err.
 func (s *scanner) blameReplica(err error, at held) bool {
 	span := at.span
@@ -166,7 +162,7 @@ func (s *scanner) blameReplica(err error, at held) bool {
 		s.refuse(span, nil)
 	case errors.Is(err, storage.ErrTooOld):
 		s.refuse(span, sqlstate.Errorf(sqlstate.SnapshotTooOld, "the snapshot is too old for a range that the query reads"))
-	case errors.Is(err, backend.ErrSnapshotLost), protocol.IsInternal(coded), strings.HasPrefix(coded.Code, systemClass):
+	case errors.Is(err, backend.ErrSnapshotLost), protocol.IsFault(coded):
 		s.refuse(span, coded)
 	default:
 		return false
@@ -258,7 +254,9 @@ func (s *scanner) TurnEnded(elapsed time.Duration) error {
 		// One long turn may have been the machine's stall.
 		worked = min(worked, cpu.CostlyWork-1)
 	}
-	return s.of.ticket.Charge(s.server.config.CPU, s.of.work(worked))
+	s.of.charging.Lock()
+	defer s.of.charging.Unlock()
+	return s.of.admit(worked)
 }
 
 func (s *scanner) runTask() (resume keys.Key, err error) {

@@ -7,22 +7,22 @@ package serve
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
-	"shoal/internal/router/ask"
+	"shoal/internal/router/choose"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/forward"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/queues"
 	"shoal/internal/router/reorder"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -34,11 +34,13 @@ type Config struct {
 	// Cores is how many cores the node may use.
 	Cores int
 	// Host takes the writes. Copies has what can be read, and Open opens views of that.
-	Copies    ask.Copies
+	Copies    Copies
 	Host      *replica.Host
 	Open      OpenFunc
 	Directory *directory.Directory
-	Executor  Executor
+	Executor  scan.Executor
+	// Catalog returns the newest at hand.
+	Catalog func() *catalog.Catalog
 	// Room and Sealer may be nil.
 	Sealer    Sealer
 	Room      Room
@@ -47,28 +49,27 @@ type Config struct {
 	CPU       *cpu.Scheduler
 	Sender    *protocol.Sender
 	Admission *admission.Controller
-	// Asker reads for a relay, and Transactions looks up the intents that scans meet.
-	Asker        *ask.Asker
+	// Forwarder takes the requests that are to be passed on, and Transactions looks up the intents that scans meet.
+	Forwarder    *forward.Forwarder
 	Transactions *txn.Coordinator
 	Tuning       Tuning
 }
 
 // Tuning holds the sizes of replies. A zero stands for that of a real node.
 type Tuning struct {
-	// RelayBytes is how much a relay gathers before it answers for what it has.
+	// RelayBytes is forward.Forwarder.ReplyBytes.
 	RelayBytes int
 	// ReplyBytes bounds the results of a reply that has more than one.
 	ReplyBytes int
 }
 
 // A reply's results leave room in a message for all else.
-const defaultRelayBytes, defaultReplyBytes = 4 << 20, 56 << 20
+const defaultReplyBytes = 56 << 20
 
-// Executor runs query fragments, and merges their results at relays.
-type Executor interface {
-	scan.Executor
-	// Combine appends to out one partial result that stands for all the given ones.
-	Combine(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
+// Copies has the replicas and read replicas of this node, as replica.Host has the former.
+type Copies interface {
+	choose.Copies
+	AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func())
 }
 
 // Meter is told what each range costs this node.
@@ -83,21 +84,18 @@ type Server struct {
 	admission *admission.Controller
 	sender    *protocol.Sender
 
-	busy    busyMeter
-	serving servingTable
-	staged  stagedLedger
-	lent    lentSensors
-	queues  queues.Queues
-	held    *reorder.Buffer
-	late    latePace
-	// parked counts the reads that wait here for a stamp to be closed.
-	parked   atomic.Int64
+	busy     busyMeter
+	serving  servingTable
+	staged   stagedLedger
+	lent     lentSensors
+	queues   queues.Queues
+	held     *reorder.Buffer
+	late     latePace
 	servings sync.Pool
 }
 
 // New returns a Server that is ready for Receive.
 func New(config Config) *Server {
-	config.Tuning.RelayBytes = cmp.Or(config.Tuning.RelayBytes, defaultRelayBytes)
 	config.Tuning.ReplyBytes = cmp.Or(config.Tuning.ReplyBytes, defaultReplyBytes)
 	srv := &Server{config: config, admission: config.Admission, sender: config.Sender}
 	srv.serving.requests = map[servedRequest]servedCall{}

@@ -3,8 +3,8 @@ package txn
 import (
 	"context"
 
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -39,8 +39,8 @@ func (co *Coordinator) Barrier(ctx context.Context, tables []*catalog.Table) err
 	}
 	for blockers := new(Blockers); ; {
 		work := barring{broadcast: broadcast{Change: change}}
-		j := ask.Write{Commands: &work, Floor: snapshot.Stamp, Urgent: true}
-		if err := j.Do(ctx, co.asker, span); err != nil {
+		j := gather.Write{Commands: &work, Floor: snapshot.Stamp, Urgent: true}
+		if err := co.asker.Write(ctx, &j, span); err != nil {
 			return err
 		}
 		if len(work.blocked) == 0 {

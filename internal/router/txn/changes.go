@@ -7,7 +7,7 @@ import (
 	"sort"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/ask"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -100,7 +100,7 @@ func position(sorted []backend.Mutation, key keys.Key) int {
 	return sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key })
 }
 
-// First implements ask.Commands.
+// First implements gather.Commands.
 func (c *Changes) First(from keys.Key) keys.Key { return firstDevice(c.Rows, from) }
 
 func firstDevice(sorted []backend.Mutation, from keys.Key) keys.Key {
@@ -110,7 +110,7 @@ func firstDevice(sorted []backend.Mutation, from keys.Key) keys.Key {
 	return keys.Max
 }
 
-// Encode implements ask.Commands.
+// Encode implements gather.Commands.
 func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	rows := c.Rows[c.position(within.Start):c.position(within.End)]
 	change := c.Change
@@ -121,7 +121,7 @@ func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) 
 	return change.Encode(dst), mutationSpan(rows), len(rows)
 }
 
-// Applied implements ask.Commands.
+// Applied implements gather.Commands.
 func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	switch result.Status {
 	case command.Conflicted:
@@ -181,6 +181,6 @@ func (co *Coordinator) broadcast(ctx context.Context, change command.Change, spa
 	if err != nil {
 		return err
 	}
-	j := ask.Write{Commands: &broadcast{Change: change}, Floor: reading.Stamp}
-	return j.Do(ctx, co.asker, span)
+	j := gather.Write{Commands: &broadcast{Change: change}, Floor: reading.Stamp}
+	return co.asker.Write(ctx, &j, span)
 }

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
@@ -80,10 +82,11 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if len(mutations) == 0 {
 		return 0, nil
 	}
-	if err := co.admission.BeginWrite(); err != nil {
+	var ticket admission.Ticket
+	if err := co.admission.Admit(&ticket, admission.Work{Kind: admission.Write}); err != nil {
 		return 0, err
 	}
-	defer co.admission.EndWrite()
+	defer ticket.Leave(0)
 	c, size := newCommit(cpu.From(ctx), co, mutations)
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
@@ -208,8 +211,8 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
-	err = j.Do(ctx, c.coordinator.asker, work.Span())
+	j := gather.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.patient, Bulk: c.patient, Whole: work.whole, KeepsPlace: c.keepsPlace(ctx)}
+	err = c.coordinator.asker.Write(ctx, &j, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err
 }
@@ -220,7 +223,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	if work.decision.Outcome == command.Committed {
 		return work.decision.Stamp, nil
 	}
-	if doubtful && (err == nil || errors.Is(err, ask.ErrSeveralRanges)) {
+	if doubtful && (err == nil || errors.Is(err, gather.ErrSeveralRanges)) {
 		// Another copy of the command has been applied, or may still be. Only a record
 		// can tell, and can stop it.
 		decision, _, fenceErr := c.coordinator.decide(ctx, c.request, command.Aborted, c.floor)
@@ -235,7 +238,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	switch {
 	case doubtful:
 		return 0, ask.Unknown("the change may or may not have been saved", err)
-	case err != nil && !errors.Is(err, ask.ErrSeveralRanges):
+	case err != nil && !errors.Is(err, gather.ErrSeveralRanges):
 		return 0, err
 	case len(work.conflicts) > 0:
 		return 0, c.conflictError(work.conflicts)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -86,8 +86,8 @@ func (p *poll) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) er
 // pollParts reports whether all parts took a proposal, and the highest stamp of their records.
 func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agreed bool, highest topology.Stamp, err error) {
 	work, large := poll{parts: c.parts, proposal: proposal}, waitsForSlowLeaders(ctx)
-	j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
-	err = j.Do(ctx, c.coordinator.asker, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
+	j := gather.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
+	err = c.coordinator.asker.Write(ctx, &j, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
 	if errors.Is(err, errDissent) {
 		err = nil
 	}

@@ -9,8 +9,8 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/queues"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
@@ -86,8 +86,8 @@ func (c *commit) leave() {
 	co.inBackground(tidying{work.id, true}, func(ctx context.Context) error {
 		ctx, cancel := co.scheduler.WithTimeout(ctx, queues.Lease)
 		defer cancel()
-		j := ask.Write{Commands: work, Urgent: true, Interim: true}
-		_ = j.Do(ctx, co.asker, mutationSpan(work.rows))
+		j := gather.Write{Commands: work, Urgent: true, Interim: true}
+		_ = co.asker.Write(ctx, &j, mutationSpan(work.rows))
 		return nil
 	})
 }

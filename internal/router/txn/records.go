@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
 	"shoal/internal/storage/command"
@@ -42,8 +42,8 @@ func waitsForSlowLeaders(ctx context.Context) bool {
 func (co *Coordinator) decide(ctx context.Context, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
 	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}, Limit: resolveRows}}
 	large := waitsForSlowLeaders(ctx)
-	j := ask.Write{Commands: &work, Floor: floor, Urgent: true, Large: large, Bulk: large}
-	if err := j.Do(ctx, co.asker, keys.Point(request.Anchor)); err != nil {
+	j := gather.Write{Commands: &work, Floor: floor, Urgent: true, Large: large, Bulk: large}
+	if err := co.asker.Write(ctx, &j, keys.Point(request.Anchor)); err != nil {
 		return command.Decision{}, j.Doubtful, err
 	}
 	if decision = work.last.Decision; decision.Outcome == command.Committed || decision.Outcome.Pending() {

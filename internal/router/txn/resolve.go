@@ -5,8 +5,8 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/tiling"
 	"shoal/internal/storage/command"
@@ -40,8 +40,8 @@ func (r *resolution) do(ctx context.Context, co *Coordinator, span keys.Span, fl
 		// Later versions of the rows must not be stamped below this one.
 		floor = max(floor, r.Decision.Stamp)
 	}
-	j := ask.Write{Commands: r, Floor: floor, Urgent: true, Interim: true, Repeats: true}
-	err := j.Do(ctx, co.asker, span)
+	j := gather.Write{Commands: r, Floor: floor, Urgent: true, Interim: true, Repeats: true}
+	err := co.asker.Write(ctx, &j, span)
 	r.highest = max(r.highest, j.Highest)
 	return r.highest, err
 }
@@ -122,8 +122,8 @@ func (co *Coordinator) resolve(ctx context.Context, met Blockage, decision comma
 
 // release lets a committed request's record expire. floor is the highest stamp of its Resolves.
 func (co *Coordinator) release(ctx context.Context, request command.Request, floor topology.Stamp) error {
-	work := ask.Write{Commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, Floor: floor}
-	return work.Do(ctx, co.asker, keys.Point(request.Anchor))
+	work := gather.Write{Commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, Floor: floor}
+	return co.asker.Write(ctx, &work, keys.Point(request.Anchor))
 }
 
 // FinishAbandoned resolves and releases the requests whose coordinators stopped while or after deciding.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"shoal/internal/router/ask"
+	"shoal/internal/router/gather"
 	"shoal/internal/router/txn"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage/command"
@@ -26,8 +26,8 @@ func TestAPendingRecordHoldsTheFloorUntilTheMetaRangeHasJudgedIt(t *testing.T) {
 	ready := topology.Stamp(0)
 	for _, change := range []command.Change{{Kind: command.Prepare}, {Kind: command.Decide, Decision: command.Decision{Outcome: command.Ready}}} {
 		change.Request = request
-		j := ask.Write{Commands: &txn.Changes{Change: change, Rows: rows}, Floor: now.Stamp}
-		if err := j.Do(ctx, router.Asker, keys.Point(request.Anchor)); err != nil {
+		j := gather.Write{Commands: &txn.Changes{Change: change, Rows: rows}, Floor: now.Stamp}
+		if err := router.Write(ctx, &j, keys.Point(request.Anchor)); err != nil {
 			t.Fatal(err)
 		}
 		ready = j.Highest

@@ -8,7 +8,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
-	"shoal/internal/router/hub"
+	"shoal/internal/router/choose/roles"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
@@ -16,24 +16,22 @@ import (
 // hubInterval is how often a node looks at which hubs it should use.
 const hubInterval = time.Second
 
-// hubChooser tells a node's router and clock which other nodes to go through.
+// hubChooser shows a roles.Planner the cluster, and tells the node's router, clock and read replicas of its plan.
 type hubChooser struct {
 	node    *Node
-	planner hub.Planner
+	planner roles.Planner
 	started time.Time
-	// The node keeps no standing copies before restUntil.
-	restUntil time.Time
 	// size counts the nodes of a View that are staying.
 	counted *meta.View
 	size    int
 	// plan is the newest. Any goroutine may read it.
-	plan atomic.Pointer[hub.Plan]
+	plan atomic.Pointer[roles.Plan]
 }
 
 // newHubChooser makes its first choice at once. Otherwise each node of a crowd that is starting
 // would send its first round to the keepers.
 func (n *Node) newHubChooser() *hubChooser {
-	h := &hubChooser{node: n, planner: hub.Planner{Self: n.ID(), StandingCopies: n.config.StandingCopies, LeastShares: n.config.StandingShares}, started: time.Now()}
+	h := &hubChooser{node: n, planner: roles.Planner{Self: n.ID(), StandingCopies: n.config.StandingCopies, LeastShares: n.config.StandingShares}, started: time.Now()}
 	h.choose()
 	return h
 }
@@ -55,14 +53,14 @@ func (h *hubChooser) choose() {
 			}
 		}
 	}
-	plan := h.planner.Plan(time.Since(h.started), hub.Cluster{
-		Live: live, Size: h.size, Slow: n.gossip.Slow(), Keepers: view.Keepers, Load: n.gossip.Load,
+	plan := h.planner.Plan(time.Since(h.started), roles.Cluster{
+		Live: live, Size: h.size, Listed: len(view.Nodes), Slow: n.gossip.Slow(), Keepers: view.Keepers, Load: n.gossip.Load,
 		Node: func(id topology.NodeID) topology.Node {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Loaded: n.readReplicas.Stats().Snapshots, Room: n.standingRoom()})
-	if plan.Hubs != nil && h.size <= hub.CrowdLimit && !n.router.Reaches(plan.Hubs...) {
+	}, roles.Traffic{Own: stats.Own, Routed: stats.Routed, Reads: stats.RoutedReads, Work: stats.LocalWork, Cores: h.coresInUse(), Loaded: n.readReplicas.Stats().Snapshots, Room: n.memoryForCopies().Room()})
+	if plan.Hubs != nil && h.size <= roles.CrowdLimit && !n.router.Reaches(plan.Hubs...) {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()
 	}
@@ -70,17 +68,15 @@ func (h *hubChooser) choose() {
 	n.router.UseHubs(plan.Hubs)
 	n.router.SetLarge(plan.Large)
 	n.clock.UseRelays(plan.Relays)
-	if h.size > hub.CrowdLimit {
+	if h.size > roles.CrowdLimit {
 		n.meta.UseHub(h.firstHub())
 	} else {
 		n.meta.UseHub(0)
 	}
-	if plan.Hubs == nil || plan.IsRelay {
-		for _, relay := range plan.Relays {
-			n.router.KeepLink(relay)
-		}
+	for _, id := range plan.Links() {
+		n.router.KeepLink(id)
 	}
-	h.useStanding(plan.Standing, view, live)
+	n.useStanding(plan.Standing, view, live)
 }
 
 // firstHub returns the node's best hub that is thought to be up, or 0.

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/replication/replica"
-	"shoal/internal/router/hub"
+	"shoal/internal/router/choose/roles"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/values/keys"
@@ -20,7 +20,7 @@ import (
 
 // startWithHubs returns a cluster, and the slots of its hubs and of the nodes that use them.
 func startWithHubs(t *testing.T, adjust ...func(*node.Config)) (c *nodetest.Cluster, hubs, quiet []int) {
-	const nodes = hub.DirectLimit + 4
+	const nodes = roles.DirectLimit + 4
 	c = nodetest.Start(t, nodes, adjust...)
 	c.Eventually(func(context.Context) error {
 		hubs, quiet = nil, nil
@@ -114,7 +114,7 @@ func TestHubsKeepCopiesOfRangesThatNobodyHasRead(t *testing.T) {
 		}
 	}
 	c.Eventually(func(context.Context) error {
-		for slot := range hub.DirectLimit + 4 {
+		for slot := range roles.DirectLimit + 4 {
 			for _, key := range []keys.Key{keys.Prefix("p", "l0").Start, keys.Prefix("p", "l2").Start} {
 				holds := func(local *replica.Local) bool { return local.Range.Span.Contains(key) }
 				if n := c.Node(slot); !n.Router().Forwards() && n.Host().Lookup(key) == nil && !slices.ContainsFunc(n.Copies(), holds) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
-	"shoal/internal/router/hub"
+	"shoal/internal/router/choose/roles"
 	"shoal/internal/system/wait"
 )
 
@@ -41,7 +41,7 @@ func (n *Node) introduce(ctx context.Context, isNew bool) error {
 	// In a crowd, the seeds are left to the nodes that need them.
 	inTouch := func() bool {
 		view := n.meta.View()
-		return len(view.Nodes) > hub.CrowdLimit && n.gossip.Hears() && !isCutOff(view, n.gossip.Live())
+		return len(view.Nodes) > roles.CrowdLimit && n.gossip.Hears() && !roles.Cluster{Live: n.gossip.Live(), Listed: len(view.Nodes), Keepers: view.Keepers}.CutOff()
 	}
 	if !isNew && wait.Sleep(ctx, rand.N(1+pause-minIntroductionPause)) && !inTouch() {
 		outcomes = n.greetSeeds(ctx)

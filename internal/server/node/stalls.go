@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/hub"
+	"shoal/internal/router/choose/roles"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 )
@@ -88,7 +88,7 @@ func (n *Node) watchStalls(ctx context.Context) {
 		}
 		if now-measuredAt >= idleWatch/2 {
 			// Wake-ups are most of what an idle node costs, and hundreds may share a machine.
-			if period, measuredAt = idleWatch, now; n.balancer.Load().CPUMillisPerSecond >= busyMillis || len(n.meta.View().Nodes) <= hub.DirectLimit {
+			if period, measuredAt = idleWatch, now; n.balancer.Load().CPUMillisPerSecond >= busyMillis || len(n.meta.View().Nodes) <= roles.DirectLimit {
 				period = busyWatch
 			}
 		}

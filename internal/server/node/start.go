@@ -293,7 +293,7 @@ func (n *Node) startEngine() {
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Exporter: exporter{n}, Spools: n.spools(), SweepGivenUp: n.sweepGivenUp,
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
-		Observe:  n.monitor.Observe, Monitor: n.monitor, Shed: n.router.Shed,
+		Observe:  n.monitor.Observe, Monitor: n.monitor, AdmitLate: n.router.AdmitLate,
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/router/admission"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
@@ -293,9 +294,9 @@ func (c *connection) Read(into []byte) (int, error) {
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil && n > 0 {
 		c.session.Received(prefetched)
 		c.session.NoteInput(c.raw.InputTimes())
-		if job := &c.raw.Job; job.Excess {
-			job.Excess = false
-			c.session.MarkExcess()
+		if job := &c.raw.Job; job.Waited >= admission.LateFrom {
+			job.Waited = 0
+			c.session.MarkLate()
 		}
 	}
 	return n, err

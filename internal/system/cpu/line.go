@@ -15,10 +15,6 @@ const (
 	patience = 2 * time.Millisecond
 	// From a backlog of borrowFrom, runners also take spare threads.
 	borrowFrom = 4 * time.Millisecond
-	// A job is in excess once it has waited for longestWait, if those behind it are over crowdedPerCore for each core, and
-	// would take half as long. A refusal costs a third of an answer, so no two in a row are.
-	longestWait    = 200 * time.Millisecond
-	crowdedPerCore = 96
 	// No runner is replaced while queuedPerCore jobs for each core wait for a turn. The next would only join them.
 	queuedPerCore = 8
 	// maxSpareRunners bounds those that are kept for their stacks.
@@ -41,8 +37,7 @@ type Line struct {
 	// users has those whose jobs wait, and users[turn] goes next.
 	users         []userJobs
 	turn, waiting int
-	// excess says whether the last job was.
-	excess bool
+	begun         uint64
 	// longest is the most that have waited since the last call of demand.
 	longest int
 	// interval is a moving average of the time from one job's start to that of the next that was waiting.
@@ -67,8 +62,8 @@ type userJobs struct {
 type Job struct {
 	User string
 	Run  func()
-	// Excess tells Run to refuse what it can, as the line is too long.
-	Excess bool
+	// Waited is set before Run, to how long the job was in line.
+	Waited time.Duration
 	added  time.Duration
 	// runner is the one that others wait for while it runs the job.
 	runner atomic.Pointer[runner]
@@ -116,26 +111,14 @@ func (l *Line) Add(jobs []*Job, hurried bool) {
 	}
 }
 
-// Backlog estimates how long it will take to begin all the jobs that wait. l may be nil.
-func (l *Line) Backlog() time.Duration {
-	if l == nil {
-		return 0
-	}
-	return time.Duration(l.backlog.Load())
-}
+// Backlog estimates how long it will take to begin all the jobs that wait.
+func (l *Line) Backlog() time.Duration { return time.Duration(l.backlog.Load()) }
 
-// Pressed reports whether the line is halfway to having an excess. l may be nil.
-func (l *Line) Pressed() bool {
-	if l == nil {
-		return false
-	}
+// Counts returns how many jobs wait, and how many have ever begun.
+func (l *Line) Counts() (waiting int, begun uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pressedLocked()
-}
-
-func (l *Line) pressedLocked() bool {
-	return l.waiting >= crowdedPerCore*l.cores && l.Backlog() >= longestWait/2
+	return l.waiting, l.begun
 }
 
 // demand returns how many threads the line has lately kept busy. Another must read the next batch meanwhile.
@@ -263,8 +246,7 @@ func (l *Line) take(r *runner) (_ *Job, parks bool) {
 		l.overdue.Stop()
 	}
 	job := l.nextLocked()
-	job.Excess = now-job.added >= longestWait && l.pressedLocked() && !l.excess
-	l.excess = job.Excess
+	job.Waited, l.begun = now-job.added, l.begun+1
 	return job, false
 }
 

@@ -121,37 +121,6 @@ func TestTheBacklogIsAboutTheLastJobsWait(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatALongLineCannotServeInTimeIsExcess(t *testing.T) {
-	var mu sync.Mutex
-	excess := map[string]int{}
-	work := func(_ *Line, job *Job) {
-		if !job.Excess {
-			time.Sleep(brief)
-			return
-		}
-		mu.Lock()
-		excess[job.User]++
-		mu.Unlock()
-		time.Sleep(brief / 4)
-	}
-	const inTime = int(longestWait / brief * lineCores)
-	if runAll(t, jobsOf("a", inTime), false, work); len(excess) > 0 {
-		t.Errorf("of a burst that could be served, %v were in excess", excess)
-	}
-	runAll(t, jobsOf("a", crowdedPerCore), false, func(line *Line, job *Job) {
-		time.Sleep(time.Second)
-		work(line, job)
-	})
-	if len(excess) > 0 {
-		t.Errorf("of few slow jobs, %v were in excess", excess)
-	}
-	// Each batch is run twice.
-	runAll(t, slices.Concat(jobsOf("flood", 10*inTime), jobsOf("modest", 100)), false, work)
-	if flood := excess["flood"] / 2; flood < 4*inTime || flood > 5*inTime || excess["modest"] > 0 {
-		t.Errorf("%v were in excess", excess)
-	}
-}
-
 func TestAStallDoesNotTurnTheLineIntoGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(1, newRuntime())

@@ -2,7 +2,7 @@
 //
 // Such work is a Task, and calls Yield in its loops. Tasks take turns of under a millisecond, and
 // wait here, not in Go's run queue, where Raft and the clock would have to wait behind them. Work
-// that is no Task is never held up, so it goes first.
+// that is no Task is never held up, so it goes first. Nothing here refuses work: package admission does that.
 //
 // Invariants:
 //   - A task's tier follows the time that it has worked, or that its like have.

@@ -197,9 +197,6 @@ func (t *Task) Pause() {
 	}
 }
 
-// Scheduler returns the one that t belongs to.
-func (t *Task) Scheduler() *Scheduler { return t.scheduler }
-
 // User returns whom t works for.
 func (t *Task) User() string {
 	if t == nil {

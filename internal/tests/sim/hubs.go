@@ -43,7 +43,7 @@ func (c *simulation) dropHubs() {
 }
 
 // place keeps standing copies of the ranges whose ids are multiples of every, unless that is 0, and reads
-// the others at its first feeder. It implements readreplica.Place and ask.Standing.
+// the others at its first feeder. It implements readreplica.Place and choose.Standing.
 type place struct {
 	server  *server
 	feeders []topology.NodeID

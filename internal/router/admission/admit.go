@@ -1,0 +1,220 @@
+// Package admission decides which work a node takes on.
+//
+// Controller.Admit is the one place that refuses work for overload, by its kind, its user and its cost. The
+// refusal has code 53000. Package cpu only orders what was admitted, and tells Admit how much of that waits.
+// Nothing here affects an answer. Any goroutine may call a Controller.
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/router/sched"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/topology"
+)
+
+// Kind is a kind of work.
+type Kind uint8
+
+const (
+	// Read is under way for a client or another node, wherever its scans run.
+	Read Kind = iota
+	// Write is under way in the same sense.
+	Write
+	// Parked is a scan that waits for its stamp to be closed.
+	Parked
+	// These are readings that wait in a writeQueue.
+	liveReadings
+	backlogReadings
+	backfillReadings
+	// Scan reads this node's own copies. It is admitted again whenever it has proved costlier.
+	Scan
+	// LateStatement is a plain query that has waited for LateFrom in the cpu.Line, and has not begun. Its ticket need not leave.
+	LateStatement
+)
+
+// mostAtOnce bounds the kinds that are only counted.
+var mostAtOnce = [Scan]int64{Read: 8192, Write: 8192, Parked: 4096, liveReadings: 4096, backlogReadings: 4096, backfillReadings: 4096}
+
+const (
+	// LateFrom is the wait in line from which a statement must be admitted. It is refused if those behind it are
+	// over crowdedPerCore for each core, and would take half as long.
+	LateFrom       = 200 * time.Millisecond
+	crowdedPerCore = 96
+	// refuseWithin is the age after which work that turns out not to be cheap is let go on. A refusal would be late too.
+	// An earlier one is held back until then, or clients that try again at once would take the cores.
+	refuseWithin = 50 * time.Millisecond
+	// However old it is, costly work is refused once maxCostly such tasks wait, or maxCostlyOfUser of its user's.
+	maxCostly, maxCostlyOfUser = 256, 64
+)
+
+// Work is what asks to be admitted.
+type Work struct {
+	Kind Kind
+	User string
+	// Cost is what it is known to cost at least.
+	Cost time.Duration
+	// Age is how long ago its request arrived, and Worked what that had cost before.
+	Age, Worked time.Duration
+}
+
+// Ticket is the place of admitted work. The zero value has none. It belongs to one goroutine at a time.
+type Ticket struct {
+	controller *Controller
+	kind       Kind
+	user       string
+	// inside is the queue of a scan, unless that is costly.
+	inside *readQueue
+}
+
+// Controller decides which work a node takes on.
+type Controller struct {
+	node      topology.NodeID
+	cores     int
+	scheduler sched.Scheduler
+	cpu       *cpu.Scheduler
+
+	// underWay[k] <= mostAtOnce[k], but for those that have resumed.
+	underWay [Scan]atomic.Int64
+	// Cheap scans pass moderate ones, so each tier has its own backlog.
+	cheap, moderate                        readQueue
+	liveQueue, backlogQueue, backfillQueue writeQueue
+	livePace                               pace
+	// nextLate is how many statements must have begun before another that is late is refused.
+	nextLate atomic.Uint64
+	// refusals has the times at which this node's clients are told of theirs.
+	refusals timetable
+	// reads counts all that have asked, and shedCount all work that was refused.
+	reads, shedCount atomic.Uint64
+}
+
+// New returns the Controller of a node that may use so many cores. Its tasks wait in tasks, which is made on scheduler if it is nil.
+func New(node topology.NodeID, cores int, scheduler sched.Scheduler, tasks *cpu.Scheduler) *Controller {
+	if tasks == nil {
+		tasks = cpu.New(cores, scheduler)
+	}
+	c := &Controller{node: node, cores: cores, scheduler: scheduler, cpu: tasks, cheap: newReadQueue(cores), moderate: newReadQueue(cores)}
+	c.liveQueue.kind, c.backlogQueue.kind, c.backfillQueue.kind = liveReadings, backlogReadings, backfillReadings
+	return c
+}
+
+func (c *Controller) now() time.Duration { return c.scheduler.Now() }
+
+// Admit gives work a place, which it must leave, or else returns code 53000 and leaves the ticket as it was.
+func (c *Controller) Admit(t *Ticket, w Work) error {
+	if w.Kind == Read {
+		c.reads.Add(1)
+	}
+	inside := t.inside
+	switch {
+	case w.Kind == LateStatement:
+		if c.dropsLate() {
+			c.cheap.refused.Store(int64(c.now()))
+			return c.Shed()
+		}
+		return nil
+	case w.Kind != Scan:
+		if w.Cost > 0 && !c.hasRoomForCostly(w) {
+			return c.shedCostly()
+		}
+		if c.underWay[w.Kind].Add(1) > mostAtOnce[w.Kind] {
+			c.underWay[w.Kind].Add(-1)
+			return c.Shed()
+		}
+	case t.controller != nil:
+		// A scan that has begun only moves on to a costlier tier.
+		if inside = c.readQueueFor(w.Cost); t.inside == nil || inside == t.inside || inside == &c.cheap {
+			return nil
+		} else if !c.hasRoomForCostly(w) {
+			return c.shedCostly()
+		}
+		if t.inside.leave(c.now(), w.Cost, t.user); inside != nil {
+			inside.join(t.user)
+		}
+	default:
+		inside = c.readQueueFor(w.Cost)
+		if inside == &c.cheap && !inside.enter(c.now(), w.User) {
+			return c.Shed()
+		}
+		if inside == &c.moderate && !inside.enter(c.now(), w.User) || inside == nil && !c.hasRoomForCostly(w) {
+			return c.shedCostly()
+		}
+	}
+	*t = Ticket{c, w.Kind, w.User, inside}
+	return nil
+}
+
+func (c *Controller) readQueueFor(cost time.Duration) *readQueue {
+	switch {
+	case cost < cpu.CheapWork:
+		return &c.cheap
+	case cost < cpu.CostlyWork:
+		return &c.moderate
+	}
+	return nil
+}
+
+// hasRoomForCostly is for work that is not cheap. Like a read queue, it refuses only a user who has more than a
+// modest share of a backlog that is too long. Costly work is refused before cheap reads are.
+func (c *Controller) hasRoomForCostly(w Work) bool {
+	crowd := c.cpu.CrowdFor(w.User, w.Cost)
+	late := crowd.Own >= modestShare && w.Cost.Seconds()*float64(crowd.All) >= MaxBacklog.Seconds()*crowd.Cores
+	full := float64(crowd.All) >= maxServing*crowd.Cores
+	if w.Cost >= cpu.CostlyWork {
+		full = crowd.All >= maxCostly || crowd.Own >= maxCostlyOfUser || c.linePressed() || c.cheap.pressed() || c.moderate.pressed()
+	}
+	return !full && (!late || w.Age >= refuseWithin || w.Worked >= cpu.CostlyWork)
+}
+
+func (c *Controller) linePressed() bool {
+	waiting, _ := c.cpu.Line().Counts()
+	return waiting >= crowdedPerCore*c.cores && c.cpu.Line().Backlog() >= LateFrom/2
+}
+
+// dropsLate refuses at most every second statement, since a refusal costs a third of an answer.
+func (c *Controller) dropsLate() bool {
+	_, begun := c.cpu.Line().Counts()
+	next := c.nextLate.Load()
+	return begun >= next && c.linePressed() && c.nextLate.CompareAndSwap(next, max(next+2, begun+1))
+}
+
+// Leave ends work. A scan says how long it has worked. Only the first call counts.
+func (t *Ticket) Leave(worked time.Duration) {
+	if t.inside != nil {
+		t.inside.leave(t.controller.now(), worked, t.user)
+	} else if t.kind != Scan {
+		t.Pause()
+	}
+	*t = Ticket{}
+}
+
+// StepAside is Leave for a scan that has not been served here.
+func (t *Ticket) StepAside() {
+	if t.inside != nil {
+		t.inside.stepAside(t.user)
+	}
+	*t = Ticket{}
+}
+
+// Pause lets others have the place of a read that only waits for its client.
+func (t *Ticket) Pause() { t.count(-1) }
+
+// Resume undoes Pause. It cannot be refused.
+func (t *Ticket) Resume() { t.count(1) }
+
+func (t *Ticket) count(change int64) {
+	if t.controller != nil {
+		t.controller.underWay[t.kind].Add(change)
+	}
+}
+
+// Backlog estimates how long a read that is not costly may now wait for its turn on this node.
+func (c *Controller) Backlog() time.Duration {
+	return max(c.cheap.backlog()+c.cpu.Line().Backlog(), c.moderate.backlog())
+}
+
+// RefusedAfter reports whether the node has refused such a read since the given time.
+func (c *Controller) RefusedAfter(moment time.Duration) bool {
+	return c.cheap.refusedAfter(moment) || c.moderate.refusedAfter(moment)
+}
