@@ -26,13 +26,17 @@ func (d disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (v
 	return wrapFile(d.FS.ReuseForWrite(old, name, category))
 }
 
-type file struct{ vfs.File }
+type file struct {
+	vfs.File
+	// call makes a system call on a descriptor.
+	call func(number, fd uintptr) syscall.Errno
+}
 
 func wrapFile(opened vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{opened}, nil
+	return file{opened, block}, nil
 }
 
 func (f file) SyncData() error {
@@ -40,10 +44,16 @@ func (f file) SyncData() error {
 	if runtime.GOMAXPROCS(0) > 1 {
 		return f.File.SyncData()
 	}
-	if errno := block(syscall.SYS_FDATASYNC, f.Fd()); errno != 0 {
-		return errno
+	for {
+		switch errno := f.call(syscall.SYS_FDATASYNC, f.Fd()); errno {
+		case 0:
+			return nil
+		case syscall.EINTR:
+			// A signal came first, and nothing has failed. Network file systems and FUSE do that.
+		default:
+			return errno
+		}
 	}
-	return nil
 }
 
 //go:nosplit
